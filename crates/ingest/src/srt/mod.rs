@@ -1,23 +1,28 @@
 //! SRT in listener mode, with the stream key as the stream ID.
 //!
-//! Each peer has a task of its own around `srt-protocol`'s state machines, and the shared task only
-//! sorts datagrams by address. The library panics at some packets, and so ends only their sender.
+//! The shared task answers inductions (`cookies`) and sorts all else by connection. Each connection
+//! has a task of its own, around a `receiver`. `srt-protocol` only reads and answers the conclusion:
+//! it panics at some, and so ends only their sender's task.
 
+mod cookies;
+mod receiver;
 mod reorder;
+#[cfg(test)]
+mod tests;
+mod wire;
 
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use panorelay_node::clock;
 use panorelay_node::http::{Permit, Room};
-use srt_protocol::connection::{Action, Connection, DuplexConnection, Input};
 use srt_protocol::packet::{
-    ControlPacket, ControlTypes, CoreRejectReason, HandshakeVsInfo, Packet, RejectReason,
-    ServerRejectReason,
+    ControlPacket, ControlTypes, CoreRejectReason, HandshakeControlInfo, HandshakeVsInfo, Packet,
+    RejectReason, ServerRejectReason, ShakeType, SocketId,
 };
 use srt_protocol::protocol::pending_connection::listen::Listen;
 use srt_protocol::protocol::pending_connection::{AccessControlResponse, ConnectionResult};
@@ -25,17 +30,14 @@ use srt_protocol::settings::ConnInitSettings;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep_until;
 
-use self::reorder::ReorderBuffer;
+use self::cookies::{Arrival, Cookies};
+use self::receiver::Receiver;
 use crate::connection::Writer;
 use crate::params::params;
 use crate::registry::{Protocol, Refusal, Registry};
 
-/// How every handshake packet starts: a control packet of type 0.
-const HANDSHAKE: [u8; 2] = [0x80, 0];
-/// As long as libsrt tries to connect.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Packets that may wait for one peer's task: a large keyframe. SRT retransmits what is dropped.
 const MAX_QUEUED_PACKETS: usize = 2048;
 /// Cameras send each keyframe in one burst.
@@ -49,7 +51,7 @@ pub fn prepare(socket: std::net::UdpSocket) -> io::Result<UdpSocket> {
 }
 
 pub async fn listen(socket: UdpSocket, registry: Arc<Registry>, room: Room) {
-    let (socket, mut buffer) = (Arc::new(socket), [0; 1500]);
+    let (socket, mut buffer, cookies) = (Arc::new(socket), [0; 1500], Cookies::new(Instant::now()));
     let (mut peers, mut tasks) = (HashMap::<_, mpsc::Sender<Bytes>>::new(), JoinSet::new());
     loop {
         let (len, address) = tokio::select! {
@@ -62,136 +64,153 @@ pub async fn listen(socket: UdpSocket, registry: Arc<Registry>, room: Room) {
                 Err(_) => continue,
             },
         };
-        if !peers.contains_key(&address)
-            && buffer[..len].starts_with(&HANDSHAKE)
-            && let Some(permit) = room.enter(address.ip())
-        {
+        let (id, is_proven) = match cookies.sort(Instant::now(), address, &buffer[..len]) {
+            Some(Arrival::Induction(answer)) => {
+                let _ = socket.try_send_to(&answer, address);
+                continue;
+            }
+            Some(Arrival::Conclusion { socket, is_proven }) => (socket, is_proven),
+            Some(Arrival::Other { socket }) => (socket, false),
+            None => continue,
+        };
+        let datagram = || Bytes::copy_from_slice(&buffer[..len]);
+        if let Some(packets) = peers.get(&(address, id)) {
+            let _ = packets.try_send(datagram());
+        } else if is_proven && let Some(permit) = room.enter(address.ip()) {
             let (sender, packets) = mpsc::channel(MAX_QUEUED_PACKETS);
-            let peer = Peer { socket: socket.clone(), address, packets };
-            tasks.spawn(peer.serve(registry.clone(), permit));
-            peers.insert(address, sender);
-        }
-        if let Some(packets) = peers.get(&address) {
-            let _ = packets.try_send(Bytes::copy_from_slice(&buffer[..len]));
+            let peer = Peer { socket: socket.clone(), address, id, packets };
+            tasks.spawn(peer.serve(datagram(), registry.clone(), permit));
+            peers.insert((address, id), sender);
         }
     }
 }
+
+/// The two ends of an admitted camera's stream.
+type Admitted = (Receiver, Writer);
 
 struct Peer {
     socket: Arc<UdpSocket>,
     address: SocketAddr,
+    /// The connection's socket ID at this end.
+    id: u32,
     packets: mpsc::Receiver<Bytes>,
 }
 
 impl Peer {
-    async fn serve(mut self, registry: Arc<Registry>, permit: Permit) {
-        if let Ok(Some((connection, writer))) =
-            timeout(HANDSHAKE_TIMEOUT, self.handshake(&registry)).await
-        {
-            drop(permit);
-            self.receive(DuplexConnection::new(connection), writer).await;
+    async fn serve(mut self, conclusion: Bytes, registry: Arc<Registry>, permit: Permit) {
+        let Some((answer, admitted)) = self.conclude(conclusion, &registry) else { return };
+        self.send(&answer).await;
+        drop(permit);
+        if let Some((receiver, writer)) = admitted {
+            self.receive(&answer, receiver, writer).await;
         }
     }
 
-    async fn handshake(&mut self, registry: &Arc<Registry>) -> Option<(Connection, Writer)> {
-        let recv_latency = clock::duration(params().srt_latency);
-        let mut listen = Listen::new(ConnInitSettings { recv_latency, ..Default::default() }, true);
-        let mut writer = None;
-        loop {
-            let packet = self.next_packet().await?;
-            let is_encrypted = has_key_material(&packet);
-            let mut result = listen.handle_packet(Instant::now(), Ok((packet, self.address)));
-            if let ConnectionResult::RequestAccess(request) = result {
-                let key = request.stream_id.map(|id| id.to_string()).unwrap_or_default();
-                let admitted = if is_encrypted {
-                    tracing::info!(peer = %self.address, "camera refused: SRT here takes no passphrase");
-                    Err(CoreRejectReason::Unsecure.into())
-                } else {
-                    registry.admit(&key, Protocol::Srt, self.address).map_err(reject_reason)
-                };
-                let response = match admitted {
-                    Ok(admitted) => {
-                        writer = Some(admitted);
-                        AccessControlResponse::Accepted(None)
-                    }
-                    Err(reason) => AccessControlResponse::Rejected(reason),
-                };
-                result = listen.handle_access_control_response(Instant::now(), response);
+    /// The answer to a conclusion whose cookie is good, and the connection unless it is refused.
+    fn conclude(
+        &self,
+        mut conclusion: Bytes,
+        registry: &Arc<Registry>,
+    ) -> Option<(Vec<u8>, Option<Admitted>)> {
+        let (now, cookie) = (Instant::now(), wire::word(&conclusion, cookies::COOKIE)?);
+        let mut conclusion = Packet::parse(&mut conclusion, self.address.is_ipv6()).ok()?;
+        let is_encrypted = has_key_material(handshake(&mut conclusion)?);
+        let (recv_latency, local_sockid) =
+            (clock::duration(params().srt_latency), SocketId(self.id));
+        let settings = ConnInitSettings { recv_latency, local_sockid, ..Default::default() };
+        let mut listen = Listen::new(settings, true);
+
+        // The library must see an induction first, and then its own cookie, which anyone can guess.
+        let mut induction = conclusion.clone();
+        handshake(&mut induction)?.shake_type = ShakeType::Induction;
+        let ConnectionResult::SendPacket((mut answer, _)) =
+            listen.handle_packet(now, Ok((induction, self.address)))
+        else {
+            return None;
+        };
+        handshake(&mut conclusion)?.syn_cookie = handshake(&mut answer)?.syn_cookie;
+        let ConnectionResult::RequestAccess(request) =
+            listen.handle_packet(now, Ok((conclusion, self.address)))
+        else {
+            return None;
+        };
+
+        let key = request.stream_id.map(|id| id.to_string()).unwrap_or_default();
+        let admitted = if is_encrypted {
+            tracing::info!(peer = %self.address, "camera refused: SRT here takes no passphrase");
+            Err(CoreRejectReason::Unsecure.into())
+        } else {
+            registry.admit(&key, Protocol::Srt, self.address).map_err(reject_reason)
+        };
+        let response = match admitted {
+            Ok(_) => AccessControlResponse::Accepted(None),
+            Err(reason) => AccessControlResponse::Rejected(reason),
+        };
+        let (mut answer, receiver) = match listen.handle_access_control_response(now, response) {
+            ConnectionResult::Reject(Some((answer, _)), _) => (answer, None),
+            ConnectionResult::Connected(Some((answer, _)), connection) => {
+                let (caller, settings) = (request.remote_socket_id.0, connection.settings);
+                let (first, latency) = (settings.init_seq_num, settings.recv_tsbpd_latency);
+                (answer, Some(Receiver::new(now, caller, first, latency)))
             }
-            match result {
-                ConnectionResult::SendPacket((packet, _)) => self.send(&packet).await,
-                ConnectionResult::Reject(Some((packet, _)), _) => {
-                    self.send(&packet).await;
-                    return None;
-                }
-                ConnectionResult::Connected(Some((packet, _)), connection) => {
-                    self.send(&packet).await;
-                    return Some((connection, writer?));
-                }
-                _ => {}
-            }
-        }
+            _ => return None,
+        };
+        handshake(&mut answer)?.syn_cookie = cookie as i32;
+        let mut bytes = Vec::new();
+        answer.serialize(&mut bytes);
+        Some((bytes, receiver.zip(admitted.ok())))
     }
 
-    async fn receive(&mut self, mut connection: DuplexConnection, writer: Writer) {
-        let settings = connection.settings();
-        let mut reorder = ReorderBuffer::new(settings.init_seq_num, settings.recv_tsbpd_latency);
-        let mut input = Input::Timer;
+    async fn receive(&mut self, answer: &[u8], mut receiver: Receiver, writer: Writer) {
         loop {
-            if let Input::Packet(Ok((Packet::Data(data), _))) = &input
-                && data.dest_sockid == connection.settings().local_sockid
-            {
-                reorder.push(Instant::now(), data.seq_number, data.payload.clone());
+            let due = receiver.tick(Instant::now());
+            while let Some(packet) = receiver.packet() {
+                self.send(&packet).await;
             }
-            while let Some(payload) = reorder.pop(Instant::now()) {
+            while let Some(payload) = receiver.payload(Instant::now()) {
                 writer.write(payload).await;
             }
-            input = match connection.handle_input(Instant::now(), input) {
-                // The library acknowledges and asks for retransmissions, but its data comes too late.
-                Action::ReleaseData(_) => Input::DataReleased,
-                Action::SendPacket((packet, _)) => {
-                    self.send(&packet).await;
-                    Input::PacketSent
+            if receiver.is_over() {
+                return;
+            }
+            // Packets go before the timer: while the decoder held us up, the caller was not silent.
+            tokio::select! {
+                biased;
+                _ = writer.closed() => {
+                    self.packets.close();
+                    while let Ok(packet) = self.packets.try_recv() {
+                        receiver.on_packet(Instant::now(), packet);
+                    }
+                    receiver.close(Instant::now());
                 }
-                Action::UpdateStatistics(_) => Input::StatisticsUpdated,
-                Action::WaitForData(wait) => tokio::select! {
-                    Some(packet) = self.next_packet() => Input::Packet(Ok((packet, self.address))),
-                    () = sleep(wait) => Input::Timer,
-                    _ = writer.closed() => break,
-                },
-                Action::Close => return,
-            };
-        }
-        let (dest_sockid, control_type) =
-            (connection.settings().remote_sockid, ControlTypes::Shutdown);
-        let timestamp = srt_protocol::packet::TimeStamp::MIN;
-        self.send(&Packet::Control(ControlPacket { timestamp, dest_sockid, control_type })).await;
-    }
-
-    async fn next_packet(&mut self) -> Option<Packet> {
-        loop {
-            if let Ok(packet) =
-                Packet::parse(&mut self.packets.recv().await?, self.address.is_ipv6())
-            {
-                return Some(packet);
+                Some(packet) = self.packets.recv() => {
+                    if wire::word(&packet, 0) == Some(wire::HANDSHAKE) {
+                        // The caller asks again, so the answer was lost.
+                        self.send(answer).await;
+                    }
+                    receiver.on_packet(Instant::now(), packet);
+                }
+                () = sleep_until(due.into()) => {}
             }
         }
     }
 
-    async fn send(&self, packet: &Packet) {
-        let mut bytes = Vec::new();
-        packet.serialize(&mut bytes);
+    async fn send(&self, packet: &[u8]) {
         // A failure is a lost packet.
-        let _ = self.socket.send_to(&bytes, self.address).await;
+        let _ = self.socket.send_to(packet, self.address).await;
     }
 }
 
-fn has_key_material(packet: &Packet) -> bool {
-    let Packet::Control(ControlPacket { control_type: ControlTypes::Handshake(handshake), .. }) =
-        packet
-    else {
-        return false;
-    };
+fn handshake(packet: &mut Packet) -> Option<&mut HandshakeControlInfo> {
+    match packet {
+        Packet::Control(ControlPacket { control_type: ControlTypes::Handshake(it), .. }) => {
+            Some(it)
+        }
+        _ => None,
+    }
+}
+
+fn has_key_material(handshake: &HandshakeControlInfo) -> bool {
     matches!(&handshake.info, HandshakeVsInfo::V5(info) if info.ext_km.is_some())
 }
 

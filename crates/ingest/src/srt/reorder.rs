@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use srt_protocol::packet::SeqNumber;
 
-/// The most packets that wait behind a gap: libsrt's default receive buffer.
-const MAX_WAITING: usize = 8192;
+/// The most packets that wait behind a gap: nearly 7 s at 100 Mbit/s.
+const MAX_WAITING: usize = 65_536;
 
 /// A reorder buffer.
 pub struct ReorderBuffer {
@@ -30,12 +30,49 @@ impl ReorderBuffer {
         Self { latency, next: first, passed: 0, waiting: BTreeMap::new() }
     }
 
-    /// Takes in a packet, unless it is a duplicate or too late.
-    pub fn push(&mut self, now: Instant, number: SeqNumber, payload: Bytes) {
-        if number >= self.next {
-            let place = self.passed + u64::from(number - self.next);
-            self.waiting.entry(place).or_insert((payload, now));
+    /// Takes in a packet, unless it is a duplicate or too late. Returns the first and the last
+    /// number of a gap that it is the first to show.
+    pub fn push(
+        &mut self,
+        now: Instant,
+        number: SeqNumber,
+        payload: Bytes,
+    ) -> Option<[SeqNumber; 2]> {
+        if number < self.next {
+            return None;
         }
+        let place = self.passed + u64::from(number - self.next);
+        let expected = self.waiting.last_key_value().map_or(self.passed, |(last, _)| last + 1);
+        self.waiting.entry(place).or_insert((payload, now));
+        self.gap(expected, place)
+    }
+
+    /// The first and the last number of each gap that has been known for at least `age`.
+    pub fn gaps(&self, now: Instant, age: Duration) -> impl Iterator<Item = [SeqNumber; 2]> {
+        let mut expected = self.passed;
+        self.waiting.iter().filter_map(move |(&place, &(_, arrived))| {
+            let gap = self.gap(std::mem::replace(&mut expected, place + 1), place);
+            gap.filter(|_| now >= arrived + age)
+        })
+    }
+
+    fn gap(&self, start: u64, end: u64) -> Option<[SeqNumber; 2]> {
+        (start < end).then(|| [start, end - 1].map(|it| self.next + (it - self.passed) as u32))
+    }
+
+    /// The first sequence number that has been neither passed on nor given up.
+    pub fn next(&self) -> SeqNumber {
+        self.next
+    }
+
+    /// How many more packets can wait.
+    pub fn room(&self) -> usize {
+        MAX_WAITING.saturating_sub(self.waiting.len())
+    }
+
+    /// Skips every gap from now on, since nothing more will come.
+    pub fn stop_waiting(&mut self) {
+        self.latency = Duration::ZERO;
     }
 
     /// The next payload, if nothing before it is still awaited.

@@ -1,0 +1,255 @@
+//! The listener on a real socket, and the receiver in virtual time.
+
+use std::io::Read;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use panorelay_node::keys::Keys;
+use panorelay_node::tls::{Identity, Trust};
+use panorelay_proto::access::Authority;
+use srt_protocol::packet::SeqNumber;
+
+use super::wire::{ACK, ACK_ACK, FLAG, HANDSHAKE, NAK, SHUTDOWN, packet, word};
+use super::*;
+use crate::{Config, Ports, StreamKey, Tiling};
+
+/// Only a test that fails waits this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+const FIRST: u32 = 1000;
+
+struct Listener {
+    address: SocketAddr,
+    registry: Arc<Registry>,
+    key: String,
+    runtime: Option<tokio::runtime::Runtime>,
+}
+
+impl Listener {
+    /// With one thread, and one place for a caller that has shown no key.
+    fn start() -> Self {
+        let keys = Arc::new(Keys::parse(&Keys::generate()).unwrap());
+        let expiry = Duration::from_secs(keys.calendar_s() + 3600);
+        let key = StreamKey::new("site".parse().unwrap(), false, expiry).sign(&*keys);
+        let config = Config {
+            listen: Ipv4Addr::LOCALHOST.into(),
+            ports: Ports { rtmp: 0, rtmps: 0, srt: 0, http: None },
+            identity: Identity::self_signed(),
+            keys,
+            is_revoked: Box::new(|_| false),
+            entries: Vec::new(),
+            trust: Trust::loopback(),
+            tiling: Tiling { cores: 1.0, max_width: 768, keep_size: true, fisheye_fov_deg: None },
+        };
+        let registry = Arc::new(Registry::new(config, |_, _| Ok(())));
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).enable_all().build().unwrap();
+        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let address = socket.local_addr().unwrap();
+        let socket = runtime.block_on(async { prepare(socket) }).unwrap();
+        runtime.spawn(listen(socket, registry.clone(), Room::new(1)));
+        Self { address, registry, key, runtime: Some(runtime) }
+    }
+
+    fn caller(&self) -> Caller {
+        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.connect(self.address).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        Caller { socket, key: self.key.clone() }
+    }
+
+    /// All that the newest connection passes on, until it ends.
+    fn stream(&self) -> Vec<u8> {
+        let connection = self.registry.next_connection(&"site".parse().unwrap(), PATIENCE);
+        let mut stream = Vec::new();
+        connection.unwrap().reader.read_to_end(&mut stream).unwrap();
+        stream
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        // A task that spins would never let the runtime end.
+        self.runtime.take().unwrap().shutdown_background();
+    }
+}
+
+struct Caller {
+    socket: std::net::UdpSocket,
+    key: String,
+}
+
+impl Caller {
+    fn send(&self, packet: &[u8]) {
+        self.socket.send(packet).unwrap();
+    }
+
+    fn next(&self, kind: u32) -> Vec<u8> {
+        let (mut buffer, began) = ([0; 1500], Instant::now());
+        while began.elapsed() < PATIENCE {
+            let len = self.socket.recv(&mut buffer).expect("the listener answers");
+            if word(&buffer, 0) == Some(kind) {
+                return buffer[..len].into();
+            }
+        }
+        panic!("the listener does not answer")
+    }
+
+    fn shake(id: u32, [version, flags, kind]: [u32; 3], cookie: u32) -> Vec<u8> {
+        let words = [HANDSHAKE, 0, 0, 0, version, flags, FIRST, 1500, 8192, kind, id, cookie];
+        packet(words.into_iter().chain([0; 4]))
+    }
+
+    fn induction(&self, id: u32) -> u32 {
+        self.send(&Self::shake(id, [4, 2, 1], 0));
+        word(&self.next(HANDSHAKE), 11).unwrap()
+    }
+
+    fn conclusion(&self, id: u32, cookie: u32) -> Vec<u8> {
+        let mut name = self.key.clone().into_bytes();
+        name.resize(name.len().next_multiple_of(4), 0);
+        let name: Vec<_> = name.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it)).collect();
+        let extensions = [1 << 16 | 3, 0x10501, 0x3F, 120 << 16 | 120, 5 << 16 | name.len() as u32];
+        [Self::shake(id, [5, 5, u32::MAX], cookie), packet(extensions), packet(name)].concat()
+    }
+
+    /// The listener's socket ID.
+    fn connect(&self, id: u32) -> u32 {
+        self.send(&self.conclusion(id, self.induction(id)));
+        let answer = self.next(HANDSHAKE);
+        assert_eq!([word(&answer, 3), word(&answer, 9)], [Some(id), Some(u32::MAX)]);
+        word(&answer, 10).unwrap()
+    }
+
+    /// Sends one packet of data, and hangs up once that is acknowledged.
+    fn say(&self, to: u32, text: &[u8; 4]) {
+        self.send(&data(FIRST, 0, to, u32::from_be_bytes(*text)));
+        while word(&self.next(ACK), 4) != Some(FIRST + 1) {}
+        self.send(&packet([SHUTDOWN, 0, 0, to, 0]));
+    }
+}
+
+fn data(number: u32, timestamp: u32, to: u32, payload: u32) -> Vec<u8> {
+    packet([number, 0xC000_0001, timestamp, to, payload])
+}
+
+#[test]
+fn packets_that_only_a_sender_should_get_cost_nothing() {
+    let listener = Listener::start();
+    let caller = listener.caller();
+    let to = caller.connect(7);
+    // As a NAK, that is 180 ranges of 2^32 packets.
+    for kind in [3, 2, 4, 7, 8, 0x7FFF] {
+        let ranges = [[FLAG | 1000, 999]; 180].into_iter().flatten();
+        caller.send(&packet([FLAG | kind << 16, 0, 0, to].into_iter().chain(ranges)));
+    }
+    caller.say(to, b"here");
+    assert_eq!(listener.stream(), b"here");
+}
+
+#[test]
+fn a_conclusion_is_answered_again_and_a_new_one_from_that_port_wins() {
+    let listener = Listener::start();
+    let caller = listener.caller();
+    let conclusion = caller.conclusion(7, caller.induction(7));
+    let answers = [(); 2].map(|()| {
+        caller.send(&conclusion);
+        caller.next(HANDSHAKE)
+    });
+    assert_eq!(answers[0], answers[1]);
+    assert_eq!(listener.registry.status().connections["srt"], 1);
+    caller.say(caller.connect(8), b"anew");
+    assert_eq!(listener.stream(), b"anew");
+}
+
+#[test]
+fn strangers_who_read_no_answer_take_no_place() {
+    let listener = Listener::start();
+    let caller = listener.caller();
+    let cookie = caller.induction(7);
+    for _ in 0..8 {
+        let stranger = listener.caller();
+        stranger.send(&[0x80, 0]);
+        stranger.send(&Caller::shake(7, [4, 2, 1], 0));
+        stranger.send(&stranger.conclusion(7, cookie));
+    }
+    caller.say(caller.connect(7), b"here");
+    assert_eq!(listener.stream(), b"here");
+    assert_eq!(listener.registry.status().connections["srt"], 1);
+}
+
+/// Sends `per_ms` packets each millisecond over a link of 20 ms each way, on which the `nth` packet is
+/// lost if `is_lost(nth, its age in ms)`.
+/// Sequence numbers and timestamps both wrap in the first second.
+/// Returns how many payloads came out, which must be in order.
+fn transfer(
+    packets: u32,
+    per_ms: u32,
+    latency: Duration,
+    is_lost: impl Fn(u32, u32) -> bool,
+) -> u32 {
+    let (start, first) = (Instant::now(), FLAG - 500);
+    let mut receiver = Receiver::new(start, 7, SeqNumber::new_truncate(first), latency);
+    let (mut link, mut passed) = (std::collections::VecDeque::new(), 0);
+    for ms in 0..packets / per_ms + 4500 {
+        let now = start + Duration::from_millis(ms.into());
+        let mut wanted: Vec<_> = (ms * per_ms..packets.min((ms + 1) * per_ms)).collect();
+        receiver.tick(now);
+        while let Some(answer) = receiver.packet() {
+            let mut numbers = (4..).map_while(|nth| word(&answer, nth));
+            match word(&answer, 0).unwrap() {
+                ACK => {
+                    assert!(word(&answer, 7) >= Some(8192), "the sender is held back");
+                    link.push_back((
+                        ms + 40,
+                        packet([ACK_ACK, word(&answer, 1).unwrap(), 0, 1, 0]),
+                    ));
+                }
+                NAK => {
+                    while let Some(from) = numbers.next() {
+                        let to = if from >= FLAG { numbers.next().unwrap() } else { from };
+                        let [from, to] = [from, to].map(|it| it.wrapping_sub(first) % FLAG);
+                        wanted.extend(from..=to);
+                    }
+                }
+                _ => {}
+            }
+        }
+        for nth in wanted {
+            if !is_lost(nth, ms - nth / per_ms) {
+                let timestamp = (nth / per_ms * 1000).wrapping_sub(300_000);
+                link.push_back((ms + 40, data((first + nth) % FLAG, timestamp, 1, nth)));
+            }
+        }
+        while let Some((_, packet)) = link.pop_front_if(|(due, _)| *due <= ms) {
+            receiver.on_packet(now, packet.into());
+        }
+        while let Some(payload) = receiver.payload(now) {
+            assert_eq!(word(&payload, 0), Some(passed));
+            passed += 1;
+        }
+    }
+    passed
+}
+
+#[test]
+fn a_long_latency_at_a_high_bitrate_loses_nothing() {
+    // At 40 Mbit/s, the repair of one packet takes 3 s.
+    let losses = |nth, age_ms| nth == 100 && age_ms < 3000;
+    assert_eq!(transfer(24_000, 4, Duration::from_secs(4), losses), 24_000);
+}
+
+#[test]
+fn losses_are_repaired_while_timestamps_and_sequence_numbers_wrap() {
+    let losses = |nth, age_ms| nth % 50 < 3 && age_ms < 100;
+    assert_eq!(transfer(2000, 1, Duration::from_millis(500), losses), 2000);
+}
+
+#[test]
+fn what_waits_behind_a_gap_is_passed_on_when_the_connection_ends() {
+    let now = Instant::now();
+    let mut receiver = Receiver::new(now, 7, SeqNumber::new_truncate(FIRST), PATIENCE);
+    receiver.on_packet(now, data(FIRST + 1, 0, 1, 9).into());
+    assert_eq!(receiver.payload(now), None);
+    receiver.close(now);
+    assert_eq!(receiver.payload(now).unwrap(), packet([9]));
+}
