@@ -16,6 +16,12 @@ use panorelay_proto::unit::Frame;
 use super::interface::{Coded, Encoder, Layers, MAX_QP, gather, mse_of};
 use crate::{Error, Picture, Size};
 
+// Built without that header, OpenH264 writes past its buffer on a noisy picture.
+const _: () = assert!(
+    matches!(option_env!("HOST_CXXFLAGS"), Some(flags) if matches!(flags.as_bytes(), b"-include openh264_buffers.h")),
+    "build from the project's folder, so that cargo reads .cargo/config.toml"
+);
+
 /// BT.709, as H.264 numbers primaries, transfer curves and matrices.
 const BT709: u8 = 1;
 

@@ -114,3 +114,37 @@ impl Decoder {
         picture.ok_or(Error::Codec("a unit held no picture".into()))
     }
 }
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// Samples that are black or white at random, which no picture is dearer than.
+    pub fn noise(size: Size, seed: u64) -> Picture {
+        let (mut picture, mut state) = (Picture::new(size), seed);
+        picture.bytes_mut().fill_with(|| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (state >> 63) as u8 * 255
+        });
+        picture
+    }
+
+    #[test]
+    fn noise_at_the_finest_quantiser_is_encoded_and_decoded() {
+        for codec in [Codec::H264, Codec::Av1] {
+            for size in
+                [(32, 16), (130, 66), (640, 480)].map(|(width, height)| Size { width, height })
+            {
+                let mut encoder = codec.encoder(size, 30.0, Layers(3)).unwrap();
+                let mut decoder = Decoder::new(codec).unwrap();
+                for nth in 0..5 {
+                    let picture = noise(size, nth.into());
+                    let coded = encoder.encode(&picture, nth, 0.0).unwrap();
+                    assert!(coded.bytes.len() < 5 * picture.bytes().len());
+                    let psnr = decoder.decode(&coded.bytes).unwrap().psnr(&picture);
+                    assert!(psnr > 30.0, "{codec} at {size}: {psnr} dB");
+                }
+            }
+        }
+    }
+}

@@ -1,6 +1,7 @@
 //! A track's encoder behind a queue, so that each track runs on without waiting for the others.
 
 use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -83,7 +84,11 @@ impl Worker {
 
     fn drain(&self) {
         while let Some(Job { raw, order, done }) = self.next_job() {
-            let result = self.state.lock().expect("no job panics").encode(&raw, order);
+            // A panic on the pool would end the process, with all its other calls.
+            let result = catch_unwind(AssertUnwindSafe(|| {
+                self.state.lock().map_err(|_| broken())?.encode(&raw, order)
+            }));
+            let result = result.unwrap_or_else(|_| Err(broken()));
             // Once the frame is finished its pictures are used again, if nobody holds them.
             drop(raw);
             // Nobody listens if the take has been abandoned.
@@ -99,6 +104,10 @@ impl Worker {
         }
         job
     }
+}
+
+fn broken() -> Error {
+    Error::Codec("an encoder has panicked".into())
 }
 
 impl State {
