@@ -27,6 +27,17 @@ impl Stop {
         Ok(Self(asked))
     }
 
+    /// When a signal comes, cleans up and ends the process, on a thread of its own.
+    pub fn exit_after(self, clean_up: impl FnOnce() + Send + 'static) {
+        std::thread::spawn(move || {
+            while !self.is_asked() {
+                std::thread::sleep(ASK_EVERY);
+            }
+            clean_up();
+            std::process::exit(INTERRUPTED);
+        });
+    }
+
     /// Whether a signal has come.
     pub fn is_asked(&self) -> bool {
         self.0.load(Ordering::Relaxed)

@@ -5,12 +5,13 @@ use std::process::Command;
 use std::time::Duration;
 
 use panorelay_media::{
-    Advance, Export, Exported, Format, Input, Picture, Settings, Size, Source, SphereEncoder,
+    Advance, Codec, Cut, Export, Exported, Format, Input, Picture, Settings, Size, Source,
+    SphereEncoder,
 };
 use panorelay_proto::recording::{Intake, Levels, RecordMode};
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Level, TakeId, Unit};
+use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
 use panorelay_proto::units::Time;
 
 const SIZE: Size = Size { width: 768, height: 384 };
@@ -197,4 +198,49 @@ fn an_input_that_fails_part_way_is_not_named_since_its_address_may_hold_a_passwo
         }
     };
     assert!(error.starts_with("ffmpeg failed") && !error.contains("password"), "{error}");
+}
+
+/// A take of small pictures that has only these frames, each of a brightness of its own.
+fn numbered(fps: f64, frames: impl IntoIterator<Item = Frame>) -> (Take, Vec<Vec<Unit>>) {
+    let format = Format { layout: ERP, width: 256, fps, top_rate: None };
+    let (take, size) = (format.take(TakeId(1), Codec::H264, false), Size { width: 64, height: 32 });
+    let mut encoder = Codec::H264.encoder(size, fps, Codec::H264.max_layers()).unwrap();
+    let unit = |(nth, frame): (usize, Frame)| {
+        let mut picture = Picture::new(size);
+        picture.bytes_mut().fill(128);
+        picture.bytes_mut()[..size.area()].fill(32 + 16 * (nth % 12) as u8);
+        let (id, coded) = (UnitId { track: Track::BASE, frame }, encoder.encode(&picture, 0, 10.0));
+        vec![Unit::seal(take.id, id, None, Time(0), coded.unwrap().bytes.into())]
+    };
+    let frames = frames.into_iter().enumerate().map(unit).collect();
+    (take, frames)
+}
+
+/// For how many frames of the file each picture of [`numbered`] is shown, with its brightness.
+fn runs(file: &Path) -> Vec<(usize, u8)> {
+    let pixels = ffmpeg("-i", file, "-vf scale=2:2 -f rawvideo -pix_fmt yuv420p -");
+    let shades: Vec<_> = pixels.chunks(6).map(|pixels| (pixels[0] - 24) / 16).collect();
+    shades.chunk_by(|a, b| a == b).map(|run| (run.len(), run[0])).collect()
+}
+
+#[test]
+fn no_frame_is_dropped_or_doubled_after_a_take_that_ends_between_two_frames() {
+    let dir = tempfile::tempdir().unwrap();
+    let mp4 = dir.path().join("out.mp4");
+    for (slow, count, fast) in [(24.0, 2, 30.0), (20.0, 3, 30.0), (24.0, 6, 30.0), (30.0, 2, 120.5)]
+    {
+        export(&mp4, &[numbered(slow, 0..count), numbered(fast, 0..700)]);
+        let runs = runs(&mp4);
+        let expected: Vec<_> = (0..700).map(|nth| (1, (nth % 12) as u8)).collect();
+        assert_eq!(runs[count as usize..], expected, "from {slow} to {fast}");
+    }
+}
+
+#[test]
+fn a_frame_after_a_long_gap_keeps_its_place_and_only_a_gap_of_over_an_hour_is_cut() {
+    let dir = tempfile::tempdir().unwrap();
+    let mp4 = dir.path().join("out.mp4");
+    let exported = export(&mp4, &[numbered(10.0, [0, 1, 302, 303, 1_000_304])]);
+    assert_eq!(runs(&mp4), [(1, 0), (301, 1), (1, 2), (101, 3), (1, 4)]);
+    assert_eq!(exported.cuts, [Cut { at_s: 40.4, removed_s: 99_990.0 }]);
 }

@@ -5,7 +5,7 @@ use std::io::{BufReader, Seek};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use panorelay_media::{Export, Exported};
+use panorelay_media::{Cut, Export, Exported};
 use panorelay_node::recording::{Record, read_fetched};
 use panorelay_proto::take::Take;
 use panorelay_recorder::Account;
@@ -35,13 +35,15 @@ pub fn run(args: Args) -> Outcome {
     let mut fetched = fetch::scratch_beside(&out)?.into_file();
     let reading = fetch::fetch(&args.target, args.partial, &fetched, &out)?;
     fetched.rewind()?;
-    let Exported { size, fps, frames, missing, sound } = export(fetched, &reading.accounts, &out)?;
+    let Exported { size, fps, frames, missing, cuts, sound } =
+        export(fetched, &reading.accounts, &out)?;
     let (seconds, sound) = (frames as f64 / fps, if sound { "with" } else { "without" });
     println!("Wrote {}: {size}, {seconds:.1} s, {sound} sound", out.display());
     if missing > 0 {
-        eprintln!(
-            "WARNING: the picture stands still for {missing} frames that the recording lacks"
-        );
+        eprintln!("WARNING: the picture stands still where the recording lacks {missing} frames");
+    }
+    for Cut { at_s, removed_s } in cuts {
+        eprintln!("WARNING: {removed_s:.1} s of a gap are left out, at {at_s:.1} s in the file");
     }
     Ok(ExitCode::SUCCESS)
 }

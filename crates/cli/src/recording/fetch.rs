@@ -1,6 +1,6 @@
 //! `panorelay recording fetch`: a recording in one file, or a clear reason why not.
 
-use std::fs::{File, Permissions};
+use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -13,6 +13,7 @@ use tempfile::NamedTempFile;
 use super::read::{self, Reading};
 use super::target::Target;
 use crate::failure::{Outcome, bad_input};
+use crate::signals::Stop;
 
 /// Copy a recording into a file. It fails, and leaves no file, unless every saved frame is there
 #[derive(clap::Args)]
@@ -29,19 +30,29 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     let out = args.out.unwrap_or_else(|| format!("{}.panorec", args.target.call).into());
+    let stop = Stop::listen()?;
     let file = scratch_beside(&out)?;
+    let scratch = file.path().to_owned();
+    // A read may wait long for its next frame, so the signal is heeded beside it.
+    stop.exit_after(move || drop(fs::remove_file(scratch)));
     fetch(&args.target, args.partial, file.as_file(), &out)?;
     file.as_file().sync_all().with_context(|| cannot_write(&out))?;
     file.persist(&out).with_context(|| cannot_write(&out))?;
+    let synced = File::open(folder_of(&out)).and_then(|folder| folder.sync_all());
+    synced.with_context(|| cannot_write(&out))?;
     println!("Wrote {}", out.display());
     Ok(ExitCode::SUCCESS)
 }
 
 /// A file in the same folder as `out`, which goes when it is dropped.
 pub fn scratch_beside(out: &Path) -> anyhow::Result<NamedTempFile> {
+    // Renaming would put a file in the place of a pipe, a link or a device, and not write to it.
+    if out.symlink_metadata().is_ok_and(|it| !it.is_file()) {
+        return Err(bad_input(format!("{}: it is not a plain file", cannot_write(out))));
+    }
     tempfile::Builder::new()
         .permissions(Permissions::from_mode(0o666))
-        .tempfile_in(out.parent().unwrap_or(Path::new(".")))
+        .tempfile_in(folder_of(out))
         .map_err(|error| bad_input(format!("{}: {}", cannot_write(out), error.kind())))
 }
 
@@ -57,6 +68,10 @@ pub fn fetch(target: &Target, partial: bool, file: &File, out: &Path) -> anyhow:
         reading.ensure_whole(" (--partial keeps the rest)")?;
     }
     Ok(reading)
+}
+
+fn folder_of(file: &Path) -> &Path {
+    file.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 fn cannot_write(out: &Path) -> String {

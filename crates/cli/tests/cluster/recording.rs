@@ -1,5 +1,7 @@
 //! Saved is saved, with real processes and real disks, as an operator would see it.
 
+mod files;
+
 use std::fs::{self, File};
 use std::io::BufReader;
 use std::os::unix::fs::FileExt;

@@ -24,11 +24,23 @@ use crate::{Codec, Decoder, Error, Picture, Size, sound};
 const QUALITY: [&str; 6] = ["-c:v", "libx264", "-preset", "veryfast", "-crf", "17"];
 const BT709: [&str; 6] =
     ["-colorspace", "bt709", "-color_primaries", "bt709", "-color_trc", "bt709"];
-/// A longer gap in a take is cut short, so that an hour's outage is not an hour of one picture.
-const MAX_GAP_S: f64 = 10.0;
+/// The picture stands still through gaps for up to this long in all. A camera chooses its frames'
+/// numbers, so without a limit two frames could make an export that never ends.
+const MAX_STILL_S: f64 = 3600.0;
+/// A gap that does not fit into that is cut to this.
+const CUT_GAP_S: f64 = 10.0;
+
+/// A gap in a take that is shorter in the file than it was.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Cut {
+    /// Where in the file the picture goes on, in seconds.
+    pub at_s: f64,
+    /// How much earlier all that follows comes for it.
+    pub removed_s: f64,
+}
 
 /// What an export wrote.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Exported {
     /// The picture's size.
     pub size: Size,
@@ -38,6 +50,8 @@ pub struct Exported {
     pub frames: u64,
     /// How many frames the recording lacks between those that it has. The one before stands in.
     pub missing: u64,
+    /// The gaps that were cut short.
+    pub cuts: Vec<Cut>,
     /// Whether it has sound: the camera's, or anyone's voice.
     pub sound: bool,
 }
@@ -47,8 +61,16 @@ struct Part {
     fps: f64,
     stitcher: Stitcher,
     sound: SoundDecoder,
-    /// The last frame shown, and the time in the file at which the take's frame 0 would be.
-    shown: Option<(Frame, f64)>,
+    /// The last frame shown, and what its place was counted from.
+    shown: Option<(Frame, Anchor)>,
+}
+
+/// A frame of a take that starts exactly with a frame of the file. Counting from one keeps a take
+/// at the file's own rate clear of ties in rounding.
+#[derive(Clone, Copy)]
+struct Anchor {
+    frame: Frame,
+    place: u64,
 }
 
 /// An MP4 being written. Nothing appears under its name until it is whole.
@@ -59,8 +81,8 @@ pub struct Export {
     scratch: TempDir,
     picture: Picture,
     part: Option<Part>,
-    /// How much of the file's time is accounted for, in seconds.
-    length_s: f64,
+    /// For how long the picture has stood still through gaps.
+    still_s: f64,
     written: Exported,
 }
 
@@ -107,6 +129,8 @@ impl Export {
         command.args(BT709);
         command.args(["-f", "rawvideo", "-pix_fmt", "yuv420p", "-s", &size.to_string()]);
         command.args(["-framerate", &fps.to_string(), "-i", "pipe:0"]).args(QUALITY).args(BT709);
+        // Left to itself, ffmpeg rounds an unusual rate, and drops frames to fit it.
+        command.args(["-r", &fps.to_string()]);
         Ok(Self {
             path: path.into(),
             ffmpeg: Ffmpeg::spawn(
@@ -116,8 +140,8 @@ impl Export {
             scratch,
             picture: Picture::new(size),
             part: None,
-            length_s: 0.0,
-            written: Exported { size, fps, frames: 0, missing: 0, sound: false },
+            still_s: 0.0,
+            written: Exported { size, fps, frames: 0, missing: 0, cuts: Vec::new(), sound: false },
         })
     }
 
@@ -138,27 +162,35 @@ impl Export {
         if !part.stitcher.stitch(&units, &mut picture)? {
             return Ok(());
         }
-        let into_take_s = f64::from(frame) / fps;
-        let origin_s = match part.shown {
-            None => self.length_s - into_take_s,
-            Some((last, origin_s)) => {
-                self.written.missing += u64::from(frame.saturating_sub(last + 1));
-                origin_s.min(self.length_s + MAX_GAP_S - into_take_s)
+        let (written, file_fps) = (self.written.frames, self.written.fps);
+        let mut anchor = Anchor { frame, place: written };
+        if let Some((last, earlier)) = part.shown.filter(|&(last, _)| frame > last) {
+            let missing = frame - last - 1;
+            self.written.missing += u64::from(missing);
+            let gap_s = f64::from(missing) / fps;
+            if gap_s <= CUT_GAP_S || self.still_s + gap_s <= MAX_STILL_S {
+                (anchor, self.still_s) = (earlier, self.still_s + gap_s);
+            } else {
+                anchor.place += (CUT_GAP_S * file_fps) as u64;
+                let at_s = anchor.place as f64 / file_fps;
+                self.written.cuts.push(Cut { at_s, removed_s: gap_s - CUT_GAP_S });
             }
-        };
-        part.shown = Some((frame, origin_s));
-        if let Some(unit) = units.iter().find(|unit| unit.header.track == Track::SOUND) {
-            part.sound.write(&unit.bytes, origin_s, into_take_s, &self.sound)?;
         }
-        self.show_until(origin_s + into_take_s)?;
+        part.shown = Some((frame, anchor));
+        if let Some(unit) = units.iter().find(|unit| unit.header.track == Track::SOUND) {
+            let origin_s = anchor.place as f64 / file_fps - f64::from(anchor.frame) / fps;
+            part.sound.write(&unit.bytes, origin_s, f64::from(frame) / fps, &self.sound)?;
+        }
+        let since = f64::from(frame - anchor.frame);
+        let place = |frames: f64| anchor.place + (frames * (file_fps / fps)).round() as u64;
+        self.show_until(place(since))?;
         self.picture = picture;
-        self.show_until(origin_s + into_take_s + 1.0 / fps)
+        self.show_until(place(since + 1.0).max(self.written.frames + 1))
     }
 
-    /// Repeats the present picture up to a time in the file.
-    fn show_until(&mut self, time_s: f64) -> Result<(), Error> {
-        self.length_s = time_s;
-        while (self.written.frames as f64 + 0.5) / self.written.fps < time_s {
+    /// Repeats the present picture until the file has so many frames.
+    fn show_until(&mut self, frames: u64) -> Result<(), Error> {
+        while self.written.frames < frames {
             if let Err(error) = self.ffmpeg.stdin().expect("piped").write_all(self.picture.bytes())
             {
                 return self.ffmpeg.wait().and(Err(error.into()));
@@ -168,7 +200,7 @@ impl Export {
         Ok(())
     }
 
-    /// Joins picture and sound, and gives the file its name.
+    /// Joins picture and sound, and gives the file its name. It is then on disk.
     pub fn finish(mut self) -> Result<Exported, Error> {
         if self.written.frames == 0 {
             return Err(Error::NothingSaved);
@@ -178,7 +210,7 @@ impl Export {
         let mut whole = scratch.join("picture.mp4");
         self.written.sound = self.sound.metadata()?.len() > 0;
         if self.written.sound {
-            self.sound.set_len(sound::raw_offset(self.length_s))?;
+            self.sound.set_len(sound::raw_offset(self.written.frames as f64 / self.written.fps))?;
             let mut command = Ffmpeg::command();
             command.arg("-i").arg(&whole).args(["-f", "f32le", "-ar", "48000", "-ac", "2", "-i"]);
             command.arg(scratch.join("sound.raw")).args(["-c:v", "copy", "-c:a", "aac"]);
@@ -186,7 +218,9 @@ impl Export {
             Ffmpeg::spawn(command.arg(&whole))?.wait()?;
         }
         spherical::mark(&mut File::options().read(true).write(true).open(&whole)?)?;
-        std::fs::rename(whole, self.path)?;
+        File::open(&whole)?.sync_all()?;
+        std::fs::rename(whole, &self.path)?;
+        File::open(scratch.join(".."))?.sync_all()?;
         Ok(self.written)
     }
 }
