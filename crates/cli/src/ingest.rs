@@ -9,14 +9,14 @@ use std::time::Instant;
 
 use panorelay_ingest::{Config, Ingest, Ports, Tiling};
 use panorelay_node::clock;
-use panorelay_node::keys::Keys;
+use panorelay_node::keys::{Keys, READ_EVERY};
 use panorelay_node::tls::{Fingerprint, Identity};
 use panorelay_proto::units::TimeDelta;
 
 use crate::failure::{Outcome, bad_input};
+use crate::logging;
 use crate::options::{self, Roots};
 use crate::signals::{ASK_EVERY, Stop};
-use crate::{logging, relay};
 
 /// Take RTMP, RTMPS and SRT from cameras, and publish each stream as a call. SIGTERM drains it
 #[derive(clap::Args)]
@@ -109,12 +109,13 @@ pub fn run(args: Args) -> Outcome {
     let stop = Stop::listen()?;
     panorelay_media::Export::check().map_err(bad_input)?;
     let keys = Arc::new(Keys::load(&args.keys).map_err(bad_input)?);
+    keys.follow(args.keys.clone());
     let identity = args.identity()?.unwrap_or_else(Identity::self_signed);
     let ingest = Ingest::start(Config {
         listen: args.listen,
         ports: args.cameras.ports(Some(args.http_port)),
         identity: identity.clone(),
-        keys: keys.clone(),
+        keys,
         is_revoked: Box::new(|_| false),
         entries: args.relay.clone(),
         trust: args.roots.trust_for(&args.relay, &args.pin)?,
@@ -125,12 +126,9 @@ pub fn run(args: Args) -> Outcome {
     let mut read = Instant::now();
     while !stop.is_asked() {
         thread::sleep(ASK_EVERY);
-        if read.elapsed() > relay::READ_SECRETS_EVERY {
+        if read.elapsed() > READ_EVERY {
             read = Instant::now();
             // While a file is unreadable or invalid, its last good contents stay in use.
-            if Keys::load(&args.keys).is_ok_and(|latest| keys.replace(latest)) {
-                tracing::info!("keys reloaded");
-            }
             if let Ok(Some(latest)) = args.identity() {
                 identity.replace(&latest);
             }

@@ -2,8 +2,12 @@
 
 use clap::ValueEnum;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::filter_fn;
+use tracing_subscriber::prelude::*;
 
 const USUAL: &str = "panorelay=info";
+/// Libraries that log what peers send, with its tokens and stream keys. No filter lets them through.
+const INDISCREET: [&str; 4] = ["tungstenite", "tokio_tungstenite", "srt_protocol", "rtmp_rs"];
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Format {
@@ -41,9 +45,15 @@ impl Args {
             .with_env_filter(EnvFilter::new(&self.log))
             .with_target(false)
             .with_writer(std::io::stderr);
+        let is_discreet = |event: &tracing::Metadata<'_>| {
+            !INDISCREET.iter().any(|library| event.target().starts_with(library))
+        };
+        let discreet = filter_fn(is_discreet);
         match self.log_format {
-            Format::Text => logs.with_ansi(console::colors_enabled_stderr()).init(),
-            Format::Json => logs.json().flatten_event(true).init(),
+            Format::Text => {
+                logs.with_ansi(console::colors_enabled_stderr()).finish().with(discreet).init()
+            }
+            Format::Json => logs.json().flatten_event(true).finish().with(discreet).init(),
         }
     }
 }

@@ -6,9 +6,9 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::{PoisonError, RwLock, RwLockReadGuard};
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 use std::time::{Duration, SystemTime};
-use std::{fmt, fs};
+use std::{fmt, fs, thread};
 
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
@@ -17,12 +17,14 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::room::Role;
 use serde::{Deserialize, Serialize};
 
+pub use crate::key_file::REVOKED;
+use crate::key_file::{self, Line, MIN_KEY_BYTES};
+
 /// What a token names in place of a call, to be good for all of them.
 pub const EVERY_CALL: &str = "*";
-/// What starts a line of the key file that revokes a token.
-pub const REVOKED: &str = "revoked ";
-/// A key should be as long as the hash, says RFC 7518.
-const MIN_KEY_BYTES: usize = 32;
+/// How often the file is polled. Unlike a signal, polling also works where files are swapped under
+/// a container.
+pub const READ_EVERY: Duration = Duration::from_secs(1);
 /// A bad token costs a shard one hash for each.
 const MAX_KEYS: usize = 8;
 /// A relay's token is used at once, but relays' clocks may differ by minutes.
@@ -46,6 +48,11 @@ struct KeyFile {
 /// A token without its signature. Unlike that, it cannot be spelt in another way that is valid.
 fn signed_part(token: &str) -> &str {
     token.rsplit_once('.').map_or(token, |(signed, _)| signed)
+}
+
+/// The one call that a token claims to be for, if it is not for all. Nothing is verified.
+pub(crate) fn claimed_call(token: &str) -> Option<CallName> {
+    jsonwebtoken::dangerous::insecure_decode::<Claims>(token).ok()?.claims.call.parse().ok()
 }
 
 #[derive(PartialEq)]
@@ -111,12 +118,10 @@ impl Keys {
         let lines = (1..).zip(text.lines().map(str::trim));
         let (mut keys, mut revoked) = (Vec::new(), BTreeSet::new());
         for (number, line) in lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#')) {
-            if let Some(token) = line.strip_prefix(REVOKED) {
-                revoked.insert(signed_part(token.trim()).to_owned());
+            let read = key_file::read_line(line).map_err(|why| format!("line {number} {why}"))?;
+            if let Line::Revoked(token) = read {
+                revoked.insert(signed_part(token).to_owned());
                 continue;
-            }
-            if line.len() < MIN_KEY_BYTES {
-                return Err(format!("line {number} is shorter than {MIN_KEY_BYTES} characters"));
             }
             let peers = blake3::derive_key("panorelay 1 peer tokens", line.as_bytes());
             let tickets = blake3::derive_key("panorelay 1 tickets", line.as_bytes());
@@ -126,6 +131,31 @@ impl Keys {
             1..=MAX_KEYS => Ok(Self(RwLock::new(KeyFile { keys, revoked }))),
             _ => Err(format!("expected 1 to {MAX_KEYS} keys, as `panorelay key` makes them")),
         }
+    }
+
+    /// Reads the file again on a thread of its own, for as long as the keys are in use. While it
+    /// is unreadable or invalid, its last good contents stay in use, and the log says so.
+    pub fn follow(self: &Arc<Self>, path: PathBuf) {
+        let (keys, mut said) = (Arc::downgrade(self), None);
+        thread::spawn(move || {
+            loop {
+                thread::sleep(READ_EVERY);
+                let Some(keys) = keys.upgrade() else { return };
+                let why = keys.reload(&path).err().map(|error| error.to_string());
+                if why.is_some() && why != said {
+                    tracing::error!(why, "a changed file is not used");
+                }
+                said = why;
+            }
+        });
+    }
+
+    /// Uses what the file now holds, if that is valid.
+    pub fn reload(&self, path: &Path) -> Result<(), KeysError> {
+        if self.replace(Self::load(path)?) {
+            tracing::info!("keys reloaded");
+        }
+        Ok(())
     }
 
     /// Uses other keys from now on. Returns whether they differ.
@@ -157,11 +187,18 @@ impl Keys {
         self.sign(&Claims { call, right, exp, viewer, jti: None }, signed_as)
     }
 
-    /// Another token with the same rights and expiry, to take the place of one that is revoked.
-    pub fn reissue(&self, token: &str) -> Result<String, String> {
-        let claims = self.decode(token, Right::Watch, false)?;
-        let jti = Some(format!("{:x}", fastrand::u64(..)));
-        Ok(self.sign(&Claims { jti, ..claims }, Right::Watch))
+    /// A token for a link, good until `expires_s`. It differs from every other, so it can take
+    /// the place of one that is revoked.
+    pub fn issue_link(&self, call: &CallName, right: Right, expires_s: u64) -> String {
+        let (call, jti) = (call.as_str().into(), Some(format!("{:x}", fastrand::u64(..))));
+        let exp = expires_s.into();
+        self.sign(&Claims { call, right: Rights::One(right), exp, viewer: None, jti }, right)
+    }
+
+    /// Whether a link's token is signed by a key and not revoked, though it may have expired.
+    pub fn stands_by(&self, token: &str) -> bool {
+        let is_revoked = self.file().revoked.contains(signed_part(token));
+        !is_revoked && self.decode(token, Right::Watch, false).is_ok()
     }
 
     fn sign(&self, claims: &Claims, signed_as: Right) -> String {
@@ -319,7 +356,8 @@ mod tests {
         let old = Keys::parse(KEY).unwrap().issue(Some(&hall()), &[Right::Speak], HOUR);
         let keys = Keys::parse(&format!("{KEY}\n{REVOKED}{old}")).unwrap();
         assert!(keys.check(&old, &hall(), Right::Watch).is_err_and(|why| why.contains("revoked")));
-        assert_eq!(keys.check(&keys.reissue(&old).unwrap(), &hall(), Right::Speak), Ok(()));
+        let new = keys.issue_link(&hall(), Right::Speak, keys.calendar_s() + HOUR.as_secs());
+        assert_eq!(keys.check(&new, &hall(), Right::Speak), Ok(()));
         // Those who are in, by their tickets, may go on speaking.
         assert_eq!(keys.role(&old), Role::Speaker);
     }

@@ -6,10 +6,12 @@
 pub mod clock;
 pub mod etcd;
 pub mod http;
+mod key_file;
 pub mod keys;
 pub mod local;
 pub mod origin;
 mod packet;
+pub mod private;
 pub mod recording;
 pub mod relay;
 pub mod runner;

@@ -1,8 +1,8 @@
 //! The HTTP API behind the owner's page. `docs/guide/serving.md` describes it.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{Path, Request, State};
@@ -14,7 +14,6 @@ use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use panorelay_ingest::{CallState, Ports, StreamKey};
 use panorelay_node::http::{OPEN_METRICS, bearer};
-use panorelay_node::keys::REVOKED;
 use panorelay_proto::access::{Authority, Right};
 use panorelay_proto::call::CallName;
 use qrcode::render::svg;
@@ -25,7 +24,6 @@ use tokio::task::block_in_place;
 use tower_http::services::ServeDir;
 
 use crate::calls::Call;
-use crate::data;
 use crate::exports::Export;
 use crate::recordings::Recording;
 use crate::site::{OWNER_RIGHTS, Site};
@@ -73,6 +71,9 @@ impl Default for NewCall {
 
 pub fn routes(site: Arc<Site>) -> Router {
     let downloads = ServeDir::new(site.exports.folder()).append_index_html_on_directories(false);
+    let downloads = Router::new()
+        .fallback_service(downloads)
+        .layer(middleware::from_fn_with_state(site.clone(), refuse_deleted));
     Router::new()
         .route("/api/calls", get(list_calls).post(create_call))
         .route("/api/calls/{name}", get(show_call).delete(delete_call))
@@ -97,6 +98,16 @@ async fn require_owner(site: Shared, request: Request, next: Next) -> Answer<Res
     for right in OWNER_RIGHTS {
         site.keys.verify(bearer(request.headers()), None, right).map_err(unauthorized)?;
     }
+    Ok(next.run(request).await)
+}
+
+/// `recording delete` does not tell the server, so each download asks the relays first.
+async fn refuse_deleted(site: Shared, request: Request, next: Next) -> Answer<Response> {
+    let secret = request.uri().path().split('/').nth(1).unwrap_or_default();
+    if secret.is_empty() || !secret.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+        return Err(Failure(StatusCode::NOT_FOUND, "there is no such file".into()));
+    }
+    block_in_place(|| site.exports.remove_deleted(Some(secret)))?;
     Ok(next.run(request).await)
 }
 
@@ -138,6 +149,7 @@ async fn create_call(
         expires_s: created_s + life.as_secs(),
         viewer_token: site.keys.issue(Some(name), &[Right::Speak], life),
         guide_token: site.keys.issue(Some(name), &[Right::Guide], life),
+        former_tokens: Vec::new(),
         deleted: false,
     };
     let (name, call) = block_in_place(|| site.calls.add(title, make))?;
@@ -148,28 +160,31 @@ async fn show_call(site: Shared, Path(name): Path<CallName>) -> Answer {
     Ok(Json(describe_with_codes(&site, &name, &find_call(&site, &name)?)))
 }
 
-/// A call, for whoever has its stream key.
+/// The call whose guide's token a request bears. A stream key will not do: RTMP sends it in the clear.
+fn guided_call(site: &Site, headers: &HeaderMap) -> Answer<Path<CallName>> {
+    let token = bearer(headers);
+    // Signatures are left to `verify`, which compares them in constant time.
+    let claims = |token: &str| token.rsplit_once('.').map(|(claims, _)| claims.to_owned());
+    let guided =
+        site.calls.list().into_iter().find(|it| claims(&it.1.guide_token) == claims(token));
+    let (name, _) = guided.ok_or(unauthorized("that is not the token of a guide's link"))?;
+    site.keys.verify(token, Some(&name), Right::Guide).map_err(unauthorized)?;
+    Ok(Path(name))
+}
+
 async fn show_to_guide(site: Shared, headers: HeaderMap) -> Answer {
-    let key = StreamKey::verify(bearer(&headers), &*site.keys).map_err(unauthorized)?;
-    show_call(site, Path(key.call)).await
+    show_call(site.clone(), guided_call(&site, &headers)?).await
 }
 
 /// Revokes the viewers' link and makes another. Relays read the revocation within a second.
 async fn replace_link(site: Shared, Path(name): Path<CallName>) -> Answer {
     find_call(&site, &name)?;
-    let replace = |old: &str| {
-        let keys = fs::read_to_string(&site.keys_file)?;
-        data::replace(&site.keys_file, &format!("{}\n{REVOKED}{old}\n", keys.trim_end()))?;
-        site.keys.reissue(old).map_err(io::Error::other)
-    };
-    block_in_place(|| site.calls.replace_viewer_token(&name, replace))?;
+    block_in_place(|| site.links.replace(&name))?;
     show_call(site, Path(name)).await
 }
 
-/// Replaces the viewers' link, for whoever has the call's stream key.
 async fn replace_link_for_guide(site: Shared, headers: HeaderMap) -> Answer {
-    let key = StreamKey::verify(bearer(&headers), &*site.keys).map_err(unauthorized)?;
-    replace_link(site, Path(key.call)).await
+    replace_link(site.clone(), guided_call(&site, &headers)?).await
 }
 
 async fn end_call(site: Shared, Path(name): Path<CallName>) -> Answer<StatusCode> {
@@ -180,8 +195,11 @@ async fn end_call(site: Shared, Path(name): Path<CallName>) -> Answer<StatusCode
 
 async fn delete_call(site: Shared, Path(name): Path<CallName>) -> Answer<StatusCode> {
     find_call(&site, &name)?;
-    block_in_place(|| site.calls.delete(&name))?;
-    site.ingest.end(&name);
+    let deleted = block_in_place(|| site.links.delete(&name));
+    if site.calls.get(&name).is_none() {
+        site.ingest.end(&name);
+    }
+    deleted?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -206,7 +224,7 @@ fn describe(site: &Site, name: &CallName, call: &Call) -> Value {
         "rtmps_url": format!("rtmps://{host}:{rtmps}/live"),
         "srt_url": format!("srt://{host}:{srt}?streamid={key}"),
         "viewer_link": format!("{origin}/?call={name}#token={}", call.viewer_token),
-        "guide_link": format!("{origin}/guide#key={key}"),
+        "guide_link": format!("{origin}/guide#token={}", call.guide_token),
         "talk_link": format!("{origin}/?call={name}&guide&video=off#token={}", call.guide_token),
         "self_signed": site.is_self_signed,
         "camera": site.ingest.status().calls.get(name),
@@ -235,7 +253,7 @@ async fn list_recordings(site: Shared) -> Answer {
         described
     };
     let recordings: Vec<_> =
-        block_in_place(|| site.recordings.list())?.iter().map(describe).collect();
+        block_in_place(|| site.recordings().list())?.iter().map(describe).collect();
     Ok(Json(
         json!({ "recordings": recordings, "keep_s": site.keep_recordings.map(|it| it.as_secs()) }),
     ))
@@ -253,15 +271,16 @@ async fn delete_recording(
     Path((name, id)): Path<(CallName, u64)>,
 ) -> Answer<StatusCode> {
     let recording = find_ended(&site, &name, id, QUIET_TO_DELETE)?;
-    block_in_place(|| site.recordings.delete(&recording))?;
+    // A deletion that fails part way goes on by itself, and the recording is then no longer listed.
     site.exports.remove(&recording);
+    block_in_place(|| site.recordings().delete(&recording))?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// A recording that no camera is adding to, whether through this server's ingest or not. A take
 /// that has not ended must have been `quiet` for so long.
 fn find_ended(site: &Site, name: &CallName, id: u64, quiet: Duration) -> Answer<Recording> {
-    let all = block_in_place(|| site.recordings.list())?;
+    let all = block_in_place(|| site.recordings().list())?;
     let recording = all.into_iter().find(|it| (&it.call, it.id) == (name, id));
     let recording =
         recording.ok_or(Failure(StatusCode::NOT_FOUND, "there is no such recording".into()))?;

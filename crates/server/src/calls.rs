@@ -26,6 +26,9 @@ pub struct Call {
     /// What its links bear. They are kept so that the links stay the same.
     pub viewer_token: String,
     pub guide_token: String,
+    /// The tokens that they bore before. Any that the keys would accept gets revoked.
+    #[serde(default)]
+    pub former_tokens: Vec<String>,
     /// A deleted call keeps its name, so that its old key and link never open a new call.
     #[serde(default)]
     pub deleted: bool,
@@ -82,27 +85,14 @@ impl Calls {
         })
     }
 
-    /// Gives a call the viewers' token that `replace` makes of its present one. One such change
-    /// is made at a time.
-    pub fn replace_viewer_token(
-        &self,
-        name: &CallName,
-        replace: impl FnOnce(&str) -> io::Result<String>,
-    ) -> io::Result<()> {
-        self.change(|calls| {
-            if let Some(call) = calls.get_mut(name) {
-                call.viewer_token = replace(&call.viewer_token)?;
-            }
-            Ok(())
-        })?
+    /// Every call, deleted ones too.
+    pub fn all(&self) -> BTreeMap<CallName, Call> {
+        self.calls.lock().clone()
     }
 
-    pub fn delete(&self, name: &CallName) -> io::Result<()> {
-        self.change(|calls| {
-            if let Some(call) = calls.get_mut(name) {
-                call.deleted = true;
-            }
-        })
+    /// Changes a call, if there is one of that name.
+    pub fn update(&self, name: &CallName, update: impl FnOnce(&mut Call)) -> io::Result<()> {
+        self.change(|calls| calls.get_mut(name).map_or((), update))
     }
 
     /// Makes a change take effect once it is on disk, and not if it cannot be.

@@ -1,6 +1,6 @@
 //! MP4s for download, made one at a time by `panorelay recording export` at a low priority.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
@@ -16,8 +16,8 @@ use rustix::process::{Pid, setpriority_process};
 use serde::Serialize;
 use tokio::task::AbortHandle;
 
-use crate::recordings::{Recording, Recordings};
-use crate::relays;
+use crate::recordings::Recording;
+use crate::relays::{self, Cluster};
 
 /// How long an MP4 is kept, and so how long its link works.
 const KEEP: Duration = Duration::from_secs(86_400);
@@ -60,7 +60,7 @@ impl Drop for Job {
 pub struct Exports {
     program: PathBuf,
     folder: PathBuf,
-    cluster: Recordings,
+    cluster: Cluster,
     pin: Option<Fingerprint>,
     jobs: Mutex<BTreeMap<(CallName, u64), Job>>,
     turn: Arc<tokio::sync::Mutex<()>>,
@@ -71,7 +71,7 @@ impl Exports {
     pub fn new(
         program: PathBuf,
         folder: PathBuf,
-        cluster: Recordings,
+        cluster: Cluster,
         pin: Option<Fingerprint>,
     ) -> io::Result<Self> {
         let _ = fs::remove_dir_all(&folder);
@@ -105,10 +105,12 @@ impl Exports {
             (self.folder.join(&secret), format!("{origin}/download/{secret}/{name}"));
         fs::create_dir(&folder)?;
         let (file, state) = (folder.join(name), Arc::new(Mutex::new(Export::Working)));
-        let (command, turn, outcome) =
+        let (mut command, turn, outcome) =
             (self.command(recording, &file), self.turn.clone(), state.clone());
+        let cluster = self.cluster.clone();
         let task = tokio::spawn(async move {
             let _turn = turn.lock().await;
+            command.env("PANORELAY_TOKEN", cluster.recordings().token);
             let made = run(command).await.and_then(|()| fs::metadata(file));
             *outcome.lock() = match made {
                 Ok(file) => Export::Ready { url, bytes: file.len() },
@@ -127,6 +129,23 @@ impl Exports {
         self.jobs.lock().remove(&key(recording));
     }
 
+    /// Removes each export, or only the one with this `secret`, if any of its takes has been
+    /// deleted, by whatever means.
+    pub fn remove_deleted(&self, secret: Option<&str>) -> io::Result<()> {
+        let is_meant = |job: &Job| secret.is_none_or(|secret| job.folder.ends_with(secret));
+        let calls: BTreeSet<_> = (self.jobs.lock().iter())
+            .filter(|(_, job)| is_meant(job))
+            .map(|((call, _), _)| call.clone())
+            .collect();
+        for call in calls {
+            let deleted = self.cluster.recordings().deleted(&call)?;
+            self.jobs.lock().retain(|(of, _), job| {
+                *of != call || !job.takes.iter().any(|take| deleted.contains(take))
+            });
+        }
+        Ok(())
+    }
+
     pub fn remove_old(&self) {
         self.jobs.lock().retain(|_, job| job.began.elapsed() < KEEP);
     }
@@ -137,7 +156,6 @@ impl Exports {
         command.args(recording.takes.iter().map(|take| format!("--take={}", take.0)));
         command.args(self.cluster.entries.iter().map(|entry| format!("--relay={entry}")));
         command.args(self.pin.map(|pin| format!("--pin={pin}")));
-        command.env("PANORELAY_TOKEN", &self.cluster.token);
         command.into()
     }
 }

@@ -10,6 +10,7 @@ mod config;
 mod data;
 mod exports;
 mod front;
+mod links;
 mod origin;
 pub mod recordings;
 mod relays;
@@ -21,9 +22,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use panorelay_ingest::{Ingest, Ports, bind_tcp};
-use panorelay_node::keys::Keys;
+use panorelay_node::keys::{Keys, READ_EVERY};
 use panorelay_node::tls::{Identity, Trust, self_signed_pem};
-use panorelay_proto::access::Right;
 use tokio::runtime::Runtime;
 
 pub use self::acme::Acme;
@@ -31,8 +31,8 @@ use self::calls::Calls;
 pub use self::config::Config;
 use self::data::Folder;
 use self::exports::Exports;
-use self::recordings::Recordings;
-use self::relays::Relays;
+use self::links::Links;
+use self::relays::{Cluster, Relays};
 use self::site::{OWNER_RIGHTS, Site};
 
 /// How long the owner's link works. Every start prints a fresh one.
@@ -50,10 +50,14 @@ pub struct Server {
 impl Server {
     /// Gets a certificate if it needs one, and starts everything.
     pub fn start(config: Config) -> anyhow::Result<Self> {
+        panorelay_node::private::new_files();
         let folder = Folder::open(&config.data)?;
+        panorelay_node::private::folder(&folder.path("archive"));
         let keys_file = folder.create_once("keys", || Keys::generate() + "\n")?;
         let keys = Arc::new(Keys::load(&keys_file)?);
         let calls = Arc::new(Calls::load(folder.path("calls.json"))?);
+        let links = Links::new(keys_file, keys.clone(), calls.clone());
+        links.keep_true();
         let listener = bind_tcp(SocketAddr::new(config.listen, config.https_port))?;
         let https_port = listener.local_addr()?.port();
 
@@ -83,9 +87,8 @@ impl Server {
             trust: trust.clone(),
             tiling: config.tiling,
         })?;
-        let token = keys.issue(None, &[Right::Administer], OWNER_LINK_LIFE);
-        let recordings = Recordings { entries: relays.entries(), trust, token };
-        let exports = Exports::new(config.program, folder.path("exports"), recordings.clone(), pin);
+        let cluster = Cluster { entries: relays.entries(), trust, keys: keys.clone() };
+        let exports = Exports::new(config.program, folder.path("exports"), cluster.clone(), pin);
         let site = Arc::new(Site {
             host: match (&config.acme, config.address) {
                 (Some(acme), _) => acme.name.clone(),
@@ -95,10 +98,10 @@ impl Server {
             https_port,
             is_self_signed: config.acme.is_none(),
             keys,
-            keys_file,
+            links,
             calls,
             ingest,
-            recordings,
+            cluster,
             keep_recordings: config.keep_recordings,
             exports: exports.context("cannot make the folder for exports")?,
             _folder: folder,
@@ -107,6 +110,7 @@ impl Server {
         let upstreams = relays.upstreams(config.listen);
         runtime.spawn(front::serve(listener.try_into()?, identity, site.clone(), upstreams));
         runtime.spawn(clean_up(site.clone()));
+        runtime.spawn(follow_keys(site.clone()));
         Ok(Self { _runtime: runtime, site, relays })
     }
 
@@ -139,6 +143,14 @@ impl Server {
     }
 }
 
+/// Follows the key file, for ever.
+async fn follow_keys(site: Arc<Site>) {
+    loop {
+        tokio::time::sleep(READ_EVERY).await;
+        tokio::task::block_in_place(|| site.links.keep_true());
+    }
+}
+
 /// Deletes expired recordings and old exports, for ever.
 async fn clean_up(site: Arc<Site>) {
     let interval =
@@ -146,8 +158,10 @@ async fn clean_up(site: Arc<Site>) {
     loop {
         tokio::time::sleep(interval.max(Duration::from_secs(1))).await;
         site.exports.remove_old();
+        // The next turn tries again, and a download fails meanwhile.
+        let _ = tokio::task::block_in_place(|| site.exports.remove_deleted(None));
         let Some(keep) = site.keep_recordings else { continue };
-        match tokio::task::block_in_place(|| site.recordings.expire(keep)) {
+        match tokio::task::block_in_place(|| site.recordings().expire(keep)) {
             Ok(expired) => {
                 for recording in expired {
                     tracing::info!(call = %recording.call, id = recording.id, "recording expired");

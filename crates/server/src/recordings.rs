@@ -70,14 +70,27 @@ impl Recordings {
         Ok(recordings)
     }
 
-    /// Erases one for good.
-    pub fn delete(&self, recording: &Recording) -> io::Result<()> {
-        for &take in &recording.takes {
-            for finding in self.start(Some(recording.call.clone()), Some(take), Task::Delete)? {
-                finding?;
+    /// The takes of a call that have been deleted.
+    pub fn deleted(&self, call: &CallName) -> io::Result<Vec<TakeId>> {
+        let mut deleted = Vec::new();
+        for finding in self.start(Some(call.clone()), None, Task::List)? {
+            if let Finding::Listed(listing) = finding? {
+                let manifests = listing.takes.values().map(|copies| &copies.manifest);
+                deleted.extend(manifests.filter(|it| it.deleted).map(|it| it.take.id));
             }
         }
-        Ok(())
+        Ok(deleted)
+    }
+
+    /// Erases one for good. Every take is tried, since the rest would be listed under another id.
+    pub fn delete(&self, recording: &Recording) -> io::Result<()> {
+        let delete = |&take: &TakeId| {
+            let mut findings =
+                self.start(Some(recording.call.clone()), Some(take), Task::Delete)?;
+            findings.try_for_each(|finding| finding.map(drop))
+        };
+        let outcomes: Vec<_> = recording.takes.iter().map(delete).collect();
+        outcomes.into_iter().collect()
     }
 
     /// Erases those that ended longer than `keep` ago, and returns them.

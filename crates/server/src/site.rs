@@ -10,8 +10,10 @@ use panorelay_proto::access::Right;
 use crate::calls::Calls;
 use crate::data::Folder;
 use crate::exports::Exports;
+use crate::links::Links;
 use crate::origin::origin;
 use crate::recordings::Recordings;
+use crate::relays::Cluster;
 
 /// The owner's page hands out the rights to publish and to take part, so its token must have them.
 pub const OWNER_RIGHTS: [Right; 3] = [Right::Administer, Right::Publish, Right::Guide];
@@ -23,17 +25,21 @@ pub struct Site {
     pub https_port: u16,
     pub is_self_signed: bool,
     pub keys: Arc<Keys>,
-    /// Where relays read the keys, and the tokens that are revoked.
-    pub keys_file: std::path::PathBuf,
+    pub links: Links,
     pub calls: Arc<Calls>,
     pub ingest: Ingest,
-    pub recordings: Recordings,
+    pub cluster: Cluster,
     pub keep_recordings: Option<Duration>,
     pub exports: Exports,
     pub _folder: Folder,
 }
 
 impl Site {
+    /// The recordings, by a token of the present key.
+    pub fn recordings(&self) -> Recordings {
+        self.cluster.recordings()
+    }
+
     /// The start of every link.
     pub fn origin(&self) -> String {
         origin(&self.host, self.https_port)

@@ -1,6 +1,6 @@
 /**
  * The pages of `panorelay serve`: the owner's, `/owner#token=TOKEN`, and the guide's, which shows
- * one call to whoever has its stream key, `/guide#key=KEY`.
+ * one call to whoever has its guide's token, `/guide#token=TOKEN`.
  */
 
 import { Api, type Call, type Recording } from "./api";
@@ -39,7 +39,7 @@ function act(request: Promise<unknown>): void {
 
 /** Sets the guide's page up, and returns what refreshes it. */
 function showGuide(): () => Promise<void> {
-  const api = new Api(fragment.get("key") ?? "");
+  const api = new Api(fragment.get("token") ?? "");
   const list = new List<Call>(
     calls,
     (call) => call.name,
@@ -99,7 +99,7 @@ function replaceLink(api: Api, path: string): void {
 
 function cardOf(api: Api, call: Call, open: boolean): CallCard {
   const path = `calls/${call.name}`;
-  const question = `Delete "${call.title}"? Its key stops working. Its recordings stay.`;
+  const question = `Delete "${call.title}"? Its key and links stop working. Its recordings stay.`;
   const card = new CallCard(call, open, () => replaceLink(api, path), {
     loadCodes: () => act(api.request<Call>("GET", path).then((whole) => card.show(whole))),
     end: () => act(api.request("POST", `${path}/end`)),

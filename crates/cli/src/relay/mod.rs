@@ -21,7 +21,6 @@ use panorelay_recorder::{ArchiveMode, Redundancy};
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
 
-pub use self::secrets::READ_EVERY as READ_SECRETS_EVERY;
 use crate::failure::{Outcome, bad_input};
 use crate::signals::{ASK_EVERY, Stop};
 use crate::{logging, options};
@@ -215,7 +214,11 @@ impl Args {
 
 pub fn run(args: Args) -> Outcome {
     let stop = Stop::listen()?;
+    panorelay_node::private::new_files();
     let settings = args.settings()?;
+    if let Some(folder) = &args.recordings {
+        panorelay_node::private::folder(folder);
+    }
     args.secrets.follow(&settings);
     let relay = Relay::start(settings)?;
     let member = relay.control().member();

@@ -3,19 +3,14 @@
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::ensure;
-use panorelay_node::keys::Keys;
+use panorelay_node::keys::{Keys, READ_EVERY};
 use panorelay_node::relay::Settings;
 use panorelay_node::tls::Identity;
 
 use crate::failure::bad_input;
 use crate::options::Roots;
-
-/// How often the files are polled. Unlike a signal, polling also works where files are swapped
-/// under a container.
-pub const READ_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Access")]
@@ -87,10 +82,8 @@ impl Args {
     }
 
     fn reload_keys(&self, keys: Option<&Keys>) -> anyhow::Result<()> {
-        if let Some((keys, path)) = keys.zip(self.keys.as_ref())
-            && keys.replace(Keys::load(path)?)
-        {
-            tracing::info!("keys reloaded");
+        if let Some((keys, path)) = keys.zip(self.keys.as_ref()) {
+            keys.reload(path)?;
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! Tokens, keys and certificates, against running relays.
 
+mod tokens;
+
 use std::fs;
 use std::process::Command;
 use std::time::SystemTime;

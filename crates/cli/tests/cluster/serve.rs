@@ -1,5 +1,7 @@
 //! `panorelay serve` and its API, with curl as the owner and Pebble as the certificate authority.
 
+mod links;
+
 use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};

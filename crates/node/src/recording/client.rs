@@ -38,7 +38,11 @@ struct ClusterFindings {
 }
 
 /// Starts a request. Its findings may be taken as slowly as the caller likes.
-pub fn operate(request: Request, trust: Trust) -> io::Result<Findings> {
+pub fn operate(mut request: Request, trust: Trust) -> io::Result<Findings> {
+    // All that a token for one call may list is that call, and it is refused if it asks for more.
+    if request.call.is_none() && request.task == Task::List {
+        request.call = crate::keys::claimed_call(&request.token);
+    }
     let &entry = request.entries.first().ok_or(io::Error::other("no relay to ask"))?;
     let host = Host::new(&Config::client(trust).bulk(), AdminClient::new(clock::now(), request));
     let (sender, findings) = crossbeam_channel::bounded(MAX_WAITING);

@@ -1,0 +1,214 @@
+//! What `serve` hands out and withdraws: keys, links and files.
+
+use std::os::unix::fs::PermissionsExt;
+
+use panorelay_node::keys::Keys;
+use panorelay_proto::access::Right;
+
+use super::*;
+use crate::live_call::PROGRAM;
+
+fn start(folder: &Path) -> Server {
+    Server::start(folder, "-k", "--address 127.0.0.1")
+}
+
+fn token_of<'a>(call: &'a Value, link: &str) -> &'a str {
+    text(&call[link]).split_once("#token=").expect("a link bears a token").1
+}
+
+/// Whether a relay that has read the key file would let the token in.
+fn admits(folder: &Path, token: &str) -> bool {
+    let keys = Keys::load(&folder.join("data/keys")).unwrap();
+    keys.verify(token, Some(&"site".parse().unwrap()), Right::Speak).is_ok()
+}
+
+fn write_keys(folder: &Path, text: &str) {
+    fs::write(folder.join("keys"), text).unwrap();
+    fs::rename(folder.join("keys"), folder.join("data/keys")).unwrap();
+}
+
+impl Server {
+    fn status(&self, token: &str, method: &str, path: &str) -> u16 {
+        self.request(token, method, path, &Value::Null).0
+    }
+
+    /// Records a visit, and returns its path in the API.
+    fn record_a_visit(&self) -> String {
+        let pushing = self.push(&self.make_call()["stream_key"]);
+        self.saves_more();
+        self.ask("POST", "/api/calls/site/end");
+        complaint(pushing);
+        eventually("the recording ends", || self.recordings()[0]["ended"] == true);
+        format!("/api/recordings/site/{}", self.recordings()[0]["id"])
+    }
+
+    /// Makes its MP4, and returns the path of that.
+    fn export(&self, path: &str) -> String {
+        let export = || self.ask("POST", &format!("{path}/export"));
+        eventually("it is exported", || export()["state"] == "ready");
+        text(&export()["url"]).strip_prefix(&self.origin).unwrap().into()
+    }
+
+    fn download(&self, path: &str) -> String {
+        let arguments = ["-sk", "--noproxy", "*", "-o", "/dev/null", "-w", "%{http_code}"];
+        let curl = Command::new("curl").args(arguments).arg(self.origin.clone() + path).output();
+        String::from_utf8(curl.unwrap().stdout).unwrap()
+    }
+
+    /// What a `recording` command needs to reach its relays.
+    fn flags(&self) -> [String; 2] {
+        let entry = self.ask("GET", "/entry");
+        let relay = text(&entry["endpoints"][0]["address"]);
+        [format!("--relay={relay}"), format!("--token={}", self.token)]
+    }
+}
+
+#[test]
+fn the_server_follows_its_key_file_and_shows_only_links_that_work() {
+    let folder = TempDir::new().unwrap();
+    let (folder, mut server) = (folder.path(), start(folder.path()));
+    let (first, old_key) =
+        (server.make_call(), fs::read_to_string(folder.join("data/keys")).unwrap());
+
+    write_keys(folder, &format!("{old_key}revoked {}\n", server.token));
+    let is_refused = |server: &Server| server.status(&server.token, "GET", "/api/calls") == 401;
+    eventually("the owner's link is revoked", || is_refused(&server));
+
+    let new_key = Keys::generate();
+    write_keys(folder, &new_key);
+    let rights = [Right::Administer, Right::Publish, Right::Guide];
+    server.token =
+        Keys::parse(&new_key).unwrap().issue(None, &rights, crate::live_call::TIMEOUT * 9);
+    eventually("the new key is used", || !is_refused(&server));
+    eventually("the links are new", || {
+        let call = server.ask("GET", "/api/calls/site");
+        ["viewer_link", "talk_link"].iter().all(|link| admits(folder, token_of(&call, link)))
+    });
+    eventually("recordings are listed", || {
+        server.status(&server.token, "GET", "/api/recordings") == 200
+    });
+
+    // The links of before do not come back with their key.
+    write_keys(folder, &format!("{new_key}\n{old_key}"));
+    eventually("they are revoked", || !admits(folder, token_of(&first, "talk_link")));
+
+    // Relays would not read a revocation in a file that is invalid.
+    write_keys(folder, &format!("{new_key}\nRevoked"));
+    assert_eq!(server.status(&server.token, "POST", "/api/calls/site/replace-link"), 503);
+}
+
+#[test]
+fn after_the_key_file_is_deleted_a_call_has_links_that_work_and_can_be_replaced() {
+    let folder = TempDir::new().unwrap();
+    let (folder, server) = (folder.path(), start(folder.path()));
+    server.make_call();
+    server.stop();
+    fs::remove_file(folder.join("data/keys")).unwrap();
+    let server = start(folder);
+    let call = server.ask("GET", "/api/calls/site");
+    assert!(
+        admits(folder, token_of(&call, "viewer_link"))
+            && admits(folder, token_of(&call, "talk_link"))
+    );
+    let replaced = server.ask("POST", "/api/calls/site/replace-link");
+    assert!(!admits(folder, token_of(&call, "viewer_link")));
+    assert!(admits(folder, token_of(&replaced, "viewer_link")));
+}
+
+#[test]
+fn a_stream_key_only_publishes_and_a_deleted_call_has_no_links() {
+    let folder = TempDir::new().unwrap();
+    let (folder, server) = (folder.path(), start(folder.path()));
+    let call = server.make_call();
+    for (method, path) in [("GET", "/api/guide"), ("POST", "/api/guide/replace-link")] {
+        assert_eq!(server.status(text(&call["stream_key"]), method, path), 401);
+        let guide = token_of(&call, "guide_link");
+        assert_eq!(server.status(&format!("{}AAAA", &guide[..guide.len() - 4]), method, path), 401);
+        assert_eq!(server.status(guide, method, path), 200);
+    }
+    let call = server.ask("GET", "/api/calls/site");
+    server.ask("DELETE", "/api/calls/site");
+    for link in ["viewer_link", "guide_link", "talk_link"] {
+        assert!(!admits(folder, token_of(&call, link)), "{link}");
+    }
+}
+
+#[test]
+fn calls_from_before_keep_their_links_unless_they_were_deleted() {
+    let folder = TempDir::new().unwrap();
+    let (folder, key) = (folder.path(), Keys::generate());
+    let link =
+        |right| Keys::parse(&key).unwrap().issue(None, &[right], crate::live_call::TIMEOUT * 9);
+    let call = |viewer: &str, guide: &str, deleted| {
+        json!({ "title": "Site", "record": true, "created_s": 1, "expires_s": 4_000_000_000_u64,
+            "viewer_token": viewer, "guide_token": guide, "deleted": deleted })
+    };
+    let (kept, gone) = (link(Right::Speak), link(Right::Guide));
+    let calls = json!({ "site": call(&kept, &kept, false), "yard": call(&gone, &gone, true) });
+    fs::create_dir(folder.join("data")).unwrap();
+    fs::write(folder.join("data/calls.json"), calls.to_string()).unwrap();
+    write_keys(folder, &key);
+    let server = start(folder);
+    assert_eq!(token_of(&server.ask("GET", "/api/calls/site"), "viewer_link"), kept);
+    assert_eq!([admits(folder, &kept), admits(folder, &gone)], [true, false]);
+}
+
+#[test]
+fn an_mp4_goes_with_its_recording_however_that_is_deleted() {
+    let folder = TempDir::new().unwrap();
+    let server = start(folder.path());
+    let file = server.export(&server.record_a_visit());
+    assert_eq!(server.download(&file), "200");
+    let take = format!("--take={}", server.recordings()[0]["takes"][0]);
+    let mut delete = Command::new(PROGRAM);
+    delete.args(["recording", "delete", "site", &take]).args(server.flags());
+    assert!(delete.status().unwrap().success());
+    assert_eq!(server.download(&file), "404");
+    assert_eq!(fs::read_dir(folder.path().join("data/exports")).unwrap().count(), 0);
+}
+
+#[test]
+fn recordings_are_private_in_a_folder_that_someone_else_made() {
+    let folder = TempDir::new().unwrap();
+    let data = folder.path().join("data");
+    for made in ["", "recordings-0", "archive"] {
+        fs::create_dir(data.join(made)).unwrap();
+        fs::set_permissions(data.join(made), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    let server = start(folder.path());
+    server.export(&server.record_a_visit());
+    server.stop();
+    let open = Command::new("find").arg(&data).args(["-mindepth", "1", "-perm", "/077"]).output();
+    assert_eq!(String::from_utf8(open.unwrap().stdout).unwrap(), "");
+}
+
+#[test]
+fn an_export_and_a_fetched_file_are_on_disk_before_the_command_says_so() {
+    let folder = TempDir::new().unwrap();
+    let server = start(folder.path());
+    server.record_a_visit();
+    let out = folder.path().canonicalize().unwrap().join("out");
+    fs::create_dir(&out).unwrap();
+    for command in ["export", "fetch"] {
+        let mut strace = Command::new("strace");
+        strace.args([
+            "-y",
+            "-o",
+            "../trace",
+            "-e",
+            "trace=fsync,fdatasync,/^rename,write",
+            PROGRAM,
+        ]);
+        strace.args(["recording", command, "site", "-o", "file"]).args(server.flags());
+        assert!(strace.current_dir(&out).status().unwrap().success());
+        let trace = fs::read_to_string(folder.path().join("trace")).unwrap();
+        let step = |line: &str| match line {
+            _ if line.starts_with("rename") => Some("rename"),
+            _ if line.starts_with("write") => line.contains("\"Wrote").then_some("say"),
+            _ if line.contains(&format!("<{}>", out.display())) => Some("sync the folder"),
+            _ => line.contains("sync(").then_some("sync the file"),
+        };
+        let steps: Vec<_> = trace.lines().filter_map(step).collect();
+        assert_eq!(steps, ["sync the file", "rename", "sync the folder", "say"], "{command}");
+    }
+}

@@ -1,0 +1,94 @@
+//! The lines of a key file. People edit it by hand, and whatever passes for a key can sign any
+//! token, so a line that might be a slip is an error.
+
+/// What starts a line of the key file that revokes a token.
+pub const REVOKED: &str = "revoked ";
+/// A key should be as long as the hash, says RFC 7518.
+pub const MIN_KEY_BYTES: usize = 32;
+/// HS256's signature, in base64url.
+const SIGNATURE_LEN: usize = 43;
+
+/// A line that is neither empty nor a comment.
+pub enum Line<'a> {
+    Key,
+    Revoked(&'a str),
+}
+
+/// Reads a trimmed line. The error follows "line 3", and never quotes it.
+pub fn read_line(line: &str) -> Result<Line<'_>, &'static str> {
+    if let Some(token) = line.strip_prefix(REVOKED).map(str::trim) {
+        return match is_token(token) {
+            true => Ok(Line::Revoked(token)),
+            false => Err("must have one whole token after `revoked`, and nothing else"),
+        };
+    }
+    let is_plain = line.bytes().all(|byte| byte.is_ascii_graphic() && byte != b'.');
+    // Each of the first two parts of a token starts with `{"` in base64.
+    let is_slip = line.starts_with("eyJ")
+        || line.to_ascii_lowercase().starts_with("revok")
+        || is_stream_key(line);
+    if line.len() < MIN_KEY_BYTES {
+        Err("is shorter than 32 characters")
+    } else if !is_plain || is_slip {
+        Err("is neither `revoked TOKEN` nor a key, which is ASCII without a space or a full stop")
+    } else {
+        Ok(Line::Key)
+    }
+}
+
+fn is_token(text: &str) -> bool {
+    let is_base64 = |it: &str| it.bytes().all(|c| c.is_ascii_alphanumeric() || b"-_".contains(&c));
+    let is_signed =
+        text.rsplit('.').next().is_some_and(|it| it.len() == SIGNATURE_LEN && is_base64(it));
+    is_signed && jsonwebtoken::dangerous::insecure_decode::<serde_json::Value>(text).is_ok()
+}
+
+/// Whether it ends in four groups of four, as a stream key does. Those cannot be revoked.
+fn is_stream_key(line: &str) -> bool {
+    line.rsplit('-').take_while(|group| group.len() == 4).count() >= 4
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use panorelay_proto::access::Right;
+
+    use crate::keys::Keys;
+
+    #[test]
+    fn a_slip_in_a_revoked_line_is_an_error_and_never_a_key() {
+        let key = Keys::generate();
+        let token =
+            Keys::parse(&key).unwrap().issue(None, &[Right::Watch], Duration::from_secs(60));
+        let mut slips = vec![
+            token.clone(),
+            token.replace('.', "\n"),
+            format!("revoked\t{token}"),
+            format!("Revoked {token}"),
+            format!("revoke {token}"),
+            format!("revoked: {token}"),
+            format!("revoked{token}"),
+            format!("revoked\n{token}"),
+            format!("revoked {}", &token[1..]),
+            format!("revoked \"{token}\""),
+            format!("revoked {token} {token}"),
+            format!("revoked https://relay.example.com/?call=hall#token={token}"),
+            format!("revoked {token} # Mallory left on 3.1."),
+            "this is a remark that lacks its number sign".into(),
+            "third-floor-east-7k3m-9xq2-4hd8-tw5c".into(),
+        ];
+        slips.extend(
+            (0..token.len()).map(|at| format!("revoked {}\n{}", &token[..at], &token[at..])),
+        );
+        for slip in slips {
+            let why = Keys::parse(&format!("{key}\n{slip}\n")).expect_err(&slip);
+            assert!(why.starts_with("line 2 ") && !why.contains("eyJ"), "{why}");
+        }
+        let others = [
+            "q0v+8rZ/1yUuP3m2Yc9hT7kLw5sJd4XbN6aGf0eRi1o=",
+            "0b7e2f1c-9a44-4c1e-8d53-6f2a7c90be11",
+        ];
+        Keys::parse(&format!("{key}\r\n  revoked  {token} \r\n{}", others.join("\n"))).unwrap();
+    }
+}
