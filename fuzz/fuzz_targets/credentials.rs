@@ -6,7 +6,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use jsonwebtoken::{Algorithm, EncodingKey, crypto};
 use panorelay_fuzz::Splice;
 use panorelay_node::keys::Keys;
-use panorelay_proto::access::{Authority, Right, Ticket, ViewerId};
+use panorelay_proto::access::{Authority, Pass, Right, Terms, Ticket, ViewerId};
 
 const KEY: &str = "0123456789abcdef0123456789abcdef";
 const HEADER: &str = r#"{"alg":"HS256","typ":"JWT"}"#;
@@ -38,7 +38,8 @@ libfuzzer_sys::fuzz_target!(|splices: Vec<Splice>| {
         assert!(keys.check(&token, &call, Right::Peer).is_err());
     }
 
-    let Ticket(genuine) = Ticket::issue(&keys, &call, "token", ViewerId(7));
+    let pass = Pass::new(&keys, ViewerId(7), Terms { inside_ms: 1, ..Terms::default() });
+    let Ticket(genuine) = Ticket::issue(&keys, &call, "token", &pass);
     let forged = Ticket(altered(&genuine, &splices));
     let admitted = forged.check(&keys, &call, "token").is_some();
     assert!(!admitted || forged.0.eq_ignore_ascii_case(&genuine));

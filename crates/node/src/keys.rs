@@ -12,7 +12,7 @@ use std::{fmt, fs, thread};
 
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
-use panorelay_proto::access::{Authority, Right, Secret};
+use panorelay_proto::access::{Authority, Right, Secret, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::room::Role;
 use serde::{Deserialize, Serialize};
@@ -273,6 +273,13 @@ impl Authority for Keys {
         self.verify(token, Some(call), right)
     }
 
+    fn withdrawal(&self, token: &str, right: Right) -> Option<Withdrawal> {
+        if self.file().revoked.contains(signed_part(token)) {
+            return Some(Withdrawal::Revoked);
+        }
+        self.decode(token, right, false).err().map(|_| Withdrawal::KeyRemoved)
+    }
+
     fn viewer(&self, token: &str) -> Option<String> {
         self.claims(token, Right::Watch).ok()?.viewer
     }
@@ -360,6 +367,17 @@ mod tests {
         assert_eq!(keys.check(&new, &hall(), Right::Speak), Ok(()));
         // Those who are in, by their tickets, may go on speaking.
         assert_eq!(keys.role(&old), Role::Speaker);
+    }
+
+    #[test]
+    fn a_revocation_and_a_removed_key_withdraw_a_token_and_its_expiry_does_not() {
+        let claims = serde_json::json!({"call": "hall", "right": "watch", "exp": 9});
+        let token = signed(Algorithm::HS256, claims);
+        let files = [KEY.into(), format!("{KEY}\n{REVOKED}{token}"), Keys::generate()];
+        assert_eq!(
+            files.map(|text| Keys::parse(&text).unwrap().withdrawal(&token, Right::Watch)),
+            [None, Some(Withdrawal::Revoked), Some(Withdrawal::KeyRemoved)]
+        );
     }
 
     #[test]

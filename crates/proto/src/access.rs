@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::call::CallName;
-use crate::room::{ParticipantId, Role};
+use crate::room::{ParticipantId, Role, Ruling};
+use crate::unit::TakeId;
 
 /// What a token allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,12 +49,27 @@ impl std::fmt::Display for Right {
 /// A MAC key that all relays of a cluster share.
 pub type Secret = [u8; 32];
 
+/// How a token that was once good has been taken away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Withdrawal {
+    /// The key file revokes it.
+    #[error("the token has been revoked")]
+    Revoked,
+    /// The key that signed it has been removed.
+    #[error("the token is not signed with a key of this cluster")]
+    KeyRemoved,
+}
+
 /// Verifies tokens, and supplies the keys and the wall-clock time that I/O-free code cannot get
 /// itself.
 pub trait Authority: Send + Sync {
     /// Checks that `token` grants `right` in `call`, or a right that [includes](Right::includes)
     /// it. The error is shown to the token's bearer.
     fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String>;
+    /// Whether a token that once gave `right` has been withdrawn. Its expiry is no withdrawal.
+    fn withdrawal(&self, _token: &str, _right: Right) -> Option<Withdrawal> {
+        None
+    }
     /// The viewer that a valid token is bound to, if it names one.
     fn viewer(&self, _token: &str) -> Option<String> {
         None
@@ -114,8 +130,65 @@ impl ViewerId {
     }
 }
 
-/// Proof that a viewer was admitted to a call. With it, the viewer changes relay without being
-/// admitted again, even once its token has expired. To the viewer it is opaque text.
+/// What a [`Ticket`] says of its bearer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pass {
+    /// Who it is.
+    pub viewer: ViewerId,
+    /// Until when, in seconds since 1970, it excuses the expiry of the token.
+    pub expiry_s: u64,
+    /// The rest. A ticket from a relay of an earlier release has none.
+    pub terms: Option<Terms>,
+}
+
+/// What a ticket allows beyond its token's expiry, and what it keeps that the token cannot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Terms {
+    /// The token's role, which cannot be read once its key is gone.
+    #[serde(skip_serializing_if = "is_default")]
+    pub role: Role,
+    /// Whether the token names its viewer.
+    #[serde(skip_serializing_if = "is_default")]
+    pub named: bool,
+    /// Whether the bearer has yet to be admitted, as when it waits for the camera.
+    #[serde(skip_serializing_if = "is_default")]
+    pub waiting: bool,
+    /// Until when, by the call's [clock](crate::room::ClockReading), the bearer counts as being in
+    /// the call. Only so long does the ticket pass a lock or the withdrawal of its token.
+    #[serde(skip_serializing_if = "is_default")]
+    pub inside_ms: u64,
+    /// The one take that a camera's ticket is good for.
+    #[serde(skip_serializing_if = "is_default")]
+    pub take: Option<TakeId>,
+    /// The call's [`lock_changes`](crate::room::RoomState::lock_changes), so that the lock outlives
+    /// all relays.
+    #[serde(skip_serializing_if = "is_default")]
+    pub lock: u32,
+    /// In a guide's ticket likewise the newest rulings: whom each is about, and its version.
+    #[serde(skip_serializing_if = "is_default")]
+    pub rulings: Vec<(ParticipantId, u32, Ruling)>,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+impl Pass {
+    /// A pass that is good for [`Ticket::LIFE_S`] from now.
+    pub fn new(keys: &dyn Authority, viewer: ViewerId, terms: Terms) -> Self {
+        Self { viewer, expiry_s: keys.calendar_s() + Ticket::LIFE_S, terms: Some(terms) }
+    }
+
+    /// Whether it is a camera's, and good for this take.
+    pub fn publishes(&self, take: TakeId) -> bool {
+        self.viewer == ViewerId::CAMERA
+            && self.terms.as_ref().is_none_or(|it| it.take == Some(take))
+    }
+}
+
+/// A sealed [`Pass`]. With it, a viewer or a camera changes relay without being admitted again, even
+/// once its token has expired. To its bearer it is opaque text.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket(pub String);
 
@@ -130,21 +203,31 @@ impl Ticket {
     pub const LIFE_S: u64 = 600;
 
     /// A ticket for the bearer of `token`.
-    pub fn issue(keys: &dyn Authority, call: &CallName, token: &str, viewer: ViewerId) -> Self {
-        let claim = format!("{:x}.{:x}", viewer.0, keys.calendar_s() + Self::LIFE_S);
+    pub fn issue(keys: &dyn Authority, call: &CallName, token: &str, pass: &Pass) -> Self {
+        let mut claim = format!("{:x}.{:x}", pass.viewer.0, pass.expiry_s);
+        if let Some(terms) = &pass.terms {
+            claim = format!("{claim}.{}", serde_json::to_string(terms).expect("it is plain data"));
+        }
         let secret = keys.secrets().first().copied().expect("an authority has a secret");
         Self(format!("{claim}.{}", seal(&secret, &claim, call, token)))
     }
 
-    /// The viewer that the ticket admits, if it is genuine, unexpired, and for this call and token.
-    pub fn check(&self, keys: &dyn Authority, call: &CallName, token: &str) -> Option<ViewerId> {
+    /// What the ticket says, if it is genuine, unexpired, and for this call and token.
+    pub fn check(&self, keys: &dyn Authority, call: &CallName, token: &str) -> Option<Pass> {
+        self.open(keys, call, token).filter(|pass| pass.expiry_s > keys.calendar_s())
+    }
+
+    /// Like [`Self::check`], but the ticket may have expired.
+    pub fn open(&self, keys: &dyn Authority, call: &CallName, token: &str) -> Option<Pass> {
         let (claim, mark) = self.0.rsplit_once('.')?;
-        let (viewer, expiry_s) = claim.split_once('.')?;
         let mark = blake3::Hash::from_hex(mark).ok()?;
-        // Hashes compare in constant time.
+        // Hashes compare in constant time. A space would blur where the token begins in the seal.
         let genuine = keys.secrets().iter().any(|secret| seal(secret, claim, call, token) == mark);
-        let current = u64::from_str_radix(expiry_s, 16).ok()? > keys.calendar_s();
-        u64::from_str_radix(viewer, 16).ok().filter(|_| genuine && current).map(ViewerId)
+        let mut parts = (genuine && !claim.contains(' ')).then(|| claim.splitn(3, '.'))?;
+        let mut number = || u64::from_str_radix(parts.next()?, 16).ok();
+        let (viewer, expiry_s) = (ViewerId(number()?), number()?);
+        let terms = parts.next().map(serde_json::from_str).transpose().ok()?;
+        Some(Pass { viewer, expiry_s, terms })
     }
 }
 
@@ -184,10 +267,12 @@ mod tests {
     fn a_ticket_is_good_only_for_its_call_token_secret_and_time() {
         let (hall, yard) = ("hall".parse().unwrap(), "yard".parse().unwrap());
         let keys = Keys(vec![[1; 32]], 1000);
-        let ticket = Ticket::issue(&keys, &hall, "token", ViewerId(7));
-        assert_eq!(ticket.check(&keys, &hall, "token"), Some(ViewerId(7)));
+        let terms = Terms { role: Role::Guide, inside_ms: 5, ..Terms::default() };
+        let pass = Pass::new(&keys, ViewerId(7), terms);
+        let ticket = Ticket::issue(&keys, &hall, "token", &pass);
+        assert_eq!(ticket.check(&keys, &hall, "token"), Some(pass.clone()));
         let rotated = Keys(vec![[2; 32], [1; 32]], 1000);
-        assert_eq!(ticket.check(&rotated, &hall, "token"), Some(ViewerId(7)));
+        assert_eq!(ticket.check(&rotated, &hall, "token"), Some(pass));
 
         assert_eq!(ticket.check(&keys, &yard, "token"), None);
         assert_eq!(ticket.check(&keys, &hall, "other"), None);
@@ -195,5 +280,15 @@ mod tests {
         assert_eq!(ticket.check(&Keys(vec![[1; 32]], 1000 + Ticket::LIFE_S), &hall, "token"), None);
         let altered = Ticket(ticket.0.replacen('7', "8", 1));
         assert_eq!(altered.check(&keys, &hall, "token"), None);
+        let longer = Ticket(ticket.0.replacen(":5", ":9", 1));
+        assert_eq!(longer.check(&keys, &hall, "token"), None);
+    }
+
+    #[test]
+    fn a_ticket_from_an_earlier_release_is_still_read() {
+        let (keys, hall) = (Keys(vec![[1; 32]], 1000), "hall".parse().unwrap());
+        let old = Ticket(format!("7.640.{}", blake3::keyed_hash(&[1; 32], b"hall 7.640 token")));
+        let pass = Pass { viewer: ViewerId(7), expiry_s: 1600, terms: None };
+        assert_eq!(old.check(&keys, &hall, "token"), Some(pass));
     }
 }

@@ -14,7 +14,7 @@ use crate::sphere::Gaze;
 pub const SMALL_CALL: u32 = 40;
 /// The most participants that are listed.
 pub const MAX_LISTED: usize = 64;
-/// The most rulings that a call remembers.
+/// The most rulings in one [`RoomState`]. A call's [`Decisions`](crate::decisions::Decisions) have all.
 pub const MAX_RULINGS: usize = 256;
 /// The longest name.
 pub const MAX_NAME_CHARS: usize = 32;
@@ -56,7 +56,7 @@ pub enum Role {
     Guide,
 }
 
-/// What a viewer says of itself. One that says nothing is only counted.
+/// What a viewer says of itself. One that says nothing is listed without a name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Presence {
@@ -106,10 +106,35 @@ pub enum Ruling {
 pub struct VersionedRuling {
     /// Whom it is about.
     pub participant: ParticipantId,
-    /// Higher than that of any ruling known where it was made.
+    /// Higher than that of any ruling about the participant known where it was made.
     pub version: u32,
     /// What it says.
     pub ruling: Ruling,
+}
+
+impl VersionedRuling {
+    /// Of two rulings about one participant, the greater stands.
+    pub fn precedence(&self) -> (bool, u32, Ruling) {
+        (self.ruling == Ruling::Removed, self.version, self.ruling)
+    }
+}
+
+/// A reading of the clock that the relays of a call share, by which tickets are judged. Their own
+/// calendars may differ by minutes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// Milliseconds since 1970, by the calendar of the relay that started the clock.
+    pub now_ms: u64,
+    /// How long the clock has run. Of two clocks, the older stands.
+    pub age_ms: u64,
+}
+
+/// Marks a [`RoomState`] that only passes on decisions, and says nothing of who is there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Briefing {
+    /// Given once the sender knows the call's decisions, and has sent them all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock: Option<ClockReading>,
 }
 
 /// What one shard, one relay or one home knows of the people in a call.
@@ -121,10 +146,13 @@ pub struct RoomState {
     pub heat: Vec<u32>,
     /// The listed participants: guides, then speakers, then raised hands, then the rest.
     pub participants: Vec<Participant>,
-    /// The newest ruling about each participant that has one.
+    /// The newest rulings, each about another participant.
     pub rulings: Vec<VersionedRuling>,
-    /// How often a guide has locked or unlocked the call. The highest count stands.
+    /// Grows when a guide locks or unlocks the call, and is odd while it is locked. The highest stands.
     pub lock_changes: u32,
+    /// See [`Briefing`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub briefing: Option<Briefing>,
 }
 
 impl RoomState {
@@ -133,31 +161,10 @@ impl RoomState {
         !self.participants.is_empty() || !self.rulings.is_empty() || self.lock_changes > 0
     }
 
-    /// Whether newcomers are kept out, unless their token names them or is a guide's.
-    pub fn is_locked(&self) -> bool {
-        self.lock_changes % 2 == 1
-    }
-
-    /// Locks or unlocks the call.
-    pub fn lock(&mut self, locked: bool) {
-        self.lock_changes = self.lock_changes.saturating_add((locked != self.is_locked()).into());
-    }
-
-    /// Those whom a guide has put out of the call.
+    /// Those of its rulings' participants whom a guide has put out of the call.
     pub fn removed(&self) -> Vec<ParticipantId> {
-        let ruled = self.rulings.iter().map(|it| it.participant);
-        ruled.filter(|&id| self.ruling(id) == Some(Ruling::Removed)).collect()
-    }
-
-    /// A state with only what guides have decided: the rulings and the lock.
-    pub fn decisions(&self) -> Self {
-        Self { rulings: self.rulings.clone(), lock_changes: self.lock_changes, ..Self::default() }
-    }
-
-    /// Takes in what guides have decided by another account.
-    pub fn adopt_decisions(&mut self, other: &Self) {
-        self.adopt(&other.rulings);
-        self.lock_changes = self.lock_changes.max(other.lock_changes);
+        let removals = self.rulings.iter().filter(|it| it.ruling == Ruling::Removed);
+        removals.map(|it| it.participant).collect()
     }
 
     /// Whether the call is too large to list everyone.
@@ -182,7 +189,7 @@ impl RoomState {
         self.heat[cell(down, rows) * columns + cell(across, columns)] += 1;
     }
 
-    /// Adds the state of a disjoint set of viewers, such as another shard's.
+    /// Adds a disjoint set of viewers, such as another shard's. Decisions are left out.
     pub fn add(&mut self, other: &Self) {
         self.audience = self.audience.saturating_add(other.audience);
         self.heat.resize(self.heat.len().max(other.heat.len()), 0);
@@ -190,50 +197,32 @@ impl RoomState {
             *sum = sum.saturating_add(*count);
         }
         self.list(&other.participants);
-        self.adopt_decisions(other);
     }
 
-    /// Merges another view of the same viewers, such as the other home's.
+    /// Merges another view of the same viewers, such as the other home's. Decisions are left out.
     pub fn union(&mut self, other: &Self) {
         if other.audience > self.audience {
             self.audience = other.audience;
             self.heat.clone_from(&other.heat);
         }
         self.list(&other.participants);
-        self.adopt_decisions(other);
     }
 
     /// Lists more participants, each once. A viewer is on two relays, and only its edge has its gaze.
     pub fn list(&mut self, more: &[Participant]) {
         let all = &mut self.participants;
         all.extend_from_slice(more);
-        all.sort_by_key(|it| (it.id, it.gaze.is_none()));
+        // A connection is listed without a name until its presence has come.
+        let is_bare = |it: &Participant| it.name.is_empty() && it.role < Role::Guide;
+        all.sort_by_key(|it| (it.id, is_bare(it), it.gaze.is_none()));
         all.dedup_by_key(|it| it.id);
-        all.sort_by_key(|it| Reverse((it.role, it.microphone, it.hand)));
-        all.truncate(MAX_LISTED);
-    }
-
-    /// Takes in rulings. When there are too many, removals are the last to be forgotten.
-    fn adopt(&mut self, rulings: &[VersionedRuling]) {
-        let all = &mut self.rulings;
-        all.extend_from_slice(rulings);
-        let precedence =
-            |it: &VersionedRuling| Reverse((it.ruling == Ruling::Removed, it.version, it.ruling));
-        all.sort_by_key(|it| (it.participant, precedence(it)));
-        all.dedup_by_key(|it| it.participant);
-        all.sort_by_key(precedence);
-        all.truncate(MAX_RULINGS);
-    }
-
-    /// Makes a ruling. It replaces any earlier one about the same participant, except a removal.
-    pub fn rule(&mut self, participant: ParticipantId, ruling: Ruling) {
-        let newest = self.rulings.iter().map(|it| it.version).max().unwrap_or(0);
-        self.adopt(&[VersionedRuling { participant, version: newest.saturating_add(1), ruling }]);
-    }
-
-    /// The ruling that stands about a participant.
-    pub fn ruling(&self, participant: ParticipantId) -> Option<Ruling> {
-        self.rulings.iter().find(|it| it.participant == participant).map(|it| it.ruling)
+        let rank = |it: &Participant| Reverse((it.role, it.microphone, it.hand));
+        if all.len() > MAX_LISTED {
+            // Idle connections must not crowd out those who watch a small call.
+            all.sort_by_key(|it| (it.role < Role::Guide, it.gaze.is_none(), rank(it)));
+            all.truncate(MAX_LISTED);
+        }
+        all.sort_by_key(|it| (rank(it), it.id));
     }
 }
 
@@ -244,7 +233,7 @@ pub struct RoomView {
     pub you: ParticipantId,
     /// What it may do.
     pub role: Role,
-    /// See [`RoomState::is_locked`].
+    /// Whether newcomers are kept out, unless their token names them or is a guide's.
     pub locked: bool,
     /// How many are watching; to two digits in a large call, unless the viewer is a guide.
     pub audience: u32,
@@ -308,25 +297,5 @@ mod tests {
         assert_eq!(home, part(1, Some([30, 0])));
         home.union(&home.clone());
         assert_eq!(home, part(1, Some([30, 0])));
-    }
-
-    #[test]
-    fn the_newest_ruling_stands_in_any_order_and_a_removal_is_final() {
-        let (ann, bob) = (ParticipantId(1), ParticipantId(2));
-        let mut old = RoomState::default();
-        old.rule(ann, Ruling::Muted);
-        old.rule(bob, Ruling::Removed);
-        let mut new = old.clone();
-        new.rule(ann, Ruling::Allowed);
-        new.rule(bob, Ruling::Allowed);
-        for (mut one, other) in [(old.clone(), &new), (new.clone(), &old)] {
-            one.union(other);
-            assert_eq!(
-                [ann, bob].map(|it| one.ruling(it).unwrap()),
-                [Ruling::Allowed, Ruling::Removed]
-            );
-        }
-        (3..1000).for_each(|id| new.rule(ParticipantId(id), Ruling::Muted));
-        assert!(new.is_valid() && new.ruling(bob) == Some(Ruling::Removed));
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use panorelay_proto::access::Secret;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Member, RelayId};
@@ -26,6 +27,8 @@ pub(super) struct ShardState {
     pub config: Config,
     pub members: Arc<[Member]>,
     pub summary: Arc<Summary>,
+    /// The secrets of tickets, as of this tick.
+    pub secrets: Vec<Secret>,
     pub pacer: Pacer,
     /// Limits how fast the shard's viewers are found new standbys.
     pub moves: RateLimit,
@@ -61,6 +64,7 @@ impl ShardState {
         Self {
             members: Arc::new([config.member.clone()]),
             summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),
+            secrets: config.authority.secrets(),
             pacer: Pacer::new(now, config.member.capacity, shards),
             moves: RateLimit::new(now, params().move_burst),
             gap: TimeDelta::ZERO,

@@ -7,9 +7,11 @@
 
 pub mod admission;
 mod bucket;
+mod clock;
 mod config;
 mod context;
 mod counters;
+mod credentials;
 mod egress;
 mod events;
 mod fair_share;
@@ -21,6 +23,7 @@ mod limits;
 mod pacer;
 pub mod params;
 mod room;
+mod room_decisions;
 mod router;
 mod session;
 mod shard_message;
@@ -35,6 +38,7 @@ mod watched;
 use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
 use panorelay_proto::recording::CameraId;
@@ -83,16 +87,30 @@ struct Calls {
     /// The call of each camera's connection and each link.
     calls: FxHashMap<ConnId, CallName>,
     timers: Timers<CallName>,
+    /// The decisions of calls that have no router here any longer, and since when. A camera that
+    /// restarts in an empty call must find it as it was.
+    remembered: FxHashMap<CallName, (Arc<Decisions>, Time)>,
 }
 
 impl Calls {
     /// Acts on a call's router, making one if need be.
     fn with(&mut self, now: Time, call: &CallName, act: impl FnOnce(&mut CallRouter)) {
-        let router =
-            self.routers.entry(call.clone()).or_insert_with(|| CallRouter::new(now, call.clone()));
+        let router = self.routers.entry(call.clone()).or_insert_with(|| {
+            let (decisions, _) = self.remembered.remove(call).unwrap_or_default();
+            CallRouter::new(now, call.clone(), decisions)
+        });
         act(router);
         let deadline = router.deadline();
         self.timers.set(call, &mut router.alarm, deadline);
+    }
+
+    fn drop_idle(&mut self, now: Time) {
+        self.remembered.retain(|_, (_, since)| now - *since < params::room::params().memory);
+        for (call, router) in self.routers.extract_if(|_, router| router.is_idle(now)) {
+            if !router.decisions.is_empty() {
+                self.remembered.insert(call, (router.decisions, now));
+            }
+        }
     }
 
     fn with_all(&mut self, mut act: impl FnMut(&mut CallRouter)) {
@@ -107,10 +125,10 @@ impl Calls {
 impl Shard {
     /// A shard that knows of no other relay.
     pub fn new(now: Time, config: Config) -> Self {
-        let (routers, calls) = Default::default();
+        let (routers, calls, remembered) = Default::default();
         Self {
             viewers: Viewers::new(config.member.capacity),
-            calls: Calls { routers, calls, timers: Timers::new() },
+            calls: Calls { routers, calls, timers: Timers::new(), remembered },
             unauthenticated: FxHashMap::default(),
             accounts: (config.shard == 0).then(|| Accounts::new(now, config.member.ports.len())),
             tick_at: now,
@@ -234,23 +252,24 @@ impl Shard {
                     self.unauthenticated.insert(conn, now);
                 }
             }
-            Identity::Relay(relay) if cx.shard.routers(&call) && relay != cx.shard.id() => {
-                self.calls.with(now, &call, |router| router.add_link(conn, relay, cx));
+            Identity::Relay(relay, token) if cx.shard.routers(&call) && relay != cx.shard.id() => {
+                self.calls.with(now, &call, |router| router.add_link(conn, relay, token, cx));
                 self.calls.calls.insert(conn, call);
             }
-            Identity::Relay(_) => cx.refuse(conn, misbehaved("the member list is out of date")),
+            Identity::Relay(..) => cx.refuse(conn, misbehaved("the member list is out of date")),
         }
     }
 
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.tick_at = now + TICK;
+        self.state.secrets = self.state.config.authority.secrets();
         let cx = &mut Context { now, net, shard: &mut self.state };
         let overdue =
             self.unauthenticated.iter().filter(|&(_, &since)| now - since > HELLO_TIMEOUT);
         overdue.for_each(|(&conn, _)| cx.close(conn));
         let mut usage = self.viewers.tick(cx);
         self.calls.with_all(|router| router.tick(&mut usage, cx));
-        self.calls.routers.retain(|_, router| !router.is_idle(now));
+        self.calls.drop_idle(now);
         let Some(accounts) = &mut self.accounts else {
             return cx.shard.post(0, ShardMessage::Usage(cx.shard.config.shard, usage));
         };
@@ -268,7 +287,7 @@ impl Shard {
             self.calls.calls.extend(self.state.dialled.drain(..));
             for conn in self.state.closed.drain(..) {
                 self.unauthenticated.remove(&conn);
-                self.viewers.forget(conn);
+                self.viewers.forget(now, conn);
                 let call = self.calls.calls.remove(&conn);
                 if let Some(router) = call.and_then(|call| self.calls.routers.get_mut(&call)) {
                     router.forget(conn);
@@ -313,6 +332,12 @@ impl Shard {
             ShardMessage::Partitioned(call, is_cut_off) => {
                 by_call.entry(call).and_modify(|subscribers| subscribers.is_cut_off = is_cut_off);
             }
+            ShardMessage::Decided(call, decisions) => {
+                self.calls.with(now, &call, |router| router.on_decisions(None, &decisions, cx));
+            }
+            ShardMessage::Briefing(call, news, clock) => {
+                self.viewers.on_briefing(&call, &news, clock, cx);
+            }
             ShardMessage::RoomUp(call, shard, state) => {
                 self.calls
                     .with(now, &call, |it| it.on_room_state(now, Origin::Shard(shard), state));
@@ -324,7 +349,9 @@ impl Shard {
                 self.calls.with(now, &call, |router| router.on_signal(None, signal, cx));
             }
             ShardMessage::SignalDown(call, signal) => {
-                if let Some(subscribers) = by_call.get(&call) {
+                if let Some(subscribers) =
+                    by_call.get(&call).filter(|it| it.room.decided.clock.is_some())
+                {
                     let attendance = |conn| Some(self.viewers.sessions.get(&conn)?.attendance(now));
                     subscribers.room.broadcast(&signal, attendance, cx);
                 }

@@ -27,6 +27,11 @@ impl RateLimit {
         self.done_at - self.burst
     }
 
+    /// Whether it is as full as a new one.
+    pub fn is_rested(&self, now: Time) -> bool {
+        self.done_at <= now
+    }
+
     /// Charges `cost` if the limit allows it, and returns whether it did.
     pub fn allows(&mut self, now: Time, cost: TimeDelta) -> bool {
         let done_at = self.done_at.max(now) + cost;

@@ -4,18 +4,21 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use panorelay_proto::access::ViewerId;
 use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::{
-    MAX_NAME_CHARS, Participant, ParticipantId, Presence, Role, RoomState, RoomUpdate, Ruling,
+    MAX_LISTED, MAX_NAME_CHARS, Participant, ParticipantId, Presence, Role, RoomState, RoomUpdate,
+    Ruling,
 };
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Message, Reason, Refusal, Signal, SignalBody};
+use panorelay_proto::wire::{Datagram, Message, Refusal, Signal, SignalBody};
 
 use super::context::Context;
+use super::credentials::Credentials;
 use super::limits::RateLimit;
+use super::room_decisions::{Decided, Request};
 use super::shard_message::ShardMessage;
 use crate::params::room::params;
 
@@ -24,12 +27,16 @@ use crate::params::room::params;
 const SIGNAL_INTERVAL: TimeDelta = TimeDelta::ms(12);
 
 /// Longer than a pointer is shown, so that the list does not change with each.
-const LISTED_AFTER_POINTING: TimeDelta = TimeDelta::ms(10_000);
+const LISTED_AFTER_SIGNAL: TimeDelta = TimeDelta::ms(10_000);
 
 /// How one of a viewer's two connections stands.
 #[derive(Clone, Copy)]
 pub(super) struct Attendance {
     pub id: ParticipantId,
+    /// What its token allows.
+    pub token_role: Role,
+    /// Whether a newcomer with its token would be kept out of an open call, and of a locked one.
+    pub is_barred: [bool; 2],
     /// Where the viewer looks, if it takes video on this connection.
     pub gaze: Option<Gaze>,
     /// Whether its reports are arriving.
@@ -45,25 +52,30 @@ struct Attendee {
     /// What its token allows.
     token_role: Role,
     signals: RateLimit,
-    /// Until when it is listed for having pointed, so that its pointer has a name.
-    points_until: Time,
+    /// Until when it is listed for having spoken or pointed.
+    signals_until: Time,
     told: Option<Told>,
 }
 
 impl Attendee {
-    fn role(&self, room: &RoomState) -> Role {
-        match room.ruling(self.id) {
-            Some(Ruling::Removed) => Role::Listener,
-            _ if self.token_role == Role::Guide && self.presence.guide => Role::Guide,
-            Some(Ruling::Allowed) => Role::Speaker,
-            Some(Ruling::Muted) => Role::Listener,
-            None => self.token_role.min(Role::Speaker),
-        }
+    fn role(&self, decisions: &Decisions) -> Role {
+        role(self.id, self.token_role, self.presence.guide, decisions)
     }
 
     /// Whether this connection, of the viewer's two, is the one that it listens on.
     fn listens(&self, viewer: Attendance) -> bool {
         viewer.gaze.is_some() || (self.presence.listening && viewer.is_heard)
+    }
+}
+
+/// What a participant may do, by its token, its own wish to guide, and the rulings.
+fn role(id: ParticipantId, token_role: Role, guides: bool, decisions: &Decisions) -> Role {
+    match decisions.ruling(id) {
+        Some(Ruling::Removed) => Role::Listener,
+        _ if token_role == Role::Guide && guides => Role::Guide,
+        Some(Ruling::Allowed) => Role::Speaker,
+        Some(Ruling::Muted) => Role::Listener,
+        None => token_role.min(Role::Speaker),
     }
 }
 
@@ -103,15 +115,13 @@ struct Told {
     list: u32,
 }
 
-/// The refusal of a viewer that a guide has put out.
-pub(super) fn removal() -> Refusal {
-    Refusal::new(Reason::Removed, "the guide has put you out of the call")
-}
-
 #[derive(Default)]
 pub(super) struct Room {
     attendees: BTreeMap<ConnId, Attendee>,
-    /// What the router last said of the whole call, with any decisions made here since.
+    pub decided: Decided,
+    /// Those who were here only for a moment, and until when they are listed all the same.
+    passers: BTreeMap<ParticipantId, (Role, Time)>,
+    /// What the router last said of the whole call.
     known: RoomState,
     for_guides: Published,
     for_others: Published,
@@ -122,42 +132,37 @@ impl Room {
     pub fn on_presence(
         &mut self,
         conn: ConnId,
-        viewer: ViewerId,
-        token: &str,
+        credentials: &Credentials,
         mut presence: Presence,
         cx: &Context<'_>,
     ) {
         let printable = presence.name.chars().filter(|message| !message.is_control());
         presence.name = printable.take(MAX_NAME_CHARS).collect();
         let attendee = self.attendees.entry(conn).or_insert_with(|| Attendee {
-            id: viewer.into(),
+            id: credentials.viewer.into(),
             presence: Presence::default(),
-            token_role: cx.shard.config.authority.role(token),
+            token_role: credentials.role(),
             signals: RateLimit::new(cx.now, params().speaker_timeout),
-            points_until: cx.now,
+            signals_until: cx.now,
             told: None,
         });
         attendee.presence = presence;
     }
 
-    /// Takes a ruling from a guide. Anyone else's is ignored: its role may have just changed.
-    pub fn on_ruling(&mut self, conn: ConnId, participant: ParticipantId, ruling: Ruling) {
-        if self.is_guide(conn) {
-            self.known.rule(participant, ruling);
-            self.refresh_at = None;
+    /// Takes a ruling or a lock from a guide. Anyone else's is ignored: its role may have just changed.
+    pub fn on_request(
+        &mut self,
+        conn: ConnId,
+        call: &CallName,
+        request: Request,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let is_guide = |it: &Attendee| it.role(&self.decided.decisions) == Role::Guide;
+        if !self.attendees.get(&conn).is_some_and(is_guide) {
+            return Ok(());
         }
-    }
-
-    /// Locks or unlocks the call, if a guide asks.
-    pub fn on_lock(&mut self, conn: ConnId, locked: bool) {
-        if self.is_guide(conn) {
-            self.known.lock(locked);
-            self.refresh_at = None;
-        }
-    }
-
-    fn is_guide(&self, conn: ConnId) -> bool {
-        self.attendees.get(&conn).is_some_and(|it| it.role(&self.known) == Role::Guide)
+        self.refresh_at = None;
+        self.decided.obey(conn, call, request, cx)
     }
 
     /// Passes a viewer's signal to the router, if its role and its rate limit allow.
@@ -168,16 +173,16 @@ impl Room {
         signal: Signal,
         cx: &mut Context<'_>,
     ) {
-        let Some(attendee) = self.attendees.get_mut(&conn) else { return };
+        let attendee = self.attendees.get_mut(&conn).filter(|_| self.decided.clock.is_some());
+        let Some(attendee) = attendee else { return };
         let needed = match signal.body {
             SignalBody::Voice { .. } | SignalBody::Pointer(_) => Role::Speaker,
             SignalBody::LookHere { .. } => Role::Guide,
         };
-        if attendee.signals.allows(cx.now, SIGNAL_INTERVAL) && attendee.role(&self.known) >= needed
+        if attendee.signals.allows(cx.now, SIGNAL_INTERVAL)
+            && attendee.role(&self.decided.decisions) >= needed
         {
-            if matches!(signal.body, SignalBody::Pointer(_)) {
-                attendee.points_until = cx.now + LISTED_AFTER_POINTING;
-            }
+            attendee.signals_until = cx.now + LISTED_AFTER_SIGNAL;
             let signal = Signal { from: attendee.id, ..signal };
             cx.shard.post_to_router(call, ShardMessage::SignalUp(call.clone(), signal));
         }
@@ -199,18 +204,26 @@ impl Room {
     }
 
     pub fn on_state(&mut self, state: &RoomState) {
-        let before = std::mem::replace(&mut self.known, state.clone());
-        self.known.adopt_decisions(&before);
+        self.known = RoomState { rulings: Vec::new(), ..state.clone() };
     }
 
     pub fn forget(&mut self, conn: ConnId) {
         self.attendees.remove(&conn);
     }
 
-    /// The refusal of a viewer that a guide has put out.
-    pub fn refusal(&self, id: ParticipantId) -> Option<Refusal> {
-        let is_removed = self.known.ruling(id) == Some(Ruling::Removed);
-        is_removed.then(removal)
+    /// Keeps listing a viewer whose connection was too short for the guide to see, since many such
+    /// connections add up to the whole call.
+    pub fn note_passer(&mut self, now: Time, viewer: Attendance) {
+        if self.passers.len() < MAX_LISTED && !self.known.is_large() {
+            self.passers.insert(viewer.id, (viewer.token_role, now + params().listed_after));
+        }
+    }
+
+    /// Whether it has anyone to list who has gone.
+    pub fn has_passers(&mut self, now: Time) -> bool {
+        let decisions = &self.decided.decisions;
+        self.passers.retain(|&id, &mut (_, until)| now < until && !decisions.is_removed(id));
+        !self.passers.is_empty()
     }
 
     /// Describes the viewers on these connections to the router, and tells them of the room.
@@ -222,24 +235,33 @@ impl Room {
         cx: &mut Context<'_>,
     ) {
         let is_unused = self.attendees.is_empty() && !self.known.is_in_use();
-        if is_unused || self.refresh_at.is_some_and(|at| cx.now < at) {
+        if is_unused
+            || self.decided.clock.is_none()
+            || self.refresh_at.is_some_and(|at| cx.now < at)
+        {
             return;
         }
         self.refresh_at = Some(cx.now + params().refresh_interval);
-        let (mut part, mut listed) = (self.known.decisions(), Vec::new());
+        let (mut part, mut listed) = (RoomState::default(), Vec::new());
+        // Those who say nothing are listed only for the sake of others, or the room would never rest.
+        let is_present = |it: &Participant| it.role == Role::Guide || !it.name.is_empty();
+        let lists_all = !self.known.is_large() && self.known.participants.iter().any(is_present);
         for conn in conns {
             let Some(viewer) = attendance(conn) else { continue };
-            if let Some(refusal) = self.refusal(viewer.id) {
-                cx.refuse(conn, refusal);
-                continue;
-            }
             if let Some(gaze) = viewer.gaze {
                 part.audience += 1;
                 if self.known.is_large() {
                     part.add_heat(gaze);
                 }
             }
-            listed.extend(self.entry(cx.now, conn, viewer));
+            if lists_all || self.attendees.contains_key(&conn) {
+                listed.extend(self.entry(cx.now, conn, viewer));
+            }
+        }
+        for (&id, &(token_role, _)) in self.passers.iter().filter(|_| lists_all) {
+            let (name, role) =
+                (String::new(), role(id, token_role, false, &self.decided.decisions));
+            listed.push(Participant { id, name, role, hand: false, microphone: false, gaze: None });
         }
         if part.is_large() {
             for participant in &mut listed {
@@ -254,16 +276,21 @@ impl Room {
 
     /// A viewer's entry in the list, if it has one. In a large call no gaze leaves the shard.
     fn entry(&self, now: Time, conn: ConnId, viewer: Attendance) -> Option<Participant> {
-        let attendee = self.attendees.get(&conn)?;
-        let (role, Presence { name, hand, microphone, .. }) =
-            (attendee.role(&self.known), &attendee.presence);
-        let (hand, microphone) = (*hand, *microphone && role >= Role::Speaker);
+        let (attendee, decisions) = (self.attendees.get(&conn), &self.decided.decisions);
+        let Presence { name, guide, hand, microphone, .. } =
+            attendee.map(|it| it.presence.clone()).unwrap_or_default();
+        let role = role(viewer.id, viewer.token_role, guide, decisions);
+        let microphone = microphone && role >= Role::Speaker;
+        let has_signalled = attendee.is_some_and(|it| now < it.signals_until);
         let stands_out = role == Role::Guide
             || hand
             || microphone
-            || now < attendee.points_until
-            || self.known.ruling(attendee.id) == Some(Ruling::Allowed);
-        if !viewer.is_present || (self.known.is_large() && !stands_out) {
+            || has_signalled
+            || decisions.ruling(viewer.id) == Some(Ruling::Allowed);
+        // A silent connection keeps a place that its bearer could not get anew.
+        let holds_place = viewer.is_barred[usize::from(decisions.is_locked())];
+        let is_here = viewer.is_present || holds_place;
+        if !is_here || (self.known.is_large() && !stands_out) {
             return None;
         }
         let is_small = self.known.is_in_use() && !self.known.is_large();
@@ -271,7 +298,7 @@ impl Room {
             Some(gaze) if is_small => Some([gaze.yaw_deg as i16, gaze.pitch_deg as i16]),
             _ => None,
         };
-        Some(Participant { id: attendee.id, name: name.clone(), role, hand, microphone, gaze })
+        Some(Participant { id: viewer.id, name, role, hand, microphone, gaze })
     }
 
     /// Tells each viewer what has changed. In a large call that must be seldom, so most see less.
@@ -279,6 +306,7 @@ impl Room {
         if self.known.participants.is_empty() {
             return;
         }
+        self.known.lock_changes = self.decided.decisions.lock_changes();
         let mut public = RoomState { heat: Vec::new(), ..self.known.clone() };
         if public.is_large() {
             public.participants.retain(|it| it.role >= Role::Speaker);
@@ -291,7 +319,7 @@ impl Room {
         self.for_others.update(public);
         self.for_guides.update(self.known.clone());
         for (&conn, attendee) in &mut self.attendees {
-            let role = attendee.role(&self.known);
+            let role = attendee.role(&self.decided.decisions);
             let published = if role == Role::Guide { &self.for_guides } else { &self.for_others };
             let last = attendee.told.take();
             if !attendance(conn).is_some_and(|viewer| attendee.listens(viewer)) {
@@ -304,7 +332,7 @@ impl Room {
                 let update = RoomUpdate {
                     you: attendee.id,
                     role,
-                    locked: published.state.is_locked(),
+                    locked: self.decided.decisions.is_locked(),
                     audience: published.state.audience,
                     participants: (!has_list).then(|| published.state.participants.clone()),
                     gazes: published.gazes.clone(),

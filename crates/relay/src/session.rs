@@ -1,12 +1,11 @@
 //! One viewer's connection to a shard: a newcomer awaiting admission, a standby, or a viewer being
 //! sent media.
 
-use panorelay_proto::access::{Ticket, ViewerId};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::room::Role;
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{
@@ -14,53 +13,23 @@ use panorelay_proto::wire::{
 };
 
 use super::context::Context;
+use super::credentials::{Credentials, for_now, removal};
 use super::events::{EventKind, RelayEvent};
 use super::freshness::Freshness;
 use super::limits::RateLimit;
 use super::room::Attendance;
+use super::room_decisions::Request;
 use super::shard_message::{AssignRequest, AssignResponse, ShardMessage};
 use super::snapshot::SnapshotSender;
 use super::subscribers::Subscribers;
 use super::timers::Alarm;
 use crate::admission::base_reservation;
+use crate::admission::params::params as admission_params;
 use crate::feed::Feed;
 use crate::params::session::params;
 
 /// The most turn-to-sharp samples that are kept until the driver collects them.
 const MAX_TURNS_KEPT: usize = 1 << 16;
-
-/// A token and the admission that goes with it: all that is needed to issue a ticket.
-pub(super) struct Credentials {
-    pub token: String,
-    pub viewer: ViewerId,
-    renew_at: Time,
-}
-
-impl Credentials {
-    /// Credentials whose bearer is sent a fresh ticket at the first chance.
-    pub fn new(now: Time, token: String, viewer: ViewerId) -> Self {
-        Self { token, viewer, renew_at: now }
-    }
-
-    fn ticket(&mut self, call: &CallName, cx: &Context<'_>) -> Ticket {
-        self.renew_at = cx.now + TimeDelta::secs(Ticket::LIFE_S as f64 / 4.0);
-        Ticket::issue(&*cx.shard.config.authority, call, &self.token, self.viewer)
-    }
-
-    /// Whether the token admits to a locked call: it is a guide's, or cannot be passed around.
-    fn passes_lock(&self, cx: &Context<'_>) -> bool {
-        let authority = &cx.shard.config.authority;
-        authority.role(&self.token) == Role::Guide || authority.viewer(&self.token).is_some()
-    }
-
-    /// Sends a fresh ticket, if that is due.
-    pub fn renew(&mut self, call: &CallName, conn: ConnId, cx: &mut Context<'_>) {
-        if cx.now >= self.renew_at {
-            let ticket = self.ticket(call, cx);
-            cx.net.send(conn, Message::Ticket { ticket });
-        }
-    }
-}
 
 pub(super) struct ViewerSession {
     pub call: CallName,
@@ -76,6 +45,8 @@ pub(super) struct ViewerSession {
     pub alarm: Alarm,
     /// The session's key in the pacer's queue, while it waits there.
     pub turn: Option<Time>,
+    /// When the connection was accepted.
+    pub since: Time,
     /// When the viewer's last fresh report came.
     pub heard: Time,
     /// Where the viewer last looked.
@@ -112,6 +83,7 @@ impl ViewerSession {
             beside: None,
             alarm: Alarm::OFF,
             turn: None,
+            since: now,
             heard: now,
             gaze: Gaze::default(),
             snapshot: None,
@@ -144,6 +116,8 @@ impl ViewerSession {
     pub fn attendance(&self, now: Time) -> Attendance {
         Attendance {
             id: self.credentials.viewer.into(),
+            token_role: self.credentials.role(),
+            is_barred: [false, true].map(|is_locked| self.credentials.is_barred(is_locked)),
             gaze: self.active_feed(now).map(|_| self.gaze),
             is_heard: self.is_heard(now),
             is_present: self.is_present(now),
@@ -266,7 +240,7 @@ impl ViewerSession {
         if !self.messages.allows(cx.now, params().message_interval) {
             return Err(misbehaved("too many messages"));
         }
-        let Subscribers { room, cache, .. } = subscribers;
+        let Subscribers { room, cache, moves, .. } = subscribers;
         match message {
             Message::Move(constraints) if constraints.avoid.len() <= Constraints::MAX_AVOIDED => {
                 let cost = if cx.shard.gap > TimeDelta::ZERO {
@@ -274,7 +248,16 @@ impl ViewerSession {
                 } else {
                     params().move_interval
                 };
-                if cx.shard.moves.allows(cx.now, cost) {
+                // An edge is reserved for each request that asks for one, whether or not it is used.
+                let reserved = admission_params().assignment_timeout;
+                let own_cost = if constraints.edge.is_some() {
+                    params().viewer_move_interval
+                } else {
+                    reserved
+                };
+                let limit = moves.entry(self.credentials.viewer);
+                let limit = limit.or_insert_with(|| RateLimit::new(cx.now, reserved * 2.0));
+                if limit.allows(cx.now, own_cost) && cx.shard.moves.allows(cx.now, cost) {
                     self.ask(conn, constraints, cx);
                 }
             }
@@ -284,11 +267,14 @@ impl ViewerSession {
                 cx.shard.events.push(RelayEvent::of_call(kind, &self.call, Some(from)));
             }
             Message::Presence(presence) => {
-                let Credentials { token, viewer, .. } = &self.credentials;
-                room.on_presence(conn, *viewer, token, presence, cx);
+                room.on_presence(conn, &self.credentials, presence, cx);
             }
-            Message::Rule { participant, ruling } => room.on_ruling(conn, participant, ruling),
-            Message::Lock { locked } => room.on_lock(conn, locked),
+            Message::Rule { participant, ruling } => {
+                room.on_request(conn, &self.call, Request::Rule(participant, ruling), cx)?;
+            }
+            Message::Lock { locked } => {
+                room.on_request(conn, &self.call, Request::Lock(locked), cx)?
+            }
             Message::Snapshot(request) => {
                 let sender = SnapshotSender::start(cx.now, &request, cache.as_ref(), conn, cx.net);
                 self.snapshot = Some(Box::new(sender));
@@ -322,41 +308,54 @@ impl ViewerSession {
         }
     }
 
-    pub fn on_answer(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
+    /// Passes on the router's answer. `room` has the decisions that the shard knows itself.
+    pub fn on_answer(
+        &mut self,
+        conn: ConnId,
+        answer: AssignResponse,
+        room: Option<&Decisions>,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
         self.assign_pending = false;
-        match answer {
-            AssignResponse::Assigned { removed, .. }
-                if removed.contains(&self.credentials.viewer.into()) =>
-            {
-                cx.refuse(conn, super::room::removal());
-            }
-            AssignResponse::Assigned { locked: true, .. }
-                if !self.admitted && !self.credentials.passes_lock(cx) =>
-            {
-                refuse_for_now(conn, Refusal::new(Reason::Locked, "the call is locked"), cx);
-            }
-            AssignResponse::Assigned { endpoints, .. }
-                if endpoints.is_empty() && !self.admitted =>
-            {
-                refuse_for_now(conn, Refusal::new(Reason::Full, "the call is full"), cx);
-            }
-            AssignResponse::Assigned { endpoints, take, .. } => {
-                let (ticket, take) =
-                    (self.credentials.ticket(&self.call, cx), take.map(|take| *take));
-                cx.net.send(conn, Message::Assignment { endpoints, ticket, take });
-                if !self.admitted {
-                    // `assign_pending` stays set, so that one connection cannot be admitted twice.
-                    cx.shard.counters.admitted += 1;
-                    (self.assign_pending, self.is_assigned) = (true, true);
-                }
-            }
-            AssignResponse::Nobody if cx.shard.is_draining() => cx.net.send(conn, Message::Leave),
-            AssignResponse::Nobody => {
-                self.heard = cx.now;
-                cx.net.send(conn, Message::Waiting);
-                self.ask(conn, Constraints::default(), cx);
-            }
+        let AssignResponse::Assigned { endpoints, take, locked, removed, decisions, clock } =
+            answer
+        else {
+            return self.keep_waiting(conn, cx);
+        };
+        let id = self.credentials.viewer.into();
+        if removed.contains(&id) || decisions.is_removed(id) {
+            return Err(removal());
         }
+        let ticket = if self.admitted {
+            self.credentials.ticket(&self.call, room.unwrap_or(&decisions), cx)
+        } else {
+            self.credentials.check_newcomer(locked || decisions.is_locked(), cx)?;
+            if endpoints.is_empty() {
+                return Err(for_now(Refusal::new(Reason::Full, "the call is full"), cx));
+            }
+            // `assign_pending` stays set, so that one connection cannot be admitted twice.
+            cx.shard.counters.admitted += 1;
+            (self.assign_pending, self.is_assigned) = (true, true);
+            self.credentials.first_ticket(&self.call, &decisions, clock, cx)
+        };
+        cx.net.send(conn, Message::Assignment { endpoints, ticket, take: take.map(|take| *take) });
+        Ok(())
+    }
+
+    /// Asks again, since no home has answered.
+    fn keep_waiting(&mut self, conn: ConnId, cx: &mut Context<'_>) -> Result<(), Refusal> {
+        if cx.shard.is_draining() {
+            cx.net.send(conn, Message::Leave);
+            return Ok(());
+        }
+        if !self.admitted {
+            self.credentials.check_newcomer(false, cx)?;
+            self.credentials.renew_waiting(&self.call, conn, cx);
+        }
+        self.heard = cx.now;
+        cx.net.send(conn, Message::Waiting);
+        self.ask(conn, Constraints::default(), cx);
+        Ok(())
     }
 
     /// When the viewer's next burst is due.
@@ -386,7 +385,8 @@ impl ViewerSession {
     ) -> usize {
         let has_waited = self.turn.take().is_some();
         let Some(feed) = &mut self.feed else { return 0 };
-        let Some(cache) = subscribers.cache.as_ref().filter(|_| !subscribers.is_stale()) else {
+        let may_send = !subscribers.is_stale() && subscribers.room.decided.clock.is_some();
+        let Some(cache) = subscribers.cache.as_ref().filter(|_| may_send) else {
             feed.idle(cx.now);
             return 0;
         };
@@ -411,10 +411,4 @@ impl ViewerSession {
         }
         sent
     }
-}
-
-/// Refuses a newcomer, and says when to try again. The time is random, so that a crowd spreads out.
-fn refuse_for_now(conn: ConnId, refusal: Refusal, cx: &mut Context<'_>) {
-    let retry_ms = Some(cx.shard.random.u32(params().retry_ms..2 * params().retry_ms));
-    cx.refuse(conn, Refusal { retry_ms, ..refusal });
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::Catalog;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::Endpoint;
 use panorelay_proto::room::{ParticipantId, RoomState};
@@ -11,6 +12,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::wire::{Constraints, Migration, Signal};
 
+use super::clock::CallClock;
 use super::egress::{Summary, Usage};
 use super::watched::Watched;
 
@@ -41,6 +43,10 @@ pub(super) enum ShardMessage {
     Partitioned(CallName, bool),
     /// From a router to one shard with subscribers: one of its viewers should migrate.
     Migrate(CallName, Migration),
+    /// To a call's router: decisions that a guide has made at a shard, or that a ticket has brought.
+    Decided(CallName, Decisions),
+    /// From a router to each shard with subscribers: decisions. With the call's clock, they are all.
+    Briefing(CallName, Arc<Decisions>, Option<CallClock>),
     /// To a call's router: what a shard knows of its own viewers.
     RoomUp(CallName, usize, Arc<RoomState>),
     /// From a router to each shard with subscribers: what it knows of everyone.
@@ -75,10 +81,13 @@ pub(super) enum AssignResponse {
         /// None, for a newcomer, means that the cluster is full.
         endpoints: Vec<Endpoint>,
         take: Option<Box<Take>>,
-        /// Whether a guide has locked the call.
+        /// Whether the home says that the call is locked.
         locked: bool,
-        /// Those whom a guide has put out. A shard without viewers of the call has not heard of them.
+        /// Whom the home names as removed. One of an earlier release sends no other word of them.
         removed: Vec<ParticipantId>,
+        /// What the router knows. A shard without viewers of the call has not been briefed.
+        decisions: Arc<Decisions>,
+        clock: Option<CallClock>,
     },
     /// No home has answered.
     Nobody,

@@ -1,6 +1,6 @@
 //! One call's viewers on one shard, and the cache that they are fed from.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use panorelay_proto::access::ViewerId;
@@ -15,6 +15,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use super::context::Context;
+use super::limits::RateLimit;
 use super::room::Room;
 use super::shard_message::Interest;
 use crate::feed::CommonTarget;
@@ -41,6 +42,8 @@ pub(super) struct Subscribers {
     pub room: Room,
     pub common_target: CommonTarget,
     pub conns: BTreeSet<(ViewerId, ConnId)>,
+    /// Limits each viewer's requests to move, however many connections it makes.
+    pub moves: BTreeMap<ViewerId, RateLimit>,
     /// What the router was last told, and what is being counted for it now.
     pub told: Interest,
     pub counted: Interest,
@@ -65,6 +68,7 @@ impl Subscribers {
             room: Room::default(),
             common_target: CommonTarget::default(),
             conns,
+            moves: BTreeMap::new(),
             told,
             counted,
             is_cut_off: false,
@@ -78,7 +82,9 @@ impl Subscribers {
 
     /// Whether the cache has a live base to send to a viewer now.
     pub fn is_live(&self) -> bool {
-        self.notice == Notice::Live && self.cache.as_ref().and_then(Cache::newest).is_some()
+        self.notice == Notice::Live
+            && self.room.decided.clock.is_some()
+            && self.cache.as_ref().and_then(Cache::newest).is_some()
     }
 
     /// Whether the base has been coming, and its next frame is overdue.

@@ -2,6 +2,7 @@
 
 use panorelay_proto::access::ViewerId;
 use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::units::{Rate, Time};
@@ -10,17 +11,21 @@ use panorelay_proto::wire::{
 };
 use rustc_hash::FxHashMap;
 
+use super::clock::CallClock;
 use super::context::Context;
+use super::credentials::{Credentials, removal};
 use super::egress::Usage;
 use super::events::{EventKind, RelayEvent, Resource};
 use super::fair_share::water_level;
-use super::session::{Credentials, ViewerSession};
+use super::room_decisions::Decided;
+use super::session::ViewerSession;
 use super::shard_message::{AssignResponse, ShardMessage};
 use super::subscribers::Subscribers;
 use super::throttle::Throttle;
 use super::timers::{Batch, Timers};
 use crate::admission::params::params;
 use crate::feed::Feed;
+use crate::params::room::params as room_params;
 
 /// The most sessions that one ticket may hold on a shard, so that sharing a ticket gains next to
 /// nothing. One would be too few: after an outage a viewer redials while its old connection may yet
@@ -77,23 +82,27 @@ impl Viewers {
         self.sessions.insert(conn, session);
     }
 
-    /// Takes in a viewer with a ticket. This cannot fail: its room was kept when it was admitted.
+    /// Takes in a viewer with a ticket, unless the call's decisions keep it out. If those are not
+    /// known yet, it is welcomed meanwhile, so that it is ready when they and the frames come.
     pub fn admit(
         &mut self,
         conn: ConnId,
         call: CallName,
-        credentials: Credentials,
+        mut credentials: Credentials,
         cx: &mut Context<'_>,
     ) {
         // All viewers of a call share one copy of its name, which then stays in the CPU cache.
         let call = self.by_call.get_key_value(&call).map_or(call, |(name, _)| name.clone());
-        let subscribers = self.by_call.entry(call.clone()).or_insert_with(|| {
-            let interest =
-                ShardMessage::Interest(call.clone(), cx.shard.config.shard, Some(Box::default()));
-            cx.shard.post_to_router(&call, interest);
-            Subscribers::new(cx.now)
-        });
-        if let Some(refusal) = subscribers.room.refusal(credentials.viewer.into()) {
+        let is_first = !self.by_call.contains_key(&call);
+        let subscribers =
+            self.by_call.entry(call.clone()).or_insert_with(|| Subscribers::new(cx.now));
+        let decided = &mut subscribers.room.decided;
+        decided.adopt(&call, &credentials.take_decisions(), cx);
+        if is_first {
+            tell(&call, subscribers, cx);
+        } else if let Some(clock) = decided.clock
+            && let Err(refusal) = credentials.check_viewer(&decided.decisions, clock, cx)
+        {
             return cx.refuse(conn, refusal);
         }
         let same = subscribers
@@ -147,19 +156,61 @@ impl Viewers {
             }
             // A viewer whose ticket has lapsed cannot know that until it is answered.
             (Event::Datagram(Datagram::Report(_)), None) if !session.is_assigned => {}
-            (Event::Closed, _) => self.forget(conn),
+            (Event::Closed, _) => self.forget(cx.now, conn),
             _ => cx.refuse(conn, misbehaved("a viewer may not send that")),
         }
         None
     }
 
     pub fn on_answer(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
-        if let Some(session) = self.sessions.get_mut(&conn) {
-            if matches!(answer, AssignResponse::Nobody) && !session.admitted {
-                // Nothing has been reserved, and a viewer that waits for a camera soon asks again.
-                self.last_join.remove(&(session.call.clone(), session.credentials.viewer));
+        let Some(session) = self.sessions.get_mut(&conn) else { return };
+        if matches!(answer, AssignResponse::Nobody) && !session.admitted {
+            // Nothing has been reserved, and a viewer that waits for a camera soon asks again.
+            self.last_join.remove(&(session.call.clone(), session.credentials.viewer));
+        }
+        let room = self.by_call.get(&session.call).map(|it| &it.room.decided.decisions);
+        if let Err(refusal) = session.on_answer(conn, answer, room, cx) {
+            cx.refuse(conn, refusal);
+        }
+    }
+
+    /// Takes in decisions, and puts out whom they keep out. With the first `clock` all are known, so
+    /// the tickets that have waited are checked, and then the guides among their bearers are obeyed.
+    pub fn on_briefing(
+        &mut self,
+        call: &CallName,
+        news: &Decisions,
+        clock: Option<CallClock>,
+        cx: &mut Context<'_>,
+    ) {
+        let Some(Subscribers { room, conns, .. }) = self.by_call.get_mut(call) else { return };
+        room.decided.decisions.adopt(news);
+        let first_clock = clock.filter(|_| room.decided.clock.is_none());
+        room.decided.clock = clock.or(room.decided.clock);
+        for &(viewer, conn) in conns.iter() {
+            let decisions = &room.decided.decisions;
+            if !news.is_empty() {
+                self.sessions.entry(conn).and_modify(|it| it.credentials.on_new_decisions());
             }
-            session.on_answer(conn, answer, cx);
+            let outcome = match first_clock.zip(self.sessions.get(&conn)) {
+                Some((clock, session)) => session.credentials.check_viewer(decisions, clock, cx),
+                None if decisions.is_removed(viewer.into()) => Err(removal()),
+                None => Ok(()),
+            };
+            if let Err(refusal) = outcome {
+                room.forget(conn);
+                cx.refuse(conn, refusal);
+                // It has been sent nothing, or is out for good, so it is no passer-by to list.
+                self.sessions.entry(conn).and_modify(|session| session.since = Time::NEVER);
+            }
+        }
+        if first_clock.is_some() {
+            for (conn, request) in std::mem::take(&mut room.decided.held) {
+                if let Err(refusal) = room.on_request(conn, call, request, cx) {
+                    room.forget(conn);
+                    cx.refuse(conn, refusal);
+                }
+            }
         }
     }
 
@@ -177,13 +228,18 @@ impl Viewers {
         }
     }
 
-    pub fn forget(&mut self, conn: ConnId) {
+    pub fn forget(&mut self, now: Time, conn: ConnId) {
         let Some(session) = self.sessions.remove(&conn).filter(|session| session.admitted) else {
             return;
         };
         if let Some(subscribers) = self.by_call.get_mut(&session.call) {
             subscribers.conns.remove(&(session.credentials.viewer, conn));
             subscribers.room.forget(conn);
+            let is_brief =
+                now >= session.since && now - session.since < room_params().refresh_interval * 3.0;
+            if is_brief && subscribers.room.decided.clock.is_some() {
+                subscribers.room.note_passer(now, session.attendance(now));
+            }
         }
     }
 
@@ -261,7 +317,9 @@ impl Viewers {
         self.set_short(usage.demand > budget, scarce, cx);
         self.by_call.retain(|call, subscribers| {
             let counted = std::mem::take(&mut subscribers.counted);
-            if subscribers.conns.is_empty() {
+            subscribers.moves.retain(|_, limit| !limit.is_rested(cx.now));
+            let has_passers = subscribers.room.has_passers(cx.now);
+            if subscribers.conns.is_empty() && subscribers.moves.is_empty() && !has_passers {
                 let gone = ShardMessage::Interest(call.clone(), cx.shard.config.shard, None);
                 cx.shard.post_to_router(call, gone);
                 return false;
@@ -297,7 +355,12 @@ impl Viewers {
             }
             let subscribers = self.by_call.get_mut(&session.call).filter(|_| session.admitted);
             let Some(subscribers) = subscribers else { continue };
-            session.credentials.renew(&session.call, conn, cx);
+            let Decided { decisions, clock, .. } = &subscribers.room.decided;
+            let to = (&session.call, conn);
+            if let Err(refusal) = session.credentials.renew_viewer(to, decisions, *clock, cx) {
+                cx.refuse(conn, refusal);
+                continue;
+            }
             let rates = subscribers
                 .cache
                 .as_ref()

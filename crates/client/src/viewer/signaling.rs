@@ -20,6 +20,8 @@ pub(super) struct Signaling {
     pub dialer: Dialer,
     /// None until it has been admitted.
     pub ticket: Option<Ticket>,
+    /// What stands for its token while it waits to be admitted.
+    pub waiting_ticket: Option<Ticket>,
     hello: Hello,
     wants_standby: bool,
     /// Whether it has ever had a standby, and so knows that there are other relays to find.
@@ -45,6 +47,7 @@ impl Signaling {
                 Discovery::Probe { secure } => Dialer::probing(now, secure),
             },
             ticket: None,
+            waiting_ticket: None,
             wants_standby: config.standby,
             has_had_standby: false,
             ask_at: None,
@@ -269,7 +272,8 @@ impl Signaling {
     }
 
     fn join(&self) -> Message {
-        Message::Join { hello: self.hello.clone(), ticket: self.ticket.clone() }
+        let ticket = self.ticket.as_ref().or(self.waiting_ticket.as_ref()).cloned();
+        Message::Join { hello: self.hello.clone(), ticket }
     }
 }
 

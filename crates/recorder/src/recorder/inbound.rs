@@ -2,17 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use panorelay_proto::access::{Authority, Right};
+use panorelay_proto::access::{Authority, Right, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::recording::{
     Archived, CameraId, Key, Levels, Manifest, RecorderHello, RecorderMessage,
 };
-use panorelay_proto::unit::Frame;
-use panorelay_proto::units::Time;
+use panorelay_proto::unit::{Frame, TakeId};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Message, Piece, Reason, Refusal, VERSION, misbehaved};
 
-use super::access;
+use super::access::{self, Grant};
 use super::archiver::Archiver;
 use super::listings::Listings;
 use super::outbox::Outbox;
@@ -28,6 +28,8 @@ const MAX_INBOUNDS: usize = 4096;
 const MAX_TAKES: usize = 1 << 19;
 /// The most reads that one connection may have waiting: twice a reader's window.
 const MAX_READS: usize = 2 * crate::reading::READ_WINDOW;
+/// How often a connection's token is looked at again.
+const REVIEW_INTERVAL: TimeDelta = TimeDelta::ms(500);
 
 /// One connection that somebody else opened.
 #[derive(Debug, Default)]
@@ -36,8 +38,10 @@ pub(super) struct Inbound {
     /// Whether it has said anything since the last heartbeat.
     spoke: bool,
     hello: Option<RecorderHello>,
-    /// The latest right that it proved. It stays good, so that a token may expire in mid-read.
-    granted: Option<(Right, CallName)>,
+    /// The latest right that it proved.
+    granted: Option<Grant>,
+    /// When its token is next looked at.
+    review_at: Time,
     follows: BTreeSet<Key>,
     /// The frame that it is sending.
     arrival: Option<(Key, Arrival)>,
@@ -105,12 +109,13 @@ impl Server<'_> {
     /// Shows cameras, recorders and waiting readers that it is alive, and closes connections that
     /// have shown no right.
     pub fn send_heartbeats(&mut self, now: Time, net: &mut dyn Net) {
+        self.review_rights(now, net);
         let mut unauthenticated = Vec::new();
         for (&conn, inbound) in self.inbounds.iter_mut() {
-            let listens = match inbound.granted {
+            let listens = match inbound.granted.as_ref().map(|grant| grant.right) {
                 // A relay that can speak and not hear must not pass for a copy.
-                Some((Right::Peer, _)) => std::mem::take(&mut inbound.spoke),
-                Some((Right::Publish, _)) => true,
+                Some(Right::Peer) => std::mem::take(&mut inbound.spoke),
+                Some(Right::Publish) => true,
                 _ => {
                     self.outbox.is_pacing(conn)
                         || self.outbox.queued_frames(conn) > 0
@@ -125,6 +130,29 @@ impl Server<'_> {
             }
         }
         for conn in unauthenticated {
+            net.close(conn);
+            self.forget(conn);
+        }
+    }
+
+    /// Closes the connections whose tokens have been withdrawn.
+    fn review_rights(&mut self, now: Time, net: &mut dyn Net) {
+        let mut withdrawn = Vec::new();
+        let due = self.inbounds.iter_mut().filter(|(_, it)| now >= it.review_at);
+        for (&conn, Inbound { hello, granted, review_at, .. }) in due {
+            *review_at = now + REVIEW_INTERVAL;
+            if let Some((hello, Grant { right, call, .. })) = hello.as_ref().zip(granted.as_ref())
+                && let Some(why) = access::withdrawal(self.authority, hello, *right, call)
+            {
+                // After a change of keys a camera or a relay has something newer to dial again with.
+                let redials = matches!(right, Right::Publish | Right::Peer);
+                if why == Withdrawal::Revoked || !redials {
+                    net.send(conn, Message::Refused(Refusal::new(Reason::Denied, why)));
+                }
+                withdrawn.push(conn);
+            }
+        }
+        for conn in withdrawn {
             net.close(conn);
             self.forget(conn);
         }
@@ -188,7 +216,7 @@ impl Server<'_> {
             RecorderMessage::Hello(hello @ RecorderHello { version: VERSION, right, .. }) => {
                 let call = hello.call.clone().unwrap_or_else(any_call);
                 self.inbound(conn).hello = Some(hello);
-                self.authorise(conn, right, &call)?;
+                self.authorise_afresh(conn, right, &call)?;
             }
             RecorderMessage::Hello(hello) => return Err(other_version(hello.version)),
             RecorderMessage::Save { manifest, from, levels } => {
@@ -204,7 +232,7 @@ impl Server<'_> {
                 self.peers.in_touch = true;
             }
             RecorderMessage::Delete { manifest } => {
-                self.authorise(conn, Right::Administer, &manifest.call)?;
+                self.authorise_afresh(conn, Right::Administer, &manifest.call)?;
                 let archived = Archived::default();
                 self.follow(now, conn, &Manifest { deleted: true, archived, ..manifest })?;
             }
@@ -216,7 +244,7 @@ impl Server<'_> {
             }
             RecorderMessage::Alive { .. } => {}
             RecorderMessage::List { call, members } => {
-                self.authorise(conn, Right::Read, call.as_ref().unwrap_or(&any_call()))?;
+                self.authorise_afresh(conn, Right::Read, call.as_ref().unwrap_or(&any_call()))?;
                 let hello = self.hello(conn)?.clone();
                 self.listings.begin((conn, hello), call, members, self.archiver.mode)?;
             }
@@ -228,12 +256,31 @@ impl Server<'_> {
         Ok(())
     }
 
-    fn authorise(&mut self, conn: ConnId, right: Right, call: &CallName) -> Result<(), Refusal> {
-        let wanted = Some((right, call.clone()));
-        if self.inbound(conn).granted != wanted {
-            access::check(self.authority, self.hello(conn)?, right, call)?;
-            self.inbound(conn).granted = wanted;
+    /// Checks a right, unless it is the one that the connection proved last.
+    fn authorise(
+        &mut self,
+        conn: ConnId,
+        right: Right,
+        call: &CallName,
+    ) -> Result<&Grant, Refusal> {
+        let granted = &self.inbounds[&conn].granted;
+        if granted.as_ref().is_none_or(|grant| (grant.right, &grant.call) != (right, call)) {
+            self.authorise_afresh(conn, right, call)?;
         }
+        Ok(self.inbounds[&conn].granted.as_ref().expect("it has been granted"))
+    }
+
+    fn authorise_afresh(
+        &mut self,
+        conn: ConnId,
+        right: Right,
+        call: &CallName,
+    ) -> Result<(), Refusal> {
+        let pass = access::check(self.authority, self.hello(conn)?, right, call)?;
+        // Takes are numbered by the time, but a camera's clock may be ahead.
+        let held = self.store.takes.range(Key::of_call(call)).next_back().map(|(key, _)| key.take);
+        let newest_take = TakeId(self.authority.calendar_s() * 1000).max(held.unwrap_or_default());
+        self.inbound(conn).granted = Some(Grant { right, call: call.clone(), pass, newest_take });
         Ok(())
     }
 
@@ -262,7 +309,10 @@ impl Server<'_> {
         from: Frame,
         levels: Levels,
     ) -> Result<(), Refusal> {
-        self.authorise(conn, Right::Publish, &manifest.call)?;
+        if self.inbound(conn).follows.is_empty() {
+            self.authorise_afresh(conn, Right::Publish, &manifest.call)?;
+        }
+        self.authorise(conn, Right::Publish, &manifest.call)?.check_take(manifest.take.id)?;
         let key = manifest.key();
         if manifest.deleted || self.inbound(conn).follows.first().is_some_and(|first| *first != key)
         {
@@ -329,7 +379,9 @@ impl Server<'_> {
         archived: bool,
         net: &mut dyn Net,
     ) -> Result<(), Refusal> {
-        self.authorise(conn, Right::Read, &key.call)?;
+        if self.authorise(conn, Right::Read, &key.call)?.newest_take < key.take {
+            self.authorise_afresh(conn, Right::Read, &key.call)?;
+        }
         if self.outbox.queued_frames(conn) >= MAX_READS {
             return Err(misbehaved("too many reads at once"));
         }

@@ -17,6 +17,13 @@ panorelay_proto::params! {
         /// How often gazes are sampled and viewers are told of changes, and how often an unchanged
         /// state is repeated between relays. A state is dropped after three such intervals.
         refresh_interval: TimeDelta = TimeDelta::ms(500),
+        /// A call's decisions are kept for this long after its camera and its viewers have gone.
+        memory: TimeDelta = TimeDelta::ms(600_000),
+        /// A new home that no relay can tell the decisions waits this long for those that are silent.
+        briefing_timeout: TimeDelta = TimeDelta::ms(500),
+        /// Whoever has been heard, or has watched for too short a time to be listed, stays listed
+        /// for this long.
+        listed_after: TimeDelta = TimeDelta::ms(5000),
         /// A snapshot fills a viewer's link up to this share, the live picture included.
         snapshot_link_share: f64 = 0.5,
         /// A snapshot gets this share of a link that the live picture fills.

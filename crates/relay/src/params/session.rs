@@ -9,6 +9,13 @@ panorelay_proto::params! {
         report_timeout: TimeDelta = TimeDelta::ms(1000),
         /// A viewer's or a camera's connection is closed after this long without a report or media.
         idle_timeout: TimeDelta = TimeDelta::ms(30_000),
+        /// The longest interval between two tickets to a viewer.
+        ticket_interval: TimeDelta = TimeDelta::ms(10_000),
+        /// A viewer counts as being in the call for this long after its last ticket, and so passes a
+        /// lock or the withdrawal of its token.
+        inside_time: TimeDelta = TimeDelta::ms(30_000),
+        /// What replaces `inside_time` for a ticket that has not been used yet.
+        first_inside_time: TimeDelta = TimeDelta::ms(10_000),
         /// A viewer that has been sent nothing for this long has its next report answered by a
         /// heartbeat.
         heartbeat_interval: TimeDelta = TimeDelta::ms(45),
@@ -45,6 +52,9 @@ panorelay_proto::params! {
         move_interval: TimeDelta = TimeDelta::ms(4),
         /// The size of the token bucket for a shard's requests for new standbys.
         move_burst: TimeDelta = TimeDelta::ms(200),
+        /// The least mean interval between one viewer's requests for a standby, on all its
+        /// connections to a shard. One for an edge costs `admission.assignment_timeout`.
+        viewer_move_interval: TimeDelta = TimeDelta::ms(300),
         /// A newcomer that is refused for lack of room is told to wait between one and two times
         /// this many milliseconds.
         retry_ms: u32 = 5000,

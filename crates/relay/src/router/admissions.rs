@@ -96,12 +96,11 @@ impl CallRouter {
                 let constraints = &request.applicant.constraints;
                 let edge = edge_without_standby(constraints, &endpoints);
                 endpoints.extend(edge.and_then(|edge| self.guess(edge, constraints, cx)));
-                let room = &self.room.everyone;
                 return self.answer(
                     &request,
                     Some(endpoints),
-                    room.is_locked(),
-                    room.removed(),
+                    self.decisions.is_locked(),
+                    self.room.decided.removed(),
                     cx,
                 );
             }
@@ -121,14 +120,15 @@ impl CallRouter {
         // Neither home sees the other's assignments until they are taken, so the second gives few.
         let hears_ingest = || ingest.is_some_and(|it| self.links.is_alive(cx.now, it));
         let defers = request.is_local() && age < params().home_timeout && hears_ingest();
-        // A new second home has yet to hear whom the guides keep out.
-        let is_informed =
+        // A new second home has yet to hear from the edges, which may know more of the room.
+        let is_settled =
             self.home_since.is_some_and(|at| cx.now - at > room_params().refresh_interval * 2.0);
         // A home without the camera may have been replaced while it was cut off. One that is
         // partitioned soon will be, unless the camera finds none better.
         let is_trusted = !cx.shard.summary.partitioned || age >= params().answer_timeout;
-        let is_sure =
-            self.has_camera() && (ingest == Some(cx.shard.id()) || (is_informed && is_trusted));
+        let is_sure = self.has_camera()
+            && self.clock.is_some()
+            && (ingest == Some(cx.shard.id()) || (is_settled && is_trusted));
         (self.is_home(cx) && !defers && (is_sure || is_mover))
             || (request.is_local() && is_mover && age >= params().answer_timeout)
     }
@@ -241,7 +241,8 @@ impl CallRouter {
             (Asker::Shard(shard, conn), endpoints) => {
                 let take = self.homes.as_ref().map(|homes| Box::new(homes.take.clone()));
                 let answer = endpoints.map_or(AssignResponse::Nobody, |endpoints| {
-                    AssignResponse::Assigned { endpoints, take, locked, removed }
+                    let (decisions, clock) = (self.decisions.clone(), self.clock);
+                    AssignResponse::Assigned { endpoints, take, locked, removed, decisions, clock }
                 });
                 cx.shard.post(shard, ShardMessage::AssignResponse(conn, answer));
             }

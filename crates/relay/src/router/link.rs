@@ -2,8 +2,9 @@
 
 use panorelay_cc::filter::{Selection, TrunkFilter, holds};
 use panorelay_cc::trunk::TrunkReceiver;
+use panorelay_proto::access::{Right, Secret};
 use panorelay_proto::cache::Cache;
-use panorelay_proto::call::Homes;
+use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::CatalogSender;
 use panorelay_proto::load::Load;
 use panorelay_proto::machine::ConnId;
@@ -11,9 +12,10 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, Time};
-use panorelay_proto::wire::{Holds, Message, Want};
+use panorelay_proto::wire::{Hello, Holds, Message, Want};
 
 use crate::context::Context;
+use crate::credentials::{REVIEW_INTERVAL, denial};
 use crate::egress::MaxLevel;
 use crate::params::peers::params;
 use crate::watched::Watched;
@@ -31,6 +33,14 @@ pub(super) struct Link {
     pub since: Time,
     /// When its last heartbeat came.
     pub heard: Option<Time>,
+    /// The token of the far end, if that dialled, and when it was last looked at.
+    pub token: Option<(String, Time)>,
+    /// The secret of the key that signed this end's token, if this end dialled.
+    pub signed_with: Option<Secret>,
+    /// Whether the far end has been sent the call's decisions.
+    pub is_briefed: bool,
+    /// Whether the far end sends briefings. A relay of an earlier release does not.
+    pub briefs: bool,
     /// The newest [`Homes`] that the far end is known to have.
     pub knows: Option<(TakeId, u32)>,
     /// A take whose number, at the far end, is another camera's. None of it crosses the link.
@@ -67,6 +77,10 @@ impl Link {
             dialled,
             since: now,
             heard: (!dialled).then_some(now),
+            token: None,
+            signed_with: None,
+            is_briefed: false,
+            briefs: false,
             knows: None,
             rival: None,
             catalog_sent: Default::default(),
@@ -79,6 +93,30 @@ impl Link {
             inter_region_delay_ms: 0,
             receiver: TrunkReceiver::default(),
             filter: None,
+        }
+    }
+
+    /// Shows the far end a token.
+    pub fn greet(&mut self, call: &CallName, conn: ConnId, cx: &mut Context<'_>) {
+        let authority = &cx.shard.config.authority;
+        self.signed_with = Some(authority.secrets()[0]);
+        let hello = Hello::new(call, &authority.peer_token());
+        cx.net.send(conn, Message::Link { hello, relay: cx.shard.id() });
+    }
+
+    /// Closes the link if its token has been withdrawn. The end that dialled shows another when a new
+    /// key begins to sign, so that replacing a key interrupts nothing.
+    pub fn review_token(&mut self, call: &CallName, conn: ConnId, cx: &mut Context<'_>) {
+        if self.signed_with.is_some_and(|secret| secret != cx.shard.secrets[0]) {
+            self.greet(call, conn, cx);
+        }
+        if let Some((token, at)) = &mut self.token
+            && cx.now - *at >= REVIEW_INTERVAL
+        {
+            *at = cx.now;
+            if let Some(withdrawal) = cx.shard.config.authority.withdrawal(token, Right::Peer) {
+                cx.refuse(conn, denial(withdrawal));
+            }
         }
     }
 

@@ -8,8 +8,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement;
-use panorelay_proto::units::{Rate, Time};
-use panorelay_proto::wire::{Hello, Message};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::link::Link;
 use crate::context::Context;
@@ -147,6 +146,14 @@ impl Links {
         fresh.any(|(&relay, _)| !self.is_alive(now, relay))
     }
 
+    /// Whether each relay that is sought has said all that it says first, or has had `timeout` to.
+    pub fn have_answered(&self, now: Time, timeout: Option<TimeDelta>) -> bool {
+        self.sought.iter().all(|(&relay, sought)| {
+            self.with(relay).any(|(_, link)| link.region.is_some())
+                || timeout.is_some_and(|timeout| now - sought.since >= timeout)
+        })
+    }
+
     /// The capacity of the listed members that are missing or draining.
     pub fn lost_capacity(&self, now: Time) -> Rate {
         let lost = |relay| self.is_missing(now, relay) || self.is_draining(relay);
@@ -252,10 +259,10 @@ impl Links {
         let member = if self.is_alive(cx.now, relay) { met.or(listed) } else { listed.or(met) };
         let Some(member) = member else { return };
         let conn = cx.net.dial(placement::router(call, member).address);
-        let hello = Hello::new(call, &cx.shard.config.authority.peer_token());
-        cx.net.send(conn, Message::Link { hello, relay: cx.shard.id() });
+        let mut link = Link::new(cx.now, relay, true);
+        link.greet(call, conn, cx);
         cx.shard.dialled.push((conn, call.clone()));
-        self.add(conn, Link::new(cx.now, relay, true));
+        self.add(conn, link);
         self.sought.entry(relay).and_modify(|sought| sought.dialled = Some(cx.now));
     }
 }

@@ -43,6 +43,7 @@ impl CallRouter {
             match (self.sources.get_mut(&conn), self.links.open.get_mut(&conn)) {
                 (Some(source), _) if !is_owner(source.camera) => return Ok(()),
                 (_, Some(link)) if link.rival.is_some() && link.rival == take => return Ok(()),
+                (Some(source), _) if source.take.is_some() && source.take != take => return Ok(()),
                 (Some(source), _) => (&mut source.receiver, true),
                 (_, Some(link)) if link.dialled => (&mut link.receiver, false),
                 _ => return Err(misbehaved("media that was not pulled")),
@@ -117,6 +118,7 @@ impl CallRouter {
 
     /// Gives a shard that has just gained its first viewer all that it has missed.
     pub(super) fn catch_up(&self, shard: usize, cx: &mut Context<'_>) {
+        self.brief_shard(shard, cx);
         let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
         cx.shard
             .post(shard, ShardMessage::Partitioned(self.call.clone(), self.partition.is_lost()));

@@ -6,6 +6,7 @@
 
 mod admission_queue;
 mod admissions;
+mod briefing;
 mod catalog;
 mod link;
 mod links;
@@ -19,8 +20,10 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use panorelay_proto::access::Right;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::CameraId;
@@ -39,10 +42,11 @@ use self::links::Links;
 use self::partition::PartitionDetector;
 use self::room::{Destinations, RoomRouter};
 use self::source::Source;
+use super::clock::CallClock;
 use super::context::Context;
+use super::credentials::{Credentials, denial};
 use super::events::{EventKind, RelayEvent};
 use super::limits::RateLimit;
-use super::session::Credentials;
 use super::shard_message::{Interest, ShardMessage};
 use super::timers::Alarm;
 use super::watched::Watched;
@@ -59,6 +63,10 @@ pub(super) struct CallRouter {
     pub homes: Option<Arc<Homes>>,
     pub cache: Option<Cache>,
     pub alarm: Alarm,
+    /// What the guides have decided, as far as this relay has heard.
+    pub decisions: Arc<Decisions>,
+    /// The call's clock, once this relay knows that it has heard all decisions.
+    clock: Option<CallClock>,
     call: CallName,
     /// Since when this relay has been a home, if it is one.
     home_since: Option<Time>,
@@ -86,11 +94,13 @@ pub(super) struct CallRouter {
 }
 
 impl CallRouter {
-    pub fn new(now: Time, call: CallName) -> Self {
+    /// A router that has only the `decisions` that this relay remembers of the call.
+    pub fn new(now: Time, call: CallName, decisions: Arc<Decisions>) -> Self {
         Self {
             homes: None,
             cache: None,
             alarm: Alarm::OFF,
+            clock: None,
             call,
             home_since: None,
             sources: BTreeMap::new(),
@@ -105,7 +115,8 @@ impl CallRouter {
             watched_at: None,
             watched_sent: now,
             inter_region_delay_ms: 0,
-            room: RoomRouter::default(),
+            room: RoomRouter::new(&decisions),
+            decisions,
             essentials: RateLimit::new(now, BASE_BURST),
         }
     }
@@ -130,8 +141,10 @@ impl CallRouter {
         self.reconcile(cx);
     }
 
-    pub fn add_link(&mut self, conn: ConnId, relay: RelayId, cx: &mut Context<'_>) {
+    pub fn add_link(&mut self, conn: ConnId, relay: RelayId, token: String, cx: &mut Context<'_>) {
         let mut link = Link::new(cx.now, relay, false);
+        (link.token, link.is_briefed) = (Some((token, cx.now)), true);
+        briefing::send(conn, &self.decisions, self.clock, cx);
         link.send_heartbeat(conn, &self.load(cx), cx);
         if let (Some(homes), Some(cache)) = (&self.homes, &self.cache) {
             link.update(conn, homes, cache, cx);
@@ -229,8 +242,8 @@ impl CallRouter {
         let cameras = self.sources.iter().filter(|(_, it)| is_recorded && it.take.is_some());
         // A camera that reconnects leaves a silent connection behind.
         let recording_camera = cameras.max_by_key(|(_, it)| it.heard).map(|(&conn, _)| conn);
-        let Self { call, links, shards, room, .. } = self;
-        (room, Destinations { call, links, shards, recording_camera })
+        let Self { call, links, decisions, shards, room, .. } = self;
+        (room, Destinations { call, links, decisions, shards, recording_camera })
     }
 
     pub fn has_camera(&self) -> bool {
@@ -301,6 +314,14 @@ impl CallRouter {
                     self.admissions.load_table.update(cx.now, load);
                     self.nudge_admissions(cx.now);
                 }
+                if self.clock.is_none() {
+                    self.tend_briefings(cx);
+                }
+            }
+            Message::Link { hello, .. } if !link.dialled => {
+                let authority = &cx.shard.config.authority;
+                authority.check(&hello.token, &self.call, Right::Peer).map_err(denial)?;
+                link.token = Some((hello.token, cx.now));
             }
             Message::Ping => cx.net.send(conn, Message::Pong),
             Message::Pong => self.set_reachable(PartitionDetector::Answered, cx),
@@ -311,6 +332,9 @@ impl CallRouter {
             }
             Message::Homes(homes) => {
                 link.knows = link.knows.max(Some(homes.stamp()));
+                if !link.briefs {
+                    self.conclude_briefing(cx);
+                }
                 self.learn(*homes, cx)?;
                 self.refuse_old_cameras(cx);
             }
@@ -333,7 +357,10 @@ impl CallRouter {
             Message::InterRegionDelay { ms } if link.dialled => link.inter_region_delay_ms = ms,
             Message::RoomState(state) if state.is_valid() => {
                 let origin = if link.dialled { Origin::Home(conn) } else { Origin::Edge(conn) };
-                self.on_room_state(cx.now, origin, state.into());
+                self.on_briefing(conn, &state, cx);
+                if state.briefing.is_none() {
+                    self.on_room_state(cx.now, origin, state.into());
+                }
             }
             Message::Refused(_) => cx.close(conn),
             _ => return Err(misbehaved("a relay may not send that")),

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::room::{ParticipantId, Role, RoomState};
+use panorelay_proto::room::{MAX_LISTED, Participant, ParticipantId, Role, RoomState, Ruling};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Signal, SignalBody, Want};
 
@@ -69,6 +70,7 @@ impl ActiveSpeakers {
 pub(super) struct Destinations<'a> {
     pub call: &'a CallName,
     pub links: &'a mut Links,
+    pub decisions: &'a Decisions,
     /// The shards of this relay that have viewers of the call.
     pub shards: &'a BTreeMap<usize, Interest>,
     /// The camera, if this relay is a home and the take is recorded.
@@ -84,6 +86,10 @@ pub(super) struct RoomRouter {
     gathered: Arc<RoomState>,
     /// What was last sent to the shards: everyone in the call.
     pub everyone: Arc<RoomState>,
+    /// A summary of the call's decisions. Relays of an earlier release learn them only from this.
+    pub decided: RoomState,
+    /// Who has lately had the floor, and when last.
+    heard: BTreeMap<ParticipantId, Time>,
     refresh_at: Option<Time>,
     seen: DuplicateFilter,
     voices: ActiveSpeakers,
@@ -91,6 +97,10 @@ pub(super) struct RoomRouter {
 }
 
 impl RoomRouter {
+    pub fn new(decisions: &Decisions) -> Self {
+        Self { decided: decisions.summary(), ..Self::default() }
+    }
+
     /// Whether to pass a signal on: it is the first copy, and its sender has the floor.
     fn admit(&mut self, now: Time, Signal { from, number, body }: &Signal) -> bool {
         if self.seen.contains(*from, *number) {
@@ -108,7 +118,33 @@ impl RoomRouter {
             }
             SignalBody::LookHere { .. } => true,
         };
+        if has_floor && matches!(body, SignalBody::Voice { .. }) {
+            self.heard.insert(*from, now);
+        }
         has_floor && self.seen.admit(*from, *number)
+    }
+
+    /// Lists whoever has lately been heard, whatever its own shard says and however full the list is.
+    fn list_heard(&mut self, now: Time, room: &mut RoomState, decisions: &Decisions) {
+        self.heard.retain(|&id, at| now - *at < params().listed_after && !decisions.is_removed(id));
+        let is_missing = |id: &&ParticipantId| room.participants.iter().all(|it| it.id != **id);
+        let entry = |&id: &ParticipantId| {
+            let last = self.everyone.participants.iter().find(|it| it.id == id);
+            let name = last.map(|it| it.name.clone()).unwrap_or_default();
+            let is_muted = decisions.ruling(id) == Some(Ruling::Muted);
+            let role = if is_muted { Role::Listener } else { Role::Speaker };
+            Participant { id, name, role, hand: false, microphone: false, gaze: None }
+        };
+        let missing: Vec<_> = self.heard.keys().filter(is_missing).map(entry).collect();
+        let mut excess = (room.participants.len() + missing.len()).saturating_sub(MAX_LISTED);
+        while excess > 0
+            && let Some(last) =
+                room.participants.iter().rposition(|it| !self.heard.contains_key(&it.id))
+        {
+            room.participants.remove(last);
+            excess -= 1;
+        }
+        room.list(&missing);
     }
 
     pub fn on_state(&mut self, now: Time, origin: Origin, state: Arc<RoomState>) {
@@ -145,12 +181,14 @@ impl RoomRouter {
     /// Merges the accounts of the room, and sends on what has changed or is due to be repeated.
     pub fn tick(&mut self, to: Destinations<'_>, cx: &mut Context<'_>) {
         self.accounts.retain(|_, (at, _)| cx.now - *at < params().refresh_interval * 3.0);
-        if self.accounts.is_empty() && self.everyone.participants.is_empty() {
+        if self.accounts.is_empty()
+            && !self.everyone.is_in_use()
+            && !self.decided.is_in_use()
+            && self.heard.is_empty()
+        {
             return;
         }
-        // Decisions outlive the shard that made them, and reach a new home from every relay.
-        let mut own = self.everyone.decisions();
-        let (mut edges, mut homes) = (RoomState::default(), RoomState::default());
+        let [mut own, mut edges, mut homes] = [(); 3].map(|()| self.decided.clone());
         for (origin, (_, state)) in &self.accounts {
             match origin {
                 Origin::Shard(_) => own.add(state),
@@ -160,6 +198,7 @@ impl RoomRouter {
         }
         edges.add(&own);
         homes.union(&edges);
+        self.list_heard(cx.now, &mut homes, to.decisions);
         let is_due = self.refresh_at.is_none_or(|at| cx.now >= at) && homes.is_in_use();
         if is_due {
             self.refresh_at = Some(cx.now + params().refresh_interval);

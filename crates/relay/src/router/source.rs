@@ -13,9 +13,9 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use crate::context::{Context, ShardState};
+use crate::credentials::Credentials;
 use crate::limits::RateLimit;
 use crate::params::session::params;
-use crate::session::Credentials;
 use crate::watched::Watched;
 
 /// How many endpoints a camera is offered. It needs two that are alive.
@@ -27,7 +27,7 @@ const MESSAGE_BURST: TimeDelta = TimeDelta::ms(2000);
 pub(super) struct Source {
     pub receiver: TrunkReceiver,
     pub camera: CameraId,
-    /// The take that it has declared.
+    /// The take that it has declared, or that its ticket binds it to.
     pub take: Option<TakeId>,
     pub heard: Time,
     /// What it was last told is being watched.
@@ -45,7 +45,7 @@ impl Source {
         Self {
             receiver: TrunkReceiver::default(),
             camera,
-            take: None,
+            take: credentials.take(),
             heard: cx.now,
             watched: Watched::default(),
             partitioned: false,
@@ -69,7 +69,9 @@ impl Source {
         if cx.now - self.heard > params().idle_timeout {
             return cx.close(conn);
         }
-        self.credentials.renew(call, conn, cx);
+        if let Err(refusal) = self.credentials.renew_camera((call, conn), self.take, cx) {
+            return cx.refuse(conn, refusal);
+        }
         if !Arc::ptr_eq(&self.members, &cx.shard.members) {
             self.members = cx.shard.members.clone();
             cx.net.send(conn, candidates(call, cx.shard));

@@ -35,6 +35,9 @@ impl CallRouter {
         for (&conn, source) in &mut self.sources {
             source.tick(&self.call, conn, cx);
         }
+        for (&conn, link) in &mut self.links.open {
+            link.review_token(&self.call, conn, cx);
+        }
         self.report_partition(cx);
         self.reconcile(cx);
         if cx.now - self.watched_sent >= WATCHED_EVERY {
@@ -73,6 +76,7 @@ impl CallRouter {
         }
         let wanted = self.wanted(cx);
         self.links.seek(&self.call, &wanted, cx);
+        self.tend_briefings(cx);
         self.send_loads(cx);
         let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
         let (from_ingest, from_second) = self.wants(homes, cx);

@@ -5,9 +5,11 @@
 mod assignments;
 mod browsers;
 mod calls;
+mod decisions;
 mod hostile;
 mod outages;
 mod refusals;
 mod room;
 mod status;
+mod tickets;
 mod world;

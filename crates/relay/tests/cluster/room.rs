@@ -38,7 +38,7 @@ pub fn room(world: &World, node: usize) -> &RoomView {
     watched(world, node).rooms.last().expect("it has been told of the room")
 }
 
-fn names(room: &RoomView) -> Vec<&str> {
+pub fn names(room: &RoomView) -> Vec<&str> {
     let mut names: Vec<_> = room.participants.iter().map(|it| it.name.as_str()).collect();
     names.sort_unstable();
     names
@@ -57,7 +57,7 @@ fn talk(world: &mut World, speakers: &[usize], ms: i64) {
 }
 
 /// Who was heard, when, and which packet it was.
-fn voices(world: &World, node: usize) -> Vec<(ParticipantId, Time, u32)> {
+pub fn voices(world: &World, node: usize) -> Vec<(ParticipantId, Time, u32)> {
     let voice = |(at, event): &(Time, RoomEvent)| match *event {
         RoomEvent::Voice(Voice { from, index, .. }) => Some((from, *at, index)),
         _ => None,

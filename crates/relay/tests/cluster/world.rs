@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use panorelay_client::camera::Camera;
 use panorelay_client::viewer::{Output, RoomEvent, Viewer};
 use panorelay_client::{camera, viewer};
-use panorelay_proto::access::{Authority, Right, Secret};
+use panorelay_proto::access::{Authority, Right, Secret, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Host, Machine, Net};
@@ -37,31 +37,58 @@ pub const TOKEN: &str = "good";
 pub struct Keys {
     pub expired: AtomicBool,
     pub calendar_s: AtomicU64,
+    pub revoked: Mutex<Vec<String>>,
+    /// The key file, if it is not just [`FIRST_KEY`].
+    pub file: Mutex<Vec<u8>>,
+}
+
+/// The key that has signed every token but the relays' later ones.
+pub const FIRST_KEY: u8 = 7;
+
+impl Keys {
+    fn keys(&self) -> Vec<u8> {
+        let file = self.file.lock().unwrap();
+        if file.is_empty() { vec![FIRST_KEY] } else { file.clone() }
+    }
+
+    fn has_key_of(&self, token: &str) -> bool {
+        let key = token.strip_prefix("peer ").map_or(FIRST_KEY, |key| key.parse().unwrap());
+        self.keys().contains(&key)
+    }
+
+    fn is_revoked(&self, token: &str) -> bool {
+        self.revoked.lock().unwrap().iter().any(|it| it == token)
+    }
 }
 
 impl Authority for Keys {
     fn check(&self, token: &str, _: &CallName, right: Right) -> Result<(), String> {
         let good = match right {
-            Right::Peer => token == "peer",
+            Right::Peer => token.starts_with("peer"),
             _ => token.starts_with(TOKEN) && !self.expired.load(Ordering::Relaxed),
         };
+        let good = good && self.has_key_of(token) && !self.is_revoked(token);
         good.then_some(()).ok_or_else(|| "no".to_owned())
+    }
+    fn withdrawal(&self, token: &str, _: Right) -> Option<Withdrawal> {
+        let revoked = self.is_revoked(token).then_some(Withdrawal::Revoked);
+        revoked.or((!self.has_key_of(token)).then_some(Withdrawal::KeyRemoved))
     }
     fn viewer(&self, token: &str) -> Option<String> {
         token.split_once(" for ").map(|(_, viewer)| viewer.to_owned())
     }
     fn role(&self, token: &str) -> Role {
-        match token.split(' ').nth(1) {
+        match token.split(' ').nth(1).filter(|_| self.has_key_of(token)) {
             Some("guide") => Role::Guide,
             Some("speaker") => Role::Speaker,
             _ => Role::Listener,
         }
     }
     fn peer_token(&self) -> String {
-        "peer".to_owned()
+        format!("peer {}", self.keys()[0])
     }
     fn secrets(&self) -> Vec<Secret> {
-        vec![[7; 32]]
+        self.keys().into_iter().map(|key| [key; 32]).collect()
     }
     fn calendar_s(&self) -> u64 {
         self.calendar_s.load(Ordering::Relaxed)

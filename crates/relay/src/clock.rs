@@ -1,0 +1,75 @@
+//! The clock that the relays of one call share. Tickets pass a lock for less time than the relays'
+//! calendars may differ by, so they are judged by this.
+
+use panorelay_proto::room::ClockReading;
+use panorelay_proto::units::{Time, TimeDelta};
+
+/// Clocks and ages that differ by less than this are the same, but for the delay between relays.
+const TOLERANCE: TimeDelta = TimeDelta::ms(1000);
+/// The latest reading: the year 2248. It keeps sums of times far from overflowing.
+const MAX_MS: u64 = 1 << 43;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct CallClock {
+    /// When it read 0, and when it was started, in this relay's own time.
+    zero: Time,
+    started: Time,
+}
+
+impl CallClock {
+    pub fn of(now: Time, ClockReading { now_ms, age_ms }: ClockReading) -> Self {
+        let ago = |ms: u64| now - TimeDelta::ms(ms.min(MAX_MS) as i64);
+        Self { zero: ago(now_ms), started: ago(age_ms) }
+    }
+
+    /// A new clock, set by this relay's calendar.
+    pub fn start(now: Time, calendar_s: u64) -> Self {
+        Self::of(now, ClockReading { now_ms: calendar_s.saturating_mul(1000), age_ms: 0 })
+    }
+
+    pub fn ms(self, at: Time) -> u64 {
+        (at - self.zero).as_ms() as u64
+    }
+
+    pub fn seconds(self, at: Time) -> u32 {
+        (self.ms(at) / 1000).try_into().unwrap_or(u32::MAX)
+    }
+
+    pub fn reading(self, now: Time) -> ClockReading {
+        ClockReading { now_ms: self.ms(now), age_ms: (now - self.started).as_ms() as u64 }
+    }
+
+    /// The clock that stands when two meet: the older, or of two of an age the one that is ahead.
+    /// The margins overlap, so that whatever the delay, one of two relays gives way.
+    pub fn merge(self, other: Self) -> Self {
+        let is_older = other.started + TOLERANCE < self.started;
+        let is_ahead = other.zero + TOLERANCE < self.zero;
+        if is_older || (is_ahead && other.started < self.started + TOLERANCE * 3.0) {
+            Self { zero: other.zero, started: self.started.min(other.started) }
+        } else {
+            self
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_clocks_come_to_agree_and_one_that_has_long_run_is_not_moved() {
+        let (now, delay) = (Time(60_000_000), TimeDelta::ms(150));
+        for younger_ms in (0..10_000).step_by(50) {
+            for calendar_s in [700, 1300] {
+                let old = CallClock::start(Time(0), 1000);
+                let mut clocks = [old, CallClock::start(Time(younger_ms * 1000), calendar_s)];
+                for _ in 0..3 {
+                    let [a, b] = clocks.map(|it| CallClock::of(now, it.reading(now - delay)));
+                    clocks = [clocks[0].merge(b), clocks[1].merge(a)];
+                }
+                assert!(clocks[0].ms(now).abs_diff(clocks[1].ms(now)) < 1000, "{younger_ms}");
+                assert!(younger_ms < 3000 || clocks[0] == old);
+            }
+        }
+    }
+}

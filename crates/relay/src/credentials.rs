@@ -1,0 +1,264 @@
+//! What a viewer or a camera has shown to get in, and the tickets that it is given.
+//!
+//! A ticket excuses its token's expiry. It passes a lock, a revocation or a removed key only while
+//! its bearer counts as being in the call, which is for a short time that staying renews.
+
+use panorelay_proto::access::{Pass, Right, Secret, Terms, Ticket, ViewerId, Withdrawal};
+use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::room::{Role, VersionedRuling};
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wire::{Message, Reason, Refusal};
+
+use super::clock::CallClock;
+use super::context::Context;
+use crate::params::session::params;
+
+/// How often a ticket is renewed that only has to outlast its token.
+const SLOW_RENEWAL: TimeDelta = TimeDelta::secs(Ticket::LIFE_S as f64 / 4.0);
+/// The least interval between two tickets to a viewer. A new connection's come sooner than an old
+/// one's, so that a viewer who often changes relay gets some.
+const QUICK_RENEWAL: TimeDelta = TimeDelta::ms(2000);
+/// A newcomer that has waited this long is given a ticket to wait with.
+const LONG_WAIT: TimeDelta = TimeDelta::ms(600);
+/// How often the token of a camera or a relay is looked at again.
+pub(super) const REVIEW_INTERVAL: TimeDelta = TimeDelta::ms(500);
+
+/// The refusal of a viewer that a guide has put out.
+pub(super) fn removal() -> Refusal {
+    Refusal::new(Reason::Removed, "the guide has put you out of the call")
+}
+
+/// Says when to try again. The time is random, so that a crowd spreads out.
+pub(super) fn for_now(refusal: Refusal, cx: &mut Context<'_>) -> Refusal {
+    let retry_ms = Some(cx.shard.random.u32(params().retry_ms..2 * params().retry_ms));
+    Refusal { retry_ms, ..refusal }
+}
+
+pub(super) fn denial(why: impl ToString) -> Refusal {
+    Refusal::new(Reason::Denied, why)
+}
+
+/// A token and the admission that goes with it: all that is needed to issue a ticket.
+pub(super) struct Credentials {
+    pub viewer: ViewerId,
+    token: String,
+    terms: Terms,
+    expiry_s: u64,
+    /// As of the last look at the token.
+    withdrawal: Option<Withdrawal>,
+    /// The secret that sealed tickets when the bearer was last known to have a right to be here.
+    secret: Secret,
+    since: Time,
+    renewed_at: Time,
+    renew_at: Time,
+}
+
+impl Credentials {
+    /// The credentials of a bearer whose token is good, or is excused by the ticket that says `pass`.
+    pub fn new(token: String, pass: Pass, right: Right, cx: &Context<'_>) -> Self {
+        let authority = &cx.shard.config.authority;
+        let of_token = || Terms {
+            role: authority.role(&token),
+            named: authority.viewer(&token).is_some(),
+            ..Terms::default()
+        };
+        Self {
+            viewer: pass.viewer,
+            terms: pass.terms.unwrap_or_else(of_token),
+            expiry_s: pass.expiry_s,
+            withdrawal: authority.withdrawal(&token, right),
+            secret: authority.secrets()[0],
+            token,
+            since: cx.now,
+            renewed_at: cx.now,
+            renew_at: cx.now,
+        }
+    }
+
+    pub fn role(&self) -> Role {
+        self.terms.role
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.terms.waiting
+    }
+
+    /// Takes out the decisions that the ticket has brought.
+    pub fn take_decisions(&mut self) -> Decisions {
+        let ruling =
+            |(participant, version, ruling)| VersionedRuling { participant, version, ruling };
+        let rulings = std::mem::take(&mut self.terms.rulings).into_iter().map(ruling);
+        Decisions::new(&rulings.collect::<Vec<_>>(), self.terms.lock)
+    }
+
+    /// Whether a newcomer with this token would be kept out.
+    pub fn is_barred(&self, is_locked: bool) -> bool {
+        let passes_lock = self.terms.role == Role::Guide || self.terms.named;
+        self.withdrawal.is_some() || (is_locked && !passes_lock)
+    }
+
+    /// Looks at a newcomer's token again, since it may have waited for long.
+    pub fn check_newcomer(&mut self, is_locked: bool, cx: &mut Context<'_>) -> Result<(), Refusal> {
+        self.withdrawal = cx.shard.config.authority.withdrawal(&self.token, Right::Watch);
+        self.check_bars(is_locked, cx)
+    }
+
+    /// Checks a ticket against the call's decisions, once those are known.
+    pub fn check_viewer(
+        &self,
+        decisions: &Decisions,
+        clock: CallClock,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        if decisions.is_removed(self.viewer.into()) {
+            Err(removal())
+        } else if self.is_inside(clock, cx.now) {
+            Ok(())
+        } else {
+            self.check_bars(decisions.is_locked(), cx)
+        }
+    }
+
+    /// Whether the bearer has lately been in the call.
+    pub fn is_inside(&self, clock: CallClock, now: Time) -> bool {
+        clock.ms(now) < self.terms.inside_ms
+    }
+
+    fn check_bars(&self, is_locked: bool, cx: &mut Context<'_>) -> Result<(), Refusal> {
+        match self.withdrawal {
+            Some(withdrawal) => Err(denial(withdrawal)),
+            None if self.is_barred(is_locked) => {
+                Err(for_now(Refusal::new(Reason::Locked, "the call is locked"), cx))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// The ticket of a newcomer that has just been admitted.
+    pub fn first_ticket(
+        &mut self,
+        call: &CallName,
+        decisions: &Decisions,
+        clock: Option<CallClock>,
+        cx: &Context<'_>,
+    ) -> Ticket {
+        self.terms.waiting = false;
+        self.terms.inside_ms = clock.map_or(0, |it| it.ms(cx.now + params().first_inside_time));
+        self.extend(cx);
+        self.ticket(call, decisions, cx)
+    }
+
+    /// Sends a newcomer that is kept waiting a ticket that stands for its token, if that is due.
+    pub fn renew_waiting(&mut self, call: &CallName, conn: ConnId, cx: &mut Context<'_>) {
+        if cx.now >= self.renew_at && cx.now - self.since >= LONG_WAIT {
+            (self.terms.waiting, self.renew_at) = (true, cx.now + SLOW_RENEWAL);
+            self.send(call, conn, &Decisions::default(), cx);
+        }
+    }
+
+    /// Sends a viewer a fresh ticket, if that is due. Without the call's `clock` the decisions are
+    /// not known, and a ticket is only kept from running out.
+    pub fn renew_viewer(
+        &mut self,
+        (call, conn): (&CallName, ConnId),
+        decisions: &Decisions,
+        clock: Option<CallClock>,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let due_at = if clock.is_some() { self.renew_at } else { self.renewed_at + SLOW_RENEWAL };
+        if cx.now < due_at && cx.shard.secrets[0] == self.secret {
+            return Ok(());
+        }
+        self.review(Right::Watch, cx)?;
+        if let Some(clock) = clock {
+            let most = clock.ms(cx.now + params().inside_time);
+            // Whoever could not get in anew earns its time away by staying, and is listed meanwhile.
+            // So looking in for a moment keeps no spare ticket good.
+            let earned = self.terms.inside_ms.max(clock.ms(self.renewed_at))
+                + (cx.now - self.renewed_at).as_ms() as u64 * 2;
+            let is_barred = self.is_barred(decisions.is_locked());
+            self.terms.inside_ms = if is_barred { earned.min(most) } else { most };
+            self.renew_at =
+                cx.now + (cx.now - self.since).max(QUICK_RENEWAL).min(params().ticket_interval);
+        }
+        self.renewed_at = cx.now;
+        self.send(call, conn, decisions, cx);
+        Ok(())
+    }
+
+    /// Has a guide sent a ticket soon, since its ticket keeps the decisions through a restart of all
+    /// relays.
+    pub fn on_new_decisions(&mut self) {
+        if self.terms.role == Role::Guide {
+            self.renew_at = self.renew_at.min(self.renewed_at + QUICK_RENEWAL * 0.5);
+        }
+    }
+
+    /// The one take that a camera may publish, if its token alone would not have let it in.
+    pub fn take(&self) -> Option<TakeId> {
+        self.terms.take
+    }
+
+    /// Looks at a camera's token again, and sends a fresh ticket for its take if that is due.
+    pub fn renew_camera(
+        &mut self,
+        (call, conn): (&CallName, ConnId),
+        take: Option<TakeId>,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let is_new_key = cx.shard.secrets[0] != self.secret;
+        if is_new_key || cx.now - self.renewed_at >= REVIEW_INTERVAL {
+            self.renewed_at = cx.now;
+            self.review(Right::Publish, cx)?;
+        }
+        match self.withdrawal {
+            // No guide can remove a camera, so revoking its token does.
+            Some(why) if why == Withdrawal::Revoked || take.is_none() => return Err(denial(why)),
+            _ if take.is_some() && (is_new_key || cx.now >= self.renew_at) => {
+                (self.terms.take, self.renew_at) = (take, cx.now + SLOW_RENEWAL);
+                self.send(call, conn, &Decisions::default(), cx);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Looks at the token again. A key that is removed while it still signs has leaked, so whoever
+    /// has nothing but that key to show is out.
+    fn review(&mut self, right: Right, cx: &Context<'_>) -> Result<(), Refusal> {
+        let authority = &cx.shard.config.authority;
+        let secrets = authority.secrets();
+        self.withdrawal = authority.withdrawal(&self.token, right);
+        match self.withdrawal {
+            Some(withdrawal) if !secrets.contains(&self.secret) => Err(denial(withdrawal)),
+            _ => {
+                self.secret = secrets[0];
+                Ok(())
+            }
+        }
+    }
+
+    fn send(&mut self, call: &CallName, conn: ConnId, decisions: &Decisions, cx: &mut Context<'_>) {
+        self.extend(cx);
+        let ticket = self.ticket(call, decisions, cx);
+        cx.net.send(conn, Message::Ticket { ticket });
+    }
+
+    fn extend(&mut self, cx: &Context<'_>) {
+        self.expiry_s = cx.shard.config.authority.calendar_s() + Ticket::LIFE_S;
+    }
+
+    /// A ticket that lasts no longer than the one before.
+    pub fn ticket(&self, call: &CallName, decisions: &Decisions, cx: &Context<'_>) -> Ticket {
+        let mut terms = Terms { lock: decisions.lock_changes(), ..self.terms.clone() };
+        if terms.role == Role::Guide {
+            let rulings = decisions.summary().rulings.into_iter();
+            terms.rulings = rulings.map(|it| (it.participant, it.version, it.ruling)).collect();
+        }
+        let pass = Pass { viewer: self.viewer, expiry_s: self.expiry_s, terms: Some(terms) };
+        Ticket::issue(&*cx.shard.config.authority, call, &self.token, &pass)
+    }
+}
