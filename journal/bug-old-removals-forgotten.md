@@ -1,0 +1,13 @@
+# After 256 removals the first was forgotten, and muting did nothing
+
+Reports: access-19.
+
+**How it showed.** The first removed viewer got in again, and a viewer who was then muted stayed a speaker.
+
+**Cause.** All rulings were repeated in each account of the room, so only 256 were kept, removals first.
+
+**Fix.** Rulings are sent once on each link, and none is forgotten. A call takes them on 4,096 people. A ruling on one more is refused, with the reason, on the guide's connection and in the relay's log.
+
+**Cost.** At the limit a new link begins with 270 KB. Earlier relays still know only 256.
+
+**Tests.** `after_hundreds_of_removals_the_first_still_holds_everywhere_and_muting_works` in `relay/tests/cluster/decisions.rs`, and those of `proto/src/decisions.rs`.
