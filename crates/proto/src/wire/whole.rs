@@ -7,6 +7,10 @@ use super::bytes::{Malformed, parent_of};
 use crate::unit::{Header, MAX_UNIT_BYTES, TakeId, Track, Unit, checksum};
 use crate::units::Time;
 
+/// A track takes this many bits of its two bytes. The others are the highest of the distance to the
+/// parent, for which one byte is too few.
+const TRACK_BITS: u32 = 14;
+
 impl Header {
     /// The length of an encoded header.
     pub const BYTES: usize = 31;
@@ -15,9 +19,10 @@ impl Header {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let Self { take, track, frame, parent, captured, size, checksum } = *self;
         out.put_u64(take.0);
-        out.put_u16(track.0);
+        let back = parent.map_or(0, |parent| frame - parent);
+        out.put_u16(track.0 | ((back >> u8::BITS) as u16) << TRACK_BITS);
         out.put_u32(frame);
-        out.put_u8(parent.map_or(0, |parent| frame - parent) as u8);
+        out.put_u8(back as u8);
         out.put_i64(captured.0);
         out.put_u32(size);
         out.put_u32(checksum);
@@ -27,9 +32,10 @@ impl Header {
         if bytes.remaining() < Self::BYTES {
             return Err(Malformed("length"));
         }
-        let (take, track, frame) =
-            (TakeId(bytes.get_u64()), Track(bytes.get_u16()), bytes.get_u32());
-        let (back, captured) = (u32::from(bytes.get_u8()), Time(bytes.get_i64()));
+        let (take, shared, frame) = (TakeId(bytes.get_u64()), bytes.get_u16(), bytes.get_u32());
+        let track = Track(shared % (1 << TRACK_BITS));
+        let back = u32::from(shared >> TRACK_BITS) << u8::BITS | u32::from(bytes.get_u8());
+        let captured = Time(bytes.get_i64());
         let (size, checksum) = (bytes.get_u32(), bytes.get_u32());
         let parent = parent_of(frame, back)?;
         if captured < Time(0) {
