@@ -71,8 +71,11 @@ panorelay_proto::params! {
         /// Unwatched tiles pause if saved frames that are short of replicas would otherwise take
         /// longer than this to send.
         rescue_within: TimeDelta = TimeDelta::ms(3000),
-        /// The longest that the camera keeps an unsaved frame.
-        max_unsaved: TimeDelta = TimeDelta::ms(60_000),
+        /// How long the camera keeps every unsaved frame, if it has room.
+        min_unsaved: TimeDelta = TimeDelta::ms(60_000),
+        /// The longest that the camera keeps an unsaved frame. It then gives up all that it may, so
+        /// that a thin uplink is not spent on frames about to be dropped.
+        max_unsaved: TimeDelta = TimeDelta::ms(90_000),
         /// How often the recorders are sent the manifest.
         manifest_interval: TimeDelta = TimeDelta::ms(250),
         /// The first wait after a home was replaced because saving was stuck on it. It doubles each

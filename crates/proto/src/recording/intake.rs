@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{LevelRun, Levels, RecordedFrame, recorded_tracks};
 use crate::take::Take;
-use crate::unit::{Frame, Track, Unit};
+use crate::unit::{Frame, Level, Track, Unit};
 
 /// A frame of which only some units have come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +38,9 @@ pub struct Intake {
     bytes: usize,
     /// By track, the tiles that a frame may have to carry after a change of level.
     ancestors: Vec<BTreeMap<Frame, Arc<Unit>>>,
-    ancestor_bytes: usize,
+    /// Their size at each level. Each has its own limit, so that long chains at the top level leave
+    /// room for those that a fall needs.
+    ancestor_bytes: [usize; 3],
 }
 
 impl Intake {
@@ -54,7 +56,7 @@ impl Intake {
     pub fn new(take: &Take, levels: Levels) -> Self {
         let ancestors = vec![BTreeMap::new(); take.track_count()];
         let take = take.clone();
-        Self { take, levels, frames: BTreeMap::new(), bytes: 0, ancestors, ancestor_bytes: 0 }
+        Self { take, levels, frames: BTreeMap::new(), bytes: 0, ancestors, ancestor_bytes: [0; 3] }
     }
 
     /// The level at which each frame is to be recorded, as last told by the camera.
@@ -100,12 +102,12 @@ impl Intake {
     pub fn insert_ancestor(&mut self, unit: &Arc<Unit>) {
         let header = &unit.header;
         if !self.levels.is_fixed()
-            && !header.track.is_essential()
-            && self.ancestor_bytes < Self::MAX_BYTES
+            && let Some((_, level)) = header.track.tile()
+            && self.ancestor_bytes[level.index()] < Self::MAX_BYTES
             && let Some(units) = self.ancestors.get_mut(header.track.index())
             && units.insert(header.frame, unit.clone()).is_none()
         {
-            self.ancestor_bytes += Self::weight(unit);
+            self.ancestor_bytes[level.index()] += Self::weight(unit);
         }
     }
 
@@ -131,7 +133,7 @@ impl Intake {
         let is_open =
             |run: &&LevelRun| is_lacking(run.start..run.start.saturating_add(chain_frames));
         let open_runs: Vec<_> = self.levels.runs().iter().filter(is_open).collect();
-        self.ancestor_bytes = 0;
+        self.ancestor_bytes = [0; 3];
         for (track, units) in (0..).map(Track).zip(&mut self.ancestors) {
             let recent = chain_before(self.levels.end());
             let keyframe = units.range(recent.clone()).rfind(|it| it.1.header.parent.is_none());
@@ -142,8 +144,28 @@ impl Intake {
                     |run: &&LevelRun| run.level == level && chain_before(run.start).contains(frame);
                 *frame >= needed_from || open_runs.iter().any(needs)
             });
-            self.ancestor_bytes += units.values().map(|unit| Self::weight(unit)).sum::<usize>();
+            if let Some(level) = level {
+                let weights = units.values().map(|unit| Self::weight(unit));
+                self.ancestor_bytes[level.index()] += weights.sum::<usize>();
+            }
         }
+    }
+
+    /// The level nearest below `wanted` at which the oldest undecided frame can be made: `wanted`
+    /// itself, unless ancestors that the frame would have to carry have been dropped.
+    pub fn feasible_level(&self, frame: Frame, wanted: Option<Level>) -> Option<Level> {
+        let Some(slots) = self.frames.get(&frame) else { return wanted };
+        let is_feasible = |&level: &Level| {
+            let run = self.levels.runs().last().filter(|run| run.level == Some(level));
+            let run_start = run.map_or(self.levels.end(), |run| run.start);
+            let mut tiles =
+                recorded_tracks(&self.take, Some(level)).filter(|it| !it.is_essential());
+            tiles.all(|track| match &slots[track.index()] {
+                Some(unit) => self.carried(unit, run_start).is_some(),
+                None => Some(level) == wanted,
+            })
+        };
+        Level::ALL.into_iter().filter(|&level| Some(level) <= wanted).rfind(is_feasible)
     }
 
     /// The unfinished frames from `first` on, oldest first.
@@ -200,7 +222,6 @@ mod tests {
     use crate::recording::RecordMode;
     use crate::sample;
     use crate::sphere::Tile;
-    use crate::unit::Level;
 
     /// An intake that has had every unit of 48 frames but `lost`, the first 38 recorded at the top
     /// level; and the decisions by which the rest are recorded at the low level.

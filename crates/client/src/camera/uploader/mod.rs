@@ -173,6 +173,7 @@ impl Uploader {
         while self.oldest_undecided().is_some() {
             self.decide(None);
         }
+        self.outputs.extend(self.spool.take_hopeless().runs().map(Output::GaveUp));
         self.give_up(Frame::MAX);
         self.replicas.drain(..).for_each(|mut replica| replica.disconnect(net));
     }
@@ -214,8 +215,9 @@ impl Uploader {
 
     fn enforce_limit(&mut self, now: Time) {
         if let Some(cut) = self.spool.overflow(now) {
-            self.give_up(if self.stays_until.is_some() { Frame::MAX } else { cut });
+            self.give_up(cut);
         }
+        self.outputs.extend(self.spool.take_hopeless().runs().map(Output::GaveUp));
     }
 
     fn give_up(&mut self, cut: Frame) {
