@@ -26,6 +26,7 @@ use record::{HEAD_BYTES, Record};
 struct Piece {
     /// None for a manifest.
     frame: Option<u8>,
+    mark: u8,
     synced_bytes: u16,
     before: Vec<Splice>,
     after: Option<Splice>,
@@ -51,7 +52,9 @@ impl Piece {
                 })
             });
         let mut head = Vec::new();
-        record::write_records(&mut head, &[record.encode(self.synced_bytes.into())]).unwrap();
+        let mark = record::Mark::new(u32::from(self.mark % 3));
+        let encoded = record.encode_marked(mark, self.synced_bytes.into());
+        record::write_records(&mut head, &[encoded]).unwrap();
         let mut body = head.split_off(HEAD_BYTES);
         self.before.iter().for_each(|splice| splice.apply(&mut body));
         head[8..12].copy_from_slice(&(body.len() as u32).to_be_bytes());
@@ -75,7 +78,7 @@ libfuzzer_sys::fuzz_target!(|pieces: Vec<Piece>| {
     assert_eq!((&found.frames, found.bytes), (&again.frames, again.bytes));
     let file = File::open(&file).unwrap();
     for &(listed, offset) in &found.frames {
-        if let Some((record, _)) = log::read(&file, offset) {
+        if let Some(record) = log::read(&file, offset).unwrap() {
             assert!(matches!(record, Record::Frame(frame) if frame.frame == listed));
         }
     }

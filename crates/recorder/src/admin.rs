@@ -3,6 +3,8 @@
 //! It learns the member list from the relay that it enters by, and asks every member what it
 //! holds. No relay keeps an index of others' disks, so there is none to be stale or lost.
 
+mod relisting;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
@@ -11,8 +13,9 @@ use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::recording::{ArchiveAnswer, Key, RecorderHello, RecorderMessage};
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_proto::wire::{Message, Refusal};
+use panorelay_proto::wire::{Message, Reason, Refusal};
 
+use self::relisting::FirstRound;
 use crate::arrival::Arrival;
 use crate::listing::Found;
 use crate::reading::Reading;
@@ -22,6 +25,8 @@ use crate::{Copies, Finding, Listing, Request, Task};
 const TIMEOUT: TimeDelta = TimeDelta::ms(3000);
 /// How often it looks for silence, and dials again a relay that was not ready.
 const TICK: TimeDelta = TimeDelta::ms(200);
+/// A relay that hangs up this often in the middle of its listing is taken to be down.
+const MAX_HANG_UPS: u32 = 3;
 
 /// How long a deletion waits for a relay to erase the take from the archive.
 const ERASE_TIMEOUT: TimeDelta = TimeDelta::ms(20_000);
@@ -37,8 +42,8 @@ pub enum AdminError {
     /// A relay said no.
     #[error("refused: {0}")]
     Refused(Refusal),
-    /// Too few relays synced a tombstone for it to outlast a failure.
-    #[error("fewer than two relays confirmed the deletion of {0}: run it again when more are up")]
+    /// Too few relays answered to be sent a tombstone, or synced it for it to outlast a failure.
+    #[error("too few relays confirmed the deletion of {0}: run it again when more are up")]
     DeletionUnsafe(Key),
     /// The relays have deleted a take, and the archive has not.
     #[error(
@@ -51,12 +56,19 @@ pub enum AdminError {
 #[derive(Debug)]
 struct Connection {
     address: SocketAddr,
+    /// Who the member list says is there.
+    member: Option<RelayId>,
     conn: Option<ConnId>,
+    /// How often it has hung up in the middle of its listing.
+    hang_ups: u32,
+    /// Whether it has said anything on this connection.
+    has_spoken: bool,
     /// When it last spoke, or began to owe an answer.
     heard: Time,
     /// Known once it has answered the listing; until then, its findings wait here.
     relay: Option<RelayId>,
     found: Vec<Found>,
+    has_more: Vec<Key>,
     arrival: Option<Arrival>,
 }
 
@@ -75,6 +87,9 @@ pub struct AdminClient {
     stage: Stage,
     connections: Vec<Connection>,
     listing: Listing,
+    first_round: Option<FirstRound>,
+    /// Why a relay last said no.
+    refusal: Option<Refusal>,
     /// The takes not yet begun.
     queue: VecDeque<Copies>,
     findings: VecDeque<Result<Finding, AdminError>>,
@@ -85,7 +100,15 @@ pub struct AdminClient {
 
 impl Connection {
     fn new(now: Time, address: SocketAddr) -> Self {
-        Self { address, conn: None, heard: now, relay: None, found: Vec::new(), arrival: None }
+        let (member, conn, hang_ups, has_spoken) = Default::default();
+        let (heard, relay, found, has_more, arrival) = (now, None, Vec::new(), Vec::new(), None);
+        Self { address, member, conn, hang_ups, has_spoken, heard, relay, found, has_more, arrival }
+    }
+
+    /// The same relay, to be dialled again.
+    fn after_hang_up(&self) -> Self {
+        let hang_ups = self.hang_ups + u32::from(self.has_spoken);
+        Self { member: self.member, hang_ups, ..Self::new(self.heard, self.address) }
     }
 }
 
@@ -97,6 +120,8 @@ impl AdminClient {
             request,
             stage: Stage::Entering,
             listing: Listing::default(),
+            first_round: None,
+            refusal: None,
             queue: VecDeque::new(),
             findings: VecDeque::new(),
             erase_by: None,
@@ -125,18 +150,28 @@ impl AdminClient {
                 *connection = Connection::new(now, address);
                 self.next_tick = now;
             }
-            (RecorderMessage::Found { manifest, held, has_tail }, _, None)
+            (RecorderMessage::Found { manifest, held, has_tail, has_more }, _, None)
                 if manifest.is_valid() =>
             {
+                connection.has_more.extend(has_more.then(|| manifest.key()));
                 connection.found.push(Found { manifest, held, has_tail });
             }
             (
-                RecorderMessage::Listed { relay, members, in_touch, archive, calendar_ms },
+                RecorderMessage::Listed {
+                    relay,
+                    members,
+                    in_touch,
+                    standing,
+                    archive,
+                    calendar_ms,
+                },
                 _,
                 None,
             ) => {
                 self.listing.calendars_ms.extend(calendar_ms.map(|it| (relay, it)));
-                connection.relay = Some(relay);
+                (connection.relay, connection.member) = (Some(relay), Some(relay));
+                self.listing.standings.extend(standing.map(|it| (relay, it)));
+                self.listing.has_more.extend(connection.has_more.drain(..).map(|it| (it, relay)));
                 let wanted = self.request.take;
                 connection.found.retain(|it| wanted.is_none_or(|id| id == it.manifest.take.id));
                 connection.found.drain(..).for_each(|found| self.listing.add(relay, found));
@@ -181,10 +216,23 @@ impl AdminClient {
             .for_each(|conn| net.close(conn));
         for member in members.iter().filter(|member| Some(member.id) != entry.relay) {
             self.listing.silent.insert(member.id);
-            self.connections.push(Connection::new(now, member.recorder()));
+            let connection = Connection::new(now, member.recorder());
+            self.connections.push(Connection { member: Some(member.id), ..connection });
         }
         self.connections.push(entry);
         (self.stage, self.next_tick) = (Stage::Collecting, now);
+    }
+
+    /// One relay's refusal may be its own fault, as with a wrong clock. The request fails with it only
+    /// if no relay is left.
+    fn on_refused(&mut self, at: usize, refusal: Refusal, net: &mut dyn Net) {
+        let Connection { conn, member, .. } = self.connections[at];
+        self.refusal = Some(refusal.clone());
+        // An entry that is not ready hangs up, and is dialled again.
+        if refusal.reason != Reason::Full || member.is_some() {
+            self.listing.refused.extend(member.map(|member| (member, refusal)));
+            self.drop_connections(net, |_, connection| connection.conn == conn);
+        }
     }
 
     /// Gives up on the connections that `dead` picks.
@@ -204,12 +252,20 @@ impl AdminClient {
     fn advance(&mut self, now: Time, net: &mut dyn Net) {
         loop {
             match &mut self.stage {
+                Stage::Done => return,
+                _ if self.connections.is_empty() && self.refusal.is_some() => {
+                    let error = self.refusal.take().map(AdminError::Refused);
+                    return self.finish(error.map_or(Ok(()), Err), net);
+                }
                 Stage::Entering if self.connections.is_empty() => {
                     return self.finish(Err(AdminError::NoAnswer), net);
                 }
                 Stage::Collecting
                     if self.connections.iter().all(|connection| connection.relay.is_some()) =>
                 {
+                    if self.lists_holders_again(now, net) {
+                        return;
+                    }
                     self.findings.push_back(Ok(Finding::Listed(self.listing.clone())));
                     self.queue = match self.request.task {
                         Task::List => VecDeque::new(),
@@ -271,6 +327,9 @@ impl AdminClient {
         let Some(copies) = self.queue.pop_front() else { return self.finish(Ok(()), net) };
         self.connections.iter_mut().for_each(|connection| connection.heard = now);
         if self.request.task == Task::Delete {
+            if !self.listing.may_delete() {
+                return self.finish(Err(AdminError::DeletionUnsafe(copies.manifest.key())), net);
+            }
             for conn in self.connections.iter().filter_map(|connection| connection.conn) {
                 RecorderMessage::Delete { manifest: copies.manifest.clone() }.send(conn, net);
             }
@@ -322,16 +381,15 @@ impl Machine for AdminClient {
         let connection = &mut self.connections[at];
         match event {
             // A relay that is still reading its disk hangs up, and is dialled again.
-            Event::Closed if connection.relay.is_none() => {
-                *connection = Connection::new(connection.heard, connection.address)
+            Event::Closed if connection.relay.is_none() && connection.hang_ups < MAX_HANG_UPS => {
+                *connection = connection.after_hang_up()
             }
             Event::Closed => {
                 self.drop_connections(net, |_, connection| connection.conn == Some(conn))
             }
-            Event::Message(Message::Refused(refusal)) => {
-                return self.finish(Err(AdminError::Refused(refusal)), net);
-            }
+            Event::Message(Message::Refused(refusal)) => self.on_refused(at, refusal, net),
             Event::Message(Message::Recording(note)) => {
+                connection.has_spoken = true;
                 // A relay that cannot sync a tombstone must not hold the deletion up by talking.
                 if !matches!(self.stage, Stage::Deleting(..)) {
                     connection.heard = now;

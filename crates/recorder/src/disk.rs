@@ -1,6 +1,6 @@
 //! What a recorder asks of its disk, and what the disk answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
@@ -18,15 +18,18 @@ pub enum DiskRequest {
     /// Makes every earlier write survive a loss of power. Answered by
     /// [`DiskEvent::Synced`]. Only one is under way at a time.
     Sync,
-    /// Answered by [`DiskEvent::Read`] or [`DiskEvent::Damaged`].
+    /// Answered by [`DiskEvent::Read`], [`DiskEvent::Damaged`] or [`DiskEvent::Unreadable`].
     Read(Key, Frame),
 }
 
 /// What the disk has to say.
 #[derive(Clone, Debug)]
 pub enum DiskEvent {
-    /// The first event: every take found on the disk, with the frames that are safely there.
+    /// Comes before any answer: every take found on the disk, with the frames that are safely there.
     Loaded(Vec<(Manifest, FrameSet)>),
+    /// More takes and frames, which could not be read before, and what still cannot. If anything
+    /// cannot be read at the start, this says so before [`Self::Loaded`].
+    Reloaded(Vec<(Manifest, FrameSet)>, Unread),
     /// A frame was not written, for this reason. It comes before the next [`Self::Synced`].
     Refused(Key, Frame, String),
     /// On an error, nothing since the sync before may be counted on.
@@ -35,6 +38,24 @@ pub enum DiskEvent {
     Read(Key, RecordedFrame),
     /// A frame is not there after all, as found by a read or by the disk's own checks.
     Damaged(Key, Frame),
+    /// A read has failed, for this reason. The frame may well be intact.
+    Unreadable(Key, Frame, String),
+}
+
+/// What a disk has not been able to read since the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Unread {
+    /// The takes of which it may have more than it has said.
+    pub takes: BTreeSet<Key>,
+    /// Whether it may have takes of which it has said nothing.
+    pub hides_takes: bool,
+}
+
+impl Unread {
+    /// Whether everything has been read.
+    pub fn is_empty(&self) -> bool {
+        self.takes.is_empty() && !self.hides_takes
+    }
 }
 
 /// A disk in memory, for simulations. It answers at once; delays are the caller's to add.
@@ -45,6 +66,8 @@ pub struct MemoryDisk {
     unsynced: Vec<DiskRequest>,
     /// While set, it refuses frames.
     pub full: bool,
+    /// While set, every read of a frame fails.
+    pub failing: bool,
 }
 
 impl MemoryDisk {
@@ -98,6 +121,9 @@ impl MemoryDisk {
             DiskRequest::Sync => {
                 std::mem::take(&mut self.unsynced).into_iter().for_each(|write| self.keep(write));
                 Some(DiskEvent::Synced(Ok(())))
+            }
+            DiskRequest::Read(key, frame) if self.failing => {
+                Some(DiskEvent::Unreadable(key, frame, "input/output error".into()))
             }
             DiskRequest::Read(key, frame) => Some(match self.frame(&key, frame) {
                 Some(found) => DiskEvent::Read(key, found.clone()),

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{ArchiveAnswer, FrameSet, Key, Manifest};
+use panorelay_proto::recording::{ArchiveAnswer, FrameSet, Key, Manifest, Standing};
+use panorelay_proto::wire::Refusal;
 use serde::Serialize;
 
 /// The answers of every relay that gave one.
@@ -15,6 +16,12 @@ pub struct Listing {
     pub answered: BTreeSet<RelayId>,
     /// Members that did not.
     pub silent: BTreeSet<RelayId>,
+    /// Those of them that refused to, and why.
+    pub refused: BTreeMap<RelayId, Refusal>,
+    /// How far each relay has caught up, if it said.
+    pub standings: BTreeMap<RelayId, Standing>,
+    /// The takes of which a relay may have more than it has listed.
+    pub has_more: BTreeSet<(Key, RelayId)>,
     /// Whether some relay that answered has been in touch with another since it started.
     pub is_in_touch: bool,
     /// Whether the archive was listed.
@@ -87,7 +94,7 @@ pub struct Account {
     pub lost: FrameSet,
     /// Whether frames may have been saved of which no relay within reach has heard.
     pub tail_unknown: bool,
-    /// Holders that are not answering.
+    /// Holders that are not answering, or cannot read all that they have.
     pub silent: Vec<RelayId>,
     /// Frames of which two copies with good checksums were read, and differ.
     pub differing: FrameSet,
@@ -107,9 +114,6 @@ impl Account {
 }
 
 impl Listing {
-    /// How many silent relays could hide a take altogether, if the fourth that knew has lost its disk.
-    const ENOUGH_TO_HIDE_A_TAKE: usize = 3;
-
     /// The takes that have not been deleted.
     pub fn kept(&self) -> impl Iterator<Item = &Copies> {
         self.takes.values().filter(|copies| !copies.manifest.deleted)
@@ -117,11 +121,7 @@ impl Listing {
 
     /// Whether a saved take could exist of which no relay that answered has heard.
     pub fn may_hide_takes(&self) -> bool {
-        // A relay that came back alone cannot know whether its disk is an old one, nor can several
-        // that came back with nothing to tell each other.
-        let may_be_old = !self.is_in_touch && (self.answered.len() < 2 || self.takes.is_empty());
-        self.archive == ArchiveAnswer::Silent
-            || self.silent.len() >= if may_be_old { 1 } else { Self::ENOUGH_TO_HIDE_A_TAKE }
+        self.archive == ArchiveAnswer::Silent || self.may_be_partial()
     }
 
     /// A take's account if what the relays say they hold can indeed be read.
@@ -150,7 +150,7 @@ impl Listing {
 
     pub(super) fn account(&self, copies: &Copies, present: FrameSet, twice: &FrameSet) -> Account {
         let manifest = copies.manifest.clone();
-        let is_silent = |relay: &RelayId| !self.answered.contains(relay);
+        let is_silent = |&relay: &RelayId| !self.has_heard(relay, &manifest.key());
         let silent: Vec<_> = manifest.holders.iter().copied().filter(is_silent).collect();
         let missing = manifest.saved.without(&present);
         let has_heard_all = silent.is_empty() && self.archive != ArchiveAnswer::Silent;
@@ -162,7 +162,8 @@ impl Listing {
             never_saved: FrameSet::from(0..manifest.settled)
                 .without(&manifest.saved)
                 .without(&present),
-            tail_unknown: !manifest.is_closed() && !self.knows_tail(copies),
+            tail_unknown: !manifest.is_closed()
+                && (self.may_be_partial() || !self.knows_tail(copies)),
             manifest,
             present,
             unreachable,
@@ -177,7 +178,7 @@ impl Listing {
     /// One that has restarted since may have lost it, but then the other has not.
     fn knows_tail(&self, Copies { manifest, held, with_tail, .. }: &Copies) -> bool {
         let pair = &manifest.pair.relays;
-        let has_answered = |relay| self.answered.contains(relay);
+        let has_answered = |&relay: &RelayId| self.has_heard(relay, &manifest.key());
         let was_wiped = |relay| manifest.holders.contains(relay) && !held.contains_key(relay);
         pair.iter().any(|relay| has_answered(relay) && with_tail.contains(relay))
             || (pair.iter().all(has_answered) && !pair.iter().all(was_wiped))

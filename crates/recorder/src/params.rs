@@ -19,6 +19,9 @@ panorelay_proto::params! {
         /// The most that waits for the disk. Beyond it frames are refused, and their senders keep
         /// them.
         max_unsynced_bytes: usize = 512 << 20,
+        /// A disk whose sync has taken this long is taken to hang. It is given no frames, and those
+        /// that wait for it are copied elsewhere.
+        sync_timeout: TimeDelta = TimeDelta::ms(3000),
         /// The wait before a disk or an archive that has failed is tried again, and the longest that
         /// a status waits for egress.
         retry_interval: TimeDelta = TimeDelta::ms(1000),

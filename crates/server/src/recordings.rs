@@ -64,6 +64,9 @@ impl Recordings {
         let mut recordings = Vec::new();
         for finding in self.start(None, None, Task::List)? {
             if let Finding::Listed(listing) = finding? {
+                if listing.may_be_partial() {
+                    return Err(io::Error::other("too few relays answered to know them all"));
+                }
                 recordings = group(&listing, clock::calendar_ms());
             }
         }

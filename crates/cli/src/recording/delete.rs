@@ -19,7 +19,9 @@ pub fn run(Args { target }: Args) -> Outcome {
     let mut hidden = None;
     for finding in target.start(Task::Delete) {
         match finding? {
-            Finding::Listed(listing) if listing.takes.is_empty() => return Err(target.not_found()),
+            Finding::Listed(listing) if listing.takes.is_empty() => {
+                return Err(read::not_found(&target, &listing));
+            }
             Finding::Listed(listing) => hidden = read::hidden_takes(&listing),
             Finding::Deleted { key, pending } if pending.is_empty() => println!("Deleted {key}"),
             Finding::Deleted { key, pending } => {

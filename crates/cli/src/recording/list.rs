@@ -23,21 +23,24 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Outcome {
+    let mut is_whole = true;
     for finding in super::target::start(&args.source, args.call, None, Task::List)? {
-        match finding? {
-            Finding::Listed(listing) if args.json => print_json(&listing),
-            Finding::Listed(listing) => print_table(&listing),
-            _ => {}
+        if let Finding::Listed(listing) = finding? {
+            // Relays keep the manifests of what they have archived, unless they are all new.
+            let is_blind = listing.may_hide_takes() && listing.takes.is_empty();
+            is_whole = !listing.may_be_partial() && !is_blind;
+            if args.json { print_json(&listing) } else { print_table(&listing) }
         }
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(if is_whole { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn print_json(listing: &Listing) {
     let take =
         |copies: &Copies| json!({ "account": listing.expected(copies), "held": copies.held });
     let takes: Vec<_> = listing.kept().map(take).collect();
-    println!("{:#}", json!({ "takes": takes, "silent": listing.silent }));
+    let warning = read::hidden_takes(listing);
+    println!("{:#}", json!({ "takes": takes, "silent": listing.silent, "warning": warning }));
 }
 
 fn print_table(listing: &Listing) {
@@ -53,6 +56,7 @@ fn print_table(listing: &Listing) {
         Some(_) => {
             row(["CALL", "TAKE", "STATE", "FRAMES", "LENGTH", "SIZE", "HELD BY", "COPIES", "LEVEL"])
         }
+        None if listing.may_hide_takes() => {}
         None => println!("No recordings."),
     }
     for copies in listing.kept() {
@@ -80,6 +84,7 @@ fn print_table(listing: &Listing) {
         eprintln!("WARNING: {warning}");
     } else if !listing.silent.is_empty() {
         eprintln!("No answer from {}.", relays(&listing.silent));
+        read::refusals(listing).for_each(|refusal| eprintln!("WARNING: {refusal}"));
     }
 }
 

@@ -44,10 +44,11 @@ pub fn read(
                             target.call
                         )
                     }
-                    (None, true) => return Err(target.not_found()),
+                    (None, true) => return Err(not_found(target, &listing)),
                     (None, false) => bail!("that recording of {} has been deleted", target.call),
                     (Some(_), _) => {}
                 }
+                refusals(&listing).for_each(|refusal| eprintln!("WARNING: {refusal}"));
                 let frames = listing.kept().map(|copies| copies.once_and_twice().0.len() as u64);
                 progress.set_length(progress.length().unwrap_or(0) + frames.sum::<u64>());
                 reading.gaps.extend(hidden_takes(&listing).filter(|_| target.take.is_empty()));
@@ -69,6 +70,12 @@ pub fn read(
     Ok(reading)
 }
 
+/// The error for a recording that no relay has listed.
+pub fn not_found(target: &Target, listing: &Listing) -> anyhow::Error {
+    let unsure = |warning| anyhow::anyhow!("found no recording of {}, but {warning}", target.call);
+    hidden_takes(listing).map_or_else(|| target.not_found(), unsure)
+}
+
 /// A progress bar in frames, which is drawn once it has been given a length.
 pub fn progress_bar() -> anyhow::Result<ProgressBar> {
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} frames, {eta} left")?;
@@ -79,9 +86,16 @@ pub fn progress_bar() -> anyhow::Result<ProgressBar> {
 pub fn hidden_takes(listing: &Listing) -> Option<String> {
     let silent = match listing.archive {
         ArchiveAnswer::Silent => "the archive".into(),
-        _ => relays(&listing.silent),
+        _ => relays(listing.unheard()),
     };
-    listing.may_hide_takes().then(|| format!("whole takes may be missing: {silent} did not answer"))
+    let refusals = refusals(listing).map(|refusal| format!("; {refusal}")).collect::<String>();
+    let warning = || format!("whole takes may be missing: {silent} did not answer{refusals}");
+    listing.may_hide_takes().then(warning)
+}
+
+/// Names each relay that refused to answer, and says why.
+pub fn refusals(listing: &Listing) -> impl Iterator<Item = String> {
+    listing.refused.iter().map(|(relay, why)| format!("relay {relay} refused: {why}"))
 }
 
 /// The ways in which a take falls short of all that was saved.
@@ -114,7 +128,7 @@ pub fn gaps(account: &Account) -> Vec<String> {
     if account.tail_unknown {
         let (from, pair) = (manifest.settled, relays(&manifest.pair.relays));
         gaps.push(format!(
-            "frames from {from} on may have been saved on {pair}, which cannot now say"
+            "frames from {from} on may have been saved on {pair} or later homes, which cannot now say"
         ));
     }
     gaps

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::thread::{Builder, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use panorelay_proto::recording::Key;
@@ -18,6 +18,11 @@ use crate::clock;
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 /// How fast: 4 TB a day, and a small part of any disk that can record.
 const SCRUB_RATE: Rate = Rate::mbps(400.0);
+/// The check's pause after a failed read, so that a passing error touches few frames.
+const SCRUB_PAUSE: Duration = Duration::from_secs(1);
+/// The first and the longest wait before logs that could not be read are tried again. The wait
+/// doubles, since writes wait while a bad sector is read.
+const RELOAD_AFTER: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
 
 /// A store and its threads. Dropping it ends them, once they have done what they were given.
 pub(super) struct Disk {
@@ -40,7 +45,7 @@ impl Drop for Threads {
 }
 
 impl Disk {
-    /// `tell` is first given [`DiskEvent::Loaded`].
+    /// `tell` is given [`DiskEvent::Loaded`] before any answer.
     pub fn start(
         store: Option<Store>,
         tell: impl Fn(DiskEvent) + Clone + Send + 'static,
@@ -89,9 +94,31 @@ fn write(
     loaded: &Sender<()>,
     tell: impl Fn(DiskEvent),
 ) {
-    tell(DiskEvent::Loaded(store.load()));
+    let takes = store.load();
+    if !store.unread().is_empty() {
+        tell(DiskEvent::Reloaded(Vec::new(), store.unread()));
+    }
+    tell(DiskEvent::Loaded(takes));
     loaded.send(()).ok();
-    for request in requests.iter().flatten() {
+    let (mut wait, mut reloaded) = (RELOAD_AFTER[0], Instant::now());
+    let mut has_unread = !store.unread().is_empty();
+    loop {
+        match requests.recv_timeout(RELOAD_AFTER[0]) {
+            Ok(batch) => serve(&mut store, batch, &tell),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+        if has_unread && reloaded.elapsed() >= wait {
+            let (takes, unread) = (store.reload(), store.unread());
+            has_unread = !unread.is_empty();
+            tell(DiskEvent::Reloaded(takes, unread));
+            (wait, reloaded) = (RELOAD_AFTER[1].min(wait * 2), Instant::now());
+        }
+    }
+}
+
+fn serve(store: &mut Store, requests: Vec<DiskRequest>, tell: impl Fn(DiskEvent)) {
+    for request in requests {
         match request {
             DiskRequest::WriteManifest(manifest) => store.write_manifest(manifest),
             DiskRequest::Trim(manifest, frames) => store.trim(manifest, &frames),
@@ -124,9 +151,10 @@ fn scrub(index: &Index, alive: &Receiver<()>, tell: impl Fn(DiskEvent)) {
         rest = match last.clone().map(|(key, frame)| index.read(key, frame)) {
             None => SCRUB_EVERY,
             Some(DiskEvent::Read(_, frame)) => clock::duration(SCRUB_RATE.time_for(frame.bytes())),
-            Some(damaged) => {
-                tell(damaged);
-                Duration::ZERO
+            Some(trouble) => {
+                let has_failed = matches!(trouble, DiskEvent::Unreadable(..));
+                tell(trouble);
+                if has_failed { SCRUB_PAUSE } else { Duration::ZERO }
             }
         };
     }

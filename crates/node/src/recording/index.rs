@@ -35,11 +35,12 @@ impl Index {
     pub fn read(&self, key: Key, frame: Frame) -> DiskEvent {
         let offset = self.lock().get(&key).and_then(|offsets| offsets.get(&frame).copied());
         let read = |(segment, offset)| {
-            log::read(&File::open(log::path_of(&self.directory, &key, segment)).ok()?, offset)
+            log::read(&File::open(log::path_of(&self.directory, &key, segment))?, offset)
         };
-        match offset.and_then(read) {
-            Some((Record::Frame(found), _)) if found.frame == frame => DiskEvent::Read(key, found),
-            _ => DiskEvent::Damaged(key, frame),
+        match offset.map_or(Ok(None), read) {
+            Ok(Some(Record::Frame(found))) if found.frame == frame => DiskEvent::Read(key, found),
+            Ok(_) => DiskEvent::Damaged(key, frame),
+            Err(error) => DiskEvent::Unreadable(key, frame, error.to_string()),
         }
     }
 

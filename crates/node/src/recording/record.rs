@@ -3,6 +3,7 @@
 //! A relay's logs and a fetched recording are the same in this. `docs/dev/recorder.md` has the bytes.
 
 use std::io::{self, IoSlice, Write};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -20,6 +21,9 @@ const MANIFEST: u32 = u32::MAX;
 /// More than any frame that a recorder accepts. It bounds what a bad file can make us allocate.
 const MAX_BODY_BYTES: u32 = 80 << 20;
 
+/// A random number that never leaves its log, so that no payload can imitate a record of that log.
+pub(super) type Mark = NonZeroU32;
+
 /// What a file of recordings is made of.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Record {
@@ -36,6 +40,8 @@ pub(super) struct Head {
     /// None for a manifest.
     pub frame: Option<Frame>,
     pub body_bytes: u32,
+    /// The same in every record of a file. None outside a log, and in logs from before there were marks.
+    pub mark: Option<Mark>,
     /// How much of the file had been synced when this was written. Only the rest can be torn.
     pub synced_bytes: u64,
     body_checksum: u32,
@@ -49,7 +55,8 @@ impl Head {
         let head = Self {
             frame: Some(fields.get_u32()).filter(|&frame| frame != MANIFEST),
             body_bytes: fields.get_u32(),
-            synced_bytes: fields.get_u64(),
+            mark: Mark::new(fields.get_u32()),
+            synced_bytes: fields.get_u32().into(),
             body_checksum: fields.get_u32(),
         };
         let intact = checksum(covered) == u32::from_be_bytes(*sum);
@@ -90,6 +97,11 @@ impl Encoded {
 impl Record {
     /// Encodes it for a file of which `synced_bytes` have been synced.
     pub(super) fn encode(&self, synced_bytes: u64) -> Encoded {
+        self.encode_marked(None, synced_bytes)
+    }
+
+    /// Encodes it for a log with this mark.
+    pub(super) fn encode_marked(&self, mark: Option<Mark>, synced_bytes: u64) -> Encoded {
         let mut own = vec![0; HEAD_BYTES];
         let (frame, units, body_checksum) = match self {
             Self::Manifest(manifest) => {
@@ -113,7 +125,8 @@ impl Record {
         head.put_slice(&MAGIC);
         head.put_u32(frame);
         head.put_u32(encoded.size() as u32 - HEAD_BYTES as u32);
-        head.put_u64(synced_bytes);
+        head.put_u32(mark.map_or(0, Mark::get));
+        head.put_u32(synced_bytes.try_into().unwrap_or(u32::MAX));
         head.put_u32(body_checksum);
         head.put_u32(checksum(&head));
         encoded.own[..HEAD_BYTES].copy_from_slice(&head);

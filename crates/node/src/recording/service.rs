@@ -96,6 +96,10 @@ fn log(now: Time, event: &DiskEvent, quiet_until: &mut Time) {
     match event {
         DiskEvent::Loaded(takes) => tracing::debug!(takes = takes.len(), "recordings loaded"),
         DiskEvent::Damaged(key, frame) => tracing::warn!("frame {frame} of {key} is damaged"),
+        DiskEvent::Unreadable(key, frame, why) if now >= *quiet_until => {
+            *quiet_until = now + COMPLAIN_EVERY;
+            tracing::error!("cannot read frame {frame} of {key}, and will try again: {why}");
+        }
         DiskEvent::Refused(_, _, why) | DiskEvent::Synced(Err(why)) if now >= *quiet_until => {
             *quiet_until = now + COMPLAIN_EVERY;
             tracing::error!("not recording: {why}");

@@ -1,5 +1,7 @@
 //! A relay's recordings on its disk: a directory with one log for each take.
 
+mod load;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom};
@@ -8,11 +10,11 @@ use std::sync::Mutex;
 
 use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
-use panorelay_recorder::DiskEvent;
 
-use super::index::{Index, Offsets};
+use self::load::UnreadTake;
+use super::index::Index;
 use super::log;
-use super::record::{Encoded, Record, write_records};
+use super::record::{Encoded, Mark, Record, write_records};
 use super::sync_log::{Contents, SyncLog};
 
 /// A log goes on in a new file once its last has this size. Whole files are removed.
@@ -39,6 +41,7 @@ pub struct StoreConfig {
 struct Dirty {
     segment: u32,
     file: File,
+    mark: Mark,
     synced_bytes: u64,
     bytes: u64,
     /// The frames that the next sync writes, and where each was then put.
@@ -63,7 +66,7 @@ impl Dirty {
         for frame in std::mem::take(&mut self.frames) {
             self.offsets.push((frame.frame, offset));
             self.contents.push(Contents::of(&frame));
-            let record = Record::Frame(frame).encode(self.synced_bytes);
+            let record = Record::Frame(frame).encode_marked(Some(self.mark), self.synced_bytes);
             offset += record.size();
             records.push(record);
         }
@@ -85,6 +88,12 @@ pub struct Store {
     free_bytes: Option<u64>,
     /// The size of each segment of each take.
     segments: BTreeMap<Key, BTreeMap<u32, u64>>,
+    /// The segment of each take that may be added to, if one may, and its mark.
+    marks: BTreeMap<Key, (u32, Mark)>,
+    /// What could not be read. Nothing but a tombstone changes or removes it.
+    unread: BTreeMap<Key, UnreadTake>,
+    /// Whether the names of all its files are known.
+    is_listed: bool,
     dirty: BTreeMap<Key, Dirty>,
     /// Why the next sync cannot vouch for all that came before it.
     failure: Option<io::Error>,
@@ -110,6 +119,9 @@ impl Store {
             waiting_bytes: 0,
             free_bytes: None,
             segments: BTreeMap::new(),
+            marks: BTreeMap::new(),
+            unread: BTreeMap::new(),
+            is_listed: true,
             dirty: BTreeMap::new(),
             failure: None,
             sync_log: config.sync_log.as_deref().map(SyncLog::open).transpose()?,
@@ -118,58 +130,6 @@ impl Store {
 
     pub(super) fn index(&self) -> Index {
         self.index.clone()
-    }
-
-    /// Finds every take. A segment that cannot be read is left as it is, and counts as empty.
-    pub(super) fn load(&mut self) -> Vec<(Manifest, FrameSet)> {
-        let mut found = BTreeMap::<Key, BTreeSet<u32>>::new();
-        for entry in fs::read_dir(&self.index.directory).into_iter().flatten().flatten() {
-            if let Some((key, segment)) = log::segment_of(&entry.path()) {
-                found.entry(key).or_default().insert(segment);
-            }
-        }
-        if let Err(error) = self.directory.sync_all() {
-            tracing::error!("cannot sync {}: {error}", self.index.directory.display());
-            return Vec::new();
-        }
-        found.into_iter().filter_map(|(key, segments)| self.load_take(key, segments)).collect()
-    }
-
-    /// Without a manifest, a take's frames cannot be spoken of.
-    fn load_take(&mut self, key: Key, segments: BTreeSet<u32>) -> Option<(Manifest, FrameSet)> {
-        let (mut manifest, mut offsets, mut tail_bytes) =
-            (None, Offsets::new(), log::LIVE_TAIL_BYTES);
-        for segment in segments.into_iter().rev() {
-            let path = self.path(&key, segment);
-            match log::recover(&path, &key, &mut manifest, tail_bytes) {
-                Ok(log::Recovered { frames, bytes }) => {
-                    // Of two copies of a frame, the later one replaced a damaged one.
-                    for (frame, offset) in frames.into_iter().rev() {
-                        offsets.entry(frame).or_insert((segment, offset));
-                    }
-                    tail_bytes = tail_bytes.saturating_sub(bytes);
-                    self.set_size(&key, segment, bytes);
-                }
-                Err(error) => tracing::error!("cannot read {}: {error}", path.display()),
-            }
-        }
-        let manifest = manifest?;
-        if manifest.deleted && !offsets.is_empty() {
-            // The power failed in the middle of erasing it.
-            self.write_manifest(Box::new(manifest.clone()));
-            return Some((manifest, FrameSet::default()));
-        }
-        let held: FrameSet = offsets.keys().copied().collect();
-        self.index.lock().insert(key.clone(), offsets);
-        if let Some(sync_log) = &mut self.sync_log {
-            sync_log.add_recovered(&key, &held, |frame| {
-                match self.index.read(key.clone(), frame) {
-                    DiskEvent::Read(_, whole) => Some(whole),
-                    _ => None,
-                }
-            });
-        }
-        Some((manifest, held))
     }
 
     /// Appends a manifest, or replaces the log with it if it is a tombstone.
@@ -189,6 +149,7 @@ impl Store {
         let is_empty =
             offsets.is_empty() && self.dirty.get(&key).is_none_or(|it| it.frames.is_empty());
         drop(index);
+        let is_empty = is_empty && self.is_listed && !self.unread.contains_key(&key);
         let outcome = if is_empty { self.replace(manifest) } else { self.append(manifest) };
         if let Some(dirty) = self.dirty.get_mut(&key) {
             dirty.trimmed = true;
@@ -237,7 +198,7 @@ impl Store {
             let mut index = self.index.lock();
             let offsets = index.entry(key.clone()).or_default();
             offsets.extend(log.offsets.iter().map(|&(frame, at)| (frame, (log.segment, at))));
-            if log.trimmed {
+            if log.trimmed && !self.unread.contains_key(&key) {
                 // The last segment has just been given the manifest.
                 let kept =
                     offsets.values().map(|&(segment, _)| segment).chain([log.segment]).collect();
@@ -250,28 +211,19 @@ impl Store {
 
     fn append(&mut self, manifest: Box<Manifest>) -> io::Result<()> {
         let log = self.open_log(&manifest.key())?;
-        log.append(&[Record::Manifest(manifest).encode(log.synced_bytes)])
+        log.append(&[Record::Manifest(manifest).encode_marked(Some(log.mark), log.synced_bytes)])
     }
 
     fn open_log(&mut self, key: &Key) -> io::Result<&mut Dirty> {
         if !self.dirty.contains_key(key) {
-            let (segment, known_bytes) =
-                match self.segments.get(key).and_then(BTreeMap::last_key_value) {
-                    Some((&last, &bytes)) if bytes < SEGMENT_BYTES => (last, Some(bytes)),
-                    Some((&last, _)) => (last + 1, None),
-                    None => (0, None),
-                };
-            let file = File::options()
-                .write(true)
-                .create(true)
-                .truncate(false)
-                .open(self.path(key, segment))?;
-            // A segment that could not be recovered is added to, never overwritten.
-            let bytes = known_bytes.map_or_else(|| file.metadata().map(|it| it.len()), Ok)?;
+            let (segment, file, mark, bytes) = self.open_segment(key)?;
+            self.marks.insert(key.clone(), (segment, mark));
+            self.set_size(key, segment, bytes);
             let (frames, offsets, contents) = Default::default();
             let log = Dirty {
                 segment,
                 file,
+                mark,
                 synced_bytes: bytes,
                 bytes,
                 frames,
@@ -284,15 +236,40 @@ impl Store {
         Ok(self.dirty.get_mut(key).expect("it was just opened"))
     }
 
+    /// The segment in which a log goes on, with its file, mark and size. One that has no mark, or
+    /// could not be read, is left as it is.
+    fn open_segment(&self, key: &Key) -> io::Result<(u32, File, Mark, u64)> {
+        let mut options = File::options();
+        options.write(true).create(true).truncate(false);
+        let mut segment = 0;
+        if let Some((&last, &bytes)) = self.segments.get(key).and_then(BTreeMap::last_key_value) {
+            let mark = self.marks.get(key).filter(|(marked, _)| *marked == last);
+            if let Some(&(_, mark)) = mark.filter(|_| bytes < SEGMENT_BYTES) {
+                return Ok((last, options.open(self.path(key, last))?, mark, bytes));
+            }
+            segment = last + u32::from(bytes > 0 || self.unread.contains_key(key));
+        }
+        loop {
+            let file = options.open(self.path(key, segment))?;
+            if file.metadata()?.len() == 0 {
+                return Ok((segment, file, new_mark()?, 0));
+            }
+            segment += 1;
+        }
+    }
+
     /// Leaves nothing of a take's log but a manifest. Whenever the power fails, a manifest is there.
     fn replace(&mut self, manifest: Box<Manifest>) -> io::Result<()> {
         let (key, fresh) = (manifest.key(), self.index.directory.join("manifest.new"));
-        let (record, file) = (Record::Manifest(manifest).encode(0), File::create(&fresh)?);
+        let (mark, file) = (new_mark()?, File::create(&fresh)?);
+        let record = Record::Manifest(manifest).encode_marked(Some(mark), 0);
         let bytes = record.size();
         write_records(&file, &[record])?;
         file.sync_data()?;
         fs::rename(fresh, self.path(&key, 0))?;
         self.index.lock().remove(&key);
+        self.unread.remove(&key);
+        self.marks.insert(key.clone(), (0, mark));
         if let Some(log) = self.dirty.remove(&key) {
             self.set_size(&key, log.segment, log.bytes);
         }
@@ -341,4 +318,11 @@ fn sync_side_by_side(logs: &mut BTreeMap<Key, Dirty>) -> io::Result<()> {
         }
         outcome
     })
+}
+
+/// A mark for a new segment.
+pub(super) fn new_mark() -> io::Result<Mark> {
+    let random = ring::rand::generate(&ring::rand::SystemRandom::new());
+    let random = random.map_err(|_| io::Error::other("the system has no random numbers"))?;
+    Ok(Mark::new(u32::from_be_bytes(random.expose())).unwrap_or(Mark::MAX))
 }

@@ -67,7 +67,10 @@ impl Control {
             shard.command(move |_, host, _| host.set_relays(relays)).ok();
             shard.act(|now, shard, _| shard.set_members(now, all)).ok();
         }
-        self.recorder.act(|_, recorder, _| recorder.set_members(all)).ok();
+        // An empty list says that the members are unknown, not that this relay is the whole cluster.
+        if !listed.is_empty() {
+            self.recorder.act(|_, recorder, _| recorder.set_members(all)).ok();
+        }
         self.members.send_replace(listed.into());
     }
 

@@ -1,5 +1,6 @@
 //! What is said to and by a recorder. `docs/dev/recorder.md` shows the conversations.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -97,6 +98,10 @@ pub enum RecorderMessage {
     Alive {
         /// Why the recorder takes no frames at present, if it takes none.
         refusal: Option<String>,
+        /// The recorder that dialled names itself here, once it has sent every manifest that it has
+        /// for the other.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        told_all: Option<RelayId>,
     },
     /// One take that a recorder knows of.
     Found {
@@ -106,6 +111,9 @@ pub enum RecorderMessage {
         held: FrameSet,
         /// Whether the recorder is sure that `held` reaches the end of what was saved to it.
         has_tail: bool,
+        /// Whether its disk may have more frames, which it cannot read or name at present.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        has_more: bool,
     },
     /// The end of a listing.
     Listed {
@@ -116,6 +124,9 @@ pub enum RecorderMessage {
         /// Whether the recorder has heard from another relay since it started. If not, its disk may
         /// be stale.
         in_touch: bool,
+        /// How far it has caught up. A recorder of an earlier release does not say.
+        #[serde(default)]
+        standing: Option<Standing>,
         /// Whether the takes that were found include the archive's.
         #[serde(default)]
         archive: ArchiveAnswer,
@@ -123,6 +134,17 @@ pub enum RecorderMessage {
         #[serde(default)]
         calendar_ms: Option<u64>,
     },
+}
+
+/// What tells a reader whether a recorder may answer for a relay that is silent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The relays that have told it of all their takes since it started.
+    pub caught_up_with: BTreeSet<RelayId>,
+    /// The relays that held, or were being sent, the takes that it found on its disk.
+    pub remembers: BTreeSet<RelayId>,
+    /// Whether its disk may have takes that it cannot read at present.
+    pub hides_takes: bool,
 }
 
 /// What came of asking the archive for its takes.

@@ -114,6 +114,16 @@ impl FrameSet {
         self.without(&self.without(other))
     }
 
+    /// The set without its shortest runs, if it has more than a message may hold.
+    pub fn within_limit(mut self) -> Self {
+        if self.0.len() > Self::MAX_RUNS {
+            self.0.sort_by_key(|&[start, end]| std::cmp::Reverse(end - start));
+            self.0.truncate(Self::MAX_RUNS);
+            self.0.sort_unstable();
+        }
+        self
+    }
+
     fn insert_run(&mut self, Range { mut start, mut end }: Range<Frame>) {
         if start >= end {
             return;

@@ -25,6 +25,10 @@ impl Batch {
 pub(super) struct GroupCommit {
     open: Batch,
     syncing: Option<Batch>,
+    /// When the latest sync was asked for.
+    began: Time,
+    /// Whether the sync under way is overdue.
+    pub is_hung: bool,
     unsynced_bytes: usize,
     /// Why no frames are taken, and until when.
     refusal: Option<(String, Time)>,
@@ -49,17 +53,24 @@ impl GroupCommit {
     }
 
     /// Whether to ask for a sync now.
-    pub fn begin_sync(&mut self) -> bool {
+    pub fn begin_sync(&mut self, now: Time) -> bool {
         let due = self.syncing.is_none() && !self.open.is_empty();
         if due {
-            self.syncing = Some(std::mem::take(&mut self.open));
+            (self.syncing, self.began) = (Some(std::mem::take(&mut self.open)), now);
         }
         due
+    }
+
+    /// Returns whether the sync under way is overdue.
+    pub fn check_hung(&mut self, now: Time) -> bool {
+        self.is_hung = self.syncing.is_some() && now - self.began > params().sync_timeout;
+        self.is_hung
     }
 
     /// Returns what the sync that has just ended covered.
     pub fn end_sync(&mut self) -> Batch {
         let batch = self.syncing.take().unwrap_or_default();
+        self.is_hung = false;
         self.unsynced_bytes -= batch.frames.iter().map(|&(.., bytes)| bytes).sum::<usize>();
         batch
     }

@@ -6,7 +6,7 @@ use panorelay_proto::access::{Authority, Right, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::recording::{
-    Archived, CameraId, Key, Levels, Manifest, RecorderHello, RecorderMessage,
+    Archived, CameraId, FrameSet, Key, Levels, Manifest, RecorderHello, RecorderMessage,
 };
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::{Time, TimeDelta};
@@ -124,7 +124,8 @@ impl Server<'_> {
                 }
             };
             if listens {
-                RecorderMessage::Alive { refusal: self.store.commit.refusal() }.send(conn, net);
+                let refusal = self.store.commit.refusal();
+                RecorderMessage::Alive { refusal, told_all: None }.send(conn, net);
             } else if inbound.granted.is_none() && now - inbound.since > params().hello_timeout {
                 unauthenticated.push(conn);
             }
@@ -171,7 +172,10 @@ impl Server<'_> {
                 follower.has_news = false;
                 continue;
             }
-            let status = take.status(self.store.me, conn, follower.confirmed, self.is_late);
+            let mut status = take.status(self.store.me, conn, follower.confirmed, self.is_late);
+            if self.store.commit.is_hung {
+                status.coming = FrameSet::default();
+            }
             follower.has_news = follower.status.as_ref() != Some(&status);
             if follower.has_news && now >= follower.next_at {
                 let turn = reports.time_for(status.likely_bytes() * self.inbounds.len());
@@ -242,9 +246,17 @@ impl Server<'_> {
                     self.store.takes.get(&key).ok_or(misbehaved("a frame before its manifest"))?;
                 self.inbound(conn).arrival = Some((key, Arrival::new(&take.manifest.take, units)));
             }
+            RecorderMessage::Alive { told_all: Some(relay), .. } => {
+                self.authorise(conn, Right::Peer, &any_call())?;
+                self.peers.on_told_all(relay);
+            }
             RecorderMessage::Alive { .. } => {}
             RecorderMessage::List { call, members } => {
                 self.authorise_afresh(conn, Right::Read, call.as_ref().unwrap_or(&any_call()))?;
+                if members && !self.peers.has_members {
+                    let detail = "the relay has yet to learn who the cluster's members are";
+                    return Err(Refusal::new(Reason::Full, detail));
+                }
                 let hello = self.hello(conn)?.clone();
                 self.listings.begin((conn, hello), call, members, self.archiver.mode)?;
             }

@@ -7,7 +7,7 @@ use panorelay_proto::access::{Authority, Right};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::recording::{
-    ArchiveAnswer, FrameSet, Key, Manifest, RecorderHello, RecorderMessage,
+    ArchiveAnswer, FrameSet, Key, Manifest, RecorderHello, RecorderMessage, Standing,
 };
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Refusal, misbehaved};
@@ -156,8 +156,20 @@ impl Source<'_> {
                 let members = if is_entry { self.peers.members.to_vec() } else { Vec::new() };
                 let (relay, in_touch, archive) = (self.store.me, self.peers.in_touch, *archive);
                 let calendar_ms = Some(self.store.calendar_ms(self.now));
-                RecorderMessage::Listed { relay, members, in_touch, archive, calendar_ms }
-                    .send(conn, net);
+                let standing = Some(Standing {
+                    caught_up_with: self.peers.caught_up_with.clone(),
+                    remembers: self.store.remembers.clone(),
+                    hides_takes: self.store.unread.hides_takes,
+                });
+                RecorderMessage::Listed {
+                    relay,
+                    members,
+                    in_touch,
+                    standing,
+                    archive,
+                    calendar_ms,
+                }
+                .send(conn, net);
                 return true;
             };
             checked.take_if(|(call, _)| *call != manifest.call);
@@ -167,7 +179,10 @@ impl Source<'_> {
                 (manifest.call.clone(), may_read)
             });
             if may_read {
-                RecorderMessage::Found { manifest, held, has_tail }.send(conn, net);
+                let has_more =
+                    held.run_count() > FrameSet::MAX_RUNS || self.store.has_more(&manifest.key());
+                let held = held.within_limit();
+                RecorderMessage::Found { manifest, held, has_tail, has_more }.send(conn, net);
             }
         }
         false

@@ -16,6 +16,7 @@ mod ownership;
 mod peers;
 mod queue;
 mod repair;
+mod rereads;
 mod rescue;
 mod store;
 mod sync;
@@ -110,8 +111,9 @@ impl Recorder {
         }
     }
 
-    /// Replaces the member list.
+    /// Replaces the member list. Until it has had one, it does not answer for the cluster.
     pub fn set_members(&mut self, members: Arc<[Member]>) {
+        self.peers.has_members = true;
         if members != self.peers.members {
             self.peers.members = members;
             for (key, take) in &mut self.store.takes {
@@ -144,7 +146,8 @@ impl Recorder {
     /// Whether every frame that it holds has all the replicas that it can get. Peers count a
     /// draining relay's replicas until it exits, so it should not exit before.
     pub fn is_drained(&self) -> bool {
-        !self.store.takes.values().any(|take| take.is_needed)
+        let has_read_all = self.store.rereads.is_empty() && self.store.unread.is_empty();
+        has_read_all && !self.store.takes.values().any(|take| take.is_needed)
     }
 
     /// Sets the most that replication and reads may send on average.
@@ -188,6 +191,10 @@ impl Recorder {
                 self.peers.allow_for_restart(now);
                 self.store.load(now, takes);
             }
+            DiskEvent::Reloaded(takes, unread) => {
+                self.store.unread = unread;
+                self.store.load(now, takes);
+            }
             DiskEvent::Refused(key, frame, why) => {
                 self.store.on_refused(&key, frame);
                 self.refuse_frames(now, why, net);
@@ -200,10 +207,17 @@ impl Recorder {
                     self.refuse_frames(now, why, net);
                 }
             }
-            DiskEvent::Read(key, frame) => self.outbox.on_read(&key, &frame),
+            DiskEvent::Read(key, whole) => {
+                self.outbox.on_read(&key, &whole);
+                self.store.on_read(now, &key, whole.frame);
+            }
             DiskEvent::Damaged(key, frame) => {
                 self.on_unreadable(now, &key, frame, net);
-                self.store.on_damaged(key, frame);
+                self.store.on_damaged(now, &key, frame);
+            }
+            DiskEvent::Unreadable(key, frame, _) => {
+                self.on_unreadable(now, &key, frame, net);
+                self.store.on_read_failed(now, &key, frame);
             }
         }
     }
@@ -216,7 +230,8 @@ impl Recorder {
             }
             ArchiveEvent::Unreadable(key, frame) => {
                 self.archiver.on_unreadable(&key);
-                self.on_disk(now, DiskEvent::Damaged(key, frame), net);
+                // Reading it again will show whether it is damaged.
+                self.store.on_read_failed(now, &key, frame);
             }
             ArchiveEvent::Listed(conn, listed) => self.listings.on_listed(conn, listed),
             ArchiveEvent::Read(key, _, Some(whole)) => self.outbox.on_read(&key, &whole),
@@ -272,6 +287,9 @@ impl Recorder {
 
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.ticked_at = now;
+        if self.store.commit.check_hung(now) {
+            self.refuse_frames(now, "the disk does not answer".into(), net);
+        }
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + params().heartbeat_interval;
             self.store.commit.expire_refusal(now);
@@ -289,24 +307,31 @@ impl Recorder {
         for key in self.store.begin_tick() {
             self.tick_take(now, &key, &mut queue, net);
         }
+        if self.is_loaded && self.store.stale.is_empty() && !self.store.unread.hides_takes {
+            self.peers.send_told_all(self.store.me, net);
+        }
         self.claim.update(now, &queue, &mut self.outbox);
         queue.run(now, self.claim.is_late, &mut self.store, &mut self.peers, &mut self.outbox);
         self.archiver.tick(now, &mut self.store);
         let source =
             Source { now, store: &self.store, peers: &self.peers, authority: &*self.authority };
         self.listings.tick(&source, &mut self.archiver, net);
-        self.store.end_tick();
+        self.store.end_tick(now);
     }
 
     fn tick_take(&mut self, now: Time, key: &Key, queue: &mut ReplicationQueue, net: &mut dyn Net) {
         let (me, redundancy) = (self.store.me, self.redundancy);
+        let (mut relays, has_more) = (Vec::new(), self.store.has_more(key));
         if let Some(take) = self.store.takes.get_mut(key) {
-            take.compare_tails(me);
-            take.close_if_abandoned(now, me);
+            relays = sync::relays_of(take, me, &self.peers);
+            if !has_more {
+                take.compare_tails(me);
+                sync::close_if_abandoned(now, take, me, &mut relays, &self.peers);
+            }
         }
         self.store.write_manifest(now, key);
         if let Some(take) = self.store.takes.get_mut(key) {
-            let relays = &sync::relays_of(take, me, &self.peers);
+            let relays = &relays;
             sync::send_manifest(now, take, relays, &mut self.peers, net);
             Planner { now, me, redundancy, peers: &self.peers, relays }.plan(take, queue);
         }

@@ -16,6 +16,8 @@ use crate::params::params;
 
 /// The most frames under way to one peer, however small they are said to be.
 const MAX_IN_FLIGHT: usize = 256;
+/// The most relays that it remembers having caught up with: ten times the largest cluster.
+const MAX_REMEMBERED: usize = 10_000;
 
 /// Another relay's recorder, as this one sees it.
 #[derive(Debug, Default)]
@@ -37,6 +39,8 @@ pub(super) struct Peer {
     in_flight_bytes: usize,
     /// When it last acknowledged a frame.
     progress: Time,
+    /// The last connection on which it was told that it has been sent every manifest.
+    told_all: Option<ConnId>,
 }
 
 impl Peer {
@@ -72,6 +76,10 @@ impl Peer {
 pub(super) struct Peers {
     /// The cluster's member list.
     pub members: Arc<[Member]>,
+    /// Whether it has been given that list. Until then it knows only of itself.
+    pub has_members: bool,
+    /// The relays that have sent it all their manifests since it started.
+    pub caught_up_with: BTreeSet<RelayId>,
     all: BTreeMap<RelayId, Peer>,
     by_conn: BTreeMap<ConnId, RelayId>,
     grace_until: Time,
@@ -144,7 +152,25 @@ impl Peers {
     /// Gives every peer something to answer with its heartbeat.
     pub fn send_heartbeats(&self, net: &mut dyn Net) {
         for &conn in self.by_conn.keys() {
-            RecorderMessage::Alive { refusal: None }.send(conn, net);
+            RecorderMessage::Alive { refusal: None, told_all: None }.send(conn, net);
+        }
+    }
+
+    /// Says on each new connection that every manifest has been sent. Call it only when no take is
+    /// waiting to be looked at.
+    pub fn send_told_all(&mut self, me: RelayId, net: &mut dyn Net) {
+        for (&conn, relay) in self.by_conn.iter().filter(|(_, it)| !self.changed.contains(it)) {
+            if let Some(peer) = self.all.get_mut(relay)
+                && peer.told_all.replace(conn) != Some(conn)
+            {
+                RecorderMessage::Alive { refusal: None, told_all: Some(me) }.send(conn, net);
+            }
+        }
+    }
+
+    pub fn on_told_all(&mut self, relay: RelayId) {
+        if self.caught_up_with.len() < MAX_REMEMBERED {
+            self.caught_up_with.insert(relay);
         }
     }
 

@@ -6,7 +6,7 @@
 //! length outlive two failures: hours of it cannot be copied in the ten seconds between them.
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{FrameSet, MAX_KEPT_BYTES, Wanted};
+use panorelay_proto::recording::{FrameSet, MAX_KEPT_BYTES, ReplicaStatus, Wanted};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
@@ -54,9 +54,13 @@ impl Planner<'_> {
         if take.manifest.pair.relays.first() == Some(&self.me) {
             queue.ingest_bitrate += take.bitrate();
         }
-        let Some(ReplicaCounts { single, shared }) = self.replica_counts(take) else { return };
+        // What is on its way to a peer's disk need not be sent again, but is no replica yet.
+        let Some(ReplicaCounts { single, shared }) = self.replica_counts(take, ReplicaStatus::has)
+        else {
+            return;
+        };
         let at_risk = take.on_replica_counts(self.now, single);
-        take.is_needed = self.target(&at_risk, None).is_some();
+        self.count_synced(take);
         let before = queue.jobs.len();
         let began_at = *take.rescue.began_at.get_or_insert(self.now);
         let rescue = self.job(take, Class::Rescue, at_risk, None);
@@ -65,11 +69,20 @@ impl Planner<'_> {
         if self.redundancy == Redundancy::Three {
             for (other, frames) in shared {
                 *queue.shared_bytes.entry(other).or_default() += frames.len() * take.frame_bytes;
-                take.is_needed |= self.target(&frames, Some(other)).is_some();
                 queue.jobs.extend(self.third_replica_job(take, other, frames));
             }
         }
         take.is_replicating = queue.jobs.len() > before;
+    }
+
+    /// Notes what is short of replicas that have been synced.
+    fn count_synced(&self, take: &mut TakeState) {
+        let counts = self.replica_counts(take, |status| status.held.clone());
+        let Some(ReplicaCounts { single, shared }) = counts else { return };
+        take.lacking_copy = single.len();
+        let has_target = |(other, frames): &(_, _)| self.target(frames, Some(*other)).is_some();
+        take.is_needed = self.target(&take.at_risk(single), None).is_some()
+            || self.redundancy == Redundancy::Three && shared.iter().any(has_target);
     }
 
     /// What the other relay of the camera's pair lacks, though the live path should have brought
@@ -104,7 +117,7 @@ impl Planner<'_> {
             single.add(&lost.common(&has));
             lost = lost.without(&has);
         }
-        Some(Wanted { lost, single })
+        Some(Wanted { lost: lost.within_limit(), single: single.within_limit() })
     }
 
     /// This relay's part in giving a third replica to `frames`, which just it and `other` hold.
@@ -128,7 +141,11 @@ impl Planner<'_> {
     }
 
     /// None while a peer that may hold frames has yet to answer.
-    fn replica_counts(&self, take: &TakeState) -> Option<ReplicaCounts> {
+    fn replica_counts(
+        &self,
+        take: &TakeState,
+        counted: impl Fn(&ReplicaStatus) -> FrameSet,
+    ) -> Option<ReplicaCounts> {
         let mut single = take.copyable(self.now).without(&take.manifest.archived.frames);
         let mut shared = Vec::<(RelayId, FrameSet)>::new();
         for &relay in self.relays {
@@ -139,7 +156,7 @@ impl Planner<'_> {
                 }
                 continue;
             };
-            let has = status.has();
+            let has = counted(status);
             for (_, frames) in &mut shared {
                 *frames = frames.without(&has);
             }

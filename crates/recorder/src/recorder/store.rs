@@ -9,9 +9,10 @@ use panorelay_proto::units::Time;
 
 use super::commit::GroupCommit;
 use super::ownership::stamped;
+use super::rereads::Rereads;
 use super::take::TakeState;
-use crate::DiskRequest;
 use crate::params::params;
+use crate::{DiskRequest, Unread};
 
 #[derive(Debug)]
 pub(super) struct Store {
@@ -27,6 +28,10 @@ pub(super) struct Store {
     pub damaged_frames: u64,
     /// How far the calendar is ahead of the monotonic clock.
     pub calendar_offset_ms: i64,
+    pub rereads: Rereads,
+    pub unread: Unread,
+    /// The relays that held, or were being sent, the takes that were found on the disk.
+    pub remembers: BTreeSet<RelayId>,
 }
 
 impl Store {
@@ -40,17 +45,35 @@ impl Store {
             requests: Vec::new(),
             damaged_frames: 0,
             calendar_offset_ms: 0,
+            rereads: Rereads::default(),
+            unread: Unread::default(),
+            remembers: BTreeSet::new(),
         }
     }
 
-    /// Takes in what was on the disk at the start.
+    /// Takes in what was on the disk at the start, whenever that could be read.
     pub fn load(&mut self, now: Time, takes: Vec<(Manifest, FrameSet)>) {
         for (manifest, held) in takes {
             self.stale.insert(manifest.key());
-            let mut take = TakeState::found(now, manifest, held);
-            take.manifest = stamped(take.manifest, self.calendar_ms(now));
-            self.takes.insert(take.manifest.key(), take);
+            self.remembers.extend(manifest.holders.iter().chain(&manifest.pair.relays));
+            let mut found = TakeState::found(now, manifest, held);
+            found.manifest = stamped(found.manifest, self.calendar_ms(now));
+            match self.takes.get_mut(&found.manifest.key()) {
+                Some(take) if take.manifest.is_rival_of(&found.manifest) => {
+                    take.manifest.note_rival(found.manifest.owner.seniority());
+                }
+                Some(take) => {
+                    take.held.add(&found.held);
+                    take.merge(now, &found.manifest);
+                }
+                None => drop(self.takes.insert(found.manifest.key(), found)),
+            }
         }
+    }
+
+    /// Whether the disk may have frames of a take that it cannot read at present.
+    pub fn has_more(&self, key: &Key) -> bool {
+        self.unread.takes.contains(key) || self.rereads.has_any(key)
     }
 
     /// Sends a frame to the disk, unless it is there already. False if it is not wanted.
@@ -59,7 +82,7 @@ impl Store {
         if take.has(frame.frame) {
             return true;
         }
-        if !take.is_open() || !self.commit.admit(now, key, &frame) {
+        if !take.is_open_to(frame.frame) || !self.commit.admit(now, key, &frame) {
             return false;
         }
         take.begin_write(now, self.me, &frame);
@@ -96,15 +119,43 @@ impl Store {
         }
     }
 
-    /// Stops claiming a frame that the disk cannot read.
-    pub fn on_damaged(&mut self, key: Key, frame: Frame) {
-        if let Some(take) = self.takes.get_mut(&key)
-            && take.held.contains(frame)
-        {
-            take.held.remove(frame);
+    /// Stops claiming a frame that has failed its checks.
+    pub fn on_damaged(&mut self, now: Time, key: &Key, frame: Frame) {
+        if self.disclaim(key, frame) | self.rereads.remove(key, frame) {
             self.damaged_frames += 1;
-            self.active.insert(key);
         }
+        self.rereads.on_answer(now, key, frame, false);
+        self.requests.extend(self.rereads.due(now));
+    }
+
+    /// Stops claiming a frame whose read has failed, until it reads again.
+    pub fn on_read_failed(&mut self, now: Time, key: &Key, frame: Frame) {
+        if self.disclaim(key, frame) {
+            self.rereads.insert(key, frame);
+        }
+        self.rereads.on_answer(now, key, frame, true);
+    }
+
+    /// Claims a frame again, if it could not be read before.
+    pub fn on_read(&mut self, now: Time, key: &Key, frame: Frame) {
+        if self.rereads.remove(key, frame)
+            && let Some(take) = self.takes.get_mut(key).filter(|take| !take.manifest.deleted)
+        {
+            take.held.insert(frame);
+            self.active.insert(key.clone());
+        }
+        self.rereads.on_answer(now, key, frame, false);
+        self.requests.extend(self.rereads.due(now));
+    }
+
+    /// Returns whether the frame was held.
+    fn disclaim(&mut self, key: &Key, frame: Frame) -> bool {
+        let Some(take) = self.takes.get_mut(key).filter(|take| take.held.contains(frame)) else {
+            return false;
+        };
+        take.held.remove(frame);
+        self.active.insert(key.clone());
+        true
     }
 
     /// Ends a sync, and returns the takes that it covered. Only here does a frame come to be held.
@@ -115,6 +166,7 @@ impl Store {
             take.coming.remove(frame);
             if has_succeeded && !take.manifest.deleted {
                 take.held.insert(frame);
+                self.rereads.remove(&key, frame);
                 self.commit.synced_bytes += bytes as u64;
             }
             covered.insert(key);
@@ -139,8 +191,9 @@ impl Store {
     }
 
     /// Syncs what has been written, and lets the takes rest that have nothing to do.
-    pub fn end_tick(&mut self) {
-        if self.commit.begin_sync() {
+    pub fn end_tick(&mut self, now: Time) {
+        self.requests.extend(self.rereads.due(now));
+        if self.commit.begin_sync(now) {
             self.requests.push(DiskRequest::Sync);
         }
         self.active.retain(|key| self.takes.get(key).is_some_and(|take| take.is_busy(self.me)));

@@ -27,7 +27,7 @@ pub(super) fn on_peer_event(
     };
     let Some(relay) = peers.heard(now, conn, &message) else { return };
     match message {
-        RecorderMessage::Alive { refusal } => peers.set_refusing(now, relay, refusal.is_some()),
+        RecorderMessage::Alive { refusal, .. } => peers.set_refusing(now, relay, refusal.is_some()),
         RecorderMessage::Manifest { manifest } if manifest.is_valid() => {
             let take = store.learn(now, &manifest);
             if take.manifest.is_rival_of(&manifest) {
@@ -111,11 +111,7 @@ pub(super) fn relays_of(take: &mut TakeState, me: RelayId, peers: &Peers) -> Vec
         return Vec::new();
     }
     let manifest_keepers = 2 + params().witnesses;
-    if take.candidates.is_empty() {
-        // Half of them may be down or full.
-        let ranked = placement::rank(&take.manifest.call, &peers.members, 2 * manifest_keepers);
-        take.candidates = ranked.into_iter().map(|member| member.id).collect();
-    }
+    rank_candidates(take, peers);
     // Every relay has each tombstone, and only a few see to it that none is lost.
     let (manifest, pair) = (&take.manifest, &take.manifest.pair.relays);
     let mut keepers = take.candidates.iter().take(manifest_keepers).chain(&manifest.holders);
@@ -140,6 +136,40 @@ pub(super) fn relays_of(take: &mut TakeState, me: RelayId, peers: &Peers) -> Vec
     let rank = |relay| take.candidates.iter().position(|&it| it == relay).unwrap_or(usize::MAX);
     relays.sort_by_key(|&relay| (!pair.contains(&relay)).then(|| rank(relay)));
     relays
+}
+
+/// Ends a take whose camera has long been gone, unless two of the relays that it may have turned to
+/// are out of reach: it may be saving to those. They are all added to `relays`, and so asked.
+pub(super) fn close_if_abandoned(
+    now: Time,
+    take: &mut TakeState,
+    me: RelayId,
+    relays: &mut Vec<RelayId>,
+    peers: &Peers,
+) {
+    if !take.is_abandoned(now, me) {
+        return;
+    }
+    rank_candidates(take, peers);
+    for &relay in take.manifest.pair.relays.iter().chain(&take.candidates) {
+        if relay != me && !relays.contains(&relay) {
+            relays.push(relay);
+        }
+    }
+    let members = peers.members.iter().filter(|member| relays.contains(&member.id));
+    let out_of_reach = members.filter(|member| status_at(take, member.id, peers).is_none());
+    if peers.has_members && out_of_reach.count() < 2 {
+        take.manifest.close(take.held.end());
+    }
+}
+
+fn rank_candidates(take: &mut TakeState, peers: &Peers) {
+    if take.candidates.is_empty() {
+        // Half of them may be down or full.
+        let count = 2 * (2 + params().witnesses);
+        let ranked = placement::rank(&take.manifest.call, &peers.members, count);
+        take.candidates = ranked.into_iter().map(|member| member.id).collect();
+    }
 }
 
 /// What a peer has said that it holds of a take, if that is still to be believed.

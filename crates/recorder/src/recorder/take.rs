@@ -91,7 +91,7 @@ pub(super) struct TakeState {
     pub is_on_old_relay: bool,
     /// The relays that rank first for the call. Empty until needed.
     pub candidates: Vec<RelayId>,
-    /// How many frames no peer is known to hold.
+    /// How many frames no peer is known to have synced.
     pub lacking_copy: usize,
     pub rescue: Rescue,
     /// Whether it has frames that are short of copies, and a peer to send them to.
@@ -222,10 +222,13 @@ impl TakeState {
         !self.held.is_empty() || self.session.is_some() || self.manifest.deleted
     }
 
-    /// Whether it takes another frame.
-    pub fn is_open(&self) -> bool {
+    /// Whether it takes this frame. One next to a frame that it holds makes no new run.
+    pub fn is_open_to(&self, frame: Frame) -> bool {
         let runs = self.held.run_count() + self.coming.len();
-        !self.manifest.deleted && runs < FrameSet::MAX_RUNS
+        let is_adjacent = [frame.wrapping_sub(1), frame.wrapping_add(1)]
+            .into_iter()
+            .any(|neighbour| self.held.contains(neighbour));
+        !self.manifest.deleted && (runs < FrameSet::MAX_RUNS || is_adjacent)
     }
 
     pub fn begin_write(&mut self, now: Time, me: RelayId, whole: &RecordedFrame) {
@@ -245,13 +248,17 @@ impl TakeState {
         self.held.without(&fresh.map(|(_, whole)| whole.frame).collect())
     }
 
-    /// Takes in the frames that no peer is known to hold, and returns those that are at risk: the
-    /// saved ones, and all once the camera has gone, since it may have called more of them saved.
+    /// Of the frames that no peer is known to hold, those that are at risk: the saved ones, and all
+    /// once the camera has gone, since it may have called more of them saved.
+    pub fn at_risk(&self, single: FrameSet) -> FrameSet {
+        if self.chains_from().is_some() { single.before(self.manifest.saved.end()) } else { single }
+    }
+
+    /// Takes in the frames that no peer is known to hold, and returns those that are at risk.
     pub fn on_replica_counts(&mut self, now: Time, single: FrameSet) -> FrameSet {
-        self.lacking_copy = single.len();
         let saved = single.before(self.manifest.saved.end());
         self.rescue.update(now, &saved, self.frame_bytes, self.bitrate());
-        let at_risk = if self.chains_from().is_some() { saved } else { single };
+        let at_risk = self.at_risk(single);
         if at_risk.is_empty() {
             self.rescue.lost_at = now;
         }
@@ -277,15 +284,12 @@ impl TakeState {
         (self.written, self.retry_at) = (None, now + params().manifest_interval);
     }
 
-    /// Ends the take for a camera that never did. Only a relay of the last pair can: it has
-    /// every frame that was saved after the manifest's latest news.
-    pub fn close_if_abandoned(&mut self, now: Time, me: RelayId) {
-        if self.could_close(me)
+    /// Whether it is time to end the take for a camera that never did. Only a relay of the last pair
+    /// can: it has every frame that was saved after the manifest's latest news.
+    pub fn is_abandoned(&self, now: Time, me: RelayId) -> bool {
+        self.could_close(me)
             && self.session.is_none()
             && now - self.changed > params().abandon_timeout
-        {
-            self.manifest.close(self.held.end());
-        }
     }
 
     /// Sees whether the rest of the pair has said that it has nothing later than this relay has.
@@ -339,8 +343,8 @@ impl TakeState {
         ReplicaStatus {
             relay: me,
             key: self.manifest.key(),
-            held: self.held.since(session.map_or(0, |session| session.from)),
-            coming: self.coming.clone(),
+            held: self.held.since(session.map_or(0, |session| session.from)).within_limit(),
+            coming: self.coming.clone().within_limit(),
             unfinished: unfinished.take(ReplicaStatus::MAX_UNFINISHED).collect(),
             wanted: session.map(|_| self.wanted.clone()).unwrap_or_default(),
             late: is_late && session.is_some(),

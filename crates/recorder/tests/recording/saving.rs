@@ -162,3 +162,21 @@ fn a_camera_that_reuses_a_takes_number_is_not_told_that_the_old_frames_are_its_o
     site.run(2.0);
     assert!(matches!(&site.outputs[..], [Output::NotSaving { .. }]), "{:?}", site.outputs);
 }
+
+#[test]
+fn no_frame_is_given_up_before_it_is_a_minute_old_even_after_the_take_has_ended() {
+    for filmed_s in [40, 150] {
+        let mut site = Site::new(2);
+        site.uplink = false;
+        for second in 1..=filmed_s + 65 {
+            site.run(1.0);
+            if second == filmed_s {
+                site.end_take();
+            }
+            let old_enough = (second.max(60) - 60) * FPS;
+            let gave_up = gave_up(&site);
+            assert!(gave_up.end() as usize <= old_enough + 1, "{gave_up} after {second} s");
+        }
+        assert_eq!(gave_up(&site), all(&site));
+    }
+}

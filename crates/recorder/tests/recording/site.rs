@@ -25,7 +25,7 @@ pub const FPS: usize = 25;
 pub const KEYFRAME_EVERY: Frame = 16;
 /// Parties are numbered by their ports: the relays' recorders, then these.
 const CAMERA: usize = 60_000;
-const OPERATOR: usize = 60_001;
+pub const OPERATOR: usize = 60_001;
 
 /// Connections, and what is on its way along them.
 #[derive(Default)]
@@ -85,6 +85,10 @@ pub struct Relay {
     pub disk_stuck: bool,
     /// While set, it hears no other relay, though they hear it.
     pub deaf: bool,
+    /// What reaches it before this time waits until then, if it is from the operator.
+    pub ignores_operator_until: Time,
+    /// What becomes of each message that it sends the operator.
+    pub tamper: Option<fn(Message) -> Event<'static>>,
 }
 
 pub struct Site {
@@ -99,6 +103,8 @@ pub struct Site {
     pub trunk: bool,
     /// Whether the uplink has room for what the second home lacks.
     pub helping: bool,
+    /// The relays, and perhaps the operator, that reach each other and nobody else.
+    pub apart: Vec<usize>,
     pub frames: Frame,
     pub key: Key,
     /// Events on the connections that relay 0 has dialled.
@@ -176,6 +182,7 @@ impl Site {
             trunk: true,
             helping: false,
             redundancy: Redundancy::Three,
+            apart: Vec::new(),
             frames: 0,
             received_by_first: 0,
             found_by_operator: 0,
@@ -212,10 +219,14 @@ impl Site {
         self.uploader.as_mut().unwrap().set_homes(self.now, &places, self.wires.of(CAMERA));
     }
 
-    /// The camera ends its take, and is given time to.
-    pub fn finish(&mut self) {
+    pub fn end_take(&mut self) {
         self.filming = false;
         self.uploader.as_mut().unwrap().finish(self.now);
+    }
+
+    /// The camera ends its take, and is given time to.
+    pub fn finish(&mut self) {
+        self.end_take();
         self.run(1.0);
         assert!(self.uploader.as_ref().unwrap().is_done());
     }
@@ -272,9 +283,14 @@ impl Site {
     }
 
     pub fn start(&mut self, relay: usize) {
+        self.start_unlisted(relay);
+        self.relays[relay].recorder.as_mut().unwrap().set_members(self.members.clone());
+    }
+
+    /// Starts a relay that has yet to be given the member list.
+    pub fn start_unlisted(&mut self, relay: usize) {
         self.kill(relay);
         let mut recorder = Recorder::new(self.now, &self.members[relay], self.authority.clone());
-        recorder.set_members(self.members.clone());
         recorder.set_egress(Rate::mbps(100.0));
         recorder.set_redundancy(self.redundancy);
         recorder.set_archive(self.archive_mode);
@@ -307,15 +323,17 @@ impl Site {
     /// Carries out a request about the call, entering by the relays that are up.
     pub fn operate(&mut self, task: Task, token: &str) -> Result<Vec<Finding>, AdminError> {
         let up = self.members.iter().zip(&self.relays).filter(|(_, it)| it.recorder.is_some());
+        let up = up.filter(|(member, _)| self.reaches(OPERATOR, member.id.0 as usize));
         let entries = up.map(|(member, _)| member.recorder()).take(1).collect();
         let (call, token) = (Some(self.key.call.clone()), token.into());
         let request = Request { entries, token, call, take: None, task };
         self.operator = Some(AdminClient::new(self.now, request));
-        let mut findings = Vec::new();
+        let (mut findings, began) = (Vec::new(), self.now);
         while let Some(operator) = self.operator.as_mut().filter(|operator| !operator.is_done()) {
             findings
                 .extend(std::iter::from_fn(|| operator.poll(self.now, self.wires.of(OPERATOR))));
             self.step();
+            assert!((self.now - began).as_secs() < 3600.0, "the request never ends");
         }
         findings.into_iter().collect()
     }
@@ -337,10 +355,30 @@ impl Site {
         account.expect("the take is known")
     }
 
+    fn reaches(&self, one: usize, other: usize) -> bool {
+        self.apart.contains(&one) == self.apart.contains(&other)
+    }
+
+    /// What arrives now of an event, given the faults between its two ends.
+    fn carry(&mut self, conn: ConnId, event: Event<'static>) -> Option<Event<'static>> {
+        let ends = [conn, ConnId(conn.0 ^ 1)].map(|end| self.wires.ends.get(&end).copied());
+        let [Some(to), Some(from)] = ends else { return Some(event) };
+        if from == OPERATOR && self.now < self.relays[to].ignores_operator_until {
+            self.wires.flying.push_back((conn, event));
+            return None;
+        }
+        let tamper = self.relays.get(from).and_then(|it| it.tamper).filter(|_| to == OPERATOR);
+        match (event, tamper) {
+            (Event::Message(message), Some(tamper)) => Some(tamper(message)),
+            (event, _) => self.reaches(from, to).then_some(event),
+        }
+    }
+
     fn step(&mut self) {
         self.now += STEP;
         let now = self.now;
         for (conn, event) in std::mem::take(&mut self.wires.flying) {
+            let Some(event) = self.carry(conn, event) else { continue };
             let Some(&node) = self.wires.ends.get(&conn) else { continue };
             let is_from_relay = self.wires.ends.get(&ConnId(conn.0 ^ 1)) < Some(&CAMERA);
             if is_from_relay && self.relays.get(node).is_some_and(|relay| relay.deaf) {

@@ -301,7 +301,7 @@ impl Machine for Uploader {
                 replica.on_status(now, status);
                 self.count_saved(net);
             }
-            RecorderMessage::Alive { refusal } => {
+            RecorderMessage::Alive { refusal, .. } => {
                 replica.refusing = refusal.is_some();
                 if let Some(why) = refusal {
                     self.report_refusal(relay, why);

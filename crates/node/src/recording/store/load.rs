@@ -1,0 +1,128 @@
+//! Finding out what is in a relay's directory: at the start, and again for whatever could not be read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{fs, io};
+
+use panorelay_proto::recording::{FrameSet, Key, Manifest};
+use panorelay_recorder::{DiskEvent, Unread};
+
+use super::Store;
+use crate::recording::index::Offsets;
+use crate::recording::log;
+
+/// The part of a take's log that has yet to be read.
+#[derive(Default)]
+pub(super) struct UnreadTake {
+    segments: BTreeSet<u32>,
+    /// What the rest of the log says.
+    manifest: Option<Manifest>,
+}
+
+impl Store {
+    /// Finds every take. What cannot be read is left as it is, for [`Self::reload`].
+    pub(in crate::recording) fn load(&mut self) -> Vec<(Manifest, FrameSet)> {
+        self.is_listed = false;
+        self.reload()
+    }
+
+    /// Tries again whatever could not be read. Returns the takes with the frames that this adds.
+    pub(in crate::recording) fn reload(&mut self) -> Vec<(Manifest, FrameSet)> {
+        if !self.is_listed {
+            match self.list() {
+                Ok(()) => self.is_listed = true,
+                Err(error) => {
+                    tracing::error!("cannot read {}: {error}", self.index.directory.display());
+                    return Vec::new();
+                }
+            }
+        }
+        let unread = std::mem::take(&mut self.unread);
+        unread.into_iter().filter_map(|(key, take)| self.load_take(key, take)).collect()
+    }
+
+    /// What could not be read at the last try.
+    pub(in crate::recording) fn unread(&self) -> Unread {
+        let is_nameless = |take: &UnreadTake| take.manifest.is_none();
+        Unread {
+            takes: self.unread.keys().cloned().collect(),
+            hides_takes: !self.is_listed || self.unread.values().any(is_nameless),
+        }
+    }
+
+    /// Notes as unread every segment that is not known yet.
+    fn list(&mut self) -> io::Result<()> {
+        let mut found = BTreeMap::<Key, BTreeSet<u32>>::new();
+        for entry in fs::read_dir(&self.index.directory)? {
+            if let Some((key, segment)) = log::segment_of(&entry?.path())
+                && !self.segments.get(&key).is_some_and(|known| known.contains_key(&segment))
+            {
+                found.entry(key).or_default().insert(segment);
+            }
+        }
+        self.directory.sync_all()?;
+        for (key, segments) in found {
+            self.unread.entry(key).or_default().segments.extend(segments);
+        }
+        Ok(())
+    }
+
+    /// Without a manifest, a take's frames cannot be spoken of.
+    fn load_take(&mut self, key: Key, take: UnreadTake) -> Option<(Manifest, FrameSet)> {
+        let UnreadTake { segments, mut manifest } = take;
+        let (mut offsets, mut tail_bytes) = (Offsets::new(), log::LIVE_TAIL_BYTES);
+        let (mut failed, mut doubtful) = (BTreeSet::new(), None);
+        for &segment in segments.iter().rev() {
+            let path = self.path(&key, segment);
+            let found = log::recover(&path, &key, &mut manifest, tail_bytes);
+            let found = found.unwrap_or_else(|error| log::Recovered {
+                bytes: fs::metadata(&path).map_or(0, |it| it.len()),
+                error: Some(error),
+                ..log::Recovered::default()
+            });
+            // Of two copies of a frame, the later one replaced a damaged one.
+            for (frame, offset) in found.frames.into_iter().rev() {
+                offsets.entry(frame).or_insert((segment, offset));
+            }
+            tail_bytes = tail_bytes.saturating_sub(found.bytes);
+            doubtful = doubtful.or(found.doubtful_manifest);
+            self.set_size(&key, segment, found.bytes);
+            if let Some(mark) = found.mark {
+                self.marks.entry(key.clone()).or_insert((segment, mark));
+            }
+            if let Some(error) = found.error {
+                tracing::error!("cannot read {}, and will try again: {error}", path.display());
+                failed.insert(segment);
+            }
+        }
+        let manifest = manifest.or(doubtful);
+        if !failed.is_empty() {
+            // No segment that is to be read again may be written to meanwhile.
+            let segments = if manifest.is_some() { failed } else { segments };
+            if self.marks.get(&key).is_some_and(|(marked, _)| segments.contains(marked)) {
+                self.marks.remove(&key);
+            }
+            self.unread.insert(key.clone(), UnreadTake { segments, manifest: manifest.clone() });
+        }
+        let manifest = manifest?;
+        if manifest.deleted && !offsets.is_empty() {
+            // The power failed in the middle of erasing it.
+            self.write_manifest(Box::new(manifest.clone()));
+            return Some((manifest, FrameSet::default()));
+        }
+        let mut index = self.index.lock();
+        let known = index.entry(key.clone()).or_default();
+        offsets.retain(|frame, _| !known.contains_key(frame));
+        let held: FrameSet = offsets.keys().copied().collect();
+        known.append(&mut offsets);
+        drop(index);
+        if let Some(sync_log) = &mut self.sync_log {
+            sync_log.add_recovered(&key, &held, |frame| {
+                match self.index.read(key.clone(), frame) {
+                    DiskEvent::Read(_, whole) => Some(whole),
+                    _ => None,
+                }
+            });
+        }
+        Some((manifest, held))
+    }
+}

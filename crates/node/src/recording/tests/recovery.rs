@@ -1,0 +1,174 @@
+//! Recovery from reads that fail, from payloads that imitate records, and of logs without marks.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use super::*;
+use crate::recording::record::HEAD_BYTES;
+use crate::recording::store::new_mark;
+
+/// A take of nine frames, as a release before marks recorded it.
+const UNMARKED: &[u8] = include_bytes!("unmarked.log");
+const UNMARKED_TAKE: TakeId = TakeId(1_799_149_536_008);
+
+/// A file of which some bytes cannot be read.
+struct BadSectors(File, Range<u64>);
+
+impl FileExt for BadSectors {
+    fn read_at(&self, to: &mut [u8], offset: u64) -> io::Result<usize> {
+        if offset < self.1.end && self.1.start < offset + to.len() as u64 {
+            return Err(io::Error::other("input/output error"));
+        }
+        self.0.read_at(to, offset)
+    }
+
+    fn write_at(&self, _: &[u8], _: u64) -> io::Result<usize> {
+        unreachable!("it is only read through")
+    }
+}
+
+fn first_segment(folder: &TempDir) -> PathBuf {
+    log::path_of(folder.path(), &key(), 0)
+}
+
+#[test]
+fn a_log_is_never_cut_for_a_read_that_failed() {
+    let folder = TempDir::new().unwrap();
+    let (bytes, extents) = written(&folder);
+    let (path, len) = (first_segment(&folder), bytes.len() as u64);
+    for bad in (0..len).step_by(13).flat_map(|at| [at..at + 1, at..len, 0..at + 1]) {
+        let file = File::options().read(true).write(true).open(&path).unwrap();
+        let reads = BadSectors(File::open(&path).unwrap(), bad.clone());
+        let found = log::recover_through(&file, &reads, &key(), &mut None, u64::MAX).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), bytes, "{bad:?}");
+        assert!(found.error.is_some() && found.mark.is_none(), "{bad:?}");
+        let before = frames_where(&extents, |[_, end]| end as u64 <= bad.start);
+        let found: FrameSet = found.frames.iter().map(|&(frame, _)| frame).collect();
+        assert_eq!(before.without(&found), FrameSet::default(), "{bad:?}");
+    }
+}
+
+#[test]
+fn a_log_that_cannot_be_read_at_the_start_is_left_alone_and_found_once_it_can() {
+    let (folder, elsewhere) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let (bytes, _) = written(&folder);
+    // A link to nowhere stands for storage that is not ready.
+    let target = elsewhere.path().join("mount").join("log");
+    fs::remove_file(first_segment(&folder)).unwrap();
+    std::os::unix::fs::symlink(&target, first_segment(&folder)).unwrap();
+    let (mut store, held) = reopen(&config(&folder));
+    assert!(held.is_empty() && store.unread().hides_takes);
+
+    // The take goes on, and all that the relay knows of it is then archived.
+    store.write_manifest(manifest());
+    store.write(&key(), frame(9)).unwrap();
+    store.sync().unwrap();
+    store.trim(manifest(), &(9..10).into());
+    store.sync().unwrap();
+    assert_eq!(store.reload(), []);
+
+    fs::create_dir(target.parent().unwrap()).unwrap();
+    fs::write(&target, &bytes).unwrap();
+    assert_eq!(store.reload(), [(*manifest(), (0..FRAMES).into())]);
+    assert!(store.unread().is_empty());
+    assert!(matches!(store.index().read(key(), 2), DiskEvent::Read(_, read) if read == frame(2)));
+}
+
+#[test]
+fn a_read_that_fails_is_not_taken_for_damage() {
+    let folder = TempDir::new().unwrap();
+    written(&folder);
+    let (store, _) = reopen(&config(&folder));
+    fs::remove_file(first_segment(&folder)).unwrap();
+    fs::create_dir(first_segment(&folder)).unwrap();
+    assert!(matches!(store.index().read(key(), 2), DiskEvent::Unreadable(_, 2, _)));
+}
+
+fn frame_with(number: Frame, payload: Vec<u8>) -> RecordedFrame {
+    let id = UnitId { track: Track::BASE, frame: number };
+    let unit = Unit::seal(key().take, id, None, Time(5), payload.into());
+    RecordedFrame { frame: number, units: [Arc::new(unit)].into() }
+}
+
+/// A frame whose payload has a tombstone, a false manifest, and false copies of some frames.
+fn hostile_frame(false_frames: &[Frame]) -> RecordedFrame {
+    let manifests = [
+        Manifest { deleted: true, ..*manifest() },
+        Manifest { saved: (0..1000).into(), ..*manifest() },
+    ];
+    let frames = false_frames.iter().map(|&it| Record::Frame(frame_with(it, "false".into())));
+    let records: Vec<_> =
+        manifests.into_iter().map(|it| Record::Manifest(it.into())).chain(frames).collect();
+    let mut payload = Vec::new();
+    for mark in [None, Some(new_mark().unwrap())] {
+        payload.extend(records.iter().flat_map(|it| it.encode_marked(mark, 0).to_vec()));
+    }
+    payload.extend([0; 100]);
+    frame_with(50, payload)
+}
+
+/// Puts these bytes in place of the log. Returns the frames claimed, each of which must be true.
+fn held_with(folder: &TempDir, bytes: &[u8]) -> FrameSet {
+    fs::write(first_segment(folder), bytes).unwrap();
+    let found = Store::open(&config(folder)).unwrap().load();
+    assert_eq!(found[0].0, *manifest(), "a manifest from a payload was believed");
+    reopen(&config(folder)).1
+}
+
+#[test]
+fn nothing_in_a_payload_is_believed_after_a_torn_write_or_a_damaged_head() {
+    let folder = TempDir::new().unwrap();
+    let start = written(&folder).0.len();
+    let (mut store, before) = reopen(&config(&folder));
+    store.write(&key(), hostile_frame(&[1, 7])).unwrap();
+    store.sync().unwrap();
+    let end = fs::read(first_segment(&folder)).unwrap().len();
+    store.write_manifest(manifest());
+    store.write(&key(), frame(9)).unwrap();
+    store.sync().unwrap();
+    drop(store);
+    let mut bytes = fs::read(first_segment(&folder)).unwrap();
+    let all: FrameSet = before.iter().chain([9]).collect();
+
+    assert_eq!(held_with(&folder, &bytes[..end - 50]), before, "torn");
+    bytes[start..start + HEAD_BYTES].fill(0);
+    assert_eq!(held_with(&folder, &bytes[..end - 50]), before, "torn, without its head");
+    assert_eq!(held_with(&folder, &bytes), all, "without its head");
+    bytes[..HEAD_BYTES].fill(0);
+    assert_eq!(held_with(&folder, &bytes), all, "without the file's first head too");
+}
+
+#[test]
+fn in_a_log_without_marks_a_payload_changes_neither_the_manifest_nor_an_earlier_frame() {
+    let folder = TempDir::new().unwrap();
+    let record = |whole| Record::Frame(whole).encode(0).to_vec();
+    let front = [Record::Manifest(manifest()).encode(0).to_vec(), record(frame(1))].concat();
+    let mut hostile = record(hostile_frame(&[1]));
+    let torn = [&front, &hostile[..hostile.len() - 50]].concat();
+    assert_eq!(held_with(&folder, &torn), (1..2).into());
+    hostile[..HEAD_BYTES].fill(0);
+    assert_eq!(held_with(&folder, &[front, hostile, record(frame(2))].concat()), (1..3).into());
+}
+
+#[test]
+fn a_log_from_before_marks_is_read_and_goes_on_in_a_new_segment() {
+    let folder = TempDir::new().unwrap();
+    let key = Key { take: UNMARKED_TAKE, ..key() };
+    let path = log::path_of(folder.path(), &key, 0);
+    fs::write(&path, UNMARKED).unwrap();
+    for held in [FrameSet::from(0..9), (0..9).chain([20]).collect()] {
+        let mut store = Store::open(&config(&folder)).unwrap();
+        let [(manifest, found)] = &store.load()[..] else { panic!("not one take") };
+        assert_eq!((&manifest.saved, manifest.ended, found), (&(0..9).into(), Some(9), &held));
+        for number in 0..9 {
+            let read = store.index().read(key.clone(), number);
+            assert!(matches!(read, DiskEvent::Read(_, whole) if whole.is_whole(&manifest.take)));
+        }
+        store.write(&key, frame(20)).unwrap();
+        store.sync().unwrap();
+        assert_eq!(fs::read(&path).unwrap(), UNMARKED);
+    }
+}

@@ -1,0 +1,65 @@
+//! Whether the relays that answered a listing can speak for the whole cluster.
+//!
+//! Any two relays can save a take between them, unknown to all others while those are cut off. So a
+//! listing is complete only if every two relays include one that has answered, and knows all that
+//! it ever knew.
+
+use std::collections::BTreeSet;
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::Key;
+
+use crate::Listing;
+
+impl Listing {
+    /// The members that did not answer, or could not read all their takes.
+    pub fn unheard(&self) -> BTreeSet<RelayId> {
+        let unread = self.standings.iter().filter(|(_, standing)| standing.hides_takes);
+        unread.map(|(&relay, _)| relay).chain(self.silent.iter().copied()).collect()
+    }
+
+    /// Whether the relays that were not heard may have takes, or ends of takes, that no other knows of.
+    pub fn may_be_partial(&self) -> bool {
+        match Vec::from_iter(self.unheard())[..] {
+            [] => false,
+            [relay] => !self.can_answer_for(relay),
+            _ => true,
+        }
+    }
+
+    /// Whether tombstones may be sent. Relays that are cut off would keep them, and erase on their
+    /// return what the others have gone on recording.
+    pub(super) fn may_delete(&self) -> bool {
+        let (answered, silent) = (self.answered.len(), self.silent.len());
+        (answered >= 2 || silent == 0) && (answered > silent || !self.may_be_partial())
+    }
+
+    /// Whether a relay has answered, and with all that it has of a take.
+    pub(super) fn has_heard(&self, relay: RelayId, key: &Key) -> bool {
+        self.answered.contains(&relay)
+            && !self.has_more.contains(&(key.clone(), relay))
+            && !self.standings.get(&relay).is_some_and(|standing| standing.hides_takes)
+    }
+
+    /// Whether the others know of all that one relay has, although a disk cannot tell that it has
+    /// been emptied, or put back from a backup.
+    fn can_answer_for(&self, unheard: RelayId) -> bool {
+        let others = || self.answered.iter().filter(move |&&relay| relay != unheard);
+        let standings = || others().filter_map(|relay| self.standings.get(relay));
+        if standings().any(|standing| standing.caught_up_with.contains(&unheard)) {
+            return true;
+        }
+        // Relays of an earlier release say only whether they have heard from any other.
+        if standings().next().is_none() && others().next().is_some() && self.is_in_touch {
+            return true;
+        }
+        match standings().filter(|standing| !standing.remembers.is_empty()).count() {
+            // Two disks make up for each other.
+            2.. => true,
+            // One disk shows that it has worked with that relay, and no other can tell how much since.
+            _ if standings().any(|standing| standing.remembers.contains(&unheard)) => false,
+            // Nothing shows that it has ever had a take, unless all have only just come back empty.
+            _ => others().count() >= 2 && (self.is_in_touch || !self.takes.is_empty()),
+        }
+    }
+}

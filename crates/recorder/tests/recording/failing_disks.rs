@@ -1,0 +1,93 @@
+//! Disks whose reads fail, whose syncs hang, or that have lost much.
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::FrameSet;
+use panorelay_recorder::{DiskEvent, Finding, RecorderStatus, Task, Unread};
+
+use crate::repair::recorded;
+use crate::site::Site;
+
+fn status(site: &Site, relay: usize) -> RecorderStatus {
+    site.relays[relay].recorder.as_ref().unwrap().status()
+}
+
+fn tell(site: &mut Site, relay: usize, event: DiskEvent) {
+    let (now, net) = (site.now, &mut panorelay_proto::sample::Wire(0));
+    site.relays[relay].recorder.as_mut().unwrap().on_disk(now, event, net);
+}
+
+#[test]
+fn frames_that_cannot_be_read_for_a_while_are_out_of_reach_and_then_come_back() {
+    let (mut site, all) = recorded(2);
+    site.relays.iter_mut().for_each(|relay| relay.disk.failing = true);
+    site.verify();
+    let account = site.verify();
+    assert_eq!((account.lost, account.unreachable), (FrameSet::default(), all.clone()));
+    assert!(!site.relays[0].recorder.as_ref().unwrap().is_drained());
+
+    site.relays.iter_mut().for_each(|relay| relay.disk.failing = false);
+    site.run(8.0);
+    let account = site.verify();
+    assert_eq!((account.present, account.single), (all, FrameSet::default()));
+    assert_eq!(status(&site, 0).damaged_frames, 0);
+}
+
+#[test]
+fn relays_that_could_not_read_their_disks_at_the_start_say_so_until_they_have() {
+    let (mut site, all) = recorded(2);
+    let disks = [0, 1].map(|relay| std::mem::take(&mut site.relays[relay].disk));
+    for relay in 0..2 {
+        site.start(relay);
+        let unread = Unread { hides_takes: true, ..Unread::default() };
+        tell(&mut site, relay, DiskEvent::Reloaded(Vec::new(), unread));
+    }
+    let findings = site.operate(Task::List, "").unwrap();
+    assert!(matches!(&findings[0], Finding::Listed(listing) if listing.may_hide_takes()));
+
+    for (relay, disk) in disks.into_iter().enumerate() {
+        site.relays[relay].disk = disk;
+        let DiskEvent::Loaded(takes) = site.relays[relay].disk.boot() else { unreachable!() };
+        tell(&mut site, relay, DiskEvent::Reloaded(takes, Unread::default()));
+    }
+    assert_eq!(site.verify().present, all);
+}
+
+#[test]
+fn the_third_replica_goes_past_a_disk_that_hangs() {
+    for hung in [2, 3] {
+        let mut site = Site::new(4);
+        site.relays[hung].disk_stuck = true;
+        site.run(2.0);
+        site.finish();
+        site.run(5.0);
+        assert_eq!(site.on_disk(5 - hung), site.saved(), "with relay {hung} hung");
+        assert!(status(&site, hung).refusal.is_some());
+    }
+}
+
+#[test]
+fn frames_that_wait_for_a_sync_still_lack_their_copy_and_hold_up_a_drain() {
+    let (mut site, all) = recorded(3);
+    site.relays[2].disk_stuck = true;
+    site.wipe(1);
+    site.run(3.5);
+    assert_eq!(status(&site, 0).lacking_copy, [(site.key.clone(), all.len())]);
+    assert!(!site.relays[0].recorder.as_ref().unwrap().is_drained());
+
+    site.relays[2].disk_stuck = false;
+    site.run(5.0);
+    assert_eq!((site.on_disk(2), status(&site, 0).lacking_copy), (all, Vec::new()));
+}
+
+#[test]
+fn a_relay_with_more_holes_than_a_message_can_name_still_lists_what_it_can() {
+    let (mut site, _) = recorded(2);
+    let DiskEvent::Loaded(mut takes) = site.relays[0].disk.boot() else { unreachable!() };
+    takes[0].1 = (0..FrameSet::MAX_RUNS as u32 + 50).map(|run| 1000 + 2 * run).collect();
+    tell(&mut site, 0, DiskEvent::Reloaded(takes, Unread::default()));
+    let findings = site.operate(Task::List, "").unwrap();
+    let Finding::Listed(listing) = &findings[0] else { panic!("no listing") };
+    let held = &listing.takes[&site.key].held[&RelayId(0)];
+    let sent: FrameSet = serde_json::from_value(serde_json::to_value(held).unwrap()).unwrap();
+    assert_eq!(site.saved().without(&sent), FrameSet::default());
+}

@@ -1,0 +1,156 @@
+//! Reads, deletions and the ends of takes, where some relays cannot speak for the rest.
+
+use panorelay_proto::machine::Event;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{FrameSet, RecorderMessage};
+use panorelay_proto::units::TimeDelta;
+use panorelay_proto::wire::{Message, Reason, Refusal};
+use panorelay_recorder::{AdminError, Finding, Listing, Task};
+
+use crate::repair::recorded;
+use crate::site::{OPERATOR, Site};
+
+fn listing(site: &mut Site) -> Listing {
+    match site.operate(Task::List, "").unwrap().remove(0) {
+        Finding::Listed(listing) => listing,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The first relays are cut off in mid-take, with the operator. The camera goes on with the last two.
+fn cut_in_mid_take(relays: usize) -> Site {
+    let mut site = Site::new(relays);
+    site.run(3.0);
+    site.apart = (0..relays - 2).chain([OPERATOR]).collect();
+    site.set_homes(&[relays - 2, relays - 1]);
+    site.run(5.0);
+    site
+}
+
+#[test]
+fn relays_that_are_cut_off_neither_pass_off_their_part_as_the_whole_nor_end_the_take() {
+    for relays in [3, 4, 5, 7] {
+        let mut site = cut_in_mid_take(relays);
+        for wait_s in [0.0, 130.0] {
+            site.run(wait_s);
+            let account = site.verify();
+            assert!(account.present.end() + 100 < site.saved().end(), "it has heard of the rest");
+            assert!(!account.manifest.is_closed() && account.tail_unknown, "{relays} relays");
+            assert!(listing(&mut site).may_hide_takes());
+        }
+        site.apart.clear();
+        site.finish();
+        site.run(3.0);
+        assert_eq!(site.verify().present, site.saved());
+    }
+}
+
+#[test]
+fn a_relay_that_is_cut_off_is_given_no_tombstone() {
+    let mut site = cut_in_mid_take(3);
+    let error = site.operate(Task::Delete, "").unwrap_err();
+    assert_eq!(error, AdminError::DeletionUnsafe(site.key.clone()));
+    site.apart.clear();
+    site.run(5.0);
+    assert!(site.on_disk(1).contains(0) && site.on_disk(2).contains(0), "the take was erased");
+}
+
+#[test]
+fn with_any_one_relay_down_a_read_is_whole_and_an_abandoned_take_is_ended() {
+    for (relays, down) in [2, 3, 5].into_iter().flat_map(|all| (0..all).map(move |it| (all, it))) {
+        let mut site = Site::new(relays);
+        site.run(3.0);
+        site.kill_camera();
+        site.kill(down);
+        assert!(site.verify().is_whole() && !listing(&mut site).may_hide_takes());
+        site.run(125.0);
+        assert!(site.verify().manifest.is_closed(), "{down} of {relays} is down");
+    }
+}
+
+/// Relays 0 and 1 record two calls while relay 2 is away. Then 1 is down, and 0 has lost the second.
+fn with_an_old_disk() -> Site {
+    let mut site = Site::new(3);
+    site.kill(2);
+    site.run(2.0);
+    site.finish();
+    let backup = site.relays[0].disk.clone();
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
+    site.run(2.0);
+    site.finish();
+    site.kill_camera();
+    site.kill(1);
+    site.relays[0].disk = backup;
+    site.start(0);
+    site
+}
+
+#[test]
+fn an_old_disk_has_not_caught_up_by_meeting_an_empty_one() {
+    let mut site = with_an_old_disk();
+    site.start(2);
+    site.run(10.0);
+    assert!(listing(&mut site).may_hide_takes());
+
+    site.start(1);
+    site.run(5.0);
+    site.kill(1);
+    let listing = listing(&mut site);
+    assert!(!listing.may_hide_takes() && listing.kept().count() == 1);
+}
+
+/// To the reader this is a cluster that has restarted with one relay down, which it must read.
+#[test]
+#[should_panic(expected = "a take is missed in silence")]
+fn known_issue_two_old_disks_answer_for_a_relay_that_is_down() {
+    let mut site = with_an_old_disk();
+    site.start(2);
+    site.run(10.0);
+    site.start(2);
+    let listing = listing(&mut site);
+    assert!(listing.may_hide_takes() || listing.kept().count() == 1, "a take is missed in silence");
+}
+
+#[test]
+fn a_relay_without_a_member_list_does_not_answer_for_the_cluster() {
+    let (mut site, _) = recorded(3);
+    site.wipe(0);
+    site.start_unlisted(0);
+    let error = site.operate(Task::List, "").unwrap_err();
+    assert!(error.to_string().contains("has yet to learn"), "{error}");
+}
+
+#[test]
+fn a_relay_that_answers_late_makes_no_frame_of_a_running_take_look_lost() {
+    let mut site = Site::with_two_copies(3);
+    site.run(5.0);
+    site.relays[2].ignores_operator_until = site.now + TimeDelta::secs(2.5);
+    let (saved, listing) = (site.saved(), listing(&mut site));
+    let account = listing.expected(&listing.takes[&site.key]);
+    assert!(account.manifest.saved.end() > saved.end(), "the late relay had no news");
+    assert_eq!(account.lost, FrameSet::default());
+    assert!(account.is_whole());
+}
+
+#[test]
+fn a_relay_that_always_hangs_up_in_the_middle_of_its_listing_counts_as_silent() {
+    let (mut site, all) = recorded(3);
+    site.relays[1].tamper = Some(|message| match &message {
+        Message::Recording(note) if matches!(**note, RecorderMessage::Listed { .. }) => {
+            Event::Closed
+        }
+        _ => Event::Message(message),
+    });
+    let account = site.verify();
+    assert_eq!((account.present, account.silent), (all, vec![RelayId(1)]));
+}
+
+#[test]
+fn one_relay_that_refuses_the_token_is_named_and_stops_no_read() {
+    let (mut site, all) = recorded(3);
+    site.relays[2].tamper =
+        Some(|_| Event::Message(Message::Refused(Refusal::new(Reason::Denied, "expired"))));
+    assert_eq!(site.verify().present, all);
+    let listing = listing(&mut site);
+    assert!(listing.refused.contains_key(&RelayId(2)) && !listing.may_hide_takes());
+}

@@ -1,0 +1,16 @@
+# A cut-off relay answered for the cluster
+
+Reports: recording-1.
+
+On the side of a relay that was cut off, `fetch` succeeded with a quarter of the frames. After two minutes that relay ended the running take, and a tombstone sent to it erased the take when the cut healed.
+
+A reader suspected hidden takes only when three relays were silent. But any two can record between them.
+
+Now two silent members make a listing partial, and the end of an open take unknown. A relay ends an abandoned take only while all but one of the call's candidates answer. No tombstone is sent
+unless two relays answer and, where the listing is partial, most do. `expire` refuses a partial listing.
+
+It costs availability. With two relays down, a read needs `--take` and an ended take, or `--partial`. No reader can tell two dead relays from two that are recording beyond a cut, so
+`any_two_of_a_takes_three_holders_may_be_wiped_at_once` now fetches by the take's number, and checks that a fetch of the whole call fails aloud.
+
+Tests: `relays_that_are_cut_off_neither_pass_off_their_part_as_the_whole_nor_end_the_take`, `a_relay_that_is_cut_off_is_given_no_tombstone`,
+`with_any_one_relay_down_a_read_is_whole_and_an_abandoned_take_is_ended`.

@@ -1,0 +1,15 @@
+# A payload passed for a tombstone
+
+Reports: recording-9.
+
+After a torn write or a damaged head, recovery searched inside the frame for the next record, and believed any whose checksums fitted. A camera could put a tombstone there.
+
+Each log file now has a random 32-bit mark in every head, in bytes that were zero, and only records with the first record's mark are believed. An intact head whose record passes
+the end of the file ends the walk. A tombstone counts only at the start of a file.
+
+Earlier logs have no mark, and neither has one whose first head is damaged, though there the last head stands in. What is found in them after damage gives no manifest but
+the take's description, and displaces no frame found before the damage. It can still supply a false frame: refusing all that follows would lose true ones, which may be the last copies.
+Such files are not added to.
+
+Tests: `nothing_in_a_payload_is_believed_after_a_torn_write_or_a_damaged_head`, `in_a_log_without_marks_a_payload_changes_neither_the_manifest_nor_an_earlier_frame`,
+`a_log_from_before_marks_is_read_and_goes_on_in_a_new_segment`.

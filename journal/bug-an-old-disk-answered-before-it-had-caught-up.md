@@ -1,0 +1,12 @@
+# An old disk answered before it had caught up
+
+Reports: recording-10.
+
+Of two relays one was down, and the other had been put back from a backup. Once a new, empty relay joined, `fetch` left out a take in silence. Having heard from any relay counted as being up to date.
+
+A relay now tells each peer when it has sent all its manifests, and a listing names the peers that have said so, and those that the relay's disk remembers. One silent member is answered for only by a relay that has caught up
+with it, by two that started with takes on their disks, or if nothing shows that it ever had a take.
+
+The last two leave a gap, which no reader can close: they look just like a cluster that has restarted with one relay down, and like one whose third relay has never started. Both must be readable.
+
+Tests: `an_old_disk_has_not_caught_up_by_meeting_an_empty_one`; for the gap, `known_issue_two_old_disks_answer_for_a_relay_that_is_down`.
