@@ -150,9 +150,12 @@ impl AdminClient {
                 *connection = Connection::new(now, address);
                 self.next_tick = now;
             }
-            (RecorderMessage::Found { manifest, held, has_tail, has_more }, _, None)
-                if manifest.is_valid() =>
-            {
+            (
+                RecorderMessage::Found { manifest, held, has_tail, has_more, has_camera },
+                _,
+                None,
+            ) if manifest.is_valid() => {
+                self.listing.has_camera.extend(has_camera.then(|| manifest.key()));
                 connection.has_more.extend(has_more.then(|| manifest.key()));
                 connection.found.push(Found { manifest, held, has_tail });
             }

@@ -18,9 +18,26 @@ impl Listing {
         unread.map(|(&relay, _)| relay).chain(self.silent.iter().copied()).collect()
     }
 
-    /// Whether the relays that were not heard may have takes, or ends of takes, that no other knows of.
+    /// Whether the relays that were not heard could have recorded what no other knows of, were they
+    /// running. A firewall can make them seem stopped, so nothing is erased unless this is false.
     pub fn may_be_partial(&self) -> bool {
-        match Vec::from_iter(self.unheard())[..] {
+        self.may_have_more(self.unheard())
+    }
+
+    /// As [`Self::may_be_partial`], but for the relays that have stopped after telling all they had.
+    pub fn relays_may_hide_takes(&self) -> bool {
+        let mut unheard = self.unheard();
+        unheard.retain(|relay| !self.standings.values().any(|it| it.stopped.contains(relay)));
+        self.may_be_partial() && self.may_have_more(unheard)
+    }
+
+    /// Whether an open take's camera may have gone on with relays that were not heard.
+    pub(super) fn may_hide_tail(&self, key: &Key) -> bool {
+        self.relays_may_hide_takes() || self.may_be_partial() && !self.has_camera.contains(key)
+    }
+
+    fn may_have_more(&self, unheard: BTreeSet<RelayId>) -> bool {
+        match Vec::from_iter(unheard)[..] {
             [] => false,
             [relay] => !self.can_answer_for(relay),
             _ => true,

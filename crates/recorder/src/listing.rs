@@ -22,6 +22,8 @@ pub struct Listing {
     pub standings: BTreeMap<RelayId, Standing>,
     /// The takes of which a relay may have more than it has listed.
     pub has_more: BTreeSet<(Key, RelayId)>,
+    /// The takes whose cameras are saving to a relay that answered.
+    pub has_camera: BTreeSet<Key>,
     /// Whether some relay that answered has been in touch with another since it started.
     pub is_in_touch: bool,
     /// Whether the archive was listed.
@@ -121,7 +123,7 @@ impl Listing {
 
     /// Whether a saved take could exist of which no relay that answered has heard.
     pub fn may_hide_takes(&self) -> bool {
-        self.archive == ArchiveAnswer::Silent || self.may_be_partial()
+        self.archive == ArchiveAnswer::Silent || self.relays_may_hide_takes()
     }
 
     /// A take's account if what the relays say they hold can indeed be read.
@@ -163,7 +165,7 @@ impl Listing {
                 .without(&manifest.saved)
                 .without(&present),
             tail_unknown: !manifest.is_closed()
-                && (self.may_be_partial() || !self.knows_tail(copies)),
+                && (self.may_hide_tail(&manifest.key()) || !self.knows_tail(copies)),
             manifest,
             present,
             unreachable,

@@ -28,7 +28,7 @@ pub fn run(args: Args) -> Outcome {
         if let Finding::Listed(listing) = finding? {
             // Relays keep the manifests of what they have archived, unless they are all new.
             let is_blind = listing.may_hide_takes() && listing.takes.is_empty();
-            is_whole = !listing.may_be_partial() && !is_blind;
+            is_whole = !listing.relays_may_hide_takes() && !is_blind;
             if args.json { print_json(&listing) } else { print_table(&listing) }
         }
     }

@@ -90,11 +90,7 @@ impl RecordedCall {
 
     /// Fetches the recording, which must have exactly so many frames, whole and in order.
     fn fetches(&self, frames: usize) {
-        self.fetches_with("fetch hall", frames);
-    }
-
-    fn fetches_with(&self, arguments: &str, frames: usize) {
-        let output = self.run(arguments);
+        let output = self.run("fetch hall");
         assert!(output.status.success(), "{output:?}");
         let file = BufReader::new(File::open(self.fetched()).unwrap());
         let numbers = read_fetched(file).filter_map(|record| match record.unwrap() {
@@ -156,11 +152,8 @@ fn any_two_of_a_takes_three_holders_may_be_wiped_at_once() {
     let frames = recorded.finish();
     let has_all = |relay: usize| set(&recorded.listed()["held"][relay.to_string()]).len() == frames;
     eventually("all has three copies", || (0..3).all(has_all));
-    let take = recorded.listed()["account"]["manifest"]["take"]["id"].clone();
     (0..2).for_each(|relay| recorded.cluster.wipe(relay).unwrap());
-    recorded.fetches_with(&format!("fetch hall --take {take}"), frames);
-    // The last relay cannot tell this from being cut off, while the other two record another take.
-    assert!(recorded.fails("fetch hall").contains("whole takes may be missing"));
+    recorded.fetches(frames);
 }
 
 #[test]

@@ -13,6 +13,7 @@ use panorelay_relay::{EgressBucket, Shard};
 
 use super::archive::{Archive, ArchiveService};
 use super::disk::Disk;
+use super::probe::Probes;
 use super::store::Store;
 use crate::clock;
 use crate::runner::{Runner, Running};
@@ -69,6 +70,7 @@ pub(crate) fn start(
         handle.act(|_, _, _| ()).ok();
     })?;
     let (mut quiet_until, mut archive_quiet_until) = (Time(0), Time(0));
+    let mut probes = Probes::default();
     let running = runner.spawn("recorder", move |now, recorder, net| {
         recorder.set_calendar(now, clock::calendar_ms());
         for event in answers.try_iter() {
@@ -82,6 +84,7 @@ pub(crate) fn start(
         for (call, camera, unit) in tapped.try_iter().take(tapped.len()) {
             recorder.record(now, call, camera, unit);
         }
+        probes.serve(now, recorder);
         egress.sync_recorder(now, own.stats().sent_bytes(), recorder);
         recorder.disk_requests().for_each(|request| disk.ask(request));
         if let Some(archive) = &archive {

@@ -114,6 +114,9 @@ pub enum RecorderMessage {
         /// Whether its disk may have more frames, which it cannot read or name at present.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         has_more: bool,
+        /// Whether the take's camera is saving to it at present.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        has_camera: bool,
     },
     /// The end of a listing.
     Listed {
@@ -141,6 +144,8 @@ pub enum RecorderMessage {
 pub struct Standing {
     /// The relays that have told it of all their takes since it started.
     pub caught_up_with: BTreeSet<RelayId>,
+    /// Those of them whose hosts have said, ever since they last spoke, that they are not running.
+    pub stopped: BTreeSet<RelayId>,
     /// The relays that held, or were being sent, the takes that it found on its disk.
     pub remembers: BTreeSet<RelayId>,
     /// Whether its disk may have takes that it cannot read at present.

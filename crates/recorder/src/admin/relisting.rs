@@ -41,6 +41,10 @@ impl AdminClient {
                 holders.extend(manifest.holders.iter().chain(&manifest.pair.relays));
             }
         }
+        // By now, the others may have found that the silent relays have stopped.
+        if self.listing.relays_may_hide_takes() && self.request.task != Task::Delete {
+            holders.extend(&self.listing.answered);
+        }
         let mut has_asked = false;
         for connection in &mut self.connections {
             if let Some(conn) = connection.conn

@@ -248,7 +248,7 @@ impl Server<'_> {
             }
             RecorderMessage::Alive { told_all: Some(relay), .. } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
-                self.peers.on_told_all(relay);
+                self.peers.contacts.on_told_all(now, relay);
             }
             RecorderMessage::Alive { .. } => {}
             RecorderMessage::List { call, members } => {

@@ -157,7 +157,8 @@ impl Source<'_> {
                 let (relay, in_touch, archive) = (self.store.me, self.peers.in_touch, *archive);
                 let calendar_ms = Some(self.store.calendar_ms(self.now));
                 let standing = Some(Standing {
-                    caught_up_with: self.peers.caught_up_with.clone(),
+                    caught_up_with: self.peers.contacts.caught_up_with.clone(),
+                    stopped: self.peers.contacts.stopped(self.now),
                     remembers: self.store.remembers.clone(),
                     hides_takes: self.store.unread.hides_takes,
                 });
@@ -181,8 +182,11 @@ impl Source<'_> {
             if may_read {
                 let has_more =
                     held.run_count() > FrameSet::MAX_RUNS || self.store.has_more(&manifest.key());
+                let take = self.store.takes.get(&manifest.key());
+                let has_camera = take.is_some_and(|take| take.chains_from().is_some());
                 let held = held.within_limit();
-                RecorderMessage::Found { manifest, held, has_tail, has_more }.send(conn, net);
+                RecorderMessage::Found { manifest, held, has_tail, has_more, has_camera }
+                    .send(conn, net);
             }
         }
         false

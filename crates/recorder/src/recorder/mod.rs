@@ -9,6 +9,7 @@ mod access;
 mod archiver;
 mod claim;
 mod commit;
+mod contact;
 mod inbound;
 mod listings;
 mod outbox;
@@ -23,12 +24,13 @@ mod sync;
 mod take;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::member::Member;
+use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::recording::{CameraId, Key, RecorderMessage};
 use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::units::{Rate, Time};
@@ -183,6 +185,17 @@ impl Recorder {
         self.archiver.requests.drain(..)
     }
 
+    /// The relays that have fallen quiet, and where their recorders listen. Each should be sent a
+    /// datagram, to see whether its host says that the port is closed.
+    pub fn probes(&mut self) -> impl Iterator<Item = (RelayId, SocketAddr)> + '_ {
+        self.peers.contacts.probes.drain(..)
+    }
+
+    /// Takes in that answer to a probe.
+    pub fn on_port_closed(&mut self, now: Time, relay: RelayId) {
+        self.peers.contacts.on_port_closed(now, relay);
+    }
+
     /// Takes in what the disk has to say.
     pub fn on_disk(&mut self, now: Time, event: DiskEvent, net: &mut dyn Net) {
         match event {
@@ -294,7 +307,8 @@ impl Recorder {
             self.next_heartbeat = now + params().heartbeat_interval;
             self.store.commit.expire_refusal(now);
             self.server().send_heartbeats(now, net);
-            self.peers.send_heartbeats(net);
+            self.peers.send_heartbeats(self.store.me, net);
+            self.peers.contacts.tend(now, &self.peers.members);
         }
         self.peers.reset_ack_timeouts(now, |conn| self.outbox.is_pacing(conn));
         self.peers.tend(now, &*self.authority, net);

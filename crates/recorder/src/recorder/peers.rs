@@ -12,12 +12,11 @@ use panorelay_proto::recording::{Key, RecorderHello, RecorderMessage};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
+use super::contact::Contacts;
 use crate::params::params;
 
 /// The most frames under way to one peer, however small they are said to be.
 const MAX_IN_FLIGHT: usize = 256;
-/// The most relays that it remembers having caught up with: ten times the largest cluster.
-const MAX_REMEMBERED: usize = 10_000;
 
 /// Another relay's recorder, as this one sees it.
 #[derive(Debug, Default)]
@@ -78,8 +77,7 @@ pub(super) struct Peers {
     pub members: Arc<[Member]>,
     /// Whether it has been given that list. Until then it knows only of itself.
     pub has_members: bool,
-    /// The relays that have sent it all their manifests since it started.
-    pub caught_up_with: BTreeSet<RelayId>,
+    pub contacts: Contacts,
     all: BTreeMap<RelayId, Peer>,
     by_conn: BTreeMap<ConnId, RelayId>,
     grace_until: Time,
@@ -150,9 +148,10 @@ impl Peers {
     }
 
     /// Gives every peer something to answer with its heartbeat.
-    pub fn send_heartbeats(&self, net: &mut dyn Net) {
-        for &conn in self.by_conn.keys() {
-            RecorderMessage::Alive { refusal: None, told_all: None }.send(conn, net);
+    pub fn send_heartbeats(&self, me: RelayId, net: &mut dyn Net) {
+        for (&conn, relay) in &self.by_conn {
+            let told_all = self.get(*relay).filter(|it| it.told_all == Some(conn)).map(|_| me);
+            RecorderMessage::Alive { refusal: None, told_all }.send(conn, net);
         }
     }
 
@@ -165,12 +164,6 @@ impl Peers {
             {
                 RecorderMessage::Alive { refusal: None, told_all: Some(me) }.send(conn, net);
             }
-        }
-    }
-
-    pub fn on_told_all(&mut self, relay: RelayId) {
-        if self.caught_up_with.len() < MAX_REMEMBERED {
-            self.caught_up_with.insert(relay);
         }
     }
 

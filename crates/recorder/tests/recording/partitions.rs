@@ -18,8 +18,9 @@ fn listing(site: &mut Site) -> Listing {
 }
 
 /// The first relays are cut off in mid-take, with the operator. The camera goes on with the last two.
-fn cut_in_mid_take(relays: usize) -> Site {
+fn cut_in_mid_take(relays: usize, firewall_rejects: bool) -> Site {
     let mut site = Site::new(relays);
+    (site.hosts_answer, site.firewall_rejects) = (true, firewall_rejects);
     site.run(3.0);
     site.apart = (0..relays - 2).chain([OPERATOR]).collect();
     site.set_homes(&[relays - 2, relays - 1]);
@@ -29,14 +30,14 @@ fn cut_in_mid_take(relays: usize) -> Site {
 
 #[test]
 fn relays_that_are_cut_off_neither_pass_off_their_part_as_the_whole_nor_end_the_take() {
-    for relays in [3, 4, 5, 7] {
-        let mut site = cut_in_mid_take(relays);
+    for (relays, rejects) in [3, 4, 5, 7].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut site = cut_in_mid_take(relays, rejects);
         for wait_s in [0.0, 130.0] {
             site.run(wait_s);
             let account = site.verify();
             assert!(account.present.end() + 100 < site.saved().end(), "it has heard of the rest");
             assert!(!account.manifest.is_closed() && account.tail_unknown, "{relays} relays");
-            assert!(listing(&mut site).may_hide_takes());
+            assert!(listing(&mut site).may_be_partial());
         }
         site.apart.clear();
         site.finish();
@@ -47,7 +48,7 @@ fn relays_that_are_cut_off_neither_pass_off_their_part_as_the_whole_nor_end_the_
 
 #[test]
 fn a_relay_that_is_cut_off_is_given_no_tombstone() {
-    let mut site = cut_in_mid_take(3);
+    let mut site = cut_in_mid_take(3, true);
     let error = site.operate(Task::Delete, "").unwrap_err();
     assert_eq!(error, AdminError::DeletionUnsafe(site.key.clone()));
     site.apart.clear();
@@ -66,6 +67,43 @@ fn with_any_one_relay_down_a_read_is_whole_and_an_abandoned_take_is_ended() {
         site.run(125.0);
         assert!(site.verify().manifest.is_closed(), "{down} of {relays} is down");
     }
+}
+
+/// Relay 2 has a take. It is then cut off, with the operator, while the others record another call.
+fn cut_between_takes(firewall_rejects: bool) -> Site {
+    let (mut site, _) = recorded(3);
+    (site.hosts_answer, site.firewall_rejects) = (true, firewall_rejects);
+    site.apart = vec![2, OPERATOR];
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
+    site.run(5.0);
+    site.finish();
+    site
+}
+
+#[test]
+fn two_silent_relays_are_answered_for_only_if_they_have_been_stopped_since_they_last_spoke() {
+    for hosts_answer in [false, true] {
+        let (mut site, _) = recorded(3);
+        site.hosts_answer = hosts_answer;
+        (0..2).for_each(|relay| site.kill(relay));
+        for wait_s in [0.0, 30.0] {
+            site.run(wait_s);
+            assert_eq!(listing(&mut site).may_hide_takes(), !hosts_answer);
+        }
+    }
+    let mut site = cut_between_takes(false);
+    assert!(listing(&mut site).may_hide_takes());
+    (0..2).for_each(|relay| site.kill(relay));
+    site.apart.clear();
+    site.run(5.0);
+    assert!(listing(&mut site).may_hide_takes());
+}
+
+#[test]
+#[should_panic(expected = "a take is missed in silence")]
+fn known_issue_a_firewall_that_rejects_makes_relays_seem_stopped() {
+    let listing = listing(&mut cut_between_takes(true));
+    assert!(listing.may_hide_takes() || listing.kept().count() == 1, "a take is missed in silence");
 }
 
 /// Relays 0 and 1 record two calls while relay 2 is away. Then 1 is down, and 0 has lost the second.

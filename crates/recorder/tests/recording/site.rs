@@ -105,6 +105,10 @@ pub struct Site {
     pub helping: bool,
     /// The relays, and perhaps the operator, that reach each other and nobody else.
     pub apart: Vec<usize>,
+    /// Whether the host of a relay that is not running says so, and whether a firewall says the same
+    /// of those that are apart.
+    pub hosts_answer: bool,
+    pub firewall_rejects: bool,
     pub frames: Frame,
     pub key: Key,
     /// Events on the connections that relay 0 has dialled.
@@ -183,6 +187,8 @@ impl Site {
             helping: false,
             redundancy: Redundancy::Three,
             apart: Vec::new(),
+            hosts_answer: false,
+            firewall_rejects: false,
             frames: 0,
             received_by_first: 0,
             found_by_operator: 0,
@@ -374,6 +380,20 @@ impl Site {
         }
     }
 
+    fn answer_probes(&mut self) {
+        for node in 0..self.relays.len() {
+            let probes = self.relays[node].recorder.iter_mut().flat_map(Recorder::probes);
+            for (relay, _) in Vec::from_iter(probes) {
+                let is_stopped =
+                    self.hosts_answer && self.relays[relay.0 as usize].recorder.is_none();
+                let is_reached = self.reaches(node, relay.0 as usize);
+                if is_reached && is_stopped || !is_reached && self.firewall_rejects {
+                    self.relays[node].recorder.as_mut().unwrap().on_port_closed(self.now, relay);
+                }
+            }
+        }
+    }
+
     fn step(&mut self) {
         self.now += STEP;
         let now = self.now;
@@ -401,6 +421,7 @@ impl Site {
             }
         }
         self.film();
+        self.answer_probes();
         for (node, Relay { recorder, disk, disk_stuck, .. }) in self.relays.iter_mut().enumerate() {
             let Some(recorder) = recorder else { continue };
             if recorder.deadline() <= now {
