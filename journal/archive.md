@@ -15,6 +15,8 @@ Operators already have a store that is built for this.
 | Deleting beside uploading | A lock; **write, then look** | The deleter puts its tombstone and then lists. The uploader puts its object and then looks for the tombstone. One of them sees the other |
 | The third replica | Only while the archive is behind; **always** | A stretch reaches the archive 4 to 5 s after its first frame, and a third relay in a third of a second. Without it, two failures within those seconds would lose frames that they now do not |
 
+Two of these choices were later revised: holders [look for themselves](bug-archive-folder-not-shared.md) before they drop, and [writes have a condition](bug-archive-objects-overwritten.md).
+
 ## What went wrong
 
 - **Frames went to and fro for ever.** After a take closed, a home dropped its last frames, and the other home and the camera both saw a hole where the chains had been and filled it.

@@ -136,6 +136,6 @@ pub fn run(args: Args) -> Outcome {
         server.supervise();
         thread::sleep(ASK_EVERY);
     }
-    server.stop();
+    server.stop()?;
     Ok(ExitCode::SUCCESS)
 }

@@ -22,6 +22,8 @@ use crate::tls::{Trust, self_signed_pem};
 
 /// What a supervised relay reads on its standard input, to start losing all its packets.
 pub const ISOLATE: &str = "isolate";
+/// The order to give the archive all that it lacks, and then end: with status 1 if some is left.
+pub const FLUSH: &str = "flush";
 /// What a supervised relay reads on its standard input, to stop losing its packets.
 const REJOIN: &str = "rejoin";
 

@@ -3,6 +3,7 @@
 //! It learns the member list from the relay that it enters by, and asks every member what it
 //! holds. No relay keeps an index of others' disks, so there is none to be stale or lost.
 
+mod archive_view;
 mod relisting;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -15,6 +16,7 @@ use panorelay_proto::recording::{ArchiveAnswer, Key, RecorderHello, RecorderMess
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Message, Reason, Refusal};
 
+use self::archive_view::ArchiveView;
 use self::relisting::FirstRound;
 use crate::arrival::Arrival;
 use crate::listing::Found;
@@ -50,6 +52,12 @@ pub enum AdminError {
         "{0} is deleted, but the archive did not answer: the relays erase it there when it does"
     )]
     ArchiveNotErased(Key),
+    /// The relays have deleted a take whose frames they had moved to another archive than they have now.
+    #[error(
+        "{0} is deleted, but its frames went to an archive that is not the relays' present one: \
+         erase them there, with `recording delete --archive`"
+    )]
+    ArchivedElsewhere(Key),
 }
 
 /// One relay that is being talked to.
@@ -90,6 +98,7 @@ pub struct AdminClient {
     first_round: Option<FirstRound>,
     /// Why a relay last said no.
     refusal: Option<Refusal>,
+    archive: ArchiveView,
     /// The takes not yet begun.
     queue: VecDeque<Copies>,
     findings: VecDeque<Result<Finding, AdminError>>,
@@ -122,6 +131,7 @@ impl AdminClient {
             listing: Listing::default(),
             first_round: None,
             refusal: None,
+            archive: ArchiveView::default(),
             queue: VecDeque::new(),
             findings: VecDeque::new(),
             erase_by: None,
@@ -151,13 +161,20 @@ impl AdminClient {
                 self.next_tick = now;
             }
             (
-                RecorderMessage::Found { manifest, held, has_tail, has_more, has_camera },
+                RecorderMessage::Found {
+                    manifest,
+                    held,
+                    has_tail,
+                    has_more,
+                    has_camera,
+                    in_archive,
+                },
                 _,
                 None,
             ) if manifest.is_valid() => {
                 self.listing.has_camera.extend(has_camera.then(|| manifest.key()));
                 connection.has_more.extend(has_more.then(|| manifest.key()));
-                connection.found.push(Found { manifest, held, has_tail });
+                connection.found.push(Found { manifest, held, has_tail, in_archive });
             }
             (
                 RecorderMessage::Listed {
@@ -167,6 +184,7 @@ impl AdminClient {
                     standing,
                     archive,
                     calendar_ms,
+                    archive_report,
                 },
                 _,
                 None,
@@ -177,12 +195,17 @@ impl AdminClient {
                 self.listing.has_more.extend(connection.has_more.drain(..).map(|it| (it, relay)));
                 let wanted = self.request.take;
                 connection.found.retain(|it| wanted.is_none_or(|id| id == it.manifest.take.id));
+                if let Some(report) = archive_report {
+                    self.archive.take_in(report, &mut connection.found, &mut self.listing);
+                }
+                if archive != ArchiveAnswer::NotAsked {
+                    self.listing.archive = archive;
+                }
                 connection.found.drain(..).for_each(|found| self.listing.add(relay, found));
                 self.listing.answered.insert(relay);
                 self.listing.is_in_touch |= in_touch;
                 self.listing.silent.remove(&relay);
                 if matches!(self.stage, Stage::Entering) {
-                    self.listing.archive = archive;
                     self.ask_all(now, at, &members, net);
                 }
             }
@@ -266,9 +289,10 @@ impl AdminClient {
                 Stage::Collecting
                     if self.connections.iter().all(|connection| connection.relay.is_some()) =>
                 {
-                    if self.lists_holders_again(now, net) {
+                    if self.lists_archive_again(now, net) || self.lists_holders_again(now, net) {
                         return;
                     }
+                    self.archive.conclude(self.request.take, &mut self.listing);
                     self.findings.push_back(Ok(Finding::Listed(self.listing.clone())));
                     self.queue = match self.request.task {
                         Task::List => VecDeque::new(),
@@ -298,7 +322,9 @@ impl AdminClient {
                     }
                     let holders = &self.listing.takes[&key].manifest.holders;
                     let pending = holders.difference(erased).copied().collect();
-                    self.findings.push_back(Ok(Finding::Deleted { key, pending }));
+                    if !self.archive.is_elsewhere(&key, &self.listing) {
+                        self.findings.push_back(Ok(Finding::Deleted { key, pending }));
+                    }
                 }
                 _ => return,
             }
@@ -327,7 +353,12 @@ impl AdminClient {
     }
 
     fn begin_next_take(&mut self, now: Time, net: &mut dyn Net) {
-        let Some(copies) = self.queue.pop_front() else { return self.finish(Ok(()), net) };
+        let Some(copies) = self.queue.pop_front() else {
+            let mut deleted =
+                self.listing.takes.keys().filter(|_| self.request.task == Task::Delete);
+            let left = deleted.find(|key| self.archive.is_elsewhere(key, &self.listing)).cloned();
+            return self.finish(left.map(AdminError::ArchivedElsewhere).map_or(Ok(()), Err), net);
+        };
         self.connections.iter_mut().for_each(|connection| connection.heard = now);
         if self.request.task == Task::Delete {
             if !self.listing.may_delete() {
@@ -336,7 +367,8 @@ impl AdminClient {
             for conn in self.connections.iter().filter_map(|connection| connection.conn) {
                 RecorderMessage::Delete { manifest: copies.manifest.clone() }.send(conn, net);
             }
-            let has_archive = self.listing.archive != ArchiveAnswer::NotAsked;
+            let has_archive =
+                self.listing.archive != ArchiveAnswer::NotAsked && !self.archive.is_mirror();
             self.erase_by = has_archive.then(|| now + ERASE_TIMEOUT);
             self.stage = Stage::Deleting(copies.manifest.key(), BTreeSet::new());
         } else {

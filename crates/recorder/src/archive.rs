@@ -3,11 +3,12 @@
 //! The archive is an object store that all relays share. An object is never changed, and its name
 //! says what is in it, so any holder may upload any frames at any time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
 
@@ -19,11 +20,31 @@ pub enum ArchiveMode {
     /// There is none.
     #[default]
     Off,
-    /// It is a folder on the relay's own disk, and so no further replica. The relay copies its
-    /// frames there, tells nobody, and drops none.
+    /// It may be lost with one relay, and so is no further replica. The relay copies its frames
+    /// there, tells nobody, and drops none.
     Mirror,
     /// It outlives any relay. Frames that it holds need no replica on one.
     Durable,
+}
+
+/// Which relays have signed in at the archive, and what they have said there.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Survey {
+    /// Those that it would outlive.
+    pub apart_from: BTreeSet<RelayId>,
+    /// Those that it would be lost with.
+    pub on_disk_of: BTreeSet<RelayId>,
+    /// Whether it is a bucket, or a folder that the operator has said to rely on.
+    pub is_vouched_for: bool,
+}
+
+/// A listing of the archive.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ArchivedTakes {
+    /// The manifests that it has, each with [`Manifest::archived`] as it really is.
+    pub manifests: Vec<Manifest>,
+    /// The takes all of whose manifests are damaged.
+    pub damaged: Vec<Key>,
 }
 
 /// Work for the archive. Each request is answered once, in any order.
@@ -33,6 +54,8 @@ pub enum ArchiveRequest {
     Upload(Upload),
     /// Keeps this tombstone, and erases the rest of its take. Answered by [`ArchiveEvent::Stored`].
     Erase(Box<Manifest>),
+    /// Finds out what it has of a take, from this frame on. Answered by [`ArchiveEvent::Checked`].
+    Check(Key, Frame),
     /// Finds the takes of a call, or of all, for the listing on a connection.
     List(ConnId, Option<CallName>),
     /// Answered by [`ArchiveEvent::Read`].
@@ -53,9 +76,11 @@ pub struct Upload {
 impl Upload {
     /// What the archive is known to hold once this has succeeded.
     pub fn outcome(&self) -> Archived {
-        let closed = self.manifest.as_ref().filter(|manifest| manifest.is_closed());
-        let ended = closed.and_then(|manifest| manifest.ended);
-        Archived { frames: self.frames.clone().into(), ended, erased: false }
+        let frames = self.frames.clone().into();
+        match &self.manifest {
+            Some(manifest) => manifest.once_stored(frames),
+            None => Archived { frames, ..Archived::default() },
+        }
     }
 }
 
@@ -65,10 +90,14 @@ pub enum ArchiveEvent {
     /// What it is now known to hold of a take. After an error, the request may yet take effect.
     /// An upload to a take that has a tombstone is undone, and answered with `erased`.
     Stored(Key, Result<Archived, String>),
+    /// The frames that a reader would find there now.
+    Checked(Key, Result<FrameSet, String>),
+    /// Who has signed in. It comes unasked, every few seconds, and settles the [`ArchiveMode`].
+    Surveyed(Result<Survey, String>),
     /// An upload has failed because the relay's own disk could not supply this frame.
     Unreadable(Key, Frame),
-    /// The manifests that it has, each with [`Manifest::archived`] as it really is.
-    Listed(ConnId, Result<Vec<Manifest>, String>),
+    /// The takes that it has.
+    Listed(ConnId, Result<ArchivedTakes, String>),
     /// A frame with good checksums, unless it has none or did not answer.
     Read(Key, Frame, Option<RecordedFrame>),
 }
@@ -91,6 +120,13 @@ impl MemoryArchive {
         self.frames.get(key)?.get(&frame)
     }
 
+    /// The takes of a call, or of all.
+    pub fn takes(&self, call: Option<&CallName>) -> ArchivedTakes {
+        let listed = self.manifests.values().filter(|it| call.is_none_or(|call| *call == it.call));
+        let listed = listed.map(|it| it.clone().as_archived(self.frames(&it.key())));
+        ArchivedTakes { manifests: listed.collect(), damaged: Vec::new() }
+    }
+
     /// Does one request of the relay that has `disk`.
     pub fn serve(&mut self, request: ArchiveRequest, disk: &MemoryDisk) -> ArchiveEvent {
         match request {
@@ -101,10 +137,11 @@ impl MemoryArchive {
                 ArchiveEvent::Stored(tombstone.key(), Ok(Archived::erased()))
             }
             ArchiveRequest::List(conn, call) => {
-                let is_wanted = |it: &&Manifest| call.as_ref().is_none_or(|call| *call == it.call);
-                let listed = self.manifests.values().filter(is_wanted);
-                let listed = listed.map(|it| it.clone().as_archived(self.frames(&it.key())));
-                ArchiveEvent::Listed(conn, Ok(listed.collect()))
+                ArchiveEvent::Listed(conn, Ok(self.takes(call.as_ref())))
+            }
+            ArchiveRequest::Check(key, from) => {
+                let frames = self.manifests.get(&key).map(|_| self.frames(&key).since(from));
+                ArchiveEvent::Checked(key, Ok(frames.unwrap_or_default()))
             }
             ArchiveRequest::Read(key, frame) => {
                 let found = self.frame(&key, frame).cloned();
@@ -119,6 +156,7 @@ impl MemoryArchive {
         match request {
             ArchiveRequest::Upload(upload) => ArchiveEvent::Stored(upload.key, Err(why)),
             ArchiveRequest::Erase(tombstone) => ArchiveEvent::Stored(tombstone.key(), Err(why)),
+            ArchiveRequest::Check(key, _) => ArchiveEvent::Checked(key, Err(why)),
             ArchiveRequest::List(conn, _) => ArchiveEvent::Listed(conn, Err(why)),
             ArchiveRequest::Read(key, frame) => ArchiveEvent::Read(key, frame, None),
         }

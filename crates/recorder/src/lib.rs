@@ -20,7 +20,9 @@ mod rivals;
 
 pub use admin::{AdminClient, AdminError};
 pub use age::Age;
-pub use archive::{ArchiveEvent, ArchiveMode, ArchiveRequest, MemoryArchive, Upload};
+pub use archive::{
+    ArchiveEvent, ArchiveMode, ArchiveRequest, ArchivedTakes, MemoryArchive, Survey, Upload,
+};
 pub use disk::{DiskEvent, DiskRequest, MemoryDisk, Unread};
 pub use listing::{Account, Copies, Listing};
 pub use reading::read_archive_alone;

@@ -30,6 +30,8 @@ pub struct Listing {
     pub archive: ArchiveAnswer,
     /// What each relay's calendar said, in milliseconds since 1970.
     pub calendars_ms: BTreeMap<RelayId, u64>,
+    /// Takes that only the archive has, and whose manifests there are all damaged.
+    pub damaged: Vec<Key>,
 }
 
 /// One take, as one relay has it.
@@ -39,6 +41,8 @@ pub(super) struct Found {
     pub held: FrameSet,
     /// Whether the relay is sure to have the end of what was saved to it.
     pub has_tail: bool,
+    /// Whether it is the archive's, and not the relay's own.
+    pub in_archive: bool,
 }
 
 /// One take, across the cluster.
@@ -52,12 +56,17 @@ pub struct Copies {
     with_tail: BTreeSet<RelayId>,
     /// What cameras that came later have recorded under the same number.
     pub rivals: Vec<Copies>,
+    /// Frames that relays say are archived, and that the archive does not have.
+    pub(super) not_in_archive: FrameSet,
+    /// Frames in an archive that might be lost with one relay.
+    pub(super) mirrored: FrameSet,
 }
 
 impl Copies {
     /// A take of which no relay has said anything yet.
     pub(super) fn new(manifest: Manifest) -> Self {
-        Self { manifest, held: BTreeMap::new(), with_tail: BTreeSet::new(), rivals: Vec::new() }
+        let (held, with_tail, rivals, not_in_archive, mirrored) = Default::default();
+        Self { manifest, held, with_tail, rivals, not_in_archive, mirrored }
     }
 
     /// Adds other relays' answers about the same camera's take.
@@ -67,14 +76,17 @@ impl Copies {
         self.with_tail.extend(other.with_tail);
     }
 
-    /// The frames with at least one copy, and those with at least two. The archive counts as two.
+    /// The frames with at least one copy, and those with at least two. The archive counts as two,
+    /// if it outlives any one relay. If not, it counts only where no relay has a frame.
     pub fn once_and_twice(&self) -> (FrameSet, FrameSet) {
-        let archived = &self.manifest.archived.frames;
-        let (mut once, mut twice) = (archived.clone(), archived.clone());
+        let archived = self.manifest.archived.frames.without(&self.not_in_archive);
+        let mut once = archived.without(&self.mirrored);
+        let mut twice = once.clone();
         for held in self.held.values() {
             twice.add(&once.common(held));
             once.add(held);
         }
+        once.add(&self.mirrored);
         (once, twice)
     }
 }
@@ -123,7 +135,9 @@ impl Listing {
 
     /// Whether a saved take could exist of which no relay that answered has heard.
     pub fn may_hide_takes(&self) -> bool {
-        self.archive == ArchiveAnswer::Silent || self.relays_may_hide_takes()
+        self.archive == ArchiveAnswer::Silent
+            || !self.damaged.is_empty()
+            || self.relays_may_hide_takes()
     }
 
     /// A take's account if what the relays say they hold can indeed be read.
@@ -138,7 +152,7 @@ impl Listing {
         self.account(copies, once, &twice)
     }
 
-    pub(super) fn add(&mut self, relay: RelayId, Found { manifest, held, has_tail }: Found) {
+    pub(super) fn add(&mut self, relay: RelayId, Found { manifest, held, has_tail, .. }: Found) {
         let new = || Copies::new(manifest.clone());
         let copies = self.takes.entry(manifest.key()).or_insert_with(new);
         copies.add_by_owner(&manifest, |copies| {

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{ArchiveAnswer, FrameSet, Key, Manifest, RecordedFrame};
+use panorelay_proto::recording::{ArchiveAnswer, FrameSet, Key, RecordedFrame};
 use panorelay_proto::unit::{Frame, Header, MAX_CHAIN_FRAMES, Tracks};
 
-use crate::{Copies, Finding, Listing, Task};
+use crate::{ArchivedTakes, Copies, Finding, Listing, Task};
 
 /// The most frames under way at once, and their most bytes: 64 frames at 60 Mbit/s.
 pub(super) const READ_WINDOW: usize = 64;
@@ -127,11 +127,12 @@ impl Reading {
             let source = wanted.asked.remove(at);
             if let Some(copy) = answer {
                 let first = wanted.found.get_or_insert_with(|| copy.clone());
-                wanted.copies += usize::from(*first == copy);
+                let is_mirrored = source.archived && self.copies.mirrored.contains(frame);
+                wanted.copies += usize::from(*first == copy && !is_mirrored);
                 if *first != copy {
                     self.differing.insert(frame);
                 }
-                if source.archived {
+                if source.archived && !is_mirrored {
                     // The archive is as good as two holders, who may have dropped theirs.
                     wanted.copies += 1;
                     let held =
@@ -206,13 +207,13 @@ impl Reading {
 /// Lists or reads the takes that the archive has listed, with no relay. `read` gets one frame from
 /// the archive. It stops at the first error of `emit`.
 pub fn read_archive_alone<E>(
-    manifests: Vec<Manifest>,
+    ArchivedTakes { manifests, damaged }: ArchivedTakes,
     task: Task,
     mut read: impl FnMut(&Key, Frame) -> Option<RecordedFrame>,
     mut emit: impl FnMut(Finding) -> Result<(), E>,
 ) -> Result<(), E> {
     let takes = manifests.into_iter().map(|it| (it.key(), Copies::new(it))).collect();
-    let listing = Listing { takes, archive: ArchiveAnswer::Listed, ..Listing::default() };
+    let listing = Listing { takes, damaged, archive: ArchiveAnswer::Listed, ..Listing::default() };
     emit(Finding::Listed(listing.clone()))?;
     for copies in listing.kept().filter(|_| matches!(task, Task::Fetch | Task::Verify)) {
         emit(Finding::Take(copies.manifest.clone()))?;

@@ -133,13 +133,19 @@ impl Server {
         self.relays.supervise();
     }
 
-    /// Cuts the cameras off, and waits until what they sent is saved.
-    pub fn stop(mut self) {
+    /// Cuts the cameras off, and waits until what they sent is saved, and then until it is archived.
+    pub fn stop(mut self) -> anyhow::Result<()> {
         self.site.ingest.hand_over();
         while !self.site.ingest.is_idle() {
             self.supervise();
             std::thread::sleep(Duration::from_millis(50));
         }
+        anyhow::ensure!(
+            self.relays.flush(),
+            "the archive may lack the end of a recording, which is safe in the data folder: keep \
+             that, and the next start will archive it"
+        );
+        Ok(())
     }
 }
 

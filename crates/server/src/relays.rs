@@ -1,7 +1,7 @@
 //! The server's relays: child processes, which are restarted if they end and end if it does.
 
 use std::ffi::OsString;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::RangeInclusive;
 use std::os::unix::process::CommandExt;
@@ -12,11 +12,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use panorelay_node::keys::Keys;
-use panorelay_node::local::{Process, VARIABLE_PREFIX};
+use panorelay_node::local::{FLUSH, Process, VARIABLE_PREFIX};
+use panorelay_node::recording::{Archive, ArchiveUser};
 use panorelay_node::relay::write_members;
 use panorelay_node::tls::Trust;
 use panorelay_proto::access::Right;
-use panorelay_proto::member::Member;
+use panorelay_proto::member::{Member, RelayId};
 
 use crate::config::Config;
 use crate::data::Folder;
@@ -31,6 +32,8 @@ const PORTS_EACH: u16 = SHARDS + 1;
 const RESTART_PAUSE: Duration = Duration::from_secs(2);
 /// Longer than any export takes.
 const OWN_TOKEN_LIFE: Duration = Duration::from_secs(30 * 86_400);
+/// A relay gives up on its archive sooner than this, unless it hangs.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Relays {
     program: PathBuf,
@@ -96,9 +99,12 @@ impl Relays {
             add("--members", members_file.clone().into());
             add("--keys", folder.path("keys").into());
             add("--certificate", certificate.into());
-            add("--recordings", folder.path(&format!("recordings-{id}")).into());
+            let recordings = folder.path(&format!("recordings-{id}"));
             let default_archive = || folder.path("archive").into();
-            add("--archive", config.archive.clone().map_or_else(default_archive, Into::into));
+            let archive: OsString = config.archive.clone().map_or_else(default_archive, Into::into);
+            ensure_same(&archive.to_string_lossy(), RelayId(id.into()), &recordings)?;
+            add("--recordings", recordings.into());
+            add("--archive", archive);
             if let Some(acme) = &config.acme {
                 add("--name", acme.name.clone().into());
                 add("--server-name", acme.name.clone().into());
@@ -125,6 +131,24 @@ impl Relays {
                 }
             }
         }
+    }
+
+    /// Ends the relays once they have given the archive all that it lacks, or have tried for a while.
+    /// Returns whether it has all.
+    pub fn flush(&mut self) -> bool {
+        for relay in &mut self.relays {
+            if let Some(orders) = &mut relay.process.0.stdin {
+                writeln!(orders, "{FLUSH}").ok();
+            }
+        }
+        let deadline = Instant::now() + FLUSH_TIMEOUT;
+        while self.relays.iter_mut().any(|it| it.process.is_running()) && Instant::now() < deadline
+        {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        let has_flushed =
+            |it: &mut Relay| matches!(it.process.0.try_wait(), Ok(Some(it)) if it.success());
+        self.relays.iter_mut().all(has_flushed)
     }
 
     /// A UDP address of each relay.
@@ -157,6 +181,14 @@ pub fn command(program: &Path) -> Command {
     // In a group of its own, so that Ctrl-C reaches only the server.
     command.process_group(0);
     command
+}
+
+/// A relay would start without its archive, which may yet be mounted. A server's owner has more
+/// likely changed `--archive`, and is there to be told.
+fn ensure_same(location: &str, relay: RelayId, recordings: &Path) -> anyhow::Result<()> {
+    let user = ArchiveUser { relay, recordings: Some(recordings.into()), trusts_folder: true };
+    let same = || anyhow::Ok(Archive::open(location)?.used_by(user)?.ensure_same()?);
+    same().with_context(|| format!("cannot archive to {location}"))
 }
 
 fn launch(program: &Path, arguments: &[OsString]) -> anyhow::Result<(Process, Member)> {

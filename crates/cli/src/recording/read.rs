@@ -44,6 +44,7 @@ pub fn read(
                             target.call
                         )
                     }
+                    (None, _) if !listing.damaged.is_empty() => bail!("{}", damaged(&listing)),
                     (None, true) => return Err(not_found(target, &listing)),
                     (None, false) => bail!("that recording of {} has been deleted", target.call),
                     (Some(_), _) => {}
@@ -84,6 +85,9 @@ pub fn progress_bar() -> anyhow::Result<ProgressBar> {
 
 /// A warning, if so many relays are silent that a take could be missed altogether.
 pub fn hidden_takes(listing: &Listing) -> Option<String> {
+    if !listing.damaged.is_empty() {
+        return Some(damaged(listing));
+    }
     let silent = match listing.archive {
         ArchiveAnswer::Silent => "the archive".into(),
         _ => relays(listing.unheard()),
@@ -96,6 +100,11 @@ pub fn hidden_takes(listing: &Listing) -> Option<String> {
 /// Names each relay that refused to answer, and says why.
 pub fn refusals(listing: &Listing) -> impl Iterator<Item = String> {
     listing.refused.iter().map(|(relay, why)| format!("relay {relay} refused: {why}"))
+}
+
+fn damaged(listing: &Listing) -> String {
+    let takes: Vec<_> = listing.damaged.iter().map(ToString::to_string).collect();
+    format!("every manifest in the archive is damaged of {}", takes.join(", "))
 }
 
 /// The ways in which a take falls short of all that was saved.

@@ -60,12 +60,8 @@ pub(super) fn start(
     task: Task,
 ) -> anyhow::Result<Findings> {
     if let Some(location) = archive {
-        let is_folder = !location.contains("://");
-        if is_folder && !std::path::Path::new(location).is_dir() {
-            return Err(bad_input(format!("{location} is no folder")));
-        }
-        let archive =
-            Archive::open(location).map_err(|error| bad_input(format!("{location}: {error}")))?;
+        let archive = Archive::open_existing(location)
+            .map_err(|error| bad_input(format!("{location}: {error}")))?;
         return Ok(operate_on_archive(archive, call, take, task)?);
     }
     let (entries, token) = (cluster.entries.clone(), cluster.token.clone());

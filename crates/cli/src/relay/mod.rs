@@ -4,20 +4,23 @@ pub mod config;
 mod membership;
 mod secrets;
 
+use std::cell::Cell;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, thread};
 
 use anyhow::ensure;
 use panorelay_media::test_clip;
 use panorelay_node::http::Page;
-use panorelay_node::recording::{Archive, ArchiveError, Store, StoreConfig};
+use panorelay_node::recording::{Archive, ArchiveError, ArchiveUser, Store, StoreConfig};
 use panorelay_node::relay::{Relay, Settings};
 use panorelay_node::{clock, local, socket};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::units::{Rate, TimeDelta};
-use panorelay_recorder::{ArchiveMode, Redundancy};
+use panorelay_recorder::Redundancy;
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
 
@@ -27,6 +30,8 @@ use crate::{logging, options};
 
 /// The files of `web/dist`, as they were when this was compiled.
 const PAGE: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/page.rs"));
+
+const UNARCHIVED: &str = "stopping while the archive lacks some of what is on this relay's disk";
 
 const SOURCES: &str = "Every flag is also a variable and a key in the file: --http-port 443 is \
     PANORELAY_HTTP_PORT=443 and http-port = 443. Flags outrank variables, and those the file.";
@@ -79,8 +84,8 @@ pub struct Args {
     /// Give all relays the same [default: keep them on the relays for good]
     #[arg(long, value_name = "URL")]
     archive: Option<String>,
-    /// Rely on an archive folder although it is on the disk of --recordings, as when all relays
-    /// share that disk anyway
+    /// Rely on a shared archive folder although it is on this machine's own disk, as when all relays
+    /// share that disk anyway, or although some relays do not use it
     #[arg(long, requires = "archive")]
     trust_archive_disk: bool,
     /// How many relays keep each recorded frame: 3, or 2 to save disk. Give all relays the same
@@ -93,7 +98,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     web: Option<PathBuf>,
     /// How long to wait after SIGTERM for cameras and viewers to leave, and then again for
-    /// recordings to be replicated
+    /// recordings to be replicated and archived
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = options::seconds)]
     drain_s: TimeDelta,
     /// What is kept for every viewer before newcomers are refused, with any one relay lost: low (the
@@ -159,9 +164,14 @@ impl Args {
 
     /// Opens the archive. One that is down must not keep a relay from serving calls, but one that
     /// refuses access is a mistake in the configuration.
-    fn archive(&self, location: &str) -> anyhow::Result<(Archive, ArchiveMode)> {
+    fn archive(&self, location: &str) -> anyhow::Result<Archive> {
         let blame = |error| bad_input(format!("cannot archive to {location}: {error}"));
-        let archive = Archive::open(location).map_err(blame)?;
+        let user = ArchiveUser {
+            relay: RelayId(self.id),
+            recordings: self.recordings.clone(),
+            trusts_folder: self.trust_archive_disk,
+        };
+        let archive = Archive::open(location).map_err(blame)?.used_by(user)?;
         match archive.probe() {
             Ok(()) => {}
             Err(ArchiveError::Unreachable(why)) => {
@@ -169,15 +179,7 @@ impl Args {
             }
             Err(error) => return Err(blame(error)),
         }
-        let is_on_own_disk =
-            self.recordings.as_ref().is_some_and(|it| archive.shares_disk_with(it));
-        if is_on_own_disk && !self.trust_archive_disk {
-            tracing::warn!(
-                "{location} is on this relay's own disk, so relays keep their replicas too"
-            );
-            return Ok((archive, ArchiveMode::Mirror));
-        }
-        Ok((archive, ArchiveMode::Durable))
+        Ok(archive)
     }
 
     fn store(&self, folder: &Path) -> anyhow::Result<Store> {
@@ -223,21 +225,36 @@ pub fn run(args: Args) -> Outcome {
     let relay = Relay::start(settings)?;
     let member = relay.control().member();
     let leave = args.membership.join(&relay, args.recordings.as_deref())?;
+    let must_flush = Arc::new(AtomicBool::new(false));
     if args.supervised {
-        thread::spawn(obey_supervisor);
+        let must_flush = must_flush.clone();
+        thread::spawn(move || obey_supervisor(&must_flush));
     }
     println!("{}", serde_json::to_string(&member)?);
     tracing::info!(id = args.id, host = %member.host, ports = ?member.ports, "relay started");
 
     while !stop.is_asked() {
         ensure!(!relay.has_failed(), "a shard has failed");
+        if must_flush.load(Ordering::Relaxed) {
+            ensure!(wait_until(|| relay.flush_archive(), args.drain_s), "{UNARCHIVED}");
+            return Ok(ExitCode::SUCCESS);
+        }
         thread::sleep(ASK_EVERY);
     }
     tracing::info!("draining; a second signal ends the relay at once");
     relay.control().drain();
     let is_drained = wait_until(|| relay.is_drained(), args.drain_s);
-    if !wait_until(|| relay.is_replicated(), args.drain_s) {
+    // Frames of cameras that have moved keep coming, so once is enough for the archive to be level.
+    let is_archived = Cell::new(false);
+    let is_safe = || {
+        is_archived.set(is_archived.get() || relay.flush_archive());
+        is_archived.get() && relay.is_replicated()
+    };
+    if !wait_until(is_safe, args.drain_s) && !relay.is_replicated() {
         tracing::warn!("stopping while recorded frames are short of replicas");
+    }
+    if !is_archived.get() {
+        tracing::warn!("{UNARCHIVED}");
     }
     leave();
     drop(relay);
@@ -261,8 +278,9 @@ fn wait_until(is_done: impl Fn() -> bool, timeout: TimeDelta) -> bool {
     true
 }
 
-fn obey_supervisor() {
+fn obey_supervisor(must_flush: &AtomicBool) {
     for order in io::stdin().lines().map_while(Result::ok) {
+        must_flush.fetch_or(order == local::FLUSH, Ordering::Relaxed);
         socket::isolate(order == local::ISOLATE);
     }
     std::process::exit(0);

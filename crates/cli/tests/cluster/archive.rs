@@ -173,7 +173,9 @@ fn a_recording_made_across_a_killed_holder_and_a_killed_store_outlives_every_rel
 
     site.says("delete hall");
     assert!(site.complains(&format!("fetch hall --archive {LOCATION}")).contains("deleted"));
-    let left = files_under(&s3.folder.path().join("recordings"));
+    let mut left = files_under(&s3.folder.path().join("recordings"));
+    let own = ["identity", "relays/0.apart", "relays/1.apart", "relays/2.apart"];
+    left.retain(|path| !own.iter().any(|name| path.ends_with(name)));
     assert!(matches!(&left[..], [tombstone] if tombstone.ends_with("deleted.json")), "{left:?}");
 }
 

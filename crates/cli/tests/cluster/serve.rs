@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::ingest::{PATTERN, camera, complaint};
-use crate::live_call::{Process, eventually};
+use crate::live_call::{PROGRAM, Process, eventually};
 
 struct Server {
     process: Process,
@@ -181,6 +181,69 @@ fn keys_and_recordings_outlive_a_relay_a_restart_and_a_crash_until_they_are_dele
 
     let server = start("--keep-recordings 2s");
     eventually("the recording expires", || server.recordings().is_empty());
+}
+
+/// What `recording` says of an archive alone.
+fn verify_archive(archive: &Path, call: &str) -> String {
+    let mut command = Command::new(PROGRAM);
+    let output = command.args(["recording", "verify", call, "--archive"]).arg(archive).output();
+    let output = output.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn an_orderly_stop_leaves_every_saved_frame_in_the_archive_and_no_other_archive_will_do() {
+    let folder = TempDir::new().unwrap();
+    let server = Server::start(folder.path(), "-k", "--address 127.0.0.1");
+    let _camera = server.push(&server.make_call()["stream_key"]);
+    let (data, mut saved) = (folder.path().join("data"), 0);
+    eventually("a relay has dropped frames", || {
+        saved = server.saves_more();
+        (0..2).any(|relay| data.join(format!("recordings-{relay}/archive-identity")).exists())
+    });
+    server.stop();
+    let said = verify_archive(&data.join("archive"), "site");
+    let frames = said.lines().filter_map(|line| line.split(' ').nth(3)?.parse::<u64>().ok());
+    assert!(frames.sum::<u64>() >= saved && !said.contains("so far"), "{saved} saved: {said}");
+
+    let elsewhere = folder.path().join("elsewhere");
+    let mut command = Command::new("timeout");
+    command.args(["60", PROGRAM, "serve", "--address", "127.0.0.1", "--https-port", "0"]);
+    command.args(["--relay-port", "0", "--data"]).arg(&data).arg("--archive").arg(&elsewhere);
+    let said = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    assert!(said.contains("go back to it, or copy all of it here"), "{said}");
+    fs::remove_dir(&elsewhere).unwrap();
+    fs::rename(data.join("archive"), &elsewhere).unwrap();
+    let more = format!("--address 127.0.0.1 --archive {}", elsewhere.display());
+    assert_eq!(Server::start(folder.path(), "-k", &more).recordings()[0]["whole"], true);
+}
+
+#[test]
+fn a_data_folder_from_before_archives_had_identities_is_listed_and_exported() {
+    let folder = TempDir::new().unwrap();
+    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/unsigned-archive");
+    let data = folder.path().join("data");
+    assert!(Command::new("cp").arg("-R").arg(old).arg(&data).status().unwrap().success());
+    assert!(verify_archive(&data.join("archive"), "hall").contains(": 11 frames ("));
+    assert!(!data.join("archive/identity").exists(), "a reader writes nothing");
+
+    let elsewhere =
+        format!("--address 127.0.0.1 --archive {}", folder.path().join("new").display());
+    let server = Server::start(folder.path(), "-k", &elsewhere);
+    assert_eq!(server.recordings()[0]["whole"], false);
+    server.stop();
+
+    let server = Server::start(folder.path(), "-k", "--address 127.0.0.1");
+    let [recording] = &server.recordings()[..] else { panic!("not one recording") };
+    assert!(recording["whole"] == true && recording["seconds"] == 1.1, "{recording}");
+    let path = format!("/api/recordings/hall/{}", recording["id"]);
+    eventually("it is exported", || {
+        server.ask("POST", &format!("{path}/export"))["state"] == "ready"
+    });
+    server.ask("DELETE", &path);
+    let frames = data.join(format!("archive/frames/hall/{}", recording["id"]));
+    assert_eq!(fs::read_dir(frames).unwrap().count(), 0);
 }
 
 /// Starts Pebble, which issues certificates for 12 s and checks names on `http_port`. Returns it,

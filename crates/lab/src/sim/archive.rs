@@ -40,7 +40,7 @@ enum Step {
 pub struct Archive {
     objects: MemoryArchive,
     faults: Vec<(Range<Time>, ArchiveFault)>,
-    /// Sabotage: it confirms uploads and does not keep them.
+    /// Sabotage: it confirms uploads, also when asked again, and does not keep them.
     lies: bool,
     /// The pending steps, each with the relay that asked and that relay's restart count.
     steps: BTreeMap<Time, Vec<(usize, u32, Step)>>,
@@ -75,6 +75,9 @@ impl Archive {
                         let event = match request {
                             ArchiveRequest::Upload(upload) if self.lies => {
                                 ArchiveEvent::Stored(upload.key.clone(), Ok(upload.outcome()))
+                            }
+                            ArchiveRequest::Check(key, from) if self.lies => {
+                                ArchiveEvent::Checked(key, Ok((from..Frame::MAX).into()))
                             }
                             request => self.objects.serve(request, &relay.drive().disk),
                         };

@@ -9,7 +9,7 @@ use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 use panorelay_recorder::{AdminClient, AdminError, Finding, Request, Task, read_archive_alone};
 
-use super::archive::{self, Archive, ArchiveReader};
+use super::archive::{Archive, ArchiveReader, Threads};
 use crate::clock;
 use crate::runner::{Runner, Running};
 use crate::socket::Socket;
@@ -66,9 +66,10 @@ pub fn operate_on_archive(
     take: Option<TakeId>,
     task: Task,
 ) -> io::Result<Findings> {
-    let runtime = archive::runtime()?;
-    let mut manifests = runtime.block_on(archive.list(call.as_ref())).map_err(io::Error::other)?;
-    manifests.retain(|manifest| take.is_none_or(|take| take == manifest.take.id));
+    let runtime = Threads::start()?;
+    let mut takes = runtime.block_on(archive.list(call.as_ref())).map_err(io::Error::other)?;
+    takes.manifests.retain(|manifest| take.is_none_or(|take| take == manifest.take.id));
+    takes.damaged.retain(|key| take.is_none_or(|take| take == key.take));
     let (sender, findings) = crossbeam_channel::bounded(MAX_WAITING);
     let worker = std::thread::spawn(move || -> io::Result<()> {
         let mut reader: Option<ArchiveReader> = None;
@@ -78,8 +79,8 @@ pub fn operate_on_archive(
             runtime.block_on(reader.get_or_insert_with(new).read(frame))
         };
         let emit = |finding| sender.send(finding).map_err(|_| io::Error::other("abandoned"));
-        read_archive_alone(manifests.clone(), task, read, emit)?;
-        for manifest in manifests.into_iter().filter(|_| task == Task::Delete) {
+        read_archive_alone(takes.clone(), task, read, emit)?;
+        for manifest in takes.manifests.into_iter().filter(|_| task == Task::Delete) {
             let tombstone = Manifest { deleted: true, ..manifest };
             runtime.block_on(archive.erase(&tombstone)).map_err(io::Error::other)?;
             emit(Finding::Deleted { key: tombstone.key(), pending: Vec::new() })?;

@@ -15,7 +15,7 @@ mod sync_log;
 #[cfg(test)]
 mod tests;
 
-pub use archive::{Archive, ArchiveError};
+pub use archive::{Archive, ArchiveError, ArchiveUser};
 pub use client::{Findings, operate, operate_on_archive};
 pub use fetched::{FetchedWriter, read_fetched};
 pub use record::Record;

@@ -71,6 +71,7 @@ pub(crate) fn start(
     })?;
     let (mut quiet_until, mut archive_quiet_until) = (Time(0), Time(0));
     let mut probes = Probes::default();
+    let mut doubt = None;
     let running = runner.spawn("recorder", move |now, recorder, net| {
         recorder.set_calendar(now, clock::calendar_ms());
         for event in answers.try_iter() {
@@ -80,6 +81,13 @@ pub(crate) fn start(
         for event in archive_answers.try_iter() {
             log_archive(now, &event, &mut archive_quiet_until);
             recorder.on_archive(now, event, net);
+        }
+        if recorder.archive_doubt() != doubt {
+            doubt = recorder.archive_doubt();
+            match &doubt {
+                Some(why) => tracing::warn!("keeping replicas of what is archived: {why}"),
+                None => tracing::info!("relying on the archive"),
+            }
         }
         for (call, camera, unit) in tapped.try_iter().take(tapped.len()) {
             recorder.record(now, call, camera, unit);
@@ -117,7 +125,10 @@ fn log_archive(now: Time, event: &ArchiveEvent, quiet_until: &mut Time) {
         ArchiveEvent::Unreadable(key, frame) => {
             tracing::warn!("frame {frame} of {key} cannot be read")
         }
-        ArchiveEvent::Stored(_, Err(why)) | ArchiveEvent::Listed(_, Err(why))
+        ArchiveEvent::Stored(_, Err(why))
+        | ArchiveEvent::Listed(_, Err(why))
+        | ArchiveEvent::Checked(_, Err(why))
+        | ArchiveEvent::Surveyed(Err(why))
             if now >= *quiet_until =>
         {
             *quiet_until = now + COMPLAIN_EVERY;

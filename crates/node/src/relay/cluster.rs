@@ -209,6 +209,9 @@ impl RelayLine {
                 let waiting_mb = status.recorder.archive_backlog_bytes / 1_000_000;
                 format!("not archiving, {waiting_mb} MB wait: {why}")
             }),
+            (status.recorder.archive_doubt.as_ref())
+                .filter(|&why| Some(why) != status.recorder.archive_trouble.as_ref())
+                .map(|why| format!("keeping replicas of what is archived: {why}")),
             status.is_short().then(|| "short of egress or CPU: tiles are held back".into()),
         ];
         Self {

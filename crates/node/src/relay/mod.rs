@@ -67,8 +67,8 @@ pub struct Settings {
     pub store: Option<Store>,
     /// How many copies of them it sees to.
     pub redundancy: Redundancy,
-    /// Where finished stretches of them go, and how far that is relied on.
-    pub archive: Option<(Archive, ArchiveMode)>,
+    /// Where finished stretches of them go, [as this relay uses it](Archive::used_by).
+    pub archive: Option<Archive>,
     /// The store's sync log, to serve to a load driver on another machine.
     pub sync_log: Option<PathBuf>,
 }
@@ -111,8 +111,8 @@ impl Relay {
         let turns = metrics::turns();
         let mut recorder = Recorder::new(crate::clock::now(), &member, authority.clone());
         recorder.set_redundancy(settings.redundancy);
-        let (archive, mode) = settings.archive.unzip();
-        recorder.set_archive(mode.unwrap_or_default());
+        let archive = settings.archive;
+        recorder.set_archive(archive.as_ref().map_or(ArchiveMode::Off, |_| ArchiveMode::Mirror));
         let egress = EgressBucket::new(clock::now(), member.capacity);
         let (recorder, tap) = recording::start(
             recorder,
@@ -167,6 +167,11 @@ impl Relay {
     /// Whether the recorded frames that it holds have all the replicas that they can get.
     pub fn is_replicated(&self) -> bool {
         self.recorder.ask(|_, recorder, _| recorder.is_drained()).unwrap_or(true)
+    }
+
+    /// From now on uploads at once all that its archive lacks. Returns whether nothing is left.
+    pub fn flush_archive(&self) -> bool {
+        self.recorder.ask(|_, recorder, _| recorder.flush_archive()).unwrap_or(false)
     }
 
     /// Whether no camera or viewer depends on it any longer.

@@ -47,13 +47,17 @@ pub struct Pair {
     pub relays: Vec<RelayId>,
 }
 
-/// What the archive is known to hold of a take.
+/// What the archive is said to hold of a take. A relay drops no frame on the strength of this alone:
+/// it looks into its own archive first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Archived {
     /// The frames that are in the archive.
     pub frames: FrameSet,
     /// The end of the take, if the archive has a closed manifest of it.
     pub ended: Option<Frame>,
+    /// The latest end of the take that a manifest in the archive goes beyond.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reopened: Option<Frame>,
     /// Whether the archive has the take's tombstone, and no frames.
     pub erased: bool,
 }
@@ -77,6 +81,7 @@ impl Archived {
             self.frames = frames;
         }
         self.ended = self.ended.max(other.ended);
+        self.reopened = self.reopened.max(other.reopened);
         self.erased |= other.erased;
     }
 }
@@ -157,14 +162,14 @@ impl Manifest {
     }
 
     /// Whether `saved` is final. A camera that comes back after its take was ended for it opens
-    /// the take again, by settling frames beyond the end.
+    /// the take again, by settling or saving frames beyond the end.
     pub fn is_closed(&self) -> bool {
-        self.ended == Some(self.settled)
+        self.ended == Some(self.settled) && self.saved.end() <= self.settled
     }
 
     /// Ends the take. Frames below `frames` that are not saved by now never will be.
     pub fn close(&mut self, frames: Frame) {
-        self.settled = self.settled.max(frames);
+        self.settled = self.settled.max(frames).max(self.saved.end());
         self.ended = Some(self.settled);
     }
 
@@ -216,14 +221,20 @@ impl Manifest {
         self.deleted |= other.deleted;
     }
 
-    /// The manifest to store in the archive beside `frames`.
-    pub fn as_archived(self, frames: FrameSet) -> Self {
-        let ended = self.ended.filter(|_| self.is_closed());
-        Self {
-            archived: Archived { frames, ended, erased: self.deleted },
-            owner: self.owner.clone().or_nobody(),
-            ..self
+    /// What a manifest in the archive means beside `frames`. Frames past its end that it does not
+    /// know of show that the camera came back, so the take is then open.
+    pub fn as_archived(mut self, frames: FrameSet) -> Self {
+        if self.is_closed() && frames.without(&self.archived.frames).end() > self.settled {
+            self.settled += 1;
         }
+        Self { archived: self.once_stored(frames), owner: self.owner.clone().or_nobody(), ..self }
+    }
+
+    /// What the archive holds if it has this manifest and `frames`.
+    pub fn once_stored(&self, frames: FrameSet) -> Archived {
+        let ended = self.ended.filter(|_| self.is_closed());
+        let reopened = self.ended.filter(|_| !self.is_closed());
+        Archived { frames, ended, reopened, erased: self.deleted }
     }
 
     /// Counts a frame as saved, with its tiles at `level`.

@@ -117,6 +117,9 @@ pub enum RecorderMessage {
         /// Whether the take's camera is saving to it at present.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         has_camera: bool,
+        /// Whether the manifest is the archive's, with the frames that are really there.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        in_archive: bool,
     },
     /// The end of a listing.
     Listed {
@@ -136,6 +139,9 @@ pub enum RecorderMessage {
         /// The relay's calendar, in milliseconds since 1970.
         #[serde(default)]
         calendar_ms: Option<u64>,
+        /// More about the archive, if it was listed and its takes were marked as `in_archive`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        archive_report: Option<ArchiveReport>,
     },
 }
 
@@ -163,6 +169,15 @@ pub enum ArchiveAnswer {
     Listed,
     /// The archive is down, slow or refusing.
     Silent,
+}
+
+/// What a listing of the archive has found besides its takes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveReport {
+    /// Whether it might be lost with one relay, and so makes no replica needless.
+    pub is_mirror: bool,
+    /// Takes that it has and cannot describe, since all their manifests are damaged.
+    pub damaged: Vec<Key>,
 }
 
 /// The first message to a recorder: who is connecting, and with what right.

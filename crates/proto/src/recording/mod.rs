@@ -12,7 +12,9 @@ pub use frame::{RecordedFrame, recorded_tracks};
 pub use intake::{Intake, Unfinished};
 pub use levels::{LevelRun, Levels, RecordMode};
 pub use manifest::{Archived, Key, Manifest, Pair};
-pub use message::{ArchiveAnswer, RecorderHello, RecorderMessage, ReplicaStatus, Standing, Wanted};
+pub use message::{
+    ArchiveAnswer, ArchiveReport, RecorderHello, RecorderMessage, ReplicaStatus, Standing, Wanted,
+};
 pub use owner::{CameraId, Claim, Owner, Seniority, TakeSecret};
 pub use set::FrameSet;
 

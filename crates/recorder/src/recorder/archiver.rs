@@ -1,16 +1,18 @@
 //! Moving finished stretches of each take to the archive, and dropping them from the disk.
 //!
 //! Holders do not agree on who uploads. Each has a rank, and waits that many turns for the others.
-//! What the archive holds spreads with the manifest, so every holder learns what it may drop.
+//! What the archive holds spreads with the manifest, so every holder learns what it need not upload.
+//! Before it drops any of that, each looks for it in the archive that it has itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use panorelay_proto::member::RelayId;
+use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
+use super::reliance::Reliance;
 use super::store::Store;
 use super::take::TakeState;
 use crate::params::params;
@@ -20,17 +22,20 @@ use crate::{ArchiveMode, ArchiveRequest, Upload};
 #[derive(Debug, Default)]
 pub(super) struct Archiver {
     pub mode: ArchiveMode,
+    pub reliance: Reliance,
+    /// Whether the relay is about to stop, and so uploads all that it has without waiting.
+    pub is_flushing: bool,
     pub requests: Vec<ArchiveRequest>,
     /// The takes that may have something to upload or to drop.
     pending: BTreeMap<Key, Progress>,
-    /// The takes with an upload under way.
-    uploading: BTreeSet<Key>,
+    /// The frames of each upload that is under way.
+    uploading: BTreeMap<Key, Range<Frame>>,
+    /// The frames that are being looked for in the archive, so that they can be dropped.
+    checking: BTreeMap<Key, FrameSet>,
     /// The take that began the last upload. Takes go in turn when there is not room for all.
     served: Option<Key>,
     /// In [`ArchiveMode::Mirror`], what the folder holds.
     mirrored: BTreeMap<Key, Archived>,
-    /// The archive's latest error, until it next succeeds.
-    pub trouble: Option<String>,
     /// When the takes are next looked at.
     next_check: Time,
 }
@@ -42,8 +47,26 @@ struct Progress {
     waiting: Option<(Frame, Time)>,
     /// Whether the last upload was this relay's, which then goes on without waiting its turn.
     has_turn: bool,
+    /// Frames that are said to be archived, and that this relay's archive lacks.
+    refuted: FrameSet,
+    /// Whether the take's tombstone is news, which this relay takes to its archive itself.
+    owes_tombstone: bool,
+    /// Why the last upload failed, and why the last check did.
+    upload_error: Option<String>,
+    check_error: Option<String>,
     retry_at: Time,
     trim_at: Time,
+}
+
+/// What the archive lacks of a take.
+struct Lacks {
+    frames: FrameSet,
+    /// A manifest with the take's end, or one that shows that it did not end there after all.
+    end: bool,
+    reopening: bool,
+    tombstone: bool,
+    /// Whether it may have no manifest at all.
+    opening: bool,
 }
 
 impl Archiver {
@@ -55,60 +78,100 @@ impl Archiver {
     }
 
     /// The bytes on the disk that the archive lacks.
-    pub fn backlog_bytes(&self, takes: &BTreeMap<Key, TakeState>) -> u64 {
-        let waiting = self.pending.keys().filter_map(|key| takes.get(key));
-        let bytes = |take: &TakeState| {
-            take.held.without(&self.archived(&take.manifest).frames).len() * take.frame_bytes
-        };
+    pub fn backlog_bytes(&self, store: &Store) -> u64 {
+        let waiting = self.pending.keys().filter_map(|key| store.takes.get(key));
+        let bytes = |take: &TakeState| self.lacks(store.me, take).frames.len() * take.frame_bytes;
         waiting.map(bytes).sum::<usize>() as u64
     }
 
-    fn archived(&self, manifest: &Manifest) -> Archived {
-        match self.mode {
-            ArchiveMode::Mirror => self.mirrored.get(&manifest.key()).cloned().unwrap_or_default(),
-            _ => manifest.archived.clone(),
+    /// Whether the archive has all that this relay could give it.
+    pub fn is_flushed(&self, store: &Store) -> bool {
+        let lacks_nothing = |take: &TakeState| {
+            let Lacks { frames, end, reopening, tombstone, .. } = self.lacks(store.me, take);
+            take.manifest.is_outranked() || frames.is_empty() && !end && !reopening && !tombstone
+        };
+        self.mode == ArchiveMode::Off || store.takes.values().all(lacks_nothing)
+    }
+
+    /// An error of the archive's that has not passed.
+    pub fn trouble(&self, now: Time) -> Option<String> {
+        let error = |it: &Progress| it.upload_error.clone().or_else(|| it.check_error.clone());
+        self.pending.values().find_map(error).or_else(|| self.reliance.trouble(now))
+    }
+
+    /// Settles how far the archive is relied on, after a survey or a change of members.
+    pub fn reconsider(&mut self, members: &[Member], store: &mut Store) {
+        let mode = self.reliance.reconsider(store.me, members).unwrap_or(self.mode);
+        if std::mem::replace(&mut self.mode, mode) != mode {
+            self.mirrored.clear();
+            store.stale.extend(store.takes.keys().cloned());
+        }
+    }
+
+    fn lacks(&self, me: RelayId, take: &TakeState) -> Lacks {
+        let (manifest, key) = (&take.manifest, take.manifest.key());
+        let (progress, is_mirror) = (self.pending.get(&key), self.mode == ArchiveMode::Mirror);
+        let mut archived = match is_mirror {
+            true => self.mirrored.get(&key).cloned().unwrap_or_default(),
+            false => manifest.archived.clone(),
+        };
+        let refuted = progress.map(|it| it.refuted.common(&take.held)).unwrap_or_default();
+        archived.frames = archived.frames.without(&refuted);
+        let is_holder = !manifest.deleted
+            && if is_mirror { !take.held.is_empty() } else { manifest.holders.contains(&me) };
+        Lacks {
+            frames: take.held.without(&archived.frames),
+            end: is_holder && manifest.is_closed() && archived.ended != manifest.ended,
+            reopening: is_holder && !manifest.is_closed() && archived.reopened < manifest.ended,
+            tombstone: manifest.deleted
+                && (!archived.erased || progress.is_some_and(|it| it.owes_tombstone)),
+            opening: archived.frames.is_empty() || !refuted.is_empty(),
         }
     }
 
     /// Begins a take's next upload, if it is this relay's turn. Returns whether any is left to do.
     fn upload(&mut self, now: Time, me: RelayId, take: &TakeState) -> bool {
-        let (manifest, key) = (&take.manifest, take.manifest.key());
+        let (manifest, key, lacks) = (&take.manifest, take.manifest.key(), self.lacks(me, take));
         if manifest.is_outranked() {
             return false;
         }
-        let archived = self.archived(manifest);
-        let lacking = take.held.without(&archived.frames);
-        let lacks_end = !manifest.deleted
-            && manifest.holders.contains(&me)
-            && manifest.is_closed()
-            && archived.ended != manifest.ended;
-        let lacks_tombstone = manifest.deleted && !archived.erased;
         let has_room = self.uploading.len() < params().archive_uploads;
         let Some(progress) = self.pending.get_mut(&key) else { return false };
-        if self.uploading.contains(&key) {
+        progress.owes_tombstone = lacks.tombstone;
+        if self.uploading.contains_key(&key) {
             return true;
         }
-        let frames = next_stretch(now, take, &lacking);
-        if frames.is_empty() && !lacks_end && !lacks_tombstone {
-            (progress.waiting, progress.has_turn) = (None, false);
-            return !lacking.is_empty();
+        let frames = match lacks.reopening {
+            true => 0..0,
+            false => next_stretch(now, take, &lacks.frames, self.is_flushing),
+        };
+        if frames.is_empty() && !lacks.end && !lacks.reopening && !lacks.tombstone {
+            (progress.waiting, progress.has_turn, progress.upload_error) = (None, false, None);
+            return !lacks.frames.is_empty();
         }
         let stretch = frames.start / stretch_frames(manifest);
         let waiting = progress.waiting.filter(|&(oldest, _)| oldest == stretch);
         let &mut (_, since) = progress.waiting.insert(waiting.unwrap_or((stretch, now)));
-        let goes_first = progress.has_turn || lacks_tombstone || self.mode == ArchiveMode::Mirror;
+        let is_urgent = lacks.tombstone || lacks.reopening || self.is_flushing;
+        let goes_first = progress.has_turn || is_urgent || self.mode == ArchiveMode::Mirror;
         let turn = if goes_first { 0 } else { rank(manifest, me) };
         if has_room && now >= progress.retry_at.max(since + params().archive_takeover * turn as f64)
         {
-            let whole = Box::new(manifest.clone());
-            self.requests.push(if lacks_tombstone {
+            let mut whole = Box::new(manifest.clone());
+            self.uploading.insert(key.clone(), frames.clone());
+            self.served = Some(key.clone());
+            self.requests.push(if lacks.tombstone {
                 ArchiveRequest::Erase(whole)
             } else {
-                let manifest = (lacks_end || archived.frames.is_empty()).then_some(whole);
-                ArchiveRequest::Upload(Upload { key: key.clone(), manifest, frames })
+                // A take may end before frames that were never saved. Its manifest then names them,
+                // or they would pass for a sign that the camera came back.
+                let is_past_end = manifest.is_closed() && frames.end > manifest.settled;
+                if manifest.is_closed() {
+                    whole.archived.frames.add(&take.held.since(manifest.settled));
+                }
+                let is_needed = lacks.end || lacks.reopening || lacks.opening || is_past_end;
+                ArchiveRequest::Upload(Upload { key, manifest: is_needed.then_some(whole), frames })
             });
-            self.served = Some(key.clone());
-            self.uploading.insert(key);
         }
         true
     }
@@ -127,16 +190,19 @@ impl Archiver {
         store: &mut Store,
     ) {
         self.uploading.remove(key);
-        self.trouble = outcome.as_ref().err().cloned();
         let (Some(progress), Some(take)) = (self.pending.get_mut(key), store.takes.get_mut(key))
         else {
             return;
         };
-        progress.has_turn = outcome.is_ok();
+        progress.upload_error = outcome.as_ref().err().cloned();
         let Ok(archived) = outcome else {
-            progress.retry_at = now + params().retry_interval;
+            (progress.has_turn, progress.retry_at) = (false, now + params().retry_interval);
             return;
         };
+        // Every holder reports a reopening, so that gives none the turn.
+        progress.has_turn |= !archived.frames.is_empty();
+        progress.refuted = progress.refuted.without(&archived.frames);
+        progress.owes_tombstone &= !archived.erased;
         let mut news = Manifest { deleted: archived.erased, ..take.manifest.clone() };
         match self.mode {
             ArchiveMode::Mirror => self.mirrored.entry(key.clone()).or_default().merge(&archived),
@@ -148,9 +214,28 @@ impl Archiver {
         self.next_check = now;
     }
 
-    /// Begins the uploads that are due, and drops what the archive has.
+    /// Drops the frames that were looked for, if the archive has them all. Only here is any dropped.
+    pub fn on_checked(&mut self, key: &Key, found: Result<FrameSet, String>, store: &mut Store) {
+        let (Some(sought), Some(progress), Some(take)) =
+            (self.checking.remove(key), self.pending.get_mut(key), store.takes.get(key))
+        else {
+            return;
+        };
+        progress.check_error = found.as_ref().err().cloned();
+        let Ok(found) = found else { return };
+        progress.refuted.add(&sought.without(&found));
+        let frames = droppable(take, &progress.refuted).common(&sought);
+        // An upload of frames that another holder has meanwhile archived is still reading them.
+        let frames = frames.without(&self.uploading.get(key).cloned().unwrap_or_default().into());
+        if !frames.is_empty() && self.mode == ArchiveMode::Durable {
+            store.trim(key, frames);
+        }
+    }
+
+    /// Begins the uploads that are due, and looks for what may be dropped.
     pub fn tick(&mut self, now: Time, store: &mut Store) {
-        if now < self.next_check {
+        let is_settling = self.reliance.is_settling(now) && self.mode == ArchiveMode::Mirror;
+        if now < self.next_check || is_settling && !self.is_flushing {
             return;
         }
         self.next_check = now + params().heartbeat_interval;
@@ -158,27 +243,31 @@ impl Archiver {
         let served = keys.partition_point(|key| Some(key) <= self.served.as_ref());
         keys.rotate_left(served);
         for key in keys {
-            let has_uploads =
-                store.takes.get(&key).is_some_and(|take| self.upload(now, store.me, take));
-            if !self.trim(now, &key, store) && !has_uploads {
+            let is_unfinished = |take| self.upload(now, store.me, take) | self.check(now, take);
+            if !store.takes.get(&key).is_some_and(is_unfinished) {
                 self.pending.remove(&key);
             }
         }
     }
 
-    /// Drops what it may of a take. Returns whether it must be asked again.
-    fn trim(&mut self, now: Time, key: &Key, store: &mut Store) -> bool {
-        let (Some(progress), Some(take)) = (self.pending.get_mut(key), store.takes.get(key)) else {
-            return false;
-        };
-        let frames = droppable(take);
-        if frames.is_empty() || self.mode != ArchiveMode::Durable {
+    /// Looks for the frames of a take that are said to be archived, if it could drop any. Returns
+    /// whether it must be asked again.
+    fn check(&mut self, now: Time, take: &TakeState) -> bool {
+        let key = take.manifest.key();
+        let Some(progress) = self.pending.get_mut(&key) else { return false };
+        if self.checking.contains_key(&key) {
+            return true;
+        }
+        if self.mode != ArchiveMode::Durable || droppable(take, &progress.refuted).is_empty() {
+            progress.check_error = None;
             return false;
         }
-        // An upload of frames that another holder has meanwhile archived is still reading them.
-        if now >= progress.trim_at && !self.uploading.contains(key) {
+        if now >= progress.trim_at && self.checking.len() < params().archive_uploads {
             progress.trim_at = now + params().archive_stretch * 0.25;
-            store.trim(key, frames);
+            let sought =
+                take.held.common(&take.manifest.archived.frames).without(&progress.refuted);
+            self.requests.push(ArchiveRequest::Check(key.clone(), sought.first().unwrap_or(0)));
+            self.checking.insert(key, sought);
         }
         true
     }
@@ -186,14 +275,23 @@ impl Archiver {
 
 /// The oldest run of `lacking` within one finished stretch. Stretches begin at the same frames on
 /// every holder, so two that upload at once write the same object.
-fn next_stretch(now: Time, take: &TakeState, lacking: &FrameSet) -> Range<Frame> {
+fn next_stretch(
+    now: Time,
+    take: &TakeState,
+    lacking: &FrameSet,
+    is_flushing: bool,
+) -> Range<Frame> {
     let manifest = &take.manifest;
     let stretch = stretch_frames(manifest);
     let Some(run) = lacking.runs().next() else { return 0..0 };
     let end = (run.start / stretch + 1).saturating_mul(stretch);
     // A take that has long stood still is archived to its end, closed or not.
     let is_over = manifest.is_closed() || now - take.changed >= params().archive_takeover * 2.0;
-    if is_over || end <= manifest.settled { run.start..run.end.min(end) } else { 0..0 }
+    if is_over || is_flushing || end <= manifest.settled {
+        run.start..run.end.min(end)
+    } else {
+        0..0
+    }
 }
 
 fn stretch_frames(manifest: &Manifest) -> Frame {
@@ -208,16 +306,17 @@ fn rank(manifest: &Manifest, me: RelayId) -> usize {
 }
 
 /// The frames that a holder may drop: the archive has them, and all that their chains can need.
-fn droppable(take: &TakeState) -> FrameSet {
+fn droppable(take: &TakeState, refuted: &FrameSet) -> FrameSet {
     let manifest = &take.manifest;
-    let mut frames = take.held.common(&manifest.archived.frames);
+    let archived = manifest.archived.frames.without(&refuted.common(&take.held));
+    let mut frames = take.held.common(&archived);
     // Unsaved frames need their ancestors on the homes, and only a holder can say where a take ends.
     if !manifest.is_closed() || manifest.archived.ended != manifest.ended {
         frames = frames.before(manifest.settled.saturating_sub(manifest.take.chain_frames() + 1));
     }
     let mut existing = manifest.saved.clone();
     existing.add(&take.held);
-    for gap in existing.without(&manifest.archived.frames).runs() {
+    for gap in existing.without(&archived).runs() {
         frames = frames
             .without(&(gap.start..gap.end.saturating_add(manifest.take.chain_frames())).into());
     }

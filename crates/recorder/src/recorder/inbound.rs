@@ -119,7 +119,7 @@ impl Server<'_> {
                 _ => {
                     self.outbox.is_pacing(conn)
                         || self.outbox.queued_frames(conn) > 0
-                            && self.archiver.mode == ArchiveMode::Durable
+                            && self.archiver.mode != ArchiveMode::Off
                         || self.listings.has(conn)
                 }
             };
@@ -400,7 +400,7 @@ impl Server<'_> {
         let take = self.store.takes.get(&key);
         let is_deleted = take.is_some_and(|take| take.manifest.deleted);
         match take {
-            _ if archived && !is_deleted && self.archiver.mode == ArchiveMode::Durable => {
+            _ if archived && !is_deleted && self.archiver.mode != ArchiveMode::Off => {
                 if self.outbox.order(conn, (&key, frame), 0).is_some() {
                     self.archiver.requests.push(ArchiveRequest::Read(key, frame));
                 }

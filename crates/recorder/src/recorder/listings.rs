@@ -7,7 +7,7 @@ use panorelay_proto::access::{Authority, Right};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::recording::{
-    ArchiveAnswer, FrameSet, Key, Manifest, RecorderHello, RecorderMessage, Standing,
+    ArchiveAnswer, ArchiveReport, FrameSet, Key, Manifest, RecorderHello, RecorderMessage, Standing,
 };
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Refusal, misbehaved};
@@ -17,10 +17,12 @@ use super::archiver::Archiver;
 use super::peers::Peers;
 use super::store::Store;
 use crate::params::params;
-use crate::{ArchiveMode, ArchiveRequest};
+use crate::{ArchiveMode, ArchiveRequest, ArchivedTakes};
 
 /// The most listings that a relay has the archive make at once.
 const MAX_ARCHIVE_LISTINGS: usize = 4;
+/// The most damaged takes that a listing names.
+const MAX_DAMAGED: usize = 64;
 
 /// The listings that are under way, in the order of their next turns.
 #[derive(Debug, Default)]
@@ -38,6 +40,7 @@ struct PendingListing {
     /// Whether the client entered by this relay, which then names the members and lists the archive.
     is_entry: bool,
     archive: ArchiveListing,
+    archive_report: Option<ArchiveReport>,
     /// The last of the relay's own takes that has been gone through.
     after: Option<Key>,
     /// The last call whose right was checked, and whether it may be read.
@@ -76,23 +79,40 @@ impl Listings {
         if self.has(conn) {
             return Err(misbehaved("one listing at a time"));
         }
-        let archive = if is_entry && archive == ArchiveMode::Durable {
+        let archive = if is_entry && archive != ArchiveMode::Off {
             ArchiveListing::Due
         } else {
             ArchiveListing::Done(ArchiveAnswer::NotAsked, Vec::new())
         };
-        let listing =
-            PendingListing { conn, hello, call, is_entry, archive, after: None, checked: None };
+        let listing = PendingListing {
+            conn,
+            hello,
+            call,
+            is_entry,
+            archive,
+            archive_report: None,
+            after: None,
+            checked: None,
+        };
         self.queue.push_back(listing);
         Ok(())
     }
 
     /// Takes in the archive's part of a listing.
-    pub fn on_listed(&mut self, conn: ConnId, listed: Result<Vec<Manifest>, String>) {
+    pub fn on_listed(
+        &mut self,
+        conn: ConnId,
+        listed: Result<ArchivedTakes, String>,
+        mode: ArchiveMode,
+    ) {
         self.archive_listings -= 1;
         if let Some(listing) = self.queue.iter_mut().find(|listing| listing.conn == conn) {
             listing.archive = match listed {
-                Ok(manifests) => ArchiveListing::Done(ArchiveAnswer::Listed, manifests),
+                Ok(ArchivedTakes { manifests, damaged }) => {
+                    let is_mirror = mode != ArchiveMode::Durable;
+                    listing.archive_report = Some(ArchiveReport { is_mirror, damaged });
+                    ArchiveListing::Done(ArchiveAnswer::Listed, manifests)
+                }
                 Err(_) => ArchiveListing::Done(ArchiveAnswer::Silent, Vec::new()),
             };
         }
@@ -128,6 +148,14 @@ pub(super) struct Source<'a> {
 }
 
 impl Source<'_> {
+    /// What a client may be told of the archive.
+    fn visible(&self, report: ArchiveReport, hello: &RecorderHello) -> ArchiveReport {
+        let may_read =
+            |key: &Key| access::check(self.authority, hello, Right::Read, &key.call).is_ok();
+        let damaged = report.damaged.into_iter().filter(may_read).take(MAX_DAMAGED).collect();
+        ArchiveReport { damaged, ..report }
+    }
+
     /// Sends the archive's takes and then the relay's own. Returns whether the listing is done.
     fn advance(&self, listing: &mut PendingListing, budget: &mut usize, net: &mut dyn Net) -> bool {
         let PendingListing {
@@ -147,6 +175,7 @@ impl Source<'_> {
         let mut own = self.store.takes.range((after.clone().map_or(first, Bound::Excluded), last));
         while *budget > 0 {
             *budget -= 1;
+            let in_archive = !archived.is_empty();
             let (manifest, held, has_tail) = if let Some(manifest) = archived.pop() {
                 (manifest, FrameSet::default(), false)
             } else if let Some((key, take)) = own.next() {
@@ -155,6 +184,8 @@ impl Source<'_> {
             } else {
                 let members = if is_entry { self.peers.members.to_vec() } else { Vec::new() };
                 let (relay, in_touch, archive) = (self.store.me, self.peers.in_touch, *archive);
+                let archive_report =
+                    listing.archive_report.take().map(|it| self.visible(it, hello));
                 let calendar_ms = Some(self.store.calendar_ms(self.now));
                 let standing = Some(Standing {
                     caught_up_with: self.peers.contacts.caught_up_with.clone(),
@@ -169,6 +200,7 @@ impl Source<'_> {
                     standing,
                     archive,
                     calendar_ms,
+                    archive_report,
                 }
                 .send(conn, net);
                 return true;
@@ -185,8 +217,15 @@ impl Source<'_> {
                 let take = self.store.takes.get(&manifest.key());
                 let has_camera = take.is_some_and(|take| take.chains_from().is_some());
                 let held = held.within_limit();
-                RecorderMessage::Found { manifest, held, has_tail, has_more, has_camera }
-                    .send(conn, net);
+                RecorderMessage::Found {
+                    manifest,
+                    held,
+                    has_tail,
+                    has_more,
+                    has_camera,
+                    in_archive,
+                }
+                .send(conn, net);
             }
         }
         false

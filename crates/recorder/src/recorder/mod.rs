@@ -16,6 +16,7 @@ mod outbox;
 mod ownership;
 mod peers;
 mod queue;
+mod reliance;
 mod repair;
 mod rereads;
 mod rescue;
@@ -72,6 +73,9 @@ pub struct RecorderStatus {
     /// The archive's latest error, until it next succeeds.
     #[serde(default)]
     pub archive_trouble: Option<String>,
+    /// Why it keeps its replicas of what the archive has, if it does.
+    #[serde(default)]
+    pub archive_doubt: Option<String>,
 }
 
 /// One for each relay. It has a thread and a port of its own, so that neither disks nor bulk
@@ -117,6 +121,7 @@ impl Recorder {
     pub fn set_members(&mut self, members: Arc<[Member]>) {
         self.peers.has_members = true;
         if members != self.peers.members {
+            self.archiver.reconsider(&members, &mut self.store);
             self.peers.members = members;
             for (key, take) in &mut self.store.takes {
                 take.candidates.clear();
@@ -135,9 +140,20 @@ impl Recorder {
         self.redundancy = redundancy;
     }
 
-    /// Says how to use the archive. Call it before the disk has loaded.
+    /// Says how to use the archive until it has been surveyed. Call it before the disk has loaded.
     pub fn set_archive(&mut self, mode: ArchiveMode) {
         self.archiver.mode = mode;
+    }
+
+    /// From now on uploads all that the archive lacks at once. Returns whether nothing is left.
+    pub fn flush_archive(&mut self) -> bool {
+        self.archiver.is_flushing = true;
+        self.is_loaded && self.archiver.is_flushed(&self.store)
+    }
+
+    /// Why it keeps its replicas of what the archive has, if it does.
+    pub fn archive_doubt(&self) -> Option<String> {
+        self.archiver.reliance.doubt(self.ticked_at)
     }
 
     /// The egress that it takes from tiles, for which the first shard plans.
@@ -241,12 +257,21 @@ impl Recorder {
             ArchiveEvent::Stored(key, outcome) => {
                 self.archiver.on_stored(now, &key, outcome, &mut self.store)
             }
+            ArchiveEvent::Checked(key, found) => {
+                self.archiver.on_checked(&key, found, &mut self.store)
+            }
+            ArchiveEvent::Surveyed(survey) => {
+                self.archiver.reliance.on_surveyed(survey);
+                self.archiver.reconsider(&self.peers.members, &mut self.store);
+            }
             ArchiveEvent::Unreadable(key, frame) => {
                 self.archiver.on_unreadable(&key);
                 // Reading it again will show whether it is damaged.
                 self.store.on_read_failed(now, &key, frame);
             }
-            ArchiveEvent::Listed(conn, listed) => self.listings.on_listed(conn, listed),
+            ArchiveEvent::Listed(conn, listed) => {
+                self.listings.on_listed(conn, listed, self.archiver.mode)
+            }
             ArchiveEvent::Read(key, _, Some(whole)) => self.outbox.on_read(&key, &whole),
             ArchiveEvent::Read(key, frame, None) => self.on_unreadable(now, &key, frame, net),
         }
@@ -263,8 +288,9 @@ impl Recorder {
             synced_bytes: commit.synced_bytes,
             sent_bytes: self.outbox.sent_bytes,
             damaged_frames: *damaged_frames,
-            archive_backlog_bytes: self.archiver.backlog_bytes(takes),
-            archive_trouble: self.archiver.trouble.clone(),
+            archive_backlog_bytes: self.archiver.backlog_bytes(&self.store),
+            archive_trouble: self.archiver.trouble(self.ticked_at),
+            archive_doubt: self.archive_doubt(),
         }
     }
 

@@ -81,6 +81,8 @@ impl Wires {
 pub struct Relay {
     pub recorder: Option<Recorder>,
     pub disk: MemoryDisk,
+    /// The archive that it has in place of the site's.
+    pub own_archive: Option<MemoryArchive>,
     /// While set, requests wait for the disk.
     pub disk_stuck: bool,
     /// While set, it hears no other relay, though they hear it.
@@ -265,6 +267,25 @@ impl Site {
         self.wires.ends.values().filter(|&&node| node == relay).count()
     }
 
+    /// Tells a recorder who has signed in at its archive.
+    pub fn survey(&mut self, relay: usize, survey: Survey) {
+        let recorder = self.relays[relay].recorder.as_mut().unwrap();
+        recorder.on_archive(self.now, ArchiveEvent::Surveyed(Ok(survey)), self.wires.of(relay));
+    }
+
+    /// The camera loses its connections and stands still for a while, and then goes on.
+    pub fn without_camera(&mut self, meanwhile: impl FnOnce(&mut Self)) {
+        let ends = self.wires.ends.iter().filter(|(_, node)| **node == CAMERA);
+        let (conns, mut uploader): (Vec<_>, _) =
+            (ends.map(|it| *it.0).collect(), self.uploader.take());
+        self.kill_camera();
+        meanwhile(self);
+        for conn in conns {
+            uploader.as_mut().unwrap().handle(self.now, conn, Event::Closed, self.wires.of(CAMERA));
+        }
+        self.uploader = uploader;
+    }
+
     /// Tells every recorder what it may send.
     pub fn grant(&mut self, rate: Rate) {
         let recorders = self.relays.iter_mut().flat_map(|relay| &mut relay.recorder);
@@ -422,7 +443,9 @@ impl Site {
         }
         self.film();
         self.answer_probes();
-        for (node, Relay { recorder, disk, disk_stuck, .. }) in self.relays.iter_mut().enumerate() {
+        for (node, Relay { recorder, disk, own_archive, disk_stuck, .. }) in
+            self.relays.iter_mut().enumerate()
+        {
             let Some(recorder) = recorder else { continue };
             if recorder.deadline() <= now {
                 recorder.wake(now, self.wires.of(node));
@@ -437,7 +460,7 @@ impl Site {
                 }
                 let event = match self.archive_down {
                     true => MemoryArchive::refuse(request),
-                    false => self.archive.serve(request, disk),
+                    false => own_archive.as_mut().unwrap_or(&mut self.archive).serve(request, disk),
                 };
                 recorder.on_archive(now, event, self.wires.of(node));
             }

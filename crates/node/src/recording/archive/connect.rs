@@ -1,25 +1,28 @@
 //! From the one setting that names an archive to a connection that has been tried.
 
-use std::os::unix::fs::MetadataExt;
-use std::sync::Arc;
+use std::path::PathBuf;
+use std::sync::mpsc;
 use std::time::Duration;
 
-use object_store::aws::AmazonS3Builder;
-use object_store::azure::MicrosoftAzureBuilder;
-use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{Error, ObjectStore, ObjectStoreExt, ObjectStoreScheme, RetryConfig};
+use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreScheme, RetryConfig};
 use url::Url;
 
-use super::Archive;
+use super::identity::Mismatch;
+use super::{Archive, Threads, requests};
 
 /// The recorder tries again by itself, and says meanwhile what is wrong. So the client gives up soon.
 const RETRIES: usize = 2;
 const RETRY_FOR: Duration = Duration::from_secs(10);
 /// A relay's start waits no longer than this for an archive that does not answer.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The client's limit on a whole request would cut off large objects. `requests` has the real ones.
+const CLIENT_TIMEOUT: &str = "1day";
 
 /// Why an archive cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -40,12 +43,37 @@ impl Archive {
     /// The archive at `s3://BUCKET/PREFIX`, `gs://...`, `az://...`, or in a folder, which is made
     /// if need be. Credentials and endpoints come from each provider's usual variables.
     pub fn open(location: &str) -> Result<Self, ArchiveError> {
+        Self::connect(location, true)
+    }
+
+    /// Like [`Self::open`], but it makes no folder.
+    pub fn open_existing(location: &str) -> Result<Self, ArchiveError> {
+        Self::connect(location, false)
+    }
+
+    /// A folder that does not answer is opened all the same, and each request then fails.
+    fn in_folder(unresolved: PathBuf, may_make: bool) -> Result<Self, ArchiveError> {
+        let ((sender, resolved), path) = (mpsc::channel(), unresolved.clone());
+        std::thread::spawn(move || {
+            let resolve = || match may_make {
+                true => std::fs::create_dir_all(&path).and_then(|()| path.canonicalize()),
+                false if path.is_dir() => path.canonicalize(),
+                false => Err(std::io::Error::other("it is no folder")),
+            };
+            sender.send(resolve()).ok();
+        });
+        let folder = resolved.recv_timeout(PROBE_TIMEOUT);
+        let folder =
+            folder.unwrap_or_else(|_| std::path::absolute(&unresolved)).map_err(unusable)?;
+        let prefix = Path::from_absolute_path(&folder).map_err(unusable)?;
+        let store = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
+        Ok(Self::new(store, Some(folder)))
+    }
+
+    fn connect(location: &str, may_make: bool) -> Result<Self, ArchiveError> {
         let folder = location.strip_prefix("file://").unwrap_or(location);
         if !folder.contains("://") {
-            std::fs::create_dir_all(folder).map_err(unusable)?;
-            let store =
-                LocalFileSystem::new_with_prefix(folder).map_err(unusable)?.with_fsync(true);
-            return Ok(Self { store: Arc::new(store), folder: Some(folder.into()) });
+            return Self::in_folder(folder.into(), may_make);
         }
         let url = Url::parse(location).map_err(unusable)?;
         let (scheme, prefix) = ObjectStoreScheme::parse(&url).map_err(unusable)?;
@@ -57,6 +85,10 @@ impl Archive {
         let store: Box<dyn ObjectStore> = match scheme {
             ObjectStoreScheme::AmazonS3 => Box::new(
                 AmazonS3Builder::from_env()
+                    .with_config(
+                        AmazonS3ConfigKey::Client(ClientConfigKey::Timeout),
+                        CLIENT_TIMEOUT,
+                    )
                     .with_url(url)
                     .with_retry(retry)
                     .build()
@@ -64,6 +96,7 @@ impl Archive {
             ),
             ObjectStoreScheme::GoogleCloudStorage => Box::new(
                 GoogleCloudStorageBuilder::from_env()
+                    .with_config(GoogleConfigKey::Client(ClientConfigKey::Timeout), CLIENT_TIMEOUT)
                     .with_url(url)
                     .with_retry(retry)
                     .build()
@@ -71,6 +104,7 @@ impl Archive {
             ),
             ObjectStoreScheme::MicrosoftAzure => Box::new(
                 MicrosoftAzureBuilder::from_env()
+                    .with_config(AzureConfigKey::Client(ClientConfigKey::Timeout), CLIENT_TIMEOUT)
                     .with_url(url)
                     .with_retry(retry)
                     .build()
@@ -78,35 +112,44 @@ impl Archive {
             ),
             _ => return Err(unusable("expected s3://, gs://, az:// or a folder")),
         };
-        Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)), folder: None })
+        Ok(Self::new(PrefixStore::new(store, prefix), None))
     }
 
-    /// Whether it is a folder on the same file system as `directory`, and would be lost with it.
-    pub fn shares_disk_with(&self, directory: &std::path::Path) -> bool {
-        let device = |path: &std::path::Path| path.metadata().map(|it| it.dev()).ok();
-        self.folder.as_deref().is_some_and(|folder| device(folder) == device(directory))
-    }
-
-    /// Writes, looks at and removes a small object, as a relay must be able to. It blocks.
+    /// Signs in, and writes, looks at and removes a small object, as a relay must be able to. It
+    /// blocks.
     pub fn probe(&self) -> Result<(), ArchiveError> {
         let path = Path::from(format!("probe-{:016x}", fastrand::u64(..)));
         let probe = async {
+            self.survey().await?;
             self.put(&path, "panorelay".into()).await?;
-            self.store.delete(&path).await
+            self.remove(std::slice::from_ref(&path)).await
         };
-        let runtime = super::service::runtime().map_err(unusable)?;
-        let outcome = runtime.block_on(async { tokio::time::timeout(PROBE_TIMEOUT, probe).await });
-        runtime.shutdown_background();
-        match outcome {
-            Ok(Ok(())) => Ok(()),
-            Ok(Err(
-                error @ (Error::PermissionDenied { .. }
-                | Error::Unauthenticated { .. }
-                | Error::NotFound { .. }),
-            )) => Err(unusable(error)),
-            Ok(Err(error)) if self.folder.is_some() => Err(unusable(error)),
-            Ok(Err(error)) => Err(ArchiveError::Unreachable(error.to_string())),
-            Err(_) => Err(ArchiveError::Unreachable("it did not answer".into())),
+        let Err(error) = briefly(probe)? else { return Ok(()) };
+        let is_refused = matches!(
+            error,
+            Error::PermissionDenied { .. } | Error::Unauthenticated { .. } | Error::NotFound { .. }
+        );
+        let may_pass = match Mismatch::behind(&error) {
+            // A share may yet be mounted.
+            Some(Mismatch::Missing(_)) => self.folder.is_some(),
+            Some(Mismatch::Other(_)) => false,
+            None => requests::is_full(&error) || self.folder.is_none() && !is_refused,
+        };
+        Err(if may_pass { ArchiveError::Unreachable(error.to_string()) } else { unusable(error) })
+    }
+
+    /// Fails if its relay has moved recordings to an archive, and this is plainly not that one. It
+    /// blocks.
+    pub fn ensure_same(&self) -> Result<(), ArchiveError> {
+        match self.is_pinned().then(|| briefly(self.identify())) {
+            Some(Ok(Err(error))) => Mismatch::behind(&error).map(unusable).map_or(Ok(()), Err),
+            _ => Ok(()),
         }
     }
+}
+
+fn briefly<T>(work: impl Future<Output = T>) -> Result<T, ArchiveError> {
+    let threads = Threads::start().map_err(unusable)?;
+    let outcome = threads.block_on(async { tokio::time::timeout(PROBE_TIMEOUT, work).await });
+    outcome.map_err(|_| ArchiveError::Unreachable("it did not answer".into()))
 }

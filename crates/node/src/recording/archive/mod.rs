@@ -4,12 +4,18 @@
 //! manifests/CALL/TAKE/SETTLED-CHECKSUM.json   a manifest as it once was; readers merge them all
 //! manifests/CALL/TAKE/deleted.json            the tombstone
 //! frames/CALL/TAKE/FIRST-END.panorec          the records of exactly these frames
+//! identity                                    a random number, which tells this archive from others
+//! relays/ID.apart, relays/ID.own-disk         who uses it, and whether it would be lost with them
 //! ```
 //!
-//! Whoever writes a name twice writes the same frames, so no write needs a condition.
+//! No frame is ever overwritten. Whoever brings one that is there already must bring the same.
 
 mod connect;
+#[cfg(test)]
+mod full_disk;
+mod identity;
 mod reader;
+mod requests;
 mod service;
 #[cfg(test)]
 mod tests;
@@ -17,25 +23,34 @@ mod tests;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::{fs, io};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload, Result};
+use object_store::{Error, ObjectStore, Result};
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest};
 use panorelay_proto::unit::{Frame, TakeId, checksum};
-use panorelay_recorder::Upload;
+use panorelay_recorder::{ArchivedTakes, Upload};
+use tokio::sync::Semaphore;
 
 pub use self::connect::ArchiveError;
+pub use self::identity::ArchiveUser;
 pub(super) use self::reader::ArchiveReader;
-pub(super) use self::service::{ArchiveService, runtime};
+pub(super) use self::service::{ArchiveService, Threads};
+use super::{Record, read_fetched};
 
 const MANIFESTS: &str = "manifests";
 const FRAMES: &str = "frames";
 const TOMBSTONE: &str = "deleted.json";
 /// How many takes are looked into at once for a listing.
 const LISTED_AT_ONCE: usize = 32;
+/// No object has more frames, so one that has a frame is found without listing the whole take.
+const MAX_OBJECT_FRAMES: Frame = 4096;
+/// Frames are refused when a folder has less than this free, so that tombstones still fit.
+const RESERVE_BYTES: u64 = 1 << 20;
 
 /// A connection to the archive. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -43,70 +58,222 @@ pub struct Archive {
     store: Arc<dyn ObjectStore>,
     /// The folder that it is, if it is one.
     folder: Option<std::path::PathBuf>,
+    /// The relay that uses it, unless a command does.
+    binding: Option<Arc<identity::Binding>>,
+    /// Counts the calls that are under way in a folder.
+    calls: Arc<Semaphore>,
+    /// How often the time that an upload is given has been doubled.
+    doublings: Arc<AtomicU32>,
 }
 
 impl Archive {
-    /// Stores a manifest and the `records` of some frames, and makes sure that they are there.
-    pub(super) async fn upload(&self, upload: &Upload, records: PutPayload) -> Result<Archived> {
+    fn new(store: impl ObjectStore, folder: Option<std::path::PathBuf>) -> Self {
+        let calls = Arc::new(Semaphore::new(requests::MAX_FOLDER_CALLS));
+        Self { store: Arc::new(store), folder, binding: None, calls, doublings: Arc::default() }
+    }
+
+    /// Stores a manifest and a record for each frame, and makes sure that they are there. The
+    /// answer may leave out the last frames.
+    pub(super) async fn upload(&self, upload: &Upload, records: Vec<Bytes>) -> Result<Archived> {
+        self.identify().await?;
         let Upload { key, manifest, frames } = upload;
+        let objects = self.objects_with(key, frames).await?;
+        let mut frames = frames.clone();
+        let is_there = self.compare(key, &objects, &frames, &records).await?.len() == frames.len();
         if let Some(manifest) = manifest {
-            let json = json_of(manifest);
-            let name = format!("{:010}-{:08x}.json", manifest.settled, checksum(&json));
-            self.put(&folder_of(MANIFESTS, key).join(name), json.into()).await?;
+            self.keep(manifest).await?;
         }
-        if !frames.is_empty() {
-            self.put(&path_of(key, frames), records).await?;
+        if !is_there {
+            // An object of this name is damaged, so its frames are stored under other names.
+            while objects.contains(&frames) && frames.len() > 1 {
+                frames.end -= 1;
+            }
+            self.store_frames(key, &frames, &records[..frames.len()]).await?;
         }
         // A deletion writes its tombstone and then lists. So it finds these objects, or this finds it.
-        match self.store.head(&folder_of(MANIFESTS, key).join(TOMBSTONE)).await {
-            Ok(_) => self.sweep(key).await.map(|()| Archived::erased()),
-            Err(Error::NotFound { .. }) => Ok(upload.outcome()),
-            Err(error) => Err(error),
+        let outcome = match self.is_deleted(key).await? {
+            true => self.sweep(key).await.map(|()| Archived::erased())?,
+            false => Archived { frames: frames.into(), ..upload.outcome() },
+        };
+        self.identify().await.map(|()| outcome)
+    }
+
+    /// Which of `frames` these objects have. It fails if they have one that is not as in `records`.
+    async fn compare(
+        &self,
+        key: &Key,
+        objects: &[Range<Frame>],
+        frames: &Range<Frame>,
+        records: &[Bytes],
+    ) -> Result<FrameSet> {
+        let mut same = FrameSet::default();
+        for path in objects.iter().map(|object| path_of(key, object)) {
+            let bytes = self.get(&path).await?.unwrap_or_default();
+            for record in read_fetched(&bytes[..]).flatten() {
+                let Record::Frame(whole) = &record else { continue };
+                if !frames.contains(&whole.frame) {
+                    continue;
+                }
+                if record.encode(0).to_vec() != records[(whole.frame - frames.start) as usize] {
+                    let frame = whole.frame;
+                    return Err(failure(format!(
+                        "{path} has another frame {frame} than this relay"
+                    )));
+                }
+                same.insert(whole.frame);
+            }
+        }
+        Ok(same)
+    }
+
+    async fn store_frames(
+        &self,
+        key: &Key,
+        frames: &Range<Frame>,
+        records: &[Bytes],
+    ) -> Result<()> {
+        if let Some(folder) = self.folder.clone() {
+            let space = self.blocking(move || Ok(rustix::fs::statvfs(&folder)?)).await?;
+            let needed = RESERVE_BYTES + records.iter().map(|it| it.len() as u64).sum::<u64>();
+            // Some file systems give no size at all.
+            if space.f_blocks > 0 && space.f_bavail.saturating_mul(space.f_frsize) < needed {
+                return Err(failure("No space left on its disk".into()));
+            }
+        }
+        let (path, object) = (path_of(key, frames), std::slice::from_ref(frames));
+        if self.create(&path, records.iter().cloned().collect()).await?
+            || self.compare(key, object, frames, records).await?.len() == frames.len()
+        {
+            return Ok(());
+        }
+        Err(failure(format!("{path} is damaged")))
+    }
+
+    /// Stores a manifest, unless the take is open and the archive can tell that already. It fails if
+    /// the archive has another camera's take of that number.
+    async fn keep(&self, manifest: &Manifest) -> Result<()> {
+        let (folder, mut stored) = (folder_of(MANIFESTS, &manifest.key()), Vec::new());
+        for path in self.paths(&folder).await?.iter().filter(|path| name_of(path).is_some()) {
+            stored.extend(self.manifest(path).await?);
+        }
+        let is_rival = |it: &Manifest| it.clone().as_archived(<_>::default()).is_rival_of(manifest);
+        if !stored.is_empty() && stored.iter().all(is_rival) {
+            return Err(failure(format!("{folder} is of another camera's take")));
+        }
+        let is_as_open = |it: &Manifest| !it.is_closed() && it.ended >= manifest.ended;
+        if !manifest.is_closed() && stored.iter().any(is_as_open) {
+            return Ok(());
+        }
+        let json = Bytes::from(json_of(manifest));
+        let path = folder.join(format!("{:010}-{:08x}.json", manifest.settled, checksum(&json)));
+        if self.create(&path, json.clone().into()).await? {
+            return Ok(());
+        }
+        match self.get(&path).await? {
+            Some(found) if found == json => Ok(()),
+            Some(found) if checksum(&found) == checksum(&json) => {
+                Err(failure(format!("{path} is another manifest than this relay's")))
+            }
+            _ => self.put(&path, json.into()).await,
         }
     }
 
     /// Keeps a tombstone, and removes all else of its take.
     pub(super) async fn erase(&self, tombstone: &Manifest) -> Result<Archived> {
-        let key = tombstone.key();
-        self.put(&folder_of(MANIFESTS, &key).join(TOMBSTONE), json_of(tombstone).into()).await?;
-        self.sweep(&key).await.map(|()| Archived::erased())
+        self.identify().await?;
+        let (key, json) = (tombstone.key(), Bytes::from(json_of(tombstone)));
+        let path = folder_of(MANIFESTS, &key).join(TOMBSTONE);
+        match self.create(&path, json.clone().into()).await {
+            Err(error) if requests::is_full(&error) => {
+                self.remove_all(folder_of(FRAMES, &key)).await?;
+                self.create(&path, json.into()).await?
+            }
+            outcome => outcome?,
+        };
+        self.sweep(&key).await?;
+        self.identify().await.map(|()| Archived::erased())
+    }
+
+    /// The frames of a take that a reader would find, from `from` on at least. They may be dropped.
+    pub(super) async fn check(&self, key: &Key, from: Frame) -> Result<FrameSet> {
+        let manifests = self.paths(&folder_of(MANIFESTS, key)).await?;
+        let mut frames = FrameSet::default();
+        if manifests.iter().any(|path| name_of(path).is_some()) {
+            for object in self.objects_with(key, &(from..Frame::MAX)).await? {
+                frames.add(&object.into());
+            }
+        }
+        self.identify().await?;
+        if !frames.is_empty() {
+            self.pin().await;
+        }
+        Ok(frames)
     }
 
     /// The takes of one call, or of all. The first looks at nothing of any other call.
-    pub(super) async fn list(&self, call: Option<&CallName>) -> Result<Vec<Manifest>> {
+    pub(super) async fn list(&self, call: Option<&CallName>) -> Result<ArchivedTakes> {
         let prefix = Path::from_iter([MANIFESTS].into_iter().chain(call.map(CallName::as_str)));
         let mut takes = BTreeMap::<Key, Vec<Path>>::new();
         for path in self.paths(&prefix).await? {
-            if let Some(key) = key_of(&path) {
+            let is_manifest = name_of(&path).is_some() || is_tombstone(&path);
+            if let Some(key) = key_of(&path).filter(|_| is_manifest) {
                 takes.entry(key).or_default().push(path);
             }
         }
-        let manifests = stream::iter(takes).map(|(key, paths)| self.find(key, paths));
-        let manifests: Vec<_> = manifests.buffered(LISTED_AT_ONCE).try_collect().await?;
-        Ok(manifests.into_iter().flatten().collect())
+        let find = async |(key, paths)| self.find(&key, paths).await.map(|found| (key, found));
+        let mut found = stream::iter(takes).map(find).buffered(LISTED_AT_ONCE);
+        let mut listed = ArchivedTakes::default();
+        while let Some((key, found)) = found.try_next().await? {
+            match found {
+                Some(manifest) => listed.manifests.push(manifest),
+                None if self.is_deleted(&key).await? => {}
+                None => listed.damaged.push(key),
+            }
+        }
+        self.identify().await.map(|()| listed)
     }
 
-    /// Merges a take's manifests, and adds which frames are there.
-    async fn find(&self, key: Key, paths: Vec<Path>) -> Result<Option<Manifest>> {
+    /// Merges a take's intact manifests, if it has any, and adds which frames are there.
+    async fn find(&self, key: &Key, paths: Vec<Path>) -> Result<Option<Manifest>> {
         let mut merged: Option<Manifest> = None;
-        for path in paths {
-            let Some(json) = self.get(&path).await? else { continue };
-            let found = serde_json::from_slice::<Manifest>(&json).ok();
-            let Some(found) = found.filter(|it| it.is_valid() && it.key() == key) else {
-                return Err(failure(format!("{path} is damaged")));
-            };
-            merged.get_or_insert_with(|| found.clone()).merge(&found);
+        for path in &paths {
+            if let Some(found) = self.manifest(path).await? {
+                merged.get_or_insert_with(|| found.clone()).merge(&found);
+            }
         }
-        let Some(manifest) = merged else { return Ok(None) };
+        let Some(mut manifest) = merged else { return Ok(None) };
+        // The names of damaged files still say that the take was deleted, or went on past its end.
+        manifest.deleted |= paths.iter().any(is_tombstone);
+        let has_gone_on = paths.iter().filter_map(name_of).any(|(it, _)| it > manifest.settled);
+        manifest.settled += Frame::from(has_gone_on && manifest.is_closed());
         let mut frames = FrameSet::default();
-        for object in self.objects(&key).await? {
-            frames.add(&object.into());
-        }
-        if manifest.deleted && !std::mem::take(&mut frames).is_empty() {
-            // Its uploader died before it saw the tombstone. A reader may lack the right to mend that.
-            self.sweep(&key).await.ok();
+        if manifest.deleted {
+            // An uploader may have died before it saw the tombstone. A reader may lack the right to
+            // mend that.
+            self.remove_all(folder_of(FRAMES, key)).await.ok();
+            if paths.len() > 1 && paths.iter().any(is_tombstone) {
+                self.remove_all(folder_of(MANIFESTS, key)).await.ok();
+            }
+        } else {
+            self.objects(key).await?.into_iter().for_each(|object| frames.add(&object.into()));
         }
         Ok(Some(manifest.as_archived(frames)))
+    }
+
+    /// None if it is damaged, or gone.
+    async fn manifest(&self, path: &Path) -> Result<Option<Manifest>> {
+        let Some(json) = self.get(path).await? else { return Ok(None) };
+        let is_intact = name_of(path).is_none_or(|(_, sum)| sum == checksum(&json));
+        let found = serde_json::from_slice::<Manifest>(&json).ok();
+        let found = found.filter(|it| is_intact && it.is_valid() && Some(it.key()) == key_of(path));
+        if found.is_none() {
+            tracing::warn!("{path} in the archive is damaged");
+        }
+        Ok(found)
+    }
+
+    async fn is_deleted(&self, key: &Key) -> Result<bool> {
+        Ok(self.size(&folder_of(MANIFESTS, key).join(TOMBSTONE)).await?.is_some())
     }
 
     /// The frames of each of a take's objects.
@@ -114,42 +281,62 @@ impl Archive {
         Ok(self.paths(&folder_of(FRAMES, key)).await?.iter().filter_map(frames_of).collect())
     }
 
+    /// The frames of each object that should have some of `frames`.
+    async fn objects_with(&self, key: &Key, frames: &Range<Frame>) -> Result<Vec<Range<Frame>>> {
+        if frames.is_empty() {
+            return Ok(Vec::new());
+        }
+        let offset = frames.start.checked_sub(MAX_OBJECT_FRAMES).map(|it| path_of(key, &(it..it)));
+        let paths = self.paths_after(&folder_of(FRAMES, key), offset.as_ref()).await?;
+        let overlaps = |it: &Range<Frame>| it.start < frames.end && frames.start < it.end;
+        Ok(paths.iter().filter_map(frames_of).filter(overlaps).collect())
+    }
+
     /// Removes all of a take but its tombstone.
     async fn sweep(&self, key: &Key) -> Result<()> {
-        let mut paths = self.paths(&folder_of(FRAMES, key)).await?;
-        paths.extend(self.paths(&folder_of(MANIFESTS, key)).await?);
-        paths.retain(|path| path.filename() != Some(TOMBSTONE));
-        let mut removed = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
-        while let Some(outcome) = removed.next().await {
-            match outcome {
-                Ok(_) | Err(Error::NotFound { .. }) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(())
+        self.remove_all(folder_of(FRAMES, key)).await?;
+        self.remove_all(folder_of(MANIFESTS, key)).await
     }
 
-    /// Relays drop their replicas on the strength of this, so the store's word is checked.
-    async fn put(&self, path: &Path, payload: PutPayload) -> Result<()> {
-        let bytes = payload.content_length() as u64;
-        self.store.put(path, payload).await?;
-        match self.store.head(path).await?.size {
-            size if size == bytes => Ok(()),
-            size => Err(failure(format!("{path} has {size} of its {bytes} bytes"))),
+    /// Removes all under `prefix` but a tombstone.
+    async fn remove_all(&self, prefix: Path) -> Result<()> {
+        let mut paths = self.paths(&prefix).await?;
+        paths.retain(|path| !is_tombstone(path));
+        self.remove(&paths).await?;
+        let Some(folder) = &self.folder else { return Ok(()) };
+        let folder = folder.join(prefix.as_ref());
+        self.blocking(move || remove_unfinished(&folder)).await
+    }
+}
+
+/// Removes the files of uploads that were cut short, which a folder's listing hides.
+fn remove_unfinished(folder: &std::path::Path) -> io::Result<()> {
+    let unless_gone = |error: io::Error| match error.kind() {
+        io::ErrorKind::NotFound => Ok(()),
+        _ => Err(error),
+    };
+    let entries = match fs::read_dir(folder) {
+        Ok(entries) => entries,
+        Err(error) => return unless_gone(error),
+    };
+    for entry in entries {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.contains('#') && !name.starts_with(TOMBSTONE) {
+            fs::remove_file(entry.path()).or_else(unless_gone)?;
         }
     }
+    Ok(())
+}
 
-    async fn get(&self, path: &Path) -> Result<Option<Bytes>> {
-        match self.store.get(path).await {
-            Ok(object) => object.bytes().await.map(Some),
-            Err(Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(error),
-        }
-    }
+fn is_tombstone(path: &Path) -> bool {
+    path.filename() == Some(TOMBSTONE)
+}
 
-    async fn paths(&self, prefix: &Path) -> Result<Vec<Path>> {
-        self.store.list(Some(prefix)).map_ok(|object| object.location).try_collect().await
-    }
+/// What a manifest's name says: how far it had settled, and its checksum.
+fn name_of(path: &Path) -> Option<(Frame, u32)> {
+    let (settled, sum) = path.filename()?.strip_suffix(".json")?.split_once('-')?;
+    Some((settled.parse().ok()?, u32::from_str_radix(sum, 16).ok()?))
 }
 
 fn json_of(manifest: &Manifest) -> Vec<u8> {

@@ -1,18 +1,71 @@
 //! The archive in a folder.
 
+use std::time::Duration;
+
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{CameraId, Owner, RecordedFrame};
+use panorelay_proto::unit::{Track, Unit, UnitId};
+use panorelay_proto::units::Time;
+use panorelay_recorder::{ArchiveEvent, ArchiveRequest};
 use tempfile::TempDir;
 
 use super::*;
-use crate::recording::Record;
 use crate::recording::tests::{frame, key, manifest};
+use crate::recording::{Store, StoreConfig};
 
-async fn upload(archive: &Archive, frames: Range<Frame>) -> Archived {
-    let records = frames
-        .clone()
-        .map(|number| Bytes::from(Record::Frame(frame(number)).encode(0).to_vec()))
-        .collect();
-    let upload = Upload { key: key(), manifest: Some(manifest()), frames };
-    archive.upload(&upload, records).await.unwrap()
+async fn upload_as(
+    archive: &Archive,
+    manifest: Manifest,
+    frames: Range<Frame>,
+    make: impl Fn(Frame) -> RecordedFrame,
+) -> Result<Archived> {
+    let record = |number| Bytes::from(Record::Frame(make(number)).encode(0).to_vec());
+    let records = frames.clone().map(record).collect();
+    let upload = Upload { key: manifest.key(), manifest: Some(manifest.into()), frames };
+    archive.upload(&upload, records).await
+}
+
+pub(super) async fn upload(archive: &Archive, frames: Range<Frame>) -> Archived {
+    upload_as(archive, *manifest(), frames, frame).await.unwrap()
+}
+
+/// A frame that is one unit of zeros.
+fn filler(frame: Frame, bytes: usize) -> RecordedFrame {
+    let id = UnitId { track: Track(0), frame };
+    let unit = Unit::seal(key().take, id, None, Time(5), vec![0; bytes].into());
+    RecordedFrame { frame, units: [Arc::new(unit)].into() }
+}
+
+fn settled(frames: Frame) -> Manifest {
+    Manifest { saved: (0..frames).into(), settled: frames, ..*manifest() }
+}
+
+fn closed(frames: Frame) -> Manifest {
+    Manifest { ended: Some(frames), ..settled(frames) }
+}
+
+/// The archive in `store` under `site`, as a relay has it whose recordings are beside that.
+fn of_relay(site: &TempDir, relay: u32, trusts_folder: bool) -> Archive {
+    let recordings = site.path().join(relay.to_string());
+    fs::create_dir_all(&recordings).unwrap();
+    let user = ArchiveUser { relay: RelayId(relay), recordings: Some(recordings), trusts_folder };
+    Archive::open(site.path().join("store").to_str().unwrap()).unwrap().used_by(user).unwrap()
+}
+
+fn files(folder: &TempDir, kind: &str) -> Vec<std::path::PathBuf> {
+    let entries = fs::read_dir(folder.path().join(folder_of(kind, &key()).as_ref())).unwrap();
+    let mut files: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+/// A bucket that takes so long over each write, and over each read.
+fn slow_bucket(write: Duration, read: Duration) -> Archive {
+    let config =
+        ThrottleConfig { wait_put_per_call: write, wait_get_per_call: read, ..<_>::default() };
+    Archive::new(ThrottledStore::new(InMemory::new(), config), None)
 }
 
 fn open(folder: &TempDir) -> Archive {
@@ -27,7 +80,7 @@ async fn overlapping_uploads_make_one_recording_even_if_one_is_damaged() {
         assert_eq!(upload(&archive, frames.clone()).await.frames, frames.into());
     }
     std::fs::write(folder.path().join(path_of(&key(), &(0..2)).as_ref()), "torn").unwrap();
-    let listed = archive.list(Some(&key().call)).await.unwrap();
+    let listed = archive.list(Some(&key().call)).await.unwrap().manifests;
     assert_eq!(listed, [manifest().as_archived((0..9).chain(12..14).collect())]);
     let mut reader = ArchiveReader::new(archive, key());
     for number in 0..15 {
@@ -47,7 +100,7 @@ async fn an_upload_after_a_deletion_brings_nothing_back() {
 
     // This uploader died before it could look for the tombstone.
     archive.put(&path_of(&key(), &(9..12)), "frames".into()).await.unwrap();
-    let listed = archive.list(None).await.unwrap();
+    let listed = archive.list(None).await.unwrap().manifests;
     assert!(listed[0].deleted && listed[0].archived.frames.is_empty());
     assert_eq!(archive.paths(&Path::default()).await.unwrap().len(), 1);
 }
@@ -57,7 +110,218 @@ async fn listing_one_call_reads_nothing_of_another() {
     let folder = TempDir::new().unwrap();
     let archive = open(&folder);
     upload(&archive, 0..2).await;
-    archive.put(&Path::from("manifests/hall2/1/damaged.json"), "?".into()).await.unwrap();
-    assert_eq!(archive.list(Some(&key().call)).await.unwrap().len(), 1);
+    archive
+        .put(&Path::from("manifests/hall2/1/0000000000-00000000.json"), "?".into())
+        .await
+        .unwrap();
+    let listed = archive.list(Some(&key().call)).await.unwrap();
+    assert_eq!((listed.manifests.len(), listed.damaged.len()), (1, 0));
+    assert_eq!(archive.list(None).await.unwrap().damaged[0].to_string(), "hall2 take 1");
+}
+
+#[tokio::test]
+async fn every_relay_learns_on_whose_disk_a_folder_is() {
+    let site = TempDir::new().unwrap();
+    of_relay(&site, 0, false).survey().await.unwrap();
+    let other = of_relay(&site, 1, true);
+    let survey = other.survey().await.unwrap();
+    assert_eq!((survey.on_disk_of, survey.apart_from), ([RelayId(0)].into(), [RelayId(1)].into()));
+    of_relay(&site, 0, true).survey().await.unwrap();
+    assert!(other.survey().await.unwrap().on_disk_of.is_empty());
+}
+
+#[tokio::test]
+async fn nothing_is_stored_or_believed_beneath_a_mount_point() {
+    let site = TempDir::new().unwrap();
+    let (archive, store, away) =
+        (of_relay(&site, 0, true), site.path().join("store"), site.path().join("away"));
+    upload(&archive, 0..6).await;
+    fs::rename(&store, &away).unwrap();
+    fs::create_dir(&store).unwrap();
+    assert!(upload_as(&archive, *manifest(), 6..9, frame).await.is_err());
+    assert!(archive.erase(&Manifest { deleted: true, ..*manifest() }).await.is_err());
+    assert!(archive.check(&key(), 0).await.is_err() && archive.list(None).await.is_err());
+    assert!(archive.survey().await.is_err());
+
+    fs::remove_dir(&store).expect("it is still empty");
+    fs::rename(&away, &store).unwrap();
+    upload(&archive, 6..9).await;
+    assert_eq!(archive.check(&key(), 0).await.unwrap(), (0..9).into());
+}
+
+#[test]
+fn a_relay_that_has_dropped_frames_for_one_archive_accepts_no_other() {
+    let (site, threads) = (TempDir::new().unwrap(), Threads::start().unwrap());
+    let (archive, store) = (of_relay(&site, 0, true), site.path().join("store"));
+    threads.block_on(upload(&archive, 0..6));
+    threads.block_on(archive.check(&key(), 0)).unwrap();
+    fs::rename(&store, site.path().join("away")).unwrap();
+    let restarted = of_relay(&site, 0, true);
+    assert!(matches!(restarted.probe(), Err(ArchiveError::Unreachable(_))));
+    assert!(restarted.ensure_same().is_err());
+    of_relay(&site, 1, true).probe().unwrap();
+    assert!(matches!(restarted.probe(), Err(ArchiveError::Unusable(_))));
+
+    fs::copy(site.path().join("away/identity"), store.join("identity")).unwrap();
+    restarted.probe().unwrap();
+    assert!(threads.block_on(restarted.check(&key(), 0)).unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn no_frame_is_replaced_whatever_the_bounds_and_no_other_camera_adds_any() {
+    let folder = TempDir::new().unwrap();
+    let archive = open(&folder);
+    upload(&archive, 5000..5006).await;
+    let stored = || [FRAMES, MANIFESTS].map(|kind| files(&folder, kind)).concat();
+    let contents = || stored().iter().map(|it| fs::read(it).unwrap()).collect::<Vec<_>>();
+    let before = contents();
+    for frames in [5000..5006, 4990..5001, 5005..5010, 5002..5003] {
+        let refused = upload_as(&archive, closed(5010), frames, |it| filler(it, 9)).await;
+        assert!(refused.unwrap_err().to_string().contains("has another frame"));
+    }
+    let rival = Manifest { owner: Owner::camera(CameraId::of(None, "rival")), ..closed(5010) };
+    assert!(upload_as(&archive, rival, 5006..5010, frame).await.is_err());
+    assert_eq!(contents(), before);
+}
+
+#[tokio::test]
+async fn the_frames_of_a_damaged_object_are_stored_beside_it() {
+    let folder = TempDir::new().unwrap();
+    let archive = open(&folder);
+    upload(&archive, 0..6).await;
+    fs::write(&files(&folder, FRAMES)[0], "torn").unwrap();
+    assert_eq!(upload(&archive, 0..6).await.frames, (0..5).into());
+    assert_eq!(upload(&archive, 5..6).await.frames, (5..6).into());
+    let mut reader = ArchiveReader::new(archive, key());
+    for number in 0..6 {
+        assert_eq!(reader.read(number).await, Some(frame(number)));
+    }
+}
+
+#[tokio::test]
+async fn objects_past_a_takes_end_reopen_it_unless_its_manifest_knows_of_them() {
+    let folder = TempDir::new().unwrap();
+    let archive = open(&folder);
+    let is_closed = async || archive.list(None).await.unwrap().manifests[0].is_closed();
+    let mut manifest = closed(6);
+    manifest.archived.frames = (6..8).into();
+    upload_as(&archive, manifest.clone(), 0..8, frame).await.unwrap();
+    assert!(is_closed().await);
+    upload_as(&archive, manifest, 8..12, frame).await.unwrap();
+    assert!(!is_closed().await);
+}
+
+#[tokio::test]
+async fn a_damaged_or_stray_file_among_the_manifests_spoils_no_other() {
+    let folder = TempDir::new().unwrap();
+    let archive = open(&folder);
+    upload_as(&archive, settled(3), 0..3, frame).await.unwrap();
+    upload_as(&archive, closed(6), 3..6, frame).await.unwrap();
+    let [opening, closing] = &files(&folder, MANIFESTS)[..] else { panic!("not two manifests") };
+    fs::write(opening.with_file_name(".DS_Store"), "?").unwrap();
+    fs::write(opening, json_of(&settled(9))).unwrap();
+    let listed = archive.list(None).await.unwrap();
+    assert_eq!(listed.manifests, [closed(6).as_archived((0..6).into())]);
+    assert!(listed.damaged.is_empty());
+
+    fs::write(closing, "{").unwrap();
+    let listed = archive.list(None).await.unwrap();
+    assert!(listed.manifests.is_empty() && listed.damaged == [key()]);
+}
+
+#[tokio::test]
+async fn a_deletion_removes_uploads_that_were_cut_short() {
+    let folder = TempDir::new().unwrap();
+    let archive = open(&folder);
+    upload(&archive, 0..6).await;
+    let unfinished = folder.path().join(format!("{}#1", path_of(&key(), &(6..9))));
+    fs::write(&unfinished, "frames").unwrap();
+    archive.erase(&Manifest { deleted: true, ..*manifest() }).await.unwrap();
+    assert!(files(&folder, FRAMES).is_empty());
+    fs::write(&unfinished, "frames").unwrap();
+    archive.list(None).await.unwrap();
+    assert!(files(&folder, FRAMES).is_empty());
+}
+
+#[tokio::test]
+async fn retries_of_a_takes_first_upload_store_one_manifest() {
+    let folder = TempDir::new().unwrap();
+    let archive = open(&folder);
+    for frames in 6..12 {
+        archive.keep(&settled(frames)).await.unwrap();
+    }
+    assert_eq!(files(&folder, MANIFESTS).len(), 1);
+    archive.keep(&Manifest { ended: Some(11), ..settled(12) }).await.unwrap();
+    assert_eq!(files(&folder, MANIFESTS).len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_request_to_a_store_that_hangs_ends() {
+    let forever = Duration::from_secs(1 << 20);
+    let (archive, began) = (slow_bucket(forever, forever), tokio::time::Instant::now());
+    assert!(upload_as(&archive, *manifest(), 0..6, frame).await.is_err());
+    assert!(archive.erase(&Manifest { deleted: true, ..*manifest() }).await.is_err());
+    assert!(archive.get(&path_of(&key(), &(0..6))).await.is_err());
+    assert!(began.elapsed() < Duration::from_secs(100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hung_folder_is_given_only_so_many_calls() {
+    let folder = TempDir::new().unwrap();
+    let (archive, begun) = (open(&folder), Arc::new(AtomicU32::new(0)));
+    for _ in 0..2 * requests::MAX_FOLDER_CALLS {
+        let begun = begun.clone();
+        let hang = async move {
+            begun.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            std::future::pending::<Result<()>>().await
+        };
+        assert!(archive.promptly(hang).await.is_err());
+    }
+    let begun = begun.load(std::sync::atomic::Ordering::Relaxed);
+    assert_eq!(begun as usize, requests::MAX_FOLDER_CALLS);
     assert!(archive.list(None).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_object_is_given_as_long_as_it_needs() {
+    let (path, object) = (path_of(&key(), &(0..6)), Bytes::from(vec![0; 2_400_000]));
+    let archive = slow_bucket(Duration::from_secs(80), Duration::ZERO);
+    archive.put(&path, object.clone().into()).await.unwrap();
+    let archive = slow_bucket(Duration::from_secs(300), Duration::ZERO);
+    for is_enough in [false, false, true] {
+        assert_eq!(archive.put(&path, object.clone().into()).await.is_ok(), is_enough);
+    }
+}
+
+#[test]
+fn an_upload_ends_with_the_frame_that_fills_an_object() {
+    let (site, (tell, events)) = (TempDir::new().unwrap(), std::sync::mpsc::channel());
+    let config =
+        StoreConfig { directory: site.path().join("0"), limit_bytes: None, sync_log: None };
+    let mut store = Store::open(&config).unwrap();
+    store.write_manifest(manifest());
+    (0..20).for_each(|number| store.write(&key(), filler(number, 2 << 20)).unwrap());
+    store.sync().unwrap();
+    let tell = move |event| drop(tell.send(event));
+    let service = ArchiveService::start(open(&site), Some(store.index()), tell).unwrap();
+    service.ask(ArchiveRequest::Upload(Upload { key: key(), manifest: None, frames: 0..20 }));
+    let ArchiveEvent::Stored(_, stored) = events.recv().unwrap() else { panic!("not stored") };
+    assert_eq!(stored.unwrap().frames, (0..16).into());
+}
+
+#[test]
+fn reads_of_more_takes_than_there_are_readers_wait_their_turn() {
+    let (archive, threads) = (Archive::new(InMemory::new(), None), Threads::start().unwrap());
+    let (tell, events) = std::sync::mpsc::channel();
+    let service =
+        ArchiveService::start(archive.clone(), None, move |it| drop(tell.send(it))).unwrap();
+    for take in 0..100 {
+        let mut manifest = *manifest();
+        manifest.take.id = TakeId(take);
+        threads.block_on(upload_as(&archive, manifest.clone(), 0..1, frame)).unwrap();
+        service.ask(ArchiveRequest::Read(manifest.key(), 0));
+    }
+    assert!(
+        events.iter().take(100).all(|event| matches!(event, ArchiveEvent::Read(_, 0, Some(_))))
+    );
 }

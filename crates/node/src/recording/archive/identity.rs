@@ -1,0 +1,209 @@
+//! Which archive it is, and which relays share it.
+//!
+//! A name does not say: a share that is not mounted is an empty folder, which takes every write. So
+//! the first relay gives the archive a random identity, which each reads around all that it does
+//! there. Each also signs in, and says whether the archive would be lost with it.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use object_store::path::Path;
+use object_store::{Error, Result};
+use panorelay_proto::member::RelayId;
+use panorelay_recorder::Survey;
+
+use super::Archive;
+
+const IDENTITY: &str = "identity";
+const RELAYS: &str = "relays";
+const APART: &str = "apart";
+const OWN_DISK: &str = "own-disk";
+/// Among a relay's recordings: the identity of the archive that it has dropped frames for.
+const PIN: &str = "archive-identity";
+/// Btrfs, ZFS and overlays are on the machine's own disks, though they name no block device.
+const LOCAL_FILE_SYSTEMS: [i128; 3] = [0x9123_683e, 0x2fc1_2fc1, 0x794c_7630];
+
+/// The relay that uses an archive.
+#[derive(Clone, Debug)]
+pub struct ArchiveUser {
+    /// Its number.
+    pub relay: RelayId,
+    /// The folder of its recordings, if it has one.
+    pub recordings: Option<PathBuf>,
+    /// Whether it was told to rely on a folder, wherever that is.
+    pub trusts_folder: bool,
+}
+
+/// A relay, and what it knows of its archive.
+#[derive(Debug)]
+pub(super) struct Binding {
+    user: ArchiveUser,
+    known: Mutex<Known>,
+}
+
+#[derive(Clone, Debug)]
+struct Known {
+    identity: Option<String>,
+    /// Whether frames have been dropped for it, so that no other will do.
+    is_pinned: bool,
+}
+
+/// The archive is not the one that a relay knows.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Mismatch {
+    #[error("it has no identity, and so is not the archive that was there: is it mounted?{0}")]
+    Missing(String),
+    #[error("it has another identity than the archive that was there.{0}")]
+    Other(String),
+}
+
+impl Mismatch {
+    pub fn behind(error: &Error) -> Option<&Self> {
+        std::error::Error::source(error)?.downcast_ref()
+    }
+}
+
+impl Binding {
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn pin_file(&self) -> Option<PathBuf> {
+        self.user.recordings.as_ref().map(|folder| folder.join(PIN))
+    }
+
+    fn expect(&self, found: Option<&str>) -> Result<()> {
+        let Known { identity, is_pinned } = self.known().clone();
+        if found.is_some() && found == identity.as_deref() {
+            return Ok(());
+        }
+        let advice = self.pin_file().filter(|_| is_pinned).map(|file| {
+            format!(
+                " Recordings were moved to that one: go back to it, or copy all of it here. To give \
+                 them up, remove {} and the same file of every other relay",
+                file.display()
+            )
+        });
+        let mismatch = if found.is_some() { Mismatch::Other } else { Mismatch::Missing };
+        Err(Error::Generic {
+            store: "archive",
+            source: mismatch(advice.unwrap_or_default()).into(),
+        })
+    }
+}
+
+impl Archive {
+    /// The same archive as one relay uses it, which from now on notices if it is not the same.
+    pub fn used_by(self, user: ArchiveUser) -> io::Result<Self> {
+        let identity = match user.recordings.as_ref().map(|it| fs::read_to_string(it.join(PIN))) {
+            Some(Err(error)) if error.kind() == io::ErrorKind::NotFound => None,
+            pinned => pinned.transpose()?.map(|text| text.trim().to_owned()),
+        };
+        let known = Mutex::new(Known { is_pinned: identity.is_some(), identity });
+        Ok(Self { binding: Some(Arc::new(Binding { user, known })), ..self })
+    }
+
+    /// Whether its relay has dropped frames for it, or for another.
+    pub(super) fn is_pinned(&self) -> bool {
+        self.binding.as_ref().is_some_and(|binding| binding.known().is_pinned)
+    }
+
+    async fn read_identity(&self) -> Result<Option<String>> {
+        let bytes = self.get(&IDENTITY.into()).await?;
+        Ok(bytes.map(|bytes| String::from_utf8_lossy(&bytes).trim().to_owned()))
+    }
+
+    /// Fails unless it is the archive that its relay knows.
+    pub(super) async fn identify(&self) -> Result<()> {
+        let Some(binding) = &self.binding else { return Ok(()) };
+        let is_new = binding.known().identity.is_none();
+        if is_new {
+            return self.survey().await.map(drop);
+        }
+        binding.expect(self.read_identity().await?.as_deref())
+    }
+
+    /// Writes the identity again, lest a bucket's lifecycle rule remove it for its age.
+    pub(super) async fn renew_identity(&self) -> Result<()> {
+        match self.read_identity().await? {
+            Some(identity) if self.folder.is_none() => {
+                self.put(&IDENTITY.into(), (identity + "\n").into()).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Has the relay remember for good which archive it is about to drop frames for.
+    pub(super) async fn pin(&self) {
+        let Some(binding) = self.binding.clone().filter(|it| !it.known().is_pinned) else { return };
+        let write = move || -> io::Result<()> {
+            let mut known = binding.known();
+            if let Some((path, identity)) = binding.pin_file().zip(known.identity.as_ref()) {
+                let fresh = path.with_extension("new");
+                let mut file = File::create(&fresh)?;
+                writeln!(file, "{identity}")?;
+                file.sync_all()?;
+                fs::rename(fresh, &path)?;
+                File::open(path.parent().expect("it is in a folder"))?.sync_all()?;
+                known.is_pinned = true;
+            }
+            Ok(())
+        };
+        // Dropping frames is what frees a full disk, so it does not wait for this to work.
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(write).await {
+            tracing::warn!("cannot note the archive's identity: {error}");
+        }
+    }
+
+    /// Identifies the archive, signs in if need be, and sees who else has.
+    pub(super) async fn survey(&self) -> Result<Survey> {
+        let Some(binding) = &self.binding else { return Ok(Survey::default()) };
+        let mut found = self.read_identity().await?;
+        if found.is_none() && binding.known().identity.is_none() {
+            let identity = format!("{:032x}\n", fastrand::u128(..));
+            self.create(&IDENTITY.into(), identity.into()).await?;
+            found = self.read_identity().await?;
+        }
+        if let (Some(_), known @ Known { is_pinned: false, .. }) = (&found, &mut *binding.known()) {
+            known.identity = found.clone();
+        }
+        binding.expect(found.as_deref())?;
+
+        let ArchiveUser { relay, recordings, trusts_folder } = binding.user.clone();
+        let is_own = match self.folder.clone().filter(|_| !trusts_folder) {
+            Some(folder) => self.blocking(move || is_on_own_disk(&folder, recordings)).await?,
+            None => false,
+        };
+        let mark = |word| Path::from_iter([RELAYS, &format!("{relay}.{word}")]);
+        let (mine, stale) = if is_own { (OWN_DISK, APART) } else { (APART, OWN_DISK) };
+        let (mine, stale, mut marks) = (mark(mine), mark(stale), self.paths(&RELAYS.into()).await?);
+        if !marks.contains(&mine) {
+            self.put(&mine, "".into()).await?;
+            marks.push(mine);
+        }
+        if marks.contains(&stale) {
+            self.remove(std::slice::from_ref(&stale)).await?;
+            marks.retain(|mark| *mark != stale);
+        }
+        let signed = |word| {
+            let relay = |mark: &Path| {
+                let (relay, said) = mark.filename()?.split_once('.')?;
+                relay.parse().ok().filter(|_| said == word).map(RelayId)
+            };
+            marks.iter().filter_map(relay).collect()
+        };
+        let is_vouched_for = self.folder.is_none() || trusts_folder;
+        Ok(Survey { apart_from: signed(APART), on_disk_of: signed(OWN_DISK), is_vouched_for })
+    }
+}
+
+/// Whether a folder is with a relay's recordings, or on any other disk of its machine.
+fn is_on_own_disk(folder: &std::path::Path, recordings: Option<PathBuf>) -> io::Result<bool> {
+    let device = folder.metadata()?.dev();
+    Ok(rustix::fs::major(device as _) != 0
+        || LOCAL_FILE_SYSTEMS.contains(&rustix::fs::statfs(folder)?.f_type.into())
+        || recordings.map(|it| it.metadata()).transpose()?.is_some_and(|it| it.dev() == device))
+}

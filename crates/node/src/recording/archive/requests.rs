@@ -1,0 +1,205 @@
+//! Single requests to the store, each with a deadline: a hung mount or server must not hang a relay.
+
+use std::io::{self, ErrorKind};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{Error, ObjectStoreExt, PutMode, PutPayload, Result};
+
+use super::{Archive, failure};
+
+/// How long a folder may take over a request that moves little data, and how long a bucket.
+const FOLDER_TIMEOUT: Duration = Duration::from_secs(10);
+const BUCKET_TIMEOUT: Duration = Duration::from_secs(30);
+/// An object is first given the time that it takes at this rate. Its progress cannot be seen.
+const SLOW_BYTES_PER_S: u64 = 32_000;
+/// That time doubles whenever it was not enough, up to so many times.
+const MAX_DOUBLINGS: u32 = 5;
+/// A folder is expected to be read at least this fast.
+const FOLDER_BYTES_PER_S: u64 = 1 << 20;
+/// A call into a hung folder keeps its thread. With so many under way, no more is begun.
+pub(super) const MAX_FOLDER_CALLS: usize = 128;
+/// A write counts as so many calls, since it keeps its object in memory too.
+const CALLS_PER_WRITE: u32 = 4;
+/// How many names must be listed, or removed, within one timeout.
+const BATCH: usize = 1000;
+
+impl Archive {
+    fn timeout(&self) -> Duration {
+        if self.folder.is_some() { FOLDER_TIMEOUT } else { BUCKET_TIMEOUT }
+    }
+
+    /// The outcome of some work in the store, if it ends in time.
+    async fn until<T: Send + 'static>(
+        &self,
+        (timeout, calls): (Duration, u32),
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Option<Result<T>> {
+        let counted = async {
+            if self.folder.is_none() {
+                return work.await;
+            }
+            let permit = self.calls.clone().acquire_many_owned(calls).await;
+            tokio::spawn(async move { (work.await, permit).0 }).await?
+        };
+        tokio::time::timeout(timeout, counted).await.ok()
+    }
+
+    /// The outcome of a request that moves little data.
+    pub(super) async fn promptly<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        self.until((self.timeout(), 1), work).await.unwrap_or_else(|| Err(no_answer()))
+    }
+
+    /// Does something in the file system that the store has no request for.
+    pub(super) async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let blame = |error: io::Error| Error::Generic { store: "archive", source: error.into() };
+        self.promptly(async move { tokio::task::spawn_blocking(work).await?.map_err(blame) }).await
+    }
+
+    /// Writes an object, in place of any of that name.
+    pub(super) async fn put(&self, path: &Path, payload: PutPayload) -> Result<()> {
+        self.write(path, payload, PutMode::Overwrite).await
+    }
+
+    /// Writes an object unless there is one of that name. Returns whether it did.
+    pub(super) async fn create(&self, path: &Path, payload: PutPayload) -> Result<bool> {
+        match self.write(path, payload.clone(), PutMode::Create).await {
+            Ok(()) => Ok(true),
+            Err(Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) if !is_unconditional(&error) => Err(error),
+            Err(_) if self.size(path).await?.is_some() => Ok(false),
+            Err(_) => self.put(path, payload).await.map(|()| true),
+        }
+    }
+
+    /// Relays drop their replicas on the strength of this, so the store's word is checked.
+    async fn write(&self, path: &Path, payload: PutPayload, mode: PutMode) -> Result<()> {
+        let (store, name, bytes) =
+            (self.store.clone(), path.clone(), payload.content_length() as u64);
+        let (doublings, began) = (self.doublings.load(Relaxed), tokio::time::Instant::now());
+        let transfer = Duration::from_secs(bytes / SLOW_BYTES_PER_S);
+        let timeout = BUCKET_TIMEOUT + transfer * (1 << doublings);
+        let work = async move { store.put_opts(&name, payload, mode.into()).await };
+        let outcome = self.until((timeout, CALLS_PER_WRITE), work).await;
+        match outcome {
+            None => self.doublings.store((doublings + 1).min(MAX_DOUBLINGS), Relaxed),
+            Some(Ok(_)) if began.elapsed() < transfer / 2 => self.doublings.store(0, Relaxed),
+            Some(_) => {}
+        }
+        outcome.ok_or_else(no_answer)??;
+        match self.size(path).await?.unwrap_or(0) {
+            size if size == bytes => Ok(()),
+            size => Err(failure(format!("{path} has {size} of its {bytes} bytes"))),
+        }
+    }
+
+    pub(super) async fn size(&self, path: &Path) -> Result<Option<u64>> {
+        let (store, path) = (self.store.clone(), path.clone());
+        if_found(self.promptly(async move { Ok(store.head(&path).await?.size) }).await)
+    }
+
+    /// Reads an object, for as long as its bytes keep coming.
+    pub(super) async fn get(&self, path: &Path) -> Result<Option<Bytes>> {
+        let (store, path) = (self.store.clone(), path.clone());
+        let Some(object) = if_found(self.promptly(async move { store.get(&path).await }).await)?
+        else {
+            return Ok(None);
+        };
+        if self.folder.is_some() {
+            let timeout =
+                FOLDER_TIMEOUT + Duration::from_secs(object.meta.size / FOLDER_BYTES_PER_S);
+            return self.until((timeout, 1), object.bytes()).await.ok_or_else(no_answer)?.map(Some);
+        }
+        let (mut chunks, mut bytes) = (object.into_stream(), Vec::new());
+        loop {
+            let chunk = tokio::time::timeout(BUCKET_TIMEOUT, chunks.try_next()).await;
+            match chunk.map_err(|_| no_answer())?? {
+                Some(chunk) => bytes.extend_from_slice(&chunk),
+                None => return Ok(Some(bytes.into())),
+            }
+        }
+    }
+
+    pub(super) async fn paths(&self, prefix: &Path) -> Result<Vec<Path>> {
+        self.paths_after(prefix, None).await
+    }
+
+    /// The objects under `prefix` whose names sort after `offset`.
+    pub(super) async fn paths_after(
+        &self,
+        prefix: &Path,
+        offset: Option<&Path>,
+    ) -> Result<Vec<Path>> {
+        let objects = match offset {
+            Some(offset) => self.store.list_with_offset(Some(prefix), offset),
+            None => self.store.list(Some(prefix)),
+        };
+        let (mut rest, mut paths) = (objects.map_ok(|object| object.location), Vec::new());
+        loop {
+            let next = async move {
+                let batch: Vec<_> = rest.by_ref().take(BATCH).try_collect().await?;
+                Ok((batch, rest))
+            };
+            let batch;
+            (batch, rest) = self.promptly(next).await?;
+            let is_last = batch.len() < BATCH;
+            paths.extend(batch);
+            if is_last {
+                return Ok(paths);
+            }
+        }
+    }
+
+    /// Removes those of these objects that exist.
+    pub(super) async fn remove(&self, paths: &[Path]) -> Result<()> {
+        for batch in paths.chunks(BATCH) {
+            let mut removed =
+                self.store.delete_stream(stream::iter(batch.to_vec()).map(Ok).boxed());
+            let all = async move {
+                while let Some(outcome) = removed.next().await {
+                    if_found(outcome)?;
+                }
+                Ok(())
+            };
+            self.promptly(all).await?;
+        }
+        Ok(())
+    }
+}
+
+fn no_answer() -> Error {
+    failure("it did not answer".into())
+}
+
+fn if_found<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(Error::NotFound { .. }) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// The file system's error behind one of the store's.
+fn io_kind(error: &Error) -> Option<ErrorKind> {
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
+    causes.filter_map(|cause| cause.downcast_ref::<io::Error>()).map(io::Error::kind).next()
+}
+
+pub(super) fn is_full(error: &Error) -> bool {
+    matches!(io_kind(error), Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+}
+
+/// Whether the store cannot write on a condition: an old S3 server, or a disk without hard links.
+fn is_unconditional(error: &Error) -> bool {
+    matches!(error, Error::NotImplemented { .. })
+        || matches!(io_kind(error), Some(ErrorKind::Unsupported | ErrorKind::PermissionDenied))
+        || error.to_string().contains("501 Not Implemented")
+}

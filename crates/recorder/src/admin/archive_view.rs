@@ -1,0 +1,105 @@
+//! What the archive itself shows of recordings, held against what relays believe of it.
+
+use std::collections::BTreeMap;
+
+use panorelay_proto::machine::Net;
+use panorelay_proto::recording::{ArchiveAnswer, ArchiveReport, FrameSet, Key, RecorderMessage};
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Time;
+
+use super::AdminClient;
+use crate::listing::Found;
+use crate::{Listing, Task};
+
+/// The archive's part of one client's listing.
+#[derive(Debug, Default)]
+pub(super) struct ArchiveView {
+    /// The frames of each take that it has, once a relay has said.
+    shown: Option<BTreeMap<Key, FrameSet>>,
+    is_mirror: bool,
+    damaged: Vec<Key>,
+    /// What relays had said is archived, and the first listing lacked.
+    doubted: BTreeMap<Key, FrameSet>,
+    has_looked_again: bool,
+}
+
+impl ArchiveView {
+    /// Takes in a listing of the archive, before `found` is merged with what relays know.
+    pub fn take_in(&mut self, report: ArchiveReport, found: &mut [Found], listing: &mut Listing) {
+        let mut shown = BTreeMap::new();
+        for Found { manifest, .. } in found.iter_mut().filter(|found| found.in_archive) {
+            shown.insert(manifest.key(), manifest.archived.frames.clone());
+            if report.is_mirror {
+                manifest.archived.frames = FrameSet::default();
+            }
+        }
+        for (key, doubted) in std::mem::take(&mut self.doubted) {
+            if let Some(copies) = listing.takes.get_mut(&key) {
+                copies.not_in_archive = doubted.without(shown.get(&key).unwrap_or(&<_>::default()));
+            }
+        }
+        (self.shown, self.is_mirror, self.damaged) =
+            (Some(shown), report.is_mirror, report.damaged);
+    }
+
+    /// Whether to list the archive once more, now that the relays have answered. Frames that it
+    /// lacked may have been uploaded meanwhile, and only a later listing can contradict a relay.
+    fn must_look_again(&mut self, listing: &Listing) -> bool {
+        let Some(shown) = self.shown.as_ref().filter(|_| !self.has_looked_again) else {
+            return false;
+        };
+        self.has_looked_again = true;
+        for (key, copies) in listing.takes.iter().filter(|(key, _)| !self.damaged.contains(key)) {
+            let claimed = &copies.manifest.archived.frames;
+            let doubted = claimed.without(shown.get(key).unwrap_or(&FrameSet::default()));
+            if !doubted.is_empty() && !copies.manifest.deleted {
+                self.doubted.insert(key.clone(), doubted);
+            }
+        }
+        !self.doubted.is_empty()
+    }
+
+    /// Completes a listing of the `wanted` take, or of all.
+    pub fn conclude(&self, wanted: Option<TakeId>, listing: &mut Listing) {
+        for (key, frames) in self.shown.iter().flatten().filter(|_| self.is_mirror) {
+            if let Some(copies) = listing.takes.get_mut(key) {
+                copies.mirrored = frames.clone();
+            }
+        }
+        let is_hidden = |key: &&Key| {
+            wanted.is_none_or(|take| take == key.take) && !listing.takes.contains_key(key)
+        };
+        listing.damaged = self.damaged.iter().filter(is_hidden).cloned().collect();
+    }
+
+    /// Whether relays do not rely on it, and so each erases its own view of it in its own time.
+    pub fn is_mirror(&self) -> bool {
+        self.is_mirror
+    }
+
+    /// Whether relays have moved frames of a take to an archive, and this one has never had it.
+    pub fn is_elsewhere(&self, key: &Key, listing: &Listing) -> bool {
+        self.shown.as_ref().is_some_and(|shown| !shown.contains_key(key))
+            && listing.takes.get(key).is_some_and(|copies| !copies.not_in_archive.is_empty())
+    }
+}
+
+impl AdminClient {
+    /// Has the archive listed once more if it seems to lack something. Reads find that out anyway.
+    pub(super) fn lists_archive_again(&mut self, now: Time, net: &mut dyn Net) -> bool {
+        if matches!(self.request.task, Task::List | Task::Delete)
+            && let Some(entry) = self.connections.last_mut()
+            && let Some((conn, relay)) = entry.conn.zip(entry.relay)
+            && self.archive.must_look_again(&self.listing)
+        {
+            (entry.relay, entry.heard) = (None, now);
+            self.listing.answered.remove(&relay);
+            self.listing.silent.insert(relay);
+            self.listing.archive = ArchiveAnswer::Silent;
+            let call = self.request.call.clone();
+            RecorderMessage::List { call, members: true }.send(conn, net);
+            return true;
+        }
+        false
+    }
+}

@@ -1,0 +1,102 @@
+//! Whether the archive can stand in for a relay's replicas.
+//!
+//! No relay can tell that alone: a folder may be private to it, or lie on another relay's disk. So
+//! each signs in at the archive, and says whether it would take the archive with it.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::units::Time;
+
+use crate::params::params;
+use crate::{ArchiveMode, Survey};
+
+/// What a relay has found out about its archive.
+#[derive(Debug, Default)]
+pub(super) struct Reliance {
+    survey: Option<Survey>,
+    /// Why the latest survey failed.
+    error: Option<String>,
+    doubt: Option<Doubt>,
+    /// When the recorder first looked at its archive.
+    started: Option<Time>,
+}
+
+impl Reliance {
+    pub fn on_surveyed(&mut self, survey: Result<Survey, String>) {
+        self.error = survey.as_ref().err().cloned();
+        self.survey = survey.ok().or(self.survey.take());
+    }
+
+    /// How far to rely on the archive, if it has ever been surveyed.
+    pub fn reconsider(&mut self, me: RelayId, members: &[Member]) -> Option<ArchiveMode> {
+        self.doubt = Doubt::of(self.survey.as_ref()?, me, members);
+        Some(if self.doubt.is_some() { ArchiveMode::Mirror } else { ArchiveMode::Durable })
+    }
+
+    /// Whether the relay has only just started, so that the others may be about to sign in.
+    pub fn is_settling(&mut self, now: Time) -> bool {
+        self.started.get_or_insert(now);
+        self.is_new(now) && !matches!(self.doubt, Some(Doubt::OnDiskOf(_)))
+    }
+
+    /// Why the relay keeps its replicas of archived frames, if it does.
+    pub fn doubt(&self, now: Time) -> Option<String> {
+        match self.doubt.as_ref()? {
+            Doubt::Unsigned(relays) if relays.is_empty() || self.is_new(now) => None,
+            doubt => Some(doubt.to_string()),
+        }
+    }
+
+    /// What an operator has to mend. A folder on a relay's disk may be what was wanted.
+    pub fn trouble(&self, now: Time) -> Option<String> {
+        let is_mistake = matches!(self.doubt, Some(Doubt::Unsigned(_)));
+        self.error.clone().or_else(|| self.doubt(now).filter(|_| is_mistake))
+    }
+
+    fn is_new(&self, now: Time) -> bool {
+        self.started.is_none_or(|started| now - started < params().archive_takeover)
+    }
+}
+
+/// Why a relay keeps its replicas of what the archive has.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Doubt {
+    /// The archive would be lost with these relays.
+    OnDiskOf(BTreeSet<RelayId>),
+    /// These members have not signed in, so the archive may be this relay's alone, or on their disks.
+    Unsigned(BTreeSet<RelayId>),
+}
+
+impl Doubt {
+    /// None if the archive outlives any one relay.
+    fn of(survey: &Survey, me: RelayId, members: &[Member]) -> Option<Self> {
+        // A relay that has left the member list may still be where the folder is.
+        if !survey.on_disk_of.is_empty() {
+            return Some(Self::OnDiskOf(survey.on_disk_of.clone()));
+        }
+        let others = || members.iter().map(|member| member.id).filter(|&relay| relay != me);
+        let unsigned: BTreeSet<_> = others().filter(|it| !survey.apart_from.contains(it)).collect();
+        let is_shared = match survey.is_vouched_for {
+            true => survey.apart_from.iter().any(|&relay| relay != me),
+            false => unsigned.is_empty() && others().next().is_some(),
+        };
+        (!is_shared).then_some(Self::Unsigned(unsigned))
+    }
+}
+
+impl fmt::Display for Doubt {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Self::OnDiskOf(relays) | Self::Unsigned(relays)) = self;
+        let relays = relays.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+        match self {
+            Self::OnDiskOf(_) => write!(out, "the archive is on the own disk of relay {relays}"),
+            Self::Unsigned(_) => write!(
+                out,
+                "relay {relays} has not signed in at this relay's archive: is it the same for all, \
+                 and mounted?"
+            ),
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! A relay drops a frame only if its own archive has it, and would outlive any one relay.
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{FrameSet, Manifest};
+use panorelay_recorder::{
+    Account, AdminError, Finding, MemoryArchive, RecorderStatus, Survey, Task, read_archive_alone,
+};
+
+use crate::site::{FPS, Site, take};
+
+/// A folder at which these relays have signed in.
+fn folder(apart_from: &[u32], on_disk_of: &[u32]) -> Survey {
+    let relays = |ids: &[u32]| ids.iter().copied().map(RelayId).collect();
+    Survey { apart_from: relays(apart_from), on_disk_of: relays(on_disk_of), is_vouched_for: false }
+}
+
+/// Records a take, gives the archive time, and returns the frames.
+fn record(site: &mut Site) -> FrameSet {
+    site.run(10.0);
+    site.finish();
+    site.run(30.0);
+    (0..site.frames).into()
+}
+
+fn status(site: &Site, relay: usize) -> RecorderStatus {
+    site.relays[relay].recorder.as_ref().unwrap().status()
+}
+
+fn listed(site: &mut Site) -> Account {
+    let findings = site.operate(Task::List, "").unwrap();
+    let [Finding::Listed(listing)] = &findings[..] else { panic!("{findings:?}") };
+    listing.expected(&listing.takes[&site.key])
+}
+
+#[test]
+fn relays_whose_folders_are_not_shared_keep_their_replicas_and_say_so() {
+    let mut site = Site::with_archive(3);
+    for relay in 0..3 {
+        site.relays[relay].own_archive = Some(MemoryArchive::default());
+        site.survey(relay, folder(&[relay as u32], &[]));
+    }
+    let frames = record(&mut site);
+    for relay in 0..3 {
+        assert_eq!(site.on_disk(relay), frames);
+        assert!(status(&site, relay).archive_trouble.unwrap().contains("has not signed in"));
+    }
+    site.wipe(1);
+    assert_eq!(site.verify().present, frames);
+}
+
+#[test]
+fn a_relay_does_not_drop_on_the_word_of_one_with_a_copy_of_its_archive() {
+    let mut site = Site::with_archive(3);
+    site.relays[1].own_archive = Some(MemoryArchive::default());
+    let frames = record(&mut site);
+    assert_eq!(site.relays[1].own_archive.as_ref().unwrap().frames(&site.key), frames);
+    assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
+    site.wipe(1);
+    let account = site.verify();
+    assert!(account.is_whole() && account.present == frames);
+}
+
+#[test]
+fn a_folder_on_one_relays_disk_is_no_replica_for_any() {
+    let mut site = Site::with_archive(3);
+    (0..3).for_each(|relay| site.survey(relay, folder(&[1, 2], &[0])));
+    let frames = record(&mut site);
+    assert_eq!(site.archive.frames(&site.key), frames);
+    assert!((0..3).all(|relay| site.on_disk(relay) == frames));
+    assert!(status(&site, 2).archive_doubt.unwrap().contains("own disk of relay 0"));
+
+    site.kill(1);
+    site.kill(2);
+    assert_eq!(listed(&mut site).single, frames);
+    assert_eq!(site.verify().single, frames);
+}
+
+#[test]
+fn a_folder_is_relied_on_once_every_member_has_signed_in() {
+    let mut site = Site::with_archive(3);
+    (0..3).for_each(|relay| site.survey(relay, folder(&[0, 1], &[])));
+    let frames = record(&mut site);
+    assert!((0..2).all(|relay| site.on_disk(relay) == frames));
+    (0..3).for_each(|relay| site.survey(relay, folder(&[0, 1, 2], &[])));
+    site.run(20.0);
+    assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
+    assert_eq!(status(&site, 0).archive_trouble, None);
+    assert!(site.verify().is_whole());
+}
+
+#[test]
+fn a_take_that_went_to_another_archive_is_neither_whole_nor_said_to_be_erased() {
+    let mut site = Site::with_archive(3);
+    let frames = record(&mut site);
+    assert!(listed(&mut site).is_whole());
+    site.archive = MemoryArchive::default();
+    assert_eq!(listed(&mut site).unreachable, frames);
+    let refused = site.operate(Task::Delete, "").unwrap_err();
+    assert_eq!(refused, AdminError::ArchivedElsewhere(site.key.clone()));
+}
+
+#[test]
+fn an_upload_that_overtakes_a_listing_is_not_taken_for_a_loss() {
+    let mut site = Site::with_archive(3);
+    site.run(3.0);
+    while site.archive.frames(&site.key).len() < 40 * FPS {
+        assert!(listed(&mut site).unreachable.is_empty());
+    }
+}
+
+#[test]
+fn the_archive_alone_does_not_pass_a_reopened_take_for_whole() {
+    let is_whole = |site: &Site| {
+        let (takes, mut is_whole) = (site.archive.takes(None), false);
+        let read = |key: &_, frame| site.archive.frame(key, frame).cloned();
+        let note = |finding| {
+            is_whole = matches!(finding, Finding::Read(account) if account.is_whole());
+            Ok::<_, ()>(())
+        };
+        read_archive_alone(takes, Task::Fetch, read, note).unwrap();
+        is_whole
+    };
+    let mut site = Site::with_archive(3);
+    site.run(9.0);
+    site.without_camera(|site| site.run(140.0));
+    let ended = site.archive.frames(&site.key).end();
+    assert!(is_whole(&site));
+
+    while site.saved().end() <= ended {
+        site.run(0.1);
+    }
+    site.run(0.7);
+    assert!(site.archive.frames(&site.key).end() < site.saved().end());
+    assert!(!is_whole(&site));
+    site.finish();
+    site.run(15.0);
+    assert!(is_whole(&site));
+}
+
+#[test]
+fn a_frame_saved_past_the_end_reopens_a_take_while_an_older_one_is_unsaved() {
+    let mut manifest = Manifest::new("hall".parse().unwrap(), take());
+    manifest.close(10);
+    manifest.add_saved(20, None);
+    assert!(!manifest.is_closed());
+    manifest.close(10);
+    assert!(manifest.is_closed() && manifest.ended == Some(21));
+}
+
+#[test]
+fn a_relay_that_is_to_stop_uploads_what_it_has_without_waiting() {
+    let mut site = Site::with_archive(3);
+    site.run(6.0);
+    site.filming = false;
+    site.run(0.5);
+    let is_flushed = |site: &mut Site| site.relays[2].recorder.as_mut().unwrap().flush_archive();
+    assert!(!is_flushed(&mut site));
+    site.run(0.5);
+    assert!(is_flushed(&mut site));
+    assert_eq!(site.archive.frames(&site.key), site.saved());
+}
