@@ -29,6 +29,11 @@ const TIMER_BUDGET: TimeDelta = TimeDelta::ms(3);
 /// After a long read the machine is woken for as long as reading took, less this, so that a flood
 /// of packets cannot starve its timers.
 const READ_BUDGET: TimeDelta = TimeDelta::ms(6);
+/// In one tick commands are run for at most this long, or for as long as reading took, so that a
+/// flood of them cannot keep the thread from its socket and its timers.
+const COMMAND_BUDGET: TimeDelta = TimeDelta::ms(20);
+/// A thread that has not finished a tick for this long counts as stopped.
+const MAX_STALL: TimeDelta = TimeDelta::ms(3000);
 /// A packet counts as having arrived when the kernel got it, but at most this long ago.
 const MAX_BACKDATING: TimeDelta = TimeDelta::ms(5);
 /// The longest sleep, so that an observer can keep time without a deadline of its own.
@@ -101,6 +106,11 @@ impl<M: Machine> Handle<M> {
         }
     }
 
+    /// Whether the thread has ended, or is stuck.
+    pub fn has_stopped(&self, now: Time) -> bool {
+        self.waker.stop.load(Ordering::SeqCst) || now - self.stats.worked_until() > MAX_STALL
+    }
+
     /// How hard the thread is working.
     pub fn stats(&self) -> &ThreadStats {
         &self.stats
@@ -171,15 +181,12 @@ impl<M: Machine + Send + 'static> Runner<M> {
             let started = clock::now();
             let flooded = (0..MAX_BATCHES).all(|_| self.receive(&mut inbox));
             self.now = clock::now();
-            let (now, sink) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
-            for command in self.commands.try_iter().take(self.commands.len()) {
-                command(now, &mut self.host, sink);
-            }
+            self.obey(COMMAND_BUDGET.max(self.now - started));
             self.wake(TIMER_BUDGET.max(self.now - started - READ_BUDGET));
-            self.handle.stats.sent(self.socket.sent_bytes());
+            self.handle.stats.sent(self.socket.sent_bytes() + self.host.tunnelled_bytes());
             let (now, sink) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
             self.host.act(now, sink, |machine, net| observe(now, machine, net));
-            self.handle.stats.worked(clock::now() - started);
+            self.handle.stats.worked(started, clock::now());
             if !flooded {
                 self.sleep(started + self.tick);
             }
@@ -200,6 +207,16 @@ impl<M: Machine + Send + 'static> Runner<M> {
                 self.host.receive_all(self.now, packets, &mut |burst| self.socket.send(burst));
             }
         })
+    }
+
+    /// Runs the commands that wait, or as many as fit `budget`.
+    fn obey(&mut self, budget: TimeDelta) {
+        for command in self.commands.try_iter().take(self.commands.len()) {
+            command(self.now, &mut self.host, &mut |burst| self.socket.send(burst));
+            if clock::now() - self.now >= budget {
+                break;
+            }
+        }
     }
 
     /// Does what is due by now, or as much of it as fits `allowance`.
@@ -270,5 +287,71 @@ impl<M> Drop for Running<M> {
         self.handle.waker.notify();
         // A panic has been printed already.
         self.thread.take().map(JoinHandle::join);
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use std::sync::atomic::AtomicUsize;
+
+    use panorelay_proto::machine::{ConnId, Event};
+    use panorelay_proto::wire::{Datagram, Media};
+
+    use super::*;
+    use crate::transport::Tunnel;
+
+    pub struct Idle;
+
+    impl Machine for Idle {
+        fn handle(&mut self, _: Time, _: ConnId, _: Event<'_>, _: &mut dyn Net) {}
+
+        fn wake(&mut self, _: Time, _: &mut dyn Net) {}
+
+        fn deadline(&self) -> Time {
+            Time::NEVER
+        }
+    }
+
+    pub fn idle_runner() -> Runner<Idle> {
+        Runner::client("127.0.0.1:1".parse().unwrap(), Trust::loopback(), Idle).unwrap()
+    }
+
+    #[test]
+    fn a_flood_of_slow_commands_is_spread_over_many_ticks() {
+        let (runner, ticks) = (idle_runner(), Arc::new(AtomicUsize::new(0)));
+        for _ in 0..10 {
+            runner
+                .handle()
+                .act(|_, _, _| std::thread::sleep(clock::duration(COMMAND_BUDGET)))
+                .unwrap();
+        }
+        let counted = ticks.clone();
+        let count =
+            move |_, _: &mut Idle, _: &mut dyn Net| _ = counted.fetch_add(1, Ordering::SeqCst);
+        let running = runner.spawn("test", count).unwrap();
+        assert!(running.ask(move |_, _, _| ticks.load(Ordering::SeqCst)).unwrap() >= 3);
+    }
+
+    #[test]
+    fn what_goes_through_a_tunnel_counts_as_sent() {
+        let running = idle_runner().spawn("test", |_, _, _| {}).unwrap();
+        let (tunnel, _frames) = Tunnel::new();
+        let (conn, media) = (tunnel.conn(), Media { padding: 1000, ..Media::empty(0) });
+        running.command(|now, host, sink| host.open_tunnel(now, tunnel, sink)).unwrap();
+        running.ask(move |_, _, net| net.send_datagram(conn, Datagram::Media(media))).unwrap();
+        running.ask(|_, _, _| ()).unwrap();
+        assert!((1000..1100).contains(&running.stats().sent_bytes()));
+    }
+
+    #[test]
+    fn a_thread_that_is_stuck_or_gone_has_stopped() {
+        let running = idle_runner().spawn("test", |_, _, _| {}).unwrap();
+        let (handle, before) = (Handle::clone(&running), clock::now());
+        (0..2).for_each(|_| running.ask(|_, _, _| ()).unwrap());
+        assert!(!handle.has_stopped(before + MAX_STALL));
+        let own = handle.clone();
+        assert!(running.ask(move |now, _, _| own.has_stopped(now + MAX_STALL * 2.0)).unwrap());
+        drop(running);
+        assert!(handle.has_stopped(before));
     }
 }

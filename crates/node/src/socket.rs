@@ -3,11 +3,12 @@
 use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::SystemTime;
 
 use panorelay_proto::units::TimeDelta;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use rustix::io::Errno;
 
 use crate::packet::{Batch, Burst, Packet};
 
@@ -36,6 +37,9 @@ pub struct Socket {
     /// Only a socket bound to every address must say which one an answer leaves from.
     wildcard: bool,
     sent_bytes: AtomicU64,
+    /// How many packets one system call may send. quinn's own figure falls to 1 for good when any
+    /// address is refused, and strangers choose addresses.
+    segments: AtomicUsize,
 }
 
 /// Room for the packets of one system call. The sockets of a thread can share one.
@@ -59,7 +63,8 @@ impl Socket {
         // Some systems refuse what Linux would cap, and a smaller buffer still works.
         state.set_recv_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES).ok();
         state.set_send_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES).ok();
-        Ok(Self { udp, state, wildcard: address.ip().is_unspecified(), sent_bytes: 0.into() })
+        let (wildcard, segments) = (address.ip().is_unspecified(), state.max_gso_segments().into());
+        Ok(Self { udp, state, wildcard, sent_bytes: 0.into(), segments })
     }
 
     /// Binds any free port from which `peer` can be reached.
@@ -87,7 +92,9 @@ impl Socket {
         }
         let headers = burst.bytes.len().div_ceil(burst.packet_bytes) * HEADER_BYTES;
         self.sent_bytes.fetch_add((burst.bytes.len() + headers) as u64, Ordering::Relaxed);
-        for contents in burst.bytes.chunks(burst.packet_bytes * self.state.max_gso_segments()) {
+        for contents in
+            burst.bytes.chunks(burst.packet_bytes * self.segments.load(Ordering::Relaxed))
+        {
             let transmit = Transmit {
                 destination: burst.to,
                 ecn: None,
@@ -97,7 +104,22 @@ impl Socket {
             };
             if let Err(error) = self.state.try_send((&self.udp).into(), &transmit) {
                 tracing::trace!(to = %burst.to, %error, "packets not sent");
+                self.check_offload(&error, Transmit { segment_size: None, ..transmit }, burst);
             }
+        }
+    }
+
+    /// Gives up segmentation offload, if packets that `failed` together can be sent one by one.
+    fn check_offload(&self, error: &io::Error, failed: Transmit<'_>, burst: Burst<'_>) {
+        let alone = |contents| {
+            self.state.try_send((&self.udp).into(), &Transmit { contents, ..failed }).is_ok()
+        };
+        if matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::INVAL))
+            && failed.contents.len() > burst.packet_bytes
+            && failed.contents.chunks(burst.packet_bytes).all(alone)
+            && self.segments.swap(1, Ordering::Relaxed) > 1
+        {
+            tracing::warn!(%error, "no UDP segmentation offload, so sending takes more CPU");
         }
     }
 
@@ -124,7 +146,9 @@ impl Socket {
         }
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let mut batch = Batch::new();
-        for (meta, buffer) in metas.iter().zip(&buffers).take(count) {
+        // Nothing can be sent back to port 0.
+        for (meta, buffer) in metas[..count].iter().zip(&buffers).filter(|it| it.0.addr.port() > 0)
+        {
             let waited = wall.saturating_sub(meta.timestamp.unwrap_or(wall));
             let waited = TimeDelta(waited.as_micros() as i64);
             for bytes in buffer[..meta.len].chunks(meta.stride.max(1)) {
@@ -139,5 +163,36 @@ impl Socket {
 impl AsFd for Socket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.udp.as_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::event::{PollFd, PollFlags, poll};
+
+    use super::*;
+
+    #[test]
+    fn an_address_that_the_kernel_refuses_does_not_end_segmentation_offload() {
+        let [from, to] = [(); 2].map(|()| Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap());
+        let send =
+            |to| from.send(Burst { to, local_ip: None, bytes: &[1; 4000], packet_bytes: 1000 });
+        // On loopback, what leaves in one system call arrives as one.
+        let pieces_of_a_burst = || {
+            send(to.address().unwrap());
+            let (mut room, mut meta, mut bytes, mut pieces) =
+                ([0; 4000], [RecvMeta::default()], 0, 0);
+            while bytes < room.len() {
+                poll(&mut [PollFd::new(&to, PollFlags::IN)], None).unwrap();
+                to.state
+                    .recv((&to.udp).into(), &mut [IoSliceMut::new(&mut room)], &mut meta)
+                    .unwrap();
+                (bytes, pieces) = (bytes + meta[0].len, pieces + 1);
+            }
+            pieces
+        };
+        let before = pieces_of_a_burst();
+        send("127.0.0.1:0".parse().unwrap());
+        assert_eq!(pieces_of_a_burst(), before);
     }
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use panorelay_proto::units::TimeDelta;
+use panorelay_proto::units::{Time, TimeDelta};
+
+use crate::clock;
 
 /// Waits are counted in steps of this, up to a quarter of a second.
 const STEP: TimeDelta = TimeDelta(250);
@@ -13,13 +15,19 @@ const STEPS: usize = 1000;
 /// Totals that one thread writes and any may read.
 pub struct ThreadStats {
     busy_us: AtomicU64,
+    worked_until_us: AtomicU64,
     sent_bytes: AtomicU64,
     waits: [AtomicU64; STEPS],
 }
 
 impl Default for ThreadStats {
     fn default() -> Self {
-        Self { busy_us: 0.into(), sent_bytes: 0.into(), waits: std::array::from_fn(|_| 0.into()) }
+        Self {
+            busy_us: 0.into(),
+            worked_until_us: (clock::now().0 as u64).into(),
+            sent_bytes: 0.into(),
+            waits: std::array::from_fn(|_| 0.into()),
+        }
     }
 }
 
@@ -36,7 +44,7 @@ impl ThreadStats {
         steps.zip(self.waits.iter().map(|count| count.load(Relaxed))).filter(|w| w.1 > 0).collect()
     }
 
-    /// All that the thread's socket has sent, headers included.
+    /// All that the thread has sent, by its socket and through tunnels, headers included.
     pub fn sent_bytes(&self) -> u64 {
         self.sent_bytes.load(Relaxed)
     }
@@ -45,8 +53,14 @@ impl ThreadStats {
         self.sent_bytes.store(total_bytes, Relaxed);
     }
 
-    pub(crate) fn worked(&self, span: TimeDelta) {
-        add(&self.busy_us, span.0 as u64);
+    /// When the thread last finished a tick.
+    pub(crate) fn worked_until(&self) -> Time {
+        Time(self.worked_until_us.load(Relaxed) as i64)
+    }
+
+    pub(crate) fn worked(&self, from: Time, until: Time) {
+        add(&self.busy_us, (until - from).0 as u64);
+        self.worked_until_us.store(until.0 as u64, Relaxed);
     }
 
     pub(crate) fn waited(&self, span: TimeDelta, packets: usize) {

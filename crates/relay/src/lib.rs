@@ -61,6 +61,7 @@ use self::viewers::Viewers;
 use crate::admission::threshold;
 pub use counters::Counters;
 pub use events::{EventKind, RelayEvent, Resource};
+pub use limits::RateLimit;
 pub use shard_message::ShardEnvelope;
 pub use status::{CallStatus, Status};
 

@@ -4,7 +4,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 
 /// A token bucket in the form of GCRA, whose costs and burst are durations.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct RateLimit {
+pub struct RateLimit {
     /// The theoretical arrival time: when all that has been allowed would be done at the steady
     /// rate.
     done_at: Time,

@@ -14,6 +14,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::fair::Fair;
 use super::room::Room;
 use crate::tls::Identity;
 
@@ -72,6 +73,7 @@ async fn greet(stream: TcpStream, tls: TlsAcceptor, routers: Routers) -> io::Res
     timeout(TIMEOUT, stream.peek(&mut first)).await??;
     let peer = stream.peer_addr()?;
     let is_local = peer.ip().to_canonical().is_loopback();
+    let stream = Fair::new(stream);
     match first {
         [TLS_HANDSHAKE] => {
             converse(timeout(TIMEOUT, tls.accept(stream)).await??, peer, routers.private).await

@@ -1,6 +1,7 @@
 //! A relay's HTTP server: health, status, the viewer's page, and the WebSocket fallback.
 
 mod client;
+mod fair;
 mod listener;
 mod operator;
 mod page;

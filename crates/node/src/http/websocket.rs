@@ -6,19 +6,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
-use axum::extract::ws::{Message, WebSocket};
+use axum::extract::ws::{CloseFrame, Message, WebSocket, close_code};
 use axum::extract::{Query, State, WebSocketUpgrade};
 use axum::http::StatusCode;
 use axum::response::Response;
 use bytes::Bytes;
 use futures_util::{Sink, SinkExt, Stream, StreamExt};
-use panorelay_proto::machine::ConnId;
-use panorelay_relay::Shard;
+use panorelay_proto::machine::{ConnId, Machine};
+use panorelay_proto::units::TimeDelta;
+use panorelay_relay::{RateLimit, Shard};
 use serde::Deserialize;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
 use super::room::Room;
+use crate::clock;
 use crate::relay::Control;
 use crate::runner::Handle;
 use crate::transport::Tunnel;
@@ -31,6 +33,13 @@ const FRAMES_UNDER_WAY: usize = 4;
 /// A browser answers each ping, so this much silence means that it has gone.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const PING_EVERY: Duration = Duration::from_millis(2500);
+/// The least mean interval between a peer's pings and pongs: room for the answers to ours, and for
+/// a proxy's own. The library queues a pong for every ping, whether or not the peer reads any.
+const CONTROL_INTERVAL: TimeDelta = TimeDelta::ms(500);
+/// The answers to all our pings may come at once, after an outage.
+const CONTROL_BURST: TimeDelta = TimeDelta::ms(20_000);
+/// How long a peer that is cut off gets to take the reason.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize)]
 pub(super) struct Target {
@@ -63,12 +72,16 @@ async fn carry(socket: WebSocket, shard: Handle<Shard>) {
     if shard.command(|now, host, sink| host.open_tunnel(now, tunnel, sink)).is_err() {
         return;
     }
-    let (sink, stream) = socket.split();
-    tokio::select! {
-        _ = to_viewer(frames, sink) => {}
-        _ = to_shard(stream, &shard, conn) => {}
-    }
+    let (mut sink, stream) = socket.split();
+    let offence = tokio::select! {
+        _ = to_viewer(frames, &mut sink) => None,
+        offence = to_shard(stream, &shard, conn) => offence,
+    };
     shard.command(move |now, host, sink| host.receive_frame(now, conn, &[], sink)).ok();
+    if let Some(reason) = offence {
+        let close = CloseFrame { code: close_code::POLICY, reason: reason.into() };
+        timeout(CLOSE_TIMEOUT, sink.send(Message::Close(Some(close)))).await.ok();
+    }
 }
 
 async fn to_viewer(
@@ -94,16 +107,23 @@ async fn to_viewer(
     }
 }
 
+/// Returns what the peer has done wrong, if that is what ends it.
 async fn to_shard(
     mut stream: impl Stream<Item = Result<Message, axum::Error>> + Unpin,
-    shard: &Handle<Shard>,
+    shard: &Handle<impl Machine>,
     conn: ConnId,
-) -> Option<()> {
+) -> Option<&'static str> {
+    let mut controls = RateLimit::new(clock::now(), CONTROL_BURST);
     let under_way = Arc::new(Semaphore::new(FRAMES_UNDER_WAY));
     loop {
         let frame = match timeout(IDLE_TIMEOUT, stream.next()).await.ok()??.ok()? {
             Message::Binary(frame) => frame,
-            Message::Ping(_) | Message::Pong(_) => continue,
+            Message::Ping(_) | Message::Pong(_) => {
+                if controls.allows(clock::now(), CONTROL_INTERVAL) {
+                    continue;
+                }
+                return Some("too many pings");
+            }
             Message::Text(_) | Message::Close(_) => return None,
         };
         let turn = under_way.clone().acquire_owned().await.ok()?;
@@ -112,5 +132,35 @@ async fn to_shard(
             drop(turn);
         });
         sent.ok()?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::stream;
+
+    use super::*;
+    use crate::runner::tests::idle_runner;
+
+    /// How a peer that sends so many of one frame at once is ended, and how many are read.
+    async fn flood(frame: Message, count: usize) -> (Option<&'static str>, usize) {
+        let (runner, mut read) = (idle_runner(), 0);
+        let frames = stream::repeat(frame).take(count).inspect(|_| read += 1).map(Ok);
+        (to_shard(frames, &runner.handle(), ConnId(0)).await, read)
+    }
+
+    #[tokio::test]
+    async fn a_flood_of_pings_or_pongs_ends_the_connection() {
+        for frame in [Message::Ping(Bytes::new()), Message::Pong(Bytes::new())] {
+            let (offence, read) = flood(frame, 1_000_000).await;
+            assert_eq!(offence, Some("too many pings"));
+            assert!(read < 1000, "{read} were read");
+        }
+    }
+
+    #[tokio::test]
+    async fn the_pongs_that_the_longest_outage_has_held_back_may_come_at_once() {
+        let held = 2 * IDLE_TIMEOUT.div_duration_f64(PING_EVERY) as usize;
+        assert_eq!(flood(Message::Pong(Bytes::new()), held).await, (None, held));
     }
 }

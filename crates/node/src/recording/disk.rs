@@ -32,7 +32,7 @@ pub(super) struct Disk {
     /// writer for each costs more than it saves.
     batch: Vec<DiskRequest>,
     reads: Sender<(Key, Frame)>,
-    _threads: Threads,
+    threads: Threads,
 }
 
 struct Threads(Vec<JoinHandle<()>>);
@@ -55,7 +55,7 @@ impl Disk {
         let writer = Builder::new().name("disk-write".into());
         let Some(store) = store else {
             let writer = writer.spawn(move || refuse(&to_write, tell))?;
-            return Ok(Self { writes, batch: Vec::new(), reads, _threads: Threads(vec![writer]) });
+            return Ok(Self { writes, batch: Vec::new(), reads, threads: Threads(vec![writer]) });
         };
         let (loaded, alive) = crossbeam_channel::bounded(1);
         let reader = Builder::new().name("disk-read".into()).spawn({
@@ -71,8 +71,13 @@ impl Disk {
             writes,
             batch: Vec::new(),
             reads,
-            _threads: Threads(vec![writer, reader, scrubber]),
+            threads: Threads(vec![writer, reader, scrubber]),
         })
+    }
+
+    /// Whether a thread has ended by itself, which only a panic causes.
+    pub fn has_failed(&self) -> bool {
+        self.threads.0.iter().any(JoinHandle::is_finished)
     }
 
     /// Never waits. If a thread has died, nothing more is confirmed, which is safe.
@@ -157,5 +162,22 @@ fn scrub(index: &Index, alive: &Receiver<()>, tell: impl Fn(DiskEvent)) {
                 if has_failed { SCRUB_PAUSE } else { Duration::ZERO }
             }
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_that_has_died_is_noticed() {
+        let tell = |event| assert!(matches!(event, DiskEvent::Loaded(_)), "an injected failure");
+        let mut disk = Disk::start(None, tell).unwrap();
+        assert!(!disk.has_failed());
+        disk.ask(DiskRequest::Sync);
+        while !disk.threads.0[0].is_finished() {
+            std::thread::yield_now();
+        }
+        assert!(disk.has_failed());
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use crossbeam_channel::Sender;
 use panorelay_proto::call::CallName;
@@ -32,12 +33,18 @@ const COMPLAIN_EVERY: TimeDelta = TimeDelta::ms(60_000);
 #[derive(Clone)]
 pub(crate) struct Tap {
     units: Sender<(CallName, Option<CameraId>, Arc<Unit>)>,
+    has_lost_disk: Arc<AtomicBool>,
 }
 
 impl Tap {
     /// Takes a shard's units for the recorder.
     pub fn serve(&self, shard: &mut Shard) {
         shard.recorded().for_each(|recorded| drop(self.units.try_send(recorded)));
+    }
+
+    /// Whether one of the disk's threads has ended, so that the relay cannot record or read.
+    pub fn has_lost_disk(&self) -> bool {
+        self.has_lost_disk.load(Ordering::Relaxed)
     }
 }
 
@@ -53,7 +60,8 @@ pub(crate) fn start(
 ) -> io::Result<(Running<Recorder>, Tap)> {
     let runner = Runner::new(socket, Host::new(&transport.clone().bulk(), recorder), TICK)?;
     let (units, tapped) = crossbeam_channel::bounded(MAX_TAPPED);
-    let tap = Tap { units };
+    let has_lost_disk = Arc::new(AtomicBool::new(false));
+    let tap = Tap { units, has_lost_disk: has_lost_disk.clone() };
     // Events answer requests, which the recorder bounds. None may be dropped.
     let (events, answers) = crossbeam_channel::unbounded();
     let (handle, own) = (runner.handle(), runner.handle());
@@ -95,6 +103,11 @@ pub(crate) fn start(
         probes.serve(now, recorder);
         egress.sync_recorder(now, own.stats().sent_bytes(), recorder);
         recorder.disk_requests().for_each(|request| disk.ask(request));
+        if disk.has_failed() && !has_lost_disk.swap(true, Ordering::Relaxed) {
+            tracing::error!(
+                "a thread of the disk has ended, so the relay is not ready: restart it"
+            );
+        }
         if let Some(archive) = &archive {
             recorder.archive_requests().for_each(|request| archive.ask(request));
         }

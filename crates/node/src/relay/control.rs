@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use panorelay_proto::access::{Authority, Open};
 use panorelay_proto::member::Member;
+use panorelay_proto::units::Time;
 use panorelay_recorder::Recorder;
 use panorelay_relay::Shard;
 use prometheus_client::metrics::histogram::Histogram;
@@ -14,8 +15,10 @@ use tokio::sync::watch;
 
 use super::event_log::EventCounts;
 use super::members::read_members;
+use crate::clock;
 use crate::etcd::Listed;
 use crate::keys::Keys;
+use crate::recording::Tap;
 use crate::runner::Handle;
 use crate::tls::{Identity, Trust};
 
@@ -31,6 +34,7 @@ pub struct Control {
     pub(super) etcd_trouble: watch::Sender<Option<String>>,
     pub(super) shards: Vec<Handle<Shard>>,
     pub(super) recorder: Handle<Recorder>,
+    pub(super) tap: Tap,
     pub(super) identity: Identity,
     pub(super) trust: Trust,
     pub(super) keys: Option<Arc<Keys>>,
@@ -82,9 +86,18 @@ impl Control {
         }
     }
 
-    /// Whether newcomers should be sent here: it has heard who the members are, and is staying.
+    /// Whether newcomers should be sent here: it has heard who the members are, is staying, and
+    /// has all its threads.
     pub fn is_ready(&self) -> bool {
-        !self.members.borrow().is_empty() && !self.member.borrow().draining
+        !self.members.borrow().is_empty()
+            && !self.member.borrow().draining
+            && !self.has_stopped_thread(clock::now())
+    }
+
+    fn has_stopped_thread(&self, now: Time) -> bool {
+        self.shards.iter().any(|shard| shard.has_stopped(now))
+            || self.recorder.has_stopped(now)
+            || self.tap.has_lost_disk()
     }
 
     pub(crate) fn keys(&self) -> Option<&Keys> {

@@ -138,6 +138,7 @@ impl Relay {
             etcd_trouble: watch::Sender::new(None),
             shards: threads.iter().map(|thread| Handle::clone(thread)).collect(),
             recorder: Handle::clone(&recorder),
+            tap: outputs.tap.clone(),
             identity,
             trust,
             keys,

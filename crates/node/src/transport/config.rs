@@ -11,7 +11,8 @@ use quinn_proto::{
 use super::fastpath::{KeyExporting, SecretLog};
 use super::open_window::OpenWindow;
 use super::params::params;
-use super::stream::{MAX_HELLO_BYTES, StreamLimits};
+use super::standing::MAX_HELLO_BYTES;
+use super::stream::StreamLimits;
 use super::webtransport;
 use crate::tls::{BROWSER_PROTOCOL, Identity, Trust};
 

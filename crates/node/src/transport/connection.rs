@@ -1,5 +1,7 @@
 //! One QUIC connection, and how it looks to a machine.
 
+use std::net::IpAddr;
+
 use bytes::Bytes;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::units::{Time, TimeDelta};
@@ -21,6 +23,9 @@ use crate::tls::BROWSER_PROTOCOL;
 const HANDSHAKE_TIMEOUT: TimeDelta = TimeDelta::secs(5.0);
 /// How long a closed connection tries to deliver its last messages.
 const LINGER: TimeDelta = TimeDelta::secs(1.0);
+/// How long an ended connection still answers its peer. QUIC waits for three probe timeouts, but the
+/// peer can make those last a minute.
+const CLOSING: TimeDelta = TimeDelta::ms(500);
 /// What fits any path, for when the peer has yet to say.
 const SAFE_DATAGRAM_BYTES: usize = 1100;
 /// HTTP/3's code for no error, which native peers use too.
@@ -46,12 +51,14 @@ pub(super) struct Connection {
     pub established: bool,
     /// Whether it counts as an unfinished handshake.
     pub unfinished: bool,
+    /// The address that its handshake is held against, if that was proven by a Retry.
+    pub source: Option<IpAddr>,
     pub path: Path,
     pub handle: ConnectionHandle,
     pub quic: Box<quinn_proto::Connection>,
     /// When quinn's next timer goes off.
     timeout: Time,
-    /// When opening or lingering ends.
+    /// When opening, lingering or closing ends.
     expires: Time,
     stream: Stream,
     /// Whether `stream` may have whole messages.
@@ -75,6 +82,7 @@ impl Connection {
             needs_poll: true,
             established: false,
             unfinished: quic.side().is_server(),
+            source: None,
             path,
             handle,
             quic: Box::new(quic),
@@ -114,7 +122,10 @@ impl Connection {
             self.expires = now;
         }
         if self.timeout.min(self.expires) <= now {
-            self.quic.handle_timeout(clock::instant(now));
+            // A closed connection has one timer left, which drains it.
+            let is_done = self.phase == Phase::Over && self.expires <= now;
+            let at = self.quic.poll_timeout().filter(|_| is_done);
+            self.quic.handle_timeout(at.unwrap_or(clock::instant(now)));
             self.follow_quinn();
         }
     }
@@ -188,7 +199,7 @@ impl Connection {
             return Ok(Some(Event::Message(message)));
         }
         self.readable = false;
-        let ended = self.stream.ended || self.expires <= now;
+        let ended = self.phase != Phase::Over && (self.stream.ended || self.expires <= now);
         Ok(if ended { self.abort(now, "") } else { None })
     }
 
@@ -299,7 +310,9 @@ impl Connection {
         let known = self.is_known();
         let reason = Bytes::copy_from_slice(reason.as_bytes());
         self.quic.close(clock::instant(now), NO_ERROR.into(), reason);
-        (self.phase, self.expires) = (Phase::Over, Time::NEVER);
+        if self.phase != Phase::Over {
+            (self.phase, self.expires) = (Phase::Over, now + CLOSING);
+        }
         (self.stream, self.needs_poll) = (Stream::default(), true);
         known.then_some(Event::Closed)
     }

@@ -40,6 +40,7 @@ struct Timer {
 pub(super) struct Endpoint {
     pub quic: Box<quinn_proto::Endpoint>,
     pub tunnels: FxHashMap<ConnId, Tunnel>,
+    pub tunnelled_bytes: u64,
     /// Connections that ended in the middle of a call from the machine, which hears after it.
     pub failed: Vec<ConnId>,
     client: ClientConfig,
@@ -82,6 +83,7 @@ impl Endpoint {
         Self {
             quic,
             tunnels: FxHashMap::default(),
+            tunnelled_bytes: 0,
             failed: Vec::new(),
             client: config.client.clone(),
             learning: config.learning.clone().map(Box::new),
@@ -130,7 +132,14 @@ impl Endpoint {
                     self.relays.contains(&SocketAddr::new(from.to_canonical(), address.port()));
                 let config = self.server_for_relays.clone().filter(|_| is_relay);
                 let made = self.quic.accept(incoming, clock::instant(now), reply, config);
-                Ok(self.insert(now, made.map_err(|error| error.response)?))
+                let slot = self.insert(now, made.map_err(|error| error.response)?);
+                if let (true, Some(limiter), Some(connection)) =
+                    (validated, &mut self.limiter, &mut self.slots[slot])
+                {
+                    limiter.begin(from);
+                    connection.source = Some(from);
+                }
+                Ok(slot)
             }
             Some(Decision::Retry) if incoming.may_retry() => {
                 Err(self.quic.retry(incoming, reply).ok())
@@ -227,6 +236,11 @@ impl Endpoint {
             // One that failed counts until it is gone, because it holds memory until then.
             connection.unfinished = over && !drained;
             self.handshakes -= usize::from(!connection.unfinished);
+            if let (Some(limiter), Some(from)) =
+                (&mut self.limiter, connection.source.take_if(|_| !connection.unfinished))
+            {
+                limiter.end(from);
+            }
         }
         // A connection that drained before the machine heard of its end waits until it has.
         if drained && !over {

@@ -1,5 +1,6 @@
 //! Which handshakes a shard pays for. A flood may delay newcomers, but never media.
 
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 
@@ -9,6 +10,9 @@ use panorelay_proto::units::{Time, TimeDelta};
 const MAX_UNVALIDATED_HANDSHAKES: usize = 256;
 /// With this many, all must wait.
 const MAX_HANDSHAKES: usize = 4096;
+/// How many of them one source may have once half are taken. It lets an office behind one address
+/// finish about as many as it may begin, at an RTT of 100 ms.
+const CROWDED_SHARE: usize = 64;
 /// Far more than one core can serve.
 const MAX_CONNECTIONS: usize = 30_000;
 /// A handshake takes about 0.2 ms, so one in this long takes under a third of the core.
@@ -40,11 +44,25 @@ pub(super) struct HandshakeLimiter {
     all: Time,
     sources: Vec<Time>,
     hasher: RandomState,
+    /// Each source's unfinished handshakes. Only proven ones count, since anyone can forge the rest.
+    unfinished: HashMap<u64, usize>,
 }
 
 impl HandshakeLimiter {
     pub fn new() -> Self {
-        Self { all: Time(0), sources: vec![Time(0); SOURCE_BUCKETS], hasher: RandomState::new() }
+        let (hasher, unfinished) = Default::default();
+        Self { all: Time(0), sources: vec![Time(0); SOURCE_BUCKETS], hasher, unfinished }
+    }
+
+    /// Holds a handshake against a proven address, until [`Self::end`].
+    pub fn begin(&mut self, from: IpAddr) {
+        *self.unfinished.entry(network(from)).or_default() += 1;
+    }
+
+    pub fn end(&mut self, from: IpAddr) {
+        if let Some(held @ 2..) = self.unfinished.remove(&network(from)) {
+            self.unfinished.insert(network(from), held - 1);
+        }
     }
 
     pub fn decide(&mut self, now: Time, from: IpAddr, validated: bool, load: Load) -> Decision {
@@ -56,7 +74,9 @@ impl HandshakeLimiter {
         if !validated && !calm {
             return Decision::Retry;
         }
-        let full = load.handshakes >= MAX_HANDSHAKES || load.connections >= MAX_CONNECTIONS;
+        let is_modest = self.unfinished.get(&network(from)).is_none_or(|&it| it < CROWDED_SHARE);
+        let most = if is_modest { MAX_HANDSHAKES } else { MAX_HANDSHAKES / 2 };
+        let full = load.handshakes >= most || load.connections >= MAX_CONNECTIONS;
         if full || ahead > BURST {
             return Decision::Ignore;
         }
@@ -106,5 +126,29 @@ mod tests {
             accepted(&mut limiter, Time(n * 10), 7, false);
         }
         assert!((0..50).all(|_| accepted(&mut limiter, Time(1_000_000), 7, true)));
+    }
+
+    #[test]
+    fn a_few_sources_that_never_finish_leave_room_for_an_office() {
+        let (mut limiter, mut load, mut now) = (HandshakeLimiter::new(), Load::default(), Time(0));
+        let mut held = |source: u32| {
+            let (from, before) = (IpAddr::V4(source.into()), load.handshakes);
+            for _ in 0..2 * MAX_HANDSHAKES {
+                now += SOURCE_SPACING;
+                if limiter.decide(now, from, true, load) == Decision::Accept {
+                    limiter.begin(from);
+                    load.handshakes += 1;
+                }
+            }
+            load.handshakes - before
+        };
+        assert_eq!([1, 2, 3].map(&mut held), [MAX_HANDSHAKES / 2, CROWDED_SHARE, CROWDED_SHARE]);
+        let office = IpAddr::V4(4.into());
+        for _ in 0..10_000 {
+            now += SOURCE_SPACING;
+            assert_eq!(limiter.decide(now, office, true, load), Decision::Accept);
+            limiter.begin(office);
+            limiter.end(office);
+        }
     }
 }

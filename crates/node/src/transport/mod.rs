@@ -16,9 +16,11 @@ mod ids;
 mod open_window;
 pub mod params;
 mod path;
+mod standing;
 mod stream;
 mod tick;
 mod tunnel;
+mod unproven;
 mod webtransport;
 
 use std::net::SocketAddr;
@@ -148,11 +150,18 @@ impl<M: Machine> Host<M> {
 
     /// Takes in one frame from a tunnel. One that is malformed, or empty, ends the tunnel.
     pub fn receive_frame(&mut self, now: Time, conn: ConnId, frame: &[u8], sink: Sink<'_>) {
-        self.tick(now, sink, |machine, net| match tunnel::decode(frame) {
-            _ if !net.endpoint.tunnels.contains_key(&conn) => {}
-            Ok(event) => machine.handle(now, conn, event, net),
-            Err(_) => net.fail(conn),
+        let Some(tunnel) = self.endpoint.tunnels.get_mut(&conn) else { return };
+        let decoded = tunnel.decode(frame);
+        self.tick(now, sink, |machine, net| match decoded {
+            Ok(None) => {}
+            Ok(Some(event)) => machine.handle(now, conn, event, net),
+            Err(malformed) => net.fail(conn, malformed),
         });
+    }
+
+    /// All that it has sent through tunnels, with what their carriers add.
+    pub fn tunnelled_bytes(&self) -> u64 {
+        self.endpoint.tunnelled_bytes
     }
 
     fn tick<T>(

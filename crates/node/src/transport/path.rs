@@ -9,6 +9,7 @@ use quinn_proto::crypto::rustls::HandshakeData;
 
 use super::config::{MAX_PACKET_BYTES, PacketPath};
 use super::fastpath::{FastPath, HandshakeResult, short_packet_start};
+use super::unproven::Unproven;
 use crate::clock;
 use crate::packet::{Burst, Sink};
 
@@ -48,6 +49,7 @@ pub(super) struct Path {
     /// None until the handshake has made keys, and always with [`PacketPath::Quinn`].
     pub fast: Option<FastPath>,
     pub peer: SocketAddr,
+    pub unproven: Unproven,
     local_ip: Option<IpAddr>,
     /// Whether the peer's address may change. Only a client's can.
     may_move: bool,
@@ -64,6 +66,7 @@ impl Path {
             kind,
             fast: None,
             peer,
+            unproven: Unproven::new(peer),
             local_ip,
             may_move: quic.side().is_server(),
             capacity: 0,
@@ -78,7 +81,9 @@ impl Path {
 
     /// Refreshes the copy of quinn's state. During the handshake, returns what ALPN has agreed.
     pub fn follow(&mut self, quic: &mut quinn_proto::Connection) -> Option<Vec<u8>> {
-        self.peer = quic.remote_address();
+        if std::mem::replace(&mut self.peer, quic.remote_address()) != self.peer {
+            self.unproven.on_moved();
+        }
         self.mtu = quic.current_mtu().into();
         self.capacity = quic.datagrams().max_size().unwrap_or(0);
         match self.kind {
@@ -106,11 +111,22 @@ impl Path {
         while let Some(transmit) = quic.poll_transmit(clock::instant(now), packets, buffer) {
             let (to, local_ip) = (transmit.destination, transmit.src_ip);
             let packet_bytes = transmit.segment_size.unwrap_or(transmit.size);
-            if self.kind == PacketPath::Quinn || self.seal_for_quinn(buffer, packet_bytes, to) {
+            let is_worth_sending =
+                self.kind == PacketPath::Quinn || self.seal_for_quinn(buffer, packet_bytes, to);
+            if is_worth_sending && self.may_send(to, buffer.len()) {
                 sink(Burst { to, local_ip, bytes: buffer, packet_bytes });
             }
             buffer.clear();
         }
+    }
+
+    /// Whether quinn's packets may go to an address. To quinn, those that may not are lost.
+    fn may_send(&mut self, to: SocketAddr, bytes: usize) -> bool {
+        let proven = match (self.kind, &self.fast) {
+            (PacketPath::Fast, Some(fast)) => fast.validated,
+            _ => self.unproven.infer_proven(self.peer, if to == self.peer { bytes } else { 0 }),
+        };
+        to == proven || self.unproven.allows(bytes)
     }
 
     /// Encrypts the 1-RTT packets among quinn's. Returns whether any packet is worth sending.

@@ -6,8 +6,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use panorelay_proto::wire::{Malformed, Message};
 use quinn_proto::{ReadError, Side, StreamId};
 
-/// The longest first message, token included. It is also the receive window until that is accepted.
-pub(super) const MAX_HELLO_BYTES: u32 = 16 << 10;
+use super::standing::Standing;
 
 /// Enough for all of a piece but its payload.
 const HEAD_BYTES: usize = 40;
@@ -23,19 +22,6 @@ pub(super) struct StreamLimits {
     pub keeps_buffer: bool,
     /// Whether a browser is refused unless its page is from this machine.
     pub local_pages_only: bool,
-}
-
-/// How far a peer has come with its first message.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum PeerState {
-    Unauthenticated,
-    /// The machine has the message, and closes the connection if it gives no right.
-    HelloReceived,
-    /// Its first message was a viewer's. A viewer has nothing long to say, and parsing a long
-    /// message would hold up the shard, so it keeps a stranger's limits.
-    Viewer,
-    #[default]
-    Trusted,
 }
 
 /// Buffers on both sides of QUIC's, which hold no memory while they are empty.
@@ -54,13 +40,15 @@ pub(super) struct Stream {
     unsent_bytes: usize,
     has_new_messages: bool,
     pub limits: StreamLimits,
-    peer: PeerState,
+    peer: Standing,
+    /// Whether the receive window is still a stranger's.
+    has_narrow_window: bool,
 }
 
 impl Stream {
     pub fn new(limits: StreamLimits, side: Side) -> Self {
-        let peer = if side.is_server() { PeerState::Unauthenticated } else { PeerState::Trusted };
-        Self { limits, peer, ..Self::default() }
+        let peer = if side.is_server() { Standing::Stranger } else { Standing::Trusted };
+        Self { limits, peer, has_narrow_window: side.is_server(), ..Self::default() }
     }
 
     pub fn queue(&mut self, message: &Message) -> Result<(), Malformed> {
@@ -116,25 +104,14 @@ impl Stream {
         &mut self,
         quic: &mut quinn_proto::Connection,
     ) -> Result<Option<Message>, Malformed> {
-        let len = self.unread.first_chunk().map_or(0, |len| u32::from_be_bytes(*len));
-        match self.peer {
-            PeerState::Unauthenticated | PeerState::Viewer if len > MAX_HELLO_BYTES => {
-                return Err(Malformed("length of message"));
-            }
-            PeerState::HelloReceived => {
-                quic.set_receive_window(self.limits.window_bytes.into());
-                self.peer = PeerState::Trusted;
-            }
-            _ => {}
+        if self.has_narrow_window && !self.peer.is_short() {
+            quic.set_receive_window(self.limits.window_bytes.into());
+            self.has_narrow_window = false;
         }
-        let Some((message, len)) = Message::decode(&self.unread)? else { return Ok(None) };
+        let Some((message, len)) = self.peer.decode(&self.unread)? else { return Ok(None) };
         self.unread.advance(len);
         if self.unread.is_empty() && !self.limits.keeps_buffer {
             self.unread = BytesMut::new();
-        }
-        if self.peer == PeerState::Unauthenticated {
-            let is_viewer = matches!(message, Message::Join { .. });
-            self.peer = if is_viewer { PeerState::Viewer } else { PeerState::HelloReceived };
         }
         Ok(Some(message))
     }

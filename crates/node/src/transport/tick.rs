@@ -104,6 +104,7 @@ impl<'a> Tick<'a> {
         }
         fast.last_id = Some(*id);
         let needs_immediate_ack = fast.needs_immediate_ack();
+        connection.path.unproven.on_received(packet.bytes.len());
         // Only the newest packet can move a connection to another address (RFC 9000, section 9.3).
         let from = if opened.is_newest { packet.from } else { peer };
         let must_reach_quinn = !is_settled && opened.is_newest;
@@ -204,6 +205,9 @@ impl<'a> Tick<'a> {
                     self.endpoint.slot_with(handle).expect("quinn knows only our connections");
                 let connection = self.endpoint.get(slot).expect("the slot is in use");
                 connection.on_packet(event, decrypted_by == Some(slot));
+                if connection.path.kind == PacketPath::Quinn {
+                    connection.path.unproven.on_received(packet.bytes.len());
+                }
                 Ok(slot)
             }
             Some(DatagramEvent::NewConnection(incoming)) => {
@@ -270,7 +274,8 @@ impl<'a> Tick<'a> {
     }
 
     /// Ends a tunnel, and has the machine told.
-    pub fn fail(&mut self, conn: ConnId) {
+    pub fn fail(&mut self, conn: ConnId, malformed: Malformed) {
+        tracing::debug!(%malformed, "ending a tunnel");
         self.endpoint.tunnels.remove(&conn);
         self.endpoint.failed.push(conn);
     }
@@ -344,14 +349,19 @@ impl Net for Tick<'_> {
         if let Some((slot, connection)) = self.endpoint.find(conn) {
             connection.send(&message).unwrap_or_else(|malformed| self.reject(slot, malformed));
             self.touch(slot);
-        } else if self.endpoint.tunnels.get(&conn).is_some_and(|to| to.send(&message).is_err()) {
-            self.fail(conn);
+        } else if let Some(tunnel) = self.endpoint.tunnels.get(&conn) {
+            match tunnel.send(&message) {
+                Ok(bytes) => self.endpoint.tunnelled_bytes += bytes,
+                Err(malformed) => self.fail(conn, malformed),
+            }
         }
     }
 
     fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>) {
         let Some((slot, connection)) = self.endpoint.find(conn) else {
-            return self.endpoint.tunnels.get(&conn).map_or((), |to| to.send_datagram(&datagram));
+            let tunnel = self.endpoint.tunnels.get(&conn);
+            self.endpoint.tunnelled_bytes += tunnel.map_or(0, |to| to.send_datagram(&datagram));
+            return;
         };
         let starts_burst =
             self.drafting != Some(slot) || self.scratch.draft.is_full(connection.path.mtu);

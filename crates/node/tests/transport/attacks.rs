@@ -5,7 +5,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use panorelay_node::tls::{Identity, Trust};
-use panorelay_node::transport::{Host, Packet};
+use panorelay_node::transport::{Host, Packet, Tunnel};
+use panorelay_proto::machine::ConnId;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
@@ -127,4 +128,99 @@ fn a_viewer_cannot_send_a_long_message_later_either() {
     world.act(CLIENT, |net| net.send(up, message_of(20_000)));
     world.run(SECOND);
     assert_eq!(world.probe(SERVER).closed, [down]);
+}
+
+#[test]
+fn a_camera_cannot_send_more_than_a_catalog_needs() {
+    let (mut world, up, down) = World::connected(PATH);
+    let hello = Hello::new(&"hall".parse().unwrap(), "");
+    world.act(CLIENT, |net| net.send(up, Message::Publish { hello, insist: false, ticket: None }));
+    world.act(CLIENT, |net| net.send(up, message_of(60_000)));
+    world.run(SECOND);
+    assert_eq!(world.probe(SERVER).messages.len(), 2);
+    world.act(CLIENT, |net| net.send(up, message_of(900_000)));
+    world.run(SECOND);
+    assert_eq!(world.probe(SERVER).closed, [down]);
+}
+
+#[test]
+fn a_stranger_cannot_start_with_a_message_that_is_dear_to_parse() {
+    let (mut world, up, down) = World::connected(PATH);
+    world.act(CLIENT, |net| net.send(up, Message::Turns { sharp_ms: vec![0; 7000] }));
+    world.run(SECOND);
+    assert_eq!((&world.probe(SERVER).closed[..], world.probe(SERVER).messages.len()), (&[down][..], 0));
+}
+
+/// A host that has been given these frames through a new tunnel.
+fn through_tunnel(frames: &[&[u8]]) -> (Host<Probe>, ConnId) {
+    let mut host = Host::new(&PATH.client(Trust::loopback()), Probe::default());
+    let (tunnel, _sent) = Tunnel::new();
+    let conn = tunnel.conn();
+    host.open_tunnel(Time(0), tunnel, &mut |_| {});
+    frames.iter().for_each(|frame| host.receive_frame(Time(0), conn, frame, &mut |_| {}));
+    (host, conn)
+}
+
+#[test]
+fn what_is_dear_to_parse_is_not_read_from_a_strangers_tunnel() {
+    let join = |more: &str| format!("\0{{\"type\":\"join\",\"version\":3,\"call\":\"a\"{more}}}");
+    let mut media = vec![1];
+    datagram(60).encode(&mut media);
+    let (host, _) = through_tunnel(&[&media, join("").as_bytes(), &media]);
+    assert_eq!((host.machine().messages.len(), host.machine().datagrams), (1, 1));
+
+    let nested = join(&format!(",\"x\":[{}0]", "[[0]],".repeat(2700)));
+    let (host, conn) = through_tunnel(&[nested.as_bytes(), join("").as_bytes()]);
+    assert_eq!((&host.machine().closed[..], host.machine().messages.len()), (&[conn][..], 0));
+}
+
+/// QUIC's closing period follows the round trip and the delay of ACKs, and the peer chooses both.
+#[test]
+fn a_peer_that_seems_far_away_cannot_make_its_closed_connection_last() {
+    let mut world = World::new(PATH, Identity::self_signed(), "127.0.0.1:1");
+    world.dial(Trust::loopback());
+    world.run(TimeDelta::ms(21));
+    // The answer to the server's first flight takes three seconds.
+    world.now += SECOND * 3.0;
+    world.run(TimeDelta::ms(50));
+    let down = world.probe(SERVER).opened[0];
+    intercept(&mut world);
+    world.act(SERVER, |net| net.close(down));
+    assert_eq!(world.peers[SERVER].host.connections(), 1);
+    world.run(TimeDelta::ms(510));
+    assert_eq!(world.peers[SERVER].host.connections(), 0);
+}
+
+#[test]
+fn packets_in_a_victims_name_draw_less_than_three_times_their_size_to_it() {
+    for spacing_ms in [1, 250] {
+        let (mut world, up, _) = World::connected(PATH);
+        let (packets, mut forged) = (intercept(&mut world), 0);
+        for number in 0..100 {
+            world.act(CLIENT, |net| net.send_datagram(up, datagram(60)));
+            let packet = packets.borrow_mut().pop().unwrap();
+            world.inject_from(([127, 7, 7, 7], 7 + number % 2).into(), SERVER, &packet);
+            forged += packet.len();
+            world.run(TimeDelta::ms(spacing_ms));
+        }
+        world.run(SECOND * 5.0);
+        let drawn = world.bytes_to[&[127, 7, 7, 7].into()];
+        assert!(drawn < 3 * forged, "{forged} bytes drew {drawn}");
+    }
+}
+
+#[test]
+fn a_quiet_client_that_moves_again_and_again_is_followed() {
+    let (mut world, up, down) = World::connected(PATH);
+    for port in 100..110 {
+        world.peers[CLIENT].address.set_port(port);
+        for _ in 0..20 {
+            world.act(CLIENT, |net| net.send_datagram(up, datagram(60)));
+            world.run(TimeDelta::ms(100));
+        }
+        let before = world.probe(CLIENT).datagrams;
+        world.act(SERVER, |net| net.send_datagram(down, datagram(60)));
+        world.run(TimeDelta::ms(50));
+        assert_eq!(world.probe(CLIENT).datagrams, before + 1, "at port {port}");
+    }
 }

@@ -1,7 +1,7 @@
 //! A server and its clients in virtual time, joined by a path that a test can spoil.
 
-use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
 
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_node::transport::{Burst, Config, Host, Packet, PacketPath, Sink, tag_of};
@@ -61,6 +61,8 @@ pub struct World {
     pub largest_join: usize,
     /// The packet path of the hosts that are added from now on.
     pub path: PacketPath,
+    /// All that has been sent to each machine, whether or not it was lost.
+    pub bytes_to: BTreeMap<IpAddr, usize>,
     flying: VecDeque<(Time, SocketAddr, SocketAddr, Vec<u8>)>,
 }
 
@@ -79,6 +81,7 @@ impl World {
             joins_packets: false,
             largest_join: 0,
             path,
+            bytes_to: BTreeMap::new(),
             flying,
         };
         world.add(&path.server(identity, trust), address);
@@ -185,6 +188,7 @@ impl World {
         let peer = &mut self.peers[index];
         work(self.now, &mut peer.host, &mut |burst: Burst<'_>| {
             peer.bursts += 1;
+            *self.bytes_to.entry(burst.to.ip()).or_default() += burst.bytes.len();
             peer.largest_packet = peer.largest_packet.max(burst.packet_bytes);
             for packet in burst.packets() {
                 peer.packets += 1;
