@@ -17,6 +17,9 @@ const MAX_UNITS: usize = 4096;
 const MAX_BYTES: usize = 32 << 20;
 /// The most separate pieces of one unit: half the packets of a large one.
 const MAX_PIECES: usize = 1024;
+/// Room is made for a whole unit only once one part in so many of it has come. Its size is only
+/// the sender's word, and making room takes time.
+const ROOM_PER_BYTE: usize = 32;
 /// A viewer seldom has more unfinished units than this.
 const PREFETCHED_UNITS: usize = 8;
 
@@ -37,7 +40,9 @@ struct Unfinished {
     touched: Time,
     /// Sorted, and with gaps between them.
     pieces: SmallVec<[Range<u32>; 2]>,
+    /// Until there is room for the unit: the fragments' bytes as they came, and the place of each.
     bytes: Vec<u8>,
+    early: Option<SmallVec<[Range<u32>; 2]>>,
 }
 
 /// The units that have partly arrived.
@@ -60,9 +65,8 @@ impl Assembler {
             }
             Entry::Vacant(entry) => {
                 self.bytes += header.size as usize;
-                let size = if fragment.bytes.is_empty() { 0 } else { header.size as usize };
-                let (pieces, bytes) = (SmallVec::new(), Vec::with_capacity(size));
-                entry.insert_entry(Unfinished { header, touched: now, pieces, bytes })
+                let (pieces, bytes, early) = (SmallVec::new(), Vec::new(), Some(SmallVec::new()));
+                entry.insert_entry(Unfinished { header, touched: now, pieces, bytes, early })
             }
         };
         let added = entry.get_mut().add(now, fragment);
@@ -112,14 +116,8 @@ impl Unfinished {
         }
         self.touched = now;
         let (start, end) = (fragment.offset, fragment.offset + fragment.len);
-        if self.bytes.len() == start as usize {
-            self.bytes.extend_from_slice(fragment.bytes);
-            // The next fragment will most likely be as long, and its place is cold.
-            let room = self.bytes.spare_capacity_mut();
-            prefetch(&room[..room.len().min(fragment.bytes.len())]);
-        } else if !fragment.bytes.is_empty() {
-            self.bytes.resize(self.bytes.len().max(end as usize), 0);
-            self.bytes[start as usize..end as usize].copy_from_slice(fragment.bytes);
+        if !fragment.bytes.is_empty() {
+            self.keep(start..end, fragment.bytes);
         }
         let first = self.pieces.partition_point(|piece| piece.end < start);
         let after = self.pieces.partition_point(|piece| piece.start <= end);
@@ -128,6 +126,37 @@ impl Unfinished {
         let whole = merged == (0..self.header.size);
         self.pieces.insert(first, merged);
         Ok(whole)
+    }
+
+    fn keep(&mut self, place: Range<u32>, bytes: &[u8]) {
+        let size = self.header.size as usize;
+        if let Some(early) = &mut self.early
+            && (self.bytes.len() + bytes.len()) * ROOM_PER_BYTE < size
+        {
+            early.push(place);
+            return self.bytes.extend_from_slice(bytes);
+        }
+        if let Some(early) = self.early.take() {
+            let (came, mut from) =
+                (std::mem::replace(&mut self.bytes, Vec::with_capacity(size)), 0);
+            for place in early {
+                self.write(place.start as usize, &came[from..][..place.len()]);
+                from += place.len();
+            }
+        }
+        self.write(place.start as usize, bytes);
+    }
+
+    fn write(&mut self, start: usize, bytes: &[u8]) {
+        if self.bytes.len() == start {
+            self.bytes.extend_from_slice(bytes);
+            // The next fragment will most likely be as long, and its place is cold.
+            let room = self.bytes.spare_capacity_mut();
+            prefetch(&room[..room.len().min(bytes.len())]);
+        } else {
+            self.bytes.resize(self.bytes.len().max(start + bytes.len()), 0);
+            self.bytes[start..][..bytes.len()].copy_from_slice(bytes);
+        }
     }
 }
 
@@ -156,6 +185,15 @@ mod tests {
         let results = [(200, 56), (0, 50), (0, 50), (100, 120), (40, 60)]
             .map(|(offset, len)| assembler.push(Time(0), &Fragment::of(&unit, offset, len)));
         assert_eq!(results, [Ok(None), Ok(None), Ok(None), Ok(None), Ok(Some(unit))]);
+    }
+
+    #[test]
+    fn fragments_that_come_before_there_is_room_find_their_places() {
+        let (unit, mut assembler) = (unit(0), Assembler::default());
+        for (offset, len) in [(255, 1), (3, 2), (3, 2), (0, 1), (5, 250)] {
+            assert_eq!(assembler.push(Time(0), &Fragment::of(&unit, offset, len)), Ok(None));
+        }
+        assert_eq!(assembler.push(Time(0), &Fragment::of(&unit, 1, 2)), Ok(Some(unit)));
     }
 
     #[test]

@@ -3,13 +3,17 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use panorelay_proto::cache::Cache;
+use panorelay_proto::cache::{Cache, MAX_FRAMES};
 use panorelay_proto::unit::{Frame, Header, Level, Track, Tracks, Unit};
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Holds, TransportFeedback};
 
 use crate::trunk::params::params;
 use crate::trunk::{Priority, TrunkSender};
+
+/// The most units with which tiles start on a trunk: half as many again as the longest chains of 256
+/// tiles have. Any further tracks start at their next keyframes.
+const MAX_OPENING_UNITS: usize = 100_000;
 
 /// Which parts of a take flow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,16 +35,19 @@ impl Selection {
         track.tile().map_or(self.essentials, |(_, level)| self.levels[level.index()])
     }
 
-    /// Its nominal bitrate, less the tracks that the camera leaves out.
-    pub fn bitrate(self, cache: &Cache) -> Rate {
-        let take = cache.take();
-        let mut sum = if self.essentials { take.base_rate } else { Rate::ZERO };
+    /// Its nominal bitrate, less the tracks that the camera leaves out. Each level counts as far as
+    /// its units bear it out, and for what is left of the `benefit` of the doubt.
+    pub fn bitrate(self, cache: &Cache, benefit: Rate) -> Rate {
+        let (take, mut doubtful) = (cache.take(), Rate::ZERO);
+        let mut sum = if self.essentials { cache.base_rate() } else { Rate::ZERO };
         for level in Level::ALL.into_iter().filter(|level| self.levels[level.index()]) {
             let sent = cache.catalog().level(level).filter(|info| info.is_sent()).count();
-            sum +=
+            let declared =
                 take.level_rates[level.index()] * (sent as f64 / take.layout.tile_count() as f64);
+            let credible = declared.min(cache.credible_rate(Some(level)));
+            (sum, doubtful) = (sum + credible, doubtful + declared - credible);
         }
-        sum
+        sum + doubtful.min(benefit)
     }
 }
 
@@ -111,6 +118,9 @@ impl TrunkFilter {
                 self.open_older(now, track, cache);
                 continue;
             }
+            if missed.len() + ancestors.len() >= MAX_OPENING_UNITS {
+                break;
+            }
             let mut units = self.lacking_since(first_missed, track, cache);
             ancestors.extend(units.extract_if(.., |unit| unit.header.frame < first_missed));
             missed.extend(units);
@@ -173,21 +183,18 @@ impl TrunkFilter {
     /// Queues the base's or the sound's other frames that viewers may still be showing. They only
     /// soften a takeover, and must not hold up the sender's own viewers.
     fn open_older(&mut self, now: Time, track: Track, cache: &Cache) {
-        let mut sent: Vec<_> =
-            self.lacking(track, cache).iter().map(|it| it.header.frame).collect();
-        for last in cache.units(track).rev().take(cache.reach() as usize) {
-            for unit in self.lacking_for(last, cache) {
-                if !sent.contains(&unit.header.frame) {
-                    sent.push(unit.header.frame);
-                    self.trunk.push(now, unit.clone(), Priority::Watched);
-                }
+        let mut walked = Walked::default();
+        for (age, last) in cache.units(track).rev().take(cache.reach() as usize).enumerate() {
+            for unit in self.lacking_for(last, &mut walked, cache).into_iter().filter(|_| age > 0) {
+                self.trunk.push(now, unit.clone(), Priority::Watched);
             }
         }
     }
 
     /// What the far end lacks of the chain to a track's newest unit, oldest first.
     fn lacking<'c>(&self, track: Track, cache: &'c Cache) -> Vec<&'c Arc<Unit>> {
-        cache.units(track).next_back().map_or_else(Vec::new, |last| self.lacking_for(last, cache))
+        let last = cache.units(track).next_back();
+        last.map_or_else(Vec::new, |last| self.lacking_for(last, &mut Walked::default(), cache))
     }
 
     /// What the far end lacks of a track's units from the frame `first` on, and of their chains.
@@ -197,17 +204,25 @@ impl TrunkFilter {
         track: Track,
         cache: &'c Cache,
     ) -> Vec<&'c Arc<Unit>> {
-        let mut lacking = self.lacking(track, cache);
-        for unit in cache.units(track).rev().take_while(|unit| unit.header.frame >= first) {
-            lacking.extend(self.lacking_for(unit, cache));
+        let (mut lacking, mut walked) = (Vec::new(), Walked::default());
+        for (age, unit) in cache.units(track).rev().enumerate() {
+            if age > 0 && unit.header.frame < first {
+                break;
+            }
+            lacking.extend(self.lacking_for(unit, &mut walked, cache));
         }
         lacking.sort_by_key(|unit| unit.header.frame);
-        lacking.dedup_by_key(|unit| unit.header.frame);
         lacking
     }
 
-    fn lacking_for<'c>(&self, last: &Unit, cache: &'c Cache) -> Vec<&'c Arc<Unit>> {
-        let chain = cache.chain(last.header.id());
+    /// What the far end lacks of a unit's chain, oldest first, as far as it has not been `walked`.
+    fn lacking_for<'c>(
+        &self,
+        last: &Unit,
+        walked: &mut Walked,
+        cache: &'c Cache,
+    ) -> Vec<&'c Arc<Unit>> {
+        let chain = cache.chain(last.header.id()).take_while(|it| walked.visit(it.header.frame));
         let mut lacking: Vec<_> =
             chain.take_while(|it| is_lacking(&self.holds, &it.header)).collect();
         lacking.reverse();
@@ -235,6 +250,19 @@ impl TrunkFilter {
             (false, false) => Priority::Live,
         };
         self.trunk.push(now, unit.clone(), priority);
+    }
+}
+
+/// The frames of one track that walks along its chains have passed. Chains share most of their
+/// units, so each walk stops where it meets an earlier one.
+#[derive(Default)]
+struct Walked([u64; MAX_FRAMES as usize / 64]);
+
+impl Walked {
+    /// Notes a cached frame, and says whether it is new.
+    fn visit(&mut self, frame: Frame) -> bool {
+        let (word, bit) = (&mut self.0[(frame % MAX_FRAMES) as usize / 64], 1 << (frame % 64));
+        std::mem::replace(word, *word | bit) & bit == 0
     }
 }
 
@@ -269,7 +297,11 @@ pub fn holds_of_base(cache: &Cache) -> Holds {
 
 /// The newest frame of a track that a cache has with its whole chain.
 fn held(cache: &Cache, track: Track) -> Option<Frame> {
-    let is_whole = |id| cache.chain(id).last().is_some_and(|unit| unit.header.parent.is_none());
+    let mut broken = Walked::default();
+    let mut is_whole = |id| {
+        let steps = cache.steps(id).take_while(|step| broken.visit(step.id.frame));
+        steps.last().is_some_and(|step| step.parent.is_none())
+    };
     // To say that none of the base is held would bring its whole chain again, ahead of all else.
     let most = if track.is_essential() { cache.reach() as usize } else { params().recent_units };
     let mut recent = cache.units(track).rev().take(most).map(|unit| unit.header.id());

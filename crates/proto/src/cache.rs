@@ -4,10 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::catalog::Catalog;
+use crate::inflow::Inflow;
 use crate::prefetch::prefetch;
 use crate::take::Take;
-use crate::unit::{Frame, Header, MAX_CHAIN_FRAMES, Track, USUAL_CHAIN_FRAMES, Unit, UnitId};
-use crate::units::TimeDelta;
+use crate::unit::{
+    Frame, Header, Level, MAX_CHAIN_FRAMES, Track, USUAL_CHAIN_FRAMES, Unit, UnitId,
+};
+use crate::units::{Rate, Time, TimeDelta};
 
 /// The farthest that a viewer's playout may lag behind the newest frame. The cache keeps the chains
 /// of all frames within this time.
@@ -16,7 +19,7 @@ const REACH: TimeDelta = TimeDelta::ms(700);
 /// then be sent a frame that continues its own chain, while a large keyframe is still on its way.
 const BASE_REACHES: Frame = 4;
 /// However odd a camera's frame rate or numbering, no track spans more frames than this.
-const MAX_FRAMES: Frame = 2 * MAX_CHAIN_FRAMES;
+pub const MAX_FRAMES: Frame = 2 * MAX_CHAIN_FRAMES;
 /// However large a camera's units, the cache holds no more than this much of its declared rate.
 const MAX_CONTENT: TimeDelta = TimeDelta::ms(20_000);
 
@@ -26,6 +29,13 @@ const KEYFRAMES_AVERAGED: u32 = 16;
 /// less is assumed until a few have been seen.
 const USUAL_KEYFRAME_FRAMES: f64 = 10.5;
 const KEYFRAMES_TRUSTED: u32 = 3;
+/// However low the frame rate, a keyframe that has not come is taken for no more of the base than this.
+const MAX_GUESSED_KEYFRAME: TimeDelta = TimeDelta::ms(1000);
+/// One that has come counts for at most this much of the base, or so many bytes if that is more.
+const MAX_KEYFRAME: TimeDelta = TimeDelta::ms(5000);
+const MAX_THIN_KEYFRAME_BYTES: usize = 256 << 10;
+/// A declared base of up to this, twice that of 8K, is believed before any of it has come.
+const USUAL_BASE_RATE: Rate = Rate::mbps(2.0);
 /// The encoder caps the size of a base keyframe, and refines it in the next frame of temporal layer
 /// 0, this many frames later. A full relay is then still sending the keyframe, so [`SHARPENING_SHARE`]
 /// of the refining frame's size counts as part of the keyframe's burst.
@@ -81,6 +91,7 @@ pub struct Cache {
     bytes: usize,
     /// The mean size of the base's keyframes, and how many have been averaged.
     base_keyframes: (f32, u32),
+    inflow: Inflow,
 }
 
 impl Cache {
@@ -89,7 +100,8 @@ impl Cache {
         let buffers = (0..take.track_count()).map(|_| TrackBuffer::default()).collect();
         let catalog = Arc::new(Catalog::nominal(&take));
         let reach = ((REACH / take.frame_interval()) as Frame).clamp(2, MAX_CHAIN_FRAMES);
-        Self { take, catalog, buffers, reach, newest: None, bytes: 0, base_keyframes: (0.0, 0) }
+        let (base_keyframes, inflow) = Default::default();
+        Self { take, catalog, buffers, reach, newest: None, bytes: 0, base_keyframes, inflow }
     }
 
     /// The take whose units the cache holds.
@@ -102,9 +114,10 @@ impl Cache {
         &self.catalog
     }
 
-    /// Keeps a valid catalog. False if it is of another take, or no newer than the one held.
+    /// Keeps a catalog. False if it is no newer than the one held, or does not fit the take: a
+    /// camera may have declared two different takes under one number.
     pub fn set_catalog(&mut self, catalog: Arc<Catalog>) -> bool {
-        let is_newer = catalog.take == self.take.id && catalog.version > self.catalog.version;
+        let is_newer = catalog.version > self.catalog.version && catalog.is_valid_for(&self.take);
         if is_newer {
             self.catalog = catalog;
         }
@@ -145,6 +158,7 @@ impl Cache {
             return false;
         }
         self.bytes += size as usize;
+        self.inflow.add(track, size);
         if track == Track::BASE {
             self.weigh_keyframes(frame, parent, size as f32);
         }
@@ -171,9 +185,28 @@ impl Cache {
     /// The expected burst at a keyframe of the base. It errs high while few have been seen.
     pub fn base_keyframe_bytes(&self) -> usize {
         let (mean, count) = self.base_keyframes;
-        let guess =
-            self.take.base_rate.bytes_in(self.take.frame_interval() * USUAL_KEYFRAME_FRAMES);
-        if count < KEYFRAMES_TRUSTED { guess.max(mean as usize) } else { mean as usize }
+        let (base, span) = (self.base_rate(), self.take.frame_interval() * USUAL_KEYFRAME_FRAMES);
+        let guess = base.bytes_in(span.min(MAX_GUESSED_KEYFRAME));
+        let mean = (mean as usize).min(base.bytes_in(MAX_KEYFRAME).max(MAX_THIN_KEYFRAME_BYTES));
+        if count < KEYFRAMES_TRUSTED { guess.max(mean) } else { mean }
+    }
+
+    /// Lets time pass for [`Self::credible_rate`]. It should be called several times a second.
+    pub fn tick(&mut self, now: Time) {
+        self.inflow.fade(now);
+    }
+
+    /// The highest bitrate that the units of late bear out, for a level or else for the base.
+    pub fn credible_rate(&self, level: Option<Level>) -> Rate {
+        self.inflow.credible_rate(level)
+    }
+
+    /// The base's declared bitrate, as far as it is usual or has been borne out.
+    pub fn base_rate(&self) -> Rate {
+        match self.take.base_rate {
+            declared if declared <= USUAL_BASE_RATE => declared,
+            declared => self.credible_rate(None).clamp(USUAL_BASE_RATE, declared),
+        }
     }
 
     /// Whether any keyframe of the base has been measured.
@@ -197,7 +230,7 @@ impl Cache {
     }
 
     /// A unit's chain, newest first, as [`Step`]s. Unlike [`Self::chain`], it does not touch the
-    /// units.
+    /// units. A chain that is longer than its take allows ends early, like one that is not all held.
     pub fn steps(&self, id: UnitId) -> impl Iterator<Item = Step> {
         let (buffer, mut next) = (self.buffers.get(id.track.index()), Some(id.frame));
         std::iter::from_fn(move || {
@@ -206,6 +239,7 @@ impl Cache {
             next = (back > 0).then(|| frame - back);
             Some(Step { id: UnitId { frame, ..id }, parent: next, size })
         })
+        .take(self.take.chain_frames() as usize + 1)
     }
 
     /// A unit and its ancestors, newest first. It ends early, on a unit that has a parent, where

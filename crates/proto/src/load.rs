@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::member::{Member, RelayId};
 use crate::units::Rate;
 
+const MAX_COUNT: u32 = (1 << 20) - 1;
+
 /// A relay's load report, sent to each relay that it is linked with for one call.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Load {
@@ -33,6 +35,16 @@ pub struct Load {
 }
 
 impl Load {
+    /// The report with its figures held to their limits. Other relays hang up on one that is not
+    /// valid, and it adds up the figures of every call.
+    pub fn clamped(mut self) -> Self {
+        for rate in [&mut self.committed, &mut self.firm, &mut self.reserved, &mut self.demand] {
+            *rate = (*rate).clamp(Rate::ZERO, Rate::UNLIMITED);
+        }
+        self.work.iter_mut().chain(&mut self.viewers).for_each(|it| *it = MAX_COUNT.min(*it));
+        self
+    }
+
     /// Whether the report's fields are within their limits. Checked wherever one arrives from the
     /// network.
     pub fn is_valid(&self) -> bool {
@@ -42,6 +54,28 @@ impl Load {
             && self.work.len() == shards
             && self.viewers.len() == shards
             && rates.iter().all(|rate| (Rate::ZERO..=Rate::UNLIMITED).contains(rate))
-            && self.work.iter().chain(&self.viewers).all(|&count| count < 1 << 20)
+            && self.work.iter().chain(&self.viewers).all(|&count| count <= MAX_COUNT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_load_that_is_clamped_is_valid_whatever_its_figures() {
+        let huge = Rate(i64::MAX);
+        let load = Load {
+            member: Member::new(RelayId(0), [127, 0, 0, 1].into(), vec![1], Rate::mbps(1.0)),
+            committed: huge,
+            firm: huge,
+            reserved: Rate(-1),
+            reserved_for: None,
+            demand: huge,
+            strained: false,
+            work: vec![u32::MAX],
+            viewers: vec![u32::MAX],
+        };
+        assert!(!load.is_valid() && load.clamped().is_valid());
     }
 }

@@ -292,6 +292,13 @@ impl ViewerSession {
         Ok(())
     }
 
+    /// Gives up a snapshot that is not getting sent, and tells the viewer that there is none.
+    pub fn expire_snapshot(&mut self, conn: ConnId, cx: &mut Context<'_>) {
+        if self.snapshot.take_if(|snapshot| snapshot.is_overdue(cx.now)).is_some() {
+            cx.net.send(conn, Message::SnapshotSize { bytes: 0 });
+        }
+    }
+
     /// Asks the call's router for assignments.
     pub fn ask(&mut self, conn: ConnId, constraints: Constraints, cx: &mut Context<'_>) {
         if !std::mem::replace(&mut self.assign_pending, true) {

@@ -1,7 +1,7 @@
 //! A viewer's snapshot: one frame of some tiles, each at the best level that the camera has sent.
 //!
-//! Its chains are taken from the cache at once, so it may take as long as the link needs. They go
-//! on the reliable stream, paced into the bandwidth that the live picture leaves.
+//! Its chains are taken from the cache at once, so it may take minutes if the link needs them. They
+//! go on the reliable stream, paced into the bandwidth that the live picture leaves.
 
 use std::sync::Arc;
 
@@ -22,6 +22,11 @@ const MAX_STEP: TimeDelta = TimeDelta::ms(40);
 const MAX_DEFICIT: TimeDelta = TimeDelta::ms(500);
 /// Well within what a stream's flow control window allows on a long path.
 const MAX_RATE: Rate = Rate::mbps(20.0);
+/// A snapshot holds units that the cache has let go, so it is given up: if its viewer is not being
+/// fed by this time, as a standby's never is; if that stops for so long; and at this age in any case.
+const MAX_WAIT: TimeDelta = TimeDelta::ms(5000);
+const MAX_STALL: TimeDelta = TimeDelta::ms(20_000);
+const MAX_AGE: TimeDelta = TimeDelta::ms(180_000);
 
 /// What remains to be sent of one snapshot.
 pub(super) struct SnapshotSender {
@@ -29,6 +34,7 @@ pub(super) struct SnapshotSender {
     units: Vec<Arc<Unit>>,
     /// How much of the last of `units` has been sent.
     offset: u32,
+    asked_at: Time,
     sent_at: Time,
     /// Bytes of the live picture that the link has yet to make up for.
     deficit: usize,
@@ -48,11 +54,16 @@ impl SnapshotSender {
         let units = cache.map(|cache| chains(request, cache)).unwrap_or_default();
         let bytes = units.iter().map(|unit| u64::from(unit.header.size)).sum();
         net.send(conn, Message::SnapshotSize { bytes });
-        Self { units, offset: 0, sent_at: now, deficit: 0, credit: 0 }
+        Self { units, offset: 0, asked_at: now, sent_at: now, deficit: 0, credit: 0 }
     }
 
     pub fn is_done(&self) -> bool {
         self.units.is_empty()
+    }
+
+    pub fn is_overdue(&self, now: Time) -> bool {
+        let patience = if self.sent_at == self.asked_at { MAX_WAIT } else { MAX_STALL };
+        !self.is_done() && (now - self.sent_at > patience || now - self.asked_at > MAX_AGE)
     }
 
     /// Sends what fits a link of this `bandwidth`, after a burst of `live` bytes. Returns its size.

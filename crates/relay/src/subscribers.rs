@@ -186,6 +186,7 @@ impl Subscribers {
     }
 
     pub fn tick(&mut self, cx: &mut Context<'_>) {
+        self.cache.iter_mut().for_each(|cache| cache.tick(cx.now));
         let frames =
             self.cache.as_ref().map_or(TimeDelta::ZERO, |it| it.take().frame_interval() * 2.0);
         if self.notice == Notice::Live && cx.now - self.advanced > params().camera_timeout + frames

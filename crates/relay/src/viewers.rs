@@ -361,10 +361,11 @@ impl Viewers {
                 cx.refuse(conn, refusal);
                 continue;
             }
+            session.expire_snapshot(conn, cx);
             let rates = subscribers
                 .cache
                 .as_ref()
-                .map(|cache| (cache.take().base_rate, floor.reservation(cache)));
+                .map(|cache| (cache.base_rate(), floor.reservation(cache)));
             let (base, reservation) = rates.unwrap_or_default();
             if let Some(feed) = session.active_feed(cx.now) {
                 let demand = feed.demand().max(base);

@@ -13,6 +13,10 @@ use panorelay_proto::wire::Constraints;
 use super::candidate::{AdmissionContext, Candidate, by_usage};
 use crate::admission::params::params;
 
+/// A relay that has taken over all of another's viewers is less full than this. Counting more would
+/// let one relay's load cancel the room of a whole cluster.
+const MAX_FULLNESS: f64 = 2.0;
+
 /// One viewer's need of assignments.
 #[derive(Clone, Debug, Default)]
 pub struct Applicant {
@@ -108,8 +112,9 @@ impl LoadTable {
         &self,
         AdmissionContext { reservation, threshold, .. }: AdmissionContext<'_>,
     ) -> bool {
-        let room =
-            |it: &Candidate| it.load.member.capacity * (threshold - it.fullness(reservation));
+        let room = |it: &Candidate| {
+            it.load.member.capacity * (threshold - it.fullness(reservation).min(MAX_FULLNESS))
+        };
         self.relays.values().map(room).sum::<Rate>() <= Rate::ZERO
     }
 

@@ -23,6 +23,8 @@ use crate::admission::params::params;
 
 /// Each frame takes a packet however small it is, which matters where the base is thin.
 const FRAME_OVERHEAD_BYTES: usize = 90;
+/// A catalog's low level is believed up to this, twice that of 8K, before any of it has come.
+const USUAL_LOW_RATE: Rate = Rate::mbps(20.0);
 
 /// The least quality that admission keeps room for, with any one relay lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,10 +39,14 @@ pub enum Floor {
 impl Floor {
     /// The egress that admission reserves for one viewer's tiles.
     pub fn tile_reservation(self, catalog: &Catalog) -> Rate {
+        self.share_of(catalog.level(Level::Low).map(|track| track.bitrate).sum())
+    }
+
+    /// What one viewer is reserved of a low level that takes this for the whole `sphere`.
+    fn share_of(self, sphere: Rate) -> Rate {
         if self == Self::Base {
             return Rate::ZERO;
         }
-        let sphere: Rate = catalog.level(Level::Low).map(|track| track.bitrate).sum();
         // Tiles' keyframes are staggered, so they need less headroom than the base's and may fill a
         // relay further.
         sphere * (params().viewport_share * params().committed_share / params().takeover_share)
@@ -48,14 +54,15 @@ impl Floor {
 
     /// All the egress that admission reserves for one viewer.
     pub fn reservation(self, cache: &Cache) -> Rate {
-        base_reservation(cache) + self.tile_reservation(cache.catalog())
+        let most = self.share_of(cache.credible_rate(Some(Level::Low)).max(USUAL_LOW_RATE));
+        base_reservation(cache) + self.tile_reservation(cache.catalog()).min(most)
     }
 }
 
 /// The egress that one viewer's base needs: its bitrate, or more if the picture is so still
 /// that most of that comes in keyframes.
 pub fn base_reservation(cache: &Cache) -> Rate {
-    let base = cache.take().base_rate;
+    let base = cache.base_rate();
     let excess = cache.base_keyframe_bytes().saturating_sub(base.bytes_in(params().keyframe_time));
     let overhead = Rate::of(FRAME_OVERHEAD_BYTES, cache.take().frame_interval());
     base + Rate::of(excess, params().keyframe_excess_time)

@@ -7,6 +7,8 @@ use panorelay_proto::wire::Due;
 
 /// No more slack than this is counted on, whatever a viewer claims.
 const MAX_SLACK: TimeDelta = TimeDelta::ms(1000);
+/// No while counts as more frames than this. Frames are numbered below 2^31, so sums cannot overflow.
+const MAX_FRAMES_AHEAD: f64 = 1e6;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PlayoutWindow {
@@ -54,7 +56,10 @@ impl PlayoutWindow {
 
     /// How many whole frames fit in a while.
     pub fn frames_in(&self, span: TimeDelta) -> Frame {
-        if span < self.frame_interval { 0 } else { (span / self.frame_interval) as Frame }
+        if span < self.frame_interval {
+            return 0;
+        }
+        (span / self.frame_interval).min(MAX_FRAMES_AHEAD) as Frame
     }
 
     /// How many frames it has, up to the 64 that have a bit.

@@ -6,7 +6,7 @@ use panorelay_cc::filter::holds_of_base;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::unit::{Header, Track, Unit};
-use panorelay_proto::units::{Rate, TimeDelta};
+use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Media, Message, Refusal, Want, misbehaved};
 
 use super::CallRouter;
@@ -15,11 +15,6 @@ use crate::shard_message::ShardMessage;
 
 /// New units are passed on in batches this far apart: waking a shard costs more than a unit does.
 const BATCH: TimeDelta = TimeDelta::ms(2);
-/// Viewers are admitted by the base's declared rate, and are sent the base whatever it costs. So a
-/// camera may not keep up more than this many times that rate.
-const BASE_EXCESS: f64 = 4.0;
-/// What a camera may send of sound, beyond its limit for the base.
-const MAX_SOUND_RATE: Rate = Rate::mbps(0.5);
 /// A unit of the base that is worth this much time at the base's bitrate is large. The homes are
 /// told when one has come, since a home that is short of egress may still have its copy queued.
 const LARGE_SPAN: TimeDelta = TimeDelta::ms(200);
@@ -63,16 +58,11 @@ impl CallRouter {
         if header.track.index() >= cache.take().track_count() {
             return Err(misbehaved("a unit of a track that the take does not have"));
         }
-        // What a camera sends again for its recording is no news to viewers, and is not counted.
-        let is_news = newest.is_none_or(|newest| header.frame + cache.reach() >= newest);
-        if from_camera && is_news && header.track.is_essential() && cache.get(header.id()).is_none()
-        {
-            let allowed = cache.take().base_rate * BASE_EXCESS + MAX_SOUND_RATE;
-            if !self.essentials.allows(cx.now, allowed.time_for(header.size as usize)) {
-                return Err(misbehaved("the base is far above its declared rate"));
-            }
-        }
-        let is_new = cache.insert(unit.clone());
+        let is_new = if from_camera {
+            self.allowance.insert(cx.now, &unit, cache)?
+        } else {
+            cache.insert(unit.clone())
+        };
         if cache.newest() > newest {
             self.advanced = cx.now;
         }

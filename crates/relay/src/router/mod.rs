@@ -6,6 +6,7 @@
 
 mod admission_queue;
 mod admissions;
+mod allowance;
 mod briefing;
 mod catalog;
 mod link;
@@ -29,7 +30,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::CameraId;
 use panorelay_proto::room::RoomState;
 use panorelay_proto::unit::Unit;
-use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{
     Datagram, Message, Reason, Refusal, Signal, TransportFeedback, misbehaved,
 };
@@ -37,6 +38,7 @@ pub(super) use room::Origin;
 pub(super) use source::candidates;
 
 use self::admission_queue::AdmissionQueue;
+use self::allowance::Allowance;
 use self::link::Link;
 use self::links::Links;
 use self::partition::PartitionDetector;
@@ -46,7 +48,6 @@ use super::clock::CallClock;
 use super::context::Context;
 use super::credentials::{Credentials, denial};
 use super::events::{EventKind, RelayEvent};
-use super::limits::RateLimit;
 use super::shard_message::{Interest, ShardMessage};
 use super::timers::Alarm;
 use super::watched::Watched;
@@ -56,8 +57,8 @@ use super::watched::Watched;
 const MAX_SOURCES: usize = 4;
 /// The declared rate sets the size of the cache, so it has a limit: five times that of 8K.
 const MAX_TAKE_RATE: Rate = Rate::mbps(500.0);
-/// The size of the token bucket that limits a camera's base and sound.
-const BASE_BURST: TimeDelta = TimeDelta::ms(4000);
+/// The base goes before all that other calls send, so it has a limit of its own: ten times that of 8K.
+const MAX_BASE_RATE: Rate = Rate::mbps(10.0);
 
 pub(super) struct CallRouter {
     pub homes: Option<Arc<Homes>>,
@@ -88,8 +89,7 @@ pub(super) struct CallRouter {
     watched_sent: Time,
     /// What the shards were last told of the delay from the ingest.
     inter_region_delay_ms: u16,
-    /// Limits the camera's base and sound.
-    essentials: RateLimit,
+    allowance: Allowance,
     room: RoomRouter,
 }
 
@@ -117,7 +117,7 @@ impl CallRouter {
             inter_region_delay_ms: 0,
             room: RoomRouter::new(&decisions),
             decisions,
-            essentials: RateLimit::new(now, BASE_BURST),
+            allowance: Allowance::new(now),
         }
     }
 
@@ -372,6 +372,9 @@ impl CallRouter {
     fn learn(&mut self, mut homes: Homes, cx: &mut Context<'_>) -> Result<(), Refusal> {
         if !homes.take.is_valid() || homes.take.full_rate() > MAX_TAKE_RATE {
             return Err(misbehaved("the take's grid, frame rate or bit rates are out of range"));
+        }
+        if homes.take.base_rate > MAX_BASE_RATE {
+            return Err(misbehaved("the take's base is above 10 Mbit/s"));
         }
         if self.homes.as_ref().is_some_and(|known| known.stamp() >= homes.stamp()) {
             return Ok(());

@@ -14,6 +14,7 @@ use super::CallRouter;
 use super::admissions::DIRECTORY_WIDTH;
 use super::partition::PartitionDetector;
 use crate::admission::base_reservation;
+use crate::admission::params::params as admission_params;
 use crate::context::Context;
 use crate::egress::{MaxLevel, Usage};
 use crate::events::{EventKind, RelayEvent};
@@ -25,6 +26,11 @@ use crate::watched::Watched;
 const WATCHED_EVERY: TimeDelta = TimeDelta::ms(200);
 /// Sending or receiving all of a call's tiles takes about as much CPU as this many viewers.
 const TRUNK_WORK: u32 = 8;
+/// The room for keyframes on a trunk is at most this many times the base that is being sent, or
+/// what is guessed of a base that is not. That is enough for nothing but a keyframe every six seconds.
+const MAX_KEYFRAME_ROOM: f64 = 32.0;
+/// The share of the egress that one call's trunks may be counted for on its camera's word alone.
+const DOUBTFUL_SHARE: f64 = 0.1;
 
 impl CallRouter {
     /// Does the slow, regular work, and adds its trunks to the shard's usage.
@@ -49,13 +55,20 @@ impl CallRouter {
         let (room, to) = self.room();
         room.tick(to, cx);
         self.rebalance(cx);
+        self.cache.iter_mut().for_each(|cache| cache.tick(cx.now));
         self.count_trunks(usage, cx);
     }
 
     fn count_trunks(&self, usage: &mut Usage, cx: &Context<'_>) {
         let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
         // The base's keyframes need as much room on a trunk as on their way to a viewer.
-        let keyframes = base_reservation(cache) - cache.take().base_rate;
+        let guessed = cache.base_rate() * admission_params().unknown_bases;
+        let most = (cache.credible_rate(None) * MAX_KEYFRAME_ROOM).max(guessed);
+        let keyframes = (base_reservation(cache) - cache.base_rate()).min(most);
+        let with_tiles =
+            self.links.open.values().filter(|it| !it.dialled && it.pull.want > Want::Base);
+        let benefit =
+            cx.shard.config.member.capacity * (DOUBTFUL_SHARE / with_tiles.count().max(1) as f64);
         usage.work += TRUNK_WORK * u32::from(homes.ingest == cx.shard.id());
         for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
             usage.work += TRUNK_WORK * u32::from(link.pull.want > Want::Base);
@@ -63,7 +76,7 @@ impl CallRouter {
                 usage.reservations += keyframes;
             }
             for (sum, max_level) in usage.trunks.iter_mut().zip(MaxLevel::ALL) {
-                *sum += link.selection(homes, max_level).bitrate(cache);
+                *sum += link.selection(homes, max_level).bitrate(cache, benefit);
             }
         }
     }
@@ -156,6 +169,7 @@ impl CallRouter {
             work: summary.work.clone(),
             viewers: (0..summary.work.len()).map(viewers).collect(),
         }
+        .clamped()
     }
 
     fn send_loads(&mut self, cx: &mut Context<'_>) {

@@ -11,8 +11,8 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Header, MAX_UNIT_BYTES, TakeId, Track, UnitId, checksum};
 use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_proto::wire::{
-    Constraints, Datagram, Fragment, Hello, Media, Message, Reason, Report, Start,
-    TransportFeedback, VERSION, View,
+    Constraints, Datagram, Fragment, Hello, Media, Message, Reason, Report, SnapshotRequest, Start,
+    Stop, TransportFeedback, VERSION, View,
 };
 
 use crate::calls::running;
@@ -39,7 +39,7 @@ fn address(world: &World, call: &str) -> SocketAddr {
     router(&call.parse().unwrap(), &world.members[0]).address
 }
 
-fn hello(call: &str) -> Hello {
+pub fn hello(call: &str) -> Hello {
     Hello { version: VERSION, call: call.into(), token: TOKEN.into(), secret: None }
 }
 
@@ -49,7 +49,7 @@ fn heard(world: &World, puppet: usize) -> (&[Message], usize) {
 }
 
 #[track_caller]
-fn assert_refused(world: &mut World, (puppet, conn): (usize, ConnId), reason: Reason) {
+pub fn assert_refused(world: &mut World, (puppet, conn): (usize, ConnId), reason: Reason) {
     world.run(50);
     let last = heard(world, puppet).0.last();
     assert!(matches!(last, Some(Message::Refused(it)) if it.reason == reason), "{last:?}");
@@ -107,7 +107,7 @@ fn send_start_of(world: &mut World, conn: ConnId, header: Header) {
     world.wires.send_datagram(conn, Datagram::Media(media));
 }
 
-fn report(world: &World) -> Report {
+pub fn report(world: &World) -> Report {
     let (at, arrivals) =
         (world.now(), TransportFeedback { sent: world.now(), ..TransportFeedback::default() });
     let view = View { at, fov_deg: [90, 90], ..View::default() };
@@ -337,4 +337,42 @@ fn a_burst_of_requests_for_new_standbys_is_answered_a_few_at_a_time() {
         messages.filter(|message| matches!(message, Message::Assignment { .. })).count()
     };
     assert_eq!([answers_to_all(&mut world), answers_to_all(&mut world)], [50, 100]);
+}
+
+#[test]
+fn a_snapshot_that_is_never_sent_is_given_up() {
+    // One session is a standby from the start. The other is fed for a moment, and then stalls.
+    for is_fed in [false, true] {
+        let mut world = running(1, EGRESS_MBPS, 0);
+        let (puppet, conn) = assigned(&mut world);
+        let request = SnapshotRequest { frame: u32::MAX, tiles: (0..8).collect() };
+        world.wires.send(conn, Message::Snapshot(request));
+        for step in 0..2 {
+            world
+                .wires
+                .send_datagram(conn, Datagram::Report(Report { active: is_fed, ..report(&world) }));
+            world.run(20 + step * 24_000);
+        }
+        let sizes = heard(&world, puppet).0.iter().filter_map(|message| match message {
+            &Message::SnapshotSize { bytes } => Some(bytes > 0),
+            _ => None,
+        });
+        assert_eq!(sizes.collect::<Vec<_>>(), [true, false], "fed: {is_fed}");
+    }
+}
+
+#[test]
+fn a_stop_that_lies_years_ahead_overflows_nothing() {
+    withstand(2, |world| {
+        let (_, conn) = assigned(world);
+        for count in 1..200_u32 {
+            let mut report = report(world);
+            let gaze = panorelay_proto::sphere::Gaze::new(count as f32 * 37.0, 0.0);
+            report.view.stop = Some(Stop { gaze, at: world.now() + TimeDelta(1 << (count % 52)) });
+            report.start =
+                Some(Start { count: count / 20, rate: Rate::mbps(5.0), ..Start::default() });
+            world.wires.send_datagram(conn, Datagram::Report(report));
+            world.run(20);
+        }
+    });
 }

@@ -21,6 +21,8 @@ const BRAKING_SHARE: f32 = 0.95;
 const CLEAR_SHARE: f32 = 0.75;
 /// A fast turn that has begun is over within about this long.
 const FAST_TURN: TimeDelta = TimeDelta::ms(200);
+/// No movement is taken to last longer than this, whatever a viewer says.
+const LATEST_STOP: TimeDelta = TimeDelta::ms(10_000);
 /// People take this many times as far to slow down as they took to speed up.
 const BRAKING_EXCESS: f32 = 1.2;
 /// The view rests while it is slower than this.
@@ -170,6 +172,7 @@ impl Predictor {
     pub fn forecast(&self, lead: TimeDelta) -> Forecast {
         let lead_s = lead.as_secs() as f32;
         let stop = self.view.stop.filter(|stop| stop.at > self.view.at);
+        let stop = stop.map(|stop| Stop { at: stop.at.min(self.view.at + LATEST_STOP), ..stop });
         let coast_s = self.coast_s();
         let estimate = |after_s: f32| match stop {
             Some(stop) => self.toward(stop, lead_s, after_s),

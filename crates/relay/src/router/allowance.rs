@@ -1,0 +1,69 @@
+//! How much of what a camera sends is cached and passed on.
+
+use std::sync::Arc;
+
+use panorelay_proto::cache::Cache;
+use panorelay_proto::unit::{Header, Unit};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::wire::{Refusal, misbehaved};
+
+use crate::limits::RateLimit;
+
+/// Viewers are admitted by the base's declared rate, and are sent the base whatever it costs. So a
+/// camera may not keep up more than this many times that rate.
+const BASE_EXCESS: f64 = 4.0;
+/// What a camera may send of sound, beyond its limit for the base.
+const MAX_SOUND_RATE: Rate = Rate::mbps(0.5);
+/// A unit is work however small it is. The base and the sound have two in each frame.
+const LEAST_ESSENTIAL_COST: TimeDelta = TimeDelta::ms(1);
+/// This allows every track of 256 tiles at 120 frames a second.
+const TILE_COST: TimeDelta = TimeDelta(10);
+/// The sizes of the token buckets: enough for every chain at once, when a camera changes its ingest.
+const BASE_BURST: TimeDelta = TimeDelta::ms(4000);
+const TILE_BURST: TimeDelta = TimeDelta::ms(2000);
+
+/// Each limit is kept twice: for new frames, and for old ones. So a backlog for the recording takes
+/// nothing from the live picture.
+pub(super) struct Allowance {
+    essentials: [RateLimit; 2],
+    tiles: [RateLimit; 2],
+}
+
+impl Allowance {
+    pub fn new(now: Time) -> Self {
+        let [essentials, tiles] = [BASE_BURST, TILE_BURST].map(|it| [RateLimit::new(now, it); 2]);
+        Self { essentials, tiles }
+    }
+
+    /// Caches a unit if it is within its limit, and says whether it did. One that is not may still
+    /// be recorded.
+    pub fn insert(
+        &mut self,
+        now: Time,
+        unit: &Arc<Unit>,
+        cache: &mut Cache,
+    ) -> Result<bool, Refusal> {
+        let Header { track, frame, size, .. } = unit.header;
+        if cache.get(unit.header.id()).is_some() {
+            return Ok(false);
+        }
+        let is_old = cache.newest().is_some_and(|newest| frame + cache.reach() < newest);
+        let (limits, cost) = if track.is_essential() {
+            let allowed = cache.take().base_rate * BASE_EXCESS + MAX_SOUND_RATE;
+            (&mut self.essentials, allowed.time_for(size as usize).max(LEAST_ESSENTIAL_COST))
+        } else {
+            (&mut self.tiles, TILE_COST)
+        };
+        let mut limit = limits[usize::from(is_old)];
+        let is_allowed = limit.allows(now, cost);
+        if !is_allowed && !is_old && track.is_essential() {
+            return Err(misbehaved("the base is far above its declared rate"));
+        }
+        // Most of a backlog is too old for the cache, and must not use up the room for a late chain.
+        let is_new = is_allowed && cache.insert(unit.clone());
+        if is_new || !is_old {
+            limits[usize::from(is_old)] = limit;
+        }
+        Ok(is_new)
+    }
+}
