@@ -55,6 +55,7 @@ fn declare(world: &mut World, relay: u32, take: &Take) -> (usize, ConnId) {
         record: RecordMode::Top,
         ended: false,
         replaces: None,
+        camera: None,
     };
     world.wires.send(camera.1, Message::Homes(Box::new(homes)));
     world.run(50);

@@ -85,8 +85,16 @@ impl Relay {
         let take =
             Take { id, layout, fps: 25.0, base_rate, level_rates, pictures: None, sound: false };
         let (ingest, record) = (RelayId(0), Default::default());
-        let homes =
-            Homes { take, epoch: 1, ingest, second: None, record, ended: false, replaces: None };
+        let homes = Homes {
+            take,
+            epoch: 1,
+            ingest,
+            second: None,
+            record,
+            ended: false,
+            replaces: None,
+            camera: None,
+        };
         let hello = Hello::new(&self.call, "");
         self.give(ROUTER, conn, Event::Opened);
         self.give(
