@@ -7,10 +7,11 @@ Reports: relay-7.
 **Cause.** Trunks and viewers were counted at declared rates, and a guessed keyframe at ten frames however long those are. One relay's
 negative room cancelled all the others'.
 
-**Fix.** The cache measures what arrives of the base and of each level. Trunks count declared rates up to twice that, so an honest take is
-counted in full after about 0.4 s. Viewers keep their room through a camera's outage, so for them up to twice 8K is believed without
-evidence. A guessed keyframe is at most 1 s of the base, and a measured one 5 s or 256 KiB. A base above 10 Mbit/s is refused. In the sum of
-room, no relay counts as more than full.
+**Fix.** The cache measures what arrives of the base and of each level. Declared rates count up to twice that, so an honest take is
+counted in full within about 0.4 s. Believing nothing without evidence admitted too many viewers at the start of a call on small relays.
+So a base and a viewer's low level are believed up to twice 8K in any case, and tiles on trunks up to a tenth of the egress.
+A guessed keyframe is at most 1 s of the base, and a measured one 5 s or 256 KiB. A base above 10 Mbit/s is refused. In the sum of
+room, no relay counts as more than twice full.
 
 A camera that really sends hundreds of Mbit/s still takes what a large honest call would.
 
