@@ -7,7 +7,7 @@ use std::sync::Arc;
 use panorelay_cc::Assembler;
 use panorelay_cc::filter::{Selection, TrunkFilter, holds};
 use panorelay_cc::trunk::Priority;
-use panorelay_proto::access::{Ticket, ViewerId};
+use panorelay_proto::access::{Pass, Ticket, ViewerId};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::Homes;
 use panorelay_proto::catalog::{CatalogUpdate, TrackInfo};
@@ -64,7 +64,12 @@ fn declare(world: &mut World, relay: u32, take: &Take) -> (usize, ConnId) {
 
 /// One viewer of the call `other`, on every relay at once.
 fn watch_everywhere(world: &mut World) -> Vec<ConnId> {
-    let ticket = Ticket::issue(&*world.keys, &"other".parse().unwrap(), TOKEN, ViewerId(7));
+    let ticket = Ticket::issue(
+        &*world.keys,
+        &"other".parse().unwrap(),
+        TOKEN,
+        &Pass::new(&*world.keys, ViewerId(7), Default::default()),
+    );
     let join = Message::Join { hello: hello("other"), ticket: Some(ticket) };
     (0..RELAYS).map(|relay| dial(world, relay, join.clone()).1).collect()
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use panorelay_proto::access::{Open, Ticket, ViewerId};
+use panorelay_proto::access::{Open, Pass, Ticket, ViewerId};
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::CatalogUpdate;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
@@ -74,7 +74,12 @@ impl Relay {
     }
 
     fn join(&mut self, conn: u64) {
-        let ticket = Some(Ticket::issue(&Open, &self.call, "", ViewerId(7)));
+        let ticket = Some(Ticket::issue(
+            &Open,
+            &self.call,
+            "",
+            &Pass::new(&Open, ViewerId(7), Default::default()),
+        ));
         let hello = Hello::new(&self.call, "");
         self.give(VIEWERS, conn, Event::Opened);
         self.give(VIEWERS, conn, Event::Message(Message::Join { hello, ticket }));
