@@ -7,7 +7,7 @@ use std::process::{Child, ChildStdin, Command};
 use std::sync::LazyLock;
 use std::thread::{self, JoinHandle};
 
-use crate::Error;
+use crate::{Error, child};
 
 /// How many of its last lines are shown when it fails. The cause is seldom the very last.
 const KEPT_LINES: usize = 3;
@@ -21,9 +21,16 @@ pub(crate) struct Ffmpeg {
 impl Ffmpeg {
     /// The start of every ffmpeg command line.
     pub fn command() -> Command {
-        let mut command = Command::new("ffmpeg");
-        command.args(["-nostdin", "-loglevel", "error"]).stderr(std::process::Stdio::piped());
-        // Ctrl-C is for us, who then end ffmpeg. If we are killed, its closed pipe ends it.
+        let mut command = Self::command_of("ffmpeg");
+        command.arg("-nostdin");
+        command
+    }
+
+    /// The start of a command line of any of ffmpeg's programs.
+    pub fn command_of(program: &str) -> Command {
+        let mut command = Command::new(program);
+        command.args(["-loglevel", "error"]).stderr(std::process::Stdio::piped());
+        // Ctrl-C is for us, who then end ffmpeg.
         command.process_group(0);
         command
     }
@@ -38,7 +45,7 @@ impl Ffmpeg {
     }
 
     pub fn spawn(command: &mut Command) -> Result<Self, Error> {
-        let mut child = command.spawn().map_err(|error| match error.kind() {
+        let mut child = child::spawn(command).map_err(|error| match error.kind() {
             ErrorKind::NotFound => Error::NoFfmpeg,
             _ => Error::Ffmpeg(error.to_string()),
         })?;
@@ -55,6 +62,11 @@ impl Ffmpeg {
             last.into()
         });
         Ok(Self { child, complaints: Some(complaints) })
+    }
+
+    /// Has it fail rather than take more memory than this.
+    pub fn limit_memory(&self, bytes: usize) {
+        child::limit_memory(&self.child, bytes);
     }
 
     /// Its standard input, if that was piped.

@@ -6,6 +6,7 @@
 //! replays the scene from units made earlier. An [`Export`] turns a recording's units into an MP4.
 
 mod adapter;
+mod child;
 mod codec;
 mod encode;
 mod error;
@@ -29,7 +30,7 @@ pub use encode::{Settings, SphereEncoder, params};
 pub use error::Error;
 pub use export::{Cut, Export, Exported};
 pub use format::Format;
-pub use input::{Container, Input, Probe, Push};
+pub use input::{Container, Input, Probe, Push, Sequel};
 pub use live::{LiveEncoder, Notice, Pace, Step};
 pub use picture::{Picture, Size};
 pub use pre_encoded::PreEncodedLoop;

@@ -1,30 +1,35 @@
 //! Anything that ffmpeg can open, or that a camera pushes, as a source.
 
-mod avi;
 mod fisheye;
 mod jitter_buffer;
-mod mpegts;
+mod nut;
 mod probe;
 mod push;
+mod reader;
+mod soundtrack;
+mod timeline;
 
 use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::Command;
-use std::sync::Mutex;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use rayon::prelude::*;
 
-use self::avi::{RawFrame, Reader, Streams};
 use self::fisheye::Stitcher;
 use self::jitter_buffer::JitterBuffer;
+use self::nut::Streams;
 pub use self::probe::Probe;
 use self::probe::USUAL_FPS;
-pub use self::push::{Container, Push};
+use self::push::Pump;
+pub use self::push::{Container, Push, Sequel};
+use self::reader::{Decoded, Reader, TIME_OFFSET_S, output_options};
+use self::timeline::Timeline;
 use crate::ffmpeg::Ffmpeg;
 use crate::remap::Remap;
 use crate::sound::Sample;
@@ -33,12 +38,14 @@ use crate::{Advance, Error, Format, Picture, Size, Source};
 /// Streams whose scheme starts so, and devices whose path does, have a pace of their own.
 const LIVE_SCHEMES: [&str; 7] = ["rtsp", "rtmp", "srt", "rtp", "rist", "udp", "tcp"];
 const LIVE_DEVICES: [&str; 2] = ["/dev/video", "/dev/v4l/"];
-/// An input that gives no picture for this long has stalled. A live input's frames that a stall held
+/// An input that gives nothing for this long has stalled. A live input's frames that a stall held
 /// up are skipped, where those of a shorter delay are played late.
 const STALL: Duration = Duration::from_secs(2);
 /// After a wait this long, the repeats that fill a gap in a live input's timestamps are skipped:
 /// the picture has already stood still for them.
 const GAP: Duration = Duration::from_millis(250);
+/// A decoder that is given a pushed stream, and makes no frame of it for this long, has hung.
+const HUNG: Duration = Duration::from_secs(10);
 /// Decoded frames that may wait for the encoder. Beyond them ffmpeg waits: nothing is dropped.
 const QUEUED_FRAMES: usize = 4;
 /// How far from 2:1 a picture may be, as some cameras round their sizes to whole macroblocks.
@@ -47,14 +54,25 @@ const SHAPE_TOLERANCE: f64 = 0.01;
 /// own tags.
 const COLOURS_BY_TAGS: &str = "scale=out_color_matrix=bt709:out_range=tv";
 
-/// A frame, and when it left the decoder.
-type Decoded = (RawFrame, Instant);
+/// How an input's frames are timed.
+#[derive(Clone, Copy, Default)]
+struct Timing {
+    /// The rate to make, if not the input's own.
+    fps: Option<f64>,
+    /// Since when the input has been sending, if it is live.
+    live_since: Option<Instant>,
+    /// The timestamp at which it takes over from another input, without skipping anything.
+    from_s: Option<f64>,
+}
 
 /// An equirectangular picture from a file, a stream or a device, and its sound.
 pub struct Input {
     name: String,
     ffmpeg: Ffmpeg,
+    /// None unless it is pushed.
+    pump: Option<Arc<Pump>>,
     streams: Streams,
+    fps: f64,
     /// None unless it is live.
     jitter_buffer: Option<JitterBuffer>,
     timeout: Duration,
@@ -62,11 +80,16 @@ pub struct Input {
     frames: Mutex<Receiver<Result<Decoded, Error>>>,
     /// Used pictures go back to the reader, as fresh memory of this size is slow to touch.
     spares: Sender<Picture>,
-    frame: RawFrame,
-    /// When `frame` left the decoder, and when it is due if the input is live.
+    picture: Picture,
+    /// Whether `picture` is as it was decoded, and has yet to be stitched if need be.
+    is_raw: bool,
+    sound: Vec<Sample>,
+    /// How long the decoder has had something to do since its last frame.
+    unanswered: Duration,
+    /// When the frame left the decoder, and when it is due if the input is live.
     arrived: Instant,
     due: Option<Instant>,
-    /// Whether `frame` is the first, which `advance` has yet to give.
+    /// Whether the frame is the first, which `advance` has yet to give.
     is_first: bool,
     backlog: Backlog,
     lenses: Lenses,
@@ -77,7 +100,7 @@ pub struct Input {
 #[derive(Clone, Copy, Default)]
 struct Backlog {
     length: Duration,
-    /// Whether all of them are skipped, or only repeats.
+    /// Whether all of them are skipped, or only those that fill a gap.
     is_stale: bool,
 }
 
@@ -123,19 +146,24 @@ impl Input {
             // By default ffmpeg studies a stream for five seconds before it passes anything on.
             command.args(["-analyzeduration", "1000000", "-flags", "low_delay"]);
         }
+        if name.starts_with("rtmp") && is_live(name) {
+            // Only by this name does ffmpeg expect FLV's timestamps to jump.
+            command.args(["-f", "live_flv"]);
+        }
         // A threaded sound decoder lags by seconds, and the pictures would leave without their sound.
         command.args(["-threads:a", "1"]);
         let colours = probe.as_ref().map_or(COLOURS_BY_TAGS, |probe| &probe.colour_filter);
-        output_options(command.args(options).args(["-i", name]), colours, fps);
-        Self::start(name, command, |_| (), is_live(name).then(Instant::now), timeout)
+        output_options(command.args(options).args(["-i", name]), colours);
+        let timing = Timing { fps, live_since: is_live(name).then(Instant::now), from_s: None };
+        Self::start(name, command, |_| (), timing, timeout)
     }
 
-    /// Runs ffmpeg until its first picture. A live input has been sending since `live_since`.
+    /// Runs ffmpeg until its first picture.
     fn start(
         name: &str,
         mut command: Command,
         feed: impl FnOnce(&mut Ffmpeg),
-        live_since: Option<Instant>,
+        Timing { fps, live_since, from_s }: Timing,
         timeout: Duration,
     ) -> Result<Self, Error> {
         // A socket has a larger buffer than a pipe, and can time out.
@@ -145,36 +173,45 @@ impl Input {
         // The command holds the other end, which must close when ffmpeg ends.
         drop(command);
         feed(&mut ffmpeg);
-        let mut reader = match Reader::new(ours.try_clone()?) {
-            Ok(Some(reader)) => reader,
+        let packets = match nut::Reader::new(ours.try_clone()?) {
+            Ok(Some(packets)) => packets,
             Ok(None) => return Err(refusal(name, ffmpeg.wait())),
             Err(error) => return Err(stall_or(error, timeout)),
         };
-        let streams = reader.streams;
-        check_shape(streams.size, streams.fps)?;
-        let frame = match reader.next(|| Picture::new(streams.size)) {
-            Ok(Some(frame)) => frame,
+        let streams = packets.streams;
+        let fps = fps.or(streams.fps).unwrap_or(USUAL_FPS);
+        check_shape(streams.size, fps)?;
+        let first_s = from_s.map_or(0.0, |from_s| from_s + TIME_OFFSET_S);
+        let timeline = Timeline::new(streams, fps, live_since.is_some(), first_s);
+        let (spares, used) = mpsc::channel();
+        let mut reader = Reader { packets, timeline, used };
+        let frame = match reader.next() {
+            Ok(Some(decoded)) => decoded.frame,
             Ok(None) => return Err(refusal(name, ffmpeg.wait())),
             Err(error) => return Err(stall_or(error, timeout)),
         };
         ours.set_read_timeout(None)?;
 
         let (queue, frames) = mpsc::sync_channel(QUEUED_FRAMES);
-        let (spares, used) = mpsc::channel();
-        std::thread::spawn(move || read(reader, &queue, &used));
-        let interval = Duration::from_secs_f64(1.0 / streams.fps);
+        std::thread::spawn(move || reader.pass_on(&queue));
+        let interval = Duration::from_secs_f64(1.0 / fps);
         Ok(Self {
             name: name.into(),
             ffmpeg,
+            pump: None,
             streams,
+            fps,
             jitter_buffer: live_since.map(|_| JitterBuffer::new(interval)),
             timeout,
             frames: Mutex::new(frames),
             spares,
-            frame,
+            picture: frame.picture.expect("the first frame has a picture"),
+            is_raw: true,
+            sound: frame.sound,
+            unanswered: Duration::ZERO,
             arrived: live_since.unwrap_or_else(Instant::now),
             due: None,
-            is_first: live_since.is_none(),
+            is_first: live_since.is_none() || from_s.is_some(),
             backlog: Backlog::default(),
             lenses: Lenses::Ignore,
             cut: Cut::Remaps(Vec::new()),
@@ -191,6 +228,11 @@ impl Input {
         self.jitter_buffer.is_some()
     }
 
+    /// Once a pushed input has ended: the rest of its stream, if that needs a decoder of its own.
+    pub fn sequel(&mut self) -> Option<Sequel> {
+        self.pump.as_ref()?.take_sequel()
+    }
+
     /// Looks out for dual fisheye, which is stitched if the lenses' field of view is given, and
     /// else refused: now, or by `advance` if the first pictures are too dark to tell.
     pub fn check_lenses(&mut self, fisheye_fov_deg: Option<f32>) -> Result<(), Error> {
@@ -200,7 +242,7 @@ impl Input {
 
     fn recognise_lenses(&mut self) -> Result<(), Error> {
         if let Lenses::Unknown(fov_deg) = self.lenses {
-            self.lenses = match (fisheye::recognise(&self.frame.picture), fov_deg) {
+            self.lenses = match (fisheye::recognise(&self.picture), fov_deg) {
                 (None, _) => return Ok(()),
                 (Some(false), _) => Lenses::Ignore,
                 (Some(true), None) => return Err(Error::DualFisheye),
@@ -216,9 +258,17 @@ impl Input {
         while began.elapsed() < STALL {
             let asked = Instant::now();
             let frames = self.frames.get_mut().expect("never locked");
-            let (frame, arrived) = match frames.recv_timeout(STALL) {
+            let decoded = match frames.recv_timeout(STALL) {
                 Ok(decoded) => decoded?,
-                Err(RecvTimeoutError::Timeout) if self.arrived.elapsed() < self.timeout => break,
+                Err(RecvTimeoutError::Timeout) if self.arrived.elapsed() < self.timeout => {
+                    if self.pump.as_ref().is_some_and(|pump| pump.has_offered()) {
+                        self.unanswered += STALL;
+                    }
+                    if self.unanswered > HUNG {
+                        return Err(Error::Stalled(HUNG));
+                    }
+                    break;
+                }
                 Err(RecvTimeoutError::Timeout) => return Err(Error::Stalled(self.timeout)),
                 Err(RecvTimeoutError::Disconnected) => {
                     return match self.ffmpeg.wait() {
@@ -229,10 +279,14 @@ impl Input {
                     };
                 }
             };
-            let skip = self.is_live() && self.is_overdue(&frame, arrived, asked.elapsed());
-            self.arrived = arrived;
-            // The reader may have ended already.
-            let _ = self.spares.send(std::mem::replace(&mut self.frame, frame).picture);
+            let skip = self.is_live() && self.is_overdue(&decoded, asked.elapsed());
+            (self.arrived, self.unanswered) = (decoded.arrived, Duration::ZERO);
+            self.sound = decoded.frame.sound;
+            if let Some(picture) = decoded.frame.picture {
+                // The reader may have ended already.
+                let _ = self.spares.send(std::mem::replace(&mut self.picture, picture));
+                self.is_raw = true;
+            }
             if !skip {
                 return Ok(Advance::Frame);
             }
@@ -244,45 +298,28 @@ impl Input {
     }
 
     /// Whether a frame, which was `awaited` so long, is part of a backlog that is to be skipped.
-    fn is_overdue(&mut self, frame: &RawFrame, arrived: Instant, awaited: Duration) -> bool {
-        let interval = Duration::from_secs_f64(1.0 / self.streams.fps);
-        let silence = arrived - self.arrived;
+    fn is_overdue(&mut self, decoded: &Decoded, awaited: Duration) -> bool {
+        let interval = Duration::from_secs_f64(1.0 / self.fps);
+        let has_stalled =
+            decoded.silence > STALL && self.pump.as_ref().is_none_or(|pump| pump.was_silent());
         let is_starting = self.due.is_none() && !self.backlog.is_stale;
         if is_starting {
             self.backlog = Backlog { length: self.arrived.elapsed(), is_stale: true };
-        } else if silence > STALL || awaited > GAP {
-            self.backlog = Backlog { length: silence, is_stale: silence > STALL };
+        } else if has_stalled || awaited > GAP {
+            let length = decoded.arrived - self.arrived;
+            self.backlog = Backlog { length, is_stale: has_stalled };
         } else if awaited > interval / 2 {
             // Frames come at their own pace again.
             self.backlog.length = Duration::ZERO;
         }
         self.backlog.length = self.backlog.length.saturating_sub(interval);
-        !self.backlog.length.is_zero()
-            && (self.backlog.is_stale || frame.picture == self.frame.picture)
+        !self.backlog.length.is_zero() && (self.backlog.is_stale || decoded.frame.is_filler)
     }
 }
 
 fn is_live(name: &str) -> bool {
     let starts = |start: &&str| name.starts_with(start);
     (name.contains("://") && LIVE_SCHEMES.iter().any(starts)) || LIVE_DEVICES.iter().any(starts)
-}
-
-/// Has ffmpeg write what [`Reader`] reads.
-fn output_options(command: &mut Command, colour_filter: &str, fps: Option<f64>) {
-    command.args(["-map", "0:v:0", "-map", "0:a:0?", "-vf", colour_filter]);
-    command.args(fps.iter().flat_map(|fps| ["-r".into(), fps.to_string()]));
-    // Frames are repeated or dropped, and sound is stretched, so that counts alone tell the time.
-    command.args([Ffmpeg::fps_mode(), "cfr", "-c:v", "rawvideo", "-pix_fmt", "yuv420p"]);
-    let resample = "aresample=48000:async=1000:min_hard_comp=0.03:first_pts=0";
-    // The muxer writes in the order of timestamps. With the sound's moved a frame earlier, and in
-    // small packets, a picture leaves as soon as its own sound is in, and not with the next picture.
-    let lead_s = 1.0 / fps.unwrap_or(USUAL_FPS);
-    command.args(["-af", &format!("{resample},asetnsamples=256:pad=0,asetpts=PTS-{lead_s}/TB")]);
-    command.args(["-avoid_negative_ts", "disabled"]);
-    command.args(["-ac", "2", "-c:a", "pcm_f32le"]);
-    // With more threads, even the raw encoder holds a frame back until it is given the next.
-    command.args(["-threads", "1", "-max_interleave_delta", "1000000", "-flush_packets", "1"]);
-    command.args(["-f", "avi", "pipe:1"]);
 }
 
 /// Why ffmpeg ended without a picture.
@@ -320,25 +357,9 @@ fn check_shape(size: Size, fps: f64) -> Result<(), Error> {
     }
 }
 
-/// Passes frames on until the stream or the [`Input`] ends.
-fn read(
-    mut reader: Reader<UnixStream>,
-    queue: &SyncSender<Result<Decoded, Error>>,
-    used: &Receiver<Picture>,
-) {
-    let size = reader.streams.size;
-    let spare = || used.try_recv().unwrap_or_else(|_| Picture::new(size));
-    while let Some(frame) = reader.next(spare).transpose() {
-        let failed = frame.is_err();
-        if queue.send(frame.map(|frame| (frame, Instant::now()))).is_err() || failed {
-            return;
-        }
-    }
-}
-
 impl Source for Input {
     fn fps(&self) -> f64 {
-        self.streams.fps
+        self.fps
     }
 
     fn has_sound(&self) -> bool {
@@ -372,8 +393,10 @@ impl Source for Input {
             }
         }
         self.recognise_lenses()?;
-        if let Lenses::Stitch(stitcher) = &mut self.lenses {
-            stitcher.stitch(&mut self.frame.picture);
+        if let Lenses::Stitch(stitcher) = &mut self.lenses
+            && std::mem::take(&mut self.is_raw)
+        {
+            stitcher.stitch(&mut self.picture);
         }
         if let Some(buffer) = &mut self.jitter_buffer {
             let due = buffer.schedule(Instant::now(), self.arrived);
@@ -387,14 +410,14 @@ impl Source for Input {
         match &self.cut {
             Cut::Rectangles(layout) => {
                 let [left, top, right, bottom] = layout.rect(tile);
-                picture.cut_from(&self.frame.picture, [left, top], [right, bottom]);
+                picture.cut_from(&self.picture, [left, top], [right, bottom]);
             }
-            Cut::Remaps(remaps) => remaps[tile.index()].apply(&self.frame.picture, picture),
+            Cut::Remaps(remaps) => remaps[tile.index()].apply(&self.picture, picture),
         }
     }
 
     fn sound(&self) -> &[Sample] {
-        &self.frame.sound
+        &self.sound
     }
 }
 
@@ -406,7 +429,7 @@ mod tests {
     fn failure(script: &str, timeout: Duration) -> Option<Error> {
         let mut command = Command::new("sh");
         command.args(["-c", script]).stderr(std::process::Stdio::piped());
-        Input::start("input", command, |_| (), None, timeout).err()
+        Input::start("input", command, |_| (), Timing::default(), timeout).err()
     }
 
     #[test]

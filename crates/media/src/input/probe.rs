@@ -1,13 +1,18 @@
 //! What ffprobe says of an input before it is decoded, and the filter that makes its colours BT.709.
 
-use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
+use std::io::{ErrorKind, Read, Write};
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use serde_json::Value;
 
+use crate::ffmpeg::Ffmpeg;
 use crate::{Error, Size};
 
+/// How long ffprobe may take over the start of a stream, all of which it is given at once.
+const STUDY_TIMEOUT: Duration = Duration::from_secs(10);
 /// What is assumed of an input whose frame rate is not known.
 pub(super) const USUAL_FPS: f64 = 30.0;
 /// Converts the range, and RGB. The matrix of YUV pictures is left alone.
@@ -30,33 +35,8 @@ pub struct Probe {
 impl Probe {
     /// Probes a file. None if it has no pictures that ffprobe can read.
     pub(super) fn of_file(path: &str) -> Result<Option<Self>, Error> {
-        Self::finish(spawn(&["-i", path], Stdio::null())?)
-    }
-
-    /// Probes `prefix` followed by as much of `stream` as it takes, which is added to `prefix`.
-    pub(super) fn of_stream(
-        options: &[&str],
-        prefix: &mut Vec<u8>,
-        stream: &mut impl Read,
-    ) -> Result<Option<Self>, Error> {
-        let mut child = spawn(&[options, &["-i", "pipe:0"]].concat(), Stdio::piped())?;
-        let mut input = child.stdin.take().expect("it is piped");
-        let (mut written, mut buffer) = (0, vec![0; 64 << 10]);
-        // ffprobe closes the pipe when it has seen enough.
-        while input.write_all(&prefix[written..]).is_ok() {
-            written = prefix.len();
-            match stream.read(&mut buffer) {
-                Ok(0) | Err(_) => break,
-                Ok(len) => prefix.extend_from_slice(&buffer[..len]),
-            }
-        }
-        drop(input);
-        Self::finish(child)
-    }
-
-    fn finish(child: Child) -> Result<Option<Self>, Error> {
-        let answer = serde_json::from_slice::<Value>(&child.wait_with_output()?.stdout);
-        Ok(answer.ok().and_then(|answer| Self::parse(&answer["streams"][0])))
+        let mut prober = Prober::start(&["-select_streams", "v:0", "-i", path])?;
+        Ok(Self::parse(&prober.answer()?["streams"][0]))
     }
 
     fn parse(stream: &Value) -> Option<Self> {
@@ -76,6 +56,71 @@ impl Probe {
     }
 }
 
+/// A running ffprobe.
+pub(super) struct Prober {
+    process: Ffmpeg,
+    /// Its standard input and output. Unlike a pipe, a socket can time out.
+    socket: UnixStream,
+}
+
+impl Prober {
+    /// Starts one for a stream that is yet to come.
+    pub fn spawn(options: &[String], memory_bytes: usize) -> Result<Self, Error> {
+        let options = options.iter().map(String::as_str).chain(["-threads", "1", "-i", "pipe:0"]);
+        let prober = Self::start(&options.collect::<Vec<_>>())?;
+        prober.process.limit_memory(memory_bytes);
+        prober.socket.set_read_timeout(Some(STUDY_TIMEOUT))?;
+        prober.socket.set_write_timeout(Some(STUDY_TIMEOUT))?;
+        Ok(prober)
+    }
+
+    fn start(arguments: &[&str]) -> Result<Self, Error> {
+        let (socket, theirs) = UnixStream::pair()?;
+        let mut command = Ffmpeg::command_of("ffprobe");
+        command.args(["-show_streams", "-of", "json"]).args(arguments);
+        command.stdin(OwnedFd::from(theirs.try_clone()?)).stdout(OwnedFd::from(theirs));
+        Ok(Self { process: Ffmpeg::spawn(&mut command)?, socket })
+    }
+
+    /// Probes the `start` of a stream. None if it has no picture that can be decoded.
+    pub fn study(mut self, start: &[u8]) -> Result<Option<Probe>, Error> {
+        // ffprobe hangs up when it has seen enough.
+        if self.socket.write_all(start).is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+            return Err(hung());
+        }
+        let answer = self.answer()?;
+        if let Err(Error::Ffmpeg(words)) = self.process.wait()
+            && let Some((_, rest)) = words.split_once("Codec (")
+            && let Some((codec, _)) = rest.split_once(") not on whitelist")
+        {
+            return Err(Error::Unreadable(format!(
+                "it has {codec}, but pictures must be H.264 or HEVC, and sound AAC, MP3 or Opus"
+            )));
+        }
+        let streams = answer["streams"].as_array().into_iter().flatten();
+        let of_type = |name| streams.clone().find(|stream| stream["codec_type"] == name);
+        let probe = of_type("video").and_then(Probe::parse);
+        if probe.is_some() && of_type("audio").is_some_and(|sound| sound["channels"] == 0) {
+            return Err(Error::Unreadable("its sound cannot be decoded".into()));
+        }
+        Ok(probe)
+    }
+
+    /// What it says once its input has ended. Null if it fails.
+    fn answer(&mut self) -> Result<Value, Error> {
+        let (_, mut answer) = (self.socket.shutdown(Shutdown::Write), Vec::new());
+        match self.socket.read_to_end(&mut answer) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Err(hung()),
+            // A socket that is closed with bytes unread ends in an error.
+            _ => Ok(serde_json::from_slice(&answer).unwrap_or_default()),
+        }
+    }
+}
+
+fn hung() -> Error {
+    Error::Ffmpeg(format!("ffprobe has not answered in {} s", STUDY_TIMEOUT.as_secs()))
+}
+
 /// An untagged picture is taken to be BT.709, as players take any picture of this size to be.
 fn colour_filter(stream: &Value) -> String {
     let tag = |name: &str| stream[name].as_str().unwrap_or_default();
@@ -90,14 +135,4 @@ fn colour_filter(stream: &Value) -> String {
         _ if range == "pc" => format!("{AS_BT709}:in_range=pc"),
         _ => AS_BT709.into(),
     }
-}
-
-fn spawn(arguments: &[&str], input: Stdio) -> Result<Child, Error> {
-    let mut command = Command::new("ffprobe");
-    command.args(["-loglevel", "quiet", "-select_streams", "v:0", "-show_streams", "-of", "json"]);
-    command.args(arguments).stdin(input).stdout(Stdio::piped()).process_group(0);
-    command.spawn().map_err(|error: io::Error| match error.kind() {
-        ErrorKind::NotFound => Error::NoFfmpeg,
-        _ => error.into(),
-    })
 }

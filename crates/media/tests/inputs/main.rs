@@ -1,5 +1,8 @@
 //! What an input makes of real streams: colours, lenses, timing and sound.
 
+mod camera;
+mod pushed;
+
 use std::io::{Cursor, Write};
 use std::net::TcpListener;
 use std::process::Command;

@@ -1,0 +1,76 @@
+//! A camera's timestamps, made to run on through the jumps of its clock.
+//!
+//! Encoders jump when their clock is set or their codec restarts, and ffmpeg passes on only
+//! timestamps that rise. Pictures and sound are moved by the same amount wherever their timestamps
+//! still belong together, so that they stay in step.
+
+use super::piece::Kind;
+
+/// Ticks in a second, as in MPEG-TS.
+pub const SECOND: i64 = 90_000;
+/// Where the first timestamp is put. Those of the other kind may be a little earlier.
+const START: i64 = 10 * SECOND;
+/// A track whose timestamp moves by more than this has either paused or jumped.
+const MAX_STEP: i64 = SECOND;
+/// A timestamp that is further than this from the other track's is not on the same clock.
+const MAX_SKEW: i64 = 4 * SECOND;
+/// A smaller step back is only jitter.
+const JITTER: i64 = SECOND / 10;
+/// The longest usual step between two packets: MPEG-TS gathers much sound in each.
+const MAX_USUAL_STEP: i64 = SECOND / 2;
+
+#[derive(Clone, Copy)]
+struct Track {
+    /// What is added to its timestamps.
+    offset: i64,
+    /// Its newest timestamp, so moved.
+    last: i64,
+    /// How far that was from the one before.
+    step: i64,
+}
+
+/// The clock of one connection.
+#[derive(Default)]
+pub struct Clock {
+    tracks: [Option<Track>; 2],
+}
+
+impl Clock {
+    /// The newest time that it has given.
+    pub fn now(&self) -> i64 {
+        self.tracks.iter().flatten().map(|track| track.last).max().unwrap_or(START)
+    }
+
+    /// The time of a packet with this decoding timestamp. A timestamp that wraps is one that jumps.
+    pub fn place(&mut self, kind: Kind, stamp: i64) -> i64 {
+        let [picture, sound] = &mut self.tracks;
+        let (own, other) = if kind == Kind::Picture { (picture, sound) } else { (sound, picture) };
+        let is_in_step =
+            |offset: &i64| other.is_some_and(|it| (stamp + offset - it.last).abs() <= MAX_SKEW);
+        let shared = other.map(|it| it.offset).filter(is_in_step);
+        let Some(track) = own else {
+            let offset = shared.unwrap_or(other.map_or(START, |it| it.last) - stamp);
+            return own.insert(Track { offset, last: stamp + offset, step: 0 }).last;
+        };
+        let next = track.last + track.step;
+        if (stamp + track.offset - track.last).abs() > MAX_STEP {
+            let is_onward = |offset: &i64| stamp + offset >= track.last - MAX_STEP;
+            let kept = Some(track.offset).filter(is_in_step);
+            let paused = other.map(|it| it.last).filter(|&now| now > next + MAX_SKEW);
+            let resumed = paused.unwrap_or(next) - stamp;
+            track.offset = shared.into_iter().chain(kept).find(is_onward).unwrap_or(resumed);
+        }
+        if stamp + track.offset < track.last - JITTER {
+            // The other track gets a gap for it, which its own step back will close.
+            let shift = next - (stamp + track.offset);
+            track.offset += shift;
+            other.iter_mut().for_each(|other| other.offset += shift);
+        }
+        let time = stamp + track.offset;
+        if (1..=MAX_USUAL_STEP).contains(&(time - track.last)) {
+            track.step = time - track.last;
+        }
+        track.last = track.last.max(time);
+        time
+    }
+}

@@ -1,0 +1,207 @@
+//! A stream that a camera pushes to us: untrusted bytes, which only child processes decode.
+//!
+//! Its container is taken apart here (`flv`, `mpegts`), so that ffmpeg gets one track of pictures, one
+//! of sound if any has come, and timestamps without jumps (`clock`).
+
+mod clock;
+mod flv;
+mod mpegts;
+mod piece;
+mod pump;
+mod window;
+
+use std::io::Read;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use self::clock::SECOND;
+pub use self::piece::Container;
+use self::piece::Kind;
+pub(super) use self::pump::Pump;
+pub use self::pump::Sequel;
+use self::window::Window;
+use super::probe::Prober;
+use super::{Input, Probe, Timing, check_shape, output_options};
+use crate::Error;
+use crate::ffmpeg::Ffmpeg;
+
+/// How much is studied after a keyframe: enough for the frame rate.
+const STUDY: i64 = SECOND / 2;
+/// How long after a keyframe sound is awaited, if it has been announced. Later sound needs a new take.
+const SOUND_WAIT: i64 = SECOND;
+/// After how many seconds a stream is studied though no keyframe has been recognised in it.
+const BLIND_STUDIES_S: [i64; 3] = [2, 5, 10];
+/// How much ffmpeg studies where a keyframe is all that it needs.
+const BRIEF_ANALYSIS_S: f64 = 0.2;
+/// What limits the harm of a hostile stream: a few decoders, pictures of up to 8K, and no files.
+const CONFINEMENT: [&str; 10] = [
+    "-codec_whitelist",
+    "h264,hevc,aac,aac_latm,mp2,mp2float,mp3,mp3float,opus,pcm_alaw,pcm_mulaw,pcm_s16le",
+    "-protocol_whitelist",
+    "pipe",
+    "-max_pixels",
+    "34000000",
+    "-max_streams",
+    "2",
+    "-probesize",
+    "70000000",
+];
+/// The memory that ffprobe may take, which holds a few pictures of 8K.
+const PROBE_MEMORY_BYTES: usize = 900 << 20;
+/// The memory that ffmpeg may take: so much, and for each pixel enough for 16 reference pictures of
+/// 10 bits, for tone mapping and for each thread's picture.
+const DECODER_MEMORY_BYTES: usize = 768 << 20;
+const BYTES_A_PIXEL: usize = 128;
+const BYTES_A_PIXEL_AND_THREAD: usize = 8;
+/// What one thread decodes in a second, with room to spare. Each further thread adds a frame of delay.
+const PIXELS_A_THREAD: f64 = 120e6;
+/// How long ffmpeg may take over the first picture, which ffprobe has already found.
+const START_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// A pushed stream that has been probed, and that nothing decodes yet.
+pub struct Push {
+    window: Window,
+    /// What probing consumed.
+    start: Vec<u8>,
+    has_sound: bool,
+    probe: Probe,
+    began: Instant,
+    /// Where an earlier decoder has left off.
+    from: Option<i64>,
+}
+
+impl Push {
+    /// Reads the start of a stream, to learn its size and frame rate.
+    pub fn probe(container: Container, stream: impl Read + Send + 'static) -> Result<Self, Error> {
+        let mut push = Self::study(Window::new(container, Box::new(stream)), None)?;
+        let mut times: Vec<_> = push.window.times(Kind::Picture).collect();
+        times.sort_unstable();
+        times.dedup();
+        push.probe.fps = frame_rate(push.probe.fps, &times);
+        check_shape(push.probe.size, push.probe.fps)?;
+        Ok(push)
+    }
+
+    /// Probes the rest of a stream whose input has ended. Nothing of it is skipped.
+    pub fn resume(sequel: Sequel) -> Result<Self, Error> {
+        let mut push = Self::study(sequel.window, Some(sequel.from))?;
+        push.probe.fps = sequel.fps;
+        check_shape(push.probe.size, push.probe.fps)?;
+        Ok(push)
+    }
+
+    fn study(mut window: Window, from: Option<i64>) -> Result<Self, Error> {
+        let began = Instant::now();
+        for limit_s in BLIND_STUDIES_S {
+            let options = input_options(window.container, 2.0 * limit_s as f64);
+            let prober = Prober::spawn(&options, PROBE_MEMORY_BYTES)?;
+            let has_ended = gather(&mut window, limit_s * SECOND).is_none();
+            if let Some(key) = window.first_key() {
+                window.forget_before(key);
+            }
+            if let Some((start, has_sound)) = window.replay()
+                && let Some(probe) = prober.study(&start)?
+            {
+                return Ok(Self { window, start, has_sound, probe, began, from });
+            }
+            if has_ended {
+                break;
+            }
+        }
+        let hint = match window.container {
+            Container::Flv => " (HEVC needs SRT, unless the server has ffmpeg 6.1 or later)",
+            Container::MpegTs => "",
+        };
+        Err(Error::Unreadable(format!("it has no H.264 or HEVC pictures of up to 8K{hint}")))
+    }
+
+    /// What the stream holds.
+    pub fn found(&self) -> &Probe {
+        &self.probe
+    }
+
+    /// Has it decoded from its first picture. Otherwise the time that it takes to open is skipped.
+    pub fn skip_nothing(&mut self) {
+        self.from.get_or_insert(0);
+    }
+
+    /// Starts decoding at `fps`, and waits for the first picture. The input ends when the stream does,
+    /// or where that has a [`Input::sequel`].
+    pub fn decode(self, fps: f64) -> Result<Input, Error> {
+        let Self { window, start, has_sound, probe, began, from } = self;
+        let threads = (probe.size.area() as f64 * probe.fps / PIXELS_A_THREAD).ceil() as usize;
+        let mut command = Ffmpeg::command();
+        command.args(["-filter_threads", &(2 * threads).to_string(), "-copyts"]);
+        // ffmpeg stops studying early once it knows both of two tracks.
+        let is_brief = !has_sound && window.first_key() == window.times(Kind::Picture).next();
+        let analysis_s = if is_brief { BRIEF_ANALYSIS_S } else { window.span_s() + 1.0 };
+        command.args(input_options(window.container, analysis_s)).args(["-fpsprobesize", "0"]);
+        if window.container == Container::MpegTs && mpegts::has_whole_frames(&start) {
+            command.args(["-fflags", "+noparse"]);
+        }
+        command.args(["-threads:a", "1", "-threads:v", &threads.to_string(), "-i", "pipe:0"]);
+        // Pictures that would only be dropped are not converted, nor sent down the pipe.
+        let thinning = match probe.fps / fps {
+            1.5.. => {
+                format!("select=not(lt(t-prev_selected_t\\,{})),", 1.0 / fps - 0.5 / probe.fps)
+            }
+            _ => String::new(),
+        };
+        output_options(command.stdin(Stdio::piped()), &(thinning + &probe.colour_filter));
+
+        let pump = Arc::new(Pump::default());
+        let feed = |ffmpeg: &mut Ffmpeg| {
+            let bytes_a_pixel = BYTES_A_PIXEL + BYTES_A_PIXEL_AND_THREAD * threads;
+            ffmpeg.limit_memory(DECODER_MEMORY_BYTES + probe.size.area() * bytes_a_pixel);
+            let (pump, decoder) = (pump.clone(), ffmpeg.take_stdin().expect("it is piped"));
+            std::thread::spawn(move || pump.run(start, window, probe.fps, decoder));
+        };
+        let from_s = from.map(|time| time as f64 / SECOND as f64);
+        let timing = Timing { fps: Some(fps), live_since: Some(began), from_s };
+        let mut input = Input::start("pipe:0", command, feed, timing, START_TIMEOUT)?;
+        (input.timeout, input.pump) = (Duration::MAX, Some(pump));
+        Ok(input)
+    }
+}
+
+fn input_options(container: Container, analysis_s: f64) -> Vec<String> {
+    let format: &[_] = match container {
+        Container::Flv => &["-f", "flv"],
+        Container::MpegTs => &["-f", "mpegts", "-scan_all_pmts", "0"],
+    };
+    let analysis = ["-analyzeduration", &format!("{:.0}", analysis_s * 1e6)];
+    [format, &analysis, &CONFINEMENT].concat().into_iter().map(String::from).collect()
+}
+
+/// Reads until there is enough to study, or `limit` has brought no keyframe. None if the stream ends.
+fn gather(window: &mut Window, limit: i64) -> Option<()> {
+    let mut key = window.first_key();
+    let mut first = window.times(Kind::Picture).chain(window.times(Kind::Sound)).min();
+    loop {
+        let piece = window.next()?;
+        let (Some(time), is_picture) = (piece.time, piece.kind == Kind::Picture) else { continue };
+        key = key.or(piece.time.filter(|_| piece.is_key));
+        let is_overdue = time - *first.get_or_insert(time) >= limit;
+        let study = if window.awaits_sound() { SOUND_WAIT } else { STUDY };
+        let has_enough = match key {
+            // A keyframe in which nothing was found is not studied again at once.
+            Some(key) if limit > BLIND_STUDIES_S[0] * SECOND && Some(key) <= first => is_overdue,
+            Some(key) => time - key >= if is_picture { study } else { limit },
+            None => is_overdue,
+        };
+        if has_enough {
+            return Some(());
+        }
+    }
+}
+
+/// The frame rate that ffprobe has `found`, which is exact, unless the pictures' `times` belie it.
+fn frame_rate(found: f64, times: &[i64]) -> f64 {
+    let Some(mean) = pump::mean_fps(times) else { return found };
+    let mut steps: Vec<_> = times.windows(2).map(|two| two[1] - two[0]).collect();
+    steps.sort_unstable();
+    let usual = SECOND as f64 / steps[steps.len() / 2] as f64;
+    let is_near = |fps: f64| (found / fps - 1.0).abs() < 0.1;
+    if is_near(mean) || is_near(usual) { found } else { mean }
+}

@@ -1,0 +1,278 @@
+//! The packets and tables of MPEG-TS (ITU-T H.222.0). What they carry is left to ffmpeg.
+
+use std::sync::Arc;
+
+use super::clock::Clock;
+use super::piece::{Codec, Demuxer, Kind, Piece};
+
+const PACKET_BYTES: usize = 188;
+const SYNC_BYTE: u8 = 0x47;
+const STAMP_MASK: i64 = (1 << 33) - 1;
+/// The PIDs of the stream that ffmpeg is given.
+const PICTURE_PID: u16 = 0x100;
+const SOUND_PID: u16 = 0x101;
+const MAP_PID: u16 = 0x1000;
+/// Stream types.
+const H264: u8 = 0x1b;
+const HEVC: u8 = 0x24;
+const PRIVATE: u8 = 0x06;
+/// The most of a track's descriptors that is kept, so that the program map fits one packet.
+const MAX_DESCRIPTOR_BYTES: usize = 72;
+const MAX_SECTION_BYTES: usize = 1024;
+
+struct Track {
+    pid: u16,
+    codec: Arc<Codec>,
+    /// Whether the start of its present PES packet has been passed on.
+    is_in_packet: bool,
+}
+
+/// Passes on the first program's first pictures and sound. ffmpeg would decode all that it is given.
+#[derive(Default)]
+pub struct MpegTs {
+    clock: Clock,
+    map_pid: Option<u16>,
+    /// What has come of the program association table, and of the program map.
+    sections: [Vec<u8>; 2],
+    picture: Option<Track>,
+    sound: Option<Track>,
+}
+
+impl MpegTs {
+    fn take(&mut self, mut packet: [u8; PACKET_BYTES], pieces: &mut Vec<Piece>) -> Option<()> {
+        let (pid, is_start) = (pid_of(&packet[1..]), packet[1] & 0x40 != 0);
+        let payload_at = payload_at(&packet)?;
+        if pid == 0 || Some(pid) == self.map_pid {
+            return self.take_table(pid, is_start, &packet[payload_at..]);
+        }
+        let (kind, track, new_pid) = match (&mut self.picture, &mut self.sound) {
+            (Some(track), _) if track.pid == pid => (Kind::Picture, track, PICTURE_PID),
+            (_, Some(track)) if track.pid == pid => (Kind::Sound, track, SOUND_PID),
+            _ => return None,
+        };
+        [packet[1], packet[2]] = (u16::from(packet[1] & 0x40) << 8 | new_pid).to_be_bytes();
+        let mut time = None;
+        if is_start {
+            let stamped = restamp(&mut packet[payload_at..], |it| self.clock.place(kind, it));
+            (track.is_in_packet, time) = (stamped.is_some(), stamped.flatten());
+        }
+        match pieces.last_mut() {
+            _ if !track.is_in_packet => {}
+            Some(last) if !is_start && last.kind == kind => last.bytes.extend(packet),
+            _ => {
+                let is_key = time.is_some() && starts_keyframe(&packet[payload_at..], &track.codec);
+                let (codec, bytes) = (track.codec.clone(), packet.into());
+                pieces.push(Piece { kind, codec, time, is_key, bytes });
+            }
+        }
+        Some(())
+    }
+
+    fn take_table(&mut self, pid: u16, is_start: bool, mut payload: &[u8]) -> Option<()> {
+        let section = &mut self.sections[usize::from(pid != 0)];
+        if is_start {
+            section.clear();
+            payload = payload.get(1 + usize::from(*payload.first()?)..)?;
+        }
+        section.extend(payload);
+        section.truncate(MAX_SECTION_BYTES);
+        let len = 3 + length_of(section.get(1..3)?);
+        let section = Some(section.get(..len)?.to_vec()).filter(|it| crc(it) == 0)?;
+        let body = section.get(8..len.checked_sub(4)?)?;
+        match (pid, section[0]) {
+            (0, 0) => {
+                let program = body.chunks_exact(4).find(|entry| entry[..2] != [0, 0])?;
+                self.map_pid = Some(pid_of(&program[2..]));
+            }
+            (1.., 2) => self.take_map(body.get(4 + length_of(body.get(2..4)?)..)?),
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn take_map(&mut self, mut entries: &[u8]) {
+        let mut tracks = Vec::new();
+        while let Some(entry) = entries.split_off(..5)
+            && let Some(descriptors) = entries.split_off(..length_of(&entry[3..]))
+        {
+            let setup = descriptors[..descriptors.len().min(MAX_DESCRIPTOR_BYTES)].into();
+            tracks.push((pid_of(&entry[1..]), Codec { id: entry[0], setup }));
+        }
+        for (kind, track) in [(Kind::Picture, &mut self.picture), (Kind::Sound, &mut self.sound)] {
+            // One that cannot be decoded is taken for want of a better, to be refused by its name.
+            let ranked = tracks.iter().filter_map(|it| Some((rank(kind, &it.1)?, it)));
+            let best = ranked.min_by_key(|&(rank, _)| rank).map(|(_, (pid, codec))| (*pid, codec));
+            if best != track.as_ref().map(|it| (it.pid, &*it.codec)) {
+                let new = |(pid, codec): (u16, &Codec)| Track {
+                    pid,
+                    codec: Arc::new(codec.clone()),
+                    is_in_packet: false,
+                };
+                *track = best.map(new);
+            }
+        }
+    }
+}
+
+impl Demuxer for MpegTs {
+    fn split(&mut self, bytes: &mut &[u8], pieces: &mut Vec<Piece>) {
+        while let Some((packet, rest)) = bytes.split_first_chunk() {
+            if packet[0] == SYNC_BYTE {
+                self.take(*packet, pieces);
+                *bytes = rest;
+            } else {
+                *bytes = &bytes[1..];
+            }
+        }
+    }
+
+    fn announces_sound(&self) -> bool {
+        self.sound.is_some()
+    }
+
+    fn header(&self, picture: &Codec, sound: Option<&Codec>) -> Vec<u8> {
+        let reference = |pid: u16| (0xe000 | pid).to_be_bytes();
+        // No PID has the program's clock, and the program has no descriptors.
+        let mut map = vec![0xff, 0xff, 0xf0, 0];
+        for (pid, codec) in [(PICTURE_PID, picture)].into_iter().chain(Some(SOUND_PID).zip(sound)) {
+            let length = [0xf0, codec.setup.len() as u8];
+            map.extend([&[codec.id][..], &reference(pid), &length, &codec.setup].concat());
+        }
+        [table(0, 0, &[[0, 1], reference(MAP_PID)].concat()), table(MAP_PID, 2, &map)].concat()
+    }
+}
+
+/// 0 for a track of this kind that can be decoded, 1 for one that cannot, and none for any other.
+fn rank(kind: Kind, codec: &Codec) -> Option<u8> {
+    let is_named = |name: &[u8]| codec.setup.windows(4).any(|it| it == name);
+    match (kind, codec.id) {
+        (Kind::Picture, H264 | HEVC) => Some(0),
+        // MPEG-1, -2 and -4.
+        (Kind::Picture, 0x01 | 0x02 | 0x10) => Some(1),
+        // MPEG audio, and AAC in ADTS or in LATM.
+        (Kind::Sound, 0x03 | 0x04 | 0x0f | 0x11) => Some(0),
+        (Kind::Sound, PRIVATE) if is_named(b"Opus") => Some(0),
+        (Kind::Sound, PRIVATE) if [b"AC-3", b"EAC3", b"BSSD"].iter().any(|it| is_named(*it)) => {
+            Some(1)
+        }
+        // AC-3, DTS and E-AC-3.
+        (Kind::Sound, 0x81 | 0x82 | 0x87) => Some(1),
+        _ => None,
+    }
+}
+
+fn pid_of(bytes: &[u8]) -> u16 {
+    u16::from_be_bytes([bytes[0], bytes[1]]) & 0x1fff
+}
+
+fn length_of(bytes: &[u8]) -> usize {
+    usize::from(pid_of(bytes) & 0xfff)
+}
+
+/// Where a packet's payload starts, if it has one.
+fn payload_at(packet: &[u8; PACKET_BYTES]) -> Option<usize> {
+    let has_adaptation_field = packet[3] & 0x20 != 0;
+    let at = if has_adaptation_field { 5 + usize::from(packet[4]) } else { 4 };
+    (packet[3] & 0x10 != 0 && at < PACKET_BYTES).then_some(at)
+}
+
+/// Moves the timestamps of a PES packet to where `place` puts its decoding time, and returns that.
+/// None if the header is broken, and some none if it has no timestamp.
+fn restamp(pes: &mut [u8], place: impl FnOnce(i64) -> i64) -> Option<Option<i64>> {
+    let [0, 0, 1, _, _, _, _, flags, _, rest @ ..] = pes else { return None };
+    let count = usize::from(*flags >> 6).saturating_sub(1);
+    let stamps = rest.as_chunks_mut::<5>().0.get_mut(..count)?;
+    let read = |bytes: &[u8; 5]| {
+        let [a, b, c, d, e] = bytes.map(i64::from);
+        (a >> 1 & 7) << 30 | b << 22 | c >> 1 << 15 | d << 7 | e >> 1
+    };
+    let Some(decoding) = stamps.last().map(read) else { return Some(None) };
+    let time = place(decoding);
+    for stamp in stamps {
+        let new = (read(stamp) - decoding + time) & STAMP_MASK;
+        let first = i64::from(stamp[0] & 0xf0) | new >> 29 | 1;
+        *stamp = [first, new >> 22, new >> 14 | 1, new >> 7, new << 1 | 1].map(|it| it as u8);
+    }
+    Some(Some(time))
+}
+
+/// Whether a sequence parameter set is among the first bytes of a PES packet.
+fn starts_keyframe(pes: &[u8], codec: &Codec) -> bool {
+    pes.windows(4).skip(9).any(|bytes| match (codec.id, bytes) {
+        (H264, [0, 0, 1, unit]) => unit & 0x9f == 7,
+        (HEVC, [0, 0, 1, unit]) => matches!(unit >> 1, 32 | 33),
+        _ => false,
+    })
+}
+
+/// A packet with a whole table, of program or stream number 1.
+fn table(pid: u16, id: u8, body: &[u8]) -> Vec<u8> {
+    let mut section = [&[id, 0xb0, body.len() as u8 + 9, 0, 1, 0xc1, 0, 0], body].concat();
+    section.extend(crc(&section).to_be_bytes());
+    let [high, low] = (0x4000 | pid).to_be_bytes();
+    let mut packet = [&[SYNC_BYTE, high, low, 0x10, 0], &section[..]].concat();
+    packet.resize(PACKET_BYTES, 0xff);
+    packet
+}
+
+/// The CRC of annex A.
+fn crc(bytes: &[u8]) -> u32 {
+    bytes.iter().fold(u32::MAX, |crc, &byte| {
+        (0..8).fold(crc ^ u32::from(byte) << 24, |crc, _| (crc << 1) ^ ((crc >> 31) * 0x04c1_1db7))
+    })
+}
+
+/// Whether, in the `start` of a stream, each PES packet is a whole picture or whole frames of AAC.
+///
+/// ffmpeg finds the end of a PES packet that states no length only when the next begins, and its
+/// parser then finds the end of the frame only when the next frame begins: two frames of delay.
+/// Where each PES packet holds whole frames, the parser and its frame of delay can be left out.
+pub fn has_whole_frames(start: &[u8]) -> bool {
+    let packets = start.as_chunks::<PACKET_BYTES>().0;
+    packets.iter().all(|packet| packet[0] == SYNC_BYTE)
+        && packets.iter().filter_map(pes_start).all(starts_frame)
+}
+
+/// The first bytes of the PES packet that starts in a transport packet, if one does.
+fn pes_start(packet: &[u8; PACKET_BYTES]) -> Option<&[u8]> {
+    let is_start = packet[1] & 0x40 != 0;
+    let payload = &packet[payload_at(packet)?..];
+    (is_start && payload.starts_with(&[0, 0, 1])).then_some(payload)
+}
+
+fn starts_frame(pes: &[u8]) -> bool {
+    let [_, _, _, stream_id, length_high, length_low, _, _, header_bytes, rest @ ..] = pes else {
+        return false;
+    };
+    match (stream_id, rest.get(usize::from(*header_bytes)..)) {
+        // A muxer that states lengths must split pictures of over 64 kB, and may do so only later.
+        (0xe0..=0xef, Some([0, 0, 0, 1, ..])) => [*length_high, *length_low] == [0, 0],
+        // The sync word of ADTS (ISO/IEC 13818-7).
+        (0xc0..=0xdf, Some([0xff, second, ..])) => second & 0xf6 == 0xf0,
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    fn stream(options: &str) -> Vec<u8> {
+        let inputs = "-v error -f lavfi -i testsrc=s=64x32 -f lavfi -i sine=r=48000 -t 1";
+        let arguments = format!("{inputs} -c:v libx264 {options} -f mpegts -");
+        let output = Command::new("ffmpeg").args(arguments.split(' ')).output().unwrap();
+        assert!(output.status.success());
+        output.stdout
+    }
+
+    #[test]
+    fn parsers_are_left_out_only_where_that_is_safe() {
+        assert!(has_whole_frames(&stream("-c:a aac")));
+        assert!(has_whole_frames(&stream("-an")));
+        assert!(!has_whole_frames(&stream("-c:a aac -omit_video_pes_length 0")));
+        assert!(!has_whole_frames(&stream("-c:a libopus")));
+        assert!(!has_whole_frames(&stream("-c:a aac")[1..]));
+    }
+}

@@ -1,0 +1,198 @@
+//! A pushed stream with its recent past, from which a decoder can be started at any moment.
+
+use std::collections::VecDeque;
+use std::io::{ErrorKind, Read};
+use std::sync::Arc;
+
+use super::clock::SECOND;
+use super::flv::Flv;
+use super::mpegts::MpegTs;
+use super::piece::{Container, Demuxer, Kind, Piece};
+
+/// The most that is kept: seconds of the fastest camera.
+const MAX_BYTES: usize = 64 << 20;
+const READ_BYTES: usize = 64 << 10;
+/// With this many packets of sound, the first is whole.
+const FIRST_SOUNDS: usize = 2;
+/// How many packets of sound go before all pictures. ffmpeg holds every decoded picture until it has
+/// decoded some sound.
+const LEADING_SOUNDS: usize = 4;
+
+/// The stream, and the pieces that have lately been read from it.
+pub struct Window {
+    pub container: Container,
+    stream: Box<dyn Read + Send>,
+    /// What has been read of a tag or packet that is not yet whole.
+    partial: Vec<u8>,
+    demuxer: Box<dyn Demuxer>,
+    unread: VecDeque<Piece>,
+    kept: VecDeque<Piece>,
+    kept_bytes: usize,
+    /// The codec of each kind's newest packet, and how many packets have come with it.
+    codecs: [Option<(u8, usize)>; 2],
+}
+
+impl Window {
+    pub fn new(container: Container, stream: Box<dyn Read + Send>) -> Self {
+        let demuxer: Box<dyn Demuxer> = match container {
+            Container::Flv => Box::<Flv>::default(),
+            Container::MpegTs => Box::<MpegTs>::default(),
+        };
+        let (partial, unread, kept, codecs) = Default::default();
+        Self { container, stream, partial, demuxer, unread, kept, kept_bytes: 0, codecs }
+    }
+
+    /// Waits for the next piece, and keeps it. None at the end of the stream.
+    pub fn next(&mut self) -> Option<&Piece> {
+        while self.unread.is_empty() {
+            self.read()?;
+        }
+        let piece = self.unread.pop_front()?;
+        if piece.time.is_some() {
+            match &mut self.codecs[piece.kind as usize] {
+                Some((id, count)) if *id == piece.codec.id => *count += 1,
+                codec => {
+                    *codec = Some((piece.codec.id, 1));
+                    self.retain(|_, old| old.kind != piece.kind || old.codec.id == piece.codec.id);
+                }
+            }
+        }
+        self.kept_bytes += piece.weight();
+        while self.kept_bytes > MAX_BYTES
+            && let Some(oldest) = self.kept.pop_front()
+        {
+            self.kept_bytes -= oldest.weight();
+        }
+        self.kept.push_back(piece);
+        self.kept.back()
+    }
+
+    fn read(&mut self) -> Option<()> {
+        let mut buffer = [0; READ_BYTES];
+        match self.stream.read(&mut buffer) {
+            Ok(len @ 1..) => self.partial.extend_from_slice(&buffer[..len]),
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Ok(0) | Err(_) => return None,
+        }
+        let (mut rest, mut pieces) = (&self.partial[..], Vec::new());
+        self.demuxer.split(&mut rest, &mut pieces);
+        self.partial.drain(..self.partial.len() - rest.len());
+        self.unread.extend(pieces);
+        Some(())
+    }
+
+    fn retain(&mut self, keep: impl Fn(usize, &Piece) -> bool) {
+        let mut places = 0..;
+        self.kept.retain(|piece| places.next().is_some_and(|place| keep(place, piece)));
+        self.kept_bytes = self.kept.iter().map(Piece::weight).sum();
+    }
+
+    /// Forgets what is not needed to decode from `time` on.
+    pub fn forget_before(&mut self, time: i64) {
+        let is_by = |piece: &Piece, kind| piece.time_of(kind).is_some_and(|it| it <= time);
+        let picture = self.kept.iter().rposition(|it| it.is_key && is_by(it, Kind::Picture));
+        let sound = self.kept.iter().rposition(|it| is_by(it, Kind::Sound));
+        let firsts = [picture, sound].map(Option::unwrap_or_default);
+        self.retain(|place, piece| place >= firsts[piece.kind as usize]);
+    }
+
+    /// The times of the packets of one kind that are kept.
+    pub fn times(&self, kind: Kind) -> impl DoubleEndedIterator<Item = i64> {
+        self.kept.iter().filter_map(move |piece| piece.time_of(kind))
+    }
+
+    /// The time from the earliest packet that is kept to the latest.
+    pub fn span_s(&self) -> f64 {
+        let times = || self.kept.iter().filter_map(|piece| piece.time);
+        times().max().zip(times().min()).map_or(0, |(last, first)| last - first) as f64
+            / SECOND as f64
+    }
+
+    /// The time of the oldest keyframe that is kept.
+    pub fn first_key(&self) -> Option<i64> {
+        self.kept.iter().find(|piece| piece.is_key)?.time
+    }
+
+    /// The codec of the newest packets of one kind, if enough have come to decode.
+    pub fn codec_id(&self, kind: Kind) -> Option<u8> {
+        let enough = if kind == Kind::Sound { FIRST_SOUNDS } else { 1 };
+        self.codecs[kind as usize].filter(|&(_, count)| count >= enough).map(|(id, _)| id)
+    }
+
+    /// Whether the camera has said that it sends sound, and too little has come.
+    pub fn awaits_sound(&self) -> bool {
+        self.demuxer.announces_sound() && self.codec_id(Kind::Sound).is_none()
+    }
+
+    /// What is kept, as a stream of its own, and whether that has sound. None without a picture.
+    pub fn replay(&mut self) -> Option<(Vec<u8>, bool)> {
+        let from_first_packet = |kind| {
+            let pieces = self.kept.iter().filter(move |piece| piece.kind == kind);
+            pieces.skip_while(|piece| piece.time.is_none())
+        };
+        let codec = |kind| from_first_packet(kind).next().map(|piece| Arc::clone(&piece.codec));
+        let picture = codec(Kind::Picture)?;
+        let sound = codec(Kind::Sound).filter(|_| self.times(Kind::Sound).count() >= FIRST_SOUNDS);
+        if sound.is_none() {
+            // Sound that has stopped counts as new when it comes again.
+            self.codecs[Kind::Sound as usize] = None;
+        }
+        let (mut leading, mut rest) = (self.demuxer.header(&picture, sound.as_deref()), Vec::new());
+        let mut packets = [0; 2];
+        for piece in self.kept.iter().filter(|it| it.kind == Kind::Picture || sound.is_some()) {
+            packets[piece.kind as usize] += usize::from(piece.time.is_some());
+            match (piece.kind, packets[piece.kind as usize]) {
+                (_, 0) => {}
+                (Kind::Sound, ..=LEADING_SOUNDS) => leading.extend(&piece.bytes),
+                _ => rest.extend(&piece.bytes),
+            }
+        }
+        Some(([leading, rest].concat(), sound.is_some()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{self, Cursor};
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn however_much_a_camera_sends_only_so_much_is_kept() {
+        // Keyframes of 1 MiB that all have one timestamp, and as many tags that hold no picture.
+        let tag = |body: &'static [u8]| {
+            let head = Cursor::new([&[9, 0x10, 0, 0, 0, 0, 0, 0, 0, 0, 0], body].concat());
+            head.chain(io::repeat(0).take((1 << 20) - body.len() as u64 + 4))
+        };
+        let mut stream: Box<dyn Read + Send> = Box::new(io::repeat(0).take(13));
+        for _ in 0..100 {
+            stream = Box::new(stream.chain(tag(&[0x17, 1])).chain(tag(&[0x57, 0])));
+        }
+        let (mut window, mut pieces) = (Window::new(Container::Flv, stream), 0);
+        while window.next().is_some() {
+            pieces += 1;
+        }
+        assert_eq!(pieces, 100);
+        assert!(window.replay().is_some_and(|(start, _)| start.len() <= MAX_BYTES));
+    }
+
+    #[test]
+    fn mangled_containers_cause_no_panic() {
+        for (container, format) in [(Container::Flv, "flv"), (Container::MpegTs, "mpegts")] {
+            let inputs = "-v error -f lavfi -i testsrc=s=64x32 -f lavfi -i sine -t 0.3";
+            let arguments = format!("{inputs} -c:v libx264 -c:a aac -f {format} -");
+            let clip = Command::new("ffmpeg").args(arguments.split(' ')).output().unwrap().stdout;
+            let mut random = fastrand::Rng::with_seed(1);
+            for round in 0..5000 {
+                let mut bytes = clip.clone();
+                for _ in 0..round % 100 {
+                    bytes[random.usize(..clip.len())] = random.u8(..);
+                }
+                let mut window = Window::new(container, Box::new(Cursor::new(bytes)));
+                while window.next().is_some() {}
+                assert!(window.replay().is_some() || round > 0);
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Makes frames of a constant rate from pictures and sound that come with timestamps.
+//!
+//! Each frame gets the picture and the sound of its own time, so they cannot drift apart. Whichever
+//! of the two comes first waits for the other, but only for so long: either may have stopped.
+
+use std::collections::VecDeque;
+
+use super::nut::{Packet, Streams};
+use super::soundtrack::Soundtrack;
+use crate::Picture;
+use crate::sound::{self, SAMPLE_RATE, Sample};
+
+/// How far pictures or sound may at first run ahead of the other. It grows to what has been
+/// needed, with a margin, up to a limit.
+const MIN_WAIT_S: f64 = 1.0;
+const WAIT_MARGIN_S: f64 = 0.5;
+const MAX_WAIT_S: f64 = 4.0;
+/// Pictures wait for longer than [`MIN_WAIT_S`] only while they fit in this.
+const MAX_HELD_BYTES: usize = 512 << 20;
+/// A gap between two pictures counts as no longer a wait than this, since it may be a jump.
+const MAX_STEP_S: f64 = 0.25;
+/// A longer gap in both the pictures and the sound of a live input is left out. Either the
+/// timestamps have jumped, or the picture has already stood still for that long.
+const MAX_GAP_S: f64 = 1.0;
+/// A picture may be this much further from its frame than half an interval, so that timestamps
+/// which jitter about the middle do not drop and repeat pictures by turns.
+const HYSTERESIS_S: f64 = 0.008;
+
+/// One picture with the sound that lasts until the next.
+pub struct Frame {
+    /// None if the last is repeated.
+    pub picture: Option<Picture>,
+    pub sound: Vec<Sample>,
+    /// Whether it has neither a picture nor sound of its own, and only fills a gap.
+    pub is_filler: bool,
+}
+
+/// The pictures and the sound that are not yet in frames.
+pub struct Timeline {
+    fps: f64,
+    has_sound: bool,
+    is_live: bool,
+    /// Earlier pictures are left out.
+    from_s: f64,
+    /// The timestamp that frame 0 would have, had no gap been left out.
+    origin_s: Option<f64>,
+    frames: u64,
+    pictures: VecDeque<(f64, Picture)>,
+    max_pictures: usize,
+    /// The newest picture that came too late for its frame, and has not been shown.
+    missed: Option<Picture>,
+    sound: Soundtrack,
+    wait_for_sound_s: f64,
+    wait_for_picture_s: f64,
+    has_ended: bool,
+}
+
+impl Timeline {
+    /// A timeline that begins with the first picture at or after `from_s`.
+    pub fn new(streams: Streams, fps: f64, is_live: bool, from_s: f64) -> Self {
+        let affordable = (MAX_HELD_BYTES / (streams.size.area() * 3 / 2).max(1)) as f64;
+        Self {
+            fps,
+            has_sound: streams.has_sound,
+            is_live,
+            from_s,
+            origin_s: None,
+            frames: 0,
+            pictures: VecDeque::new(),
+            max_pictures: affordable.clamp(MIN_WAIT_S * fps, 2.0 * MAX_WAIT_S * fps) as usize,
+            missed: None,
+            sound: Soundtrack::default(),
+            wait_for_sound_s: MIN_WAIT_S,
+            wait_for_picture_s: MIN_WAIT_S,
+            has_ended: false,
+        }
+    }
+
+    /// Takes the next packet, or none at the end. Call `pop` until it gives nothing before the next.
+    pub fn push(&mut self, packet: Option<Packet>) {
+        let grow = |wait_s: &mut f64, needed_s: f64| {
+            *wait_s = (needed_s + WAIT_MARGIN_S).clamp(*wait_s, MAX_WAIT_S);
+        };
+        match packet {
+            Some(Packet::Picture(time_s, _)) if time_s < self.from_s => {}
+            Some(Packet::Picture(time_s, picture)) => {
+                let lead_s = self.sound.end_s().map_or(0.0, |end_s| end_s - time_s);
+                grow(&mut self.wait_for_picture_s, lead_s);
+                self.pictures.push_back((time_s, picture));
+            }
+            Some(Packet::Sound(time_s, samples)) => {
+                let lag_s = self.pictures.back().map_or(0.0, |(newest_s, _)| newest_s - time_s);
+                grow(&mut self.wait_for_sound_s, lag_s);
+                self.sound.push(time_s, samples);
+            }
+            None => self.has_ended = true,
+        }
+    }
+
+    /// Whether no more packets will come.
+    pub fn has_ended(&self) -> bool {
+        self.has_ended
+    }
+
+    /// The next frame, if nothing more is to be awaited for it.
+    pub fn pop(&mut self) -> Option<Frame> {
+        let interval_s = 1.0 / self.fps;
+        let tolerance_s = interval_s / 2.0 + HYSTERESIS_S.min(interval_s / 4.0);
+        let origin_s = self.origin_s.or_else(|| self.first_origin_s())?;
+        let samples = sound::samples_of(self.frames, self.fps);
+        let time_s = origin_s + samples.start as f64 / f64::from(SAMPLE_RATE);
+        while self.pictures.front().is_some_and(|(at_s, _)| *at_s < time_s - tolerance_s) {
+            self.missed = self.pictures.pop_front().map(|(_, picture)| picture);
+        }
+        if !self.is_complete(time_s + interval_s) {
+            return None;
+        }
+
+        let picture_s = self.pictures.front().map(|&(at_s, _)| at_s);
+        let next_s = picture_s.into_iter().chain(self.sound.start_s()).fold(f64::MAX, f64::min);
+        if self.is_live && next_s - time_s > MAX_GAP_S.max(2.0 * interval_s) {
+            let in_phase_s = picture_s.map_or(0.0, |at_s| (next_s - at_s).rem_euclid(interval_s));
+            self.origin_s = Some(origin_s + next_s - in_phase_s - time_s);
+            return self.pop();
+        }
+        self.origin_s = Some(origin_s);
+        let is_due = picture_s.is_some_and(|at_s| self.frames == 0 || at_s <= time_s + tolerance_s);
+        let own = if is_due { self.pictures.pop_front() } else { None };
+        let picture = own.map(|(_, picture)| picture).or(self.missed.take());
+        let len = samples.count();
+        let sound = self.sound.take(time_s, len);
+        self.frames += 1;
+        let is_filler = picture.is_none() && sound.is_none();
+        Some(Frame { picture, sound: sound.unwrap_or_else(|| vec![[0.0; 2]; len]), is_filler })
+    }
+
+    /// That of the first picture, but a file's sound may begin some frames before it.
+    fn first_origin_s(&self) -> Option<f64> {
+        let &(picture_s, _) = self.pictures.front()?;
+        let sound_s = self.sound.start_s().filter(|_| !self.is_live).unwrap_or(picture_s);
+        Some(picture_s - ((picture_s - sound_s).max(0.0) * self.fps).floor() / self.fps)
+    }
+
+    /// Whether the next frame, which lasts until `end_s`, has all that it will get.
+    fn is_complete(&self, end_s: f64) -> bool {
+        let is_heard = self.sound.end_s().is_some_and(|heard_s| heard_s >= end_s);
+        if self.pictures.is_empty() {
+            return is_heard && (self.has_ended || self.sound.held_s() > self.wait_for_picture_s);
+        }
+        let steps = self.pictures.iter().zip(self.pictures.iter().skip(1));
+        let waited_s: f64 = steps.map(|(one, next)| (next.0 - one.0).min(MAX_STEP_S)).sum();
+        // ffmpeg is given sound only if there is some, so the first is sure to come.
+        let wait_s = if self.sound.end_s().is_some() { self.wait_for_sound_s } else { MAX_WAIT_S };
+        let has_waited = waited_s > wait_s || self.pictures.len() > self.max_pictures.max(1);
+        is_heard || has_waited || !self.has_sound || self.has_ended
+    }
+}

@@ -1,0 +1,140 @@
+//! Streams whose pictures show their numbers and whose beeps tell their times, and what inputs make of them.
+
+use std::io::Cursor;
+
+use panorelay_media::sound::Sample;
+use panorelay_media::{Container, Input, Push, Source};
+
+use crate::{SIZE, ffmpeg, next_picture};
+
+pub const SOUND: u8 = 8;
+pub const PICTURE: u8 = 9;
+pub const METADATA: u8 = 18;
+pub const SOUND_PID: u16 = 0x101;
+pub const AAC: &str = "-c:a aac -ar 48000";
+
+/// Six seconds in which beep `k`, of `500 + 100 k` Hz, starts at `k / 2` seconds.
+pub fn clip(fps: u32, encoding: &str) -> Vec<u8> {
+    let digits = "geq=lum='20+10*if(X,floor(N/20),mod(N,20))':cb=128:cr=128";
+    let picture = format!("color=s=2x2:r={fps},{digits},scale={SIZE}:flags=neighbor");
+    let sound = "aevalsrc='between(mod(t,0.5),0,0.1)*sin(2*PI*(500+100*floor(2*t))*t)/2':s=48000";
+    let inputs = format!("-f lavfi -i {picture} -f lavfi -i {sound} -t 6");
+    ffmpeg(&format!(
+        "{inputs} -c:v libx264 -preset veryfast -crf 12 -bf 0 -sc_threshold 0 -g {fps} {encoding} -"
+    ))
+}
+
+/// A tag of FLV.
+#[derive(Clone)]
+pub struct Tag {
+    pub kind: u8,
+    pub ms: u32,
+    pub body: Vec<u8>,
+}
+
+impl Tag {
+    /// Whether it is metadata, or sets up a decoder of H.264 or AAC.
+    pub fn is_header(&self) -> bool {
+        self.kind == METADATA || matches!(self.body[..], [0x17 | 0xa0..=0xaf, 0, ..])
+    }
+}
+
+pub fn tags(fps: u32, encoding: &str) -> Vec<Tag> {
+    let (clip, mut tags) = (clip(fps, &format!("{encoding} -f flv")), Vec::new());
+    let mut rest = &clip[13..];
+    while let Some(head) = rest.split_off(..11) {
+        let len = u32::from_be_bytes([0, head[1], head[2], head[3]]) as usize;
+        let ms = u32::from_be_bytes([head[7], head[4], head[5], head[6]]);
+        tags.push(Tag { kind: head[0], ms, body: rest[..len].into() });
+        rest = &rest[len + 4..];
+    }
+    tags
+}
+
+pub fn flv(tags: impl IntoIterator<Item = Tag>) -> Vec<u8> {
+    let mut bytes = b"FLV\x01\x05\0\0\0\x09\0\0\0\0".to_vec();
+    for Tag { kind, ms, body } in tags {
+        let (len, stamp) = (body.len() as u32, ms.rotate_left(8).to_be_bytes());
+        bytes.extend([&[kind][..], &len.to_be_bytes()[1..], &stamp, &[0; 3], &body].concat());
+        bytes.extend((len + 11).to_be_bytes());
+    }
+    bytes
+}
+
+/// The packets of MPEG-TS, each after the number of the newest picture and its own PID.
+pub fn packets(clip: &[u8]) -> impl Iterator<Item = (usize, u16, &[u8])> {
+    clip.chunks(188).scan(0, |pictures: &mut usize, packet| {
+        let word = u16::from_be_bytes([packet[1], packet[2]]);
+        *pictures += usize::from(word == 0x4100);
+        Some((pictures.saturating_sub(1), word & 0x1fff, packet))
+    })
+}
+
+/// What came out of an input.
+#[derive(Debug, Default)]
+pub struct Played {
+    /// The number of the picture in each frame.
+    pub pictures: Vec<usize>,
+    /// Each beep's number, and how many milliseconds after its own picture it was heard.
+    pub beeps: Vec<(usize, i64)>,
+    /// The frame rate of each decoder.
+    pub rates: Vec<f64>,
+}
+
+impl Played {
+    /// Plays a pushed stream whose camera takes `fps` pictures a second, halving any rate over 40.
+    pub fn pushed(container: Container, stream: Vec<u8>, fps: u32) -> Self {
+        let mut push = Push::probe(container, Cursor::new(stream)).unwrap();
+        push.skip_nothing();
+        let mut played = Self::default();
+        loop {
+            let found = push.found().fps;
+            let mut input = push.decode(found / (found / 40.0).ceil()).unwrap();
+            played.add(&mut input, fps);
+            let Some(sequel) = input.sequel() else { return played };
+            push = Push::resume(sequel).unwrap();
+        }
+    }
+
+    pub fn add(&mut self, input: &mut Input, fps: u32) {
+        let (mut starts, mut sound) = (Vec::new(), Vec::<Sample>::new());
+        while let Some(picture) = next_picture(input) {
+            let digit = |x: usize| (usize::from(picture.bytes()[x]) - 15) / 10;
+            let number = digit(SIZE.width / 4) + 20 * digit(SIZE.width * 3 / 4);
+            self.pictures.push(number);
+            starts.push((sound.len(), number));
+            sound.extend(input.sound());
+        }
+        let loud: Vec<_> = (0..sound.len()).filter(|&at| sound[at][0].abs() > 0.15).collect();
+        for beep in loud.chunk_by(|a, b| b - a < 4800) {
+            let (start, end) = (beep[0], beep[beep.len() - 1]);
+            let turns = beep.windows(2).filter(|two| sound[two[0]][0] * sound[two[1]][0] < 0.0);
+            let hertz = turns.count() as f64 * 24_000.0 / (end - start) as f64;
+            let number = ((hertz - 500.0) / 100.0).round() as usize;
+            let &(frame_start, picture) = starts.iter().rfind(|&&(at, _)| at <= start).unwrap();
+            let shown_ms =
+                picture as f64 * 1e3 / f64::from(fps) + (start - frame_start) as f64 / 48.0;
+            if end - start > 4000 {
+                self.beeps.push((number, shown_ms as i64 - 500 * number as i64));
+            }
+        }
+        self.rates.push(input.fps());
+    }
+
+    /// Asserts that each of these beeps was heard whole, within 40 ms of its picture.
+    #[track_caller]
+    pub fn hears(&self, numbers: impl IntoIterator<Item = usize>) {
+        for number in numbers {
+            let is_right = |&(it, lag_ms): &(usize, i64)| it == number && lag_ms.abs() <= 40;
+            assert!(self.beeps.iter().any(is_right), "beep {number}: {self:?}");
+        }
+    }
+
+    /// Asserts that each of these pictures was shown.
+    #[track_caller]
+    pub fn shows(&self, numbers: impl IntoIterator<Item = usize>) {
+        for number in numbers {
+            assert!(self.pictures.contains(&number), "picture {number}: {self:?}");
+        }
+    }
+}
