@@ -144,5 +144,6 @@ pub fn run(args: Args) -> Outcome {
     while !ingest.is_idle() {
         thread::sleep(ASK_EVERY);
     }
+    ingest.verdict()?;
     Ok(ExitCode::SUCCESS)
 }

@@ -7,7 +7,7 @@ use std::{io, thread};
 
 use panorelay_media::{Format, LiveEncoder, Settings};
 use panorelay_node::clock;
-use panorelay_proto::access::Right;
+use panorelay_proto::access::{Authority, Right};
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::Layout;
@@ -27,6 +27,7 @@ pub fn spawn(registry: Arc<Registry>, call: CallName) -> io::Result<()> {
             if let Err(error) = outcome.unwrap_or_else(|_| Err(anyhow::anyhow!("internal error"))) {
                 tracing::warn!(%call, why = %error, "call failed");
                 registry.update(&call, |status| status.problem = Some(error.to_string()));
+                registry.note_loss(&call, &error.to_string());
             }
             if registry.retire(&call) {
                 return;
@@ -62,6 +63,7 @@ fn publish_streams(
     let (successor, streams) = mpsc::channel();
     for stream in [first].into_iter().chain(streams.try_iter()) {
         let grant = stream.grant;
+        let record = if stream.is_recorded() { RecordMode::Fit } else { RecordMode::Off };
         let format =
             Format { layout: Layout::DEFAULT, width: grant.width, fps: grant.fps, top_rate: None };
         let feed = Feed::new(registry.clone(), call.clone(), stream, successor.clone());
@@ -75,8 +77,8 @@ fn publish_streams(
                 LiveEncoder::new(Box::new(feed), format, new_take_id(), settings, clock::now)?;
             let take = live.encoder().take().clone();
             let publisher = match publisher {
-                Some(publisher) => publisher.begin(take).map(|()| publisher)?,
-                None => publisher.insert(Publisher::start(config(registry, call), take)?),
+                Some(publisher) => publisher.begin(take, record).map(|()| publisher)?,
+                None => publisher.insert(Publisher::start(config(registry, call, record), take)?),
             };
             publisher.run(&mut live)
         })?;
@@ -84,32 +86,35 @@ fn publish_streams(
     Ok(())
 }
 
-fn config(registry: &Arc<Registry>, call: &CallName) -> Config {
+fn config(registry: &Arc<Registry>, call: &CallName, record: RecordMode) -> Config {
+    let (keys, name) = (registry.config.keys.clone(), call.clone());
+    // A token is good only while its key is in the file, and a key stops signing before it goes.
+    let mut signer = None;
+    let mut renew_token = move || {
+        let newest = keys.secrets().first().copied();
+        let is_new = std::mem::replace(&mut signer, newest) != newest;
+        is_new.then(|| keys.issue(Some(&name), &[Right::Publish], TOKEN_LIFE))
+    };
     let (stopping, reporting) =
         ((registry.clone(), call.clone()), (registry.clone(), call.clone()));
     Config {
         entries: registry.config.entries.clone(),
         trust: registry.config.trust.clone(),
         call: call.clone(),
-        token: registry.config.keys.issue(Some(call), &[Right::Publish], TOKEN_LIFE),
-        record: if registry.is_recorded(call) { RecordMode::Fit } else { RecordMode::Off },
-        should_stop: Box::new(move || stopping.0.stop_of(&stopping.1).is_some()),
+        token: renew_token().unwrap_or_default(),
+        renew_token: Box::new(renew_token),
+        record,
+        should_stop: Box::new(move || stopping.0.stop_of(&stopping.1) == Some(Stop::End)),
         report: Box::new(move |news| report(&reporting.0, &reporting.1, news)),
     }
 }
 
 fn report(registry: &Registry, call: &CallName, report: Report) {
-    match report {
+    match &report {
         Report::Notice(text) => tracing::info!(%call, "{text}"),
-        Report::Warning(text) => {
-            tracing::warn!(%call, "{text}");
-            registry.update(call, |status| status.problem = Some(text));
-        }
-        Report::Progress(progress) => registry.update(call, |status| {
-            if progress.saved > status.saved && progress.frames > status.frames {
-                status.problem = None;
-            }
-            (status.frames, status.saved) = (progress.frames, progress.saved);
-        }),
+        Report::Warning(text) => tracing::warn!(%call, "{text}"),
+        Report::Carried(false) => tracing::warn!(%call, "no relay answers"),
+        Report::Carried(true) | Report::Progress(_) => {}
     }
+    registry.report(call, report);
 }

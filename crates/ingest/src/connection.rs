@@ -7,6 +7,8 @@ use bytes::{Buf, Bytes};
 use panorelay_media::Container;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
+use crate::key::Admission;
+
 /// What may wait for the decoder: seconds of the fastest camera. Beyond it the camera is held up.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// What each piece counts for at least, so that tiny pieces cannot use up memory either.
@@ -14,7 +16,7 @@ const MIN_PIECE_BYTES: usize = 256;
 
 /// The network task's end. Dropping it ends the stream.
 pub struct Writer {
-    pieces: mpsc::UnboundedSender<(Bytes, OwnedSemaphorePermit)>,
+    pieces: mpsc::UnboundedSender<(Bytes, Option<OwnedSemaphorePermit>)>,
     room: Arc<Semaphore>,
     closer: Closer,
 }
@@ -23,6 +25,8 @@ pub struct Writer {
 pub struct Connection {
     /// What the bytes are wrapped in.
     pub container: Container,
+    /// What admitted it.
+    pub admission: Admission,
     /// The bytes.
     pub reader: Reader,
     /// Cuts the camera off.
@@ -31,7 +35,7 @@ pub struct Connection {
 
 /// Blocks its thread until the camera sends more.
 pub struct Reader {
-    pieces: mpsc::UnboundedReceiver<(Bytes, OwnedSemaphorePermit)>,
+    pieces: mpsc::UnboundedReceiver<(Bytes, Option<OwnedSemaphorePermit>)>,
     piece: Bytes,
 }
 
@@ -40,27 +44,27 @@ pub struct Reader {
 pub struct Closer(watch::Sender<Option<String>>);
 
 /// The two ends of a new connection.
-pub fn pair(container: Container) -> (Writer, Connection) {
+pub fn pair(container: Container, admission: Admission) -> (Writer, Connection) {
     let ((sender, pieces), closer) = (mpsc::unbounded_channel(), Closer(watch::Sender::new(None)));
     let room = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
     let reader = Reader { pieces, piece: Bytes::new() };
     (
         Writer { pieces: sender, room, closer: closer.clone() },
-        Connection { container, reader, closer },
+        Connection { container, admission, reader, closer },
     )
 }
 
 impl Writer {
-    /// Queues bytes, waiting for room, unless the connection is closed first.
+    /// Queues bytes, waiting for room unless the connection is closed. What has arrived is never
+    /// dropped, so the writer must then stop soon.
     pub async fn write(&self, bytes: Bytes) {
         let size = bytes.len().clamp(MIN_PIECE_BYTES, MAX_QUEUED_BYTES) as u32;
-        tokio::select! {
-            Ok(permit) = self.room.clone().acquire_many_owned(size) => {
-                // If the decoder has gone, the call is about to close the connection.
-                let _ = self.pieces.send((bytes, permit));
-            }
-            _ = self.closed() => {}
-        }
+        let permit = tokio::select! {
+            permit = self.room.clone().acquire_many_owned(size) => permit.ok(),
+            _ = self.closed() => None,
+        };
+        // If the decoder has gone, the call is about to close the connection.
+        let _ = self.pieces.send((bytes, permit));
     }
 
     /// Waits until the call closes the connection, and returns why.

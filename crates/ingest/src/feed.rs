@@ -14,21 +14,32 @@ use panorelay_proto::sphere::Tile;
 
 use crate::capacity::Grant;
 use crate::connection::{Closer, Connection};
+use crate::key::Admission;
 use crate::params::params;
-use crate::registry::Registry;
+use crate::registry::{Registry, Stop};
 use crate::status::CallState;
 
 /// How long `advance` waits for a connection before it lets the publisher do its other work.
 const CONNECTION_WAIT: Duration = Duration::from_secs(1);
 /// How long a new connection may take over its first picture.
 const FIRST_PICTURE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long what has arrived on a connection may go on playing, once a newer one is waiting.
+const PLAY_OUT: Duration = Duration::from_secs(10);
 /// Frame rates are estimated, so two that are this close are taken to be the same.
 const FPS_TOLERANCE: f64 = 0.05;
+
+/// Why a connection is given up: the cause that is counted, and words for people.
+type Failure = (&'static str, String);
+
+fn unusable(error: Error) -> Failure {
+    ("stream", error.to_string())
+}
 
 /// A connection that has given a picture.
 pub struct Stream {
     input: Input,
     closer: Closer,
+    admission: Admission,
     /// What it may be tiled at.
     pub grant: Grant,
 }
@@ -42,17 +53,48 @@ impl Stream {
         connection: Connection,
         fps: Option<f64>,
     ) -> Option<Self> {
-        let Connection { container, reader, closer } = connection;
-        let open = || {
-            let unusable = |error: Error| ("stream", error.to_string());
-            let push = Push::probe(container, reader).map_err(unusable)?;
+        let Connection { container, admission, reader, closer } = connection;
+        Self::start(registry, call, closer, admission, || {
+            let mut push = Push::probe(container, reader).map_err(unusable)?;
             let mut grant = registry.reserve(call, push.found()).map_err(|why| ("busy", why))?;
             if let Some(fps) = fps.filter(|fps| (fps / grant.fps - 1.0).abs() < FPS_TOLERANCE) {
                 grant.fps = fps;
             }
+            if registry.stop_of(call) == Some(Stop::HandOver) {
+                push.skip_nothing();
+            }
+            Ok((push, grant))
+        })
+    }
+
+    /// Goes on with the same connection, if its input has ended only because the stream has changed.
+    fn sequel(&mut self, registry: &Registry, call: &CallName) -> Option<Self> {
+        let sequel = self.input.sequel()?;
+        let stream =
+            Self::start(registry, call, self.closer.clone(), self.admission.clone(), || {
+                let push = Push::resume(sequel).map_err(unusable)?;
+                // A call that is running keeps what it has, if there are no cores for more.
+                let grant = registry.reserve(call, push.found()).unwrap_or(self.grant);
+                Ok((push, grant))
+            });
+        if stream.is_none() {
+            registry.note_loss(call, "its stream changed, and could not be decoded any further");
+        }
+        stream
+    }
+
+    fn start(
+        registry: &Registry,
+        call: &CallName,
+        closer: Closer,
+        admission: Admission,
+        probe: impl FnOnce() -> Result<(Push, Grant), Failure>,
+    ) -> Option<Self> {
+        let open = || {
+            let (push, grant) = probe()?;
             let mut input = push.decode(grant.fps).map_err(unusable)?;
             input.check_lenses(registry.config.tiling.fisheye_fov_deg).map_err(unusable)?;
-            Ok((input, grant))
+            Ok::<_, Failure>((input, grant))
         };
         let opened = std::thread::scope(|scope| {
             let ((_opening, done), closer) = (mpsc::channel::<()>(), &closer);
@@ -72,7 +114,7 @@ impl Stream {
         match opened {
             Ok((input, grant)) => {
                 registry.update(call, |status| status.problem = None);
-                Some(Self { input, closer, grant })
+                Some(Self { input, closer, admission, grant })
             }
             Err((cause, why)) => {
                 registry.give_up(call, &closer, cause, &why);
@@ -81,8 +123,14 @@ impl Stream {
         }
     }
 
+    /// Whether its stream key asks for a recording.
+    pub fn is_recorded(&self) -> bool {
+        self.admission.record
+    }
+
     fn can_continue(&self, earlier: &Self) -> bool {
-        let kind = |it: &Self| (it.input.size(), it.input.has_sound(), it.grant.fps);
+        let kind =
+            |it: &Self| (it.input.size(), it.input.has_sound(), it.grant.fps, it.is_recorded());
         kind(self) == kind(earlier) && self.grant.width >= earlier.grant.width
     }
 }
@@ -94,6 +142,8 @@ pub struct Feed {
     call: CallName,
     stream: Stream,
     is_connected: bool,
+    /// Since when a newer connection has been waiting.
+    replaced_at: Option<Instant>,
     is_live: bool,
     last_picture: Instant,
     format: Option<Format>,
@@ -113,6 +163,7 @@ impl Feed {
             call,
             stream,
             is_connected,
+            replaced_at: None,
             is_live,
             last_picture,
             format: None,
@@ -120,21 +171,42 @@ impl Feed {
         }
     }
 
-    /// Moves to the camera's newest connection, if it has another. False if that needs a new take.
-    fn follow_camera(&mut self) -> bool {
-        let wait = if self.is_connected { Duration::ZERO } else { CONNECTION_WAIT };
-        let Some(connection) = self.registry.next_connection(&self.call, wait) else { return true };
-        self.is_connected = false;
-        match Stream::open(&self.registry, &self.call, connection, Some(self.stream.grant.fps)) {
+    /// Goes on with another stream, if one has opened. False if that needs a new take.
+    fn switch(&mut self, stream: Option<Stream>) -> bool {
+        match stream {
             Some(mut stream) if stream.can_continue(&self.stream) => {
                 if let Some(format) = &self.format {
                     stream.input.prepare(format);
                 }
+                stream.grant.cores = stream.grant.cores.min(self.stream.grant.cores);
+                stream.grant.width = self.stream.grant.width;
                 (self.stream, self.is_connected) = (stream, true);
-                true
             }
-            Some(stream) => self.successor.send(stream).is_err(),
-            None => true,
+            Some(stream) => return self.successor.send(stream).is_err(),
+            None => {}
+        }
+        self.registry.restore(&self.call, self.stream.grant);
+        true
+    }
+
+    /// Lets go of the connection, with whatever of it has not been played.
+    fn give_up(&mut self, cause: &'static str, why: &str) {
+        self.registry.give_up(&self.call, &self.stream.closer, cause, why);
+        self.is_connected = false;
+    }
+
+    /// Lets go of a connection that has lost its key, or has kept a newer one waiting too long.
+    fn review_connection(&mut self) {
+        if !self.stream.admission.holds(&*self.registry.config.keys) {
+            self.give_up("key", "the stream key has been withdrawn");
+        } else if self.registry.has_connection(&self.call)
+            && self.replaced_at.get_or_insert_with(Instant::now).elapsed() > PLAY_OUT
+            && self.registry.stop_of(&self.call).is_none()
+        {
+            let why = "a newer connection has taken over before all of the last had been played";
+            tracing::warn!(call = %self.call, "{why}");
+            self.registry.note_loss(&self.call, why);
+            self.is_connected = false;
         }
     }
 
@@ -165,8 +237,21 @@ impl Source for Feed {
     }
 
     fn advance(&mut self) -> Result<Advance, Error> {
-        if !self.follow_camera() {
-            return Ok(Advance::Ended);
+        if !self.is_connected {
+            match self.registry.next_connection(&self.call, CONNECTION_WAIT) {
+                Some(connection) => {
+                    self.replaced_at = None;
+                    let fps = Some(self.stream.grant.fps);
+                    if !self.switch(Stream::open(&self.registry, &self.call, connection, fps)) {
+                        return Ok(Advance::Ended);
+                    }
+                }
+                None if self.registry.stop_of(&self.call).is_some() => return Ok(Advance::Ended),
+                None => {}
+            }
+        }
+        if self.is_connected {
+            self.review_connection();
         }
         if self.is_connected {
             match self.stream.input.advance() {
@@ -177,17 +262,18 @@ impl Source for Feed {
                 }
                 Ok(Advance::Stalled) => {}
                 Ok(Advance::Ended) => {
-                    self.stream.closer.close("the stream has ended");
                     self.is_connected = false;
+                    match self.stream.sequel(&self.registry, &self.call) {
+                        None => self.stream.closer.close("the stream has ended"),
+                        sequel => {
+                            let goes_on = self.switch(sequel);
+                            return Ok(if goes_on { Advance::Stalled } else { Advance::Ended });
+                        }
+                    }
                 }
                 Err(error) => {
-                    self.registry.give_up(
-                        &self.call,
-                        &self.stream.closer,
-                        "stream",
-                        &error.to_string(),
-                    );
-                    self.is_connected = false;
+                    self.registry.note_loss(&self.call, &error.to_string());
+                    self.give_up("stream", &error.to_string());
                 }
             }
         }

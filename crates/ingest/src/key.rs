@@ -27,6 +27,33 @@ pub struct StreamKey {
     expiry_day: u16,
 }
 
+/// What a connection's stream key allows, for as long as the connection lasts.
+#[derive(Clone)]
+pub struct Admission {
+    text: String,
+    /// Whether it asks for a recording.
+    pub record: bool,
+    /// The newest of the cluster's keys under which it has been seen to hold.
+    voucher: Option<Secret>,
+}
+
+impl Admission {
+    /// For a stream key that is about to be verified.
+    pub fn new(text: &str, keys: &dyn Authority) -> Self {
+        Self { text: text.into(), record: false, voucher: keys.secrets().first().copied() }
+    }
+
+    /// Whether it still holds. Like a viewer's ticket it outlasts expiry, and a key that is replaced
+    /// in steps, but not one that is removed as its successor comes. Ask often, to see each step.
+    pub fn holds(&mut self, keys: &dyn Authority) -> bool {
+        let secrets = keys.secrets();
+        let holds = self.voucher.is_some_and(|voucher| secrets.contains(&voucher))
+            || StreamKey::verify(&self.text, keys).is_ok();
+        self.voucher = secrets.first().copied().filter(|_| holds);
+        holds
+    }
+}
+
 impl StreamKey {
     /// A key that is good until `expiry`, a time since 1970, rounded up to a midnight of UTC.
     pub fn new(call: CallName, record: bool, expiry: Duration) -> Self {

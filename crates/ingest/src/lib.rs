@@ -100,6 +100,13 @@ impl Ingest {
         self.registry.hand_over();
     }
 
+    /// An error if anything that cameras had sent was left unsaved while it drained.
+    pub fn verdict(&self) -> anyhow::Result<()> {
+        let losses = self.registry.losses();
+        anyhow::ensure!(losses.is_empty(), "the drain did not save all: {}", losses.join("; "));
+        Ok(())
+    }
+
     /// Whether no call is running.
     pub fn is_idle(&self) -> bool {
         self.status().calls.values().all(|call| call.state == CallState::Ended)

@@ -8,18 +8,20 @@ use std::time::{Duration, Instant};
 
 use panorelay_media::{Container, Probe};
 use panorelay_proto::call::CallName;
+use panorelay_publisher::Report;
 use parking_lot::{Condvar, Mutex};
 
 use crate::capacity::{self, Grant};
 use crate::config::Config;
 use crate::connection::{self, Closer, Connection, Writer};
-use crate::key::StreamKey;
+use crate::key::{Admission, StreamKey};
 use crate::status::{CallState, CallStatus, Status};
 
 /// How long an ended call stays in the status, so that its owner can read what went wrong.
 const KEEP_ENDED: Duration = Duration::from_secs(3600);
 /// With fewer free cores than this, no stream is worth probing.
 const MIN_FREE_CORES: f64 = 0.25;
+const NO_RELAY: &str = "no relay answers: viewers have no picture, and nothing is being saved";
 
 /// How a camera connects.
 #[derive(Clone, Copy, Debug)]
@@ -43,9 +45,9 @@ pub enum Refusal {
 /// What a call has been told to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
-    /// Tell its viewers that the call is over.
+    /// Stop at once, and tell its viewers that the call is over.
     End,
-    /// Leave its viewers waiting for another ingest.
+    /// Publish all that has arrived, and leave its viewers waiting for another ingest.
     HandOver,
 }
 
@@ -66,6 +68,9 @@ struct State {
     status: Status,
     running: BTreeMap<CallName, Running>,
     ended: BTreeMap<CallName, Instant>,
+    is_handing_over: bool,
+    /// What has been lost during the drain.
+    losses: Vec<String>,
 }
 
 /// A call that has a thread.
@@ -74,8 +79,11 @@ struct Running {
     pending: Option<Connection>,
     /// Closes the newest connection.
     closer: Closer,
-    record: bool,
     stop: Option<Stop>,
+    /// Whether a relay has the call. None until the first has.
+    is_carried: Option<bool>,
+    /// What is wrong with the recording, until frames are saved again.
+    warning: Option<String>,
 }
 
 impl Registry {
@@ -102,11 +110,14 @@ impl Registry {
             Protocol::Rtmps => ("rtmps", Container::Flv),
             Protocol::Srt => ("srt", Container::MpegTs),
         };
+        // Made first, so that keys which change meanwhile cannot vouch for it.
+        let mut admission = Admission::new(key, &*self.config.keys);
         let key = match StreamKey::verify(key, &*self.config.keys) {
             Ok(key) if (self.config.is_revoked)(&key.call) => Err("the call has been deleted"),
             verdict => verdict,
         };
-        let (writer, connection) = connection::pair(container);
+        admission.record = key.as_ref().is_ok_and(|key| key.record);
+        let (writer, connection) = connection::pair(container, admission);
         let mut state = self.state.lock();
         match key.map_err(Refusal::Key).and_then(|key| self.join(&mut state, key, connection)) {
             Ok(call) => {
@@ -134,14 +145,12 @@ impl Registry {
         key: StreamKey,
         connection: Connection,
     ) -> Result<CallName, Refusal> {
-        let StreamKey { call, record, .. } = key;
-        let closer = connection.closer.clone();
-        let running = Running { pending: Some(connection), closer, record, stop: None };
+        let (call, closer, pending) = (key.call, connection.closer.clone(), Some(connection));
         match state.running.get_mut(&call) {
-            Some(old) if old.stop == Some(Stop::HandOver) => return Err(Refusal::Draining),
+            _ if state.is_handing_over => return Err(Refusal::Draining),
             Some(old) => {
                 old.closer.close("a newer connection has taken over the call");
-                *old = Running { stop: old.stop, ..running };
+                (old.pending, old.closer) = (pending, closer);
                 state.status.calls.entry(call.clone()).or_default().reconnects += 1;
                 self.changed.notify_all();
             }
@@ -163,6 +172,8 @@ impl Registry {
                 let status = CallStatus { state: CallState::Starting, ..CallStatus::default() };
                 state.status.calls.insert(call.clone(), status);
                 state.ended.remove(&call);
+                let running =
+                    Running { pending, closer, stop: None, is_carried: None, warning: None };
                 state.running.insert(call.clone(), running);
             }
         }
@@ -176,7 +187,12 @@ impl Registry {
             state.running.get(call).is_some_and(|it| it.pending.is_none() && it.stop.is_none())
         };
         self.changed.wait_while_for(&mut state, is_quiet, wait);
-        state.running.get_mut(call).filter(|it| it.stop.is_none())?.pending.take()
+        state.running.get_mut(call).filter(|it| it.stop != Some(Stop::End))?.pending.take()
+    }
+
+    /// Whether the call has a connection that it has not taken.
+    pub fn has_connection(&self, call: &CallName) -> bool {
+        self.state.lock().running.get(call).is_some_and(|it| it.pending.is_some())
     }
 
     /// Sets cores aside for a call's stream, in place of any that it had.
@@ -189,6 +205,11 @@ impl Registry {
             capacity::grant(probe.size, probe.fps, self.config.tiling.max_width, free + own.cores)?;
         (own.cores, own.width) = (grant.cores, grant.width);
         Ok(grant)
+    }
+
+    /// Sets aside for a call what it had before, since its take goes on as it was.
+    pub fn restore(&self, call: &CallName, grant: Grant) {
+        self.update(call, |status| (status.cores, status.width) = (grant.cores, grant.width));
     }
 
     /// Changes what is said of a call.
@@ -207,9 +228,36 @@ impl Registry {
         }
     }
 
-    /// Whether the call's newest stream key asks for a recording.
-    pub fn is_recorded(&self, call: &CallName) -> bool {
-        self.state.lock().running.get(call).is_some_and(|running| running.record)
+    /// Notes that some of what a camera sent will never be saved, which makes a drain fail.
+    pub fn note_loss(&self, call: &CallName, why: &str) {
+        let mut state = self.state.lock();
+        if state.status.draining {
+            state.losses.push(format!("{call}: {why}"));
+        }
+    }
+
+    /// What has been lost during the drain.
+    pub fn losses(&self) -> Vec<String> {
+        self.state.lock().losses.clone()
+    }
+
+    /// Takes in what a call's publisher reports.
+    pub fn report(&self, call: &CallName, report: Report) {
+        let state = &mut *self.state.lock();
+        let Some(running) = state.running.get_mut(call) else { return };
+        let status = state.status.calls.entry(call.clone()).or_default();
+        match report {
+            Report::Notice(_) => {}
+            Report::Warning(text) => running.warning = Some(text),
+            Report::Carried(is_carried) => running.is_carried = Some(is_carried),
+            Report::Progress(progress) => {
+                let is_saving = progress.saved.is_none() || progress.saved > status.saved;
+                if is_saving && progress.frames > status.frames {
+                    running.warning = None;
+                }
+                (status.frames, status.saved) = (progress.frames, progress.saved);
+            }
+        }
     }
 
     /// Whether the call has been told to stop, and how.
@@ -223,8 +271,10 @@ impl Registry {
         let status = state.status.calls.entry(call.clone()).or_default();
         status.cores = 0.0;
         if let Some(running) = state.running.get_mut(call) {
-            if running.pending.is_some() && !running.closer.is_closed() {
-                (running.stop, status.state) = (None, CallState::Starting);
+            if running.pending.is_some() {
+                running.stop = state.is_handing_over.then_some(Stop::HandOver);
+                (running.is_carried, running.warning) = (None, None);
+                status.state = CallState::Starting;
                 return false;
             }
             running.closer.close(status.problem.as_deref().unwrap_or("the call has ended"));
@@ -237,7 +287,7 @@ impl Registry {
 
     pub fn end(&self, call: &CallName) {
         if let Some(running) = self.state.lock().running.get_mut(call) {
-            running.stop.get_or_insert(Stop::End);
+            (running.stop, running.pending) = (Some(Stop::End), None);
             running.closer.close("the call has been ended");
         }
         self.changed.notify_all();
@@ -248,15 +298,26 @@ impl Registry {
     }
 
     pub fn hand_over(&self) {
-        self.drain();
-        for running in self.state.lock().running.values_mut() {
-            running.stop = Some(Stop::HandOver);
+        let mut state = self.state.lock();
+        (state.status.draining, state.is_handing_over) = (true, true);
+        for running in state.running.values_mut() {
+            running.stop.get_or_insert(Stop::HandOver);
             running.closer.close(&Refusal::Draining.to_string());
         }
         self.changed.notify_all();
     }
 
     pub fn status(&self) -> Status {
-        self.state.lock().status.clone()
+        let state = self.state.lock();
+        let mut status = state.status.clone();
+        for (name, running) in &state.running {
+            let call = status.calls.entry(name.clone()).or_default();
+            let outage = (running.is_carried == Some(false)).then(|| NO_RELAY.into());
+            call.problem = outage.or(call.problem.take()).or(running.warning.clone());
+            if call.state == CallState::Live && running.is_carried.is_none() {
+                call.state = CallState::Starting;
+            }
+        }
+        status
     }
 }

@@ -47,7 +47,7 @@ pub struct CallStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum CallState {
-    /// A camera is connected, and has given no picture yet.
+    /// A camera is connected, and no relay has had its picture yet.
     Starting,
     /// Pictures are being published.
     Live,

@@ -16,6 +16,8 @@ pub struct Config {
     pub call: CallName,
     /// What gives the right to publish it.
     pub token: String,
+    /// Asked several times a second: a token to use in place of that, if there is a new one.
+    pub renew_token: Box<dyn FnMut() -> Option<String> + Send>,
     /// Whether the cluster is to record it, and at which level.
     pub record: RecordMode,
     /// Asked between frames: whether to stop.
@@ -31,6 +33,8 @@ pub enum Report {
     Notice(String),
     /// The recording is in danger.
     Warning(String),
+    /// Whether any relay has the call: said when the first has, and whenever that changes.
+    Carried(bool),
     /// The totals, every second.
     Progress(Progress),
 }

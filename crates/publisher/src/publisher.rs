@@ -12,6 +12,7 @@ use panorelay_node::clock;
 use panorelay_node::keys::Keys;
 use panorelay_node::runner::{Runner, Running};
 use panorelay_proto::catalog::Catalog;
+use panorelay_proto::recording::RecordMode;
 use panorelay_proto::recording::TakeSecret;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Track, Unit};
@@ -30,6 +31,9 @@ const PROGRESS_EVERY: TimeDelta = TimeDelta::secs(1.0);
 const STOP_POLL: Duration = Duration::from_millis(50);
 /// How long a recorded call may have only one relay before the user is warned.
 const ALONE_WARNING: TimeDelta = TimeDelta::secs(1.0);
+/// How often it asks whether a relay answers, and how long none may before the user is told.
+const REVIEW_EVERY: TimeDelta = TimeDelta::ms(200);
+const OUTAGE_WARNING: TimeDelta = TimeDelta::ms(500);
 
 /// Publishes one take after another, whatever makes their units.
 pub struct Publisher {
@@ -42,7 +46,13 @@ pub struct Publisher {
     /// When to warn that one relay cannot save, unless a second is found first.
     warn_one_home_at: Time,
     live: bool,
+    /// What the user was last told of whether a relay has the call, and since when none has answered.
+    is_carried: bool,
+    unheard_since: Option<Time>,
+    next_review: Time,
     frames: u64,
+    /// How many of the frames are of takes that are recorded.
+    recorded: u64,
     saved: u64,
     /// The newest saved frame, and its level.
     newest_saved: Option<(Frame, Option<Level>)>,
@@ -64,7 +74,11 @@ impl Publisher {
             started: now,
             warn_one_home_at: Time::NEVER,
             live: false,
+            is_carried: false,
+            unheard_since: None,
+            next_review: now,
             frames: 0,
+            recorded: 0,
             saved: 0,
             newest_saved: None,
             lost: 0,
@@ -100,9 +114,10 @@ impl Publisher {
     }
 
     /// Goes on with a later take. Relays then refuse the last, so that one is first seen saved.
-    pub fn begin(&mut self, mut take: Take) -> anyhow::Result<()> {
+    pub fn begin(&mut self, mut take: Take, record: RecordMode) -> anyhow::Result<()> {
         self.camera.act(|now, camera, _| camera.hand_over(now))?;
-        self.wait_until_done()?;
+        self.wait_until_done(RELAY_TIMEOUT)?;
+        (self.config.record, self.warn_one_home_at) = (record, Time::NEVER);
         self.voices = prepare_for_voices(&self.config, &mut take);
         (self.camera, self.outputs) = dial(&self.config, take)?;
         Ok(())
@@ -112,6 +127,7 @@ impl Publisher {
     pub fn wait_until(&mut self, time: Time) -> anyhow::Result<bool> {
         loop {
             self.handle_outputs()?;
+            self.review()?;
             let now = clock::now();
             ensure!(self.live || now < self.started + RELAY_TIMEOUT, "no relay answers");
             if now >= self.next_progress {
@@ -141,7 +157,9 @@ impl Publisher {
         if let Some(voices) = &mut self.voices {
             voices.add_to(&mut units);
         }
-        self.frames += units.iter().filter(|unit| unit.header.track == Track::BASE).count() as u64;
+        let frames = units.iter().filter(|unit| unit.header.track == Track::BASE).count() as u64;
+        self.frames += frames;
+        self.recorded += if self.config.record.is_on() { frames } else { 0 };
         self.bytes += units.iter().map(|unit| unit.bytes.len()).sum::<usize>();
         Ok(self.camera.act(|now, camera, _| camera.push(now, units.into_iter().map(Arc::new)))?)
     }
@@ -149,39 +167,61 @@ impl Publisher {
     /// Ends the call. It is an error if any frame that should be saved is not.
     pub fn finish(self) -> anyhow::Result<()> {
         self.camera.act(|now, camera, _| camera.finish(now))?;
-        self.conclude()
+        self.conclude(RELAY_TIMEOUT)
     }
 
-    /// Like [`Self::finish`], but viewers are left waiting for another publisher.
+    /// Like [`Self::finish`], but viewers are left waiting for another publisher, and relays that
+    /// are away are awaited for as long as the camera keeps unsaved frames.
     pub fn hand_over(self) -> anyhow::Result<()> {
         self.camera.act(|now, camera, _| camera.hand_over(now))?;
-        self.conclude()
+        self.conclude(camera::params::params().max_unsaved + RELAY_TIMEOUT)
     }
 
-    fn conclude(mut self) -> anyhow::Result<()> {
+    fn conclude(mut self, patience: TimeDelta) -> anyhow::Result<()> {
         let ended = clock::now();
-        self.wait_until_done()?;
+        self.wait_until_done(patience)?;
         ensure!(self.live, "no relay answered");
         self.config.notice(format!("Ended after {}", self.progress(ended)));
-        let unsaved = self.frames.saturating_sub(self.saved);
-        ensure!(!self.config.record.is_on() || unsaved == 0, "{unsaved} frames were not saved");
+        let unsaved = self.recorded.saturating_sub(self.saved);
+        ensure!(unsaved == 0, "{unsaved} frames were not saved");
         Ok(())
     }
 
-    /// Waits for a camera that is ending its take, for as long as it goes on saving frames.
-    fn wait_until_done(&mut self) -> anyhow::Result<()> {
-        let mut gives_up = clock::now() + RELAY_TIMEOUT;
+    /// Waits for a camera that is ending its take, until it has saved nothing for `patience`.
+    fn wait_until_done(&mut self, patience: TimeDelta) -> anyhow::Result<()> {
+        let mut gives_up = clock::now() + patience;
         loop {
             let (done, saved) = (self.camera.ask(|_, camera, _| camera.is_done())?, self.saved);
             std::thread::sleep(END_POLL);
             self.handle_outputs()?;
             if self.saved > saved {
-                gives_up = clock::now() + RELAY_TIMEOUT;
+                gives_up = clock::now() + patience;
             }
             if done || clock::now() >= gives_up {
                 return Ok(());
             }
+            self.review()?;
         }
+    }
+
+    /// Keeps the camera's token good, and says when relays begin or cease to answer.
+    fn review(&mut self) -> anyhow::Result<()> {
+        let now = clock::now();
+        if now < self.next_review {
+            return Ok(());
+        }
+        if let Some(token) = (self.config.renew_token)() {
+            self.config.token.clone_from(&token);
+            self.camera.act(|_, camera, _| camera.set_token(token))?;
+        }
+        let is_heard = self.camera.ask(|now, camera, _| camera.is_heard(now))?;
+        self.unheard_since = (!is_heard).then(|| self.unheard_since.unwrap_or(now));
+        let is_sure = self.unheard_since.is_none_or(|since| now - since >= OUTAGE_WARNING);
+        if is_sure && std::mem::replace(&mut self.is_carried, is_heard) != is_heard {
+            (self.config.report)(Report::Carried(is_heard));
+        }
+        self.next_review = if self.live { now + REVIEW_EVERY } else { now };
+        Ok(())
     }
 
     fn handle_outputs(&mut self) -> anyhow::Result<()> {

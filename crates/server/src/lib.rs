@@ -134,14 +134,17 @@ impl Server {
     }
 
     /// Cuts the cameras off, and waits until what they sent is saved, and then until it is archived.
+    /// It is an error if some is not.
     pub fn stop(mut self) -> anyhow::Result<()> {
         self.site.ingest.hand_over();
         while !self.site.ingest.is_idle() {
             self.supervise();
             std::thread::sleep(Duration::from_millis(50));
         }
+        let is_archived = self.relays.flush();
+        self.site.ingest.verdict()?;
         anyhow::ensure!(
-            self.relays.flush(),
+            is_archived,
             "the archive may lack the end of a recording, which is safe in the data folder: keep \
              that, and the next start will archive it"
         );

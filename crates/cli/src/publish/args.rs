@@ -117,6 +117,8 @@ impl Args {
         let report = move |report| match report {
             Report::Notice(text) => println!("{text}"),
             Report::Warning(text) => eprintln!("WARNING: {text}"),
+            Report::Carried(true) => {}
+            Report::Carried(false) => eprintln!("WARNING: no relay answers"),
             Report::Progress(progress) => {
                 if reports.fetch_add(1, Ordering::Relaxed).is_multiple_of(PROGRESS_EVERY_S) {
                     println!("{progress}");
@@ -128,6 +130,7 @@ impl Args {
             trust: self.cluster.trust()?,
             call: self.call.clone(),
             token: self.cluster.token.clone(),
+            renew_token: Box::new(|| None),
             record: self.record.unwrap_or_default(),
             should_stop: Box::new(move || {
                 stop.is_asked() || ends.is_some_and(|ends| clock::now() >= ends)

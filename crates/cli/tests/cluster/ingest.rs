@@ -36,19 +36,19 @@ pub fn complaint(mut camera: local::Process) -> String {
     said
 }
 
-struct Cluster {
-    relays: LocalCluster,
+pub struct Cluster {
+    pub relays: LocalCluster,
     _folder: TempDir,
 }
 
-struct Ingest {
-    process: Process,
+pub struct Ingest {
+    pub process: Process,
     ports: Value,
-    client: Client,
+    pub client: Client,
 }
 
 impl Cluster {
-    fn start(relays: usize) -> Self {
+    pub fn start(relays: usize) -> Self {
         let folder = TempDir::new().unwrap();
         let plan = Plan::new(PROGRAM.into(), folder.path().into(), relays);
         Self {
@@ -57,7 +57,7 @@ impl Cluster {
         }
     }
 
-    fn command(&self) -> Command {
+    pub fn command(&self) -> Command {
         let mut command = Command::new(PROGRAM);
         let token = self.relays.token(&[Right::Watch, Right::Administer]).unwrap();
         command.env("PANORELAY_KEYS", self.relays.plan().keys_file().unwrap());
@@ -67,17 +67,21 @@ impl Cluster {
         command
     }
 
-    fn run(&self, arguments: &str) -> Process {
+    pub fn run(&self, arguments: &str) -> Process {
         Process::spawn(&mut self.command(), arguments)
     }
 
-    fn key(&self, call: &str) -> String {
+    pub fn key(&self, call: &str) -> String {
         self.run(&format!("token --stream-key --record --call {call}")).line()
     }
 
-    fn ingest(&self, more: &str) -> Ingest {
+    pub fn ingest(&self, more: &str) -> Ingest {
+        self.ingest_by(&mut self.command(), more)
+    }
+
+    pub fn ingest_by(&self, command: &mut Command, more: &str) -> Ingest {
         let ports = "--rtmp-port 0 --rtmps-port 0 --srt-port 0 --http-port 0";
-        let mut process = self.run(&format!("ingest {ports} --keep-size {more}"));
+        let mut process = Process::spawn(command, &format!("ingest {ports} --keep-size {more}"));
         let token = self.relays.token(&[Right::Monitor]).unwrap();
         let client = Client { trust: Trust::loopback(), token, timeout: TIMEOUT };
         Ingest { ports: serde_json::from_str(&process.line()).unwrap(), process, client }
@@ -85,32 +89,32 @@ impl Cluster {
 }
 
 impl Ingest {
-    fn address(&self, protocol: &str) -> String {
+    pub fn address(&self, protocol: &str) -> String {
         format!("127.0.0.1:{}", self.ports[protocol])
     }
 
-    fn url(&self, protocol: &str, key: &str) -> String {
+    pub fn url(&self, protocol: &str, key: &str) -> String {
         let path = if protocol == "srt" { "?streamid=" } else { "/live/" };
         format!("{protocol}://{}{path}{key}", self.address(protocol))
     }
 
-    fn get(&self, path: &str) -> std::io::Result<String> {
+    pub fn get(&self, path: &str) -> std::io::Result<String> {
         self.client.get_blocking(self.address("http").parse().unwrap(), path)
     }
 
-    fn status(&self) -> Value {
+    pub fn status(&self) -> Value {
         serde_json::from_str(&self.get("/status").unwrap()).unwrap()
     }
 
     /// Waits until more of a call's frames have been saved, and returns how many have.
-    fn saves_more(&self, call: &str) -> u64 {
+    pub fn saves_more(&self, call: &str) -> u64 {
         let saved = || self.status()["calls"][call]["saved"].as_u64().unwrap_or(0);
         let before = saved();
         eventually("frames are saved", || saved() > before + 10);
         saved()
     }
 
-    fn finds_problem(&self, call: &str, words: &str) {
+    pub fn finds_problem(&self, call: &str, words: &str) {
         eventually(words, || self.status()["calls"][call]["problem"].to_string().contains(words));
     }
 }

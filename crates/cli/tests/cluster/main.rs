@@ -2,6 +2,7 @@
 
 mod access;
 mod archive;
+mod cameras;
 mod commands;
 mod events;
 mod faults;

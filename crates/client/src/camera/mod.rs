@@ -143,6 +143,19 @@ impl Camera {
         self.finish(now);
     }
 
+    /// Uses another token whenever it next connects, as when the key of its own is being replaced.
+    pub fn set_token(&mut self, token: String) {
+        if let Some(uploader) = self.uploader() {
+            uploader.set_token(token.clone());
+        }
+        self.search.set_token(token);
+    }
+
+    /// Whether it has a home that answers.
+    pub fn is_heard(&self, now: Time) -> bool {
+        self.homes.iter().any(|home| home.overdue(now) <= params().replace_timeout)
+    }
+
     /// Whether it has finished or been refused, and has no more to do.
     pub fn is_done(&self) -> bool {
         self.done

@@ -101,6 +101,11 @@ impl Search {
         self.dialer.take_overdue_refusal(now)
     }
 
+    /// Shows relays this token from now on.
+    pub fn set_token(&mut self, token: String) {
+        (self.hello.token, self.ticket) = (token, None);
+    }
+
     /// Whether there are more candidates than homes.
     pub fn has_choice(&self) -> bool {
         self.candidates.len() > 2

@@ -11,7 +11,8 @@ use panorelay_node::http::{Permit, Room};
 use panorelay_node::tls::Identity;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::task::unconstrained;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 
 pub use self::session::{Event, Session};
@@ -21,6 +22,10 @@ use crate::registry::{Protocol, Registry};
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause after running out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// More than the system buffers for a socket.
+const MAX_BUFFERED_BYTES: usize = 16 << 20;
+/// How long what a socket has buffered is waited for, when its camera is cut off.
+const LAST_READ: Duration = Duration::from_millis(20);
 
 /// Unlike the relays, it allows TLS 1.2, which is the newest that many cameras have.
 pub(crate) fn tls_acceptor(identity: Identity) -> TlsAcceptor {
@@ -95,6 +100,14 @@ impl Client {
                 },
             }
         };
+        // The camera will not send again what the socket has already taken in.
+        let (deadline, mut bytes) = (Instant::now() + LAST_READ, 0);
+        while bytes < MAX_BUFFERED_BYTES
+            && let Ok(Ok(Event::Flv(tag))) = timeout_at(deadline, unconstrained(wire.next())).await
+        {
+            bytes += tag.len();
+            writer.write(tag).await;
+        }
         drop(writer);
         wire.refuse(&reason).await
     }

@@ -83,6 +83,11 @@ impl Uploader {
         self
     }
 
+    /// Shows recorders this token from now on.
+    pub fn set_token(&mut self, token: String) {
+        (self.hello.token, self.hello.ticket) = (token, None);
+    }
+
     /// The camera's latest ticket.
     pub fn set_ticket(&mut self, ticket: Ticket) {
         self.hello.ticket = Some(ticket);

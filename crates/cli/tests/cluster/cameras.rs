@@ -1,0 +1,273 @@
+//! What becomes of a camera's call when its keys change, relays die, children hang or the ingest drains.
+
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use std::time::Duration;
+use std::{env, fs, thread};
+
+use panorelay_node::keys::Keys;
+use panorelay_proto::access::Right;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::ingest::{Cluster, Ingest, PATTERN, camera, complaint};
+use crate::live_call::eventually;
+
+fn ffmpeg(arguments: &str) -> Vec<u8> {
+    let output = Command::new("ffmpeg").args(["-v", "error"]).args(arguments.split(' ')).output();
+    let output = output.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    output.stdout
+}
+
+/// A picture of one shade, which `luma` gives for frame `N`.
+fn shaded(luma: &str) -> String {
+    format!("color=s=2x2:r=10,geq=lum={luma}:cb=128:cr=128,scale=768x384")
+}
+
+/// The shade of each frame of a call's recording.
+fn recorded_shades(cluster: &Cluster, call: &str) -> Vec<u8> {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().join("call.mp4").display().to_string();
+    let export = cluster.command().args(["recording", "export", call, "--out", &path]).status();
+    assert!(export.unwrap().success());
+    let pixels = ffmpeg(&format!("-i {path} -vf scale=2x2 -pix_fmt yuv420p -f rawvideo -"));
+    pixels.into_iter().step_by(6).collect()
+}
+
+fn call(ingest: &Ingest, name: &str) -> Value {
+    ingest.status()["calls"][name].clone()
+}
+
+fn publishes_more(ingest: &Ingest, name: &str) {
+    let frames = || call(ingest, name)["frames"].as_u64().unwrap_or(0);
+    let before = frames();
+    eventually("frames are published", || frames() > before + 30);
+}
+
+fn exit_code(ingest: &mut Ingest) -> Option<i32> {
+    eventually("the ingest ends", || ingest.process.child.try_wait().unwrap().is_some());
+    ingest.process.child.wait().unwrap().code()
+}
+
+fn children(pid: u32) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let lists = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok());
+    let text = lists.collect::<Vec<_>>().join(" ");
+    text.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect()
+}
+
+fn is_alive(pid: Pid) -> bool {
+    let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()));
+    status.is_ok_and(|status| !status.contains("zombie"))
+}
+
+#[test]
+fn a_call_is_recorded_exactly_while_its_key_says_so() {
+    let cluster = Cluster::start(2);
+    let mut ingest = cluster.ingest("--cores 2 --drain-s 0.1");
+    let (on, off) = (cluster.key("hall"), cluster.run("token --stream-key --call hall").line());
+    let mut cameras = Vec::new();
+    for (nth, (key, luma)) in [(&off, "50"), (&on, "120"), (&off, "190")].into_iter().enumerate() {
+        cameras.push(camera(&shaded(luma), &ingest.url("rtmp", key)));
+        eventually("it takes over", || call(&ingest, "hall")["reconnects"] == nth);
+        eventually("its key counts", || call(&ingest, "hall")["saved"].is_u64() == (key == &on));
+        publishes_more(&ingest, "hall");
+    }
+    ingest.process.signal(Signal::TERM);
+    assert_eq!(exit_code(&mut ingest), Some(0));
+    let shades = recorded_shades(&cluster, "hall");
+    assert!(shades.len() >= 30 && shades.iter().all(|it| it.abs_diff(120) < 5), "{shades:?}");
+}
+
+/// Sends twelve seconds at once, in which the shade rises by one with each frame, up to 199.
+fn send_ahead(url: &str) {
+    let encoding = "-c:v libx264 -preset ultrafast -qp 0 -g 10";
+    ffmpeg(&format!("-f lavfi -i {} -t 12 {encoding} -f flv {url}", shaded("80+N")));
+}
+
+#[test]
+fn a_drain_records_all_that_had_arrived() {
+    let cluster = Cluster::start(2);
+    let mut ingest = cluster.ingest("--cores 2 --drain-s 0.1");
+    send_ahead(&ingest.url("rtmp", &cluster.key("hall")));
+    ingest.process.signal(Signal::TERM);
+    assert_eq!(exit_code(&mut ingest), Some(0));
+    let shades = recorded_shades(&cluster, "hall");
+    let rises_to_the_end = shades.iter().rev().zip((0..=199).rev()).all(|(a, b)| a.abs_diff(b) < 5);
+    assert!(shades.len() >= 30 && rises_to_the_end, "{shades:?}");
+}
+
+#[test]
+fn what_had_arrived_is_recorded_though_the_camera_connects_again() {
+    let cluster = Cluster::start(2);
+    let mut ingest = cluster.ingest("--cores 2 --drain-s 0.1");
+    let url = ingest.url("rtmp", &cluster.key("hall"));
+    send_ahead(&url);
+    publishes_more(&ingest, "hall");
+    let _again = camera(&shaded("30"), &url);
+    eventually("it connects", || call(&ingest, "hall")["reconnects"] == 1);
+    ingest.process.signal(Signal::TERM);
+    assert_eq!(exit_code(&mut ingest), Some(0));
+    let shades = recorded_shades(&cluster, "hall");
+    assert!(shades.iter().any(|&shade| shade >= 196), "{shades:?}");
+}
+
+#[test]
+fn a_drain_waits_for_a_relay_while_frames_are_kept_and_then_fails() {
+    let mut cluster = Cluster::start(2);
+    let [mut patient, mut hasty] = ["", " --set camera.max_unsaved=2000ms"]
+        .map(|more| cluster.ingest(&format!("--cores 2 --drain-s 0.1{more}")));
+    let _cameras = [(&patient, "hall"), (&hasty, "yard")].map(|(ingest, name)| {
+        let camera = camera(PATTERN, &ingest.url("rtmp", &cluster.key(name)));
+        ingest.saves_more(name);
+        camera
+    });
+    cluster.relays.kill(1).unwrap();
+    for (ingest, name) in [(&patient, "hall"), (&hasty, "yard")] {
+        publishes_more(ingest, name);
+        ingest.process.signal(Signal::TERM);
+    }
+    assert_eq!(exit_code(&mut hasty), Some(1));
+    // Longer than a publisher otherwise waits for a relay.
+    thread::sleep(Duration::from_secs(11));
+    cluster.relays.restart(1).unwrap();
+    assert_eq!(exit_code(&mut patient), Some(0));
+}
+
+/// Rewrites the key file, and waits until the ingest has read it.
+fn set_keys(cluster: &Cluster, ingest: &mut Ingest, keys: &[&str]) {
+    let (path, probe) = (cluster.relays.plan().keys_file().unwrap(), Keys::generate());
+    fs::write(path.with_extension("new"), [keys, &[&probe]].concat().join("\n")).unwrap();
+    fs::rename(path.with_extension("new"), &path).unwrap();
+    let hour = Duration::from_secs(3600);
+    ingest.client.token = Keys::parse(&probe).unwrap().issue(None, &[Right::Monitor], hour);
+    eventually("the keys are read", || ingest.get("/status").is_ok());
+}
+
+#[test]
+fn a_camera_stays_while_the_key_is_replaced_in_steps_and_its_call_can_change_relay() {
+    let mut cluster = Cluster::start(2);
+    let mut ingest = cluster.ingest("--cores 2");
+    let mut pushing = camera(PATTERN, &ingest.url("rtmp", &cluster.key("hall")));
+    ingest.saves_more("hall");
+    let old = fs::read_to_string(cluster.relays.plan().keys_file().unwrap()).unwrap();
+    let new = Keys::generate();
+    for keys in [&[&*old, &new][..], &[&new, &old], &[&new]] {
+        set_keys(&cluster, &mut ingest, keys);
+        publishes_more(&ingest, "hall");
+    }
+    cluster.relays.kill(1).unwrap();
+    cluster.relays.restart(1).unwrap();
+    publishes_more(&ingest, "hall");
+    ingest.saves_more("hall");
+    assert!(pushing.is_running());
+}
+
+#[test]
+fn a_leaked_key_puts_its_camera_out_and_the_call_goes_on_under_the_new_one() {
+    let mut cluster = Cluster::start(2);
+    let mut ingest = cluster.ingest("--cores 2");
+    let old_camera = camera(PATTERN, &ingest.url("rtmp", &cluster.key("hall")));
+    ingest.saves_more("hall");
+    set_keys(&cluster, &mut ingest, &[&Keys::generate()]);
+    complaint(old_camera);
+    eventually("the reason is given", || call(&ingest, "hall")["problem"].is_string());
+
+    // A relay that starts now has never known the old key.
+    cluster.relays.kill(1).unwrap();
+    cluster.relays.restart(1).unwrap();
+    let _camera = camera(PATTERN, &ingest.url("rtmp", &cluster.key("hall")));
+    publishes_more(&ingest, "hall");
+    ingest.saves_more("hall");
+}
+
+#[test]
+fn the_status_says_when_no_relay_has_a_call_and_when_one_has_again() {
+    let mut cluster = Cluster::start(2);
+    let ingest = cluster.ingest("--cores 2");
+    let key = cluster.run("token --stream-key --call hall").line();
+    let _camera = camera(PATTERN, &ingest.url("rtmp", &key));
+    publishes_more(&ingest, "hall");
+    (0..2).for_each(|relay| cluster.relays.kill(relay).unwrap());
+    ingest.finds_problem("hall", "no relay answers");
+    cluster.relays.restart(0).unwrap();
+    eventually("the problem is over", || call(&ingest, "hall")["problem"].is_null());
+}
+
+#[test]
+fn a_hung_prober_or_decoder_is_ended_and_each_has_a_limit_of_memory() {
+    let (cluster, folder) = (Cluster::start(2), TempDir::new().unwrap());
+    let (stand_in, path) = (folder.path().join("ffprobe"), env::var("PATH").unwrap());
+    fs::write(&stand_in, "#!/bin/sh\nexec sleep 600\n").unwrap();
+    fs::set_permissions(&stand_in, fs::Permissions::from_mode(0o755)).unwrap();
+    let mut command = cluster.command();
+    command.env("PATH", format!("{}:{path}", folder.path().display()));
+    let mut ingest = cluster.ingest_by(&mut command, "--cores 2 --drain-s 0.1");
+    let (url, pid) = (ingest.url("rtmp", &cluster.key("hall")), ingest.process.child.id());
+    let has_limited_child = || {
+        children(pid).iter().any(|child| {
+            let limits = fs::read_to_string(format!("/proc/{}/limits", child.as_raw_nonzero()));
+            let is_limit = |it: &str| it.starts_with("Max data size") && !it.contains("unlimited");
+            limits.is_ok_and(|limits| limits.lines().any(is_limit))
+        })
+    };
+
+    let pushing = camera(PATTERN, &url);
+    eventually("the prober has a limit", has_limited_child);
+    complaint(pushing);
+    ingest.finds_problem("hall", "ffprobe has not answered");
+    fs::remove_file(stand_in).unwrap();
+
+    let pushing = camera(PATTERN, &url);
+    ingest.saves_more("hall");
+    assert!(has_limited_child());
+    let decoder = children(pid)[0];
+    kill_process(decoder, Signal::STOP).unwrap();
+    complaint(pushing);
+    ingest.finds_problem("hall", "no picture for 10 s");
+
+    let _camera = camera(PATTERN, &url);
+    publishes_more(&ingest, "hall");
+    assert!(!is_alive(decoder));
+    ingest.process.signal(Signal::TERM);
+    assert_eq!(exit_code(&mut ingest), Some(0));
+}
+
+#[test]
+fn a_publish_that_is_stopped_while_it_waits_for_its_input_leaves_no_ffmpeg() {
+    let cluster = Cluster::start(1);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let input = format!("tcp://{}", listener.local_addr().unwrap());
+    for signal in [Signal::INT, Signal::KILL] {
+        let publish = cluster.run(&format!("publish {input} --call hall"));
+        let _silent = listener.accept().unwrap();
+        let ffmpeg = children(publish.child.id())[0];
+        publish.signal(signal);
+        eventually("ffmpeg ends", || !is_alive(ffmpeg));
+    }
+}
+
+#[test]
+fn a_narrowed_call_keeps_its_width_and_its_cores_when_its_camera_connects_again() {
+    let cluster = Cluster::start(2);
+    let limits = "--set ingest.min_width=384 --set ingest.tiled_pixel_rate=4000000";
+    let ingest = cluster.ingest(&format!("--cores 1 {limits}"));
+    let (first_url, url) =
+        (ingest.url("rtmp", &cluster.key("first")), ingest.url("rtmp", &cluster.key("hall")));
+    let _first = camera("color=gray:s=768x384:r=9", &first_url);
+    ingest.saves_more("first");
+    let _second = camera(PATTERN, &url);
+    ingest.saves_more("hall");
+    let before = call(&ingest, "hall");
+    assert!(before["width"].as_u64() < Some(768));
+
+    let _smaller = camera("color=gray:s=384x192:r=5", &first_url);
+    eventually("cores come free", || call(&ingest, "first")["width"] == 384);
+    let _again = camera(PATTERN, &url);
+    eventually("it connects", || call(&ingest, "hall")["reconnects"] == 1);
+    publishes_more(&ingest, "hall");
+    let after = call(&ingest, "hall");
+    assert_eq!((&after["width"], &after["cores"]), (&before["width"], &before["cores"]));
+}
