@@ -5,9 +5,9 @@ export const HOP_MS = 60;
 const LONGEST_GAP_MS = 500;
 /** A pointer shows for this long. */
 const POINTER_MS = 3000;
-/** From a camera's return to its picture. The guide says about 1 s, or 2.5 by SRT: this is 1 s more. */
-const returnMs = ({ bySrt }: Fault) => (bySrt ? 3500 : 2000);
-const pictureDue = (fault: Fault) => (fault.cameraBack ?? 0) + returnMs(fault);
+/** From a camera's return to its picture. The guide says about 1 s: this is 1 s more. */
+const RETURN_MS = 2000;
+const pictureDue = (fault: Fault) => (fault.cameraBack ?? 0) + RETURN_MS;
 
 export interface Screen {
   at: number;
@@ -37,7 +37,6 @@ export interface Fault {
   what: string;
   /** For a fault of the camera or its ingest: when the camera had connected again. */
   cameraBack?: number;
-  bySrt?: boolean;
   /** Whether the same take must go on, or no frame of the old one may be lost. */
   keeps?: "take" | "frames";
 }

@@ -136,7 +136,6 @@ async function failingIngests(): Promise<Story> {
       what: `${what} (${before}, ${camera.by})`,
       keeps,
       cameraBack: Date.now(),
-      bySrt: camera.by === "mpegts",
     });
   };
   const replace = (what: string, signal: NodeJS.Signals, keeps?: "frames") => async () => {
