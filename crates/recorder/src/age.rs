@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use panorelay_proto::recording::Key;
+
 use crate::params::params;
 use crate::{Copies, Listing};
 
@@ -17,7 +19,8 @@ pub struct Age {
     pub end_ms: u64,
     /// For how long its camera has surely been gone, even if one relay's clock is wrong.
     pub quiet: Duration,
-    /// Whether it has ended, or its camera has long been gone by the word of its last homes.
+    /// Whether it has ended, or by the word of its last homes its camera has long been gone, or
+    /// has been gone since before a later take began.
     pub is_over: bool,
 }
 
@@ -30,7 +33,7 @@ impl Listing {
     }
 
     /// A take's age. `own_ms` is the caller's calendar, which can only make the take younger.
-    pub fn age(&self, Copies { manifest, .. }: &Copies, own_ms: u64) -> Age {
+    pub fn age(&self, Copies { manifest, is_on_relays, .. }: &Copies, own_ms: u64) -> Age {
         let now_ms = self.calendar_ms().unwrap_or(0).min(own_ms);
         let captured_ms = (f64::from(manifest.settled) / manifest.take.fps * 1000.0) as u64;
         let began_ms = manifest.owner.began_ms().unwrap_or(manifest.take.id.0);
@@ -43,9 +46,20 @@ impl Listing {
             None => (counted_ms, heard_ms.max(counted_ms)),
         };
         let quiet = Duration::from_millis(now_ms.saturating_sub(gone_ms));
-        let is_abandoned = quiet.as_secs_f64() > params().abandon_timeout.as_secs()
-            && manifest.pair.relays.iter().all(|relay| self.answered.contains(relay));
-        let is_over = (manifest.is_closed() || is_abandoned) && !manifest.is_outranked();
+        let is_superseded = || {
+            let mut later = self
+                .takes
+                .range(manifest.key()..=Key::of_call(&manifest.call).into_inner().1)
+                .skip(1);
+            later.any(|(_, it)| it.manifest.owner.began_ms() > Some(heard_ms))
+        };
+        // The archive's manifest of an open take is that of its first seconds, and so is its stamp.
+        let is_abandoned = || {
+            *is_on_relays
+                && manifest.pair.relays.iter().all(|relay| self.answered.contains(relay))
+                && (quiet.as_secs_f64() > params().abandon_timeout.as_secs() || is_superseded())
+        };
+        let is_over = (manifest.is_closed() || is_abandoned()) && !manifest.is_outranked();
         Age { began_ms, end_ms, quiet, is_over }
     }
 }

@@ -90,6 +90,8 @@ pub enum ArchiveEvent {
     /// What it is now known to hold of a take. After an error, the request may yet take effect.
     /// An upload to a take that has a tombstone is undone, and answered with `erased`.
     Stored(Key, Result<Archived, String>),
+    /// An upload was not made, since the archive has this take of another camera under its number.
+    Taken(Box<Manifest>),
     /// The frames that a reader would find there now.
     Checked(Key, Result<FrameSet, String>),
     /// Who has signed in. It comes unasked, every few seconds, and settles the [`ArchiveMode`].
@@ -166,6 +168,12 @@ impl MemoryArchive {
         let (outcome, Upload { key, manifest, frames }) = (upload.outcome(), upload);
         if self.manifests.get(&key).is_some_and(|manifest| manifest.deleted) {
             return ArchiveEvent::Stored(key, Ok(Archived::erased()));
+        }
+        let stored = self.manifests.get(&key).map(|it| it.clone().as_archived(self.frames(&key)));
+        if let Some((stored, manifest)) = stored.zip(manifest.as_ref())
+            && stored.is_rival_of(manifest)
+        {
+            return ArchiveEvent::Taken(stored.into());
         }
         let mut object = Vec::new();
         for frame in frames {

@@ -15,6 +15,8 @@ pub enum DiskRequest {
     /// Keeps this manifest, and forgets these frames of its take, which the archive has. Some may
     /// be found again after a restart.
     Trim(Box<Manifest>, FrameSet),
+    /// Removes a tombstone. It may be found again after a restart.
+    Forget(Key),
     /// Makes every earlier write survive a loss of power. Answered by
     /// [`DiskEvent::Synced`]. Only one is under way at a time.
     Sync,
@@ -118,6 +120,10 @@ impl MemoryDisk {
                 self.unsynced.push(request);
                 None
             }
+            DiskRequest::Forget(key) => {
+                self.manifests.remove(&key);
+                None
+            }
             DiskRequest::Sync => {
                 std::mem::take(&mut self.unsynced).into_iter().for_each(|write| self.keep(write));
                 Some(DiskEvent::Synced(Ok(())))
@@ -148,7 +154,7 @@ impl MemoryDisk {
                 frames.retain(|&frame, _| !trimmed.contains(frame));
                 self.manifests.insert(manifest.key(), *manifest);
             }
-            DiskRequest::Sync | DiskRequest::Read(..) => {}
+            DiskRequest::Forget(_) | DiskRequest::Sync | DiskRequest::Read(..) => {}
         }
     }
 }

@@ -56,6 +56,9 @@ pub struct Copies {
     with_tail: BTreeSet<RelayId>,
     /// What cameras that came later have recorded under the same number.
     pub rivals: Vec<Copies>,
+    /// Whether any relay has the manifest, and whether the archive has.
+    pub(super) is_on_relays: bool,
+    pub(super) is_in_archive: bool,
     /// Frames that relays say are archived, and that the archive does not have.
     pub(super) not_in_archive: FrameSet,
     /// Frames in an archive that might be lost with one relay.
@@ -66,7 +69,16 @@ impl Copies {
     /// A take of which no relay has said anything yet.
     pub(super) fn new(manifest: Manifest) -> Self {
         let (held, with_tail, rivals, not_in_archive, mirrored) = Default::default();
-        Self { manifest, held, with_tail, rivals, not_in_archive, mirrored }
+        Self {
+            manifest,
+            held,
+            with_tail,
+            rivals,
+            is_on_relays: false,
+            is_in_archive: false,
+            not_in_archive,
+            mirrored,
+        }
     }
 
     /// Adds other relays' answers about the same camera's take.
@@ -74,6 +86,8 @@ impl Copies {
         self.manifest.merge(&other.manifest);
         self.held.extend(other.held);
         self.with_tail.extend(other.with_tail);
+        self.is_on_relays |= other.is_on_relays;
+        self.is_in_archive |= other.is_in_archive;
     }
 
     /// The frames with at least one copy, and those with at least two. The archive counts as two,
@@ -152,11 +166,17 @@ impl Listing {
         self.account(copies, once, &twice)
     }
 
-    pub(super) fn add(&mut self, relay: RelayId, Found { manifest, held, has_tail, .. }: Found) {
+    pub(super) fn add(
+        &mut self,
+        relay: RelayId,
+        Found { manifest, held, has_tail, in_archive }: Found,
+    ) {
         let new = || Copies::new(manifest.clone());
         let copies = self.takes.entry(manifest.key()).or_insert_with(new);
         copies.add_by_owner(&manifest, |copies| {
             copies.manifest.merge(&manifest);
+            copies.is_on_relays |= !in_archive;
+            copies.is_in_archive |= in_archive;
             copies.with_tail.extend(has_tail.then_some(relay));
             if !held.is_empty() {
                 copies.held.insert(relay, held);

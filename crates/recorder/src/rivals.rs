@@ -34,6 +34,6 @@ impl Copies {
 
     /// Whether what the archive has under the take's number is a rival's.
     pub(super) fn has_rival_in_archive(&self) -> bool {
-        self.rivals.iter().any(|rival| !rival.manifest.archived.frames.is_empty())
+        self.rivals.iter().any(|rival| rival.is_in_archive)
     }
 }

@@ -30,7 +30,7 @@ pub struct Recording {
     pub end_ms: u64,
     /// How long it plays for.
     pub seconds: f64,
-    /// Whether every take has ended.
+    /// Whether every take is over.
     pub ended: bool,
     /// Whether every frame that was saved is within reach.
     pub whole: bool,
@@ -42,9 +42,6 @@ pub struct Recording {
     quiet: Duration,
     #[serde(skip)]
     open_quiet: Option<Duration>,
-    /// Whether no take is still being made.
-    #[serde(skip)]
-    is_over: bool,
 }
 
 /// The recordings of a cluster. Every method blocks until the relays have answered.
@@ -140,7 +137,7 @@ impl Recording {
     }
 
     fn is_expired(&self, keep: Duration) -> bool {
-        self.is_over && self.quiet > keep
+        self.ended && self.quiet > keep
     }
 
     fn of(listing: &Listing, copies: &Copies, own_ms: u64) -> Self {
@@ -153,12 +150,11 @@ impl Recording {
             began_ms,
             end_ms,
             seconds: account.present.len() as f64 / manifest.take.fps,
-            ended: manifest.is_closed(),
+            ended: is_over,
             whole: account.is_whole(),
             settled: manifest.settled.into(),
             quiet,
-            open_quiet: (!manifest.is_closed()).then_some(quiet),
-            is_over,
+            open_quiet: (!is_over).then_some(quiet),
         }
     }
 
@@ -173,6 +169,5 @@ impl Recording {
         self.settled += next.settled;
         self.quiet = self.quiet.min(next.quiet);
         self.open_quiet = self.open_quiet.into_iter().chain(next.open_quiet).min();
-        self.is_over &= next.is_over;
     }
 }

@@ -35,8 +35,9 @@ export type Export =
 export interface Recording {
   readonly call: string;
   readonly title: string;
-  /** When it began, in milliseconds since 1970. */
   readonly id: number;
+  /** When it began, in milliseconds since 1970. */
+  readonly began_ms: number;
   readonly seconds: number;
   readonly ended: boolean;
   readonly whole: boolean;

@@ -11,9 +11,9 @@ export class RecordingRow implements View<Recording> {
     find(this.element, ".delete").onclick = actions.remove;
   }
 
-  show({ title, id, seconds, ended, whole, export: file }: Recording): void {
+  show({ title, began_ms, seconds, ended, whole, export: file }: Recording): void {
     const { element } = this;
-    const began = new Date(id).toLocaleString(undefined, {
+    const began = new Date(began_ms).toLocaleString(undefined, {
       dateStyle: "medium",
       timeStyle: "short",
     });

@@ -17,3 +17,4 @@ mod pki;
 mod recording;
 mod restarts;
 mod serve;
+mod takes;

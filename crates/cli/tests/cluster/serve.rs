@@ -6,8 +6,11 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
+use panorelay_node::keys::Keys;
 use panorelay_node::local;
+use panorelay_proto::access::Right;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -244,6 +247,41 @@ fn a_data_folder_from_before_archives_had_identities_is_listed_and_exported() {
     server.ask("DELETE", &path);
     let frames = data.join(format!("archive/frames/hall/{}", recording["id"]));
     assert_eq!(fs::read_dir(frames).unwrap().count(), 0);
+}
+
+#[test]
+fn a_recording_that_another_camera_is_making_is_not_deleted_and_no_mp4_is_kept_of_its_start() {
+    let folder = TempDir::new().unwrap();
+    let server = Server::start(folder.path(), "-k", "--address 127.0.0.1");
+    server.make_call();
+    let keys = Keys::load(&folder.path().join("data/keys")).unwrap();
+    let token = keys.issue(None, &[Right::Publish], Duration::from_secs(600));
+    let relay = server.ask("GET", "/entry")["endpoints"][0]["address"].clone();
+    let mut camera = Process::start(&format!(
+        "publish --call site --record --width 256 --fps 10 --grid 2x1 --relay {} --token {token}",
+        text(&relay)
+    ));
+    let seconds = || server.recordings().first().and_then(|it| it["seconds"].as_f64());
+    eventually("it is recording", || seconds() > Some(1.0));
+    let path = format!("/api/recordings/site/{}", server.recordings()[0]["id"]);
+    let status = |method, path: &str| server.request(&server.token, method, path, &Value::Null).0;
+    assert_eq!(status("DELETE", &path), 409);
+
+    // A camera that is away may come back, so the take can be exported and not deleted.
+    camera.signal(Signal::STOP);
+    eventually("its start is exported", || {
+        let answer = server.request(&server.token, "POST", &format!("{path}/export"), &Value::Null);
+        answer.1["state"] == "ready"
+    });
+    assert_eq!(status("DELETE", &path), 409);
+    let before = seconds().map(|seconds| seconds + 1.0);
+    camera.signal(Signal::CONT);
+    eventually("it goes on", || seconds() > before);
+    camera.signal(Signal::INT);
+    assert!(camera.succeeds());
+    eventually("it ends", || server.recordings()[0]["ended"] == true);
+    assert_eq!(server.recordings()[0]["export"], Value::Null);
+    assert_eq!(status("DELETE", &path), 204);
 }
 
 /// Starts Pebble, which issues certificates for 12 s and checks names on `http_port`. Returns it,

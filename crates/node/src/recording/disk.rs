@@ -126,6 +126,7 @@ fn serve(store: &mut Store, requests: Vec<DiskRequest>, tell: impl Fn(DiskEvent)
     for request in requests {
         match request {
             DiskRequest::WriteManifest(manifest) => store.write_manifest(manifest),
+            DiskRequest::Forget(key) => store.forget(&key),
             DiskRequest::Trim(manifest, frames) => store.trim(manifest, &frames),
             DiskRequest::Write(key, whole) => {
                 let frame = whole.frame;

@@ -138,6 +138,13 @@ fn log_archive(now: Time, event: &ArchiveEvent, quiet_until: &mut Time) {
         ArchiveEvent::Unreadable(key, frame) => {
             tracing::warn!("frame {frame} of {key} cannot be read")
         }
+        ArchiveEvent::Taken(rival) if now >= *quiet_until => {
+            *quiet_until = now + COMPLAIN_EVERY;
+            tracing::error!(
+                "the archive has another camera's {}, so this one stays on the disk",
+                rival.key()
+            );
+        }
         ArchiveEvent::Stored(_, Err(why))
         | ArchiveEvent::Listed(_, Err(why))
         | ArchiveEvent::Checked(_, Err(why))

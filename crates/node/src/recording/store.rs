@@ -23,6 +23,8 @@ pub(super) const SEGMENT_BYTES: u64 = 32 << 20;
 const MAX_WRITERS: usize = 8;
 /// Starting a thread costs about as much as writing one log, so each is given several.
 const LOGS_PER_WRITER: usize = 8;
+/// Once there is room again, a sync writes so many of the manifests that have waited for it.
+const DEFERRED_PER_SYNC: usize = 16;
 /// Frames are refused when less than this is free, so that manifests and tombstones still fit.
 const RESERVE_BYTES: u64 = 64 << 20;
 
@@ -51,6 +53,8 @@ struct Dirty {
     contents: Vec<Contents>,
     /// Whether segments may have lost their last frames to the archive.
     trimmed: bool,
+    /// A manifest that has waited for room, and waits again if the sync fails.
+    deferred: Option<Box<Manifest>>,
 }
 
 impl Dirty {
@@ -95,6 +99,8 @@ pub struct Store {
     /// Whether the names of all its files are known.
     is_listed: bool,
     dirty: BTreeMap<Key, Dirty>,
+    /// The latest manifests that there was no room for. Each is written before its take's next frame.
+    deferred: BTreeMap<Key, Box<Manifest>>,
     /// Why the next sync cannot vouch for all that came before it.
     failure: Option<io::Error>,
     sync_log: Option<SyncLog>,
@@ -123,6 +129,7 @@ impl Store {
             unread: BTreeMap::new(),
             is_listed: true,
             dirty: BTreeMap::new(),
+            deferred: BTreeMap::new(),
             failure: None,
             sync_log: config.sync_log.as_deref().map(SyncLog::open).transpose()?,
         })
@@ -134,13 +141,38 @@ impl Store {
 
     /// Appends a manifest, or replaces the log with it if it is a tombstone.
     pub(super) fn write_manifest(&mut self, manifest: Box<Manifest>) {
-        let outcome = if manifest.deleted { self.replace(manifest) } else { self.append(manifest) };
+        self.deferred.remove(&manifest.key());
+        let outcome = if manifest.deleted {
+            self.replace(manifest)
+        } else if self.has_room_for_manifests() {
+            self.append(manifest)
+        } else {
+            self.deferred.insert(manifest.key(), manifest);
+            Ok(())
+        };
         self.failure = self.failure.take().or(outcome.err());
+    }
+
+    /// Manifests may go a little beyond where frames stop, so that takes can be ended there, and
+    /// leave the rest of the reserve to tombstones.
+    fn has_room_for_manifests(&mut self) -> bool {
+        let slack = (self.limit_bytes / 64).min(RESERVE_BYTES / 2);
+        self.used_bytes < self.limit_bytes.saturating_add(slack)
+            && !self.free_bytes().is_ok_and(|free| free < RESERVE_BYTES / 2)
+    }
+
+    fn free_bytes(&mut self) -> io::Result<u64> {
+        let Some(free) = self.free_bytes else {
+            let space = rustix::fs::fstatvfs(&self.directory)?;
+            return Ok(*self.free_bytes.insert(space.f_bavail.saturating_mul(space.f_frsize)));
+        };
+        Ok(free)
     }
 
     /// Forgets frames that the archive has, as `manifest` says. Their room is freed by the next sync.
     pub(super) fn trim(&mut self, manifest: Box<Manifest>, frames: &FrameSet) {
         let key = manifest.key();
+        self.deferred.remove(&key);
         let mut index = self.index.lock();
         let offsets = index.entry(key.clone()).or_default();
         for frame in frames.iter() {
@@ -157,19 +189,26 @@ impl Store {
         self.failure = self.failure.take().or(outcome.err());
     }
 
+    /// Removes a tombstone, unless it still stands for files that could not be removed.
+    pub(super) fn forget(&mut self, key: &Key) {
+        self.remove_segments(key, &[0].into());
+        if self.segments.get(key).is_some_and(|segments| segments.len() == 1) {
+            self.remove_segments(key, &BTreeSet::new());
+            self.segments.remove(key);
+            self.marks.remove(key);
+        }
+    }
+
     /// Has the next sync write a frame, or says why not.
     pub(super) fn write(&mut self, key: &Key, frame: RecordedFrame) -> io::Result<()> {
         let needed = self.waiting_bytes + frame.bytes() as u64;
-        if self.free_bytes.is_none() {
-            let space = rustix::fs::fstatvfs(&self.directory)?;
-            self.free_bytes = Some(space.f_bavail.saturating_mul(space.f_frsize));
-        }
-        if self.free_bytes < Some(RESERVE_BYTES + needed)
+        if self.free_bytes()? < RESERVE_BYTES + needed
             || self.used_bytes + needed > self.limit_bytes
         {
             self.free_bytes = None;
             return Err(io::Error::new(io::ErrorKind::StorageFull, "the disk is full"));
         }
+        self.write_deferred(key)?;
         self.open_log(key)?.frames.push(frame);
         self.waiting_bytes = needed;
         Ok(())
@@ -178,6 +217,11 @@ impl Store {
     /// Writes and syncs every log that was added to. If any fails, all are put back as they were:
     /// after a failed sync the kernel may still show data that it will never write.
     pub(super) fn sync(&mut self) -> io::Result<()> {
+        if !self.deferred.is_empty() && self.has_room_for_manifests() {
+            for key in Vec::from_iter(self.deferred.keys().take(DEFERRED_PER_SYNC).cloned()) {
+                self.write_deferred(&key).ok();
+            }
+        }
         let mut dirty = std::mem::take(&mut self.dirty);
         (self.waiting_bytes, self.free_bytes) = (0, None);
         let mut outcome = self.failure.take().map_or_else(|| sync_side_by_side(&mut dirty), Err);
@@ -189,6 +233,9 @@ impl Store {
                 // If even this fails, the next records overwrite what is there.
                 log.file.set_len(log.synced_bytes).ok();
                 self.set_size(&key, log.segment, log.synced_bytes);
+                if let Some(manifest) = log.deferred {
+                    self.deferred.entry(key).or_insert(manifest);
+                }
                 continue;
             }
             if let Some(sync_log) = &mut self.sync_log {
@@ -207,6 +254,14 @@ impl Store {
             }
         }
         outcome
+    }
+
+    fn write_deferred(&mut self, key: &Key) -> io::Result<()> {
+        if let Some(manifest) = self.deferred.get(key) {
+            self.append(manifest.clone())?;
+            self.open_log(key)?.deferred = self.deferred.remove(key);
+        }
+        Ok(())
     }
 
     fn append(&mut self, manifest: Box<Manifest>) -> io::Result<()> {
@@ -230,6 +285,7 @@ impl Store {
                 offsets,
                 contents,
                 trimmed: false,
+                deferred: None,
             };
             self.dirty.insert(key.clone(), log);
         }

@@ -62,7 +62,8 @@ impl ArchiveView {
     /// Completes a listing of the `wanted` take, or of all.
     pub fn conclude(&self, wanted: Option<TakeId>, listing: &mut Listing) {
         for (key, frames) in self.shown.iter().flatten().filter(|_| self.is_mirror) {
-            if let Some(copies) = listing.takes.get_mut(key) {
+            if let Some(copies) = listing.takes.get_mut(key).filter(|it| !it.has_rival_in_archive())
+            {
                 copies.mirrored = frames.clone();
             }
         }

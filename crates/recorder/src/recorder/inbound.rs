@@ -6,7 +6,7 @@ use panorelay_proto::access::{Authority, Right, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::recording::{
-    Archived, CameraId, FrameSet, Key, Levels, Manifest, RecorderHello, RecorderMessage,
+    CameraId, FrameSet, Key, Levels, Manifest, RecorderHello, RecorderMessage,
 };
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::{Time, TimeDelta};
@@ -24,8 +24,6 @@ use crate::{ArchiveMode, ArchiveRequest};
 
 /// The most inbound connections: enough for every relay of the largest cluster and the cameras of a full relay.
 const MAX_INBOUNDS: usize = 4096;
-/// Beyond so many takes, about a gigabyte of manifests, a relay accepts no new camera.
-const MAX_TAKES: usize = 1 << 19;
 /// The most reads that one connection may have waiting: twice a reader's window.
 const MAX_READS: usize = 2 * crate::reading::READ_WINDOW;
 /// How often a connection's token is looked at again.
@@ -188,6 +186,17 @@ impl Server<'_> {
         take.followers = followers;
     }
 
+    /// Forgets the tombstones that there is no room for.
+    pub fn forget_tombstones(&mut self, now: Time) {
+        for (key, take) in
+            self.store.forget_tombstones(now, self.archiver.mode == ArchiveMode::Durable)
+        {
+            for conn in take.followers.keys() {
+                self.inbounds.entry(*conn).and_modify(|inbound| _ = inbound.follows.remove(&key));
+            }
+        }
+    }
+
     fn forget(&mut self, conn: ConnId) {
         self.outbox.forget(conn);
         self.listings.forget(conn);
@@ -237,8 +246,15 @@ impl Server<'_> {
             }
             RecorderMessage::Delete { manifest } => {
                 self.authorise_afresh(conn, Right::Administer, &manifest.call)?;
-                let archived = Archived::default();
-                self.follow(now, conn, &Manifest { deleted: true, archived, ..manifest })?;
+                self.store.allow_delete(now, &manifest.key())?;
+                // A tombstone needs no list of frames, and its age decides when it may be forgotten.
+                let (saved, archived) = Default::default();
+                let heard_ms = Some(self.store.calendar_ms(now));
+                self.follow(
+                    now,
+                    conn,
+                    &Manifest { deleted: true, saved, archived, heard_ms, ..manifest },
+                )?;
             }
             RecorderMessage::Frame { key, units } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
@@ -330,11 +346,10 @@ impl Server<'_> {
         {
             return Err(misbehaved("a camera saves one take, and deletes none"));
         }
-        if self.store.takes.len() >= MAX_TAKES && !self.store.takes.contains_key(&key) {
-            return Err(Refusal::new(Reason::Full, "the relay knows of too many takes"));
-        }
+        valid(&manifest)?;
         let RecorderHello { secret, token, .. } = self.hello(conn)?;
-        let manifest = self.store.vouch(now, CameraId::of(*secret, token), manifest)?;
+        let mut manifest = self.store.vouch(now, CameraId::of(*secret, token), manifest)?;
+        self.store.allow_save(now, &mut manifest)?;
         self.follow(now, conn, &manifest)?;
         self.store.takes.get_mut(&key).expect("it is followed").attach_camera(now, conn, from);
         if !levels.is_valid() {

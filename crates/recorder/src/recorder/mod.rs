@@ -6,6 +6,7 @@
 //! egress for it, and the `queue` orders frames into the `outbox`.
 
 mod access;
+mod allowance;
 mod archiver;
 mod claim;
 mod commit;
@@ -23,6 +24,7 @@ mod rescue;
 mod store;
 mod sync;
 mod take;
+mod tombstones;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -133,6 +135,11 @@ impl Recorder {
     /// Tells it the date, in milliseconds since 1970. Until then it takes `now` for that.
     pub fn set_calendar(&mut self, now: Time, calendar_ms: u64) {
         self.store.calendar_offset_ms = (calendar_ms as i64).saturating_sub(now.0 / 1000);
+    }
+
+    /// Sets the most takes that it keeps, apart from deleted ones.
+    pub fn set_max_takes(&mut self, takes: usize) {
+        self.store.max_takes = takes;
     }
 
     /// Sets how many replicas it makes.
@@ -257,6 +264,11 @@ impl Recorder {
             ArchiveEvent::Stored(key, outcome) => {
                 self.archiver.on_stored(now, &key, outcome, &mut self.store)
             }
+            ArchiveEvent::Taken(rival) => {
+                let why = format!("the archive has another camera's {}", rival.key());
+                self.archiver.on_stored(now, &rival.key(), Err(why), &mut self.store);
+                self.store.learn(now, &rival);
+            }
             ArchiveEvent::Checked(key, found) => {
                 self.archiver.on_checked(&key, found, &mut self.store)
             }
@@ -270,6 +282,7 @@ impl Recorder {
                 self.store.on_read_failed(now, &key, frame);
             }
             ArchiveEvent::Listed(conn, listed) => {
+                listed.iter().for_each(|it| self.store.learn_from_archive(now, &it.manifests));
                 self.listings.on_listed(conn, listed, self.archiver.mode)
             }
             ArchiveEvent::Read(key, _, Some(whole)) => self.outbox.on_read(&key, &whole),
@@ -332,6 +345,7 @@ impl Recorder {
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + params().heartbeat_interval;
             self.store.commit.expire_refusal(now);
+            self.store.allowances.expire(now);
             self.server().send_heartbeats(now, net);
             self.peers.send_heartbeats(self.store.me, net);
             self.peers.contacts.tend(now, &self.peers.members);
@@ -356,6 +370,7 @@ impl Recorder {
         let source =
             Source { now, store: &self.store, peers: &self.peers, authority: &*self.authority };
         self.listings.tick(&source, &mut self.archiver, net);
+        self.server().forget_tombstones(now);
         self.store.end_tick(now);
     }
 

@@ -49,6 +49,20 @@ impl Store {
         take
     }
 
+    /// Learns of those takes in the archive that are rivals of its own, or that have no stamp and so
+    /// would never grow old.
+    pub fn learn_from_archive(&mut self, now: Time, manifests: &[Manifest]) {
+        for manifest in manifests.iter().filter(|manifest| !manifest.deleted) {
+            let is_news = match self.takes.get(&manifest.key()) {
+                Some(take) => take.manifest.is_rival_of(manifest),
+                None => manifest.heard_ms.is_none() && self.takes.len() < self.max_takes / 2,
+            };
+            if is_news {
+                self.learn(now, manifest);
+            }
+        }
+    }
+
     /// Makes a camera's manifest fit to be merged, unless its take is another camera's. Relays say
     /// for themselves who the owner and the holders are, what the archive has, and what time it is.
     pub fn vouch(&self, now: Time, camera: CameraId, said: Manifest) -> Result<Manifest, Refusal> {
@@ -56,7 +70,12 @@ impl Store {
         let blank = Manifest { owner: Owner::camera(camera), ..Manifest::new(call, take) };
         let mut manifest = Manifest { saved, saved_by_level, settled, ended, pair, ..blank };
         let calendar_ms = self.calendar_ms(now);
-        let Some(take) = self.takes.get(&manifest.key()) else { return Ok(manifest) };
+        let Some(take) = self.takes.get(&manifest.key()) else {
+            return match self.unread.takes.contains(&manifest.key()) {
+                true => Err(Refusal::new(Reason::Full, "the relay cannot read whose take that is")),
+                false => Ok(manifest),
+            };
+        };
         let known = &take.manifest;
         // While relays are upgraded one by one, a take that runs may have come without its owner.
         if known.owner == Owner::Nobody && take.is_on_old_relay && !known.is_closed() {

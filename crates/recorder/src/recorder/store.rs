@@ -7,6 +7,7 @@ use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
+use super::allowance::{Allowances, MAX_TAKES};
 use super::commit::GroupCommit;
 use super::ownership::stamped;
 use super::rereads::Rereads;
@@ -32,6 +33,14 @@ pub(super) struct Store {
     pub unread: Unread,
     /// The relays that held, or were being sent, the takes that were found on the disk.
     pub remembers: BTreeSet<RelayId>,
+    pub allowances: Allowances,
+    pub max_takes: usize,
+    /// How many of the takes are synced tombstones.
+    pub erased_takes: usize,
+    /// When it last chose tombstones to forget, and how many that left.
+    pub scanned: (Time, usize),
+    /// The tombstones that are to be forgotten, a few in each tick.
+    pub doomed: Vec<Key>,
 }
 
 impl Store {
@@ -48,6 +57,11 @@ impl Store {
             rereads: Rereads::default(),
             unread: Unread::default(),
             remembers: BTreeSet::new(),
+            allowances: Allowances::default(),
+            max_takes: MAX_TAKES,
+            erased_takes: 0,
+            scanned: Default::default(),
+            doomed: Vec::new(),
         }
     }
 
@@ -58,6 +72,10 @@ impl Store {
             self.remembers.extend(manifest.holders.iter().chain(&manifest.pair.relays));
             let mut found = TakeState::found(now, manifest, held);
             found.manifest = stamped(found.manifest, self.calendar_ms(now));
+            // The power may have failed between a first frame and the manifest that says so.
+            if !found.held.is_empty() {
+                found.manifest.add_holder(self.me);
+            }
             match self.takes.get_mut(&found.manifest.key()) {
                 Some(take) if take.manifest.is_rival_of(&found.manifest) => {
                     take.manifest.note_rival(found.manifest.owner.seniority());
@@ -66,7 +84,10 @@ impl Store {
                     take.held.add(&found.held);
                     take.merge(now, &found.manifest);
                 }
-                None => drop(self.takes.insert(found.manifest.key(), found)),
+                None => {
+                    self.erased_takes += usize::from(found.erased);
+                    self.takes.insert(found.manifest.key(), found);
+                }
             }
         }
     }
@@ -85,7 +106,7 @@ impl Store {
         if !take.is_open_to(frame.frame) || !self.commit.admit(now, key, &frame) {
             return false;
         }
-        take.begin_write(now, self.me, &frame);
+        take.begin_write(now, &frame);
         self.active.insert(key.clone());
         self.write_manifest(now, key);
         self.requests.push(DiskRequest::Write(key.clone(), frame));
@@ -167,6 +188,7 @@ impl Store {
             if has_succeeded && !take.manifest.deleted {
                 take.held.insert(frame);
                 self.rereads.remove(&key, frame);
+                take.manifest.add_holder(self.me);
                 self.commit.synced_bytes += bytes as u64;
             }
             covered.insert(key);
@@ -174,6 +196,7 @@ impl Store {
         for (key, is_tombstone) in batch.manifests {
             let Some(take) = self.takes.get_mut(&key) else { continue };
             if has_succeeded {
+                self.erased_takes += usize::from(is_tombstone && !take.erased);
                 take.erased |= is_tombstone;
             } else {
                 take.forget_written_manifest(now);
@@ -201,6 +224,9 @@ impl Store {
 
     /// Whether the next tick has nothing to do.
     pub fn is_idle(&self) -> bool {
-        self.active.is_empty() && self.stale.is_empty() && self.commit.is_idle()
+        self.active.is_empty()
+            && self.stale.is_empty()
+            && self.doomed.is_empty()
+            && self.commit.is_idle()
     }
 }

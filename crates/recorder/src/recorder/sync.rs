@@ -71,7 +71,7 @@ pub(super) fn revisit_changed_peers(store: &mut Store, peers: &mut Peers) {
     if changed.is_empty() {
         return;
     }
-    for (key, take) in store.takes.iter().filter(|(_, take)| take.has_something()) {
+    for (key, take) in store.takes.iter().filter(|(_, take)| take.has_something(store.me)) {
         let concerned = take.manifest.holders.iter().chain(&take.candidates);
         if concerned.chain(take.syncs.keys()).any(|relay| changed.contains(relay)) {
             store.stale.insert(key.clone());
@@ -107,7 +107,7 @@ pub(super) fn send_manifest(
 /// the camera's pair, then earlier holders and witnesses as the camera would choose among them.
 /// A relay that is only a witness itself talks to none.
 pub(super) fn relays_of(take: &mut TakeState, me: RelayId, peers: &Peers) -> Vec<RelayId> {
-    if !take.has_something() {
+    if !take.has_something(me) {
         return Vec::new();
     }
     let manifest_keepers = 2 + params().witnesses;

@@ -217,9 +217,11 @@ impl TakeState {
         self.held.contains(frame) || self.coming.contains(frame)
     }
 
-    /// Whether it has anything to look after: frames, their camera, or the tombstone.
-    pub fn has_something(&self) -> bool {
-        !self.held.is_empty() || self.session.is_some() || self.manifest.deleted
+    /// Whether it has anything to look after: frames, their camera, the tombstone, or the end of a
+    /// take whose last home it was.
+    pub fn has_something(&self, me: RelayId) -> bool {
+        let is_home = !self.manifest.is_closed() && self.manifest.pair.relays.contains(&me);
+        !self.held.is_empty() || self.session.is_some() || self.manifest.deleted || is_home
     }
 
     /// Whether it takes this frame. One next to a frame that it holds makes no new run.
@@ -231,10 +233,9 @@ impl TakeState {
         !self.manifest.deleted && (runs < FrameSet::MAX_RUNS || is_adjacent)
     }
 
-    pub fn begin_write(&mut self, now: Time, me: RelayId, whole: &RecordedFrame) {
+    pub fn begin_write(&mut self, now: Time, whole: &RecordedFrame) {
         let frame = whole.frame;
         self.frame_bytes = (self.frame_bytes * (MEAN_OF - 1) + whole.bytes()) / MEAN_OF;
-        self.manifest.add_holder(me);
         self.coming.insert(frame);
         if let Some(session) = &mut self.session {
             session.intake.remove(frame);
@@ -297,7 +298,12 @@ impl TakeState {
         let end = |relay| Some(self.syncs.get(relay)?.answer.as_ref()?.held.end());
         let mut others = self.manifest.pair.relays.iter().filter(|&&relay| relay != me);
         let is_level = others.all(|relay| end(relay).is_some_and(|end| end <= self.held.end()));
-        self.has_tail |= is_level && !self.held.is_empty();
+        // Nothing was saved to a pair of which one has never synced a frame. Otherwise two that hold
+        // nothing may both have lost their disks.
+        let Manifest { pair, holders, .. } = &self.manifest;
+        let has_saved_nothing =
+            pair.relays.contains(&me) && !pair.relays.iter().all(|relay| holders.contains(relay));
+        self.has_tail |= is_level && (!self.held.is_empty() || has_saved_nothing);
     }
 
     fn could_close(&self, me: RelayId) -> bool {

@@ -113,6 +113,9 @@ pub struct Site {
     pub firewall_rejects: bool,
     pub frames: Frame,
     pub key: Key,
+    /// The secret of the next camera, and what makes its units differ from another's.
+    pub secret: TakeSecret,
+    pub scene: u32,
     /// Events on the connections that relay 0 has dialled.
     pub received_by_first: usize,
     /// How many takes relays have told the operator of.
@@ -192,6 +195,8 @@ impl Site {
             hosts_answer: false,
             firewall_rejects: false,
             frames: 0,
+            secret: TakeSecret::default(),
+            scene: 0,
             received_by_first: 0,
             found_by_operator: 0,
             archive: MemoryArchive::default(),
@@ -216,8 +221,8 @@ impl Site {
     pub fn begin_call(&mut self, call: CallName, homes: &[usize]) {
         self.kill_camera();
         (self.key.call, self.frames, self.filming) = (call.clone(), 0, true);
-        self.uploader =
-            Some(Uploader::new(self.now, call, "publish".into(), take(), RecordMode::Top));
+        let uploader = Uploader::new(self.now, call, "publish".into(), take(), RecordMode::Top);
+        self.uploader = Some(uploader.with_secret(self.secret));
         self.set_homes(homes);
     }
 
@@ -473,6 +478,8 @@ impl Site {
         let mut sent = Vec::new();
         if self.filming && self.now.0 % take().frame_interval().0 == 0 {
             for unit in take().tracks().map(|track| unit(track, self.frames)) {
+                let checksum = unit.header.checksum ^ self.scene;
+                let unit = Arc::new(Unit::hollow(Header { checksum, ..unit.header }));
                 uploader.push(self.now, &unit);
                 let reached = self.homes.iter().take(if self.trunk { 2 } else { 1 });
                 sent.extend(reached.map(|&home| (home, unit.clone())));

@@ -7,6 +7,7 @@ use panorelay_proto::call::Homes;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::placement::router;
+use panorelay_proto::recording::{CameraId, TakeSecret};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Header, MAX_UNIT_BYTES, TakeId, Track, UnitId, checksum};
 use panorelay_proto::units::{Rate, TimeDelta};
@@ -131,6 +132,33 @@ fn a_bad_first_message_gets_a_clear_refusal() {
             let puppet = world.add_puppet(address(world, "hall"), first);
             assert_refused(world, puppet, reason);
         }
+    });
+}
+
+#[test]
+fn another_camera_cannot_go_on_with_a_running_take() {
+    withstand(1, |world| {
+        let hello = Hello { secret: Some(TakeSecret::new(b"forger")), ..hello("hall") };
+        let first = Message::Publish { hello, insist: true, ticket: None };
+        let (puppet, conn) = world.add_puppet(address(world, "hall"), first);
+        world.run(50);
+        // It has declared nothing, and these frames are the true camera's next.
+        (0..600).for_each(|frame| send_start_of(world, conn, header(0, frame)));
+        world.run(50);
+        assert_eq!(heard(world, puppet).1, 0, "none of its units is even acknowledged");
+
+        let homes = Homes {
+            take: take(1),
+            epoch: 1000,
+            ingest: RelayId(0),
+            second: None,
+            record: Default::default(),
+            ended: true,
+            replaces: None,
+            camera: Some(CameraId::of(Some(TakeSecret::default()), TOKEN)),
+        };
+        world.wires.send(conn, Message::Homes(Box::new(homes)));
+        assert_refused(world, (puppet, conn), Reason::Denied);
     });
 }
 

@@ -45,6 +45,8 @@ use super::{Record, read_fetched};
 const MANIFESTS: &str = "manifests";
 const FRAMES: &str = "frames";
 const TOMBSTONE: &str = "deleted.json";
+/// What the error of an upload says, if the take's number is in use.
+const RIVAL: &str = "another camera's take";
 /// How many takes are looked into at once for a listing.
 const LISTED_AT_ONCE: usize = 32;
 /// No object has more frames, so one that has a frame is found without listing the whole take.
@@ -82,6 +84,10 @@ impl Archive {
         let is_there = self.compare(key, &objects, &frames, &records).await?.len() == frames.len();
         if let Some(manifest) = manifest {
             self.keep(manifest).await?;
+            // Of two cameras' first uploads at once, at least one finds the other's manifest.
+            if self.rival_of(manifest).await?.is_some() {
+                return Err(failure(format!("{RIVAL} is being uploaded as {key} too")));
+            }
         }
         if !is_there {
             // An object of this name is damaged, so its frames are stored under other names.
@@ -158,7 +164,7 @@ impl Archive {
         }
         let is_rival = |it: &Manifest| it.clone().as_archived(<_>::default()).is_rival_of(manifest);
         if !stored.is_empty() && stored.iter().all(is_rival) {
-            return Err(failure(format!("{folder} is of another camera's take")));
+            return Err(failure(format!("{folder} is of {RIVAL}")));
         }
         let is_as_open = |it: &Manifest| !it.is_closed() && it.ended >= manifest.ended;
         if !manifest.is_closed() && stored.iter().any(is_as_open) {
@@ -176,6 +182,18 @@ impl Archive {
             }
             _ => self.put(&path, json.into()).await,
         }
+    }
+
+    /// What the archive has under a take's number, if that is a take of another camera's.
+    pub(super) async fn rival_of(&self, manifest: &Manifest) -> Result<Option<Manifest>> {
+        let mut paths = self.paths(&folder_of(MANIFESTS, &manifest.key())).await?;
+        paths.retain(|path| name_of(path).is_some());
+        let mut stored = Vec::new();
+        for path in &paths {
+            stored.extend(self.manifest(path).await?);
+        }
+        let stored = stored.into_iter().map(|it| it.as_archived(FrameSet::default()));
+        Ok(stored.filter(|it| it.is_rival_of(manifest)).min_by_key(|it| it.owner.seniority()))
     }
 
     /// Keeps a tombstone, and removes all else of its take.

@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
-use super::{Archive, ArchiveReader, MAX_OBJECT_FRAMES};
+use super::{Archive, ArchiveReader, MAX_OBJECT_FRAMES, RIVAL};
 use crate::recording::Record;
 use crate::recording::index::Index;
 
@@ -209,5 +209,11 @@ async fn upload(archive: &Archive, index: Option<Index>, mut upload: Upload) -> 
         Ok(Err(frame)) => return ArchiveEvent::Unreadable(upload.key, frame),
         Err(error) => Err(error.to_string()),
     };
+    if let Some(manifest) =
+        upload.manifest.filter(|_| outcome.as_ref().is_err_and(|why| why.contains(RIVAL)))
+        && let Ok(Some(rival)) = archive.rival_of(&manifest).await
+    {
+        return ArchiveEvent::Taken(rival.into());
+    }
     ArchiveEvent::Stored(upload.key, outcome)
 }

@@ -1,0 +1,152 @@
+//! How old a take is, and when it is over.
+
+use std::time::Duration;
+
+use panorelay_proto::access::Right;
+use panorelay_proto::recording::{Manifest, RecorderHello, RecorderMessage};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::TakeId;
+use panorelay_recorder::{Age, DiskRequest, Finding, Task};
+
+use crate::owners::{make_old, manifest_on, record};
+use crate::site::{Site, take};
+
+/// The true date at the site's start. The camera's, by its take's number, is 1970.
+const START_MS: u64 = 1_800_000_000_000;
+const YEAR_MS: i64 = 365 * 86_400_000;
+
+fn true_ms(site: &Site) -> u64 {
+    START_MS + site.now.0 as u64 / 1000
+}
+
+/// Sets every relay's calendar, that of one wrongly.
+fn set_calendars(site: &mut Site, (wrong, error_ms): (usize, i64)) {
+    let (now, true_ms) = (site.now, true_ms(site));
+    for (number, relay) in site.relays.iter_mut().enumerate() {
+        let calendar_ms = true_ms.saturating_add_signed(if number == wrong { error_ms } else { 0 });
+        relay.recorder.as_mut().unwrap().set_calendar(now, calendar_ms);
+    }
+}
+
+/// The take's age, for an operator whose own clock is wrong by so much.
+fn age(site: &mut Site, error_ms: i64) -> Age {
+    let findings = site.operate(Task::List, "").unwrap();
+    let Finding::Listed(listing) = &findings[0] else { panic!("no listing") };
+    listing.age(&listing.takes[&site.key], true_ms(site).saturating_add_signed(error_ms))
+}
+
+#[test]
+fn a_takes_age_is_not_the_cameras_and_no_one_wrong_clock_adds_to_it() {
+    for relays in [2, 3, 5] {
+        for (wrong, error_ms) in (0..relays).flat_map(|it| [(it, 0), (it, -YEAR_MS), (it, YEAR_MS)])
+        {
+            let mut site = Site::new(relays);
+            set_calendars(&mut site, (wrong, error_ms));
+            record(&mut site, 3.0);
+            site.run(20.0);
+            // The operator may be on the machine whose clock is wrong.
+            let Age { quiet, is_over, .. } = age(&mut site, error_ms);
+            assert!(is_over && quiet < Duration::from_secs(25), "{wrong} by {error_ms}: {quiet:?}");
+            assert!(error_ms != 0 || quiet > Duration::from_secs(22));
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_jumps_ahead_ages_nothing() {
+    let mut site = Site::new(2);
+    set_calendars(&mut site, (0, 0));
+    record(&mut site, 3.0);
+    set_calendars(&mut site, (0, YEAR_MS));
+    assert!(age(&mut site, YEAR_MS).quiet < Duration::from_secs(5));
+}
+
+#[test]
+fn a_take_ends_when_its_camera_does_however_long_that_stalled() {
+    let mut site = Site::new(3);
+    set_calendars(&mut site, (0, 0));
+    site.run(2.0);
+    site.filming = false;
+    site.run(200.0);
+    let Age { quiet, is_over, .. } = age(&mut site, 0);
+    assert!(!is_over && quiet < Duration::from_secs(2), "{quiet:?}");
+
+    site.filming = true;
+    site.run(2.0);
+    let ended_ms = true_ms(&site);
+    site.finish();
+    assert!(age(&mut site, 0).end_ms.abs_diff(ended_ms) < 1000);
+}
+
+#[test]
+fn a_take_from_before_there_were_stamps_counts_its_age_from_the_upgrade() {
+    let mut site = Site::new(3);
+    record(&mut site, 3.0);
+    site.run(100.0);
+    make_old(&mut site);
+    site.run(10.0);
+    assert_eq!(age(&mut site, 0).quiet.as_secs(), 10);
+    (0..3).for_each(|relay| site.start(relay));
+    site.run(10.0);
+    assert_eq!(age(&mut site, 0).quiet.as_secs(), 20, "a restart does not make it young again");
+}
+
+#[test]
+fn a_running_take_is_not_over_because_one_with_a_later_number_is() {
+    let mut site = Site::new(2);
+    site.run(1.0);
+    let mut short = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
+    short.owner = manifest_on(&site, 0).unwrap().owner;
+    short.close(1);
+    site.relays[0].disk.serve(DiskRequest::WriteManifest(short.into()));
+    site.relays[0].disk.serve(DiskRequest::Sync);
+    site.start(0);
+    site.run(5.0);
+    assert!(!age(&mut site, 0).is_over);
+}
+
+#[test]
+fn a_take_that_crashed_before_its_first_frame_is_whole_and_is_ended() {
+    for relays in [2, 3, 5] {
+        let mut site = Site::new(relays);
+        site.relays.iter_mut().for_each(|relay| relay.disk.full = true);
+        site.run(3.0);
+        site.kill_camera();
+        (0..relays).for_each(|relay| site.start(relay));
+        site.run(5.0);
+        assert!(site.verify().is_whole());
+        site.run(125.0);
+        let account = site.verify();
+        assert!(account.is_whole() && account.manifest.is_closed());
+    }
+}
+
+#[test]
+fn a_take_whose_homes_have_both_lost_their_disks_is_not_ended_as_empty() {
+    let mut site = Site::new(3);
+    site.relays[2].disk.full = true;
+    site.run(1.0);
+    site.kill_camera();
+    for relay in 0..2 {
+        site.wipe(relay);
+    }
+    let manifest = manifest_on(&site, 2).unwrap();
+    let hello = RecorderHello::new(String::new(), Right::Peer, None);
+    let notes = [RecorderMessage::Hello(hello), RecorderMessage::Manifest { manifest }];
+    for relay in 0..2 {
+        site.start(relay);
+        site.pester(relay, 1, &notes);
+    }
+    site.run(130.0);
+    assert!(!site.saved().is_empty() && !site.verify().is_whole());
+}
+
+#[test]
+fn an_open_take_that_only_the_archive_knows_is_not_as_old_as_its_first_manifest() {
+    let mut site = Site::with_archive(2);
+    site.run(150.0);
+    site.kill_camera();
+    (0..2).for_each(|relay| site.wipe(relay));
+    (0..2).for_each(|relay| site.start(relay));
+    assert!(!age(&mut site, 0).is_over);
+}

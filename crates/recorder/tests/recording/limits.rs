@@ -1,0 +1,141 @@
+//! No call uses up what all calls share, and neither does a long life.
+
+use panorelay_proto::access::Right;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::*;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::TakeId;
+use panorelay_recorder::{DiskEvent, DiskRequest};
+
+use crate::site::{FPS, Site, take};
+
+/// The limit on takes in these tests. One call may have 32, and there is room for 64 tombstones.
+const MAX_TAKES: usize = 256;
+
+fn manifest(call: &str, id: usize) -> Manifest {
+    Manifest::new(call.parse().unwrap(), Take { id: TakeId(id as u64), ..take() })
+}
+
+fn hello(right: Right) -> RecorderMessage {
+    RecorderMessage::Hello(RecorderHello::new(String::new(), right, None))
+}
+
+fn save(site: &mut Site, manifest: Manifest) {
+    let levels = Levels::new(RecordMode::Top);
+    site.pester(
+        0,
+        1,
+        &[hello(Right::Publish), RecorderMessage::Save { manifest, from: 0, levels }],
+    );
+}
+
+fn on_disk(site: &Site, relay: usize) -> Vec<Manifest> {
+    let DiskEvent::Loaded(takes) = site.relays[relay].disk.clone().boot() else {
+        return Vec::new();
+    };
+    takes.into_iter().map(|(manifest, _)| manifest).collect()
+}
+
+/// Relays that start with these manifests on their disks, and with room for few.
+fn cramped(relays: usize, manifests: &[Manifest]) -> Site {
+    let mut site = Site::new(relays);
+    site.kill_camera();
+    site.run(0.1);
+    for relay in 0..relays {
+        site.wipe(relay);
+        for manifest in manifests {
+            site.relays[relay].disk.serve(DiskRequest::WriteManifest(manifest.clone().into()));
+        }
+        site.relays[relay].disk.serve(DiskRequest::Sync);
+        site.start(relay);
+        site.relays[relay].recorder.as_mut().unwrap().set_max_takes(MAX_TAKES);
+    }
+    site
+}
+
+#[track_caller]
+fn assert_records(site: &mut Site) {
+    site.begin_call("hall".parse().unwrap(), &[0, 1]);
+    site.run(2.0);
+    assert!(site.saved().len() > FPS, "{:?}", site.outputs.first());
+}
+
+#[test]
+fn a_cluster_that_has_deleted_more_takes_than_it_may_keep_still_records_and_forgets_the_oldest() {
+    let deleted = |id| Manifest {
+        deleted: true,
+        heard_ms: Some(id as u64),
+        // The oldest has a holder that is away.
+        holders: [RelayId(if id == 0 { 9 } else { 1 })].into(),
+        ..manifest(&format!("call-{id}"), id)
+    };
+    let mut site = cramped(2, &Vec::from_iter((0..2 * MAX_TAKES).map(deleted)));
+    assert_records(&mut site);
+    site.run(65.0);
+    for relay in 0..2 {
+        let kept = Vec::from_iter(on_disk(&site, relay).iter().map(|it| it.take.id.0 as usize));
+        assert!(kept.len() <= MAX_TAKES / 3, "relay {relay} keeps {}", kept.len());
+        assert!(kept.contains(&0) && kept.contains(&(2 * MAX_TAKES - 1)) && !kept.contains(&1));
+    }
+}
+
+#[test]
+fn deleting_takes_that_never_were_stops_no_other_call_and_displaces_no_other_tombstone() {
+    let mut site = cramped(2, &[Manifest { deleted: true, ..manifest("old", 1) }]);
+    for round in 0..10 {
+        let made_up = |id| Manifest { holders: [RelayId(9)].into(), ..manifest("yard", id) };
+        let deletions =
+            (0..1000).map(|id| RecorderMessage::Delete { manifest: made_up(1000 * round + id) });
+        site.pester(0, 1, &Vec::from_iter([hello(Right::Administer)].into_iter().chain(deletions)));
+        site.run(0.1);
+        assert!(on_disk(&site, 0).len() < 400);
+        site.run(5.0);
+    }
+    assert_records(&mut site);
+    for relay in 0..2 {
+        let kept = on_disk(&site, relay);
+        assert!(kept.len() <= MAX_TAKES / 3, "relay {relay} keeps {}", kept.len());
+        assert!(kept.iter().any(|it| it.call.as_str() == "old"));
+    }
+}
+
+#[test]
+fn one_call_gets_only_its_share_of_the_takes() {
+    let mut site = cramped(2, &[]);
+    (0..MAX_TAKES).for_each(|id| save(&mut site, manifest("yard", id)));
+    site.run(1.0);
+    assert_eq!(on_disk(&site, 0).len(), MAX_TAKES / 8);
+    assert_records(&mut site);
+}
+
+#[test]
+fn a_camera_that_sends_no_frames_makes_relays_keep_little() {
+    let mut site = Site::new(3);
+    let saved: FrameSet = (0..FrameSet::MAX_RUNS as u32).map(|run| 2 * run).collect();
+    (0..600)
+        .for_each(|id| save(&mut site, Manifest { saved: saved.clone(), ..manifest("yard", id) }));
+    site.run(3.0);
+    for relay in 0..3 {
+        let kept = on_disk(&site, relay);
+        let runs: usize = kept.iter().map(|it| it.saved.run_count()).sum();
+        assert!(kept.len() < 300 && runs < 5000, "{} takes with {runs} runs", kept.len());
+    }
+    assert!(site.saved().len() > 2 * FPS);
+}
+
+#[test]
+fn a_manifest_with_more_gaps_than_are_allowed_lags_and_calls_no_saved_frame_unsaved() {
+    let mut site = Site::new(2);
+    let saved: FrameSet = (0..4200).map(|run| 2 * run).collect();
+    let mut whole = Manifest { saved: saved.clone(), ..manifest("yard", 1) };
+    whole.close(saved.end());
+    let kept = |site: &mut Site| {
+        save(site, whole.clone());
+        site.run(20.0);
+        on_disk(site, 0).pop().unwrap()
+    };
+    let first = kept(&mut site);
+    assert!(!first.is_closed() && first.saved == saved.before(first.settled));
+    let second = kept(&mut site);
+    assert!(second.is_closed() && second.saved == saved);
+}
