@@ -201,3 +201,49 @@ fn http_runtime() -> io::Result<Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(HTTP_THREADS).thread_name("http").enable_all().build()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use panorelay_proto::member::RelayId;
+    use panorelay_proto::units::Rate;
+
+    use super::*;
+
+    #[test]
+    fn a_relay_is_not_ready_while_a_shard_is_stuck() {
+        let listen = [127, 0, 0, 1].into();
+        let settings = Settings {
+            member: Member::new(RelayId(0), listen, vec![0, 0], Rate::mbps(100.0)),
+            listen,
+            http_port: 0,
+            identity: Identity::self_signed(),
+            name: None,
+            trust: Trust::loopback(),
+            keys: None,
+            strategy: Strategy::default(),
+            floor: Floor::Low,
+            page: Page::default(),
+            store: None,
+            redundancy: Redundancy::default(),
+            archive: None,
+            sync_log: None,
+        };
+        let relay = Relay::start(settings).unwrap();
+        let becomes = |is_ready| {
+            let began = Instant::now();
+            while relay.control.is_ready() != is_ready {
+                assert!(began.elapsed().as_secs() < 60, "ready is never {is_ready}");
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        };
+        relay.control.set_members(vec![relay.control.member()]);
+        becomes(true);
+        let (release, released) = crossbeam_channel::bounded::<()>(0);
+        relay.threads[1].act(move |_, _, _| _ = released.recv()).unwrap();
+        becomes(false);
+        drop(release);
+        becomes(true);
+    }
+}

@@ -224,3 +224,15 @@ fn a_quiet_client_that_moves_again_and_again_is_followed() {
         assert_eq!(world.probe(CLIENT).datagrams, before + 1, "at port {port}");
     }
 }
+
+#[test]
+fn a_handshake_in_a_victims_name_draws_no_more_than_three_times_its_size() {
+    let mut world = World::new(PATH, Identity::self_signed(), "127.0.0.1:1");
+    let packets = intercept(&mut world);
+    world.dial(Trust::loopback());
+    let first_flight = packets.take();
+    first_flight.iter().for_each(|it| world.inject_from(([127, 7, 7, 7], 7).into(), SERVER, it));
+    world.run(SECOND * 10.0);
+    let (forged, drawn) = (first_flight.concat().len(), world.bytes_to[&[127, 7, 7, 7].into()]);
+    assert!(drawn <= 3 * forged, "{forged} bytes drew {drawn}");
+}
