@@ -147,12 +147,15 @@ fn a_take_that_is_declared_and_never_sent_takes_no_room() {
 fn one_huge_keyframe_does_not_hold_room_for_ever() {
     let mut world = cluster(100.0);
     let take = Take { base_rate: Rate::mbps(10.0), ..take(1) };
-    for relay in [0, 1] {
-        let (_, conn) = declare(&mut world, relay, &take);
-        send(&mut world, conn, &unit(Track::BASE, 0, None, MAX_UNIT_BYTES as usize));
+    let cameras = [0, 1].map(|relay| declare(&mut world, relay, &take).1);
+    for frame in 0..30 {
+        let bytes = if frame == 0 { MAX_UNIT_BYTES as usize } else { 1 };
+        let unit = unit(Track::BASE, frame, frame.checked_sub(1), bytes);
+        cameras.iter().for_each(|&conn| send(&mut world, conn, &unit));
+        world.run(1000);
     }
-    world.run(30_000);
     assert_hall_is_unharmed(&mut world, &[]);
+    assert!(cameras.iter().all(|&conn| world.is_open(conn)));
 }
 
 #[test]
