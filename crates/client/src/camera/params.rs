@@ -98,6 +98,9 @@ panorelay_proto::params! {
         /// A recorder is stuck if it syncs nothing for this long, although the other has frames for
         /// it.
         stuck_timeout: TimeDelta = TimeDelta::ms(2000),
+        /// A home is slow if saving lags by this much, and has fallen further behind in each half of
+        /// as long a time, with no failure to explain it.
+        slow_after: TimeDelta = TimeDelta::ms(8000),
         /// Minimum time between two versions of the catalog.
         catalog_interval: TimeDelta = TimeDelta::ms(200),
         /// Minimum time before a version of the catalog in which no track starts or stops.

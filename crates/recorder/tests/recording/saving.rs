@@ -4,6 +4,7 @@ use panorelay_client::camera::Output;
 use panorelay_client::camera::params::params;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::FrameSet;
+use panorelay_proto::units::Rate;
 
 use crate::site::{FPS, KEYFRAME_EVERY, Site};
 
@@ -179,4 +180,29 @@ fn no_frame_is_given_up_before_it_is_a_minute_old_even_after_the_take_has_ended(
         }
         assert_eq!(gave_up(&site), all(&site));
     }
+}
+
+/// The first home that the camera wants replaced in half a minute, and when. `set` is given each step's number.
+fn first_replaced(set: impl Fn(&mut Site, usize)) -> Option<(RelayId, usize)> {
+    let mut site = Site::new(3);
+    site.run(2.0);
+    (0..3000).find_map(|step| {
+        set(&mut site, step);
+        site.run(0.01);
+        site.stuck_home().map(|relay| (relay, step / 100))
+    })
+}
+
+#[test]
+fn the_camera_leaves_a_home_that_makes_progress_but_too_slowly() {
+    // The ingest gets what is sent again in one step of sixty, and no live frame.
+    let slow_ingest = first_replaced(|site, step| site.uplink = step % 60 == 1);
+    assert!(matches!(slow_ingest, Some((RelayId(0), 8..15))), "{slow_ingest:?}");
+    let slow_second = first_replaced(|site, _| {
+        site.trunk = false;
+        site.grant(Rate::mbps(0.25));
+    });
+    assert!(matches!(slow_second, Some((RelayId(1), 8..15))), "{slow_second:?}");
+    let after_an_outage = first_replaced(|site, step| site.uplink = !(100..700).contains(&step));
+    assert_eq!(after_an_outage, None);
 }

@@ -249,6 +249,11 @@ impl Site {
         self.uploader.as_ref().unwrap().is_rescue_late()
     }
 
+    /// The home that the camera would replace now.
+    pub fn stuck_home(&mut self) -> Option<RelayId> {
+        self.uploader.as_mut().unwrap().stuck_home(self.now)
+    }
+
     pub fn kill_camera(&mut self) {
         let ends = self.wires.ends.iter().filter(|(_, node)| **node == CAMERA);
         let conns: Vec<_> = ends.map(|(&conn, _)| conn).collect();

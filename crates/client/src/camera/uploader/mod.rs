@@ -5,6 +5,7 @@ mod backlog;
 mod confirm;
 mod replica;
 mod spool;
+mod trend;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ use panorelay_proto::wire::Message;
 use self::confirm::Confirmations;
 use self::replica::Replica;
 use self::spool::Spool;
+use self::trend::LagTrend;
 use crate::camera::interface::Output;
 use crate::camera::params::params;
 
@@ -51,6 +53,7 @@ pub struct Uploader {
     /// When a stuck home was last replaced, and how long to wait before the next.
     replaced_at: Time,
     backoff: TimeDelta,
+    trend: LagTrend,
     /// The reasons for not saving that have been reported since a frame was last saved.
     reported_refusals: Vec<String>,
     outputs: Vec<Output>,
@@ -72,6 +75,7 @@ impl Uploader {
             abandoned: false,
             replaced_at: now - params().max_move_backoff,
             backoff: TimeDelta::ZERO,
+            trend: LagTrend::default(),
             reported_refusals: Vec::new(),
             outputs: Vec::new(),
         }
@@ -140,16 +144,22 @@ impl Uploader {
     }
 
     /// A home that should make way for another relay, because saving is stuck on it: its disk is
-    /// full, failing or out of the camera's reach.
+    /// full, failing or out of the camera's reach, or it takes frames in too slowly. Only another
+    /// home can show whether it is the uplink that is slow.
     pub fn stuck_home(&mut self, now: Time) -> Option<RelayId> {
+        let is_slow = self.is_falling_behind(now);
         let [ingest, second] = &mut self.replicas[..] else { return None };
         let from = self.spool.oldest_needed();
         let (at_ingest, at_second) = (ingest.held().since(from), second.held().since(from));
         let stuck = [ingest.is_stuck(now, &at_second), second.is_stuck(now, &at_ingest)];
         let (since, backoff) = (now - self.replaced_at, self.backoff);
+        let waiting = (self.spool.end() - self.spool.oldest_unsaved()?) as usize;
         let culprit = match stuck {
-            _ if since < backoff || self.spool.oldest_unsaved().is_none() => return None,
-            [false, false] => return None,
+            _ if since < backoff => return None,
+            [false, false] if !is_slow => return None,
+            // The second is to blame if the ingest has had most of what is waiting.
+            [false, false] if 2 * at_ingest.without(&at_second).len() > waiting => second,
+            [false, false] => ingest,
             [_, true] => second,
             [true, false] => ingest,
         };
@@ -160,7 +170,17 @@ impl Uploader {
         };
         (self.replaced_at, self.backoff) =
             (now, backoff.clamp(params().min_move_backoff, params().max_move_backoff));
+        self.trend = LagTrend::default();
         Some(culprit.relay)
+    }
+
+    /// Whether the lag keeps growing, although both homes answer and no rescue goes first.
+    fn is_falling_behind(&mut self, now: Time) -> bool {
+        let answering = self.replicas.iter().filter_map(Replica::accepting);
+        if answering.filter(|status| status.wanted.is_empty() && !status.late).count() < 2 {
+            self.trend = LagTrend::default();
+        }
+        self.trend.is_growing(now, self.spool.lag(now))
     }
 
     /// The age of the oldest unsaved frame.
