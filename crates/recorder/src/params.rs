@@ -49,6 +49,10 @@ panorelay_proto::params! {
         /// Beyond this many, idle connections take turns, so that a relay's heartbeats do not grow
         /// with the cluster.
         max_idle_peers: usize = 32,
+        /// Each peer that is waiting for its turn is dialled this often, to see that it still runs.
+        visit_interval: TimeDelta = TimeDelta::ms(5000),
+        /// The least mean time between two such visits. It slows the round beyond 500 parked peers.
+        visit_spacing: TimeDelta = TimeDelta::ms(10),
         /// Frames this old that lack their third replica are copied by both holders, from opposite
         /// ends.
         overdue_after: TimeDelta = TimeDelta::ms(4000),

@@ -102,6 +102,10 @@ pub enum RecorderMessage {
         /// for the other.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         told_all: Option<RelayId>,
+        /// A recorder names itself here if it has dialled only to see that the other still runs. The
+        /// other hangs up if it has restarted since it was last told all.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        visitor: Option<RelayId>,
     },
     /// One take that a recorder knows of.
     Found {

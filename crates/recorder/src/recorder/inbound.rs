@@ -123,7 +123,7 @@ impl Server<'_> {
             };
             if listens {
                 let refusal = self.store.commit.refusal();
-                RecorderMessage::Alive { refusal, told_all: None }.send(conn, net);
+                RecorderMessage::Alive { refusal, told_all: None, visitor: None }.send(conn, net);
             } else if inbound.granted.is_none() && now - inbound.since > params().hello_timeout {
                 unauthenticated.push(conn);
             }
@@ -265,6 +265,13 @@ impl Server<'_> {
             RecorderMessage::Alive { told_all: Some(relay), .. } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
                 self.peers.contacts.on_told_all(now, relay);
+            }
+            RecorderMessage::Alive { visitor: Some(relay), .. } => {
+                self.authorise(conn, Right::Peer, &any_call())?;
+                if !self.peers.contacts.caught_up_with.contains(&relay) {
+                    net.close(conn);
+                    self.forget(conn);
+                }
             }
             RecorderMessage::Alive { .. } => {}
             RecorderMessage::List { call, members } => {

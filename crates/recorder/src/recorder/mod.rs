@@ -351,6 +351,7 @@ impl Recorder {
             self.peers.contacts.tend(now, &self.peers.members);
         }
         self.peers.reset_ack_timeouts(now, |conn| self.outbox.is_pacing(conn));
+        self.peers.visit_parked(now, self.store.me, &*self.authority, net);
         self.peers.tend(now, &*self.authority, net);
         for conn in self.peers.closed.drain(..) {
             self.outbox.forget(conn);

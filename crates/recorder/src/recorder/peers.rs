@@ -1,5 +1,7 @@
 //! A recorder's connections to the relays with which it shares takes, and whether they are alive.
 
+mod visits;
+
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +14,7 @@ use panorelay_proto::recording::{Key, RecorderHello, RecorderMessage};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
+use self::visits::Visits;
 use super::contact::Contacts;
 use crate::params::params;
 
@@ -80,6 +83,7 @@ pub(super) struct Peers {
     pub contacts: Contacts,
     all: BTreeMap<RelayId, Peer>,
     by_conn: BTreeMap<ConnId, RelayId>,
+    visits: Visits,
     grace_until: Time,
     /// When a parked peer was last given a connection.
     woken: Time,
@@ -98,7 +102,7 @@ impl Peers {
     }
 
     pub fn owns(&self, conn: ConnId) -> bool {
-        self.by_conn.contains_key(&conn)
+        self.by_conn.contains_key(&conn) || self.visits.has(conn)
     }
 
     pub fn get(&self, relay: RelayId) -> Option<&Peer> {
@@ -151,7 +155,7 @@ impl Peers {
     pub fn send_heartbeats(&self, me: RelayId, net: &mut dyn Net) {
         for (&conn, relay) in &self.by_conn {
             let told_all = self.get(*relay).filter(|it| it.told_all == Some(conn)).map(|_| me);
-            RecorderMessage::Alive { refusal: None, told_all }.send(conn, net);
+            RecorderMessage::Alive { refusal: None, told_all, visitor: None }.send(conn, net);
         }
     }
 
@@ -162,7 +166,8 @@ impl Peers {
             if let Some(peer) = self.all.get_mut(relay)
                 && peer.told_all.replace(conn) != Some(conn)
             {
-                RecorderMessage::Alive { refusal: None, told_all: Some(me) }.send(conn, net);
+                RecorderMessage::Alive { refusal: None, told_all: Some(me), visitor: None }
+                    .send(conn, net);
             }
         }
     }

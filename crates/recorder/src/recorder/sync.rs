@@ -20,6 +20,9 @@ pub(super) fn on_peer_event(
     peers: &mut Peers,
     net: &mut dyn Net,
 ) {
+    if peers.on_visit_event(now, conn, &event, net) {
+        return;
+    }
     let message = match event {
         Event::Message(Message::Recording(message)) => *message,
         Event::Closed => return peers.hang_up(conn),

@@ -122,3 +122,39 @@ fn what_a_relay_watches_does_not_grow_with_the_cluster_and_it_still_notices_a_lo
     site.run(4.0);
     assert_eq!(site.verify().single, FrameSet::default());
 }
+
+/// Relay 0 shares a take with each of 99 others, which lose their disks in turn and stay on the member
+/// list. Returns the longest wait until a take has its second copy again.
+fn seconds_with_one_copy(restarts: bool) -> usize {
+    const RELAYS: usize = 100;
+    let mut site = Site::with_two_copies(RELAYS);
+    let call = |other: usize| format!("call-{other}").parse().unwrap();
+    for other in 1..RELAYS {
+        site.begin_call(call(other), &[0, other]);
+        site.run(0.1);
+        site.finish();
+    }
+    site.kill_camera();
+    site.run(20.0);
+    let wait_after_wiping = |victim: usize| {
+        site.key.call = call(victim);
+        site.wipe(victim);
+        if restarts {
+            site.start(victim);
+        }
+        let is_copied = |_: &usize| {
+            site.run(1.0);
+            (1..RELAYS).any(|relay| !site.on_disk(relay).is_empty())
+        };
+        (1..300).find(is_copied).expect("it is copied in the end")
+    };
+    (1..=5).map(wait_after_wiping).max().unwrap()
+}
+
+#[test]
+fn among_a_hundred_relays_a_lost_copy_is_replaced_within_ten_seconds() {
+    for restarts in [false, true] {
+        let seconds = seconds_with_one_copy(restarts);
+        assert!(seconds <= 10, "a take of three frames had one copy for {seconds} s");
+    }
+}
