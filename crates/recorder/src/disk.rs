@@ -49,12 +49,14 @@ pub enum DiskEvent {
 pub struct Unread {
     /// The takes of which it may have more than it has said.
     pub takes: BTreeSet<Key>,
+    /// The takes whose latest manifests follow damage, and may be part of a payload.
+    pub doubtful: BTreeSet<Key>,
     /// Whether it may have takes of which it has said nothing.
     pub hides_takes: bool,
 }
 
 impl Unread {
-    /// Whether everything has been read.
+    /// Whether nothing is left to be read again.
     pub fn is_empty(&self) -> bool {
         self.takes.is_empty() && !self.hides_takes
     }

@@ -8,7 +8,7 @@ use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use panorelay_proto::recording::Key;
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Rate;
-use panorelay_recorder::{DiskEvent, DiskRequest};
+use panorelay_recorder::{DiskEvent, DiskRequest, Unread};
 
 use super::index::Index;
 use super::store::Store;
@@ -100,7 +100,7 @@ fn write(
     tell: impl Fn(DiskEvent),
 ) {
     let takes = store.load();
-    if !store.unread().is_empty() {
+    if store.unread() != Unread::default() {
         tell(DiskEvent::Reloaded(Vec::new(), store.unread()));
     }
     tell(DiskEvent::Loaded(takes));

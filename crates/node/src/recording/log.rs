@@ -24,13 +24,22 @@ const SECTOR_BYTES: usize = 4096;
 pub(super) struct Recovered {
     /// Each frame, and where its record starts.
     pub frames: Vec<(Frame, u64)>,
-    /// A manifest that may be part of a payload, cut down to what can do no harm.
-    pub doubtful_manifest: Option<Manifest>,
+    pub doubtful: Doubtful,
     pub bytes: u64,
     /// The mark under which it may be added to, if it may.
     pub mark: Option<Mark>,
     /// Why some of it could not be read. It may then hold more than was found.
     pub error: Option<io::Error>,
+}
+
+/// What follows damage in a segment with no mark to go by. It may be part of a payload.
+#[derive(Default)]
+pub(super) struct Doubtful {
+    pub frames: Vec<(Frame, u64)>,
+    /// The last manifest, cut down to what can do no harm.
+    pub manifest: Option<Manifest>,
+    /// The mark that these records have.
+    pub mark: Option<Mark>,
 }
 
 /// The file of one segment. A call's name is safe in a path, and has no dot.
@@ -93,14 +102,14 @@ pub(super) fn recover_through(
         trusted = trusted.saturating_sub(tail_bytes);
     }
     let intact = sure.iter().filter(|(at, _)| *at < trusted || scan.record(*at).is_some());
-    // Of two copies of a frame the later in this list is used, so no doubtful one displaces another.
-    let records = doubtful.iter().chain(intact);
-    let frames = records.filter_map(|&(offset, head)| Some((head.frame?, offset))).collect();
-    let doubtful_manifest = doubtful
-        .iter()
-        .rev()
-        .find_map(|&(offset, head)| scan.manifest(key, offset, head))
-        .map(|found| Manifest { owner: found.owner, ..Manifest::new(found.call, found.take) });
+    let frame_at = |&(offset, head): &(u64, Head)| Some((head.frame?, offset));
+    let frames = intact.filter_map(frame_at).collect();
+    let found = doubtful.iter().rev().find_map(|&(offset, head)| scan.manifest(key, offset, head));
+    let doubtful = Doubtful {
+        frames: doubtful.iter().filter_map(frame_at).collect(),
+        manifest: found.map(|it| Manifest { owner: it.owner, ..Manifest::new(it.call, it.take) }),
+        mark: doubtful.first().and_then(|(_, head)| head.mark),
+    };
 
     let Scan { len, error, .. } = scan;
     let mark = mark.filter(|_| error.is_none());
@@ -110,7 +119,7 @@ pub(super) fn recover_through(
         file.set_len(bytes)?;
     }
     file.sync_data()?;
-    Ok(Recovered { frames, doubtful_manifest, bytes, mark, error })
+    Ok(Recovered { frames, doubtful, bytes, mark, error })
 }
 
 /// None if the file ends before them.

@@ -96,6 +96,8 @@ pub struct Store {
     marks: BTreeMap<Key, (u32, Mark)>,
     /// What could not be read. Nothing but a tombstone changes or removes it.
     unread: BTreeMap<Key, UnreadTake>,
+    /// The takes of which manifests were found that cannot be believed.
+    doubtful: BTreeSet<Key>,
     /// Whether the names of all its files are known.
     is_listed: bool,
     dirty: BTreeMap<Key, Dirty>,
@@ -127,6 +129,7 @@ impl Store {
             segments: BTreeMap::new(),
             marks: BTreeMap::new(),
             unread: BTreeMap::new(),
+            doubtful: BTreeSet::new(),
             is_listed: true,
             dirty: BTreeMap::new(),
             deferred: BTreeMap::new(),
@@ -308,7 +311,8 @@ impl Store {
         loop {
             let file = options.open(self.path(key, segment))?;
             if file.metadata()?.len() == 0 {
-                return Ok((segment, file, new_mark()?, 0));
+                let mark = self.marks.get(key).map_or_else(new_mark, |&(_, mark)| Ok(mark))?;
+                return Ok((segment, file, mark, 0));
             }
             segment += 1;
         }
@@ -317,7 +321,9 @@ impl Store {
     /// Leaves nothing of a take's log but a manifest. Whenever the power fails, a manifest is there.
     fn replace(&mut self, manifest: Box<Manifest>) -> io::Result<()> {
         let (key, fresh) = (manifest.key(), self.index.directory.join("manifest.new"));
-        let (mark, file) = (new_mark()?, File::create(&fresh)?);
+        // Should the other segments outlast it, they must still fit its mark.
+        let mark = self.marks.get(&key).map_or_else(new_mark, |&(_, mark)| Ok(mark))?;
+        let file = File::create(&fresh)?;
         let record = Record::Manifest(manifest).encode_marked(Some(mark), 0);
         let bytes = record.size();
         write_records(&file, &[record])?;

@@ -92,9 +92,12 @@ impl Store {
         }
     }
 
-    /// Whether the disk may have frames of a take that it cannot read at present.
+    /// Whether the disk may have more of a take than it can read, or believe, at present.
     pub fn has_more(&self, key: &Key) -> bool {
-        self.unread.takes.contains(key) || self.rereads.has_any(key)
+        let is_open = || self.takes.get(key).is_some_and(|take| !take.manifest.is_closed());
+        self.unread.takes.contains(key)
+            || self.rereads.has_any(key)
+            || self.unread.doubtful.contains(key) && is_open()
     }
 
     /// Sends a frame to the disk, unless it is there already. False if it is not wanted.

@@ -91,3 +91,15 @@ fn a_relay_with_more_holes_than_a_message_can_name_still_lists_what_it_can() {
     let sent: FrameSet = serde_json::from_value(serde_json::to_value(held).unwrap()).unwrap();
     assert_eq!(site.saved().without(&sent), FrameSet::default());
 }
+
+#[test]
+fn a_relay_that_cannot_believe_its_latest_manifest_does_not_vouch_for_the_end() {
+    let mut site = Site::new(2);
+    site.run(3.0);
+    site.kill_camera();
+    site.wipe(1);
+    let unread = Unread { doubtful: [site.key.clone()].into(), ..Unread::default() };
+    tell(&mut site, 0, DiskEvent::Reloaded(Vec::new(), unread));
+    site.run(125.0);
+    assert!(site.verify().tail_unknown);
+}

@@ -106,6 +106,21 @@ fn known_issue_a_firewall_that_rejects_makes_relays_seem_stopped() {
     assert!(listing.may_hide_takes() || listing.kept().count() == 1, "a take is missed in silence");
 }
 
+/// Under etcd, relays that have been out of its reach for ten minutes leave the member list.
+#[test]
+#[should_panic(expected = "a take is missed in silence")]
+fn known_issue_relays_that_were_forgotten_while_cut_off_are_not_missed() {
+    let (mut site, _) = recorded(4);
+    site.apart = vec![0, 1, OPERATOR];
+    site.begin_call("yard".parse().unwrap(), &[2, 3]);
+    site.run(5.0);
+    site.finish();
+    assert!(listing(&mut site).may_hide_takes());
+    (0..2).for_each(|_| site.unlist_last());
+    let listing = listing(&mut site);
+    assert!(listing.may_hide_takes() || listing.kept().count() == 1, "a take is missed in silence");
+}
+
 /// Relays 0 and 1 record two calls while relay 2 is away. Then 1 is down, and 0 has lost the second.
 fn with_an_old_disk() -> Site {
     let mut site = Site::new(3);

@@ -45,6 +45,7 @@ impl Store {
         let is_nameless = |take: &UnreadTake| take.manifest.is_none();
         Unread {
             takes: self.unread.keys().cloned().collect(),
+            doubtful: self.doubtful.clone(),
             hides_takes: !self.is_listed || self.unread.values().any(is_nameless),
         }
     }
@@ -70,7 +71,7 @@ impl Store {
     fn load_take(&mut self, key: Key, take: UnreadTake) -> Option<(Manifest, FrameSet)> {
         let UnreadTake { segments, mut manifest } = take;
         let (mut offsets, mut tail_bytes) = (Offsets::new(), log::LIVE_TAIL_BYTES);
-        let (mut failed, mut doubtful) = (BTreeSet::new(), None);
+        let (mut failed, mut doubtful) = (BTreeSet::new(), Vec::new());
         for &segment in segments.iter().rev() {
             let path = self.path(&key, segment);
             let found = log::recover(&path, &key, &mut manifest, tail_bytes);
@@ -84,17 +85,25 @@ impl Store {
                 offsets.entry(frame).or_insert((segment, offset));
             }
             tail_bytes = tail_bytes.saturating_sub(found.bytes);
-            doubtful = doubtful.or(found.doubtful_manifest);
+            doubtful.push((segment, found.doubtful));
             self.set_size(&key, segment, found.bytes);
             if let Some(mark) = found.mark {
                 self.marks.entry(key.clone()).or_insert((segment, mark));
+                // The later segments of a log have the same mark, which so outlasts their first heads.
+                doubtful.retain(|(_, it)| it.mark == Some(mark));
             }
             if let Some(error) = found.error {
                 tracing::error!("cannot read {}, and will try again: {error}", path.display());
                 failed.insert(segment);
             }
         }
-        let manifest = manifest.or(doubtful);
+        for (segment, log::Doubtful { frames, manifest: unsure, .. }) in doubtful {
+            for (frame, offset) in frames.into_iter().rev() {
+                offsets.entry(frame).or_insert((segment, offset));
+            }
+            self.doubtful.extend(unsure.is_some().then(|| key.clone()));
+            manifest = manifest.or(unsure);
+        }
         if !failed.is_empty() {
             // No segment that is to be read again may be written to meanwhile.
             let segments = if manifest.is_some() { failed } else { segments };

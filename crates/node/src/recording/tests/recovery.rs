@@ -172,3 +172,38 @@ fn a_log_from_before_marks_is_read_and_goes_on_in_a_new_segment() {
         assert_eq!(fs::read(&path).unwrap(), UNMARKED);
     }
 }
+
+#[test]
+fn a_later_segment_whose_only_head_is_lost_is_judged_by_the_mark_of_the_first() {
+    let folder = TempDir::new().unwrap();
+    written(&folder);
+    let mut hostile = Record::Frame(hostile_frame(&[1, 7])).encode(0).to_vec();
+    hostile[..HEAD_BYTES].fill(0);
+    fs::write(log::path_of(folder.path(), &key(), 1), hostile).unwrap();
+    assert_eq!(reopen(&config(&folder)).1, (0..FRAMES).into());
+}
+
+#[test]
+fn a_log_without_marks_keeps_the_frames_after_damage_and_says_that_its_manifest_may_be_old() {
+    let folder = TempDir::new().unwrap();
+    let key = Key { take: UNMARKED_TAKE, ..key() };
+    let path = log::path_of(folder.path(), &key, 0);
+    fs::write(&path, UNMARKED).unwrap();
+    let (_, offset) = log::recover(&path, &key, &mut None, 0).unwrap().frames[2];
+    File::options().write(true).open(&path).unwrap().write_all_at(b"?", offset).unwrap();
+    let mut store = Store::open(&config(&folder)).unwrap();
+    assert_eq!(store.load()[0].1.len(), 8);
+    assert_eq!(store.unread().doubtful, [key].into());
+}
+
+#[test]
+#[should_panic(expected = "a frame from a payload is claimed")]
+fn known_issue_a_damaged_log_without_marks_takes_a_frame_from_a_payload() {
+    let folder = TempDir::new().unwrap();
+    let mut hostile = Record::Frame(hostile_frame(&[7])).encode(0).to_vec();
+    hostile[..HEAD_BYTES].fill(0);
+    let bytes = [Record::Manifest(manifest()).encode(0).to_vec(), hostile].concat();
+    fs::write(first_segment(&folder), bytes).unwrap();
+    let held = Store::open(&config(&folder)).unwrap().load().remove(0).1;
+    assert!(held.is_empty(), "a frame from a payload is claimed");
+}
