@@ -35,7 +35,11 @@ impl Store {
         }
         let seniority = manifest.owner.seniority();
         if !take.manifest.is_rival_of(manifest) {
+            let is_new_claim = take.manifest.owner.claim().is_none();
             take.merge(now, manifest);
+            if is_new_claim {
+                take.manifest.owner.add_sighting(calendar_ms, me);
+            }
         } else if seniority >= take.manifest.owner.seniority() {
             // The rival's relays give way.
         } else if take.held.is_empty()
@@ -80,7 +84,6 @@ impl Store {
         // While relays are upgraded one by one, a take that runs may have come without its owner.
         if known.owner == Owner::Nobody && take.is_on_old_relay && !known.is_closed() {
             manifest.owner.merge(&Owner::Unsaid);
-            manifest.owner.add_sighting(calendar_ms, self.me);
         }
         if known.is_rival_of(&manifest) || known.is_outranked() {
             return Err(Refusal::new(Reason::Denied, "another camera began a take of this number"));

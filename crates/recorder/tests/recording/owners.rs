@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use panorelay_client::camera::Output;
 use panorelay_proto::access::Right;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::*;
 use panorelay_proto::unit::{Header, Unit};
 use panorelay_recorder::{DiskRequest, Finding, Task};
@@ -164,6 +165,13 @@ fn a_running_take_goes_on_through_an_upgrade_of_its_relays() {
     let saved = record(&mut site, 8.0);
     assert_eq!(saved, (0..site.frames).into());
     forge(&mut site, &[0, 1]);
+    // Nor can a claim that two relays have seen since push it aside.
+    let mut manifest = manifest_on(&site, 0).unwrap();
+    manifest.owner = Owner::camera(CameraId::of(None, "forger"));
+    (8..10).for_each(|relay| manifest.owner.add_sighting(u64::MAX / 2, RelayId(relay)));
+    let hello = RecorderMessage::Hello(RecorderHello::new(String::new(), Right::Peer, None));
+    site.pester(0, 1, &[hello, RecorderMessage::Manifest { manifest }]);
+    site.run(1.0);
     assert_intact(&mut site, &saved);
 }
 
