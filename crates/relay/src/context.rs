@@ -10,7 +10,7 @@ use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement::router_shard;
 use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::Unit;
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, Refusal};
 
 use super::Counters;
@@ -30,6 +30,8 @@ pub(super) struct ShardState {
     /// The secrets of tickets, as of this tick.
     pub secrets: Vec<Secret>,
     pub pacer: Pacer,
+    /// The bitrate of its viewers' bases at the last tick, and of those that have started since.
+    pub bases: Rate,
     /// Limits how fast the shard's viewers are found new standbys.
     pub moves: RateLimit,
     /// The least time between two bursts to one viewer.
@@ -67,6 +69,7 @@ impl ShardState {
             secrets: config.authority.secrets(),
             pacer: Pacer::new(now, config.member.capacity, shards),
             moves: RateLimit::new(now, params().move_burst),
+            bases: Rate::ZERO,
             gap: TimeDelta::ZERO,
             random: fastrand::Rng::with_seed(config.seed),
             counters: Counters::default(),

@@ -86,6 +86,8 @@ pub(super) struct Summary {
     /// Whether it was cut off from the other relays, or the last alive, when it last tried them.
     pub partitioned: bool,
     pub work: Vec<u32>,
+    /// By shard, the bitrate of its viewers' bases.
+    pub bases: Vec<Rate>,
     pub max_level: MaxLevel,
     /// By shard, the mean bitrate for its viewers.
     pub budgets: Vec<Rate>,
@@ -142,6 +144,7 @@ impl Accounts {
             strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
             partitioned: self.partitioned,
             work: self.shards.iter().map(|shard| shard.work).collect(),
+            bases: self.shards.iter().map(|shard| shard.bases).collect(),
             max_level: self.max_level,
             budgets: divide(&self.shards, for_viewers),
             for_recorder: Some(

@@ -18,6 +18,7 @@ mod fair_share;
 pub mod feed;
 mod frames;
 mod freshness;
+mod headroom;
 mod hello;
 mod limits;
 mod pacer;

@@ -16,6 +16,7 @@ use super::context::Context;
 use super::credentials::{Credentials, for_now, removal};
 use super::events::{EventKind, RelayEvent};
 use super::freshness::Freshness;
+use super::headroom;
 use super::limits::RateLimit;
 use super::room::Attendance;
 use super::room_decisions::Request;
@@ -40,6 +41,8 @@ pub(super) struct ViewerSession {
     pub is_assigned: bool,
     /// What sends the viewer media. None until it first asks for any, which most standbys never do.
     pub feed: Option<Box<Feed>>,
+    /// When its feed was last given room to start. None while it is held back for lack of that.
+    pub started: Option<Time>,
     /// The viewer's edge, if this relay is its standby.
     pub beside: Option<RelayId>,
     pub alarm: Alarm,
@@ -80,6 +83,7 @@ impl ViewerSession {
             admitted,
             is_assigned: false,
             feed: None,
+            started: None,
             beside: None,
             alarm: Alarm::OFF,
             turn: None,
@@ -104,7 +108,8 @@ impl ViewerSession {
 
     /// The session's feed, if the viewer is being sent media.
     pub fn active_feed(&self, now: Time) -> Option<&Feed> {
-        self.feed.as_deref().filter(|feed| feed.is_active() && self.is_heard(now))
+        let may_send = self.started.is_some() && self.is_heard(now);
+        self.feed.as_deref().filter(|feed| feed.is_active() && may_send)
     }
 
     /// Whether the viewer's reports are arriving.
@@ -168,6 +173,7 @@ impl ViewerSession {
             );
         }
         let was_fed = self.feed.as_ref().is_some_and(|feed| feed.is_active());
+        let had_room = self.active_feed(cx.now).is_some();
         let start = report.start.as_ref().map_or(self.start, |start| start.count);
         let restarts = start != self.start || (report.active && !was_fed);
         if !self.reports.allows(cx.now, params().report_interval)
@@ -184,6 +190,20 @@ impl ViewerSession {
         }
         if report.start.is_none() {
             self.last_plain_report_at = cx.now;
+        }
+        if report.active && !had_room && self.is_heard(cx.now) {
+            let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.take().base_rate);
+            self.started =
+                headroom::start(base, &mut subscribers.bases, cx.shard).then_some(cx.now);
+            if self.started.is_none() {
+                // It is answered as a standby is, and turns to another relay or asks again.
+                return self.answer(
+                    conn,
+                    &Report { active: false, ..report.clone() },
+                    subscribers,
+                    cx,
+                );
+            }
         }
         if report.active {
             cx.shard.counters.takeovers += u64::from(self.beside.is_some() && !was_fed);

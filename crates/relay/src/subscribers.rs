@@ -11,7 +11,7 @@ use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::unit::Unit;
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use super::context::Context;
@@ -47,6 +47,8 @@ pub(super) struct Subscribers {
     /// What the router was last told, and what is being counted for it now.
     pub told: Interest,
     pub counted: Interest,
+    /// The call's part of the shard's `bases`.
+    pub bases: Rate,
     /// Whether no other relay answers the router.
     pub is_cut_off: bool,
     /// When the last new frame of the base arrived.
@@ -71,6 +73,7 @@ impl Subscribers {
             moves: BTreeMap::new(),
             told,
             counted,
+            bases: Rate::ZERO,
             is_cut_off: false,
             advanced: now,
             notice: Notice::Live,

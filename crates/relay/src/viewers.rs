@@ -17,6 +17,7 @@ use super::credentials::{Credentials, removal};
 use super::egress::Usage;
 use super::events::{EventKind, RelayEvent, Resource};
 use super::fair_share::water_level;
+use super::headroom;
 use super::room_decisions::Decided;
 use super::session::ViewerSession;
 use super::shard_message::{AssignResponse, ShardMessage};
@@ -317,6 +318,8 @@ impl Viewers {
         self.set_short(usage.demand > budget, scarce, cx);
         self.by_call.retain(|call, subscribers| {
             let counted = std::mem::take(&mut subscribers.counted);
+            let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.take().base_rate);
+            subscribers.bases = base * counted.viewers.into();
             subscribers.moves.retain(|_, limit| !limit.is_rested(cx.now));
             let has_passers = subscribers.room.has_passers(cx.now);
             if subscribers.conns.is_empty() && subscribers.moves.is_empty() && !has_passers {
@@ -367,6 +370,14 @@ impl Viewers {
                 .as_ref()
                 .map(|cache| (cache.base_rate(), floor.reservation(cache)));
             let (base, reservation) = rates.unwrap_or_default();
+            if let Some(started) = session.active_feed(cx.now).and(session.started) {
+                if headroom::stop((cx.now, started), base, &mut subscribers.bases, cx.shard) {
+                    session.started = None;
+                } else if subscribers.cache.is_none() {
+                    // What it costs is not known yet.
+                    session.started = Some(cx.now);
+                }
+            }
             if let Some(feed) = session.active_feed(cx.now) {
                 let demand = feed.demand().max(base);
                 demands.push(demand);
@@ -381,6 +392,7 @@ impl Viewers {
             }
         }
         usage.work = usage.viewers;
+        cx.shard.bases = usage.bases;
         (usage, demands)
     }
 }

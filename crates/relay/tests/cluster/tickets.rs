@@ -331,3 +331,24 @@ fn one_viewer_that_keeps_asking_to_move_keeps_no_newcomer_out() {
         assert!(knock(&mut world, relay, LINK).is_assigned(&world), "in round {round}");
     }
 }
+
+#[test]
+fn tickets_that_were_collected_one_by_one_start_no_more_feeds_than_a_relay_can_carry() {
+    // A relay of 5 Mbit/s carries 50 bases.
+    let mut world = running(1, 5.0, 2);
+    let tickets: Vec<_> = (0..80).map(|_| admitted(&mut world, LINK)).collect();
+    let mut hoard = Vec::new();
+    for shard in shards(&world) {
+        hoard.extend(tickets.iter().map(|it| Puppet::join(&mut world, shard, LINK, it.clone())));
+    }
+    for round in 0..40 {
+        hoard.iter().for_each(|puppet| puppet.report(&mut world));
+        world.run(100);
+        let fed: usize = world.hall().iter().map(|(_, call)| call.viewers).sum();
+        assert!(round < 8 || (40..=50).contains(&fed), "{fed} are fed in round {round}");
+    }
+    for viewer in world.viewers() {
+        let gap = viewer.longest_gap.max(world.now() - viewer.last_picture.unwrap().0);
+        assert!(gap.as_ms() <= 500.0, "{gap:?}");
+    }
+}
