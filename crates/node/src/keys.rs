@@ -239,7 +239,8 @@ impl Keys {
             return Err("this cluster asks for a token");
         }
         let mut validation = Validation::new(Algorithm::HS256);
-        (validation.leeway, validation.validate_nbf, validation.validate_aud) = (0, true, false);
+        (validation.leeway, validation.validate_nbf, validation.validate_aud) =
+            (0, must_be_current, false);
         validation.validate_exp = must_be_current;
         for key in &self.file().keys {
             let key = DecodingKey::from_secret(key.signing(right));

@@ -40,6 +40,11 @@ impl Decisions {
         self.lock_changes % 2 == 1
     }
 
+    /// Whether there are rulings on [`MAX_RULED`] participants.
+    pub fn is_saturated(&self) -> bool {
+        self.rulings.len() >= MAX_RULED
+    }
+
     /// See [`RoomState::lock_changes`].
     pub fn lock_changes(&self) -> u32 {
         self.lock_changes
@@ -102,7 +107,7 @@ impl Decisions {
     ) -> Option<Self> {
         let last = self.rulings.get(&participant).map(|it| it.version);
         let version = last.unwrap_or(0).saturating_add(1).max(now_s);
-        (last.is_some() || self.rulings.len() < MAX_RULED)
+        (last.is_some() || !self.is_saturated())
             .then(|| Self::new(&[VersionedRuling { participant, version, ruling }], 0))
     }
 

@@ -235,6 +235,8 @@ pub struct RoomView {
     pub role: Role,
     /// Whether newcomers are kept out, unless their token names them or is a guide's.
     pub locked: bool,
+    /// For a guide: whether the call takes no ruling on anyone who has none yet.
+    pub saturated: bool,
     /// How many are watching; to two digits in a large call, unless the viewer is a guide.
     pub audience: u32,
     /// Everyone in a small call. In a large one guides, those who speak or point or have been
@@ -254,6 +256,9 @@ pub struct RoomUpdate {
     pub role: Role,
     /// [`RoomView::locked`].
     pub locked: bool,
+    /// [`RoomView::saturated`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub saturated: bool,
     /// [`RoomView::audience`].
     pub audience: u32,
     /// [`RoomView::participants`] without their gazes, unless they are as in the last update.
@@ -267,7 +272,7 @@ pub struct RoomUpdate {
 impl RoomUpdate {
     /// The view that it describes. `listed` is the viewer's list, which it brings up to date.
     pub fn into_view(self, listed: &mut Vec<Participant>) -> RoomView {
-        let Self { you, role, locked, audience, participants, gazes, heat } = self;
+        let Self { you, role, locked, saturated, audience, participants, gazes, heat } = self;
         if let Some(participants) = participants {
             *listed = participants;
         }
@@ -275,7 +280,7 @@ impl RoomUpdate {
             let gaze = gazes.iter().find(|[id, ..]| *id == participant.id.short());
             participant.gaze = gaze.map(|&[_, yaw, pitch]| [yaw as i16, pitch as i16]);
         }
-        RoomView { you, role, locked, audience, participants: listed.clone(), heat }
+        RoomView { you, role, locked, saturated, audience, participants: listed.clone(), heat }
     }
 }
 

@@ -23,6 +23,9 @@ const SLOW_RENEWAL: TimeDelta = TimeDelta::secs(Ticket::LIFE_S as f64 / 4.0);
 const QUICK_RENEWAL: TimeDelta = TimeDelta::ms(2000);
 /// A newcomer that has waited this long is given a ticket to wait with.
 const LONG_WAIT: TimeDelta = TimeDelta::ms(600);
+/// Relays of an earlier release renew a ticket within this many seconds, and it has no terms. Its
+/// bearer counts as being in the call for so long.
+const OLD_INSIDE_S: u64 = 180;
 /// How often the token of a camera or a relay is looked at again.
 pub(super) const REVIEW_INTERVAL: TimeDelta = TimeDelta::ms(500);
 
@@ -63,6 +66,7 @@ impl Credentials {
         let of_token = || Terms {
             role: authority.role(&token),
             named: authority.viewer(&token).is_some(),
+            inside_ms: pass.expiry_s.saturating_sub(Ticket::LIFE_S - OLD_INSIDE_S) * 1000,
             ..Terms::default()
         };
         Self {
@@ -106,7 +110,8 @@ impl Credentials {
         self.check_bars(is_locked, cx)
     }
 
-    /// Checks a ticket against the call's decisions, once those are known.
+    /// Checks a ticket against the call's decisions, once those are known. It is not its bearer's fault
+    /// if that took long, so the ticket counts as it was when it was shown.
     pub fn check_viewer(
         &self,
         decisions: &Decisions,
@@ -115,16 +120,11 @@ impl Credentials {
     ) -> Result<(), Refusal> {
         if decisions.is_removed(self.viewer.into()) {
             Err(removal())
-        } else if self.is_inside(clock, cx.now) {
+        } else if clock.ms(self.since) < self.terms.inside_ms {
             Ok(())
         } else {
             self.check_bars(decisions.is_locked(), cx)
         }
-    }
-
-    /// Whether the bearer has lately been in the call.
-    pub fn is_inside(&self, clock: CallClock, now: Time) -> bool {
-        clock.ms(now) < self.terms.inside_ms
     }
 
     fn check_bars(&self, is_locked: bool, cx: &mut Context<'_>) -> Result<(), Refusal> {

@@ -111,6 +111,7 @@ impl Published {
 #[derive(Clone, Copy, PartialEq)]
 struct Told {
     role: Role,
+    saturated: bool,
     version: u32,
     list: u32,
 }
@@ -325,7 +326,9 @@ impl Room {
             if !attendance(conn).is_some_and(|viewer| attendee.listens(viewer)) {
                 continue;
             }
-            let told = Told { role, version: published.version, list: published.list_version };
+            let saturated = role == Role::Guide && self.decided.decisions.is_saturated();
+            let told =
+                Told { role, saturated, version: published.version, list: published.list_version };
             attendee.told = Some(told);
             if last != Some(told) {
                 let has_list = last.is_some_and(|last| (last.role, last.list) == (role, told.list));
@@ -333,6 +336,7 @@ impl Room {
                     you: attendee.id,
                     role,
                     locked: self.decided.decisions.is_locked(),
+                    saturated,
                     audience: published.state.audience,
                     participants: (!has_list).then(|| published.state.participants.clone()),
                     gazes: published.gazes.clone(),

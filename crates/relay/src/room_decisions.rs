@@ -1,7 +1,7 @@
 //! A shard's knowledge of what the guides of a call have decided.
 
 use panorelay_proto::call::CallName;
-use panorelay_proto::decisions::{Decisions, MAX_RULED};
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::{ParticipantId, Ruling};
 use panorelay_proto::wire::{Reason, Refusal};
@@ -65,12 +65,8 @@ impl Decided {
                 self.decisions.ruling_on(participant, ruling, now_s)
             }
         };
-        let Some(decision) = decision else {
-            let detail =
-                format!("a call has rulings on at most {MAX_RULED} people: lock it instead");
-            return Err(for_now(Refusal::new(Reason::Full, detail), cx));
-        };
-        self.adopt(call, &decision, cx);
+        // The guide's view of the room says when no more rulings are taken.
+        self.adopt(call, &decision.unwrap_or_default(), cx);
         Ok(())
     }
 }

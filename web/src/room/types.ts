@@ -35,6 +35,8 @@ export interface RoomView {
   readonly role: Role;
   /** Whether the guide keeps out newcomers whose link could have been passed around. */
   readonly locked: boolean;
+  /** For a guide: whether so many have been ruled on that a ruling on anyone else is ignored. */
+  readonly saturated: boolean;
   /** How many are watching. */
   readonly audience: number;
   /** Everyone in a call of up to 40. In a tour: guides, active speakers, and for a guide hands. */

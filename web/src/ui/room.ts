@@ -81,7 +81,8 @@ export function bindRoom(
     find("#lock").hidden = view.role !== "guide";
     press("#lock", view.locked);
     find(".count").textContent = new Intl.NumberFormat(undefined, COMPACT).format(view.audience);
-    find(".people h2").textContent = `${view.audience.toLocaleString()} watching`;
+    const limit = view.saturated ? ". No more can be muted or removed: lock the call" : "";
+    find(".people h2").textContent = `${view.audience.toLocaleString()} watching${limit}`;
     const raised = view.participants.filter((it) => it.hand).map((it) => it.id);
     const asker = raised.find((id) => !hands.includes(id));
     if (view.role === "guide" && asker !== undefined && find(".people").hidden)

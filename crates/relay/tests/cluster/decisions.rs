@@ -1,7 +1,8 @@
 //! The guide's decisions hold at every relay for as long as the call, and the guide sees whom to make
 //! them about.
 
-use panorelay_client::viewer::Config;
+use panorelay_client::viewer::{Config, Output};
+use panorelay_proto::decisions::MAX_RULED;
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::{ParticipantId, Presence, Role, Ruling};
@@ -10,7 +11,7 @@ use panorelay_proto::wire::{Datagram, Message, Reason, Signal, SignalBody};
 use crate::calls::{ingest, running};
 use crate::room::{act, join, names, room, voices, watched};
 use crate::tickets::{LINK, Puppet, admitted, door, knock, lock, shards};
-use crate::world::{Node, World, take};
+use crate::world::{Node, Watched, World, take};
 
 const EVE: &str = "good speaker for eve";
 
@@ -215,4 +216,20 @@ fn the_guide_sees_whoever_is_heard_though_it_sends_no_reports_and_claims_no_micr
         let (id, ..) = voices(&world, guide)[0];
         assert!(room(&world, guide).participants.iter().any(|it| it.id == id), "among {audience}");
     }
+}
+
+#[test]
+fn a_guide_is_told_when_the_call_takes_no_more_rulings_and_none_is_forgotten() {
+    let (mut world, guide) = guarded(2);
+    for other in 1..=MAX_RULED as u64 + 5 {
+        assert!(other > 4000 || !room(&world, guide).saturated);
+        rule(&mut world, guide, ParticipantId(other), Ruling::Removed);
+        world.run(150);
+    }
+    restart(&mut world, &[0]);
+    restart(&mut world, &[1]);
+    assert_guarded(&mut world);
+    let Watched { notes, .. } = watched(&world, guide);
+    assert!(!notes.iter().any(|note| matches!(note, Output::Dropped(_))), "{notes:?}");
+    assert!(room(&world, guide).saturated);
 }

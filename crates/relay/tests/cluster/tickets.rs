@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 
 use panorelay_client::viewer::{Config, Output};
-use panorelay_proto::access::Ticket;
+use panorelay_proto::access::{Pass, Ticket, ViewerId};
 use panorelay_proto::call::Homes;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
@@ -351,4 +351,21 @@ fn tickets_that_were_collected_one_by_one_start_no_more_feeds_than_a_relay_can_c
         let gap = viewer.longest_gap.max(world.now() - viewer.last_picture.unwrap().0);
         assert!(gap.as_ms() <= 500.0, "{gap:?}");
     }
+}
+
+#[test]
+fn a_ticket_from_an_earlier_release_passes_a_lock_only_while_it_would_be_the_newest() {
+    let mut world = running(2, 1000.0, 0);
+    let guide = join(&mut world, "guide", "gus");
+    world.run(1500);
+    lock(&mut world, guide);
+    let refusals = [150, 200].map(|age_s| {
+        let pass = Pass { viewer: ViewerId(5), expiry_s: Ticket::LIFE_S - age_s, terms: None };
+        let ticket = Ticket::issue(&*world.keys, &"hall".parse().unwrap(), LINK, &pass);
+        let address = door(&world, 0);
+        let viewer = Puppet::join(&mut world, address, LINK, Some(ticket));
+        world.run(300);
+        viewer.refusal(&world)
+    });
+    assert_eq!(refusals, [None, Some(Reason::Locked)]);
 }
