@@ -32,6 +32,8 @@ pub struct Listing {
     pub calendars_ms: BTreeMap<RelayId, u64>,
     /// Takes that only the archive has, and whose manifests there are all damaged.
     pub damaged: Vec<Key>,
+    /// Whether the archive that was listed is one relay's alone, so that the others may have another.
+    pub has_other_archives: bool,
 }
 
 /// One take, as one relay has it.
@@ -151,6 +153,7 @@ impl Listing {
     pub fn may_hide_takes(&self) -> bool {
         self.archive == ArchiveAnswer::Silent
             || !self.damaged.is_empty()
+            || self.has_other_archives
             || self.relays_may_hide_takes()
     }
 

@@ -252,11 +252,10 @@ async fn list_recordings(site: Shared) -> Answer {
         described["export"] = json!(site.exports.state(recording));
         described
     };
-    let recordings: Vec<_> =
-        block_in_place(|| site.recordings().list())?.iter().map(describe).collect();
-    Ok(Json(
-        json!({ "recordings": recordings, "keep_s": site.keep_recordings.map(|it| it.as_secs()) }),
-    ))
+    let (recordings, may_be_short) = block_in_place(|| site.recordings().list_with_doubt())?;
+    let recordings: Vec<_> = recordings.iter().map(describe).collect();
+    let keep_s = site.keep_recordings.map(|it| it.as_secs());
+    Ok(Json(json!({ "recordings": recordings, "may_be_short": may_be_short, "keep_s": keep_s })))
 }
 
 async fn export_recording(

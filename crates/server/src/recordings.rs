@@ -58,13 +58,18 @@ pub struct Recordings {
 impl Recordings {
     /// All of them, newest first.
     pub fn list(&self) -> io::Result<Vec<Recording>> {
-        let mut recordings = Vec::new();
+        Ok(self.list_with_doubt()?.0)
+    }
+
+    /// The same, and whether there may be more, as when the archive is down or damaged.
+    pub fn list_with_doubt(&self) -> io::Result<(Vec<Recording>, bool)> {
+        let mut recordings = Default::default();
         for finding in self.start(None, None, Task::List)? {
             if let Finding::Listed(listing) = finding? {
                 if listing.may_be_partial() {
                     return Err(io::Error::other("too few relays answered to know them all"));
                 }
-                recordings = group(&listing, clock::calendar_ms());
+                recordings = (group(&listing, clock::calendar_ms()), listing.may_hide_takes());
             }
         }
         Ok(recordings)

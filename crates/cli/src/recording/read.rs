@@ -88,6 +88,10 @@ pub fn hidden_takes(listing: &Listing) -> Option<String> {
     if !listing.damaged.is_empty() {
         return Some(damaged(listing));
     }
+    if listing.has_other_archives {
+        let why = "no other relay uses the archive of the one that was asked";
+        return Some(format!("whole takes may be missing: {why}"));
+    }
     let silent = match listing.archive {
         ArchiveAnswer::Silent => "the archive".into(),
         _ => relays(listing.unheard()),

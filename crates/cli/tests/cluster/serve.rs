@@ -240,6 +240,10 @@ fn a_data_folder_from_before_archives_had_identities_is_listed_and_exported() {
     let server = Server::start(folder.path(), "-k", "--address 127.0.0.1");
     let [recording] = &server.recordings()[..] else { panic!("not one recording") };
     assert!(recording["whole"] == true && recording["seconds"] == 1.1, "{recording}");
+    assert_eq!(server.ask("GET", "/api/recordings")["may_be_short"], false);
+    fs::create_dir(data.join("archive/manifests/hall/7")).unwrap();
+    fs::write(data.join("archive/manifests/hall/7/0000000000-00000000.json"), "?").unwrap();
+    assert_eq!(server.ask("GET", "/api/recordings")["may_be_short"], true);
     let path = format!("/api/recordings/hall/{}", recording["id"]);
     eventually("it is exported", || {
         server.ask("POST", &format!("{path}/export"))["state"] == "ready"

@@ -180,6 +180,9 @@ pub enum ArchiveAnswer {
 pub struct ArchiveReport {
     /// Whether it might be lost with one relay, and so makes no replica needless.
     pub is_mirror: bool,
+    /// Whether no other relay has signed in at it, so that theirs may be another.
+    #[serde(default)]
+    pub is_unshared: bool,
     /// Takes that it has and cannot describe, since all their manifests are damaged.
     pub damaged: Vec<Key>,
 }

@@ -16,8 +16,7 @@ use crate::{Listing, Task};
 pub(super) struct ArchiveView {
     /// The frames of each take that it has, once a relay has said.
     shown: Option<BTreeMap<Key, FrameSet>>,
-    is_mirror: bool,
-    damaged: Vec<Key>,
+    report: ArchiveReport,
     /// What relays had said is archived, and the first listing lacked.
     doubted: BTreeMap<Key, FrameSet>,
     has_looked_again: bool,
@@ -38,8 +37,7 @@ impl ArchiveView {
                 copies.not_in_archive = doubted.without(shown.get(&key).unwrap_or(&<_>::default()));
             }
         }
-        (self.shown, self.is_mirror, self.damaged) =
-            (Some(shown), report.is_mirror, report.damaged);
+        (self.shown, self.report) = (Some(shown), report);
     }
 
     /// Whether to list the archive once more, now that the relays have answered. Frames that it
@@ -49,7 +47,9 @@ impl ArchiveView {
             return false;
         };
         self.has_looked_again = true;
-        for (key, copies) in listing.takes.iter().filter(|(key, _)| !self.damaged.contains(key)) {
+        for (key, copies) in
+            listing.takes.iter().filter(|(key, _)| !self.report.damaged.contains(key))
+        {
             let claimed = &copies.manifest.archived.frames;
             let doubted = claimed.without(shown.get(key).unwrap_or(&FrameSet::default()));
             if !doubted.is_empty() && !copies.manifest.deleted {
@@ -61,7 +61,7 @@ impl ArchiveView {
 
     /// Completes a listing of the `wanted` take, or of all.
     pub fn conclude(&self, wanted: Option<TakeId>, listing: &mut Listing) {
-        for (key, frames) in self.shown.iter().flatten().filter(|_| self.is_mirror) {
+        for (key, frames) in self.shown.iter().flatten().filter(|_| self.is_mirror()) {
             if let Some(copies) = listing.takes.get_mut(key).filter(|it| !it.has_rival_in_archive())
             {
                 copies.mirrored = frames.clone();
@@ -70,12 +70,14 @@ impl ArchiveView {
         let is_hidden = |key: &&Key| {
             wanted.is_none_or(|take| take == key.take) && !listing.takes.contains_key(key)
         };
-        listing.damaged = self.damaged.iter().filter(is_hidden).cloned().collect();
+        listing.damaged = self.report.damaged.iter().filter(is_hidden).cloned().collect();
+        // Relays that are too old to tell their standing do not sign in either.
+        listing.has_other_archives = self.report.is_unshared && listing.standings.len() > 1;
     }
 
     /// Whether relays do not rely on it, and so each erases its own view of it in its own time.
     pub fn is_mirror(&self) -> bool {
-        self.is_mirror
+        self.report.is_mirror
     }
 
     /// Whether relays have moved frames of a take to an archive, and this one has never had it.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest};
+use panorelay_proto::recording::{ArchiveReport, Archived, FrameSet, Key, Manifest};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
@@ -97,6 +97,12 @@ impl Archiver {
     pub fn trouble(&self, now: Time) -> Option<String> {
         let error = |it: &Progress| it.upload_error.clone().or_else(|| it.check_error.clone());
         self.pending.values().find_map(error).or_else(|| self.reliance.trouble(now))
+    }
+
+    /// What a reader is told of the archive, besides what is in it.
+    pub fn report(&self, me: RelayId) -> ArchiveReport {
+        let is_mirror = self.mode != ArchiveMode::Durable;
+        ArchiveReport { is_mirror, is_unshared: self.reliance.is_unshared(me), damaged: Vec::new() }
     }
 
     /// Settles how far the archive is relied on, after a survey or a change of members.

@@ -103,14 +103,13 @@ impl Listings {
         &mut self,
         conn: ConnId,
         listed: Result<ArchivedTakes, String>,
-        mode: ArchiveMode,
+        report: ArchiveReport,
     ) {
         self.archive_listings -= 1;
         if let Some(listing) = self.queue.iter_mut().find(|listing| listing.conn == conn) {
             listing.archive = match listed {
                 Ok(ArchivedTakes { manifests, damaged }) => {
-                    let is_mirror = mode != ArchiveMode::Durable;
-                    listing.archive_report = Some(ArchiveReport { is_mirror, damaged });
+                    listing.archive_report = Some(ArchiveReport { damaged, ..report });
                     ArchiveListing::Done(ArchiveAnswer::Listed, manifests)
                 }
                 Err(_) => ArchiveListing::Done(ArchiveAnswer::Silent, Vec::new()),

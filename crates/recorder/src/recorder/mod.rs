@@ -283,7 +283,8 @@ impl Recorder {
             }
             ArchiveEvent::Listed(conn, listed) => {
                 listed.iter().for_each(|it| self.store.learn_from_archive(now, &it.manifests));
-                self.listings.on_listed(conn, listed, self.archiver.mode)
+                let report = self.archiver.report(self.store.me);
+                self.listings.on_listed(conn, listed, report)
             }
             ArchiveEvent::Read(key, _, Some(whole)) => self.outbox.on_read(&key, &whole),
             ArchiveEvent::Read(key, frame, None) => self.on_unreadable(now, &key, frame, net),

@@ -49,6 +49,12 @@ impl Reliance {
         }
     }
 
+    /// Whether the archive has been surveyed, and no other relay had signed in.
+    pub fn is_unshared(&self, me: RelayId) -> bool {
+        let is_only = |it: &Survey| it.apart_from.union(&it.on_disk_of).all(|&relay| relay == me);
+        self.survey.as_ref().is_some_and(is_only)
+    }
+
     /// What an operator has to mend. A folder on a relay's disk may be what was wanted.
     pub fn trouble(&self, now: Time) -> Option<String> {
         let is_mistake = matches!(self.doubt, Some(Doubt::Unsigned(_)));

@@ -108,33 +108,59 @@ fn an_upload_that_overtakes_a_listing_is_not_taken_for_a_loss() {
     }
 }
 
-#[test]
-fn the_archive_alone_does_not_pass_a_reopened_take_for_whole() {
-    let is_whole = |site: &Site| {
-        let (takes, mut is_whole) = (site.archive.takes(None), false);
-        let read = |key: &_, frame| site.archive.frame(key, frame).cloned();
-        let note = |finding| {
-            is_whole = matches!(finding, Finding::Read(account) if account.is_whole());
-            Ok::<_, ()>(())
-        };
-        read_archive_alone(takes, Task::Fetch, read, note).unwrap();
-        is_whole
+fn is_whole_in_archive_alone(site: &Site) -> bool {
+    let (takes, mut is_whole) = (site.archive.takes(None), false);
+    let read = |key: &_, frame| site.archive.frame(key, frame).cloned();
+    let note = |finding| {
+        is_whole = matches!(finding, Finding::Read(account) if account.is_whole());
+        Ok::<_, ()>(())
     };
+    read_archive_alone(takes, Task::Fetch, read, note).unwrap();
+    is_whole
+}
+
+/// Relays have archived a take's end for its camera, which has just come back and saved more.
+fn reopened(is_archive_down: bool) -> Site {
     let mut site = Site::with_archive(3);
     site.run(9.0);
     site.without_camera(|site| site.run(140.0));
     let ended = site.archive.frames(&site.key).end();
-    assert!(is_whole(&site));
-
+    assert!(is_whole_in_archive_alone(&site));
+    site.archive_down = is_archive_down;
     while site.saved().end() <= ended {
         site.run(0.1);
     }
     site.run(0.7);
     assert!(site.archive.frames(&site.key).end() < site.saved().end());
-    assert!(!is_whole(&site));
+    site
+}
+
+#[test]
+fn the_archive_alone_does_not_pass_a_reopened_take_for_whole() {
+    let mut site = reopened(false);
+    assert!(!is_whole_in_archive_alone(&site));
     site.finish();
     site.run(15.0);
-    assert!(is_whole(&site));
+    assert!(is_whole_in_archive_alone(&site));
+}
+
+#[test]
+#[should_panic(expected = "the archive passes the take for whole")]
+fn known_issue_an_archive_that_was_down_when_a_take_was_reopened_shows_its_old_end() {
+    assert!(!is_whole_in_archive_alone(&reopened(true)), "the archive passes the take for whole");
+}
+
+#[test]
+fn a_listing_of_an_archive_that_no_other_relay_uses_may_hide_takes() {
+    let mut site = Site::with_archive(3);
+    let may_hide_takes = |site: &mut Site| {
+        let findings = site.operate(Task::List, "").unwrap();
+        matches!(&findings[0], Finding::Listed(listing) if listing.may_hide_takes())
+    };
+    site.run(5.0);
+    assert!(!may_hide_takes(&mut site));
+    site.survey(0, folder(&[0], &[]));
+    assert!(may_hide_takes(&mut site));
 }
 
 #[test]

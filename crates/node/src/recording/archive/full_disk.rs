@@ -2,16 +2,17 @@
 
 use std::io;
 
+use futures_util::StreamExt;
 use futures_util::stream::BoxStream;
-use futures_util::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::*;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::Manifest;
 use tempfile::TempDir;
 
 use super::tests::upload;
-use super::{Archive, ArchiveError, FRAMES, Threads};
+use super::{Archive, ArchiveError, ArchiveUser, FRAMES, Threads};
 use crate::recording::tests::manifest;
 
 /// A store that has no room for anything while it has any frames.
@@ -67,13 +68,15 @@ impl ObjectStore for Small {
 }
 
 #[test]
-fn a_relay_starts_with_a_full_archive_and_a_deletion_makes_room() {
+fn a_relay_starts_with_an_archive_too_full_for_an_identity_and_a_deletion_makes_room() {
     let (folder, threads) = (TempDir::new().unwrap(), Threads::start().unwrap());
     let archive = Archive::new(Small::default(), Some(folder.path().into()));
     threads.block_on(upload(&archive, 0..6));
+    let user = ArchiveUser { relay: RelayId(0), recordings: None, trusts_folder: true };
+    let archive = archive.used_by(user).unwrap();
     assert!(matches!(archive.probe(), Err(ArchiveError::Unreachable(_))));
     threads.block_on(archive.erase(&Manifest { deleted: true, ..*manifest() })).unwrap();
-    let left: Vec<_> = threads.block_on(archive.store.list(None).try_collect()).unwrap();
-    assert!(matches!(&left[..], [tombstone] if super::is_tombstone(&tombstone.location)));
+    assert!(threads.block_on(archive.list(None)).unwrap().manifests[0].deleted);
+    assert!(threads.block_on(archive.paths(&FRAMES.into())).unwrap().is_empty());
     archive.probe().unwrap();
 }

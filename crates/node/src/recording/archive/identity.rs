@@ -15,7 +15,7 @@ use object_store::{Error, Result};
 use panorelay_proto::member::RelayId;
 use panorelay_recorder::Survey;
 
-use super::Archive;
+use super::{Archive, requests};
 
 const IDENTITY: &str = "identity";
 const RELAYS: &str = "relays";
@@ -121,7 +121,11 @@ impl Archive {
         let Some(binding) = &self.binding else { return Ok(()) };
         let is_new = binding.known().identity.is_none();
         if is_new {
-            return self.survey().await.map(drop);
+            // An older archive may be too full to be given one, and only a deletion can mend that.
+            return match self.survey().await {
+                Err(error) if !requests::is_full(&error) => Err(error),
+                _ => Ok(()),
+            };
         }
         binding.expect(self.read_identity().await?.as_deref())
     }

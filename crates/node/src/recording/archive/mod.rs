@@ -19,6 +19,7 @@ mod requests;
 mod service;
 #[cfg(test)]
 mod tests;
+mod upload;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -33,14 +34,13 @@ use object_store::{Error, ObjectStore, Result};
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest};
 use panorelay_proto::unit::{Frame, TakeId, checksum};
-use panorelay_recorder::{ArchivedTakes, Upload};
+use panorelay_recorder::ArchivedTakes;
 use tokio::sync::Semaphore;
 
 pub use self::connect::ArchiveError;
 pub use self::identity::ArchiveUser;
 pub(super) use self::reader::ArchiveReader;
 pub(super) use self::service::{ArchiveService, Threads};
-use super::{Record, read_fetched};
 
 const MANIFESTS: &str = "manifests";
 const FRAMES: &str = "frames";
@@ -51,8 +51,6 @@ const RIVAL: &str = "another camera's take";
 const LISTED_AT_ONCE: usize = 32;
 /// No object has more frames, so one that has a frame is found without listing the whole take.
 const MAX_OBJECT_FRAMES: Frame = 4096;
-/// Frames are refused when a folder has less than this free, so that tombstones still fit.
-const RESERVE_BYTES: u64 = 1 << 20;
 
 /// A connection to the archive. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -72,128 +70,6 @@ impl Archive {
     fn new(store: impl ObjectStore, folder: Option<std::path::PathBuf>) -> Self {
         let calls = Arc::new(Semaphore::new(requests::MAX_FOLDER_CALLS));
         Self { store: Arc::new(store), folder, binding: None, calls, doublings: Arc::default() }
-    }
-
-    /// Stores a manifest and a record for each frame, and makes sure that they are there. The
-    /// answer may leave out the last frames.
-    pub(super) async fn upload(&self, upload: &Upload, records: Vec<Bytes>) -> Result<Archived> {
-        self.identify().await?;
-        let Upload { key, manifest, frames } = upload;
-        let objects = self.objects_with(key, frames).await?;
-        let mut frames = frames.clone();
-        let is_there = self.compare(key, &objects, &frames, &records).await?.len() == frames.len();
-        if let Some(manifest) = manifest {
-            self.keep(manifest).await?;
-            // Of two cameras' first uploads at once, at least one finds the other's manifest.
-            if self.rival_of(manifest).await?.is_some() {
-                return Err(failure(format!("{RIVAL} is being uploaded as {key} too")));
-            }
-        }
-        if !is_there {
-            // An object of this name is damaged, so its frames are stored under other names.
-            while objects.contains(&frames) && frames.len() > 1 {
-                frames.end -= 1;
-            }
-            self.store_frames(key, &frames, &records[..frames.len()]).await?;
-        }
-        // A deletion writes its tombstone and then lists. So it finds these objects, or this finds it.
-        let outcome = match self.is_deleted(key).await? {
-            true => self.sweep(key).await.map(|()| Archived::erased())?,
-            false => Archived { frames: frames.into(), ..upload.outcome() },
-        };
-        self.identify().await.map(|()| outcome)
-    }
-
-    /// Which of `frames` these objects have. It fails if they have one that is not as in `records`.
-    async fn compare(
-        &self,
-        key: &Key,
-        objects: &[Range<Frame>],
-        frames: &Range<Frame>,
-        records: &[Bytes],
-    ) -> Result<FrameSet> {
-        let mut same = FrameSet::default();
-        for path in objects.iter().map(|object| path_of(key, object)) {
-            let bytes = self.get(&path).await?.unwrap_or_default();
-            for record in read_fetched(&bytes[..]).flatten() {
-                let Record::Frame(whole) = &record else { continue };
-                if !frames.contains(&whole.frame) {
-                    continue;
-                }
-                if record.encode(0).to_vec() != records[(whole.frame - frames.start) as usize] {
-                    let frame = whole.frame;
-                    return Err(failure(format!(
-                        "{path} has another frame {frame} than this relay"
-                    )));
-                }
-                same.insert(whole.frame);
-            }
-        }
-        Ok(same)
-    }
-
-    async fn store_frames(
-        &self,
-        key: &Key,
-        frames: &Range<Frame>,
-        records: &[Bytes],
-    ) -> Result<()> {
-        if let Some(folder) = self.folder.clone() {
-            let space = self.blocking(move || Ok(rustix::fs::statvfs(&folder)?)).await?;
-            let needed = RESERVE_BYTES + records.iter().map(|it| it.len() as u64).sum::<u64>();
-            // Some file systems give no size at all.
-            if space.f_blocks > 0 && space.f_bavail.saturating_mul(space.f_frsize) < needed {
-                return Err(failure("No space left on its disk".into()));
-            }
-        }
-        let (path, object) = (path_of(key, frames), std::slice::from_ref(frames));
-        if self.create(&path, records.iter().cloned().collect()).await?
-            || self.compare(key, object, frames, records).await?.len() == frames.len()
-        {
-            return Ok(());
-        }
-        Err(failure(format!("{path} is damaged")))
-    }
-
-    /// Stores a manifest, unless the take is open and the archive can tell that already. It fails if
-    /// the archive has another camera's take of that number.
-    async fn keep(&self, manifest: &Manifest) -> Result<()> {
-        let (folder, mut stored) = (folder_of(MANIFESTS, &manifest.key()), Vec::new());
-        for path in self.paths(&folder).await?.iter().filter(|path| name_of(path).is_some()) {
-            stored.extend(self.manifest(path).await?);
-        }
-        let is_rival = |it: &Manifest| it.clone().as_archived(<_>::default()).is_rival_of(manifest);
-        if !stored.is_empty() && stored.iter().all(is_rival) {
-            return Err(failure(format!("{folder} is of {RIVAL}")));
-        }
-        let is_as_open = |it: &Manifest| !it.is_closed() && it.ended >= manifest.ended;
-        if !manifest.is_closed() && stored.iter().any(is_as_open) {
-            return Ok(());
-        }
-        let json = Bytes::from(json_of(manifest));
-        let path = folder.join(format!("{:010}-{:08x}.json", manifest.settled, checksum(&json)));
-        if self.create(&path, json.clone().into()).await? {
-            return Ok(());
-        }
-        match self.get(&path).await? {
-            Some(found) if found == json => Ok(()),
-            Some(found) if checksum(&found) == checksum(&json) => {
-                Err(failure(format!("{path} is another manifest than this relay's")))
-            }
-            _ => self.put(&path, json.into()).await,
-        }
-    }
-
-    /// What the archive has under a take's number, if that is a take of another camera's.
-    pub(super) async fn rival_of(&self, manifest: &Manifest) -> Result<Option<Manifest>> {
-        let mut paths = self.paths(&folder_of(MANIFESTS, &manifest.key())).await?;
-        paths.retain(|path| name_of(path).is_some());
-        let mut stored = Vec::new();
-        for path in &paths {
-            stored.extend(self.manifest(path).await?);
-        }
-        let stored = stored.into_iter().map(|it| it.as_archived(FrameSet::default()));
-        Ok(stored.filter(|it| it.is_rival_of(manifest)).min_by_key(|it| it.owner.seniority()))
     }
 
     /// Keeps a tombstone, and removes all else of its take.

@@ -8,12 +8,12 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{CameraId, Owner, RecordedFrame};
 use panorelay_proto::unit::{Track, Unit, UnitId};
 use panorelay_proto::units::Time;
-use panorelay_recorder::{ArchiveEvent, ArchiveRequest};
+use panorelay_recorder::{ArchiveEvent, ArchiveRequest, Upload};
 use tempfile::TempDir;
 
 use super::*;
 use crate::recording::tests::{frame, key, manifest};
-use crate::recording::{Store, StoreConfig};
+use crate::recording::{Record, Store, StoreConfig};
 
 async fn upload_as(
     archive: &Archive,
@@ -248,10 +248,10 @@ async fn retries_of_a_takes_first_upload_store_one_manifest() {
     let folder = TempDir::new().unwrap();
     let archive = open(&folder);
     for frames in 6..12 {
-        archive.keep(&settled(frames)).await.unwrap();
+        upload_as(&archive, settled(frames), 0..0, frame).await.unwrap();
     }
     assert_eq!(files(&folder, MANIFESTS).len(), 1);
-    archive.keep(&Manifest { ended: Some(11), ..settled(12) }).await.unwrap();
+    upload_as(&archive, Manifest { ended: Some(11), ..settled(12) }, 0..0, frame).await.unwrap();
     assert_eq!(files(&folder, MANIFESTS).len(), 2);
 }
 
