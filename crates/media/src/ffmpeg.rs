@@ -30,6 +30,8 @@ impl Ffmpeg {
     pub fn command_of(program: &str) -> Command {
         let mut command = Command::new(program);
         command.args(["-loglevel", "error"]).stderr(std::process::Stdio::piped());
+        // Debian's ffmpeg may load OpenBLAS, whose idle threads would use up a limit of memory.
+        command.env("OPENBLAS_NUM_THREADS", "1");
         // Ctrl-C is for us, who then end ffmpeg.
         command.process_group(0);
         command

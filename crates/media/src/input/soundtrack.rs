@@ -101,7 +101,7 @@ fn place(time_s: f64) -> i64 {
 }
 
 /// The same sound in `len` samples, by Catmull-Rom splines. Both ends stay, so packets still join.
-fn resample(samples: &[Sample], len: usize) -> Vec<Sample> {
+pub fn resample(samples: &[Sample], len: usize) -> Vec<Sample> {
     let last = samples.len() - 1;
     let sample = |nth: usize| {
         let position = nth as f64 * last as f64 / (len - 1) as f64;

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use super::nut::{Packet, Streams};
-use super::soundtrack::Soundtrack;
+use super::soundtrack::{Soundtrack, resample};
 use crate::Picture;
 use crate::sound::{self, SAMPLE_RATE, Sample};
 
@@ -25,6 +25,10 @@ const MAX_GAP_S: f64 = 1.0;
 /// A picture may be this much further from its frame than half an interval, so that timestamps
 /// which jitter about the middle do not drop and repeat pictures by turns.
 const HYSTERESIS_S: f64 = 0.008;
+/// Below this frame rate, a picture that is half an interval from its frame is out of step with its
+/// sound. Frames then follow the pictures' timestamps, by up to this share of their length.
+const SLOW_FPS: f64 = 20.0;
+const SLEW: f64 = 0.01;
 
 /// One picture with the sound that lasts until the next.
 pub struct Frame {
@@ -112,26 +116,38 @@ impl Timeline {
         while self.pictures.front().is_some_and(|(at_s, _)| *at_s < time_s - tolerance_s) {
             self.missed = self.pictures.pop_front().map(|(_, picture)| picture);
         }
-        if !self.is_complete(time_s + interval_s) {
+        let picture_s = self.pictures.front().map(|&(at_s, _)| at_s);
+        let is_due = picture_s.is_some_and(|at_s| self.frames == 0 || at_s <= time_s + tolerance_s);
+        let slew = picture_s.filter(|_| is_due).map_or(0, |at_s| self.slew(at_s - time_s));
+        let slew_s = slew as f64 / f64::from(SAMPLE_RATE);
+        if !self.is_complete(time_s + interval_s + slew_s) {
             return None;
         }
 
-        let picture_s = self.pictures.front().map(|&(at_s, _)| at_s);
         let next_s = picture_s.into_iter().chain(self.sound.start_s()).fold(f64::MAX, f64::min);
         if self.is_live && next_s - time_s > MAX_GAP_S.max(2.0 * interval_s) {
             let in_phase_s = picture_s.map_or(0.0, |at_s| (next_s - at_s).rem_euclid(interval_s));
             self.origin_s = Some(origin_s + next_s - in_phase_s - time_s);
             return self.pop();
         }
-        self.origin_s = Some(origin_s);
-        let is_due = picture_s.is_some_and(|at_s| self.frames == 0 || at_s <= time_s + tolerance_s);
+        self.origin_s = Some(origin_s + slew_s);
         let own = if is_due { self.pictures.pop_front() } else { None };
         let picture = own.map(|(_, picture)| picture).or(self.missed.take());
         let len = samples.count();
-        let sound = self.sound.take(time_s, len);
+        let sound = self.sound.take(time_s, len.saturating_add_signed(slew));
+        let sound = sound.map(|sound| if slew == 0 { sound } else { resample(&sound, len) });
         self.frames += 1;
         let is_filler = picture.is_none() && sound.is_none();
         Some(Frame { picture, sound: sound.unwrap_or_else(|| vec![[0.0; 2]; len]), is_filler })
+    }
+
+    /// How many more samples a frame is to cover, whose picture is `offset_s` later than it.
+    fn slew(&self, offset_s: f64) -> isize {
+        if !self.is_live || !self.has_sound || self.fps >= SLOW_FPS {
+            return 0;
+        }
+        let excess_s = offset_s - offset_s.clamp(-HYSTERESIS_S, HYSTERESIS_S);
+        (excess_s.clamp(-SLEW / self.fps, SLEW / self.fps) * f64::from(SAMPLE_RATE)) as isize
     }
 
     /// That of the first picture, but a file's sound may begin some frames before it.

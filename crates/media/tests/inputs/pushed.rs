@@ -36,6 +36,16 @@ fn sound_stays_with_its_picture_when_the_clocks_drift() {
 }
 
 #[test]
+fn sound_stays_with_its_picture_when_a_slow_camera_drifts_from_its_frame_rate() {
+    let clip = tags(4, AAC);
+    each([1.01, 0.99], |ratio| {
+        let drift = |ms: u32| (f64::from(ms.saturating_sub(500)) * (ratio - 1.0)) as i32;
+        let sent = restamped(&clip, |tag| tag.ms.wrapping_add_signed(drift(tag.ms)));
+        Played::pushed(Container::Flv, flv(sent), 4).hears(1..12);
+    });
+}
+
+#[test]
 fn sound_stays_with_its_picture_after_some_is_lost() {
     let clip = tags(30, AAC);
     each([2200..2222, 2200..2400, 1200..3900], |lost| {
