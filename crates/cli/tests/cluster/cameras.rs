@@ -23,7 +23,7 @@ fn ffmpeg(arguments: &str) -> Vec<u8> {
 
 /// A picture of one shade, which `luma` gives for frame `N`.
 fn shaded(luma: &str) -> String {
-    format!("color=s=2x2:r=10,geq=lum={luma}:cb=128:cr=128,scale=768x384")
+    format!("color=s=2x2:r=10,geq=lum={luma}:cb=128:cr=128,scale=384x192")
 }
 
 /// The shade of each frame of a call's recording.

@@ -204,11 +204,18 @@ fn every_codec_of_sound_is_heard_or_refused_by_name() {
 
 #[test]
 fn a_slow_first_second_does_not_set_the_frame_rate() {
-    let slow = "-vf select=gt(t\\,1.2)+not(mod(n\\,6)) -vsync passthrough -enc_time_base:v 1:1000";
+    let slow =
+        "-vf select=gt(t\\,1.2)+not(mod(n\\,6)) -fps_mode passthrough -enc_time_base:v 1:1000";
     let played = play(tags(30, &format!("{AAC} {slow}")));
     assert_eq!(played.rates, [5.0, 30.0]);
     played.shows(135..180);
     played.hears(9..12);
+}
+
+#[test]
+fn a_silent_camera_may_take_over_a_second_for_each_picture() {
+    let played = play(restamped(&tags(1, "-an"), |tag| tag.ms + tag.ms / 50));
+    assert_eq!((played.pictures, played.rates), (Vec::from_iter(0..6), vec![1.0]));
 }
 
 #[test]

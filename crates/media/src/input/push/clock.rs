@@ -18,6 +18,8 @@ const MAX_SKEW: i64 = 4 * SECOND;
 const JITTER: i64 = SECOND / 10;
 /// The longest usual step between two packets: MPEG-TS gathers much sound in each.
 const MAX_USUAL_STEP: i64 = SECOND / 2;
+/// The step that is assumed until one has been seen.
+const FIRST_STEP: i64 = SECOND / 30;
 
 #[derive(Clone, Copy)]
 struct Track {
@@ -50,12 +52,13 @@ impl Clock {
         let shared = other.map(|it| it.offset).filter(is_in_step);
         let Some(track) = own else {
             let offset = shared.unwrap_or(other.map_or(START, |it| it.last) - stamp);
-            return own.insert(Track { offset, last: stamp + offset, step: 0 }).last;
+            return own.insert(Track { offset, last: stamp + offset, step: FIRST_STEP }).last;
         };
         let next = track.last + track.step;
         if (stamp + track.offset - track.last).abs() > MAX_STEP {
             let is_onward = |offset: &i64| stamp + offset >= track.last - MAX_STEP;
-            let kept = Some(track.offset).filter(is_in_step);
+            let is_pause = |offset: &i64| stamp + offset <= track.last + MAX_SKEW;
+            let kept = Some(track.offset).filter(|it| is_in_step(it) || is_pause(it));
             let paused = other.map(|it| it.last).filter(|&now| now > next + MAX_SKEW);
             let resumed = paused.unwrap_or(next) - stamp;
             track.offset = shared.into_iter().chain(kept).find(is_onward).unwrap_or(resumed);
