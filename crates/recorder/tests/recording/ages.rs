@@ -150,3 +150,23 @@ fn an_open_take_that_only_the_archive_knows_is_not_as_old_as_its_first_manifest(
     (0..2).for_each(|relay| site.start(relay));
     assert!(!age(&mut site, 0).is_over);
 }
+
+#[test]
+#[should_panic(expected = "an empty take passes for two lost disks")]
+fn known_issue_an_empty_take_from_before_the_upgrade_fails_reads() {
+    let mut site = Site::new(2);
+    site.relays.iter_mut().for_each(|relay| relay.disk.full = true);
+    site.run(3.0);
+    site.kill_camera();
+    // Older relays named themselves holders before they had synced a frame.
+    let mut manifest = manifest_on(&site, 0).unwrap();
+    manifest.holders.extend(manifest.pair.relays.clone());
+    for relay in &mut site.relays {
+        relay.disk.serve(DiskRequest::WriteManifest(manifest.clone().into()));
+        relay.disk.serve(DiskRequest::Sync);
+    }
+    make_old(&mut site);
+    site.run(130.0);
+    assert!(age(&mut site, 0).is_over, "it does expire");
+    assert!(site.verify().is_whole(), "an empty take passes for two lost disks");
+}

@@ -6,7 +6,8 @@ use panorelay_client::camera::Output;
 use panorelay_proto::access::Right;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::*;
-use panorelay_proto::unit::{Header, Unit};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Header, TakeId, Unit};
 use panorelay_recorder::{DiskRequest, Finding, Task};
 
 use crate::site::{Relay, Site, take, unit};
@@ -208,4 +209,45 @@ fn another_camera_adds_nothing_to_a_take_that_only_the_archive_knows() {
     assert_intact(&mut site, &saved);
     let trouble = |relay: &Relay| relay.recorder.as_ref().unwrap().status().archive_trouble;
     assert_eq!(site.relays.iter().find_map(trouble), None);
+}
+
+#[test]
+#[should_panic(expected = "a made-up take fails the read of its call")]
+fn known_issue_a_camera_can_fail_reads_of_its_whole_call_with_a_take_of_its_own() {
+    let mut site = Site::new(3);
+    record(&mut site, 3.0);
+    let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
+    manifest.saved = (0..100).into();
+    manifest.close(100);
+    let hello = RecorderHello::new(String::new(), Right::Publish, Some(site.key.call.clone()));
+    let save = RecorderMessage::Save { manifest, from: 0, levels: Levels::new(RecordMode::Top) };
+    site.pester(0, 1, &[RecorderMessage::Hello(hello), save]);
+    site.run(3.0);
+    let findings = site.operate(Task::Fetch, "").unwrap().into_iter();
+    let whole = Vec::from_iter(findings.filter_map(|finding| match finding {
+        Finding::Read(account) => Some(account.is_whole()),
+        _ => None,
+    }));
+    assert!(whole[0], "the true take is still whole");
+    assert!(!whole.contains(&false), "a made-up take fails the read of its call");
+}
+
+#[test]
+#[should_panic(expected = "the later camera has the take")]
+fn known_issue_two_slow_clocks_can_put_a_later_camera_first() {
+    let mut site = Site::new(8);
+    let set_calendar = |site: &mut Site, relay: usize, seconds: u64| {
+        site.relays[relay].recorder.as_mut().unwrap().set_calendar(site.now, seconds * 1000);
+    };
+    (0..8).for_each(|relay| set_calendar(&mut site, relay, 1000));
+    record(&mut site, 3.0);
+    let (first, others) = (manifest_on(&site, 0).unwrap(), knowing(&site).1);
+    others[..2].iter().for_each(|&relay| set_calendar(&mut site, relay, 900));
+    forge(&mut site, &others[..2]);
+    let findings = site.operate(Task::List, "").unwrap();
+    let Finding::Listed(listing) = &findings[0] else { panic!("no listing") };
+    assert!(
+        !listing.takes[&site.key].manifest.is_rival_of(&first),
+        "the later camera has the take"
+    );
 }
