@@ -12,7 +12,8 @@ ignored copies that differed. A shard likewise took any camera with the running 
 the recorder's port and on the live path. A take from before has no owner, and accepts no camera.
 
 A relay that never knew the take cannot refuse at once, so copies with different owners are *rivals*, and are never merged, counted as
-replicas or read together. The one that relays saw first is the take. Each relay notes when it learned of a claim, and the second
+replicas or read together. A claim is *cleared* once its witnesses have answered, or are down, and none knew of a senior one. A cleared claim comes first,
+whatever the clocks say. Between two of them, each relay has noted when it learned of the claim, and the second
 earliest note counts, so one wrong clock decides nothing. A relay with the later copy gives way if it has no frame, and otherwise keeps
 the frames and refuses the camera. `verify` fails on copies that differ.
 

@@ -227,7 +227,11 @@ impl Manifest {
         if self.is_closed() && frames.without(&self.archived.frames).end() > self.settled {
             self.settled += 1;
         }
-        Self { archived: self.once_stored(frames), owner: self.owner.clone().or_nobody(), ..self }
+        Self {
+            archived: self.once_stored(frames),
+            owner: self.owner.clone().or_nobody().cleared(),
+            ..self
+        }
     }
 
     /// What the archive holds if it has this manifest and `frames`.

@@ -69,16 +69,20 @@ pub struct Claim {
     /// The two relays that learned of the claim first, each with when by its own calendar, in
     /// milliseconds since 1970, earliest first.
     pub seen: Vec<(u64, RelayId)>,
+    /// Whether a relay has asked the take's witnesses or the archive, and none knew of a senior claim.
+    #[serde(default)]
+    pub is_cleared: bool,
     /// Whether a relay too old to know of owners has had the take, so that a copy without an owner
     /// is no rival.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_unowned_copies: bool,
 }
 
-/// Orders rivals: the least is the take. It holds how many sightings are lacking, the time of the
-/// later one, and the camera, which breaks ties.
+/// Orders rivals: the least is the take. It holds whether the claim has yet to be cleared, which no
+/// clock bears on, then how many sightings are lacking, the time of the later one,
+/// and the camera, which breaks ties.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Seniority(usize, u64, CameraId);
+pub struct Seniority(bool, usize, u64, CameraId);
 
 /// The later of two sightings counts, so one relay's wrong clock neither ages a claim nor, once a
 /// third relay has seen the claim, makes it younger.
@@ -87,7 +91,12 @@ const SIGHTINGS: usize = 2;
 impl Owner {
     /// The claim of a camera, which no relay has seen yet.
     pub fn camera(camera: CameraId) -> Self {
-        Self::Camera(Claim { camera, seen: Vec::new(), has_unowned_copies: false })
+        Self::Camera(Claim {
+            camera,
+            seen: Vec::new(),
+            is_cleared: false,
+            has_unowned_copies: false,
+        })
     }
 
     /// Its claim, if it is a camera.
@@ -121,10 +130,13 @@ impl Owner {
 
     /// Its place among rivals. No camera can make a take without an owner, so that comes first.
     pub fn seniority(&self) -> Seniority {
-        self.claim().map_or_else(Seniority::default, |Claim { camera, seen, .. }| {
-            let lacking = SIGHTINGS.saturating_sub(seen.len());
-            Seniority(lacking, self.began_ms().unwrap_or(u64::MAX), *camera)
-        })
+        self.claim().map_or_else(
+            Seniority::default,
+            |Claim { camera, seen, is_cleared, .. }| {
+                let lacking = SIGHTINGS.saturating_sub(seen.len());
+                Seniority(!is_cleared, lacking, self.began_ms().unwrap_or(u64::MAX), *camera)
+            },
+        )
     }
 
     /// Notes that a relay has learned of the take at this time of its calendar.
@@ -136,6 +148,14 @@ impl Owner {
             seen.sort_unstable();
             seen.truncate(SIGHTINGS);
         }
+    }
+
+    /// Notes that whoever should know of a senior claim has been asked.
+    pub fn cleared(mut self) -> Self {
+        if let Self::Camera(claim) = &mut self {
+            claim.is_cleared = true;
+        }
+        self
     }
 
     /// Merges what a copy that is no rival says.
@@ -150,6 +170,7 @@ impl Owner {
         }
         if let Self::Camera(claim) = self {
             claim.has_unowned_copies = has_unowned_copies;
+            claim.is_cleared |= other.claim().is_some_and(|other| other.is_cleared);
         }
     }
 

@@ -389,6 +389,7 @@ impl Recorder {
         self.store.write_manifest(now, key);
         if let Some(take) = self.store.takes.get_mut(key) {
             let relays = &relays;
+            ownership::clear_claim(take, relays, &self.peers);
             sync::send_manifest(now, take, relays, &mut self.peers, net);
             Planner { now, me, redundancy, peers: &self.peers, relays }.plan(take, queue);
         }

@@ -168,7 +168,7 @@ fn a_running_take_goes_on_through_an_upgrade_of_its_relays() {
     forge(&mut site, &[0, 1]);
     // Nor can a claim that two relays have seen since push it aside.
     let mut manifest = manifest_on(&site, 0).unwrap();
-    manifest.owner = Owner::camera(CameraId::of(None, "forger"));
+    manifest.owner = Owner::camera(CameraId::of(None, "forger")).cleared();
     (8..10).for_each(|relay| manifest.owner.add_sighting(u64::MAX / 2, RelayId(relay)));
     let hello = RecorderMessage::Hello(RecorderHello::new(String::new(), Right::Peer, None));
     site.pester(0, 1, &[hello, RecorderMessage::Manifest { manifest }]);
@@ -232,22 +232,33 @@ fn known_issue_a_camera_can_fail_reads_of_its_whole_call_with_a_take_of_its_own(
     assert!(!whole.contains(&false), "a made-up take fails the read of its call");
 }
 
-#[test]
-#[should_panic(expected = "the later camera has the take")]
-fn known_issue_two_slow_clocks_can_put_a_later_camera_first() {
+/// Whether a take stays its camera's when another saves to two relays whose clocks are far behind.
+fn outlasts_slow_clocks(is_cut_off: bool) -> bool {
     let mut site = Site::new(8);
     let set_calendar = |site: &mut Site, relay: usize, seconds: u64| {
         site.relays[relay].recorder.as_mut().unwrap().set_calendar(site.now, seconds * 1000);
     };
     (0..8).for_each(|relay| set_calendar(&mut site, relay, 1000));
     record(&mut site, 3.0);
-    let (first, others) = (manifest_on(&site, 0).unwrap(), knowing(&site).1);
-    others[..2].iter().for_each(|&relay| set_calendar(&mut site, relay, 900));
+    let (first, (knowing, others)) = (manifest_on(&site, 0).unwrap(), knowing(&site));
+    others.iter().for_each(|&relay| set_calendar(&mut site, relay, 900));
+    let absent = if is_cut_off { &knowing[..] } else { &[] };
+    absent.iter().for_each(|&relay| site.kill(relay));
     forge(&mut site, &others[..2]);
+    absent.iter().for_each(|&relay| site.start(relay));
+    site.run(5.0);
     let findings = site.operate(Task::List, "").unwrap();
     let Finding::Listed(listing) = &findings[0] else { panic!("no listing") };
-    assert!(
-        !listing.takes[&site.key].manifest.is_rival_of(&first),
-        "the later camera has the take"
-    );
+    !listing.takes[&site.key].manifest.is_rival_of(&first)
+}
+
+#[test]
+fn no_slow_clocks_put_a_later_camera_first_while_a_witness_answers() {
+    assert!(outlasts_slow_clocks(false));
+}
+
+#[test]
+#[should_panic(expected = "the later camera has the take")]
+fn known_issue_two_slow_clocks_can_put_a_later_camera_first_while_no_witness_answers() {
+    assert!(outlasts_slow_clocks(true), "the later camera has the take");
 }
