@@ -194,7 +194,8 @@ fn a_relay_that_always_hangs_up_in_the_middle_of_its_listing_counts_as_silent() 
         }
         _ => Event::Message(message),
     });
-    let account = site.verify();
+    let (began, account) = (site.now, site.verify());
+    assert!(site.now - began < TimeDelta::secs(10.0), "it was dialled again and again");
     assert_eq!((account.present, account.silent), (all, vec![RelayId(1)]));
 }
 
