@@ -5,7 +5,7 @@ Reports: recording-10.
 Of two relays one was down, and the other had been put back from a backup. Once a new, empty relay joined, `fetch` left out a take in silence. Having heard from any relay counted as being up to date.
 
 A relay now tells each peer when it has sent all its manifests, and a listing names the peers that have said so, and those that the relay's disk remembers. One silent member is answered for only by a relay that has caught up
-with it, by two that started with takes on their disks, or if nothing shows that it ever had a take.
+with it, by two that started with takes on their disks, or if nothing shows that it ever had a take. While a relay of an earlier release answers, the earlier rule stands.
 
 The last two leave a gap, which no reader can close: they look just like a cluster that has restarted with one relay down, and like one whose third relay has never started. Both must be readable.
 

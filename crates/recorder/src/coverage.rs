@@ -67,7 +67,7 @@ impl Listing {
             return true;
         }
         // Relays of an earlier release say only whether they have heard from any other.
-        if standings().next().is_none() && others().next().is_some() && self.is_in_touch {
+        if standings().count() < others().count() && self.is_in_touch {
             return true;
         }
         match standings().filter(|standing| !standing.remembers.is_empty()).count() {

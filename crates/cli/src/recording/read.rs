@@ -96,7 +96,10 @@ pub fn hidden_takes(listing: &Listing) -> Option<String> {
         ArchiveAnswer::Silent => "the archive".into(),
         _ => relays(listing.unheard()),
     };
-    let refusals = refusals(listing).map(|refusal| format!("; {refusal}")).collect::<String>();
+    let unread = listing.unheard().into_iter().filter(|relay| !listing.silent.contains(relay));
+    let unread = unread.map(|relay| format!("relay {relay} cannot read its disk"));
+    let refusals =
+        unread.chain(refusals(listing)).map(|refusal| format!("; {refusal}")).collect::<String>();
     let warning = || format!("whole takes may be missing: {silent} did not answer{refusals}");
     listing.may_hide_takes().then(warning)
 }

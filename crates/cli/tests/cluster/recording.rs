@@ -219,3 +219,22 @@ fn a_deleted_recording_stays_deleted_although_a_holder_was_down() {
     assert!(recorded.fails("fetch hall").contains("has been deleted"));
     eventually("the frames are gone", || (0..3).all(|relay| recorded.bytes_on_disk(relay) < 1000));
 }
+
+#[test]
+fn a_relay_that_has_no_member_list_yet_does_not_say_that_there_are_no_recordings() {
+    let folder = TempDir::new().unwrap();
+    let members = folder.path().join("members");
+    fs::write(&members, "").unwrap();
+    let (_relay, member) = Process::relay(&format!("--members {}", members.display()));
+    let list = || {
+        let arguments = format!("recording list --relay {}", member.endpoint(0).address);
+        Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap()
+    };
+    eventually("the relay says why it cannot list", || {
+        let output = list();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap().contains("has yet to learn")
+    });
+    fs::write(&members, serde_json::to_string(&member).unwrap()).unwrap();
+    eventually("it lists", || list().status.success());
+}

@@ -208,3 +208,19 @@ fn one_relay_that_refuses_the_token_is_named_and_stops_no_read() {
     let listing = listing(&mut site);
     assert!(listing.refused.contains_key(&RelayId(2)) && !listing.may_hide_takes());
 }
+
+#[test]
+fn while_relays_are_upgraded_one_by_one_a_read_still_does_without_one() {
+    let (mut site, _) = recorded(3);
+    site.relays[2].tamper = Some(|mut message| {
+        if let Message::Recording(note) = &mut message
+            && let RecorderMessage::Listed { standing, .. } = &mut **note
+        {
+            *standing = None;
+        }
+        Event::Message(message)
+    });
+    site.kill(1);
+    site.start(0);
+    assert!(!listing(&mut site).may_hide_takes());
+}
