@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{io, thread};
+use std::{env, io, thread};
 
 use anyhow::ensure;
 use panorelay_media::test_clip;
@@ -148,7 +148,7 @@ impl Args {
             },
             listen: self.listen,
             http_port: listed_http.map_or(self.http_port, |web| web.http_port),
-            identity: self.secrets.identity(self.recordings.as_deref())?,
+            identity: self.secrets.identity(self.certificate_file().as_deref())?,
             name: self.secrets.name.clone(),
             trust: self.secrets.roots.trust()?,
             keys: self.secrets.keys(self.listen)?,
@@ -160,6 +160,19 @@ impl Args {
             store,
             archive: self.archive.as_deref().map(|location| self.archive(location)).transpose()?,
         })
+    }
+
+    /// Where a self-signed certificate is kept. On loopback it is needed only beside recordings,
+    /// since clients there need not pin it.
+    fn certificate_file(&self) -> Option<PathBuf> {
+        if let Some(folder) = &self.recordings {
+            return Some(folder.join("self-signed.pem"));
+        }
+        let named = |name| env::var_os(name).map(PathBuf::from).filter(|it| it.is_absolute());
+        let own = named("XDG_STATE_HOME").or(named("HOME").map(|it| it.join(".local/state")));
+        let folder = named("STATE_DIRECTORY").or(own.map(|it| it.join("panorelay")))?;
+        let file = folder.join(format!("self-signed-{}.pem", self.id));
+        (!self.listen.to_canonical().is_loopback()).then_some(file)
     }
 
     /// Opens the archive. One that is down must not keep a relay from serving calls, but one that

@@ -21,7 +21,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     keys: Option<PathBuf>,
     /// Its certificate chain, as PEM. With --server-name, a renewal takes effect at once
-    /// [default: a self-signed one, kept in the folder of --recordings or else new at each start]
+    /// [default: a self-signed one, kept in the folder of --recordings, or off loopback
+    /// in $STATE_DIRECTORY or ~/.local/state/panorelay]
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
     /// The certificate's private key, as PEM [default: in the certificate's file]
@@ -45,15 +46,15 @@ impl Args {
         }
     }
 
-    /// The certificate that was given, or else a self-signed one, which is kept in `folder`.
-    pub fn identity(&self, folder: Option<&Path>) -> anyhow::Result<Identity> {
+    /// The certificate that was given, or else a self-signed one, which is kept in `file`.
+    pub fn identity(&self, file: Option<&Path>) -> anyhow::Result<Identity> {
         if let Some(chain) = &self.certificate {
             let key = self.certificate_key.as_ref().unwrap_or(chain);
             return Identity::load(chain, key).map_err(bad_input);
         }
-        let Some(folder) = folder else { return Ok(Identity::self_signed()) };
+        let Some(file) = file else { return Ok(Identity::self_signed()) };
         // A full disk must not keep a relay from serving calls.
-        Ok(Identity::kept(&folder.join("self-signed.pem")).unwrap_or_else(|error| {
+        Ok(Identity::kept(file).unwrap_or_else(|error| {
             tracing::error!(%error, "cannot keep the certificate, so a restart will change it");
             Identity::self_signed()
         }))

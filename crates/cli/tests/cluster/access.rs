@@ -201,3 +201,20 @@ fn a_relay_that_signs_its_own_certificate_has_the_same_after_a_restart() {
     let second = start();
     assert!(second != first && start() == second);
 }
+
+#[test]
+fn a_relay_that_records_nothing_keeps_its_certificate_too() {
+    let folder = TempDir::new().unwrap();
+    let keys = folder.path().join("keys");
+    std::fs::write(&keys, Keys::generate()).unwrap();
+    let ports = "--listen 0.0.0.0 --advertise 127.0.0.1 --port 0 --http-port 0 --threads 1";
+    let start = || {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_panorelay"));
+        command.env("STATE_DIRECTORY", folder.path().join("state"));
+        let arguments = format!("relay {ports} --keys {}", keys.display());
+        let member: Value =
+            serde_json::from_str(&Process::spawn(&mut command, &arguments).line()).unwrap();
+        member["web"]["certificate_hash"].as_str().unwrap().to_owned()
+    };
+    assert_eq!(start(), start());
+}

@@ -36,6 +36,7 @@ impl Identity {
             Err(error) if path.exists() => tracing::warn!(%error, "making a new certificate"),
             Err(_) => {}
         }
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
         let draft = path.with_extension("draft");
         let mut file =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
