@@ -99,7 +99,7 @@ impl Member {
         if let (Some(web), Some(port)) = (&mut web, self.proxy_port) {
             web.http_port = port;
         }
-        Endpoint { relay: self.id, address, recorder_port: self.recorder_port, web }
+        Endpoint { relay: self.id, address, recorder_port: self.recorder_port, web, unheard: false }
     }
 }
 
@@ -133,6 +133,9 @@ pub struct Endpoint {
     /// The name, certificate and HTTP port that a browser needs to reach the relay.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub web: Option<Web>,
+    /// Whether the relay that names it does not hear from it, and knows of none better.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unheard: bool,
 }
 
 impl Endpoint {

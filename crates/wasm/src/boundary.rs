@@ -376,7 +376,13 @@ impl Outbox {
 
 impl Net for Outbox {
     fn dial(&mut self, address: SocketAddr) -> ConnId {
-        self.dial_endpoint(&Endpoint { relay: RelayId(0), address, recorder_port: 0, web: None })
+        self.dial_endpoint(&Endpoint {
+            relay: RelayId(0),
+            address,
+            recorder_port: 0,
+            web: None,
+            unheard: false,
+        })
     }
 
     fn dial_endpoint(&mut self, endpoint: &Endpoint) -> ConnId {

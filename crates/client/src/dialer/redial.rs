@@ -1,7 +1,8 @@
 //! When a browser dials a standby again that has not welcomed it.
 //!
 //! In a small cluster a dead relay is offered as the standby for as long as it is down. Each failed
-//! handshake would delay the next, as `probe` explains, so the relay is probed until it answers.
+//! handshake would delay the next, as `probe` explains, so the relay is not dialled again until it
+//! answers a probe, or the edge hears from it.
 
 use panorelay_proto::machine::{Host, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
@@ -27,6 +28,8 @@ struct Unreached {
     with_credentials: bool,
     /// Whether a probe has been answered since the last dial.
     is_up: bool,
+    /// Whether the edge did not hear from it, when it last named it.
+    was_unheard: bool,
     /// The earliest next dial, and the wait after that.
     dial_at: Time,
     backoff: TimeDelta,
@@ -49,6 +52,7 @@ impl Redials {
                 unanswered: 0,
                 with_credentials: false,
                 is_up: false,
+                was_unheard: false,
                 dial_at: now,
                 backoff: params().blind_interval,
             };
@@ -71,6 +75,9 @@ impl Redials {
         let Some(it) = self.unreached.iter_mut().find(|it| it.relay == to.relay) else {
             return true;
         };
+        if std::mem::replace(&mut it.was_unheard, to.unheard) && !to.unheard {
+            (it.is_up, it.dial_at, it.backoff) = (true, now, params().blind_interval);
+        }
         if now >= it.dial_at && (it.is_up || !can_probe) {
             return true;
         }

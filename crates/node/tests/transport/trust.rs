@@ -51,7 +51,8 @@ fn naming(identity: &Identity) -> Message {
     let certificate_hash = Some(identity.fingerprint().to_string());
     let web = Some(Web { certificate_hash, ..Web::default() });
     let address = FAR.parse().unwrap();
-    Message::Candidates { endpoints: vec![Endpoint { relay: RelayId(1), address, recorder_port: 0, web }] }
+    let endpoint = Endpoint { relay: RelayId(1), address, recorder_port: 0, web, unheard: false };
+    Message::Candidates { endpoints: vec![endpoint] }
 }
 
 /// Has the client dial a relay that is `speaker`, and that names `named` if it gets the chance.

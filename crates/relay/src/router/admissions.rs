@@ -200,7 +200,8 @@ impl CallRouter {
         let others = self.links.listed().filter(|&relay| relay != edge && relay != cx.shard.id());
         let relay = others.min_by_key(|relay| constraints.avoid.contains(relay))?;
         let member = cx.shard.members.iter().find(|it| it.id == relay && !it.ports.is_empty())?;
-        Some(placement::router(&self.call, member))
+        let unheard = !self.links.is_alive(cx.now, relay);
+        Some(Endpoint { unheard, ..placement::router(&self.call, member) })
     }
 
     fn widen(&mut self, width: usize, cx: &mut Context<'_>) {

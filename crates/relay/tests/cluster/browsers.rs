@@ -294,18 +294,21 @@ fn a_relay_that_is_found_in_an_outage_replaces_no_old_one_unless_it_has_the_base
 
 #[test]
 fn a_dead_standby_costs_few_handshakes_and_is_the_standby_again_soon_after_it_is_back() {
-    for (resets, down_s, heal_ms) in [(true, 30, 4000), (false, 30, 7000), (false, 200, 7000)] {
-        let mut browser = Browser::among(2, false);
+    // A page that is secure cannot probe these relays, and dials ever more rarely instead.
+    let cases =
+        [(false, true, 30, 2), (false, false, 30, 2), (false, false, 200, 2), (true, false, 60, 6)];
+    for (secure, resets, down_s, handshakes) in cases {
+        let mut browser = Browser::among(2, secure);
         browser.world.wires.resets = resets;
         browser.world.add_camera(0, take(1));
         browser.run(4000);
         let [edge, standby] = browser.relays();
         browser.world.kill(standby);
         browser.run(down_s * 1000);
-        assert!(browser.failed_handshakes() <= 2, "{}", browser.failed_handshakes());
+        assert!(browser.failed_handshakes() <= handshakes, "{}", browser.failed_handshakes());
 
         browser.world.start(standby, &browser.world.members.clone().into());
-        browser.run(heal_ms);
+        browser.run(4000);
         assert_eq!(browser.relays(), [edge, standby]);
         browser.run(2000);
         browser.world.kill(edge);

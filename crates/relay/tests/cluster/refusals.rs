@@ -19,7 +19,7 @@ use crate::world::{Keys, Node, World, take};
 pub fn lose_key(world: &mut World, relay: RelayId) {
     let wrong = Keys::default();
     wrong.expired.store(true, Ordering::Relaxed);
-    wrong.calendar_s.store(10 * Ticket::LIFE_S, Ordering::Relaxed);
+    wrong.calendar_s.store(100 * Ticket::LIFE_S, Ordering::Relaxed);
     let right = std::mem::replace(&mut world.keys, Arc::new(wrong));
     world.kill(relay);
     world.start(relay, &world.members.clone().into());
@@ -139,6 +139,54 @@ fn a_viewer_whose_ticket_has_lapsed_in_its_sleep_is_admitted_again() {
         assert!((world.now() - at).as_ms() < 100.0, "{:?}", watched(&world, node).notes);
         assert_eq!(refusals(&world), [] as [&Refusal; 0]);
     }
+}
+
+/// One fault after another, each mended before the next.
+fn trial(seed: u64) {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let count = random.u32(2..=4);
+    let mut world = running(count, 1000.0, 0);
+    let (list, nodes) = (world.members.clone().into(), [0, 1, 2].map(|it| world.add_viewer(it)));
+    world.run(2000);
+    for _ in 0..3 {
+        let relay = RelayId(random.u32(..count));
+        world.wires.resets = random.bool();
+        let fault = random.u32(..3);
+        if fault == 0 {
+            let asleep = nodes.map(|it| std::mem::replace(&mut world.nodes[it], Node::Dead));
+            world.run(31_000);
+            world.keys.calendar_s.fetch_add(Ticket::LIFE_S + 1, Ordering::Relaxed);
+            nodes.into_iter().zip(asleep).for_each(|(node, it)| world.nodes[node] = it);
+            world.run(2000);
+            for node in &mut world.nodes {
+                if let Node::Viewer(_, watched) = node {
+                    watched.longest_gap = Default::default();
+                }
+            }
+        } else {
+            if fault == 1 {
+                world.kill(relay)
+            } else {
+                lose_key(&mut world, relay)
+            }
+            world.run(random.i64(500..8000));
+            world.kill(relay);
+            world.is_cut = Box::new(|_, _| false);
+            world.start(relay, &list);
+        }
+        world.run(4000);
+        println!("seed {seed}: fault {fault} of relay {relay} among {count}");
+        assert_eq!(refusals(&world), [] as [&Refusal; 0]);
+        world.assert_all_well(500);
+        for node in nodes {
+            assert!(relays(&world, node).iter().all(Option::is_some), "it has no standby");
+        }
+    }
+}
+
+#[test]
+fn random_dials_that_fail_relays_that_refuse_and_tickets_that_lapse_drop_no_viewer() {
+    (0..40).for_each(trial);
 }
 
 #[test]
