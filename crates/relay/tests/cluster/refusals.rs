@@ -56,20 +56,14 @@ fn a_viewer_whose_standby_fails_at_once_backs_off_and_has_it_again_when_it_is_ba
     let paths = relays(&world, node);
     let standby = paths[1].unwrap();
     world.kill(standby);
-    world
-        .nodes
-        .iter_mut()
-        .filter(|it| matches!(it, Node::Camera(..)))
-        .for_each(|it| *it = Node::Dead);
-    world.run(5000);
-    let dialled = world.dialled();
-    world.run(10_000);
-    assert!(world.dialled() - dialled < 60, "{} dials", world.dialled() - dialled);
+    world.run(15_000);
+    let dials = world.wires.reset.iter().filter(|&&it| it == node).count();
+    assert!((5..25).contains(&dials), "{dials} dials");
     assert_eq!(refusals(&world), [] as [&Refusal; 0]);
     world.start(standby, &world.members.clone().into());
-    world.add_camera(0, take(2));
     world.run(4000);
-    assert!(relays(&world, node).iter().all(|it| paths.contains(it)));
+    assert_eq!(relays(&world, node), paths);
+    world.assert_all_well(499);
 }
 
 #[test]

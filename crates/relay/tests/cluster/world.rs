@@ -168,6 +168,8 @@ pub struct Wires {
     pub far: Far,
     /// Whether a dial to a dead relay fails at once, as one by TCP does.
     pub resets: bool,
+    /// The node that made each dial that failed so.
+    pub reset: Vec<usize>,
     listeners: BTreeMap<SocketAddr, usize>,
     owners: Vec<Option<usize>>,
     packets: VecDeque<(Time, ConnId, Packet)>,
@@ -200,7 +202,10 @@ impl Net for Wires {
         let near = ConnId(self.owners.len() as u64);
         self.owners.extend([Some(self.sender), self.listeners.get(&address).copied()]);
         if self.resets && !self.listeners.contains_key(&address) {
-            self.packets.push_front((self.now, near, Packet::Closed));
+            self.reset.push(self.sender);
+            let at = self.now + DELAY;
+            let place = self.packets.partition_point(|it| it.0 <= at);
+            self.packets.insert(place, (at, near, Packet::Closed));
             return near;
         }
         self.post(near, Packet::Opened);
