@@ -38,9 +38,11 @@ const MAX_THIN_KEYFRAME_BYTES: usize = 256 << 10;
 const USUAL_BASE_RATE: Rate = Rate::mbps(2.0);
 /// The encoder caps the size of a base keyframe, and refines it in the next frame of temporal layer
 /// 0, this many frames later. A full relay is then still sending the keyframe, so [`SHARPENING_SHARE`]
-/// of the refining frame's size counts as part of the keyframe's burst.
+/// of the refining frame's size counts as part of the keyframe's burst. A very still picture is
+/// refined in up to [`MAX_SHARPENINGS`] such frames, and the later count as far as they are unusual.
 const TL0_INTERVAL: Frame = 4;
 const SHARPENING_SHARE: f32 = 0.75;
+const MAX_SHARPENINGS: Frame = 3;
 
 /// A unit's parent and size: all that a scheduler needs in order to choose it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -165,19 +167,23 @@ impl Cache {
         true
     }
 
-    /// Updates the mean size of the base's keyframes, if `unit` is one or is the frame that refines
+    /// Updates the mean size of the base's keyframes, if `unit` is one or is a frame that refines
     /// one.
     fn weigh_keyframes(&mut self, frame: Frame, parent: Option<Frame>, bytes: f32) {
         let is_keyframe = |frame| {
             self.buffers[0].get(frame).is_some_and(|held| held.unit.header.parent.is_none())
         };
-        let sharpens =
-            parent.is_some_and(|parent| frame - parent == TL0_INTERVAL && is_keyframe(parent));
+        let follows_keyframe =
+            |step: &Frame| frame.checked_sub(step * TL0_INTERVAL).is_some_and(is_keyframe);
+        let is_reference = parent.is_some_and(|parent| frame - parent == TL0_INTERVAL);
+        let step = (1..=MAX_SHARPENINGS).filter(|_| is_reference).find(follows_keyframe);
+        let usual = self.take.base_rate.bytes_in(self.take.frame_interval() * TL0_INTERVAL.into());
         let (mean, count) = &mut self.base_keyframes;
         if parent.is_none() {
             *count = (*count + 1).min(KEYFRAMES_AVERAGED);
             *mean += (bytes - *mean) / *count as f32;
-        } else if sharpens {
+        } else if let Some(step) = step {
+            let bytes = if step == 1 { bytes } else { (bytes - usual as f32).max(0.0) };
             *mean += bytes * SHARPENING_SHARE / (*count).max(1) as f32;
         }
     }
@@ -352,6 +358,22 @@ mod tests {
         assert_eq!(chain(&cache, 99), [99, 98, 96]);
         assert_eq!(chain(&cache, 100 - cache.reach()), [83, 82, 80, 76, 72, 68, 64]);
         assert_eq!(chain(&cache, 63), [0; 0]);
+    }
+
+    #[test]
+    fn all_the_frames_that_sharpen_a_keyframe_count_towards_its_burst() {
+        let burst = |large_frames: Frame| {
+            let mut cache = Cache::new(sample::take());
+            for frame in 0..128 {
+                let mut unit = sample::unit(Track::BASE, frame);
+                if frame % 4 == 0 && frame % 32 / 4 < large_frames {
+                    unit.header.size = 60_000;
+                }
+                cache.insert(Arc::new(unit));
+            }
+            (cache.base_keyframe_bytes() + 500) / 1000
+        };
+        assert_eq!([2, 3, 4].map(burst), [105, 135, 165]);
     }
 
     #[test]
