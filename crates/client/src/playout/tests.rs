@@ -139,6 +139,30 @@ fn the_rest_of_a_keyframe_is_asked_for_and_then_the_rest_of_its_other_half() {
     assert_eq!(give(0, 10, u32::MAX), Some((4, 20)));
 }
 
+#[test]
+fn the_rest_of_any_frame_whose_parent_can_be_decoded_is_asked_for() {
+    let mut playout = playout();
+    for (frame, len) in [(0, u32::MAX), (4, u32::MAX), (8, 30), (16, 40)] {
+        let unit = sample::unit(Track::BASE, frame);
+        playout.on_fragment(Time(0), &Fragment::of(&unit, 0, len.min(unit.header.size))).unwrap();
+    }
+    assert_eq!(playout.partial().map(|it| (it.frame, it.gaps[0].start)), Some((8, 30)));
+}
+
+#[test]
+fn the_delay_covers_an_rtt_and_the_largest_frame_on_a_thin_link_and_no_frame_is_skipped() {
+    let keyframe = sample::unit(Track::BASE, 0).header.size as usize;
+    let delay = |keyframe_ms| {
+        let mut playout = playout();
+        playout.set_path(TimeDelta::ms(140), TimeDelta::ZERO);
+        playout.set_capacity(Rate::of(keyframe, TimeDelta::ms(keyframe_ms)));
+        let shown = play(&mut playout, &punctual(150));
+        assert_eq!(shown.len(), 150);
+        (delay_of(&shown, 140) + 5) / 10 * 10
+    };
+    assert_eq!([20, 200, 900].map(delay), [260, 390, 450]);
+}
+
 /// How long after its capture a frame was shown, in milliseconds.
 fn delay_of(shown: &[(i64, Picture)], frame: Frame) -> i64 {
     let (ms, _) = shown.iter().find(|(_, picture)| picture.frame == frame).expect("it was shown");

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use panorelay_cc::Meter;
 use panorelay_proto::take::Take;
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 use panorelay_proto::wire::{Media, RelayHeartbeat};
 
@@ -28,6 +28,8 @@ pub(super) struct Timeouts {
     pub blameless_until: Time,
     /// Whether one relay keeps the link busy, so that any part of the base counts as progress.
     pub is_busy: bool,
+    /// Whether the link is known to have no room for the base from two relays.
+    pub is_thin: bool,
 }
 
 pub(super) struct Link {
@@ -98,6 +100,9 @@ impl Link {
             decoded_at: playout.last_base_at(),
             blameless_until: self.upstream_late_at,
             is_busy: is_busy && !is_shared,
+            is_thin: take.is_some_and(|it| {
+                (Rate(1)..it.base_rate * params.thin_rate).contains(&self.meter.rate())
+            }),
         }
     }
 }

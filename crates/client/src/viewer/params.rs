@@ -11,6 +11,11 @@ panorelay_proto::params! {
         max_silence: TimeDelta = TimeDelta::ms(120),
         /// The silence timeout is this much longer than the longest recent gap between packets.
         silence_margin: TimeDelta = TimeDelta::ms(20),
+        /// A link that carries less than this multiple of the base has no room for two relays at once.
+        thin_rate: f64 = 6.0,
+        /// On such a link an edge is told to stop once it has been silent for this much longer than the
+        /// timeout, if another relay has been asked. Most false alarms are over by then.
+        stop_after: TimeDelta = TimeDelta::ms(30),
         /// The answer to a report is overdue this long after one RTT.
         answer_margin: TimeDelta = TimeDelta::ms(60),
         /// The base has stalled when a frame of it is this late, or twice that while a unit of it is
