@@ -21,6 +21,7 @@ mod fec;
 pub mod filter;
 mod history;
 mod meter;
+mod overload;
 mod overrun;
 pub mod params;
 mod policer;

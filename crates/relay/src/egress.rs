@@ -1,4 +1,4 @@
-//! Plans a relay's mean egress: bases first, then recordings, then other relays, then viewers equally.
+//! Plans a relay's mean egress: bases first, then recordings, voices, other relays, and viewers equally.
 //!
 //! The first shard settles this at every tick, so that each sender can choose what it will be able
 //! to send. From moment to moment the [bucket](super::bucket) enforces the same order.
@@ -15,6 +15,7 @@ use panorelay_proto::wire::Want;
 use panorelay_recorder::Need;
 
 use super::fair_share::water_level;
+use crate::admission::params::params as admission_params;
 use crate::params::egress::params;
 
 /// The most that a relay sends to each other relay. Each step includes those before.
@@ -51,8 +52,12 @@ pub(super) struct Usage {
     /// Its viewers and its trunks, counted in viewers.
     pub work: u32,
     pub bases: Rate,
-    /// The room that those bases need, which is more if their keyframes are huge.
+    /// The room that the bases to viewers and relays need, which is more if their keyframes are huge.
+    pub base_reservations: Rate,
+    /// All that admission keeps for its viewers: their floors, and the voices that they listen to.
     pub reservations: Rate,
+    /// For each call with voices or pointers, what they would take, and for how many listeners.
+    pub signals: Vec<(Rate, u32)>,
     /// What its viewers would take, bases included.
     pub demand: Rate,
     /// What it would send to other relays under each level cap.
@@ -93,6 +98,8 @@ pub(super) struct Summary {
     pub budgets: Vec<Rate>,
     /// The most that the recorder may send on average: all that the bases leave.
     pub for_recorder: Option<Rate>,
+    /// The most that one listener is sent of voices and pointers, if not all of them fit.
+    pub signal_cap: Option<Rate>,
 }
 
 /// The first shard's table of what all would send.
@@ -129,7 +136,8 @@ impl Accounts {
 
         let (bases, demand) = (self.sum(|shard| shard.bases), self.sum(|shard| shard.demand));
         let (trunks, all_trunks) = (self.trunks(self.max_level), self.trunks(MaxLevel::Top));
-        let for_viewers = usable - trunks - self.need.urgent - self.need.steady;
+        let (signals, signal_cap) = self.settle_signals(limit);
+        let for_viewers = usable - signals - trunks - self.need.urgent - self.need.steady;
         let for_recorder = usable - bases - self.trunks(MaxLevel::Base);
 
         let reservations = self.sum(|shard| shard.reservations);
@@ -150,7 +158,24 @@ impl Accounts {
             for_recorder: Some(
                 for_recorder.max(limit * panorelay_recorder::params::params().least_share),
             ),
+            signal_cap,
         }
+    }
+
+    /// What voices and pointers take in all, and the cap for each listener if they would take more.
+    /// They leave the bases so much that a keyframe goes to everyone as soon as in a full cluster,
+    /// since microphones may be turned on after everyone has been admitted.
+    fn settle_signals(&self, limit: Rate) -> (Rate, Option<Rate>) {
+        let bases = self.sum(|shard| shard.base_reservations);
+        let left = limit - bases * admission_params().committed_share.recip();
+        let recordings =
+            self.trunks(MaxLevel::Recording) - self.trunks(MaxLevel::Base) + self.need.steady;
+        let room = (left * params().usable_share)
+            .min(limit * params().usable_share - bases - recordings)
+            .max(Rate::ZERO);
+        let calls = || self.shards.iter().flat_map(|shard| shard.signals.iter().copied());
+        let demand: Rate = calls().map(|(rate, _)| rate).sum();
+        (demand.min(room), (demand > room).then(|| water_level(calls(), room)))
     }
 
     /// The edge whose death would hand this relay the most, and the reservations of those viewers.
@@ -242,6 +267,20 @@ mod tests {
         assert_eq!(summary.max_level, MaxLevel::Top);
         assert!((summary.budgets[1] / summary.budgets[0] - 3.0).abs() < 0.01);
         assert!(summary.budgets[0] + summary.budgets[1] + Rate::mbps(93.0) <= Rate::mbps(900.0));
+    }
+
+    #[test]
+    fn voices_that_begin_in_a_full_relay_get_only_what_the_bases_leave_and_tiles_make_way() {
+        let settle = |viewers: u32| {
+            let shard = Usage {
+                base_reservations: Rate::mbps(viewers.into()),
+                signals: vec![(Rate::mbps(0.25 * f64::from(viewers)), viewers)],
+                ..usage(viewers, 15.0, 0.0)
+            };
+            let summary = accounts(vec![shard]).settle(Time(0), Rate::mbps(100.0));
+            (summary.signal_cap.map(|cap| cap.0 / 10_000), summary.budgets[0].as_mbps().round())
+        };
+        assert_eq!([40, 58, 64].map(settle), [(None, 80.0), (Some(12), 83.0), (Some(0), 90.0)]);
     }
 
     #[test]

@@ -28,6 +28,7 @@ mod room_decisions;
 mod router;
 mod session;
 mod shard_message;
+mod signals;
 mod snapshot;
 mod status;
 mod subscribers;
@@ -352,7 +353,7 @@ impl Shard {
             }
             ShardMessage::SignalDown(call, signal) => {
                 if let Some(subscribers) =
-                    by_call.get(&call).filter(|it| it.room.decided.clock.is_some())
+                    by_call.get_mut(&call).filter(|it| it.room.decided.clock.is_some())
                 {
                     let attendance = |conn| Some(self.viewers.sessions.get(&conn)?.attendance(now));
                     subscribers.room.broadcast(&signal, attendance, cx);

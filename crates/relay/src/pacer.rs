@@ -12,6 +12,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::bucket::{Priority, paced_rate};
 use crate::params::egress::params;
+use crate::params::room::params as room_params;
 
 /// A trunk sends at least a packet's worth, or waits.
 const LEAST_BURST_BYTES: usize = 1200;
@@ -24,6 +25,8 @@ const BURST_OVERHEAD_BYTES: usize = 90;
 pub(super) struct Pacer {
     /// Viewers whose burst is due, by their turns.
     waiting: BinaryHeap<Reverse<(Time, ConnId)>>,
+    /// When it last had none waiting.
+    waiting_since: Time,
     /// An even share of the bucket's rate. Between two syncs a shard cannot see what the others
     /// send, so it counts its own bytes as if each of them sent as many.
     share: Rate,
@@ -40,6 +43,7 @@ impl Pacer {
     pub fn new(now: Time, limit: Rate, shards: usize) -> Self {
         Self {
             waiting: BinaryHeap::new(),
+            waiting_since: now,
             share: paced_rate(limit) * (1.0 / shards as f64),
             drained_at: now,
             spent_bytes: 0,
@@ -73,8 +77,16 @@ impl Pacer {
         self.queue(now) <= Priority::Tiles.depth()
     }
 
+    /// Whether viewers have been waiting for so long that nothing but their bases should go.
+    pub fn are_bases_late(&self, now: Time) -> bool {
+        !self.waiting.is_empty() && now - self.waiting_since > room_params().yield_after
+    }
+
     /// Has a viewer wait, behind those whose turn is earlier.
-    pub fn enqueue(&mut self, conn: ConnId, turn: Time) {
+    pub fn enqueue(&mut self, now: Time, conn: ConnId, turn: Time) {
+        if self.waiting.is_empty() {
+            self.waiting_since = now;
+        }
         self.waiting.push(Reverse((turn, conn)));
     }
 
@@ -140,6 +152,16 @@ mod tests {
             }
         }
         assert!((0.9..1.0).contains(&(Rate::of(sent, TimeDelta::ms(1000)) / BUDGET)));
+    }
+
+    #[test]
+    fn bases_are_late_once_some_have_been_waiting_for_long() {
+        let (mut pacer, late) = (Pacer::new(Time(0), BUDGET, 1), Time(1_250_000));
+        pacer.enqueue(Time(1_000_000), ConnId(0), Time(0));
+        pacer.enqueue(Time(1_100_000), ConnId(1), Time(0));
+        assert!(!pacer.are_bases_late(Time(1_150_000)) && pacer.are_bases_late(late));
+        while pacer.next(late).is_some() {}
+        assert!(!pacer.are_bases_late(late));
     }
 
     #[test]

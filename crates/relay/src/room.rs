@@ -12,7 +12,7 @@ use panorelay_proto::room::{
     Ruling,
 };
 use panorelay_proto::sphere::Gaze;
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message, Refusal, Signal, SignalBody};
 
 use super::context::Context;
@@ -20,6 +20,8 @@ use super::credentials::Credentials;
 use super::limits::RateLimit;
 use super::room_decisions::{Decided, Request};
 use super::shard_message::ShardMessage;
+use super::signals::{Streams, list_interval};
+use crate::admission::{steady_reservation, voice_reservation};
 use crate::params::room::params;
 
 /// The least mean interval between the signals on one connection: room for a voice and a pointer.
@@ -43,6 +45,8 @@ pub(super) struct Attendance {
     pub is_heard: bool,
     /// Whether they were until a moment ago.
     pub is_present: bool,
+    /// What its link has left for signals, beside the base.
+    pub spare: Rate,
 }
 
 /// A connection whose viewer has sent a [`Presence`].
@@ -55,6 +59,8 @@ struct Attendee {
     /// Until when it is listed for having spoken or pointed.
     signals_until: Time,
     told: Option<Told>,
+    /// When it was last sent the list of participants, or was not listening.
+    listed_at: Time,
 }
 
 impl Attendee {
@@ -127,6 +133,7 @@ pub(super) struct Room {
     for_guides: Published,
     for_others: Published,
     refresh_at: Option<Time>,
+    streams: Streams,
 }
 
 impl Room {
@@ -146,6 +153,7 @@ impl Room {
             signals: RateLimit::new(cx.now, params().speaker_timeout),
             signals_until: cx.now,
             told: None,
+            listed_at: cx.now - params().refresh_interval,
         });
         attendee.presence = presence;
     }
@@ -189,19 +197,47 @@ impl Room {
         }
     }
 
-    /// Sends a signal to every viewer here but its sender.
+    /// Sends a signal to every viewer here but its sender, as far as it fits beside the bases.
     pub fn broadcast(
-        &self,
+        &mut self,
         signal: &Signal,
         attendance: impl Fn(ConnId) -> Option<Attendance>,
         cx: &mut Context<'_>,
     ) {
+        let mut guides = self.known.participants.iter().take_while(|it| it.role == Role::Guide);
+        let need = self.streams.add(cx.now, signal, guides.any(|guide| guide.id == signal.from));
+        let cap = cx.shard.summary.signal_cap.unwrap_or(Rate::UNLIMITED);
+        let cap = if cx.shard.pacer.are_bases_late(cx.now) { Rate::ZERO } else { cap };
         for (&conn, attendee) in &self.attendees {
-            let listens = attendance(conn).is_some_and(|viewer| attendee.listens(viewer));
-            if listens && attendee.id != signal.from {
-                cx.net.send_datagram(conn, Datagram::Signal(signal.clone()));
+            if let Some(viewer) = attendance(conn).filter(|&viewer| attendee.listens(viewer))
+                && attendee.id != signal.from
+                && let Some(signal) = need.fit(signal, viewer.spare.min(cap))
+            {
+                cx.net.send_datagram(conn, Datagram::Signal(signal));
             }
         }
+    }
+
+    /// The bitrate of the signals for all the listeners here, and how many those are.
+    pub fn demand(
+        &self,
+        now: Time,
+        attendance: impl Fn(ConnId) -> Option<Attendance>,
+    ) -> Option<(Rate, u32)> {
+        let each = Some(self.streams.bitrate(now)).filter(|&each| each > Rate::ZERO)?;
+        let listens = |&(&conn, it): &(&ConnId, &Attendee)| {
+            attendance(conn).is_some_and(|viewer| it.listens(viewer))
+        };
+        let listeners = self.attendees.iter().filter(listens).count() as u32;
+        (listeners > 0).then(|| (each * listeners.into(), listeners))
+    }
+
+    /// The egress that is reserved for the signals to the viewer on `conn`.
+    pub fn reservation(&self, now: Time, conn: ConnId) -> Rate {
+        if !self.attendees.contains_key(&conn) {
+            return Rate::ZERO;
+        }
+        voice_reservation(&self.known).max(steady_reservation(self.streams.bitrate(now)))
     }
 
     pub fn on_state(&mut self, state: &RoomState) {
@@ -323,15 +359,24 @@ impl Room {
             let role = attendee.role(&self.decided.decisions);
             let published = if role == Role::Guide { &self.for_guides } else { &self.for_others };
             let last = attendee.told.take();
-            if !attendance(conn).is_some_and(|viewer| attendee.listens(viewer)) {
+            let Some(viewer) = attendance(conn).filter(|&viewer| attendee.listens(viewer)) else {
+                attendee.listed_at = cx.now;
                 continue;
-            }
+            };
             let saturated = role == Role::Guide && self.decided.decisions.is_saturated();
             let told =
                 Told { role, saturated, version: published.version, list: published.list_version };
+            let has_list = last.is_some_and(|last| (last.role, last.list) == (role, told.list));
+            if !has_list {
+                let interval = list_interval(published.state.participants.len(), viewer.spare);
+                if cx.now - attendee.listed_at < interval && last.is_none_or(|it| it.role == role) {
+                    attendee.told = last;
+                    continue;
+                }
+                attendee.listed_at = cx.now;
+            }
             attendee.told = Some(told);
             if last != Some(told) {
-                let has_list = last.is_some_and(|last| (last.role, last.list) == (role, told.list));
                 let update = RoomUpdate {
                     you: attendee.id,
                     role,

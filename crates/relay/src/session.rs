@@ -126,6 +126,7 @@ impl ViewerSession {
             gaze: self.active_feed(now).map(|_| self.gaze),
             is_heard: self.is_heard(now),
             is_present: self.is_present(now),
+            spare: self.active_feed(now).map_or(Rate::UNLIMITED, |feed| feed.spare_rate(now)),
         }
     }
 
@@ -398,7 +399,7 @@ impl ViewerSession {
         let turn = feed.map_or(cx.now, |(feed, cache)| feed.queue_place(cx.now, cache));
         if self.turn.is_none_or(|old| turn + params().requeue_margin < old) {
             self.turn = Some(turn);
-            cx.shard.pacer.enqueue(conn, turn);
+            cx.shard.pacer.enqueue(cx.now, conn, turn);
         }
     }
 

@@ -24,6 +24,7 @@ use super::shard_message::{AssignResponse, ShardMessage};
 use super::subscribers::Subscribers;
 use super::throttle::Throttle;
 use super::timers::{Batch, Timers};
+use crate::admission::base_reservation;
 use crate::admission::params::params;
 use crate::feed::Feed;
 use crate::params::room::params as room_params;
@@ -335,6 +336,7 @@ impl Viewers {
             let now = cx.now;
             let conns = subscribers.conns.iter().map(|&(_, conn)| conn);
             let attendance = |conn| Some(self.sessions.get(&conn)?.attendance(now));
+            usage.signals.extend(subscribers.room.demand(now, attendance));
             subscribers.room.tick(call, conns, attendance, cx);
             true
         });
@@ -370,6 +372,7 @@ impl Viewers {
                 .as_ref()
                 .map(|cache| (cache.base_rate(), floor.reservation(cache)));
             let (base, reservation) = rates.unwrap_or_default();
+            let reservation = reservation + subscribers.room.reservation(cx.now, conn);
             if let Some(started) = session.active_feed(cx.now).and(session.started) {
                 if headroom::stop((cx.now, started), base, &mut subscribers.bases, cx.shard) {
                     session.started = None;
@@ -384,6 +387,8 @@ impl Viewers {
                 usage.viewers += 1;
                 usage.bases += base;
                 usage.reservations += reservation;
+                usage.base_reservations +=
+                    subscribers.cache.as_ref().map_or(Rate::ZERO, base_reservation);
                 usage.demand += demand;
                 subscribers.counted.viewers += 1;
                 subscribers.counted.watched.add_viewer(feed.watched());

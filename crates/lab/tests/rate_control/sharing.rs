@@ -51,6 +51,15 @@ fn our_own_kind_share_a_link_equally_with_a_short_queue() {
 }
 
 #[test]
+fn eight_senders_divide_a_link_that_falls_within_half_a_second() {
+    let mut flows = [(); 8].map(|()| Ours::video(20.0, 0.08));
+    let traces = one_after_another(&link(&[(0, 25.0), (15, 4.0)]), &mut flows);
+    let total = |ms: usize| traces.iter().map(|it| it.target_mbps(ms..ms + 1, 0)).sum::<f64>();
+    println!("their rates add up to {:.1} Mbit/s, and then {:.1}", total(14_900), total(15_500));
+    assert!(total(14_900) > 100.0 && total(15_500) < 6.0);
+}
+
+#[test]
 fn a_download_neither_starves_us_nor_is_starved() {
     for (mbps, buffer_ms) in [(3.0, 200), (5.0, 200), (20.0, 200), (20.0, 50), (20.0, 1000)] {
         let link = Link { buffer: TimeDelta::ms(buffer_ms), ..link(&[(0, mbps)]) };

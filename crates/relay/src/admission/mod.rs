@@ -15,11 +15,13 @@ pub use load_table::{Applicant, LoadTable};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::member::Member;
+use panorelay_proto::room::RoomState;
 use panorelay_proto::unit::Level;
 use panorelay_proto::units::Rate;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::params::params;
+use crate::params::room::params as room_params;
 
 /// Each frame takes a packet however small it is, which matters where the base is thin.
 const FRAME_OVERHEAD_BYTES: usize = 90;
@@ -67,6 +69,18 @@ pub fn base_reservation(cache: &Cache) -> Rate {
     let overhead = Rate::of(FRAME_OVERHEAD_BYTES, cache.take().frame_interval());
     base + Rate::of(excess, params().keyframe_excess_time)
         + (overhead - base * params().allowed_overhead).max(Rate::ZERO)
+}
+
+/// The egress that one listener needs for the voices of those whose microphones are on.
+pub fn voice_reservation(room: &RoomState) -> Rate {
+    let microphones =
+        room.participants.iter().filter(|it| it.microphone).take(room_params().speakers);
+    steady_reservation(room_params().voice_reservation * microphones.count() as f64)
+}
+
+/// What is reserved for a flow that has no bursts like the base's keyframes, and so may fill a relay further.
+pub fn steady_reservation(bitrate: Rate) -> Rate {
+    bitrate * (params().committed_share / params().takeover_share)
 }
 
 /// The share of each living relay's egress that may be committed, given the capacity of the

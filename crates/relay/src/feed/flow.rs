@@ -7,7 +7,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::history::SendHistory;
 use super::plan::Plan;
-use super::recovery::Recovery;
+use super::recovery::{Recovery, params};
 use super::token_bucket::TokenBucket;
 use super::window::PlayoutWindow;
 
@@ -30,6 +30,11 @@ pub(super) struct Flow {
     pub capped: TokenBucket,
     /// About what the viewer would take if the relay had no limit.
     pub demand: Rate,
+    /// The link's rate as the viewer had seen it when the flow began; 0 if unknown.
+    pub seen_rate: Rate,
+    pub began: Time,
+    /// The part of the link that voices and pointers leave to the base.
+    pub base_room: Rate,
     /// When the last burst left, and when the gap after it ends.
     pub sent_at: Time,
     pub resumes: Time,
@@ -55,6 +60,9 @@ impl Flow {
             plan: Plan::new(now, take),
             capped: TokenBucket::full(now),
             demand: take.base_rate,
+            seen_rate: Rate::ZERO,
+            began: now,
+            base_room: take.base_rate * params().min_rate,
             sent_at: now,
             resumes: now,
             settled: None,

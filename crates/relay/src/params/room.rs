@@ -12,6 +12,10 @@ panorelay_proto::params! {
         speaker_timeout: TimeDelta = TimeDelta::ms(500),
         /// The most that is passed on of one voice, its redundancy and headers included.
         voice_bitrate: Rate = Rate::mbps(0.1),
+        /// What admission reserves for each open microphone and listener: about what a browser's voice takes.
+        voice_reservation: Rate = Rate::mbps(0.065),
+        /// Signals are left out once viewers' bases have been queuing for the egress for this long.
+        yield_after: TimeDelta = TimeDelta::ms(200),
         /// The least mean interval at which one participant's pointer is passed on.
         pointer_interval: TimeDelta = TimeDelta::ms(40),
         /// How often gazes are sampled and viewers are told of changes, and how often an unchanged

@@ -13,7 +13,7 @@ use super::CallRouter;
 use super::admission_queue::{Asker, Request};
 use super::links::MAX_WIDTH;
 use crate::admission::params::params;
-use crate::admission::{AdmissionContext, Applicant, threshold};
+use crate::admission::{AdmissionContext, Applicant, threshold, voice_reservation};
 use crate::context::Context;
 use crate::params::room::params as room_params;
 use crate::shard_message::{AssignRequest, AssignResponse, ShardMessage};
@@ -180,6 +180,7 @@ impl CallRouter {
             let tiles = cx.shard.config.floor.tile_reservation(&Catalog::nominal(&homes.take));
             homes.take.base_rate * params().unknown_bases + tiles
         });
+        let reservation = reservation + voice_reservation(&self.room.everyone);
         AdmissionContext { call, homes, reservation, threshold }
     }
 

@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::limits::RateLimit;
 use crate::params::room::params;
 use crate::shard_message::{Interest, ShardMessage};
+use crate::signals::OVERHEAD_BYTES;
 
 /// Where an account of the room has come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,9 +29,6 @@ pub(crate) enum Origin {
     /// A home that this relay has dialled, about everyone.
     Home(ConnId),
 }
-
-/// About what IP, UDP, QUIC and a signal's own header add to a packet of voice.
-const VOICE_OVERHEAD_BYTES: usize = 75;
 
 /// A participant who has the floor.
 struct ActiveSpeaker {
@@ -110,7 +108,7 @@ impl RoomRouter {
         let is_guide = guides.any(|guide| guide.id == *from);
         let has_floor = match body {
             SignalBody::Voice { packet, previous, .. } => {
-                let bytes = packet.len() + previous.len() + VOICE_OVERHEAD_BYTES;
+                let bytes = packet.len() + previous.len() + OVERHEAD_BYTES;
                 self.voices.admit(now, *from, is_guide, params().voice_bitrate.time_for(bytes))
             }
             SignalBody::Pointer(_) => {

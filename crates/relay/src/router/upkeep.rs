@@ -13,8 +13,8 @@ use panorelay_proto::wire::{Message, Want};
 use super::CallRouter;
 use super::admissions::DIRECTORY_WIDTH;
 use super::partition::PartitionDetector;
-use crate::admission::base_reservation;
 use crate::admission::params::params as admission_params;
+use crate::admission::{base_reservation, voice_reservation};
 use crate::context::Context;
 use crate::egress::{MaxLevel, Usage};
 use crate::events::{EventKind, RelayEvent};
@@ -73,7 +73,8 @@ impl CallRouter {
         for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
             usage.work += TRUNK_WORK * u32::from(link.pull.want > Want::Base);
             if link.pull.want >= Want::Base {
-                usage.reservations += keyframes;
+                usage.reservations += keyframes + voice_reservation(&self.room.everyone);
+                usage.base_reservations += base_reservation(cache);
             }
             for (sum, max_level) in usage.trunks.iter_mut().zip(MaxLevel::ALL) {
                 *sum += link.selection(homes, max_level).bitrate(cache, benefit);
