@@ -7,8 +7,8 @@ Reports: access-13.
 **Cause.** Decisions were soft state that travelled with the list of participants, so they stopped when that was empty, and went with the router.
 
 **Fix.** They are state of their own (`proto/src/decisions.rs`), sent whole on every new link. A shard remembers them for ten minutes after the call's router has gone.
-Every ticket carries the lock, and a guide's the newest 256 rulings, so those who return bring them back. Versions follow the call's clock, so an old ticket undoes no newer decision.
+Every ticket carries the lock, and a guide's or a camera's the newest 256 rulings, so those who return bring them back. Versions follow the call's clock, so an old ticket undoes no newer decision.
 
-**Cost.** A call of the same name that begins within ten minutes is still locked. A guide's ticket may be 10 KB long. If all relays restart with nobody in the call, the decisions are still lost: nothing is on disk.
+**Cost.** A call of the same name that begins within ten minutes is still locked. Such a ticket may be 10 KB long. If all relays and the camera restart with nobody in the call, nothing of it is left, and it begins open.
 
-**Tests.** The three `decisions_outlast_...` in `relay/tests/cluster/decisions.rs`.
+**Tests.** The four `decisions_outlast_...` in `relay/tests/cluster/decisions.rs`.

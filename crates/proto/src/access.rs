@@ -165,7 +165,7 @@ pub struct Terms {
     /// all relays.
     #[serde(skip_serializing_if = "is_default")]
     pub lock: u32,
-    /// In a guide's ticket likewise the newest rulings: whom each is about, and its version.
+    /// In a guide's or a camera's ticket likewise the newest rulings: whom each is about, and its version.
     #[serde(skip_serializing_if = "is_default")]
     pub rulings: Vec<(ParticipantId, u32, Ruling)>,
 }

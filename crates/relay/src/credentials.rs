@@ -189,10 +189,15 @@ impl Credentials {
         Ok(())
     }
 
-    /// Has a guide sent a ticket soon, since its ticket keeps the decisions through a restart of all
-    /// relays.
+    /// Whether its ticket keeps the rulings through a restart of all relays. Nobody is admitted before
+    /// the camera is back, and a guide brings them if the camera has restarted too.
+    fn keeps_rulings(&self) -> bool {
+        self.terms.role == Role::Guide || self.viewer == ViewerId::CAMERA
+    }
+
+    /// Has the bearer sent a ticket soon, if that keeps the rulings.
     pub fn on_new_decisions(&mut self) {
-        if self.terms.role == Role::Guide {
+        if self.keeps_rulings() {
             self.renew_at = self.renew_at.min(self.renewed_at + QUICK_RENEWAL * 0.5);
         }
     }
@@ -207,6 +212,7 @@ impl Credentials {
         &mut self,
         (call, conn): (&CallName, ConnId),
         take: Option<TakeId>,
+        decisions: &Decisions,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
         let is_new_key = cx.shard.secrets[0] != self.secret;
@@ -219,7 +225,7 @@ impl Credentials {
             Some(why) if why == Withdrawal::Revoked || take.is_none() => return Err(denial(why)),
             _ if take.is_some() && (is_new_key || cx.now >= self.renew_at) => {
                 (self.terms.take, self.renew_at) = (take, cx.now + SLOW_RENEWAL);
-                self.send(call, conn, &Decisions::default(), cx);
+                self.send(call, conn, decisions, cx);
             }
             _ => {}
         }
@@ -254,7 +260,7 @@ impl Credentials {
     /// A ticket that lasts no longer than the one before.
     pub fn ticket(&self, call: &CallName, decisions: &Decisions, cx: &Context<'_>) -> Ticket {
         let mut terms = Terms { lock: decisions.lock_changes(), ..self.terms.clone() };
-        if terms.role == Role::Guide {
+        if self.keeps_rulings() {
             let rulings = decisions.summary().rulings.into_iter();
             terms.rulings = rulings.map(|it| (it.participant, it.version, it.ruling)).collect();
         }

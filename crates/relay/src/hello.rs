@@ -73,7 +73,7 @@ fn call(hello: &Hello) -> Result<CallName, Refusal> {
     hello.call.parse().map_err(|error| Refusal::new(Reason::BadCall, error))
 }
 
-/// Checks the ticket and the token. Returns what the ticket says, if it is that which lets the bearer in.
+/// Checks the ticket and the token. Returns what a good ticket says.
 fn authorise(
     call: &CallName,
     token: &str,
@@ -93,7 +93,8 @@ fn authorise(
     };
     // A camera's ticket binds it to one take, which a good token does not.
     if is_camera && by_token().is_ok() {
-        return Ok(None);
+        let terms = Some(Terms { take: None, ..pass.terms.unwrap_or_default() });
+        return Ok(Some(Pass { terms, ..pass }));
     }
     let is_waiting = pass.terms.as_ref().is_some_and(|terms| terms.waiting);
     match (is_camera || is_waiting).then(|| authority.withdrawal(token, right)).flatten() {

@@ -21,7 +21,7 @@ use crate::shard_message::ShardMessage;
 const RULINGS_PER_MESSAGE: usize = 128;
 
 impl CallRouter {
-    /// Takes in decisions from a shard, or from the relay on the link `from`.
+    /// Takes in decisions from a shard or a camera's ticket, or from the relay on the link `from`.
     pub(crate) fn on_decisions(
         &mut self,
         from: Option<ConnId>,
@@ -33,6 +33,7 @@ impl CallRouter {
         }
         let news = Arc::new(Arc::make_mut(&mut self.decisions).adopt(decisions));
         self.room.decided = self.decisions.summary();
+        self.sources.values_mut().for_each(|source| source.credentials.on_new_decisions());
         for (&conn, link) in &self.links.open {
             if link.is_briefed && Some(conn) != from {
                 send(conn, &news, None, cx);

@@ -124,7 +124,7 @@ impl CallRouter {
     pub fn add_camera(
         &mut self,
         conn: ConnId,
-        credentials: Credentials,
+        mut credentials: Credentials,
         camera: CameraId,
         cx: &mut Context<'_>,
     ) {
@@ -134,6 +134,7 @@ impl CallRouter {
                 cx.close(stalest);
             }
         }
+        self.on_decisions(None, &credentials.take_decisions(), cx);
         let mut source = Source::new(credentials, camera, cx);
         source.send_partitioned(conn, self.is_partitioned(cx), cx);
         cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });

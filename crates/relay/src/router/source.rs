@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use panorelay_cc::trunk::TrunkReceiver;
 use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::Member;
 use panorelay_proto::placement;
@@ -34,7 +35,7 @@ pub(super) struct Source {
     pub watched: Watched,
     /// Whether it was last told that this relay is cut off.
     partitioned: bool,
-    credentials: Credentials,
+    pub credentials: Credentials,
     /// The list from which it was last offered candidates.
     members: Arc<[Member]>,
     messages: RateLimit,
@@ -65,11 +66,18 @@ impl Source {
         }
     }
 
-    pub fn tick(&mut self, call: &CallName, conn: ConnId, cx: &mut Context<'_>) {
+    pub fn tick(
+        &mut self,
+        call: &CallName,
+        conn: ConnId,
+        decisions: &Decisions,
+        cx: &mut Context<'_>,
+    ) {
         if cx.now - self.heard > params().idle_timeout {
             return cx.close(conn);
         }
-        if let Err(refusal) = self.credentials.renew_camera((call, conn), self.take, cx) {
+        if let Err(refusal) = self.credentials.renew_camera((call, conn), self.take, decisions, cx)
+        {
             return cx.refuse(conn, refusal);
         }
         if !Arc::ptr_eq(&self.members, &cx.shard.members) {

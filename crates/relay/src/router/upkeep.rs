@@ -39,7 +39,7 @@ impl CallRouter {
         usage.has_unreachable_peer |= self.links.has_tried(cx.now);
         self.links.report_silence(&self.call, cx);
         for (&conn, source) in &mut self.sources {
-            source.tick(&self.call, conn, cx);
+            source.tick(&self.call, conn, &self.decisions, cx);
         }
         for (&conn, link) in &mut self.links.open {
             link.review_token(&self.call, conn, cx);

@@ -109,6 +109,17 @@ fn decisions_outlast_relays_that_restart_in_turn_while_nobody_watches() {
 #[test]
 fn decisions_outlast_all_relays_restarting_at_once_under_a_guide_who_stays() {
     let (mut world, _) = guarded(2);
+    stop_camera(&mut world);
+    restart(&mut world, &[0, 1]);
+    world.add_camera(0, take(2));
+    world.run(2000);
+    assert_guarded(&mut world);
+}
+
+#[test]
+fn decisions_outlast_all_relays_restarting_at_once_under_a_camera_that_runs_on() {
+    let (mut world, guide) = guarded(2);
+    leave(&mut world, guide);
     restart(&mut world, &[0, 1]);
     assert_guarded(&mut world);
 }
