@@ -19,6 +19,10 @@ const MAX_CONNECTIONS: usize = 30_000;
 const HANDSHAKE_SPACING: TimeDelta = TimeDelta(700);
 /// One source gets half of that.
 const SOURCE_SPACING: TimeDelta = TimeDelta(1400);
+/// Within a 32nd of the shard's rate, a source may go [`QUIET_BURST`] further ahead than others, so
+/// that a few busy ones cannot take every handshake.
+const QUIET_SPACING: TimeDelta = TimeDelta(32 * HANDSHAKE_SPACING.0);
+const QUIET_BURST: TimeDelta = TimeDelta::ms(50);
 /// How far ahead of those rates a rush may get.
 const BURST: TimeDelta = TimeDelta::ms(250);
 /// Sources are told apart by a keyed hash, so that the table has a fixed size.
@@ -42,7 +46,8 @@ pub(super) struct Load {
 /// Leaky buckets, each kept as the time at which it will be empty.
 pub(super) struct HandshakeLimiter {
     all: Time,
-    sources: Vec<Time>,
+    /// For each source, at [`SOURCE_SPACING`] and at [`QUIET_SPACING`].
+    sources: Vec<[Time; 2]>,
     hasher: RandomState,
     /// Each source's unfinished handshakes. Only proven ones count, since anyone can forge the rest.
     unfinished: HashMap<u64, usize>,
@@ -51,7 +56,7 @@ pub(super) struct HandshakeLimiter {
 impl HandshakeLimiter {
     pub fn new() -> Self {
         let (hasher, unfinished) = Default::default();
-        Self { all: Time(0), sources: vec![Time(0); SOURCE_BUCKETS], hasher, unfinished }
+        Self { all: Time(0), sources: vec![[Time(0); 2]; SOURCE_BUCKETS], hasher, unfinished }
     }
 
     /// Holds a handshake against a proven address, until [`Self::end`].
@@ -67,7 +72,7 @@ impl HandshakeLimiter {
 
     pub fn decide(&mut self, now: Time, from: IpAddr, validated: bool, load: Load) -> Decision {
         let bucket = self.hasher.hash_one(network(from)) as usize % SOURCE_BUCKETS;
-        let source = &mut self.sources[bucket];
+        let [source, quiet] = &mut self.sources[bucket];
         let ahead = self.all.max(*source) - now;
         // Forged addresses can spend only the first half of the rush: everyone's, or a victim's.
         let calm = load.handshakes < MAX_UNVALIDATED_HANDSHAKES && ahead < BURST * 0.5;
@@ -77,8 +82,12 @@ impl HandshakeLimiter {
         let is_modest = self.unfinished.get(&network(from)).is_none_or(|&it| it < CROWDED_SHARE);
         let most = if is_modest { MAX_HANDSHAKES } else { MAX_HANDSHAKES / 2 };
         let full = load.handshakes >= most || load.connections >= MAX_CONNECTIONS;
-        if full || ahead > BURST {
+        let is_quiet = validated && *quiet - now < BURST;
+        if full || ahead > BURST + if is_quiet { QUIET_BURST } else { TimeDelta::ZERO } {
             return Decision::Ignore;
+        }
+        if is_quiet {
+            *quiet = (*quiet).max(now) + QUIET_SPACING;
         }
         self.all = self.all.max(now) + HANDSHAKE_SPACING;
         *source = (*source).max(now) + SOURCE_SPACING;
@@ -150,5 +159,19 @@ mod tests {
             limiter.begin(office);
             limiter.end(office);
         }
+    }
+
+    #[test]
+    fn a_few_flooding_sources_leave_room_for_others() {
+        let (mut limiter, mut flood, mut others) = (HandshakeLimiter::new(), 0, 0);
+        for step in 0..200_000 {
+            let now = Time(step * 10);
+            flood += (1..=8).filter(|&from| accepted(&mut limiter, now, from, true)).count();
+            if step >= 100_000 && step % 1000 == 0 {
+                others += usize::from(accepted(&mut limiter, now, step as u32, true));
+            }
+        }
+        // A newcomer may share its bucket with a flooding source.
+        assert!(flood < 3300 && others >= 85, "{flood} and {others}");
     }
 }

@@ -159,6 +159,25 @@ fn one_huge_keyframe_does_not_hold_room_for_ever() {
 }
 
 #[test]
+#[should_panic(expected = "one call's camera has taken the room of all")]
+fn known_issue_a_camera_that_really_sends_more_than_the_relays_carry_keeps_newcomers_out() {
+    let mut world = cluster(20.0);
+    let take = Take { base_rate: Rate::mbps(10.0), ..take(1) };
+    let cameras = [0, 1].map(|relay| declare(&mut world, relay, &take).1);
+    let viewers = watch_everywhere(&mut world);
+    for frame in 0..80 {
+        let unit = unit(Track::BASE, frame, frame.checked_sub(1), 62_500);
+        cameras.iter().for_each(|&conn| send(&mut world, conn, &unit));
+        keep_reporting(&mut world, &viewers, 50);
+        if frame == 40 {
+            world.add_viewer(0);
+        }
+    }
+    let newcomer = world.viewers().last().unwrap();
+    assert!(newcomer.last_picture.is_some(), "one call's camera has taken the room of all");
+}
+
+#[test]
 fn a_base_that_would_crowd_out_other_calls_is_refused() {
     let mut world = cluster(100.0);
     let camera = declare(&mut world, 0, &Take { base_rate: Rate::mbps(400.0), ..take(1) });
