@@ -9,7 +9,7 @@ use panorelay_node::tls::Trust;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::live_call::{LiveCall, Process, ask, edge, eventually};
+use crate::live_call::{LiveCall, PROGRAM, Process, ask, edge, eventually};
 use crate::pki::Authority;
 
 /// One etcd, which lets in only clients whose certificates its authority has signed.
@@ -116,6 +116,26 @@ fn dead_and_drained_relays_leave_and_a_restarted_one_returns() {
     live.cluster.restart(3).unwrap();
     agree(&live, [0, 1, 3], 3);
     live.watch();
+}
+
+#[test]
+fn two_lost_relays_are_missed_even_by_one_that_joins_later_until_they_return() {
+    let etcd = Etcd::new();
+    let mut live = etcd.live(4);
+    (2..4).for_each(|relay| live.cluster.kill(relay).unwrap());
+    agree(&live, 0..2, 2);
+    live.cluster.add(1).unwrap();
+    agree(&live, [0, 1, 4], 3);
+    let list = |live: &LiveCall| {
+        let arguments = format!("recording list --relay {}", live.cluster.entries()[4]);
+        Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap()
+    };
+    eventually("the new relay misses both", || {
+        String::from_utf8(list(&live).stderr).unwrap().contains("whole takes may be missing")
+    });
+    (2..4).for_each(|relay| live.cluster.restart(relay).unwrap());
+    agree(&live, 0..5, 5);
+    eventually("it lists", || list(&live).status.success());
 }
 
 #[test]

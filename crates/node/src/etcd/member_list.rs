@@ -3,6 +3,9 @@
 //! An expired lease shows only that a relay and etcd lost touch, and the relay may still be some
 //! call's home. So it fades: first it gets time to come back, then it is given no new work but can
 //! still be dialled, and only long after is it forgotten. Time passes only while etcd answers.
+//!
+//! Two that are lost may be recording between them, and a read must go on missing them. So they are
+//! written back to etcd as gone, and stay listed until they return or an operator deletes them.
 
 use std::collections::BTreeMap;
 
@@ -30,12 +33,22 @@ struct Entry {
     member: Member,
     /// For how many ticks etcd has lacked it.
     absent: Option<u32>,
+    /// Whether it left etcd without having drained.
+    is_lost: bool,
+}
+
+impl Entry {
+    fn mark_absent(&mut self) {
+        self.is_lost |= !self.member.draining;
+        self.absent.get_or_insert(0);
+    }
 }
 
 impl MemberList {
     pub fn insert(&mut self, member: Member) {
         if self.entries.len() < MAX_MEMBERS || self.entries.contains_key(&member.id) {
-            let before = self.entries.insert(member.id, Entry { member, absent: None });
+            let entry = Entry { member, absent: None, is_lost: false };
+            let before = self.entries.insert(entry.member.id, entry);
             if before.is_some_and(|it| it.absent.is_some() && !it.member.draining) {
                 self.quiet_ticks = 0;
             }
@@ -43,12 +56,15 @@ impl MemberList {
     }
 
     pub fn mark_absent(&mut self, relay: RelayId) {
-        self.entries.entry(relay).and_modify(|entry| _ = entry.absent.get_or_insert(0));
+        self.entries.entry(relay).and_modify(Entry::mark_absent);
     }
 
     /// Comes before entering a whole new list.
     pub fn mark_all_absent(&mut self) {
-        self.entries.values_mut().for_each(|entry| entry.absent = Some(0));
+        for entry in self.entries.values_mut() {
+            entry.mark_absent();
+            entry.absent = Some(0);
+        }
     }
 
     /// What etcd holds for a relay.
@@ -64,7 +80,7 @@ impl MemberList {
         let most_are_missing = 2 * missing > working.count();
         self.quiet_ticks = self.quiet_ticks.saturating_add(1);
         let (settled, mut changed) = (self.quiet_ticks > GRACE_TICKS && !most_are_missing, false);
-        self.entries.retain(|_, Entry { member, absent }| {
+        self.entries.retain(|_, Entry { member, absent, .. }| {
             let Some(ticks) = absent else { return true };
             *ticks += 1;
             let given_up = member.draining || (*ticks > GRACE_TICKS && settled);
@@ -75,6 +91,24 @@ impl MemberList {
             *ticks <= FORGET_TICKS
         });
         changed
+    }
+
+    /// The records that `me` is to write back to etcd. The first working member does that.
+    pub fn to_keep(&self, me: RelayId) -> Vec<Member> {
+        let entries = || self.entries.values();
+        let first = entries().find(|it| it.absent.is_none() && !it.member.draining);
+        // While most are missing none is passed over, which its record would bring about.
+        let is_due =
+            |it: &&Entry| it.is_lost && (it.member.is_gone() || it.absent > Some(FORGET_TICKS / 2));
+        let kept = entries().filter(|it| it.absent.is_none() && it.member.is_gone());
+        if first.is_none_or(|it| it.member.id != me)
+            || kept.count() + entries().filter(is_due).count() < 2
+        {
+            return Vec::new();
+        }
+        let gone =
+            |it: &Entry| Member { draining: true, capacity: Rate::ZERO, ..it.member.clone() };
+        entries().filter(is_due).map(gone).collect()
     }
 
     pub fn members(&self) -> Vec<Member> {
@@ -120,5 +154,33 @@ mod tests {
         assert_eq!(pass(&mut list, 1), (1, vec![false, true, false, true]));
         list.insert(member(3));
         assert_eq!(list.members()[3], member(3));
+    }
+
+    #[test]
+    fn two_lost_members_are_forgotten_only_once_an_operator_has_deleted_them() {
+        for missing in [&[2, 3][..], &[1, 2, 3]] {
+            let mut list = list_missing(missing);
+            for _ in 0..2 * FORGET_TICKS {
+                list.tick();
+                list.to_keep(RelayId(0)).into_iter().for_each(|gone| list.insert(gone));
+            }
+            assert_eq!(list.members().iter().filter(|it| it.is_gone()).count(), missing.len());
+
+            missing.iter().for_each(|&id| list.mark_absent(RelayId(id)));
+            pass(&mut list, FORGET_TICKS);
+            assert_eq!(list.to_keep(RelayId(0)), []);
+            assert_eq!(pass(&mut list, 1).1.len(), 4 - missing.len());
+        }
+    }
+
+    #[test]
+    fn one_lost_member_is_not_kept_nor_are_those_that_drained() {
+        let mut list = list_missing(&[1]);
+        for id in [2, 3] {
+            list.insert(Member { draining: true, ..member(id) });
+            list.mark_absent(RelayId(id));
+        }
+        pass(&mut list, FORGET_TICKS);
+        assert_eq!(list.to_keep(RelayId(0)), []);
     }
 }

@@ -25,6 +25,8 @@ use crate::relay::{parse_member, read_members, write_members};
 
 /// Two renewals in a row may then be lost.
 const RENEWALS_PER_LEASE: u32 = 3;
+/// A key that is written under this lasts until it is deleted.
+const NO_LEASE: i64 = 0;
 
 /// How to reach etcd.
 #[derive(Clone, Debug)]
@@ -162,7 +164,9 @@ impl Membership {
 
     async fn register(&mut self) -> Result<(), EtcdError> {
         let this = self.relay.member();
-        let elsewhere = |other: &&Member| other.endpoint(0).address != this.endpoint(0).address;
+        let elsewhere = |other: &&Member| {
+            !other.is_gone() && other.endpoint(0).address != this.endpoint(0).address
+        };
         if let Some(other) = self.list.present(this.id).filter(elsewhere) {
             let (id, address) = (this.id, other.endpoint(0).address);
             return Err(EtcdError(format!("the relay at {address} has the number {id} already")));
@@ -172,11 +176,15 @@ impl Membership {
             Some(lease) => lease,
             None => self.client().grant(life).await?,
         };
-        let key = format!("{}{}", self.prefix, this.id);
-        let value = serde_json::to_vec(&this).expect("a member has only string keys");
-        self.written = self.client().put(key, value, lease).await?;
+        self.written = self.put(&this, lease).await?;
         self.lease = Some(lease);
         Ok(())
+    }
+
+    async fn put(&mut self, member: &Member, lease: i64) -> Result<i64, EtcdError> {
+        let key = format!("{}{}", self.prefix, member.id);
+        let value = serde_json::to_vec(member).expect("a member has only string keys");
+        self.client().put(key, value, lease).await
     }
 
     fn on_changes(&mut self, changes: proto::Changes) {
@@ -215,6 +223,16 @@ impl Membership {
             if self.lease.is_some() {
                 self.register().await?;
             }
+        }
+        // One at each tick, so that no record is written long after it was seen to be missing.
+        if let Some(lost) = self.list.to_keep(this.id).first() {
+            self.put(lost, NO_LEASE).await?;
+            tracing::warn!(
+                "relay {0} is lost with others, so reads miss it until it returns: if it never \
+                 will, `etcdctl del {1}{0}`",
+                lost.id,
+                self.prefix
+            );
         }
         if renewed.elapsed() >= self.config.lease / RENEWALS_PER_LEASE {
             *renewed = Instant::now();
