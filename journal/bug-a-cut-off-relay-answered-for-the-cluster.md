@@ -12,6 +12,7 @@ unless two relays answer and, where the listing is partial, most do. `expire` re
 Silence alone cannot tell two dead relays from two that are recording beyond a cut, and a recording must be readable after any two have crashed. So a relay probes the port of a peer that falls quiet. If the peer had
 sent all its manifests, and its host has said "port unreachable" ever since, with no gap of 4 s, it is *stopped* and hides nothing. A firewall that rejects says the same, so this is believed only for whether whole
 takes are missing: never to end a take, to erase one, or for the end of an open take whose camera is not in sight. That leaves `known_issue_a_firewall_that_rejects_makes_relays_seem_stopped`.
+It has no cure while two relays of three may save without the third, and one may be read without the other two: behind such a firewall each side receives just what it would if the other had died.
 
 It costs availability. With two relays whose hosts are silent too, a read needs `--take` and an ended take, or `--partial`.
 

@@ -95,6 +95,8 @@ pub struct AdminClient {
     stage: Stage,
     connections: Vec<Connection>,
     listing: Listing,
+    /// Whether all relays have been asked again, because they could not answer for the silent ones.
+    has_relisted: bool,
     first_round: Option<FirstRound>,
     /// Why a relay last said no.
     refusal: Option<Refusal>,
@@ -129,6 +131,7 @@ impl AdminClient {
             request,
             stage: Stage::Entering,
             listing: Listing::default(),
+            has_relisted: false,
             first_round: None,
             refusal: None,
             archive: ArchiveView::default(),

@@ -25,8 +25,12 @@ impl Listing {
     }
 
     /// As [`Self::may_be_partial`], but for the relays that have stopped after telling all they had.
+    /// They told only a take's witnesses, so one of those must be left.
     pub fn relays_may_hide_takes(&self) -> bool {
         let mut unheard = self.unheard();
+        if unheard.len() > 2 {
+            return true;
+        }
         unheard.retain(|relay| !self.standings.values().any(|it| it.stopped.contains(relay)));
         self.may_be_partial() && self.may_have_more(unheard)
     }

@@ -5,25 +5,31 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Key, Manifest, RecorderMessage};
+use panorelay_proto::recording::{Key, Manifest, RecorderMessage, Standing};
 use panorelay_proto::units::Time;
 
 use super::AdminClient;
 use crate::{Listing, Task};
 
-/// The manifests as they stood when every relay had answered once.
+/// The listing as it stood when every relay had answered.
 #[derive(Debug)]
-pub(super) struct FirstRound(BTreeMap<Key, Manifest>);
+pub(super) struct FirstRound {
+    manifests: BTreeMap<Key, Manifest>,
+    standings: BTreeMap<RelayId, Standing>,
+    is_in_touch: bool,
+}
 
 impl FirstRound {
-    /// Takes back what has been saved since, of which the holders may again have said nothing.
+    /// Takes back what has been saved since, of which the holders may again have said nothing. A
+    /// relay that has caught up since is not believed either, for what it has learnt is left out.
     fn restore(&self, listing: &mut Listing) {
-        listing.takes.retain(|key, _| self.0.contains_key(key));
+        listing.takes.retain(|key, _| self.manifests.contains_key(key));
         for (key, copies) in &mut listing.takes {
-            let (now, first) = (&mut copies.manifest, &self.0[key]);
+            let (now, first) = (&mut copies.manifest, &self.manifests[key]);
             (now.saved, now.saved_by_level) = (first.saved.clone(), first.saved_by_level);
             (now.settled, now.ended) = (first.settled, first.ended);
         }
+        (listing.standings, listing.is_in_touch) = (self.standings.clone(), self.is_in_touch);
     }
 }
 
@@ -34,21 +40,38 @@ impl AdminClient {
             first_round.restore(&mut self.listing);
             return false;
         }
+        if self.request.task == Task::Delete {
+            return false;
+        }
+        // By now, the others may have caught up with the silent relays, or found that they have stopped.
+        if self.listing.relays_may_hide_takes() && !std::mem::replace(&mut self.has_relisted, true)
+        {
+            return self.lists_again(now, &self.listing.answered.clone(), net)
+                || self.lists_holders_again(now, net);
+        }
         let mut holders = BTreeSet::<RelayId>::new();
-        for copies in self.listing.kept().filter(|_| self.request.task != Task::Delete) {
+        for copies in self.listing.kept() {
             let manifest = &copies.manifest;
             if !manifest.saved.without(&copies.once_and_twice().0).is_empty() {
                 holders.extend(manifest.holders.iter().chain(&manifest.pair.relays));
             }
         }
-        // By now, the others may have found that the silent relays have stopped.
-        if self.listing.relays_may_hide_takes() && self.request.task != Task::Delete {
-            holders.extend(&self.listing.answered);
-        }
+        let has_asked = self.lists_again(now, &holders, net);
+        let Listing { takes, standings, is_in_touch, .. } = &self.listing;
+        self.first_round = has_asked.then(|| FirstRound {
+            manifests: takes.iter().map(|(key, it)| (key.clone(), it.manifest.clone())).collect(),
+            standings: standings.clone(),
+            is_in_touch: *is_in_touch,
+        });
+        has_asked
+    }
+
+    /// Returns whether any of them could be asked.
+    fn lists_again(&mut self, now: Time, relays: &BTreeSet<RelayId>, net: &mut dyn Net) -> bool {
         let mut has_asked = false;
         for connection in &mut self.connections {
             if let Some(conn) = connection.conn
-                && let Some(relay) = connection.relay.take_if(|relay| holders.contains(relay))
+                && let Some(relay) = connection.relay.take_if(|relay| relays.contains(relay))
             {
                 (connection.heard, has_asked) = (now, true);
                 self.listing.answered.remove(&relay);
@@ -57,9 +80,6 @@ impl AdminClient {
                 RecorderMessage::List { call, members: false }.send(conn, net);
             }
         }
-        let manifests =
-            self.listing.takes.iter().map(|(key, it)| (key.clone(), it.manifest.clone()));
-        self.first_round = has_asked.then(|| FirstRound(manifests.collect()));
         has_asked
     }
 }

@@ -2,12 +2,15 @@
 //!
 //! Silence does not tell a relay that has stopped from one that is recording beyond a cut. Its host
 //! does, if it says that the relay's port is closed, and has said so ever since the relay last spoke.
+//!
+//! That allows for a gap of a few seconds, in which a relay could begin a take unheard. So its last
+//! words are a lease: until a third relay knows of a take, or the lease has run out, nothing is saved.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::params::params;
 
@@ -23,14 +26,35 @@ pub(super) struct Contacts {
     tracked: BTreeMap<RelayId, (Time, bool)>,
     /// The ports that are to be probed.
     pub probes: Vec<(RelayId, SocketAddr)>,
+    tended_at: Option<Time>,
+    /// When it last went on after standing still.
+    resumed_at: Option<Time>,
+}
+
+/// How long after a relay has spoken another may take that for its last words. They may have waited
+/// in the other's socket during a pause that was too short to be noticed.
+pub(super) fn lease() -> TimeDelta {
+    params().ack_timeout + params().peer_timeout
 }
 
 impl Contacts {
-    /// A relay says that it has sent every manifest.
-    pub fn on_told_all(&mut self, now: Time, relay: RelayId) {
+    /// A relay says that it has sent every manifest. Returns false if that may be long ago, because
+    /// the connection was `opened` before this relay stood still.
+    pub fn on_told_all(&mut self, now: Time, relay: RelayId, opened: Time) -> bool {
+        self.notice_pause(now);
+        if self.resumed_at.is_some_and(|resumed_at| opened <= resumed_at) {
+            return false;
+        }
         if self.caught_up_with.len() < MAX_REMEMBERED || self.caught_up_with.contains(&relay) {
             self.caught_up_with.insert(relay);
             self.tracked.insert(relay, (now, false));
+        }
+        true
+    }
+
+    fn notice_pause(&mut self, now: Time) {
+        if self.tended_at.is_some_and(|at| now - at > params().peer_timeout) {
+            (self.tended_at, self.resumed_at) = (Some(now), Some(now));
         }
     }
 
@@ -42,6 +66,8 @@ impl Contacts {
 
     /// Call it at each heartbeat. It has the members probed that have missed two of their own.
     pub fn tend(&mut self, now: Time, members: &[Member]) {
+        self.notice_pause(now);
+        self.tended_at = Some(now);
         self.tracked.retain(|_, &mut (at, _)| is_recent(now, at));
         let is_quiet = |member: &&Member| {
             let tracked = self.tracked.get(&member.id);

@@ -264,7 +264,10 @@ impl Server<'_> {
             }
             RecorderMessage::Alive { told_all: Some(relay), .. } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
-                self.peers.contacts.on_told_all(now, relay);
+                if !self.peers.contacts.on_told_all(now, relay, self.inbounds[&conn].since) {
+                    net.close(conn);
+                    self.forget(conn);
+                }
             }
             RecorderMessage::Alive { visitor: Some(relay), .. } => {
                 self.authorise(conn, Right::Peer, &any_call())?;

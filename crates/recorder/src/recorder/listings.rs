@@ -41,6 +41,8 @@ struct PendingListing {
     is_entry: bool,
     archive: ArchiveListing,
     archive_report: Option<ArchiveReport>,
+    /// How far the relay had caught up when it began. What it learns later may not be listed.
+    standing: Option<(Standing, bool)>,
     /// The last of the relay's own takes that has been gone through.
     after: Option<Key>,
     /// The last call whose right was checked, and whether it may be read.
@@ -91,6 +93,7 @@ impl Listings {
             is_entry,
             archive,
             archive_report: None,
+            standing: None,
             after: None,
             checked: None,
         };
@@ -147,6 +150,15 @@ pub(super) struct Source<'a> {
 }
 
 impl Source<'_> {
+    fn standing(&self) -> Standing {
+        Standing {
+            caught_up_with: self.peers.contacts.caught_up_with.clone(),
+            stopped: self.peers.contacts.stopped(self.now),
+            remembers: self.store.remembers.clone(),
+            hides_takes: self.store.unread.hides_takes,
+        }
+    }
+
     /// What a client may be told of the archive.
     fn visible(&self, report: ArchiveReport, hello: &RecorderHello) -> ArchiveReport {
         let may_read =
@@ -167,6 +179,7 @@ impl Source<'_> {
             ..
         } = *listing;
         let ArchiveListing::Done(archive, archived) = &mut listing.archive else { return false };
+        listing.standing.get_or_insert_with(|| (self.standing(), self.peers.in_touch));
         let (first, last) = match call.as_ref().map(|call| Key::of_call(call).into_inner()) {
             Some((first, last)) => (Bound::Included(first), Bound::Included(last)),
             None => (Bound::Unbounded, Bound::Unbounded),
@@ -182,16 +195,12 @@ impl Source<'_> {
                 (take.manifest.clone(), take.held.clone(), take.has_tail)
             } else {
                 let members = if is_entry { self.peers.members.to_vec() } else { Vec::new() };
-                let (relay, in_touch, archive) = (self.store.me, self.peers.in_touch, *archive);
+                let (relay, archive) = (self.store.me, *archive);
                 let archive_report =
                     listing.archive_report.take().map(|it| self.visible(it, hello));
                 let calendar_ms = Some(self.store.calendar_ms(self.now));
-                let standing = Some(Standing {
-                    caught_up_with: self.peers.contacts.caught_up_with.clone(),
-                    stopped: self.peers.contacts.stopped(self.now),
-                    remembers: self.store.remembers.clone(),
-                    hides_takes: self.store.unread.hides_takes,
-                });
+                let (standing, in_touch) = listing.standing.take().unzip();
+                let in_touch = in_touch == Some(true);
                 RecorderMessage::Listed {
                     relay,
                     members,

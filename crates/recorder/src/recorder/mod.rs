@@ -224,7 +224,7 @@ impl Recorder {
         match event {
             DiskEvent::Loaded(takes) => {
                 self.is_loaded = true;
-                self.peers.allow_for_restart(now);
+                self.peers.allow_for_restart(now, !takes.is_empty());
                 self.store.load(now, takes);
             }
             DiskEvent::Reloaded(takes, unread) => {
@@ -391,6 +391,7 @@ impl Recorder {
             let relays = &relays;
             ownership::clear_claim(take, relays, &self.peers);
             sync::send_manifest(now, take, relays, &mut self.peers, net);
+            take.is_announced = take.is_announced || sync::is_announced(now, take, &self.peers);
             Planner { now, me, redundancy, peers: &self.peers, relays }.plan(take, queue);
         }
         self.server().report(now, key, net);

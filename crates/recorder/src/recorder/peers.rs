@@ -15,7 +15,7 @@ use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
 use self::visits::Visits;
-use super::contact::Contacts;
+use super::contact::{self, Contacts};
 use crate::params::params;
 
 /// The most frames under way to one peer, however small they are said to be.
@@ -28,6 +28,8 @@ pub(super) struct Peer {
     pub conn: Option<ConnId>,
     dialled: Time,
     heard: Time,
+    /// When it last said anything, if it ever has.
+    answered_at: Option<Time>,
     /// When it last had a frame or a change to hear of.
     used: Time,
     /// Whether its connection was closed for being idle.
@@ -85,6 +87,8 @@ pub(super) struct Peers {
     by_conn: BTreeMap<ConnId, RelayId>,
     visits: Visits,
     grace_until: Time,
+    /// Until when the others may go by what this relay said before it restarted.
+    old_lease_until: Time,
     /// When a parked peer was last given a connection.
     woken: Time,
     /// Whether any other relay has been heard from since this relay started.
@@ -97,8 +101,18 @@ pub(super) struct Peers {
 
 impl Peers {
     /// Gives peers longer to answer after a start, since the whole cluster may be starting.
-    pub fn allow_for_restart(&mut self, now: Time) {
+    pub fn allow_for_restart(&mut self, now: Time, had_takes: bool) {
+        self.old_lease_until = if had_takes { now + contact::lease() } else { now };
         self.grace_until = now + params().peer_timeout * 2.0;
+    }
+
+    /// Whether a relay outside `pair` might say, were this one to die now, that it had told all.
+    pub fn is_answered_for(&self, now: Time, pair: &[RelayId]) -> bool {
+        // Heartbeats go on until the peer has timed out.
+        let is_recent = |at| now - at <= params().peer_timeout + contact::lease();
+        let mut outside = self.all.iter().filter(|(relay, _)| !pair.contains(relay));
+        outside.any(|(_, peer)| peer.answered_at.is_some_and(is_recent))
+            || now < self.old_lease_until && self.members.len() > 2
     }
 
     pub fn owns(&self, conn: ConnId) -> bool {
@@ -144,7 +158,7 @@ impl Peers {
         if peer.down || matches!(message, RecorderMessage::Alive { .. }) {
             peer.heard = now;
         }
-        self.in_touch = true;
+        (peer.answered_at, self.in_touch) = (Some(now), true);
         if std::mem::take(&mut peer.down) {
             self.changed.insert(relay);
         }

@@ -7,6 +7,7 @@ use panorelay_proto::recording::{RecorderMessage, ReplicaStatus};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Message;
 
+use super::contact;
 use super::peers::Peers;
 use super::store::Store;
 use super::take::{ManifestSync, TakeState};
@@ -104,6 +105,14 @@ pub(super) fn send_manifest(
         let answer = earlier.filter(|sync| sync.conn == conn).and_then(|sync| sync.answer);
         take.syncs.insert(relay, ManifestSync { conn, version: take.version, answer });
     }
+}
+
+/// Whether a take could not be missed in silence, were both of its homes to die now.
+pub(super) fn is_announced(now: Time, take: &TakeState, peers: &Peers) -> bool {
+    let Some(session) = &take.session else { return false };
+    take.syncs.keys().filter(|&&relay| status_at(take, relay, peers).is_some()).count() >= 2
+        || now - session.since > contact::lease()
+        || !peers.is_answered_for(now, &take.manifest.pair.relays)
 }
 
 /// The other relays that hold a take or its manifest, those first that are best given a replica:

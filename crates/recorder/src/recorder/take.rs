@@ -77,6 +77,8 @@ pub(super) struct TakeState {
     /// Whether it knows that it has the end of the take. A disk cannot tell that it is an old one,
     /// so this takes the camera's word, or that of the other relay of the pair.
     pub has_tail: bool,
+    /// Whether the camera may be told of its first frames: see [`super::sync::is_announced`].
+    pub is_announced: bool,
     /// The latest frames from the live path, oldest first. They stay in memory until most have been
     /// sent to a third relay.
     recent: VecDeque<(Time, RecordedFrame)>,
@@ -117,6 +119,7 @@ impl TakeState {
             coming: FrameSet::default(),
             erased: false,
             has_tail: false,
+            is_announced: false,
             recent: VecDeque::new(),
             session: None,
             wanted: Wanted::default(),
@@ -346,11 +349,16 @@ impl TakeState {
     ) -> ReplicaStatus {
         let session = self.session.as_ref().filter(|session| session.conn == conn);
         let unfinished = session.into_iter().flat_map(|it| it.intake.unfinished(it.from));
+        let mut held = self.held.since(session.map_or(0, |session| session.from));
+        let mut coming = self.coming.clone();
+        if session.is_some() && !self.is_announced && self.manifest.saved.is_empty() {
+            coming.add(&std::mem::take(&mut held));
+        }
         ReplicaStatus {
             relay: me,
             key: self.manifest.key(),
-            held: self.held.since(session.map_or(0, |session| session.from)).within_limit(),
-            coming: self.coming.clone().within_limit(),
+            held: held.within_limit(),
+            coming: coming.within_limit(),
             unfinished: unfinished.take(ReplicaStatus::MAX_UNFINISHED).collect(),
             wanted: session.map(|_| self.wanted.clone()).unwrap_or_default(),
             late: is_late && session.is_some(),

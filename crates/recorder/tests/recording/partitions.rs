@@ -10,7 +10,7 @@ use panorelay_recorder::{AdminError, Finding, Listing, Task};
 use crate::repair::recorded;
 use crate::site::{OPERATOR, Site};
 
-fn listing(site: &mut Site) -> Listing {
+pub fn listing(site: &mut Site) -> Listing {
     match site.operate(Task::List, "").unwrap().remove(0) {
         Finding::Listed(listing) => listing,
         other => panic!("{other:?}"),
@@ -106,17 +106,17 @@ fn known_issue_a_firewall_that_rejects_makes_relays_seem_stopped() {
     assert!(listing.may_hide_takes() || listing.kept().count() == 1, "a take is missed in silence");
 }
 
-/// Under etcd, relays that have been out of its reach for ten minutes leave the member list.
+/// Under etcd, a relay that has been out of its reach for ten minutes, alone, leaves the member list.
 #[test]
 #[should_panic(expected = "a take is missed in silence")]
-fn known_issue_relays_that_were_forgotten_while_cut_off_are_not_missed() {
+fn known_issue_a_relay_that_was_forgotten_while_cut_off_is_not_missed() {
     let (mut site, _) = recorded(4);
     site.apart = vec![0, 1, OPERATOR];
     site.begin_call("yard".parse().unwrap(), &[2, 3]);
     site.run(5.0);
     site.finish();
     assert!(listing(&mut site).may_hide_takes());
-    (0..2).for_each(|_| site.unlist_last());
+    site.unlist_last();
     let listing = listing(&mut site);
     assert!(listing.may_hide_takes() || listing.kept().count() == 1, "a take is missed in silence");
 }

@@ -35,8 +35,10 @@ struct Wires {
     /// Each open end's node. A connection's ends have an even number and the next.
     ends: BTreeMap<ConnId, usize>,
     dialled: u64,
-    flying: VecDeque<(ConnId, Event<'static>)>,
+    flying: VecDeque<Flying>,
 }
+
+type Flying = (ConnId, Event<'static>);
 
 impl Net for Wires {
     fn dial(&mut self, address: SocketAddr) -> ConnId {
@@ -126,6 +128,8 @@ pub struct Site {
     archive_mode: ArchiveMode,
     /// Whether connections with no operator behind them stay open.
     pestering: bool,
+    /// The relay that stands still, when its socket is full, and what waits there.
+    paused: Option<(usize, Time, Vec<Flying>)>,
     members: Arc<[Member]>,
     authority: Arc<dyn Authority>,
     redundancy: Redundancy,
@@ -204,6 +208,7 @@ impl Site {
             uploaded_frames: 0,
             archive_mode: ArchiveMode::Off,
             pestering: false,
+            paused: None,
             key: Key { call: "hall".parse().unwrap(), take: take().id },
             members: (0..relays).map(member).collect(),
             authority,
@@ -300,6 +305,16 @@ impl Site {
     pub fn grant(&mut self, rate: Rate) {
         let recorders = self.relays.iter_mut().flat_map(|relay| &mut relay.recorder);
         recorders.for_each(|recorder| recorder.set_egress(rate));
+    }
+
+    /// A relay's process stands still for a while. What reaches it in the first half second waits in
+    /// its socket, and the rest is lost.
+    pub fn pause(&mut self, relay: usize, meanwhile: impl FnOnce(&mut Self)) {
+        let recorder = self.relays[relay].recorder.take();
+        self.paused = Some((relay, self.now + TimeDelta::ms(500), Vec::new()));
+        meanwhile(self);
+        self.wires.flying.extend(self.paused.take().unwrap().2);
+        self.relays[relay].recorder = recorder;
     }
 
     pub fn kill(&mut self, relay: usize) {
@@ -415,8 +430,10 @@ impl Site {
         for node in 0..self.relays.len() {
             let probes = self.relays[node].recorder.iter_mut().flat_map(Recorder::probes);
             for (relay, _) in Vec::from_iter(probes) {
-                let is_stopped =
-                    self.hosts_answer && self.relays[relay.0 as usize].recorder.is_none();
+                let is_paused = self.paused.as_ref().is_some_and(|it| it.0 == relay.0 as usize);
+                let is_stopped = self.hosts_answer
+                    && self.relays[relay.0 as usize].recorder.is_none()
+                    && !is_paused;
                 let is_reached = self.reaches(node, relay.0 as usize);
                 if is_reached && is_stopped || !is_reached && self.firewall_rejects {
                     self.relays[node].recorder.as_mut().unwrap().on_port_closed(self.now, relay);
@@ -431,6 +448,10 @@ impl Site {
         for (conn, event) in std::mem::take(&mut self.wires.flying) {
             let Some(event) = self.carry(conn, event) else { continue };
             let Some(&node) = self.wires.ends.get(&conn) else { continue };
+            if let Some((_, full_at, socket)) = self.paused.as_mut().filter(|it| it.0 == node) {
+                socket.extend((now < *full_at).then_some((conn, event)));
+                continue;
+            }
             let is_from_relay = self.wires.ends.get(&ConnId(conn.0 ^ 1)) < Some(&CAMERA);
             if is_from_relay && self.relays.get(node).is_some_and(|relay| relay.deaf) {
                 continue;

@@ -1,0 +1,150 @@
+//! Reads without relays that have stopped, by relays that may not have heard their last words.
+
+use panorelay_proto::machine::Event;
+use panorelay_proto::recording::Manifest;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::wire::Message;
+use panorelay_recorder::DiskRequest;
+
+use crate::partitions::listing;
+use crate::repair::recorded;
+use crate::site::{Site, take};
+
+/// A cluster that has recorded one call, and whose hosts say when a relay is not running.
+fn after_one_call(relays: usize) -> Site {
+    let (mut site, _) = recorded(relays);
+    site.hosts_answer = true;
+    site.outputs.clear();
+    site
+}
+
+/// Relays 0 and 1 record another call for so long, and then die with its camera.
+fn record_and_die(site: &mut Site, seconds: f64) {
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
+    site.run(seconds);
+    site.kill_camera();
+    (0..2).for_each(|relay| site.kill(relay));
+}
+
+fn say_nothing(_: Message) -> Event<'static> {
+    Event::Opened
+}
+
+fn misses_a_saved_take_in_silence(site: &mut Site) -> bool {
+    let listing = listing(site);
+    !site.saved().is_empty() && listing.kept().count() == 0 && !listing.may_hide_takes()
+}
+
+#[test]
+fn two_relays_that_die_after_a_short_cut_have_saved_no_take_unknown_to_the_rest() {
+    for relays in [3, 5] {
+        for tenths in (2..80).step_by(3) {
+            let mut site = after_one_call(relays);
+            site.apart = (2..relays).collect();
+            record_and_die(&mut site, f64::from(tenths) / 10.0);
+            site.apart.clear();
+            assert!(!misses_a_saved_take_in_silence(&mut site), "{relays} relays, {tenths}");
+            assert!(tenths < 60 || !site.saved().is_empty(), "saving does not go on");
+        }
+    }
+}
+
+#[test]
+fn a_new_take_is_saved_at_once_if_a_third_relay_answers_or_has_long_been_down() {
+    for (relays, is_last_down) in [(2, false), (3, false), (3, true), (5, false), (5, true)] {
+        let mut site = after_one_call(relays);
+        if is_last_down {
+            site.kill(relays - 1);
+            site.run(if relays == 3 { 8.0 } else { 0.0 });
+        }
+        site.begin_call("yard".parse().unwrap(), &[0, 1]);
+        site.run(0.5);
+        assert!(site.saved().contains(0), "{relays} relays");
+    }
+}
+
+#[test]
+fn a_relay_that_stood_still_does_not_take_old_heartbeats_for_last_words() {
+    for seconds in [1.0, 3.0, 7.0, 30.0] {
+        let mut site = after_one_call(3);
+        site.pause(2, |site| {
+            site.run(1.0);
+            record_and_die(site, seconds);
+        });
+        assert!(!misses_a_saved_take_in_silence(&mut site), "after {seconds} s");
+    }
+}
+
+#[test]
+fn a_relay_that_stood_still_answers_again_for_those_that_have_spoken_since() {
+    let mut site = after_one_call(3);
+    site.pause(2, |site| site.run(10.0));
+    site.run(5.0);
+    (0..2).for_each(|relay| site.kill(relay));
+    assert!(!listing(&mut site).may_hide_takes());
+}
+
+#[test]
+fn a_relay_that_was_no_witness_of_a_take_does_not_answer_for_all_the_others() {
+    for survivor in 2..5 {
+        let mut site = after_one_call(5);
+        for call in ["attic", "barn", "cellar", "dock", "yard"] {
+            site.begin_call(call.parse().unwrap(), &[if call < "c" { 2 } else { 4 }, 3]);
+            site.run(1.0);
+            site.finish();
+        }
+        site.begin_call("zoo".parse().unwrap(), &[0, 1]);
+        site.run(3.0);
+        site.finish();
+        (0..5).filter(|&relay| relay != survivor).for_each(|relay| site.kill(relay));
+        assert!(!misses_a_saved_take_in_silence(&mut site), "relay {survivor} is left");
+    }
+}
+
+#[test]
+fn a_take_that_a_relay_learns_of_during_a_listing_is_listed() {
+    let mut site = after_one_call(2);
+    site.run(2.0);
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
+    site.run(2.0);
+    site.finish();
+    site.kill_camera();
+    // Relay 1 has no answer for the operator, and has yet to notice that relay 0 is back.
+    site.relays[1].tamper = Some(say_nothing);
+    site.wipe(0);
+    site.start(0);
+    assert!(!misses_a_saved_take_in_silence(&mut site));
+}
+
+#[test]
+fn a_relay_that_catches_up_in_the_middle_of_a_long_listing_does_not_claim_to_have_listed_all() {
+    let mut site = after_one_call(2);
+    site.begin_call("barn".parse().unwrap(), &[0, 1]);
+    site.run(2.0);
+    site.finish();
+    site.kill_camera();
+    site.wipe(0);
+    // These are listed after the take, and for longer than relay 1 needs to tell of it.
+    for id in (100..50_000).map(TakeId) {
+        let manifest = Manifest::new(site.key.call.clone(), Take { id, ..take() });
+        site.relays[0].disk.serve(DiskRequest::WriteManifest(manifest.into()));
+    }
+    site.relays[0].disk.serve(DiskRequest::Sync);
+    site.relays[1].tamper = Some(say_nothing);
+    site.start(0);
+    let listing = listing(&mut site);
+    assert!(listing.takes.contains_key(&site.key) || listing.may_hide_takes());
+}
+
+#[test]
+fn two_relays_that_restart_unseen_and_die_again_have_saved_no_take_unknown_to_the_third() {
+    let mut site = after_one_call(3);
+    (0..2).for_each(|relay| site.kill(relay));
+    site.run(10.0);
+    site.apart = vec![2];
+    (0..2).for_each(|relay| site.start(relay));
+    record_and_die(&mut site, 2.0);
+    site.apart.clear();
+    assert!(!misses_a_saved_take_in_silence(&mut site));
+}
