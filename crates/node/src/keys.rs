@@ -282,7 +282,7 @@ impl Authority for Keys {
     }
 
     fn viewer(&self, token: &str) -> Option<String> {
-        self.claims(token, Right::Watch).ok()?.viewer
+        self.decode(token, Right::Watch, false).ok()?.viewer
     }
 
     fn role(&self, token: &str) -> Role {
@@ -335,6 +335,13 @@ mod tests {
         assert!(!gives(Some(&yard), Right::Watch) && !gives(None, Right::Monitor));
         assert_eq!(keys.check(&keys.peer_token(), &yard, Right::Peer), Ok(()));
         assert!(keys.check(&keys.peer_token(), &yard, Right::Watch).is_err());
+    }
+
+    #[test]
+    fn a_token_that_has_expired_still_names_its_viewer() {
+        let claims = serde_json::json!({"call": "*", "right": "watch", "exp": 9, "viewer": "eve"});
+        let token = signed(Algorithm::HS256, claims);
+        assert_eq!(Keys::parse(KEY).unwrap().viewer(&token), Some("eve".into()));
     }
 
     #[test]

@@ -70,7 +70,7 @@ pub trait Authority: Send + Sync {
     fn withdrawal(&self, _token: &str, _right: Right) -> Option<Withdrawal> {
         None
     }
-    /// The viewer that a valid token is bound to, if it names one.
+    /// The viewer that a token is bound to, if it names one, even if it has expired since.
     fn viewer(&self, _token: &str) -> Option<String> {
         None
     }
@@ -137,7 +137,7 @@ pub struct Pass {
     pub viewer: ViewerId,
     /// Until when, in seconds since 1970, it excuses the expiry of the token.
     pub expiry_s: u64,
-    /// The rest. A ticket from a relay of an earlier release has none.
+    /// The rest. A ticket that a relay of an earlier release can read has none.
     pub terms: Option<Terms>,
 }
 
@@ -204,12 +204,17 @@ impl Ticket {
 
     /// A ticket for the bearer of `token`.
     pub fn issue(keys: &dyn Authority, call: &CallName, token: &str, pass: &Pass) -> Self {
+        let secret = keys.secrets().first().copied().expect("an authority has a secret");
+        Self::under(&secret, call, token, pass)
+    }
+
+    /// Like [`Self::issue`], but good only for as long as this `secret` is.
+    pub fn under(secret: &Secret, call: &CallName, token: &str, pass: &Pass) -> Self {
         let mut claim = format!("{:x}.{:x}", pass.viewer.0, pass.expiry_s);
         if let Some(terms) = &pass.terms {
             claim = format!("{claim}.{}", serde_json::to_string(terms).expect("it is plain data"));
         }
-        let secret = keys.secrets().first().copied().expect("an authority has a secret");
-        Self(format!("{claim}.{}", seal(&secret, &claim, call, token)))
+        Self(format!("{claim}.{}", seal(secret, &claim, call, token)))
     }
 
     /// What the ticket says, if it is genuine, unexpired, and for this call and token.

@@ -32,6 +32,9 @@ pub struct Load {
     pub work: Vec<u32>,
     /// Each shard's viewers of this call, without standbys.
     pub viewers: Vec<u32>,
+    /// Whether the call links the sender with a relay of a release that reads no ticket's terms.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_old_peer: bool,
 }
 
 impl Load {
@@ -75,6 +78,7 @@ mod tests {
             strained: false,
             work: vec![u32::MAX],
             viewers: vec![u32::MAX],
+            has_old_peer: false,
         };
         assert!(!load.is_valid() && load.clamped().is_valid());
     }

@@ -22,6 +22,9 @@ use super::pacer::Pacer;
 use super::shard_message::{ShardEnvelope, ShardMessage};
 use crate::params::session::params;
 
+/// A relay of an earlier release counts as being in the cluster for this long after it was heard of.
+const OLD_RELAY_MEMORY: TimeDelta = TimeDelta::ms(5000);
+
 /// The part of a shard that belongs to no one call.
 pub(super) struct ShardState {
     pub config: Config,
@@ -29,6 +32,8 @@ pub(super) struct ShardState {
     pub summary: Arc<Summary>,
     /// The secrets of tickets, as of this tick.
     pub secrets: Vec<Secret>,
+    /// When a relay that reads no ticket's terms was last heard of.
+    pub old_relay_at: Option<Time>,
     pub pacer: Pacer,
     /// The bitrate of its viewers' bases at the last tick, and of those that have started since.
     pub bases: Rate,
@@ -67,6 +72,7 @@ impl ShardState {
             members: Arc::new([config.member.clone()]),
             summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),
             secrets: config.authority.secrets(),
+            old_relay_at: None,
             pacer: Pacer::new(now, config.member.capacity, shards),
             moves: RateLimit::new(now, params().move_burst),
             bases: Rate::ZERO,
@@ -90,6 +96,20 @@ impl ShardState {
 
     pub fn is_draining(&self) -> bool {
         self.config.member.draining
+    }
+
+    /// Whether clients may have to change to a relay that reads no ticket's terms.
+    pub fn has_old_relay(&self, now: Time) -> bool {
+        self.old_relay_at.is_some_and(|at| now - at < OLD_RELAY_MEMORY)
+    }
+
+    /// Tells every shard that there is such a relay, unless they have just been told.
+    pub fn note_old_relay(&mut self, now: Time) {
+        if !self.has_old_relay(now + OLD_RELAY_MEMORY * 0.8) {
+            self.old_relay_at = Some(now);
+            (0..self.config.member.ports.len())
+                .for_each(|it| self.post(it, ShardMessage::OldRelay));
+        }
     }
 
     pub fn routers(&self, call: &CallName) -> bool {

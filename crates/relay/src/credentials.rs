@@ -53,7 +53,10 @@ pub(super) struct Credentials {
     /// As of the last look at the token.
     withdrawal: Option<Withdrawal>,
     /// The secret that sealed tickets when the bearer was last known to have a right to be here.
+    /// It seals the bearer's, so that one which is not yet out gets none under a later key.
     secret: Secret,
+    /// Whether the last renewal was for relays of an earlier release to read.
+    is_for_old_relays: bool,
     since: Time,
     renewed_at: Time,
     renew_at: Time,
@@ -74,7 +77,9 @@ impl Credentials {
             terms: pass.terms.unwrap_or_else(of_token),
             expiry_s: pass.expiry_s,
             withdrawal: authority.withdrawal(&token, right),
-            secret: authority.secrets()[0],
+            // The keys may have changed since the token or the ticket was checked.
+            secret: cx.shard.secrets[0],
+            is_for_old_relays: false,
             token,
             since: cx.now,
             renewed_at: cx.now,
@@ -106,7 +111,7 @@ impl Credentials {
 
     /// Looks at a newcomer's token again, since it may have waited for long.
     pub fn check_newcomer(&mut self, is_locked: bool, cx: &mut Context<'_>) -> Result<(), Refusal> {
-        self.withdrawal = cx.shard.config.authority.withdrawal(&self.token, Right::Watch);
+        self.review(Right::Watch, cx)?;
         self.check_bars(is_locked, cx)
     }
 
@@ -169,7 +174,8 @@ impl Credentials {
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
         let due_at = if clock.is_some() { self.renew_at } else { self.renewed_at + SLOW_RENEWAL };
-        if cx.now < due_at && cx.shard.secrets[0] == self.secret {
+        let is_outdated = clock.is_some() && self.has_wrong_form(cx);
+        if cx.now < due_at && cx.shard.secrets[0] == self.secret && !is_outdated {
             return Ok(());
         }
         self.review(Right::Watch, cx)?;
@@ -220,10 +226,11 @@ impl Credentials {
             self.renewed_at = cx.now;
             self.review(Right::Publish, cx)?;
         }
+        let is_due = cx.now >= self.renew_at || self.has_wrong_form(cx);
         match self.withdrawal {
             // No guide can remove a camera, so revoking its token does.
             Some(why) if why == Withdrawal::Revoked || take.is_none() => return Err(denial(why)),
-            _ if take.is_some() && (is_new_key || cx.now >= self.renew_at) => {
+            _ if take.is_some() && (is_new_key || is_due) => {
                 (self.terms.take, self.renew_at) = (take, cx.now + SLOW_RENEWAL);
                 self.send(call, conn, decisions, cx);
             }
@@ -247,7 +254,13 @@ impl Credentials {
         }
     }
 
+    /// Whether an upgrade has begun or ended since the last renewal.
+    fn has_wrong_form(&self, cx: &Context<'_>) -> bool {
+        self.is_for_old_relays != cx.shard.has_old_relay(cx.now)
+    }
+
     fn send(&mut self, call: &CallName, conn: ConnId, decisions: &Decisions, cx: &mut Context<'_>) {
+        self.is_for_old_relays = cx.shard.has_old_relay(cx.now);
         self.extend(cx);
         let ticket = self.ticket(call, decisions, cx);
         cx.net.send(conn, Message::Ticket { ticket });
@@ -264,7 +277,9 @@ impl Credentials {
             let rulings = decisions.summary().rulings.into_iter();
             terms.rulings = rulings.map(|it| (it.participant, it.version, it.ruling)).collect();
         }
-        let pass = Pass { viewer: self.viewer, expiry_s: self.expiry_s, terms: Some(terms) };
-        Ticket::issue(&*cx.shard.config.authority, call, &self.token, &pass)
+        // Without terms a ticket admits, which one to wait with must not.
+        let terms = (terms.waiting || !cx.shard.has_old_relay(cx.now)).then_some(terms);
+        let pass = Pass { viewer: self.viewer, expiry_s: self.expiry_s, terms };
+        Ticket::under(&self.secret, call, &self.token, &pass)
     }
 }

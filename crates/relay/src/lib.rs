@@ -311,6 +311,7 @@ impl Shard {
                 }
             }
             ShardMessage::Summary(summary) => cx.shard.summary = summary,
+            ShardMessage::OldRelay => cx.shard.old_relay_at = Some(now),
             ShardMessage::Interest(call, shard, interest) => {
                 let interest = interest.map(|interest| *interest);
                 self.calls.with(now, &call, |router| router.on_interest(shard, interest, cx));

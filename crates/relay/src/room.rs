@@ -174,6 +174,19 @@ impl Room {
         self.decided.obey(conn, call, request, cx)
     }
 
+    /// Takes the requests that have been held, once it is known who is still a guide.
+    pub fn obey_held(&mut self, call: &CallName, cx: &mut Context<'_>) {
+        if !self.decided.is_current(cx.now) {
+            return;
+        }
+        for (conn, request) in std::mem::take(&mut self.decided.held) {
+            if let Err(refusal) = self.on_request(conn, call, request, cx) {
+                self.forget(conn);
+                cx.refuse(conn, refusal);
+            }
+        }
+    }
+
     /// Passes a viewer's signal to the router, if its role and its rate limit allow.
     pub fn on_signal(
         &mut self,

@@ -4,6 +4,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::{ParticipantId, Ruling};
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Reason, Refusal};
 
 use super::clock::CallClock;
@@ -13,6 +14,9 @@ use super::shard_message::ShardMessage;
 
 /// The most requests that wait for the shard to be briefed.
 const MAX_HELD: usize = 256;
+
+/// How long a relay that was partitioned is given to hear what was decided meanwhile.
+const CATCH_UP: TimeDelta = TimeDelta::ms(2000);
 
 /// What a guide asks for.
 #[derive(Clone, Copy)]
@@ -27,11 +31,18 @@ pub(super) struct Decided {
     /// The call's clock, which comes with the last of the decisions. Until then nobody is fed, heard
     /// or obeyed.
     pub clock: Option<CallClock>,
-    /// Requests that came before the clock.
+    /// Requests that came while the shard might have lacked a decision.
     pub held: Vec<(ConnId, Request)>,
+    /// When this relay was last seen to be partitioned.
+    pub partitioned_at: Option<Time>,
 }
 
 impl Decided {
+    /// Whether the shard would have heard of a guide's removal.
+    pub fn is_current(&self, now: Time) -> bool {
+        self.clock.is_some() && self.partitioned_at.is_none_or(|at| now - at >= CATCH_UP)
+    }
+
     /// Takes in decisions that have been made or found here, and tells the router.
     pub fn adopt(&mut self, call: &CallName, decisions: &Decisions, cx: &mut Context<'_>) {
         let news = self.decisions.adopt(decisions);
@@ -48,7 +59,8 @@ impl Decided {
         request: Request,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
-        let Some(clock) = self.clock else {
+        let may_obey = self.is_current(cx.now) && self.held.is_empty();
+        let Some(clock) = self.clock.filter(|_| may_obey) else {
             if self.held.len() >= MAX_HELD {
                 return Err(for_now(
                     Refusal::new(Reason::Full, "the relay cannot find the call"),

@@ -26,6 +26,8 @@ pub(super) enum ShardMessage {
     Usage(usize, Usage),
     /// From the first shard: each shard's share of the egress.
     Summary(Arc<Summary>),
+    /// To every shard: a relay that reads no ticket's terms has been heard of.
+    OldRelay,
     /// To a call's router: what a shard's subscribers watch; none once the last has gone.
     Interest(CallName, usize, Option<Box<Interest>>),
     /// To a call's router: a viewer needs an edge or a standby.

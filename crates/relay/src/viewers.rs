@@ -206,14 +206,7 @@ impl Viewers {
                 self.sessions.entry(conn).and_modify(|session| session.since = Time::NEVER);
             }
         }
-        if first_clock.is_some() {
-            for (conn, request) in std::mem::take(&mut room.decided.held) {
-                if let Err(refusal) = room.on_request(conn, call, request, cx) {
-                    room.forget(conn);
-                    cx.refuse(conn, refusal);
-                }
-            }
-        }
+        room.obey_held(call, cx);
     }
 
     /// Asks one of a call's viewers to move. Viewers' numbers are random, so this draws evenly.
@@ -333,6 +326,10 @@ impl Viewers {
                 tell(call, subscribers, cx);
             }
             subscribers.tick(cx);
+            if subscribers.is_partitioned(cx) {
+                subscribers.room.decided.partitioned_at = Some(cx.now);
+            }
+            subscribers.room.obey_held(call, cx);
             let now = cx.now;
             let conns = subscribers.conns.iter().map(|&(_, conn)| conn);
             let attendance = |conn| Some(self.sessions.get(&conn)?.attendance(now));

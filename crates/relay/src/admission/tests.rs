@@ -28,6 +28,7 @@ impl Home {
             reserved_for: None,
             demand: Rate::ZERO,
             strained: false,
+            has_old_peer: false,
             work: vec![0; 3],
             viewers: vec![0; 3],
         };

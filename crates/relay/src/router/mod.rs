@@ -308,6 +308,9 @@ impl CallRouter {
             Message::Load(load) if load.is_valid() && load.member.id == link.relay => {
                 link.heard = Some(cx.now);
                 link.region = Some(load.member.region.clone());
+                if !link.briefs || load.has_old_peer {
+                    cx.shard.note_old_relay(cx.now);
+                }
                 self.links.meet(&load.member);
                 if self.links.is_sought(load.member.id)
                     || self.admissions.load_table.has_use_for(&load)

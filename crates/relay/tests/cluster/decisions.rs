@@ -15,12 +15,12 @@ use crate::world::{Node, Watched, World, take};
 
 const EVE: &str = "good speaker for eve";
 
-fn rule(world: &mut World, guide: usize, participant: ParticipantId, ruling: Ruling) {
+pub fn rule(world: &mut World, guide: usize, participant: ParticipantId, ruling: Ruling) {
     act(world, guide, |viewer, _, net| viewer.rule(participant, ruling, net));
 }
 
 /// A call whose guide has locked it and removed [`EVE`]. Returns the guide too.
-fn guarded(relays: u32) -> (World, usize) {
+pub fn guarded(relays: u32) -> (World, usize) {
     let mut world = running(relays, 1000.0, 0);
     let [guide, eve] =
         [("guide", "gus"), ("speaker", "eve")].map(|it| join(&mut world, it.0, it.1));
@@ -32,7 +32,7 @@ fn guarded(relays: u32) -> (World, usize) {
 }
 
 #[track_caller]
-fn assert_guarded(world: &mut World) {
+pub fn assert_guarded(world: &mut World) {
     for relay in 0..world.members.len() as u32 {
         let knocks = [LINK, EVE].map(|token| knock(world, relay, token));
         world.run(1500);
@@ -40,7 +40,7 @@ fn assert_guarded(world: &mut World) {
     }
 }
 
-fn restart(world: &mut World, relays: &[u32]) {
+pub fn restart(world: &mut World, relays: &[u32]) {
     relays.iter().for_each(|&relay| world.kill(RelayId(relay)));
     world.run(3000);
     let list = world.members.clone().into();
@@ -48,12 +48,12 @@ fn restart(world: &mut World, relays: &[u32]) {
     world.run(9000);
 }
 
-fn stop_camera(world: &mut World) {
+pub fn stop_camera(world: &mut World) {
     let cameras = world.nodes.iter_mut().filter(|node| matches!(node, Node::Camera(..)));
     cameras.for_each(|camera| *camera = Node::Dead);
 }
 
-fn leave(world: &mut World, node: usize) {
+pub fn leave(world: &mut World, node: usize) {
     act(world, node, |viewer, _, net| viewer.leave(net));
     world.run(3000);
 }

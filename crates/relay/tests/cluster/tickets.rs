@@ -20,7 +20,7 @@ use crate::world::{FIRST_KEY, Node, SHARDS, TOKEN, World, take};
 
 /// A shared link.
 pub const LINK: &str = "good speaker";
-const NEXT_KEY: u8 = 8;
+pub const NEXT_KEY: u8 = 8;
 
 /// One connection that the test speaks for.
 #[derive(Clone, Copy)]
@@ -89,7 +89,7 @@ impl Puppet {
     }
 }
 
-fn hello(token: &str) -> Hello {
+pub fn hello(token: &str) -> Hello {
     Hello::new(&"hall".parse().unwrap(), token)
 }
 
@@ -121,7 +121,7 @@ pub fn lock(world: &mut World, guide: usize) {
     assert!(room(world, guide).locked);
 }
 
-fn revoke(world: &World, token: &str) {
+pub fn revoke(world: &World, token: &str) {
     world.keys.revoked.lock().unwrap().push(token.into());
 }
 
@@ -138,7 +138,7 @@ fn replace_key(world: &mut World) {
 }
 
 /// A camera that declares a take to relay 0.
-fn publish(world: &mut World, token: &str, ticket: Option<Ticket>, id: u64) -> Puppet {
+pub fn publish(world: &mut World, token: &str, ticket: Option<Ticket>, id: u64) -> Puppet {
     let first = Message::Publish { hello: hello(token), insist: true, ticket };
     let camera = Puppet::dial(world, door(world, 0), first);
     let homes = Homes {

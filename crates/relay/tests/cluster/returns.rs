@@ -1,0 +1,185 @@
+//! Ways back into a call while relays fail or keys change, and what closing them costs those who
+//! belong there.
+
+use std::sync::atomic::Ordering;
+
+use panorelay_client::viewer::Config;
+use panorelay_proto::access::ViewerId;
+use panorelay_proto::machine::Net;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::room::{Presence, Ruling};
+use panorelay_proto::wire::{Constraints, Message, Reason};
+
+use crate::calls::{ingest, running};
+use crate::decisions::{guarded, leave, restart, rule, stop_camera};
+use crate::room::{join, room, watched};
+use crate::tickets::{LINK, NEXT_KEY, Puppet, admitted, door, knock, lock, revoke, shards};
+use crate::world::{World, take};
+
+/// A guide that the test speaks for, at one relay.
+fn guide_at(world: &mut World, relay: u32, token: &str) -> Puppet {
+    let (address, ticket) = (door(world, relay), admitted(world, token));
+    let guide = Puppet::join(world, address, token, ticket);
+    world
+        .wires
+        .send(guide.conn, Message::Presence(Presence { guide: true, ..Presence::default() }));
+    guide
+}
+
+/// Cuts the relays for which `is_beyond` holds off from the rest, with a guide at the first of them.
+/// That guide is removed, and then locks the call. Returns whether it is locked once the cut has healed.
+fn is_obeyed_beyond_a_cut(
+    is_beyond: impl Fn(RelayId, RelayId) -> bool + 'static,
+    is_removed: bool,
+) -> bool {
+    let mut world = running(4, 1000.0, 0);
+    let home = ingest(&world);
+    let far = (0..4).find(|&it| is_beyond(home, RelayId(it))).unwrap();
+    let eve = guide_at(&mut world, far, "good guide for eve");
+    let gus = guide_at(&mut world, home.0, "good guide for gus");
+    eve.watch(&mut world, 2000);
+    world.is_cut = Box::new(move |from, to| is_beyond(home, from) != is_beyond(home, to));
+    eve.watch(&mut world, 3000);
+    if is_removed {
+        let participant = ViewerId::named("eve").into();
+        world.wires.send(gus.conn, Message::Rule { participant, ruling: Ruling::Removed });
+    }
+    eve.watch(&mut world, 1000);
+    world.wires.send(eve.conn, Message::Lock { locked: true });
+    eve.watch(&mut world, 1000);
+    world.is_cut = Box::new(|_, _| false);
+    eve.watch(&mut world, 10_000);
+    assert_eq!(eve.refusal(&world), is_removed.then_some(Reason::Removed));
+    knock(&mut world, home.0, LINK).refusal(&world) == Some(Reason::Locked)
+}
+
+#[test]
+fn a_relay_that_is_cut_off_obeys_a_guide_only_once_it_knows_that_it_was_not_removed() {
+    for step in 1..4 {
+        let is_beyond = move |home: RelayId, it: RelayId| it.0 == (home.0 + step) % 4;
+        let obeyed = [true, false].map(|is_removed| is_obeyed_beyond_a_cut(is_beyond, is_removed));
+        assert_eq!(obeyed, [false, true], "{step} after the ingest");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the removed guide was obeyed")]
+fn known_issue_relays_that_are_cut_off_together_obey_a_guide_who_was_removed_meanwhile() {
+    assert!(!is_obeyed_beyond_a_cut(|home, it| it != home, true), "the removed guide was obeyed");
+}
+
+#[test]
+fn asking_to_move_as_a_leaked_key_is_removed_gets_no_ticket_under_the_next() {
+    for wait_ms in (0..100).step_by(10) {
+        let mut world = running(1, 1000.0, 0);
+        let thief = guide_at(&mut world, 0, "good guide");
+        world.run(1000 + wait_ms);
+        *world.keys.file.lock().unwrap() = vec![NEXT_KEY];
+        world.wires.send(thief.conn, Message::Move(Constraints::default()));
+        world.run(500);
+        let (address, ticket) = (door(&world, 0), thief.ticket(&world));
+        let again = Puppet::join(&mut world, address, "good guide", ticket);
+        world.run(500);
+        assert_eq!(again.refusal(&world), Some(Reason::Denied), "after {wait_ms} ms");
+    }
+}
+
+#[test]
+fn whoever_has_just_come_in_changes_relay_though_the_call_is_then_locked_and_its_link_replaced() {
+    for (dead, wait_ms) in (0..3).flat_map(|dead| [0, 7000, 25_000].map(|ms| (dead, ms))) {
+        let mut world = running(3, 1000.0, 0);
+        let guide = join(&mut world, "guide", "gus");
+        world.run(1500);
+        let inside = [0, 1, 2].map(|entry| {
+            world.add_viewer_with(entry, |config| Config { token: LINK.into(), ..config })
+        });
+        world.run(100);
+        lock(&mut world, guide);
+        revoke(&world, LINK);
+        world.keys.expired.store(true, Ordering::Relaxed);
+        world.run(wait_ms);
+        // Each relay in turn is lost, and comes back knowing nothing.
+        (0..3).for_each(|next| restart(&mut world, &[(dead + next) % 3]));
+        for viewer in inside.map(|node| watched(&world, node)) {
+            let gap = viewer.longest_gap.max(world.now() - viewer.last_picture.unwrap().0);
+            assert!(gap.as_ms() <= 500.0, "{gap:?} from relay {dead}, after {:?}", viewer.notes);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the viewer is locked out")]
+fn known_issue_half_a_minute_without_any_relay_puts_a_viewer_out_of_a_locked_call() {
+    let mut world = running(1, 1000.0, 0);
+    let guide = join(&mut world, "guide", "gus");
+    let viewer = world.add_viewer_with(0, |config| Config { token: LINK.into(), ..config });
+    world.run(3000);
+    lock(&mut world, guide);
+    world.kill(RelayId(0));
+    world.run(35_000);
+    world.keys.calendar_s.store(world.now().0 as u64 / 1_000_000, Ordering::Relaxed);
+    restart(&mut world, &[0]);
+    world.run(20_000);
+    assert!(world.hall().iter().any(|(_, call)| call.camera));
+    let still = world.now() - watched(&world, viewer).last_picture.unwrap().0;
+    assert!(still.as_ms() < 500.0, "the viewer is locked out");
+}
+
+#[test]
+#[should_panic(expected = "the call is open again")]
+fn known_issue_an_empty_call_is_unlocked_when_its_camera_and_all_relays_restart() {
+    let (mut world, guide) = guarded(2);
+    leave(&mut world, guide);
+    stop_camera(&mut world);
+    restart(&mut world, &[0, 1]);
+    world.add_camera(0, take(2));
+    world.run(2000);
+    assert!(!knock(&mut world, 0, LINK).is_assigned(&world), "the call is open again");
+}
+
+#[test]
+#[should_panic(expected = "the spare ticket got in unseen")]
+fn known_issue_a_large_call_does_not_show_who_keeps_a_spare_ticket_good() {
+    let mut world = running(2, 1000.0, 45);
+    let guide = join(&mut world, "guide", "gus");
+    let (address, ticket) = (door(&world, 0), admitted(&mut world, LINK));
+    let mut spare = Puppet::join(&mut world, address, LINK, ticket);
+    lock(&mut world, guide);
+    revoke(&world, LINK);
+    for _ in 0..2 {
+        world.run(20_000);
+        // The guide removes everyone else whom it sees.
+        let (you, listed) = (room(&world, guide).you, room(&world, guide).participants.clone());
+        for other in listed.iter().filter(|it| it.id != you) {
+            rule(&mut world, guide, other.id, Ruling::Removed);
+        }
+        let ticket = spare.ticket(&world);
+        spare = Puppet::join(&mut world, address, LINK, ticket);
+    }
+    spare.watch(&mut world, 1000);
+    assert!(!spare.was_fed(&world), "the spare ticket got in unseen");
+}
+
+#[test]
+#[should_panic(expected = "the viewer found no room")]
+fn known_issue_tickets_collected_with_a_shared_link_can_take_the_room_for_a_failover() {
+    // A relay of 5 Mbit/s carries 50 bases.
+    let mut world = running(2, 5.0, 1);
+    let tickets: Vec<_> = (0..60).map(|_| admitted(&mut world, LINK)).collect();
+    let edge = world.viewers().next().unwrap().edge.unwrap();
+    let mut others = shards(&world);
+    others.retain(|it| it.ip() != door(&world, edge.0).ip());
+    let places = tickets.into_iter().zip(others.into_iter().cycle());
+    let hoard: Vec<_> =
+        places.map(|(it, shard)| Puppet::join(&mut world, shard, LINK, it)).collect();
+    for round in 0..90 {
+        if round == 70 {
+            world.kill(edge);
+        }
+        hoard.iter().take(round).for_each(|puppet| puppet.report(&mut world));
+        world.run(100);
+    }
+    let viewer = world.viewers().next().unwrap();
+    let gap = viewer.longest_gap.max(world.now() - viewer.last_picture.unwrap().0);
+    assert!(gap.as_ms() <= 500.0, "the viewer found no room");
+}
