@@ -16,7 +16,7 @@ use crate::capacity::Grant;
 use crate::connection::{Closer, Connection};
 use crate::key::Admission;
 use crate::params::params;
-use crate::registry::{Registry, Stop};
+use crate::registry::{Refusal, Registry, Stop};
 use crate::status::CallState;
 
 /// How long `advance` waits for a connection before it lets the publisher do its other work.
@@ -25,6 +25,8 @@ const CONNECTION_WAIT: Duration = Duration::from_secs(1);
 const FIRST_PICTURE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long what has arrived on a connection may go on playing, once a newer one is waiting.
 const PLAY_OUT: Duration = Duration::from_secs(10);
+/// How long a call may take to catch up with a camera that is to be handed over.
+const CATCH_UP: Duration = Duration::from_secs(20);
 /// Frame rates are estimated, so two that are this close are taken to be the same.
 const FPS_TOLERANCE: f64 = 0.05;
 
@@ -142,8 +144,8 @@ pub struct Feed {
     call: CallName,
     stream: Stream,
     is_connected: bool,
-    /// Since when a newer connection has been waiting.
-    replaced_at: Option<Instant>,
+    /// Since when the connection has been played faster, to be done with it.
+    hurried_at: Option<Instant>,
     is_live: bool,
     last_picture: Instant,
     format: Option<Format>,
@@ -163,7 +165,7 @@ impl Feed {
             call,
             stream,
             is_connected,
-            replaced_at: None,
+            hurried_at: None,
             is_live,
             last_picture,
             format: None,
@@ -195,14 +197,22 @@ impl Feed {
         self.is_connected = false;
     }
 
-    /// Lets go of a connection that has lost its key, or has kept a newer one waiting too long.
+    /// Lets go of a connection that has lost its key, and hurries one that is to make way.
     fn review_connection(&mut self) {
         if !self.stream.admission.holds(&*self.registry.config.keys) {
-            self.give_up("key", "the stream key has been withdrawn");
-        } else if self.registry.has_connection(&self.call)
-            && self.replaced_at.get_or_insert_with(Instant::now).elapsed() > PLAY_OUT
-            && self.registry.stop_of(&self.call).is_none()
-        {
+            return self.give_up("key", "the stream key has been withdrawn");
+        }
+        let is_leaving = self.registry.stop_of(&self.call) == Some(Stop::HandOver);
+        if !is_leaving && !self.registry.has_connection(&self.call) {
+            return;
+        }
+        let has_caught_up = self.stream.input.hurry();
+        let limit = if is_leaving { CATCH_UP } else { PLAY_OUT };
+        let is_overdue = self.hurried_at.get_or_insert_with(Instant::now).elapsed() > limit;
+        if is_leaving && (has_caught_up || is_overdue) {
+            // Not sooner: once the camera has begun a take elsewhere, relays refuse the rest of this.
+            self.stream.closer.close(&Refusal::Draining.to_string());
+        } else if is_overdue {
             let why = "a newer connection has taken over before all of the last had been played";
             tracing::warn!(call = %self.call, "{why}");
             self.registry.note_loss(&self.call, why);
@@ -240,7 +250,7 @@ impl Source for Feed {
         if !self.is_connected {
             match self.registry.next_connection(&self.call, CONNECTION_WAIT) {
                 Some(connection) => {
-                    self.replaced_at = None;
+                    self.hurried_at = None;
                     let fps = Some(self.stream.grant.fps);
                     if !self.switch(Stream::open(&self.registry, &self.call, connection, fps)) {
                         return Ok(Advance::Ended);

@@ -298,11 +298,16 @@ impl Registry {
     }
 
     pub fn hand_over(&self) {
-        let mut state = self.state.lock();
+        let state = &mut *self.state.lock();
         (state.status.draining, state.is_handing_over) = (true, true);
-        for running in state.running.values_mut() {
+        for (call, running) in &mut state.running {
             running.stop.get_or_insert(Stop::HandOver);
-            running.closer.close(&Refusal::Draining.to_string());
+            // A live call cuts its camera off itself, once it has caught up with it.
+            let is_live =
+                state.status.calls.get(call).is_some_and(|it| it.state == CallState::Live);
+            if !is_live || running.pending.is_some() {
+                running.closer.close(&Refusal::Draining.to_string());
+            }
         }
         self.changed.notify_all();
     }

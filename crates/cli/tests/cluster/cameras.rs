@@ -1,11 +1,12 @@
 //! What becomes of a camera's call when its keys change, relays die, children hang or the ingest drains.
 
 use std::os::unix::fs::PermissionsExt;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{env, fs, thread};
 
 use panorelay_node::keys::Keys;
+use panorelay_node::local::Process;
 use panorelay_proto::access::Right;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -97,6 +98,27 @@ fn a_drain_records_all_that_had_arrived() {
     let shades = recorded_shades(&cluster, "hall");
     let rises_to_the_end = shades.iter().rev().zip((0..=199).rev()).all(|(a, b)| a.abs_diff(b) < 5);
     assert!(shades.len() >= 30 && rises_to_the_end, "{shades:?}");
+}
+
+#[test]
+fn a_drain_saves_all_of_a_camera_that_is_ahead_and_moves_to_another_ingest() {
+    let cluster = Cluster::start(2);
+    let [mut drained, next] = [(); 2].map(|()| cluster.ingest("--cores 2 --drain-s 0.1"));
+    let key = cluster.key("hall");
+    // Eight seconds come at once, and the rest at their own pace. Any machine can hurry so few frames.
+    let ahead = "color=gray:s=384x192:r=2,setpts=max(N-16\\,0)/2/TB,realtime,setpts=N/2/TB";
+    let encoding = "-c:v libx264 -preset ultrafast -tune zerolatency -g 10";
+    let url = drained.url("rtmp", &key);
+    let arguments = format!("-v error -nostdin -f lavfi -i {ahead} {encoding} -f flv {url}");
+    let mut command = Command::new("ffmpeg");
+    let pushing =
+        Process(command.args(arguments.split(' ')).stderr(Stdio::piped()).spawn().unwrap());
+    eventually("it is live", || call(&drained, "hall")["state"] == "live");
+    drained.process.signal(Signal::TERM);
+    complaint(pushing);
+    let _camera = camera(&shaded("200"), &next.url("rtmp", &key));
+    assert_eq!(exit_code(&mut drained), Some(0));
+    next.saves_more("hall");
 }
 
 #[test]

@@ -39,6 +39,11 @@ impl JitterBuffer {
         *self = Self::new(self.interval);
     }
 
+    /// Takes frames to be `interval` apart from now on.
+    pub fn set_interval(&mut self, interval: Duration) {
+        self.interval = interval;
+    }
+
     /// When the next frame is due, given when it `arrived`.
     pub fn schedule(&mut self, now: Instant, arrived: Instant) -> Instant {
         let planned = self.next.unwrap_or(arrived);

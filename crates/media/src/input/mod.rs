@@ -46,6 +46,8 @@ const STALL: Duration = Duration::from_secs(2);
 const GAP: Duration = Duration::from_millis(250);
 /// A decoder that is given a pushed stream, and makes no frame of it for this long, has hung.
 const HUNG: Duration = Duration::from_secs(10);
+/// How much faster an input plays when it is hurried.
+const HURRY: f64 = 3.0;
 /// Decoded frames that may wait for the encoder. Beyond them ffmpeg waits: nothing is dropped.
 const QUEUED_FRAMES: usize = 4;
 /// How far from 2:1 a picture may be, as some cameras round their sizes to whole macroblocks.
@@ -92,6 +94,7 @@ pub struct Input {
     /// Whether the frame is the first, which `advance` has yet to give.
     is_first: bool,
     backlog: Backlog,
+    has_caught_up: bool,
     lenses: Lenses,
     cut: Cut,
 }
@@ -213,6 +216,7 @@ impl Input {
             due: None,
             is_first: live_since.is_none() || from_s.is_some(),
             backlog: Backlog::default(),
+            has_caught_up: false,
             lenses: Lenses::Ignore,
             cut: Cut::Remaps(Vec::new()),
         })
@@ -231,6 +235,15 @@ impl Input {
     /// Once a pushed input has ended: the rest of its stream, if that needs a decoder of its own.
     pub fn sequel(&mut self) -> Option<Sequel> {
         self.pump.as_ref()?.take_sequel()
+    }
+
+    /// Has a live input play faster from now on. Returns whether nothing that had arrived was left
+    /// waiting when the last frame was asked for.
+    pub fn hurry(&mut self) -> bool {
+        if let Some(buffer) = &mut self.jitter_buffer {
+            buffer.set_interval(Duration::from_secs_f64(1.0 / (HURRY * self.fps)));
+        }
+        self.has_caught_up
     }
 
     /// Looks out for dual fisheye, which is stitched if the lenses' field of view is given, and
@@ -258,7 +271,10 @@ impl Input {
         while began.elapsed() < STALL {
             let asked = Instant::now();
             let frames = self.frames.get_mut().expect("never locked");
-            let decoded = match frames.recv_timeout(STALL) {
+            let received = frames.recv_timeout(STALL);
+            self.has_caught_up = !matches!(&received, Ok(Ok(it)) if it.arrived < asked)
+                && self.pump.as_ref().is_none_or(|pump| pump.is_idle());
+            let decoded = match received {
                 Ok(decoded) => decoded?,
                 Err(RecvTimeoutError::Timeout) if self.arrived.elapsed() < self.timeout => {
                     if self.pump.as_ref().is_some_and(|pump| pump.has_offered()) {

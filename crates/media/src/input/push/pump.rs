@@ -43,6 +43,11 @@ impl Pump {
         self.has_offered.swap(false, Ordering::Relaxed) | self.is_offering.load(Ordering::Relaxed)
     }
 
+    /// Whether the decoder has been given all that has arrived, and more may come.
+    pub fn is_idle(&self) -> bool {
+        !self.is_offering.load(Ordering::Relaxed)
+    }
+
     /// Whether the camera has stalled since this was last asked. If not, any wait was for the decoder.
     pub fn was_silent(&self) -> bool {
         self.was_silent.swap(false, Ordering::Relaxed)
