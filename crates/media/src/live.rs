@@ -188,7 +188,8 @@ impl LiveEncoder {
     fn submit(&mut self) -> Result<(), Error> {
         let clock = self.pace.clock;
         let captured = match self.source.due() {
-            Some(due) => clock() - TimeDelta::secs(due.elapsed().as_secs_f64()),
+            // The first frame may have been due before the clock started, which no unit can say.
+            Some(due) => (clock() - TimeDelta::secs(due.elapsed().as_secs_f64())).max(Time(0)),
             None => self.pace.wait(),
         };
         self.next_due = captured + self.pace.interval;

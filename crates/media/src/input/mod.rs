@@ -28,7 +28,7 @@ pub use self::probe::Probe;
 use self::probe::USUAL_FPS;
 use self::push::Pump;
 pub use self::push::{Container, Push, Sequel};
-use self::reader::{Decoded, Reader, TIME_OFFSET_S, output_options};
+use self::reader::{Decoded, Reader, STALL, TIME_OFFSET_S, output_options};
 use self::timeline::Timeline;
 use crate::ffmpeg::Ffmpeg;
 use crate::remap::Remap;
@@ -38,9 +38,6 @@ use crate::{Advance, Error, Format, Picture, Size, Source};
 /// Streams whose scheme starts so, and devices whose path does, have a pace of their own.
 const LIVE_SCHEMES: [&str; 7] = ["rtsp", "rtmp", "srt", "rtp", "rist", "udp", "tcp"];
 const LIVE_DEVICES: [&str; 2] = ["/dev/video", "/dev/v4l/"];
-/// An input that gives nothing for this long has stalled. A live input's frames that a stall held
-/// up are skipped, where those of a shorter delay are played late.
-const STALL: Duration = Duration::from_secs(2);
 /// After a wait this long, the repeats that fill a gap in a live input's timestamps are skipped:
 /// the picture has already stood still for them.
 const GAP: Duration = Duration::from_millis(250);

@@ -10,6 +10,9 @@ use super::timeline::{Frame, Timeline};
 use crate::ffmpeg::Ffmpeg;
 use crate::{Error, Picture};
 
+/// An input that gives nothing for this long has stalled. A live input's frames that a stall held
+/// up are skipped, where those of a shorter delay are played late.
+pub const STALL: Duration = Duration::from_secs(2);
 /// What ffmpeg adds to every timestamp, since NUT has no negative ones.
 pub const TIME_OFFSET_S: f64 = 1000.0;
 
@@ -63,7 +66,7 @@ impl Reader {
         }
     }
 
-    /// Passes frames on until the stream or the [`super::Input`] ends.
+    /// Passes frames on until the stream or the input ends.
     pub fn pass_on(mut self, queue: &SyncSender<Result<Decoded, Error>>) {
         while let Some(decoded) = self.next().transpose() {
             let failed = decoded.is_err();

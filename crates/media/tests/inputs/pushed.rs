@@ -2,12 +2,15 @@
 
 use std::io::Cursor;
 
-use panorelay_media::{Container, Input, Push};
+use panorelay_media::{Container, Format, Input, LiveEncoder, Push, Settings, Step};
+use panorelay_proto::sphere::Layout;
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Time;
 
 use crate::camera::{
     AAC, METADATA, PICTURE, Played, SOUND, SOUND_PID, Tag, clip, flv, packets, tags,
 };
-use crate::{TIMEOUT, ffmpeg};
+use crate::{SIZE, TIMEOUT, ffmpeg};
 
 fn play(tags: impl IntoIterator<Item = Tag>) -> Played {
     Played::pushed(Container::Flv, flv(tags), 30)
@@ -254,4 +257,19 @@ fn only_the_first_pictures_of_a_program_are_decoded() {
     let others = "-map 0:v ".repeat(6) + "-c:v mpeg2video -c:v:0 copy -c:a copy";
     let stream = ffmpeg(&format!("-i {path} -map 0 {others} -f mpegts -"));
     Played::pushed(Container::MpegTs, stream, 30).shows(0..180);
+}
+
+#[test]
+fn a_frame_that_was_due_before_the_clock_started_has_no_negative_time() {
+    let mut push = Push::probe(Container::Flv, Cursor::new(flv(tags(5, "-an")))).unwrap();
+    push.skip_nothing();
+    let input = Box::new(push.decode(5.0).unwrap());
+    let format = Format { layout: Layout::DEFAULT, width: SIZE.width, fps: 5.0, top_rate: None };
+    let mut live =
+        LiveEncoder::new(input, format, TakeId(1), Settings::default(), || Time(0)).unwrap();
+    loop {
+        if let Step::Frame(units) = live.step().unwrap() {
+            return assert_eq!(units[0].header.captured, Time(0));
+        }
+    }
 }

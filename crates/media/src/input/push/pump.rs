@@ -10,7 +10,7 @@ use std::time::Instant;
 use super::clock::SECOND;
 use super::piece::Kind;
 use super::window::Window;
-use crate::input::STALL;
+use crate::input::reader::STALL;
 
 /// How far back a sequel may have to start, because sound lags behind its pictures.
 const MAX_REWIND: i64 = 2 * SECOND;
