@@ -9,7 +9,6 @@ with it, by two that started with takes on their disks, or if nothing shows that
 
 The last two leave a gap, which no reader can close: they look just like a cluster that has restarted with one relay down, and like one whose third relay has never started. Both must be readable.
 
-A relay that etcd's list has forgotten is not missed either. To count it for ever would fail every read once two relays had ever died, with no way for an operator to say that they are gone
-(`known_issue_relays_that_were_forgotten_while_cut_off_are_not_missed`).
+A relay that etcd's list has forgotten is not missed either, so [two that are lost stay listed](bug-relays-beyond-a-long-cut-were-forgotten.md).
 
 Tests: `an_old_disk_has_not_caught_up_by_meeting_an_empty_one`; for the gap, `known_issue_two_old_disks_answer_for_a_relay_that_is_down`.

@@ -169,6 +169,7 @@ impl AdminClient {
                     held,
                     has_tail,
                     has_more,
+                    is_doubtful,
                     has_camera,
                     in_archive,
                 },
@@ -176,6 +177,7 @@ impl AdminClient {
                 None,
             ) if manifest.is_valid() => {
                 self.listing.has_camera.extend(has_camera.then(|| manifest.key()));
+                self.listing.doubtful.extend(is_doubtful.then(|| manifest.key()));
                 connection.has_more.extend(has_more.then(|| manifest.key()));
                 connection.found.push(Found { manifest, held, has_tail, in_archive });
             }
@@ -217,10 +219,13 @@ impl AdminClient {
             {
                 connection.arrival = Some(Arrival::new(&reading.copies.manifest.take, units));
             }
-            (RecorderMessage::Missing { key, frame }, Stage::Reading(reading), Some(relay))
-                if key == reading.key =>
-            {
+            (
+                RecorderMessage::Missing { key, frame, has_more },
+                Stage::Reading(reading),
+                Some(relay),
+            ) if key == reading.key => {
                 reading.on_answer(relay, frame, None);
+                self.listing.has_more.extend(has_more.then_some((key, relay)));
             }
             (RecorderMessage::Status(status), Stage::Deleting(key, erased), Some(relay))
                 if status.erased && status.key == *key =>
@@ -376,7 +381,8 @@ impl AdminClient {
             self.stage = Stage::Deleting(copies.manifest.key(), BTreeSet::new());
         } else {
             self.findings.push_back(Ok(Finding::Take(copies.manifest.clone())));
-            let every_copy = self.request.task == Task::Verify;
+            let every_copy = self.request.task == Task::Verify
+                || self.listing.doubtful.contains(&copies.manifest.key());
             let has_archive = match self.listing.archive {
                 ArchiveAnswer::NotAsked => !copies.manifest.archived.is_empty(),
                 answer => answer == ArchiveAnswer::Listed,

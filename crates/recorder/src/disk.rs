@@ -49,7 +49,7 @@ pub enum DiskEvent {
 pub struct Unread {
     /// The takes of which it may have more than it has said.
     pub takes: BTreeSet<Key>,
-    /// The takes whose latest manifests follow damage, and may be part of a payload.
+    /// The takes whose latest manifests or frames follow damage, and may be part of a payload.
     pub doubtful: BTreeSet<Key>,
     /// Whether it may have takes of which it has said nothing.
     pub hides_takes: bool,

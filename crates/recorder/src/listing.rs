@@ -22,6 +22,8 @@ pub struct Listing {
     pub standings: BTreeMap<RelayId, Standing>,
     /// The takes of which a relay may have more than it has listed.
     pub has_more: BTreeSet<(Key, RelayId)>,
+    /// The takes of which a relay may hold a false frame, so that every copy must be compared.
+    pub doubtful: BTreeSet<Key>,
     /// The takes whose cameras are saving to a relay that answered.
     pub has_camera: BTreeSet<Key>,
     /// Whether some relay that answered has been in touch with another since it started.

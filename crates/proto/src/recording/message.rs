@@ -90,6 +90,9 @@ pub enum RecorderMessage {
         key: Key,
         /// The frame.
         frame: Frame,
+        /// Whether its disk may have the frame all the same, and cannot read it at present.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        has_more: bool,
     },
     /// What a recorder has of a take.
     Status(ReplicaStatus),
@@ -118,6 +121,9 @@ pub enum RecorderMessage {
         /// Whether its disk may have more frames, which it cannot read or name at present.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         has_more: bool,
+        /// Whether some of `held` was found after damage to its log, and might be part of a payload.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_doubtful: bool,
         /// Whether the take's camera is saving to it at present.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         has_camera: bool,

@@ -116,8 +116,7 @@ impl Server<'_> {
                 Some(Right::Publish) => true,
                 _ => {
                     self.outbox.is_pacing(conn)
-                        || self.outbox.queued_frames(conn) > 0
-                            && self.archiver.mode != ArchiveMode::Off
+                        || self.outbox.awaits_archive(conn)
                         || self.listings.has(conn)
                 }
             };
@@ -403,7 +402,7 @@ impl Server<'_> {
             let (key, frame) = (key.clone(), whole.frame);
             let follower = self.store.takes.get(&key).and_then(|take| take.followers.get(&conn));
             if follower.is_none_or(|it| it.is_rival) || !self.store.write(now, &key, whole) {
-                RecorderMessage::Missing { key, frame }.send(conn, net);
+                RecorderMessage::Missing { key, frame, has_more: false }.send(conn, net);
             }
         }
         Ok(())
@@ -426,7 +425,7 @@ impl Server<'_> {
         let is_deleted = take.is_some_and(|take| take.manifest.deleted);
         match take {
             _ if archived && !is_deleted && self.archiver.mode != ArchiveMode::Off => {
-                if self.outbox.order(conn, (&key, frame), 0).is_some() {
+                if self.outbox.order_archived(conn, (&key, frame)) {
                     self.archiver.requests.push(ArchiveRequest::Read(key, frame));
                 }
             }
@@ -437,7 +436,10 @@ impl Server<'_> {
                     take.frame_bytes,
                 ));
             }
-            _ => RecorderMessage::Missing { key, frame }.send(conn, net),
+            _ => {
+                let has_more = self.store.has_more(&key);
+                RecorderMessage::Missing { key, frame, has_more }.send(conn, net)
+            }
         }
         Ok(())
     }

@@ -224,12 +224,14 @@ impl Source<'_> {
                     held.run_count() > FrameSet::MAX_RUNS || self.store.has_more(&manifest.key());
                 let take = self.store.takes.get(&manifest.key());
                 let has_camera = take.is_some_and(|take| take.chains_from().is_some());
+                let is_doubtful = self.store.unread.doubtful.contains(&manifest.key());
                 let held = held.within_limit();
                 RecorderMessage::Found {
                     manifest,
                     held,
                     has_tail,
                     has_more,
+                    is_doubtful,
                     has_camera,
                     in_archive,
                 }

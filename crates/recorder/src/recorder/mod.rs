@@ -248,12 +248,12 @@ impl Recorder {
                 self.store.on_read(now, &key, whole.frame);
             }
             DiskEvent::Damaged(key, frame) => {
-                self.on_unreadable(now, &key, frame, net);
                 self.store.on_damaged(now, &key, frame);
+                self.on_unreadable(now, &key, frame, net);
             }
             DiskEvent::Unreadable(key, frame, _) => {
-                self.on_unreadable(now, &key, frame, net);
                 self.store.on_read_failed(now, &key, frame);
+                self.on_unreadable(now, &key, frame, net);
             }
         }
     }
@@ -333,7 +333,8 @@ impl Recorder {
         for conn in self.outbox.on_unreadable(key, frame) {
             self.peers.acknowledge(now, conn, key, |in_flight| in_flight == frame);
             if self.inbounds.contains_key(&conn) {
-                RecorderMessage::Missing { key: key.clone(), frame }.send(conn, net);
+                let has_more = self.store.has_more(key);
+                RecorderMessage::Missing { key: key.clone(), frame, has_more }.send(conn, net);
             }
         }
     }

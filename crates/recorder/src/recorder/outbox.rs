@@ -3,7 +3,7 @@
 //! As with a class in HTB (Linux `tc-htb`), there is an assured bitrate, here called the claim, and a
 //! ceiling. What is sent within the claim goes ahead of viewers' tiles, and the rest behind them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
 use panorelay_proto::machine::{ConnId, Net};
@@ -77,6 +77,8 @@ pub(super) struct Outbox {
     measured: (u64, Time),
     /// Frames being read: whom they are for, and their likely size.
     reading: BTreeMap<(Key, Frame), (Vec<ConnId>, usize)>,
+    /// Those of them that are being read from the archive.
+    archived: BTreeSet<(Key, Frame)>,
     queues: BTreeMap<ConnId, Queue>,
     /// The size of all that is being read or is queued.
     bytes: usize,
@@ -113,6 +115,7 @@ impl Outbox {
             throughput: Rate::ZERO,
             measured: (0, Time(0)),
             reading: BTreeMap::new(),
+            archived: BTreeSet::new(),
             queues: BTreeMap::new(),
             bytes: 0,
             served: ConnId(0),
@@ -172,6 +175,17 @@ impl Outbox {
         *bytes += likely_bytes;
         self.bytes += likely_bytes;
         (conns.len() == 1).then(|| DiskRequest::Read(key.clone(), frame))
+    }
+
+    /// As [`Self::order`], from the archive. Returns whether that must be asked.
+    pub fn order_archived(&mut self, conn: ConnId, (key, frame): (&Key, Frame)) -> bool {
+        self.order(conn, (key, frame), 0).is_some() && self.archived.insert((key.clone(), frame))
+    }
+
+    /// Whether a connection waits for the archive, which answers in the end. A disk may never.
+    pub fn awaits_archive(&self, conn: ConnId) -> bool {
+        self.queued_frames(conn) > 0
+            && self.archived.iter().any(|read| self.reading[read].0.contains(&conn))
     }
 
     pub fn on_read(&mut self, key: &Key, frame: &RecordedFrame) {
@@ -254,7 +268,9 @@ impl Outbox {
     }
 
     fn end_read(&mut self, key: &Key, frame: Frame) -> Vec<ConnId> {
-        let (conns, bytes) = self.reading.remove(&(key.clone(), frame)).unwrap_or_default();
+        let read = (key.clone(), frame);
+        self.archived.remove(&read);
+        let (conns, bytes) = self.reading.remove(&read).unwrap_or_default();
         self.bytes -= bytes;
         conns
     }

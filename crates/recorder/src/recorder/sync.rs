@@ -41,7 +41,7 @@ pub(super) fn on_peer_event(
                 take.rivals.remove(&relay);
             }
         }
-        RecorderMessage::Missing { key, frame } => {
+        RecorderMessage::Missing { key, frame, .. } => {
             peers.acknowledge(now, conn, &key, |in_flight| in_flight == frame)
         }
         RecorderMessage::Status(status) if status.relay == relay => {

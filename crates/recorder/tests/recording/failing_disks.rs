@@ -1,8 +1,11 @@
 //! Disks whose reads fail, whose syncs hang, or that have lost much.
 
+use std::sync::Arc;
+
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::FrameSet;
-use panorelay_recorder::{DiskEvent, Finding, RecorderStatus, Task, Unread};
+use panorelay_proto::recording::{FrameSet, RecordedFrame};
+use panorelay_proto::unit::{Header, Unit};
+use panorelay_recorder::{DiskEvent, DiskRequest, Finding, RecorderStatus, Task, Unread};
 
 use crate::repair::recorded;
 use crate::site::Site;
@@ -33,6 +36,23 @@ fn frames_that_cannot_be_read_for_a_while_are_out_of_reach_and_then_come_back() 
 }
 
 #[test]
+fn the_read_that_first_meets_a_failing_disk_calls_no_frame_lost() {
+    let (mut site, all) = recorded(2);
+    site.relays.iter_mut().for_each(|relay| relay.disk.failing = true);
+    let account = site.verify();
+    assert_eq!((account.lost, account.unreachable), (FrameSet::default(), all));
+}
+
+#[test]
+fn a_read_goes_past_a_disk_that_hangs_although_there_is_an_archive_to_wait_for() {
+    let mut site = Site::with_archive(3);
+    site.run(5.0);
+    site.relays[1].disk_stuck = true;
+    let (saved, account) = (site.saved(), site.verify());
+    assert!(account.is_whole() && saved.without(&account.present).is_empty());
+}
+
+#[test]
 fn relays_that_could_not_read_their_disks_at_the_start_say_so_until_they_have() {
     let (mut site, all) = recorded(2);
     let disks = [0, 1].map(|relay| std::mem::take(&mut site.relays[relay].disk));
@@ -50,6 +70,23 @@ fn relays_that_could_not_read_their_disks_at_the_start_say_so_until_they_have() 
         tell(&mut site, relay, DiskEvent::Reloaded(takes, Unread::default()));
     }
     assert_eq!(site.verify().present, all);
+}
+
+#[test]
+fn a_fetch_compares_every_copy_of_a_take_whose_log_may_have_a_frame_from_a_payload() {
+    let (mut site, _) = recorded(2);
+    for frame in [40, 41] {
+        let units = site.relays[0].disk.frame(&site.key, frame).unwrap().units.iter();
+        let forge = |unit: &Arc<Unit>| Unit::hollow(Header { checksum: 1234, ..unit.header });
+        let forged = RecordedFrame { frame, units: units.map(forge).map(Arc::new).collect() };
+        site.relays[0].disk.serve(DiskRequest::Write(site.key.clone(), forged));
+    }
+    site.relays[0].disk.serve(DiskRequest::Sync);
+    let unread = Unread { doubtful: [site.key.clone()].into(), ..Unread::default() };
+    tell(&mut site, 0, DiskEvent::Reloaded(Vec::new(), unread));
+    let findings = site.operate(Task::Fetch, "").unwrap();
+    let Some(Finding::Read(account)) = findings.last() else { panic!("nothing was read") };
+    assert_eq!(account.differing, (40..42).into());
 }
 
 #[test]

@@ -24,7 +24,7 @@ pub const FPS: usize = 25;
 /// Each track has a keyframe this often, and no two tracks at once.
 pub const KEYFRAME_EVERY: Frame = 16;
 /// Parties are numbered by their ports: the relays' recorders, then these.
-const CAMERA: usize = 60_000;
+pub const CAMERA: usize = 60_000;
 pub const OPERATOR: usize = 60_001;
 
 /// Connections, and what is on its way along them.
@@ -109,6 +109,8 @@ pub struct Site {
     pub helping: bool,
     /// The relays, and perhaps the operator, that reach each other and nobody else.
     pub apart: Vec<usize>,
+    /// What a cut holds up, if it is to arrive once that heals, as over QUIC. Otherwise it is lost.
+    pub held_up: Option<Vec<Flying>>,
     /// Whether the host of a relay that is not running says so, and whether a firewall says the same
     /// of those that are apart.
     pub hosts_answer: bool,
@@ -196,6 +198,7 @@ impl Site {
             helping: false,
             redundancy: Redundancy::Three,
             apart: Vec::new(),
+            held_up: None,
             hosts_answer: false,
             firewall_rejects: false,
             frames: 0,
@@ -374,10 +377,20 @@ impl Site {
 
     /// Carries out a request about the call, entering by the relays that are up.
     pub fn operate(&mut self, task: Task, token: &str) -> Result<Vec<Finding>, AdminError> {
+        self.operate_on(self.key.call.clone(), task, token)
+    }
+
+    /// Like [`Self::operate`], about any call.
+    pub fn operate_on(
+        &mut self,
+        call: CallName,
+        task: Task,
+        token: &str,
+    ) -> Result<Vec<Finding>, AdminError> {
         let up = self.members.iter().zip(&self.relays).filter(|(_, it)| it.recorder.is_some());
         let up = up.filter(|(member, _)| self.reaches(OPERATOR, member.id.0 as usize));
         let entries = up.map(|(member, _)| member.recorder()).take(1).collect();
-        let (call, token) = (Some(self.key.call.clone()), token.into());
+        let (call, token) = (Some(call), token.into());
         let request = Request { entries, token, call, take: None, task };
         self.operator = Some(AdminClient::new(self.now, request));
         let (mut findings, began) = (Vec::new(), self.now);
@@ -422,7 +435,11 @@ impl Site {
         let tamper = self.relays.get(from).and_then(|it| it.tamper).filter(|_| to == OPERATOR);
         match (event, tamper) {
             (Event::Message(message), Some(tamper)) => Some(tamper(message)),
-            (event, _) => self.reaches(from, to).then_some(event),
+            (event, _) if self.reaches(from, to) => Some(event),
+            (event, _) => {
+                self.held_up.as_mut()?.push((conn, event));
+                None
+            }
         }
     }
 
@@ -445,7 +462,10 @@ impl Site {
     fn step(&mut self) {
         self.now += STEP;
         let now = self.now;
-        for (conn, event) in std::mem::take(&mut self.wires.flying) {
+        let mut due = self.held_up.as_mut().map(std::mem::take).unwrap_or_default();
+        due.retain(|(conn, _)| self.wires.ends.contains_key(&ConnId(conn.0 ^ 1)));
+        due.extend(self.wires.flying.drain(..));
+        for (conn, event) in due {
             let Some(event) = self.carry(conn, event) else { continue };
             let Some(&node) = self.wires.ends.get(&conn) else { continue };
             if let Some((_, full_at, socket)) = self.paused.as_mut().filter(|it| it.0 == node) {

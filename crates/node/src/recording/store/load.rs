@@ -98,10 +98,10 @@ impl Store {
             }
         }
         for (segment, log::Doubtful { frames, manifest: unsure, .. }) in doubtful {
+            self.doubtful.extend((unsure.is_some() || !frames.is_empty()).then(|| key.clone()));
             for (frame, offset) in frames.into_iter().rev() {
                 offsets.entry(frame).or_insert((segment, offset));
             }
-            self.doubtful.extend(unsure.is_some().then(|| key.clone()));
             manifest = manifest.or(unsure);
         }
         if !failed.is_empty() {

@@ -197,6 +197,17 @@ fn a_log_without_marks_keeps_the_frames_after_damage_and_says_that_its_manifest_
 }
 
 #[test]
+fn a_frame_that_may_be_from_a_payload_makes_its_take_doubtful() {
+    let folder = TempDir::new().unwrap();
+    let (damage, found) = (vec![0; 100], Record::Frame(frame(8)).encode(0).to_vec());
+    let bytes = [Record::Manifest(manifest()).encode(0).to_vec(), damage, found].concat();
+    fs::write(first_segment(&folder), bytes).unwrap();
+    let mut store = Store::open(&config(&folder)).unwrap();
+    assert!(store.load()[0].1.contains(8));
+    assert_eq!(store.unread().doubtful, [key()].into());
+}
+
+#[test]
 #[should_panic(expected = "a frame from a payload is claimed")]
 fn known_issue_a_damaged_log_without_marks_takes_a_frame_from_a_payload() {
     let folder = TempDir::new().unwrap();
