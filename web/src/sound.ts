@@ -19,8 +19,8 @@ const RESTART_S = 0.01;
 const SMOOTHING = 0.1;
 /** The most units that wait for an earlier one. */
 const MAX_WAITING = 256;
-/** The most packets that wait for the decoder. They come ahead of time, by the playout delay. */
-const MAX_UNDECODED = 30;
+/** The most sound that waits for the decoder, beyond two units. It comes ahead of time, by the playout delay. */
+const MAX_UNDECODED_S = 0.6;
 /** A frame that is due reaches the screen about this much later. */
 const DRAW_S = 0.03;
 /** The most that sound is sent ahead, to make up for a loudspeaker's latency. */
@@ -85,6 +85,7 @@ export class Speaker {
 
   private begin(take: Take, frame: number): void {
     if (this.take) this.waiting.clear();
+    this.decoder?.close();
     this.take = take;
     this.next = frame;
   }
@@ -98,8 +99,9 @@ export class Speaker {
 
   private decode(unit: Uint8Array): void {
     if (!this.decoder?.isOpen) {
+      const most = (MAX_UNDECODED_S + 2 / (this.take?.fps ?? 1)) / PACKET_S;
       // An error closes a decoder. It costs what was queued, and the next unit opens another.
-      this.decoder = new OpusDecoder(CHANNELS, MAX_UNDECODED, (...it) => this.play(...it));
+      this.decoder = new OpusDecoder(CHANNELS, most, (...it) => this.play(...it));
     }
     for (const packet of packetsOf(unit)) this.decoder.push(packet);
   }

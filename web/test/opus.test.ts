@@ -1,5 +1,7 @@
 import { afterEach, expect, test, vi } from "vitest";
+import type { Take, Unit } from "../src/media";
 import { Voices } from "../src/room/voices";
+import { Speaker } from "../src/sound";
 
 afterEach(() => vi.unstubAllGlobals());
 
@@ -15,10 +17,10 @@ function framesOf([toc = 0, ...rest]: Uint8Array): number[][] {
 }
 
 /**
- * Plays 500 packets on a page whose decoder finishes one chunk for each redraw. A packet's samples
- * are its length. Returns how late each was played, in seconds, by its index.
+ * A page whose decoder finishes a chunk when the first of `queue` is called. A packet's samples are
+ * its length. `late` has how late each was played, in seconds, by its index.
  */
-function lateness(redrawMs: number): Map<number, number> {
+function fakePage() {
   const [late, queue] = [new Map<number, number>(), [] as (() => void)[]];
   const context = { currentTime: 0, state: "running" };
   const param = { setValueAtTime: () => param, linearRampToValueAtTime: () => param };
@@ -65,6 +67,12 @@ function lateness(redrawMs: number): Map<number, number> {
     },
   };
   for (const [name, value] of Object.entries(globals)) vi.stubGlobal(name, value);
+  return { late, queue, context };
+}
+
+/** Plays 500 packets on a page whose decoder finishes one chunk for each redraw. */
+function lateness(redrawMs: number): Map<number, number> {
+  const { late, queue, context } = fakePage();
   const voices = new Voices(new AbortController().signal);
   for (let ms = 0, index = 0; index < 500; ms += redrawMs) {
     context.currentTime = ms / 1000;
@@ -84,4 +92,25 @@ test("a voice is played whole and in time on a page that redraws less often than
 
 test("a voice does not fall behind on a page that is too slow to play all of it", () => {
   expect(Math.max(...lateness(200).values())).toBeLessThan(1);
+});
+
+test("the sound of a slow camera, which comes a second or more at a time, is decoded whole", () => {
+  for (const fps of [1, 0.5]) {
+    const { queue } = fakePage();
+    const [speaker, count] = [new Speaker(), 50 / fps];
+    const play = vi.spyOn(speaker as unknown as { play(): void }, "play").mockReturnValue();
+    speaker.onDue({ fps } as Take, 0);
+    for (const frame of [1, 0]) {
+      const bytes = Uint8Array.from([
+        0,
+        0,
+        0,
+        frame * count,
+        ...Array(count).fill([0, 2, 0x48, 1]).flat(),
+      ]);
+      speaker.push({ frame, bytes } as Unit);
+    }
+    while (queue.length > 0) queue.shift()?.();
+    expect(play).toHaveBeenCalledTimes(2 * count);
+  }
 });
