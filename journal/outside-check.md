@@ -567,6 +567,9 @@ No run had `mixed`, `order`, `overheard`, `status`, `untold`, `new_take`, `drain
 5. **Saving still pauses for over 6 s** in `audit-returns`. *Open.*
 6. **Unexplained.** One of about a dozen sampled points was black in one screen, 200 ms after a fault, with every stamp right; the scene is nearly black at some of them.
    On the overloaded machine false alarms sent viewers to a relay that was cut off from the others, and the guide's list lacked three people for 0.9 s. Eight such faults on another machine did not repeat it.
+   *The list has since been [explained and fixed](bug-list-lacked-people-after-a-failover.md).* The black point has not come again. The check calls a point black below 3 of 255. In 3,124 screens
+   of the same scene and window without a fault, the darkest was 23 when sharp and 13 on a link so thin that the base was mostly shown. So the scene alone is ruled out at those qualities. The coarse picture
+   just after a failover may reach 3, but that was not shown.
 7. *Fixed during the round,* having been found on 25fae65: what was said while a camera was away was mixed over the seconds before it in the MP4; and a viewer
    120 ms away was told that it was `lost`, and not that the camera was reconnecting, in 11 of 15 drops.
 8. **By SRT the picture returns 2 to 3 s after the camera,** where the guide said about one. The guide was changed, and this check's limit with it, from 2 s to 3.5. The system was not.

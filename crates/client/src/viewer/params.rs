@@ -47,6 +47,9 @@ panorelay_proto::params! {
         max_ask_backoff: TimeDelta = TimeDelta::ms(1000),
         /// A take with a lower number is followed once all relays have sent it for this long.
         earlier_take_delay: TimeDelta = TimeDelta::ms(3000),
+        /// A relay's first word that a missing camera is there must stand for this long and two
+        /// frames, which is longer than `session.camera_timeout`.
+        camera_proof: TimeDelta = TimeDelta::ms(1000),
         /// A relay that has failed is avoided for this long, which is longer than a home takes to
         /// notice.
         avoid_time: TimeDelta = TimeDelta::ms(2500),

@@ -67,7 +67,7 @@ impl Viewer {
     }
 
     /// Whether a relay that has welcomed the viewer still answers.
-    fn is_served(&self) -> bool {
+    pub(super) fn is_served(&self) -> bool {
         self.pool.candidates.iter().any(|it| it.welcomed_at.is_some() && it.state.is_answering())
     }
 

@@ -5,11 +5,12 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use panorelay_proto::machine::Net;
+use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::room::{Participant, ParticipantId, Presence, RoomUpdate, RoomView, Voice};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Signal, SignalBody};
+use smallvec::SmallVec;
 
 use super::candidate::Candidate;
 use super::pool::Pool;
@@ -20,6 +21,11 @@ const LOOK_HERE_COPIES: u8 = 4;
 const LOOK_HERE_INTERVAL: TimeDelta = TimeDelta::ms(50);
 /// The most decisions that wait to be sent: several for everyone whom a guide is shown.
 const MAX_DECISIONS: usize = 4096;
+/// How long a list that lacks people is held back, if its relay may not know them all. That is
+/// time for it to find out, or for the viewer to find another.
+const SHORT_LIST_DELAY: TimeDelta = TimeDelta::ms(2000);
+/// A relay that still answers this long after it was sent a decision has passed that on.
+const PASS_ON_TIME: TimeDelta = TimeDelta::ms(1000);
 
 /// What another participant has done.
 #[derive(Clone, Debug, PartialEq)]
@@ -34,6 +40,21 @@ pub enum RoomEvent {
     LookHere(ParticipantId, Gaze),
 }
 
+/// A decision that would be lost if all the relays that it was sent to failed now.
+struct Sent {
+    decision: Message,
+    at: Time,
+    conns: SmallVec<[ConnId; 2]>,
+}
+
+/// Whom a decision is about. None for the lock.
+fn subject(decision: &Message) -> Option<ParticipantId> {
+    match *decision {
+        Message::Rule { participant, .. } => Some(participant),
+        _ => None,
+    }
+}
+
 /// The viewer's own part in the room.
 #[derive(Default)]
 pub(super) struct Room {
@@ -41,6 +62,8 @@ pub(super) struct Room {
     pub presence: Option<Presence>,
     /// The list of participants, which a relay sends only when it has changed.
     listed: Vec<Participant>,
+    /// A view that is held back, and until when.
+    held: Option<(Box<RoomView>, Time)>,
     /// The number of its last signal.
     number: u32,
     last_voice: Option<(u32, Bytes)>,
@@ -48,6 +71,8 @@ pub(super) struct Room {
     looking: Option<(SignalBody, u8, Time)>,
     /// A guide's decisions that have yet to be sent, the oldest first.
     decisions: VecDeque<Message>,
+    /// The latest that was sent about each subject, until it is safe.
+    sent: Vec<Sent>,
     updated_at: Time,
     voices: DuplicateFilter,
     requests: DuplicateFilter,
@@ -78,10 +103,6 @@ impl Room {
 
     /// Sends a guide's decision, as soon as a relay answers and the protocol's limit allows.
     pub fn decide(&mut self, decision: Message, pool: &mut Pool, net: &mut dyn Net) {
-        let subject = |message: &Message| match *message {
-            Message::Rule { participant, .. } => Some(participant),
-            _ => None,
-        };
         let latest = self.decisions.iter().rev().find(|it| subject(it) == subject(&decision));
         if latest != Some(&decision) && self.decisions.len() < MAX_DECISIONS {
             self.decisions.push_back(decision);
@@ -98,9 +119,28 @@ impl Room {
             && pool.candidates.iter().all(|it| !listens(it) || it.allowance.has_spare(now))
             && let Some(decision) = self.decisions.pop_front()
         {
+            let mut conns = SmallVec::new();
             for candidate in pool.candidates.iter_mut().filter(|it| listens(it)) {
                 candidate.allowance.take(now);
                 net.send(candidate.conn, decision.clone());
+                conns.push(candidate.conn);
+            }
+            self.sent.retain(|it| subject(&it.decision) != subject(&decision));
+            self.sent.push(Sent { decision, at: now, conns });
+        }
+    }
+
+    /// Forgets the decisions that are safe, and queues again those whose relays have all failed.
+    fn review_sent(&mut self, pool: &Pool) {
+        for sent in std::mem::take(&mut self.sent).into_iter().rev() {
+            let relays = || pool.candidates.iter().filter(|it| sent.conns.contains(&it.conn));
+            if relays().any(|it| it.last_heard_at - sent.at > PASS_ON_TIME) {
+                continue;
+            }
+            if relays().all(|it| it.state == State::Failed) {
+                self.decisions.push_front(sent.decision);
+            } else {
+                self.sent.insert(0, sent);
             }
         }
     }
@@ -115,8 +155,28 @@ impl Room {
         }
     }
 
-    pub fn on_update(&mut self, update: RoomUpdate) -> RoomEvent {
-        RoomEvent::Changed(update.into_view(&mut self.listed))
+    /// A relay that is partitioned, or new to the call, may list only its own viewers.
+    pub fn on_update(
+        &mut self,
+        now: Time,
+        update: RoomUpdate,
+        from: &Candidate,
+    ) -> Option<RoomEvent> {
+        let before = self.listed.len();
+        let view = update.into_view(&mut self.listed);
+        let until = self.held.take().map(|(_, until)| until);
+        let is_new = from.welcomed_at.is_none_or(|at| now - at < SHORT_LIST_DELAY);
+        if (from.heartbeat.partitioned || is_new) && (until.is_some() || self.listed.len() < before)
+        {
+            self.held = Some((Box::new(view), until.unwrap_or(now + SHORT_LIST_DELAY)));
+            return None;
+        }
+        Some(RoomEvent::Changed(view))
+    }
+
+    /// Takes the view that was held back, if no better one has come in time.
+    pub fn take_overdue(&mut self, now: Time) -> Option<RoomEvent> {
+        Some(RoomEvent::Changed(*self.held.take_if(|(_, until)| now >= *until)?.0))
     }
 
     /// Emits what a signal brings, unless another copy has brought it.
@@ -153,6 +213,7 @@ impl Room {
                 net.send(candidate.conn, Message::Presence(presence.clone()));
             }
         }
+        self.review_sent(pool);
         self.send_decisions(pool, net);
     }
 

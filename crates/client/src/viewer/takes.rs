@@ -4,7 +4,7 @@
 //! program is told follows from the latest word of all that still answer.
 
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::Time;
 
 use super::Viewer;
@@ -12,6 +12,10 @@ use super::candidate::{Candidate, Word};
 use super::output::Output;
 use super::params::params;
 use super::select::State;
+use crate::playout::Picture;
+
+/// The most takes that are remembered after they were left.
+const MAX_LEFT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Takes {
@@ -21,8 +25,11 @@ pub(super) struct Takes {
     was_absent: bool,
     /// Whether a relay has said that the take being followed is over.
     is_over: bool,
-    /// The take that it left for one with a lower number. A relay may still remember that.
-    abandoned: Option<TakeId>,
+    /// The last frame shown of the take being followed.
+    shown: Option<Frame>,
+    /// The takes that it has left, the latest first, and the last frame shown of each. A relay may
+    /// still remember one, or its camera may be back.
+    left: Vec<(TakeId, Option<Frame>)>,
     /// A take that it would not begin on one relay's word, and since when all have sent it.
     offered: Option<(TakeId, Time)>,
 }
@@ -33,9 +40,20 @@ impl Takes {
         self.notice.is_some()
     }
 
-    pub fn on_picture(&mut self) {
+    /// Takes a picture, and returns whether it is newer than all that were shown of its take.
+    pub fn on_picture(&mut self, picture: &Picture) -> bool {
+        if Some(picture.frame) <= self.shown {
+            return false;
+        }
+        self.shown = Some(picture.frame);
         self.notice.take_if(|notice| *notice == Output::Waiting);
         self.offered = None;
+        true
+    }
+
+    /// Whether it has followed this take, and now follows another.
+    pub fn has_left(&self, take: TakeId) -> bool {
+        self.left.iter().any(|&(id, _)| id == take)
     }
 
     /// Notes that the program has been told of a refusal, which replaces any notice.
@@ -56,26 +74,31 @@ impl Viewer {
         };
         candidate.word = Some(word.clone());
         match word {
-            Word::Take(take) => self.begin(now, *take),
+            Word::Take(take) => {
+                let earlier = candidate.declared.filter(|&(id, _)| id == take.id);
+                candidate.declared = earlier.or(Some((take.id, now)));
+                self.begin(now, *take);
+            }
             Word::Ended(Some(ended)) => {
                 self.takes.is_over |= self.playout.take().is_some_and(|take| take.id == ended);
             }
             Word::Ended(None) | Word::Waiting => {}
         }
         self.takes.was_absent = false;
-        self.review_camera();
+        self.review_camera(now);
     }
 
     /// Follows a take, if it is later than the present one.
     pub(super) fn begin(&mut self, now: Time, take: Take) {
         let is_later = self.playout.take().is_none_or(|current| current.id < take.id);
-        if take.is_valid() && is_later && Some(take.id) != self.takes.abandoned {
+        if take.is_valid() && is_later && !self.takes.has_left(take.id) {
             self.switch_take(now, take);
         }
     }
 
     /// Follows a take whatever its number, once all relays that answer have sent it for a while.
-    /// After they have all restarted, they accept a camera whose calendar is behind.
+    /// After they have all restarted, they accept a camera whose calendar is behind. If the camera
+    /// before it comes back, its first new frame is proof enough.
     pub(super) fn review_take(&mut self, now: Time) {
         let Some(current) = self.playout.take().map(|take| take.id) else { return };
         let Some(take) = self.common_take().filter(|it| it.id != current && it.is_valid()) else {
@@ -85,16 +108,18 @@ impl Viewer {
         let take = take.clone();
         let offered = self.takes.offered.filter(|&(id, _)| id == take.id);
         let (_, since) = *self.takes.offered.insert(offered.unwrap_or((take.id, now)));
-        if now - since >= params().earlier_take_delay {
-            self.takes.abandoned = Some(current).filter(|&left| left > take.id);
+        let has_gone_on = |&(id, shown): &(TakeId, Option<Frame>)| {
+            id == take.id && self.witnesses().any(|it| it.newest_of(id) > shown)
+        };
+        let is_back = take.id > current && self.takes.left.iter().any(has_gone_on);
+        if is_back || now - since >= params().earlier_take_delay {
             self.pool.candidates.iter_mut().for_each(|it| it.start_afresh(now));
-            self.playout.forget_take();
             self.switch_take(now, take);
         }
     }
 
     /// Tells the program if the camera has gone. One that shows pictures sees by them that it is back.
-    pub(super) fn review_camera(&mut self) {
+    pub(super) fn review_camera(&mut self, now: Time) {
         let current = self.playout.take().map(|take| take.id);
         if self.witnesses().next().is_none() {
             self.takes.was_absent = false;
@@ -107,8 +132,13 @@ impl Viewer {
         let is_absent = words().all(|word| matches!(word, Some(Word::Waiting | Word::Ended(_))));
         let has_ended = words()
             .any(|word| matches!(word, Some(&Word::Ended(it)) if it.is_none() || it >= current));
-        let is_back =
-            words().any(|word| matches!(word, Some(Word::Take(it)) if Some(it.id) == current));
+        // A relay that is new to the call declares its take until it has missed the camera itself.
+        let is_back = self.witnesses().any(|it| match (&it.word, it.declared) {
+            (Some(Word::Take(take)), Some((_, at))) if Some(take.id) == current => {
+                now - at > params().camera_proof + take.frame_interval() * 2.0
+            }
+            _ => false,
+        });
         let was_absent = std::mem::replace(&mut self.takes.was_absent, is_absent);
         if is_absent && !was_absent {
             self.notify(if has_ended { Output::Ended } else { Output::Waiting });
@@ -131,7 +161,16 @@ impl Viewer {
     }
 
     fn switch_take(&mut self, now: Time, take: Take) {
-        self.takes = Takes { abandoned: self.takes.abandoned, ..Takes::default() };
+        let current = self.playout.take().map(|take| take.id);
+        let mut left = std::mem::take(&mut self.takes.left);
+        let resumed = left.extract_if(.., |&mut (id, _)| id == take.id).next();
+        left.splice(..0, current.map(|id| (id, self.takes.shown)));
+        left.truncate(MAX_LEFT);
+        self.takes =
+            Takes { shown: resumed.and_then(|(_, shown)| shown), left, ..Takes::default() };
+        if current > Some(take.id) {
+            self.playout.forget_take();
+        }
         self.outputs.push(Output::Take(take.clone()));
         self.playout.begin(take);
         self.outputs.extend(self.playout.catch_up(now).into_iter().map(Output::Unit));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use panorelay_client::camera;
-use panorelay_client::viewer::Output;
+use panorelay_client::viewer::{Config, Output};
 use panorelay_proto::access::Ticket;
 use panorelay_proto::machine::{Event, Machine};
 use panorelay_proto::member::RelayId;
@@ -13,6 +13,7 @@ use panorelay_proto::wire::{Message, Reason, Refusal, misbehaved};
 
 use crate::calls::running;
 use crate::room::{act, join, room, watched};
+use crate::tickets::{LINK, lock};
 use crate::world::{Keys, Node, World, take};
 
 /// Restarts a relay so that it takes no token or ticket, and the others do not hear it.
@@ -206,4 +207,60 @@ fn a_guide_who_mutes_everyone_many_times_over_stays_and_is_obeyed() {
     assert!(speakers.iter().all(|&node| room(&world, node).role == Role::Listener));
     assert!(room(&world, guide).participants.iter().any(|it| it.name == "gus 199"));
     assert_eq!((relays(&world, guide), world.dialled()), (paths, dialled));
+}
+
+#[test]
+fn a_viewer_that_slept_through_a_lock_or_a_revocation_is_told_so() {
+    for (reason, count) in [Reason::Locked, Reason::Denied].map(|it| [(it, 1), (it, 3)]).concat() {
+        let mut world = running(count, 1000.0, 0);
+        let guide = join(&mut world, "guide", "gus");
+        let node = world.add_viewer_with(0, |config| Config { token: LINK.into(), ..config });
+        world.run(2000);
+        let asleep = std::mem::replace(&mut world.nodes[node], Node::Dead);
+        if reason == Reason::Locked {
+            lock(&mut world, guide);
+        } else {
+            world.keys.revoked.lock().unwrap().push(LINK.into());
+        }
+        world.run(40_000);
+        world.nodes[node] = asleep;
+        world.run(8000);
+        assert_eq!(refusals(&world).last().map(|it| it.reason), Some(reason));
+        act(&mut world, guide, |viewer, _, net| viewer.lock(false, net));
+        world.run(15_000);
+        let (at, _) = watched(&world, node).last_picture.unwrap();
+        assert_eq!((world.now() - at).as_ms() < 100.0, reason == Reason::Locked);
+    }
+}
+
+#[test]
+fn a_ruling_outlasts_the_death_of_both_relays_that_it_was_sent_to() {
+    let mut world = running(4, 1000.0, 0);
+    let guide = join(&mut world, "guide", "gus");
+    let speaker = join(&mut world, "speaker", "ann");
+    world.run(3000);
+    let ann = room(&world, speaker).you;
+    let doomed = relays(&world, guide).map(Option::unwrap);
+    world.wires.sender = guide;
+    act(&mut world, guide, |viewer, _, net| {
+        viewer.lock(true, net);
+        viewer.rule(ann, Ruling::Muted, net);
+    });
+    doomed.into_iter().for_each(|relay| world.kill(relay));
+    world.run(8000);
+    assert!(room(&world, guide).locked);
+    assert_eq!(room(&world, speaker).role, Role::Listener);
+}
+
+#[test]
+fn a_ruling_that_was_passed_on_is_not_repeated_over_a_later_one_of_another_guide() {
+    let mut world = running(4, 1000.0, 0);
+    let guides = ["gus", "gil"].map(|name| join(&mut world, "guide", name));
+    world.run(3000);
+    lock(&mut world, guides[0]);
+    act(&mut world, guides[1], |viewer, _, net| viewer.lock(false, net));
+    world.run(500);
+    relays(&world, guides[0]).into_iter().for_each(|relay| world.kill(relay.unwrap()));
+    world.run(8000);
+    assert!(guides.iter().all(|&guide| !room(&world, guide).locked));
 }

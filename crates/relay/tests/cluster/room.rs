@@ -11,6 +11,7 @@ use panorelay_proto::units::Time;
 use panorelay_proto::wire::Reason;
 
 use crate::calls::running;
+use crate::refusals::relays;
 use crate::world::{Node, Watched, World};
 
 /// Adds a participant whose token has this role. A guide takes no video.
@@ -293,4 +294,45 @@ fn in_a_tour_the_guide_sees_hands_and_a_heat_map_and_nobody_sees_a_gaze() {
     act(&mut world, pointer, |viewer, _, net| viewer.point(Gaze::default(), net));
     world.run(1500);
     assert_eq!(names(room(&world, first)), ["gus", "pat"], "a pointer needs its name");
+}
+
+#[test]
+fn a_guide_who_passes_through_a_relay_that_is_cut_off_loses_nobody_from_the_list() {
+    for (others, cut, wait_ms) in (0..12).map(|it| (it % 3, it / 3 % 2, it as i64 / 6 * 300)) {
+        let mut world = running(3, 1000.0, others);
+        let guide = join(&mut world, "guide", "gus");
+        ["a", "b", "c", "d"].iter().for_each(|name| _ = join(&mut world, "speaker", name));
+        world.run(4000);
+        let paths = relays(&world, guide).map(Option::unwrap);
+        let from = watched(&world, guide).rooms.len();
+        world.is_cut = Box::new(move |a, b| (a == paths[cut]) != (b == paths[cut]));
+        world.run(wait_ms);
+        // Its other relay stands still, as on an overloaded machine.
+        let stalls = |it: &Node| matches!(it, Node::Shard(id, _) if *id == paths[1 - cut]);
+        let shards = world.nodes.iter_mut().enumerate().filter(|(_, it)| stalls(it));
+        let stalled: Vec<_> =
+            shards.map(|(node, it)| (node, std::mem::replace(it, Node::Dead))).collect();
+        world.run(900);
+        stalled.into_iter().for_each(|(node, it)| world.nodes[node] = it);
+        world.run(5000);
+        for room in &watched(&world, guide).rooms[from..] {
+            assert_eq!(room.participants.len(), 5 + others, "{others} {cut} {wait_ms}");
+        }
+    }
+}
+
+#[test]
+fn the_list_follows_who_leaves_at_the_last_relay_of_a_call_without_a_camera() {
+    let mut world = running(2, 1000.0, 0);
+    let (guide, ann) = (join(&mut world, "guide", "gus"), join(&mut world, "speaker", "ann"));
+    world.run(3000);
+    world.kill(relays(&world, guide)[1].unwrap());
+    let cameras = world.nodes.iter_mut().filter(|it| matches!(it, Node::Camera(..)));
+    cameras.for_each(|it| *it = Node::Dead);
+    world.run(5000);
+    world.wires.sender = ann;
+    act(&mut world, ann, |viewer, _, net| viewer.leave(net));
+    // A relay lists a short connection for 5 s more, and the viewer holds a list back for 2 s.
+    world.run(9000);
+    assert_eq!(names(room(&world, guide)), ["gus"]);
 }
