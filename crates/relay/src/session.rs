@@ -54,7 +54,7 @@ pub(super) struct ViewerSession {
     pub heard: Time,
     /// Where the viewer last looked.
     pub gaze: Gaze,
-    snapshot: Option<Box<SnapshotSender>>,
+    pub snapshot: Option<Box<SnapshotSender>>,
     freshness: Freshness,
     /// When the viewer last sent a report without a start.
     last_plain_report_at: Time,
@@ -193,7 +193,7 @@ impl ViewerSession {
             self.last_plain_report_at = cx.now;
         }
         if report.active && !had_room && self.is_heard(cx.now) {
-            let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.take().base_rate);
+            let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.base_rate());
             self.started =
                 headroom::start(base, &mut subscribers.bases, cx.shard).then_some(cx.now);
             if self.started.is_none() {
@@ -261,7 +261,7 @@ impl ViewerSession {
         if !self.messages.allows(cx.now, params().message_interval) {
             return Err(misbehaved("too many messages"));
         }
-        let Subscribers { room, cache, moves, .. } = subscribers;
+        let Subscribers { room, cache, moves, snapshots, .. } = subscribers;
         match message {
             Message::Move(constraints) if constraints.avoid.len() <= Constraints::MAX_AVOIDED => {
                 let cost = if cx.shard.gap > TimeDelta::ZERO {
@@ -297,8 +297,7 @@ impl ViewerSession {
                 room.on_request(conn, &self.call, Request::Lock(locked), cx)?
             }
             Message::Snapshot(request) => {
-                let sender = SnapshotSender::start(cx.now, &request, cache.as_ref(), conn, cx.net);
-                self.snapshot = Some(Box::new(sender));
+                self.snapshot = snapshots.ask(conn, request, cache.as_ref(), cx);
             }
             Message::Gauge => {
                 let rate = self.feed.as_ref().map(|feed| feed.rate()).unwrap_or_default();

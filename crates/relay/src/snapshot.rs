@@ -3,6 +3,7 @@
 //! Its chains are taken from the cache at once, so it may take minutes if the link needs them. They
 //! go on the reliable stream, paced into the bandwidth that the live picture leaves.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use panorelay_proto::cache::Cache;
@@ -12,6 +13,8 @@ use panorelay_proto::unit::{Frame, Level, Track, Unit, UnitId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, Piece, SnapshotRequest};
 
+use crate::context::Context;
+use crate::limits::RateLimit;
 use crate::params::room::params;
 
 /// With its header, a piece of this size fills about one packet.
@@ -27,6 +30,59 @@ const MAX_RATE: Rate = Rate::mbps(20.0);
 const MAX_WAIT: TimeDelta = TimeDelta::ms(5000);
 const MAX_STALL: TimeDelta = TimeDelta::ms(20_000);
 const MAX_AGE: TimeDelta = TimeDelta::ms(180_000);
+/// What a call is charged for each unit that its snapshots look at, which is over ten times what that
+/// takes. A view has a few thousand, and a hostile camera's sphere 400,000.
+const UNIT_COST: TimeDelta = TimeDelta(1);
+const COST_BURST: TimeDelta = TimeDelta::ms(200);
+
+/// One call's requests, which take turns so that they cannot keep a shard from other calls.
+pub(super) struct SnapshotQueue {
+    waiting: VecDeque<(ConnId, SnapshotRequest)>,
+    work: RateLimit,
+}
+
+impl SnapshotQueue {
+    pub fn new(now: Time) -> Self {
+        Self { waiting: VecDeque::new(), work: RateLimit::new(now, COST_BURST) }
+    }
+
+    /// Queues a request in the place of the viewer's last, or starts it if nothing is in its way.
+    pub fn ask(
+        &mut self,
+        conn: ConnId,
+        request: SnapshotRequest,
+        cache: Option<&Cache>,
+        cx: &mut Context<'_>,
+    ) -> Option<Box<SnapshotSender>> {
+        match self.waiting.iter_mut().find(|(asker, _)| *asker == conn) {
+            Some((_, earlier)) => *earlier = request,
+            None => self.waiting.push_back((conn, request)),
+        }
+        if self.waiting.len() > 1 { None } else { self.next(cache, cx).map(|(_, it)| it) }
+    }
+
+    /// Forgets the requests of viewers that have gone.
+    pub fn retain(&mut self, is_present: impl Fn(ConnId) -> bool) {
+        self.waiting.retain(|&(conn, _)| is_present(conn));
+    }
+
+    /// Starts the oldest request, if the call may, and tells its viewer the size: 0 if it has no chains.
+    pub fn next(
+        &mut self,
+        cache: Option<&Cache>,
+        cx: &mut Context<'_>,
+    ) -> Option<(ConnId, Box<SnapshotSender>)> {
+        if self.work.free_at() > cx.now {
+            return None;
+        }
+        let ((conn, request), mut walked) = (self.waiting.pop_front()?, 0);
+        let units = cache.map(|cache| chains(&request, cache, &mut walked)).unwrap_or_default();
+        self.work.spend(cx.now, UNIT_COST * walked as f64);
+        let bytes = units.iter().map(|unit| u64::from(unit.header.size)).sum();
+        cx.net.send(conn, Message::SnapshotSize { bytes });
+        Some((conn, Box::new(SnapshotSender::new(cx.now, units))))
+    }
+}
 
 /// What remains to be sent of one snapshot.
 pub(super) struct SnapshotSender {
@@ -43,17 +99,7 @@ pub(super) struct SnapshotSender {
 }
 
 impl SnapshotSender {
-    /// Takes the chains for a request, and tells the viewer their size: 0 if it has none.
-    pub fn start(
-        now: Time,
-        request: &SnapshotRequest,
-        cache: Option<&Cache>,
-        conn: ConnId,
-        net: &mut dyn Net,
-    ) -> Self {
-        let units = cache.map(|cache| chains(request, cache)).unwrap_or_default();
-        let bytes = units.iter().map(|unit| u64::from(unit.header.size)).sum();
-        net.send(conn, Message::SnapshotSize { bytes });
+    fn new(now: Time, units: Vec<Arc<Unit>>) -> Self {
         Self { units, offset: 0, asked_at: now, sent_at: now, deficit: 0, credit: 0 }
     }
 
@@ -101,17 +147,19 @@ impl SnapshotSender {
 }
 
 /// The chains of the base and of each tile's best level, for one frame, the newest unit first.
-fn chains(request: &SnapshotRequest, cache: &Cache) -> Vec<Arc<Unit>> {
+fn chains(request: &SnapshotRequest, cache: &Cache, walked: &mut usize) -> Vec<Arc<Unit>> {
     let Some(newest) = cache.newest() else { return Vec::new() };
     let frame: Frame = request.frame.clamp(newest.saturating_sub(cache.reach()), newest);
-    let whole_chain = |track| {
-        let chain: Vec<_> = cache.chain(UnitId { track, frame }).cloned().collect();
-        chain.last()?.header.parent.is_none().then_some(chain)
+    let mut whole_chain = |track| {
+        let id = UnitId { track, frame };
+        *walked += 1;
+        let oldest = cache.steps(id).inspect(|_| *walked += 1).last()?;
+        oldest.parent.is_none().then(|| cache.chain(id).cloned().collect::<Vec<_>>())
     };
     let Some(mut units) = whole_chain(Track::BASE) else { return Vec::new() };
     for tile in cache.take().layout.tiles().filter(|Tile(tile)| request.tiles.contains(tile)) {
         let mut best_first = Level::ALL.into_iter().rev().map(|level| Track::of(tile, level));
-        units.extend(best_first.find_map(whole_chain).unwrap_or_default());
+        units.extend(best_first.find_map(&mut whole_chain).unwrap_or_default());
     }
     units
 }

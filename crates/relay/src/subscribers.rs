@@ -18,6 +18,7 @@ use super::context::Context;
 use super::limits::RateLimit;
 use super::room::Room;
 use super::shard_message::Interest;
+use super::snapshot::SnapshotQueue;
 use crate::feed::CommonTarget;
 use crate::params::session::params;
 
@@ -44,6 +45,7 @@ pub(super) struct Subscribers {
     pub conns: BTreeSet<(ViewerId, ConnId)>,
     /// Limits each viewer's requests to move, however many connections it makes.
     pub moves: BTreeMap<ViewerId, RateLimit>,
+    pub snapshots: SnapshotQueue,
     /// What the router was last told, and what is being counted for it now.
     pub told: Interest,
     pub counted: Interest,
@@ -71,6 +73,7 @@ impl Subscribers {
             common_target: CommonTarget::default(),
             conns,
             moves: BTreeMap::new(),
+            snapshots: SnapshotQueue::new(now),
             told,
             counted,
             bases: Rate::ZERO,

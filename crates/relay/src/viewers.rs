@@ -312,7 +312,7 @@ impl Viewers {
         self.set_short(usage.demand > budget, scarce, cx);
         self.by_call.retain(|call, subscribers| {
             let counted = std::mem::take(&mut subscribers.counted);
-            let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.take().base_rate);
+            let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.base_rate());
             subscribers.bases = base * counted.viewers.into();
             subscribers.moves.retain(|_, limit| !limit.is_rested(cx.now));
             let has_passers = subscribers.room.has_passers(cx.now);
@@ -330,6 +330,11 @@ impl Viewers {
                 subscribers.room.decided.partitioned_at = Some(cx.now);
             }
             subscribers.room.obey_held(call, cx);
+            subscribers.snapshots.retain(|conn| self.sessions.contains_key(&conn));
+            while let Some((conn, it)) = subscribers.snapshots.next(subscribers.cache.as_ref(), cx)
+            {
+                self.sessions.get_mut(&conn).expect("it is present").snapshot = Some(it);
+            }
             let now = cx.now;
             let conns = subscribers.conns.iter().map(|&(_, conn)| conn);
             let attendance = |conn| Some(self.sessions.get(&conn)?.attendance(now));

@@ -20,11 +20,11 @@ use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::take::{Pictures, Take};
 use panorelay_proto::unit::{Frame, Header, Level, MAX_UNIT_BYTES, TakeId, Track, Unit, UnitId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Fragment, Media, Message, Reason};
+use panorelay_proto::wire::{Datagram, Fragment, Media, Message, Reason, SnapshotRequest};
 use panorelay_relay::admission::Floor;
 
 use crate::hostile::{assert_refused, hello, report};
-use crate::world::{TOKEN, World, take};
+use crate::world::{Node, TOKEN, World, take};
 
 const RELAYS: u32 = 3;
 
@@ -72,6 +72,18 @@ fn watch_everywhere(world: &mut World) -> Vec<ConnId> {
     );
     let join = Message::Join { hello: hello("other"), ticket: Some(ticket) };
     (0..RELAYS).map(|relay| dial(world, relay, join.clone()).1).collect()
+}
+
+/// So many viewers of the call `other`, on one shard.
+fn crowd(world: &mut World, viewers: u64) -> Vec<(usize, ConnId)> {
+    let join = |id| {
+        let pass = Pass::new(&*world.keys, ViewerId(id), Default::default());
+        let ticket = Ticket::issue(&*world.keys, &"other".parse().unwrap(), TOKEN, &pass);
+        dial(world, 0, Message::Join { hello: hello("other"), ticket: Some(ticket) })
+    };
+    let crowd = (1..=viewers).map(join).collect();
+    world.run(300);
+    crowd
 }
 
 fn keep_reporting(world: &mut World, viewers: &[ConnId], ms: i64) {
@@ -236,6 +248,51 @@ fn a_flood_of_tiny_units_is_cut_to_what_the_largest_take_needs() {
     }
     world.run(50);
     assert!((200_000..260_000).contains(&bytes_in(&mut world)), "{}", bytes_in(&mut world));
+}
+
+#[test]
+fn a_herd_is_started_by_what_is_believed_of_its_base_and_not_by_what_is_declared() {
+    let mut world = World::new(1, 30.0);
+    declare(&mut world, 0, &Take { base_rate: Rate::mbps(10.0), ..take(1) });
+    for (_, conn) in crowd(&mut world, 10) {
+        world.wires.send_datagram(conn, Datagram::Report(report(&world)));
+    }
+    world.run(150);
+    let mut fed = 0;
+    world.each_shard(RelayId(0), |_, shard, _| {
+        fed += shard.status().calls.iter().map(|call| call.viewers).sum::<usize>();
+    });
+    assert_eq!(fed, 10);
+}
+
+#[test]
+fn a_flood_of_dear_snapshots_takes_bounded_work_and_each_viewer_has_its_turn() {
+    let mut world = World::new(1, 100.0);
+    let take = Take { fps: 480.0, layout: Layout::grid(Projection::Erp, 16, 16), ..take(1) };
+    let (_, camera) = declare(&mut world, 0, &take);
+    let crowd = crowd(&mut world, 20);
+    // Each snapshot walks 100,000 units, since only the low level has its keyframes.
+    for frame in 0..128_u32 {
+        for track in take.tracks() {
+            if frame > 0 || track.tile().is_none_or(|(_, level)| level == Level::Low) {
+                send(&mut world, camera, &unit(track, frame, frame.checked_sub(1), 1));
+            }
+        }
+        world.run(2);
+    }
+    let request = SnapshotRequest { frame: Frame::MAX, tiles: (0..=255).collect() };
+    for _ in 0..25 {
+        for &(_, conn) in &crowd {
+            world.wires.send(conn, Message::Snapshot(request.clone()));
+        }
+        world.run(100);
+    }
+    let answers = crowd.iter().map(|&(puppet, _)| {
+        let Node::Puppet(messages, _) = &world.nodes[puppet] else { panic!("not a puppet") };
+        messages.iter().filter(|it| matches!(it, Message::SnapshotSize { bytes: 1.. })).count()
+    });
+    let answers: Vec<_> = answers.collect();
+    assert!(answers.iter().sum::<usize>() <= 30 && !answers.contains(&0), "{answers:?}");
 }
 
 #[test]
