@@ -1,13 +1,15 @@
 //! The threads that do a recorder's disk work: one writes, one reads, one looks for damage.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use panorelay_proto::recording::Key;
 use panorelay_proto::unit::Frame;
-use panorelay_proto::units::Rate;
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_recorder::{DiskEvent, DiskRequest, Unread};
 
 use super::index::Index;
@@ -23,6 +25,9 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(1);
 /// The first and the longest wait before logs that could not be read are tried again. The wait
 /// doubles, since writes wait while a bad sector is read.
 const RELOAD_AFTER: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
+/// A thread that has spent this long on one request counts as stopped. A disk that is only busy must
+/// not, or a load that all relays share would leave none ready.
+const MAX_REQUEST_TIME: TimeDelta = TimeDelta::ms(30_000);
 
 /// A store and its threads. Dropping it ends them, once they have done what they were given.
 pub(super) struct Disk {
@@ -32,7 +37,29 @@ pub(super) struct Disk {
     /// writer for each costs more than it saves.
     batch: Vec<DiskRequest>,
     reads: Sender<(Key, Frame)>,
+    /// The writer's and the reader's.
+    watches: [Watch; 2],
     threads: Threads,
+}
+
+/// When a thread should have finished the request that it is serving.
+#[derive(Clone)]
+struct Watch(Arc<AtomicI64>);
+
+impl Watch {
+    fn new() -> Self {
+        Self(Arc::new(Time::NEVER.0.into()))
+    }
+
+    fn time(&self, work: impl FnOnce()) {
+        self.0.store((clock::now() + MAX_REQUEST_TIME).0, Ordering::Relaxed);
+        work();
+        self.0.store(Time::NEVER.0, Ordering::Relaxed);
+    }
+
+    fn is_overdue(&self, now: Time) -> bool {
+        now > Time(self.0.load(Ordering::Relaxed))
+    }
 }
 
 struct Threads(Vec<JoinHandle<()>>);
@@ -53,31 +80,45 @@ impl Disk {
         let (writes, to_write) = crossbeam_channel::unbounded();
         let (reads, to_read) = crossbeam_channel::unbounded();
         let writer = Builder::new().name("disk-write".into());
+        let watches = [Watch::new(), Watch::new()];
+        let [writing, reading] = watches.clone();
         let Some(store) = store else {
             let writer = writer.spawn(move || refuse(&to_write, tell))?;
-            return Ok(Self { writes, batch: Vec::new(), reads, threads: Threads(vec![writer]) });
+            return Ok(Self {
+                writes,
+                batch: Vec::new(),
+                reads,
+                watches,
+                threads: Threads(vec![writer]),
+            });
         };
         let (loaded, alive) = crossbeam_channel::bounded(1);
         let reader = Builder::new().name("disk-read".into()).spawn({
             let (index, tell) = (store.index(), tell.clone());
-            move || to_read.iter().for_each(|(key, frame)| tell(index.read(key, frame)))
+            move || {
+                to_read
+                    .iter()
+                    .for_each(|(key, frame)| reading.time(|| tell(index.read(key, frame))))
+            }
         })?;
         let scrubber = Builder::new().name("disk-scrub".into()).spawn({
             let (index, tell) = (store.index(), tell.clone());
             move || scrub(&index, &alive, tell)
         })?;
-        let writer = writer.spawn(move || write(store, &to_write, &loaded, tell))?;
+        let writer = writer.spawn(move || write(store, &to_write, &loaded, &writing, tell))?;
         Ok(Self {
             writes,
             batch: Vec::new(),
             reads,
+            watches,
             threads: Threads(vec![writer, reader, scrubber]),
         })
     }
 
-    /// Whether a thread has ended by itself, which only a panic causes.
-    pub fn has_failed(&self) -> bool {
+    /// Whether a thread hangs, or has ended by itself, which only a panic causes.
+    pub fn has_stopped(&self, now: Time) -> bool {
         self.threads.0.iter().any(JoinHandle::is_finished)
+            || self.watches.iter().any(|watch| watch.is_overdue(now))
     }
 
     /// Never waits. If a thread has died, nothing more is confirmed, which is safe.
@@ -97,6 +138,7 @@ fn write(
     mut store: Store,
     requests: &Receiver<Vec<DiskRequest>>,
     loaded: &Sender<()>,
+    watch: &Watch,
     tell: impl Fn(DiskEvent),
 ) {
     let takes = store.load();
@@ -109,7 +151,9 @@ fn write(
     let mut has_unread = !store.unread().is_empty();
     loop {
         match requests.recv_timeout(RELOAD_AFTER[0]) {
-            Ok(batch) => serve(&mut store, batch, &tell),
+            Ok(batch) => {
+                batch.into_iter().for_each(|it| watch.time(|| serve(&mut store, it, &tell)))
+            }
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
@@ -122,21 +166,19 @@ fn write(
     }
 }
 
-fn serve(store: &mut Store, requests: Vec<DiskRequest>, tell: impl Fn(DiskEvent)) {
-    for request in requests {
-        match request {
-            DiskRequest::WriteManifest(manifest) => store.write_manifest(manifest),
-            DiskRequest::Forget(key) => store.forget(&key),
-            DiskRequest::Trim(manifest, frames) => store.trim(manifest, &frames),
-            DiskRequest::Write(key, whole) => {
-                let frame = whole.frame;
-                if let Err(error) = store.write(&key, whole) {
-                    tell(DiskEvent::Refused(key, frame, error.to_string()));
-                }
+fn serve(store: &mut Store, request: DiskRequest, tell: impl Fn(DiskEvent)) {
+    match request {
+        DiskRequest::WriteManifest(manifest) => store.write_manifest(manifest),
+        DiskRequest::Forget(key) => store.forget(&key),
+        DiskRequest::Trim(manifest, frames) => store.trim(manifest, &frames),
+        DiskRequest::Write(key, whole) => {
+            let frame = whole.frame;
+            if let Err(error) = store.write(&key, whole) {
+                tell(DiskEvent::Refused(key, frame, error.to_string()));
             }
-            DiskRequest::Sync => tell(DiskEvent::Synced(store.sync().map_err(|e| e.to_string()))),
-            DiskRequest::Read(key, frame) => tell(store.index().read(key, frame)),
         }
+        DiskRequest::Sync => tell(DiskEvent::Synced(store.sync().map_err(|e| e.to_string()))),
+        DiskRequest::Read(key, frame) => tell(store.index().read(key, frame)),
     }
 }
 
@@ -168,17 +210,45 @@ fn scrub(index: &Index, alive: &Receiver<()>, tell: impl Fn(DiskEvent)) {
 
 #[cfg(test)]
 mod tests {
+    use panorelay_proto::unit::TakeId;
+
+    use super::super::store::StoreConfig;
     use super::*;
 
     #[test]
     fn a_thread_that_has_died_is_noticed() {
         let tell = |event| assert!(matches!(event, DiskEvent::Loaded(_)), "an injected failure");
         let mut disk = Disk::start(None, tell).unwrap();
-        assert!(!disk.has_failed());
+        assert!(!disk.has_stopped(clock::now()));
         disk.ask(DiskRequest::Sync);
         while !disk.threads.0[0].is_finished() {
             std::thread::yield_now();
         }
-        assert!(disk.has_failed());
+        assert!(disk.has_stopped(clock::now()));
+    }
+
+    #[test]
+    fn a_thread_that_hangs_is_noticed_until_it_goes_on() {
+        let key = Key { call: "hall".parse().unwrap(), take: TakeId(1) };
+        for request in [DiskRequest::Sync, DiskRequest::Read(key, 0)] {
+            let folder = tempfile::tempdir().unwrap();
+            let config =
+                StoreConfig { directory: folder.path().into(), limit_bytes: None, sync_log: None };
+            // Each event keeps its thread until it has been taken twice.
+            let (events, taken) = crossbeam_channel::bounded(0);
+            let tell = move |_| (0..2).for_each(|_| _ = events.send(()));
+            let mut disk = Disk::start(Some(Store::open(&config).unwrap()), tell).unwrap();
+            let (asked, take) = (clock::now(), |count| taken.iter().take(count).count());
+            take(2);
+            disk.ask(request);
+            take(1);
+            let later = clock::now() + MAX_REQUEST_TIME * 2.0;
+            let stopped = [asked + MAX_REQUEST_TIME, later].map(|at| disk.has_stopped(at));
+            take(1);
+            assert_eq!(stopped, [false, true]);
+            while disk.has_stopped(later) {
+                std::thread::yield_now();
+            }
+        }
     }
 }

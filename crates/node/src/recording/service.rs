@@ -42,7 +42,7 @@ impl Tap {
         shard.recorded().for_each(|recorded| drop(self.units.try_send(recorded)));
     }
 
-    /// Whether one of the disk's threads has ended, so that the relay cannot record or read.
+    /// Whether one of the disk's threads has ended or hangs, so that the relay cannot record or read.
     pub fn has_lost_disk(&self) -> bool {
         self.has_lost_disk.load(Ordering::Relaxed)
     }
@@ -103,10 +103,13 @@ pub(crate) fn start(
         probes.serve(now, recorder);
         egress.sync_recorder(now, own.stats().sent_bytes(), recorder);
         recorder.disk_requests().for_each(|request| disk.ask(request));
-        if disk.has_failed() && !has_lost_disk.swap(true, Ordering::Relaxed) {
-            tracing::error!(
-                "a thread of the disk has ended, so the relay is not ready: restart it"
-            );
+        let has_stopped = disk.has_stopped(now);
+        match (has_lost_disk.swap(has_stopped, Ordering::Relaxed), has_stopped) {
+            (false, true) => tracing::error!(
+                "a thread of the disk hangs or has ended, so the relay is not ready"
+            ),
+            (true, false) => tracing::info!("the disk answers again"),
+            _ => {}
         }
         if let Some(archive) = &archive {
             recorder.archive_requests().for_each(|request| archive.ask(request));

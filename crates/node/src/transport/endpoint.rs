@@ -125,11 +125,18 @@ impl Endpoint {
         let (from, validated) =
             (incoming.remote_address().ip(), incoming.remote_address_validated());
         let load = Load { handshakes: self.handshakes, connections: self.connections() };
-        match self.limiter.as_mut().map(|limiter| limiter.decide(now, from, validated, load)) {
+        let port = incoming.remote_address().port();
+        let is_relay = self.relays.contains(&SocketAddr::new(from.to_canonical(), port));
+        // Running calls need new links whenever a relay fails, so no flood may keep those out.
+        let decide = |limiter: &mut HandshakeLimiter| {
+            if is_relay && validated {
+                Decision::Accept
+            } else {
+                limiter.decide(now, from, validated, load)
+            }
+        };
+        match self.limiter.as_mut().map(decide) {
             Some(Decision::Accept) if self.reserve_slot().is_some() => {
-                let address = incoming.remote_address();
-                let is_relay =
-                    self.relays.contains(&SocketAddr::new(from.to_canonical(), address.port()));
                 let config = self.server_for_relays.clone().filter(|_| is_relay);
                 let made = self.quic.accept(incoming, clock::instant(now), reply, config);
                 let slot = self.insert(now, made.map_err(|error| error.response)?);

@@ -174,4 +174,19 @@ mod tests {
         // A newcomer may share its bucket with a flooding source.
         assert!(flood < 3300 && others >= 85, "{flood} and {others}");
     }
+
+    #[test]
+    #[should_panic(expected = "many addresses have taken nearly every handshake")]
+    fn known_issue_many_addresses_can_take_nearly_every_handshake() {
+        let (mut limiter, mut others) = (HandshakeLimiter::new(), 0);
+        for step in 0..40_000 {
+            let now = Time(step * 100);
+            (1..=100).for_each(|from| _ = accepted(&mut limiter, now, from, true));
+            if step >= 30_000 && step % 100 == 0 {
+                others +=
+                    usize::from(accepted(&mut limiter, now + TimeDelta(1), step as u32, true));
+            }
+        }
+        assert!(others >= 50, "many addresses have taken nearly every handshake");
+    }
 }

@@ -236,3 +236,16 @@ fn a_handshake_in_a_victims_name_draws_no_more_than_three_times_its_size() {
     let (forged, drawn) = (first_flight.concat().len(), world.bytes_to[&[127, 7, 7, 7].into()]);
     assert!(drawn <= 3 * forged, "{forged} bytes drew {drawn}");
 }
+
+#[test]
+fn a_relay_gets_its_link_while_others_take_every_handshake() {
+    let mut world = World::new(PATH, Identity::self_signed(), "127.0.0.1:1");
+    let (client, _) = world.dial(Trust::loopback());
+    let server = world.peers[SERVER].address;
+    // All of them come from the relay's own machine, and before it in each round.
+    world.act(client, |net| (0..600).for_each(|_| _ = net.dial(server)));
+    let relay = world.add_relay(true);
+    world.run(TimeDelta::ms(200));
+    assert!(world.probe(SERVER).opened.len() < 400, "the flood is too small");
+    assert_eq!(world.probe(relay).opened.len(), 1);
+}

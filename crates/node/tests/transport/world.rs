@@ -111,13 +111,19 @@ impl World {
         (client, self.act(client, |net| net.dial(server)))
     }
 
-    /// Adds a second relay that dials the server, and returns the server's end of that connection.
-    pub fn dial_as_relay(&mut self, is_listed: bool) -> ConnId {
+    /// Adds a second relay that dials the server.
+    pub fn add_relay(&mut self, is_listed: bool) -> usize {
         let config = self.path.server(Identity::self_signed(), Trust::loopback());
         let relay = self.add(&config, "127.0.0.1:3");
         let (server, address) = (self.peers[SERVER].address, self.peers[relay].address);
         self.peers[SERVER].host.set_relays(is_listed.then_some(address));
         self.act(relay, |net| net.dial(server));
+        relay
+    }
+
+    /// As [`Self::add_relay`], and returns the server's end of that connection.
+    pub fn dial_as_relay(&mut self, is_listed: bool) -> ConnId {
+        self.add_relay(is_listed);
         self.run(SECOND * 5.0);
         self.probe(SERVER).opened[0]
     }
