@@ -192,8 +192,16 @@ impl Listing {
     pub(super) fn account(&self, copies: &Copies, present: FrameSet, twice: &FrameSet) -> Account {
         let manifest = copies.manifest.clone();
         let is_silent = |&relay: &RelayId| !self.has_heard(relay, &manifest.key());
-        let silent: Vec<_> = manifest.holders.iter().copied().filter(is_silent).collect();
         let missing = manifest.saved.without(&present);
+        let mut holders = manifest.holders.clone();
+        // A manifest that a relay has from the camera alone names none of the other holders.
+        if !missing.is_empty() {
+            holders.extend(&manifest.pair.relays);
+            if self.relays_may_hide_takes() {
+                holders.extend(self.unheard());
+            }
+        }
+        let silent: Vec<_> = holders.into_iter().filter(is_silent).collect();
         let has_heard_all = silent.is_empty() && self.archive != ArchiveAnswer::Silent;
         let unreachable =
             if has_heard_all { missing.common(&manifest.archived.frames) } else { missing.clone() };

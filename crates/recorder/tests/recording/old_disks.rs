@@ -73,3 +73,16 @@ fn a_deleted_take_stays_deleted_though_every_disk_is_replaced_before_two_old_one
     site.run(5.0);
     assert!((0..6).all(|relay| site.on_disk(relay).is_empty()));
 }
+
+#[test]
+fn an_empty_disk_that_has_heard_only_the_camera_does_not_call_the_other_homes_frames_lost() {
+    let mut site = Site::new(2);
+    site.run(3.0);
+    site.kill(1);
+    site.wipe(0);
+    site.uplink = false;
+    site.start(0);
+    site.run(4.0);
+    let account = site.verify();
+    assert_eq!((account.lost, account.unreachable), (Default::default(), site.saved()));
+}
