@@ -32,6 +32,8 @@ const MAX_EARLY_MS: i16 = 200;
 const MAX_CONCEALED: u32 = 5;
 /// A voice is placed anew when its packets arrive this far from where its own clock puts them.
 const MAX_DRIFT_S: f64 = 0.3;
+/// The camera's sound lies no farther than this from its frame, which may itself last 10 s.
+const MAX_APART_S: f64 = 60.0;
 
 /// The voices that a camera has heard since its last frame.
 #[derive(Debug, Default)]
@@ -83,29 +85,38 @@ impl SoundDecoder {
     }
 
     /// Puts a unit's sound in its place in a file of raw samples, in which the take starts at
-    /// `origin_s`. The unit's frame is `into_take_s` after that.
+    /// `origin_s`. The unit's frame is `into_take_s` after that. Returns whether the unit was well
+    /// formed; if not, the rest of it is silence.
     pub fn write(
         &mut self,
         mut unit: &[u8],
         origin_s: f64,
         into_take_s: f64,
         file: &File,
-    ) -> Result<(), Error> {
-        let malformed = || Error::Codec("a unit of sound is malformed".into());
-        let mut number = u64::from(unit.try_get_u32().map_err(|_| malformed())?);
+    ) -> Result<bool, Error> {
+        let Ok(mut number) = unit.try_get_u32().map(u64::from) else { return Ok(false) };
         while let Ok(len) = unit.try_get_u16() {
-            let entry = unit.split_off(..usize::from(len & !VOICE_FLAG)).ok_or_else(malformed)?;
+            let Some(entry) = unit.split_off(..usize::from(len & !VOICE_FLAG)) else {
+                return Ok(false);
+            };
             if len & VOICE_FLAG != 0 {
                 self.voices.mix(entry, origin_s + into_take_s, file)?;
                 continue;
             }
             let mut samples = [0.0; 2 * PACKET_SAMPLES];
-            self.opus.decode(entry, PACKET_SAMPLES, &mut samples).map_err(|_| malformed())?;
             let start_s = (number * PACKET_SAMPLES as u64) as f64 / f64::from(SAMPLE_RATE);
+            let decode = || self.opus.decode(entry, PACKET_SAMPLES, &mut samples);
+            if (start_s - into_take_s).abs() > MAX_APART_S
+                || !matches!(catch_unwind(AssertUnwindSafe(decode)), Ok(Ok(_)))
+                || !samples.iter().all(|sample| sample.is_finite())
+            {
+                self.opus = Self::new().opus;
+                return Ok(false);
+            }
             sound::mix_into(file, origin_s + start_s, &samples)?;
             number += 1;
         }
-        Ok(())
+        Ok(true)
     }
 }
 

@@ -74,7 +74,9 @@ fn export(path: &Path, takes: &[(Take, Vec<Vec<Unit>>)]) -> Exported {
     let mut export = Export::create(path, &declared).unwrap();
     for (take, frames) in takes {
         export.begin(take).unwrap();
-        frames.iter().for_each(|units| export.push(units).unwrap());
+        for units in frames {
+            export.push(units).unwrap();
+        }
     }
     export.finish().unwrap()
 }
@@ -243,4 +245,66 @@ fn a_frame_after_a_long_gap_keeps_its_place_and_only_a_gap_of_over_an_hour_is_cu
     let exported = export(&mp4, &[numbered(10.0, [0, 1, 302, 303, 1_000_304])]);
     assert_eq!(runs(&mp4), [(1, 0), (301, 1), (1, 2), (101, 3), (1, 4)]);
     assert_eq!(exported.cuts, [Cut { at_s: 40.4, removed_s: 99_990.0 }]);
+}
+
+/// Exports one take, and returns the frames that were not whole.
+fn spoiled(path: &Path, (take, frames): &(Take, Vec<Vec<Unit>>)) -> Vec<usize> {
+    let mut export = Export::create(path, std::slice::from_ref(take)).unwrap();
+    export.begin(take).unwrap();
+    let spoiled = (0..frames.len()).filter(|&nth| !export.push(&frames[nth]).unwrap()).collect();
+    export.finish().unwrap();
+    spoiled
+}
+
+#[test]
+fn a_unit_that_cannot_be_decoded_is_named_and_spoils_no_other() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mp4, mut take) = (dir.path().join("out.mp4"), numbered(10.0, 0..8));
+    let unit = |track, frame, bytes: &[u8]| {
+        Unit::seal(TakeId(1), UnitId { track, frame }, None, Time(0), bytes.to_vec().into())
+    };
+    let size = Size { width: 2048, height: 1024 };
+    let mut encoder = Codec::H264.encoder(size, 10.0, Codec::H264.max_layers()).unwrap();
+    let huge = encoder.encode(&Picture::new(size), 0, 30.0).unwrap().bytes;
+    take.1[1] = vec![unit(Track::BASE, 1, b"\0\0\0\x01\x65nonsense")];
+    take.1[3] = vec![unit(Track::BASE, 3, &huge)];
+    take.1[5].push(unit(Track::SOUND, 5, &[0, 0, 0, 25, 0, 9]));
+    // A packet of silence, to be played in nearly three years.
+    take.1[6].push(unit(Track::SOUND, 6, &[255, 255, 255, 255, 0, 3, 0xfc, 0xff, 0xfe]));
+    assert_eq!(spoiled(&mp4, &take), [1, 3, 5, 6]);
+    assert_eq!(runs(&mp4), [(2, 0), (2, 2), (1, 4), (1, 5), (1, 6), (1, 7)]);
+}
+
+#[test]
+fn mangled_units_of_either_codec_and_of_sound_upset_no_export() {
+    let (dir, mut state) = (tempfile::tempdir().unwrap(), 1u64);
+    let mut below = |end: usize| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (state >> 33) as usize % end
+    };
+    for codec in [Codec::H264, Codec::Av1] {
+        let format = Format { layout: ERP, width: 256, fps: 50.0, top_rate: None };
+        let (take, size) = (format.take(TakeId(1), codec, true), Size { width: 64, height: 32 });
+        let mut encoder = codec.encoder(size, 50.0, codec.max_layers()).unwrap();
+        let mut picture = Picture::new(size);
+        picture.bytes_mut().fill_with(|| below(256) as u8);
+        let keyframe = encoder.encode(&picture, 0, 40.0).unwrap().bytes;
+        let units = |frame: Frame| {
+            let (mut bytes, len) = (keyframe.clone(), 1 + below(60));
+            for _ in 0..frame % 4 {
+                let reach = if frame % 8 < 4 { 40 } else { bytes.len() };
+                bytes[below(reach)] ^= 1 << below(8);
+            }
+            let mut sound = [&frame.to_be_bytes()[..], &[0, len as u8]].concat();
+            sound.extend((0..len).map(|_| below(256) as u8));
+            let tracks = [(Track::BASE, bytes), (Track::SOUND, sound)].into_iter();
+            let seal = |(track, bytes): (_, Vec<u8>)| {
+                Unit::seal(take.id, UnitId { track, frame }, None, Time(0), bytes.into())
+            };
+            tracks.take(if frame.is_multiple_of(8) { 1 } else { 2 }).map(seal).collect()
+        };
+        let frames = (0..1000).map(units).collect();
+        let spoiled = spoiled(&dir.path().join("out.mp4"), &(take, frames));
+        assert!(!spoiled.is_empty() && spoiled.iter().all(|frame| frame % 8 != 0));
+    }
 }

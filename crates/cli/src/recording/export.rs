@@ -7,6 +7,7 @@ use std::process::ExitCode;
 
 use panorelay_media::{Cut, Export, Exported};
 use panorelay_node::recording::{Record, read_fetched};
+use panorelay_proto::recording::FrameSet;
 use panorelay_proto::take::Take;
 use panorelay_recorder::Account;
 
@@ -21,7 +22,7 @@ pub struct Args {
     /// The file to write [default: CALL.mp4]
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Export what can be had even if saved frames are missing. They are still listed
+    /// Export what can be had even if saved frames are missing or cannot be decoded. They are still listed
     #[arg(long)]
     partial: bool,
     #[command(flatten)]
@@ -36,7 +37,7 @@ pub fn run(args: Args) -> Outcome {
     let reading = fetch::fetch(&args.target, args.partial, &fetched, &out)?;
     fetched.rewind()?;
     let Exported { size, fps, frames, missing, cuts, sound } =
-        export(fetched, &reading.accounts, &out)?;
+        export(fetched, &reading.accounts, args.partial, &out)?;
     let (seconds, sound) = (frames as f64 / fps, if sound { "with" } else { "without" });
     println!("Wrote {}: {size}, {seconds:.1} s, {sound} sound", out.display());
     if missing > 0 {
@@ -57,30 +58,53 @@ fn takes(mut fetched: &File, accounts: &[Account]) -> anyhow::Result<Vec<Take>> 
         }
         let Record::Frame(frame) = record? else { continue };
         for take in &mut takes {
-            frame.units.iter().try_for_each(|unit| Export::infer_width(take, unit))?;
+            // A later keyframe will do in place of one that cannot be decoded.
+            frame.units.iter().for_each(|unit| drop(Export::infer_width(take, unit)));
         }
     }
     fetched.rewind()?;
     Ok(takes)
 }
 
-fn export(fetched: File, accounts: &[Account], out: &Path) -> anyhow::Result<Exported> {
+fn export(
+    fetched: File,
+    accounts: &[Account],
+    partial: bool,
+    out: &Path,
+) -> anyhow::Result<Exported> {
     let takes = takes(&fetched, accounts)?;
     // Heeding Ctrl-C lets the half-written file be removed.
     let stop = Stop::listen()?;
     let mut export = Export::create(out, &takes).map_err(bad_input)?;
     let progress = read::progress_bar()?;
     progress.set_length(accounts.iter().map(|account| account.present.len() as u64).sum());
+    let mut spoiled = Vec::new();
     for record in read_fetched(BufReader::new(fetched)) {
         anyhow::ensure!(!stop.is_asked(), "interrupted");
         match record? {
-            Record::Manifest(manifest) => export.begin(&manifest.take)?,
+            Record::Manifest(manifest) => {
+                export.begin(&manifest.take)?;
+                spoiled.push(FrameSet::default());
+            }
             Record::Frame(frame) => {
-                export.push(frame.units.iter().map(|unit| &**unit))?;
+                if !export.push(frame.units.iter().map(|unit| &**unit))?
+                    && let Some(of_take) = spoiled.last_mut()
+                {
+                    of_take.insert(frame.frame);
+                }
                 progress.inc(1);
             }
         }
     }
     progress.finish_and_clear();
+    // Frames that lack their chains have been spoken of already.
+    for (account, spoiled) in accounts.iter().zip(spoiled) {
+        let (key, frames) = (account.manifest.key(), spoiled.common(&account.present));
+        if !frames.is_empty() {
+            let gap = format!("{key}: the picture or sound of frames {frames} cannot be decoded");
+            anyhow::ensure!(partial, "{gap} (--partial keeps the rest)");
+            eprintln!("WARNING: {gap}");
+        }
+    }
     Ok(export.finish()?)
 }

@@ -150,6 +150,43 @@ impl Encoder for Aom {
     }
 }
 
+/// The most pixels that any sequence header in a unit allows a picture. libaom has no limit of its
+/// own, and takes gigabytes on the word of a few bytes.
+pub(super) fn declared_area(mut unit: &[u8]) -> Result<usize, Error> {
+    const SEQUENCE_HEADER: u8 = 1;
+    let mut area = 0;
+    // libaom skips zeros between frames.
+    while let Some(start) = unit.iter().position(|&byte| byte != 0) {
+        let obu = unit[start..].split_at_checked(obu_len(&unit[start..]).unwrap_or(usize::MAX));
+        let (obu, rest) = obu.ok_or(Error::Codec("a unit is cut short".into()))?;
+        if obu[0] >> 3 & 15 == SEQUENCE_HEADER {
+            // SAFETY: it only reads these bytes, and fills in plain data.
+            let info = unsafe {
+                let (codec, mut info) = (sys::aom_codec_av1_dx(), zeroed());
+                checked(sys::aom_codec_peek_stream_info(
+                    codec,
+                    obu.as_ptr(),
+                    obu.len(),
+                    &raw mut info,
+                ))?;
+                info
+            };
+            area = area.max(info.w as usize * info.h as usize);
+        }
+        unit = rest;
+    }
+    Ok(area)
+}
+
+/// The length of the OBU that these bytes begin with, if it states one.
+fn obu_len(bytes: &[u8]) -> Option<usize> {
+    let (has_extension, has_size) = (bytes[0] & 4 != 0, bytes[0] & 2 != 0);
+    let size = bytes.get(1 + usize::from(has_extension)..).filter(|_| has_size)?;
+    let size = &size[..=size.iter().take(8).position(|byte| byte & 128 == 0)?];
+    let body = size.iter().rev().fold(0, |sum, byte| sum << 7 | usize::from(byte & 127));
+    Some(1 + usize::from(has_extension) + size.len() + body)
+}
+
 /// One track's decoder.
 pub(super) struct AomDecoder(Context);
 

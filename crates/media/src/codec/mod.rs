@@ -107,11 +107,19 @@ impl Decoder {
 
     /// Decodes a unit whose parent it has decoded.
     pub fn decode(&mut self, unit: &[u8]) -> Result<Picture, Error> {
+        self.decode_within(unit, Size::MAX_SIDE.pow(2) / 2)
+    }
+
+    /// The same, if its picture has no more than so many pixels.
+    pub(crate) fn decode_within(&mut self, unit: &[u8], area: usize) -> Result<Picture, Error> {
+        let too_large = || Error::Codec("a unit's picture is too large".into());
         let picture = match &mut self.0 {
             Inner::H264(decoder) => h264::decode(decoder, unit)?,
+            Inner::Av1(_) if av1::declared_area(unit)? > area => return Err(too_large()),
             Inner::Av1(decoder) => decoder.decode(unit)?,
         };
-        picture.ok_or(Error::Codec("a unit held no picture".into()))
+        let picture = picture.ok_or(Error::Codec("a unit held no picture".into()))?;
+        (1..=area).contains(&picture.size().area()).then_some(picture).ok_or_else(too_large)
     }
 }
 
@@ -127,6 +135,19 @@ pub(crate) mod tests {
             (state >> 63) as u8 * 255
         });
         picture
+    }
+
+    #[test]
+    fn a_picture_that_is_too_large_is_refused_by_its_header_wherever_that_is() {
+        let unit = |side| {
+            let size = Size { width: side, height: side };
+            let mut encoder = Codec::Av1.encoder(size, 30.0, Layers(1)).unwrap();
+            encoder.encode(&Picture::new(size), 0, 30.0).unwrap().bytes
+        };
+        let decode = |unit: &[u8]| Decoder::new(Codec::Av1).unwrap().decode_within(unit, 64 * 64);
+        decode(&unit(64)).unwrap();
+        let hidden = [unit(64), vec![0], unit(66), unit(64)].concat();
+        assert!(decode(&hidden).unwrap_err().to_string().contains("too large"));
     }
 
     #[test]

@@ -153,14 +153,15 @@ impl Export {
     }
 
     /// Adds whatever units the recording has of one frame of that take, after any ancestors that
-    /// the frame carries. Frames must come in order.
-    pub fn push<'a>(&mut self, units: impl IntoIterator<Item = &'a Unit>) -> Result<(), Error> {
+    /// the frame carries. Frames must come in order. Returns whether its picture and its sound
+    /// could be decoded.
+    pub fn push<'a>(&mut self, units: impl IntoIterator<Item = &'a Unit>) -> Result<bool, Error> {
         let units: Vec<_> = units.into_iter().collect();
-        let (Some(part), Some(last)) = (&mut self.part, units.last()) else { return Ok(()) };
+        let (Some(part), Some(last)) = (&mut self.part, units.last()) else { return Ok(false) };
         let (frame, fps) = (last.header.frame, part.fps);
         let mut picture = Picture::new(self.written.size);
         if !part.stitcher.stitch(&units, &mut picture)? {
-            return Ok(());
+            return Ok(false);
         }
         let (written, file_fps) = (self.written.frames, self.written.fps);
         let mut anchor = Anchor { frame, place: written };
@@ -177,15 +178,18 @@ impl Export {
             }
         }
         part.shown = Some((frame, anchor));
+        let mut is_whole = true;
         if let Some(unit) = units.iter().find(|unit| unit.header.track == Track::SOUND) {
             let origin_s = anchor.place as f64 / file_fps - f64::from(anchor.frame) / fps;
-            part.sound.write(&unit.bytes, origin_s, f64::from(frame) / fps, &self.sound)?;
+            is_whole =
+                part.sound.write(&unit.bytes, origin_s, f64::from(frame) / fps, &self.sound)?;
         }
         let since = f64::from(frame - anchor.frame);
         let place = |frames: f64| anchor.place + (frames * (file_fps / fps)).round() as u64;
         self.show_until(place(since))?;
         self.picture = picture;
-        self.show_until(place(since + 1.0).max(self.written.frames + 1))
+        self.show_until(place(since + 1.0).max(self.written.frames + 1))?;
+        Ok(is_whole)
     }
 
     /// Repeats the present picture until the file has so many frames.

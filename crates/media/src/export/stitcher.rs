@@ -15,7 +15,10 @@ use crate::{Codec, Decoder, Error, Picture, Size};
 struct TrackDecoder {
     /// The track that it last decoded.
     track: Track,
+    codec: Codec,
     decoder: Decoder,
+    /// The most pixels that a picture may have.
+    max_area: usize,
     /// The frames decoded since the last keyframe, as far back as a parent can lie.
     decoded: VecDeque<Frame>,
 }
@@ -59,7 +62,7 @@ impl Stitcher {
             if size.area() == 0 {
                 return Err(Error::TileSize(size, "small"));
             }
-            let decoder = TrackDecoder::new(Track::of(tile, Level::Top), codec)?;
+            let decoder = TrackDecoder::new(Track::of(tile, Level::Top), codec, size)?;
             Ok(TileDecoder { decoder, cell: Picture::new(size), corner })
         });
         let band = Size { height: 4, ..size };
@@ -70,7 +73,7 @@ impl Stitcher {
         };
         Ok(Self {
             tiles: tiles.collect::<Result<_, Error>>()?,
-            base: TrackDecoder::new(Track::BASE, codec)?,
+            base: TrackDecoder::new(Track::BASE, codec, whole)?,
             whole: Picture::new(whole),
             bands: (0..bands).into_par_iter().map(band).collect(),
         })
@@ -105,12 +108,14 @@ impl Stitcher {
 }
 
 impl TrackDecoder {
-    fn new(track: Track, codec: Codec) -> Result<Self, Error> {
-        Ok(Self { track, decoder: Decoder::new(codec)?, decoded: VecDeque::new() })
+    /// For a track that is shown at `size`. Its pictures may be well larger, but not at will.
+    fn new(track: Track, codec: Codec, size: Size) -> Result<Self, Error> {
+        let max_area = 4 * (size.width + 64) * (size.height + 64);
+        Ok(Self { track, codec, decoder: Decoder::new(codec)?, max_area, decoded: VecDeque::new() })
     }
 
     /// Decodes those of a frame's units that are its own, any ancestors that the frame carries
-    /// first. Returns the frame's picture, if its chain is whole.
+    /// first. Returns the frame's picture, if its chain is whole and can be decoded.
     fn decode(&mut self, units: &[&Unit]) -> Result<Option<Picture>, Error> {
         let area = |track: Track| track.tile().map_or(Err(track), |(tile, _)| Ok(tile));
         let (own_area, mut picture) = (area(self.track), None);
@@ -124,7 +129,11 @@ impl TrackDecoder {
                 let kept = if header.parent.is_some() { MAX_CHAIN_FRAMES as usize } else { 0 };
                 self.decoded.truncate(kept);
                 self.decoded.push_front(header.frame);
-                picture = Some(self.decoder.decode(bytes)?);
+                picture = self.decoder.decode_within(bytes, self.max_area).ok();
+                if picture.is_none() {
+                    // The decoder may be in any state, so the track goes on at its next keyframe.
+                    (self.decoder, self.decoded) = (Decoder::new(self.codec)?, VecDeque::new());
+                }
             }
         }
         Ok(picture)

@@ -1,9 +1,12 @@
 //! What `serve` hands out and withdraws: keys, links and files.
 
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
 
 use panorelay_node::keys::Keys;
+use panorelay_node::recording::{FetchedWriter, Record, read_fetched};
 use panorelay_proto::access::Right;
+use panorelay_proto::unit::{Unit, UnitId, checksum};
 
 use super::*;
 use crate::live_call::PROGRAM;
@@ -210,5 +213,47 @@ fn an_export_and_a_fetched_file_are_on_disk_before_the_command_says_so() {
         };
         let steps: Vec<_> = trace.lines().filter_map(step).collect();
         assert_eq!(steps, ["sync the file", "rename", "sync the folder", "say"], "{command}");
+    }
+}
+
+#[test]
+fn an_export_names_saved_frames_that_it_cannot_show_and_fails_unless_it_may_be_partial() {
+    let folder = TempDir::new().unwrap();
+    let server = start(folder.path());
+    server.record_a_visit();
+    let run = |words: &str, flags: &[String]| {
+        let mut command = Command::new(PROGRAM);
+        let output =
+            command.args(words.split(' ')).args(flags).current_dir(&folder).output().unwrap();
+        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+    };
+    assert!(run("recording fetch site -o fetched", &Vec::from_iter(server.flags())).0);
+    let fetched = fs::read(folder.path().join("fetched")).unwrap();
+    let mut records: Vec<_> = read_fetched(&fetched[..]).map(Result::unwrap).collect();
+    let Record::Manifest(mut manifest) = records.remove(0) else { panic!("no manifest") };
+    let Some(Record::Frame(last)) = records.last_mut() else { panic!("no frames") };
+    let spoil = |unit: &Arc<Unit>| {
+        let (header, bytes) = (unit.header, "nonsense".into());
+        let id = UnitId { track: header.track, frame: header.frame };
+        Arc::new(Unit::seal(header.take, id, header.parent, header.captured, bytes))
+    };
+    last.units = last.units.iter().map(spoil).collect();
+    let (end, mut object) = (last.frame + 1, Vec::new());
+    records.iter().for_each(|record| FetchedWriter::new(&mut object).write(record).unwrap());
+    manifest.close(end);
+    let json = serde_json::to_vec(&manifest).unwrap();
+    let names =
+        [format!("{end:010}-{:08x}.json", checksum(&json)), format!("{:010}-{end:010}.panorec", 0)];
+    for (kind, name, bytes) in [("manifests", &names[0], json), ("frames", &names[1], object)] {
+        let take = folder.path().join(format!("copy/{kind}/site/{}", manifest.take.id.0));
+        fs::create_dir_all(&take).unwrap();
+        fs::write(take.join(name), bytes).unwrap();
+    }
+
+    let complaint = format!("frames {} cannot be decoded", end - 1);
+    for (flags, is_written) in [(&[][..], false), (&["--partial".to_owned()], true)] {
+        let (succeeded, said) = run("recording export site --archive copy", flags);
+        assert!(said.contains(&complaint), "{said}");
+        assert_eq!([succeeded, folder.path().join("site.mp4").exists()], [is_written; 2]);
     }
 }
