@@ -375,8 +375,14 @@ impl AdminClient {
             for conn in self.connections.iter().filter_map(|connection| connection.conn) {
                 RecorderMessage::Delete { manifest: copies.manifest.clone() }.send(conn, net);
             }
-            let has_archive =
-                self.listing.archive != ArchiveAnswer::NotAsked && !self.archive.is_mirror();
+            let has_archive = match self.listing.archive {
+                // Relays may have been started without the archive that they moved frames to.
+                ArchiveAnswer::NotAsked => {
+                    let archived = &copies.manifest.archived;
+                    !archived.frames.is_empty() && !archived.erased
+                }
+                _ => !self.archive.is_mirror(),
+            };
             self.erase_by = has_archive.then(|| now + ERASE_TIMEOUT);
             self.stage = Stage::Deleting(copies.manifest.key(), BTreeSet::new());
         } else {

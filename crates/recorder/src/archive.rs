@@ -4,6 +4,7 @@
 //! says what is in it, so any holder may upload any frames at any time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::ops::Range;
 
 use panorelay_proto::call::CallName;
@@ -34,6 +35,8 @@ pub struct Survey {
     pub apart_from: BTreeSet<RelayId>,
     /// Those that it would be lost with.
     pub on_disk_of: BTreeSet<RelayId>,
+    /// The machine that serves it, if it is a share.
+    pub server: Option<IpAddr>,
     /// Whether it is a bucket, or a folder that the operator has said to rely on.
     pub is_vouched_for: bool,
 }

@@ -49,8 +49,6 @@ struct Progress {
     has_turn: bool,
     /// Frames that are said to be archived, and that this relay's archive lacks.
     refuted: FrameSet,
-    /// Whether the take's tombstone is news, which this relay takes to its archive itself.
-    owes_tombstone: bool,
     /// Why the last upload failed, and why the last check did.
     upload_error: Option<String>,
     check_error: Option<String>,
@@ -129,8 +127,7 @@ impl Archiver {
             frames: take.held.without(&archived.frames),
             end: is_holder && manifest.is_closed() && archived.ended != manifest.ended,
             reopening: is_holder && !manifest.is_closed() && archived.reopened < manifest.ended,
-            tombstone: manifest.deleted
-                && (!archived.erased || progress.is_some_and(|it| it.owes_tombstone)),
+            tombstone: manifest.deleted && (!archived.erased || take.owes_tombstone),
             opening: archived.frames.is_empty() || !refuted.is_empty(),
         }
     }
@@ -143,7 +140,6 @@ impl Archiver {
         }
         let has_room = self.uploading.len() < params().archive_uploads;
         let Some(progress) = self.pending.get_mut(&key) else { return false };
-        progress.owes_tombstone = lacks.tombstone;
         if self.uploading.contains_key(&key) {
             return true;
         }
@@ -208,13 +204,13 @@ impl Archiver {
         // Every holder reports a reopening, so that gives none the turn.
         progress.has_turn |= !archived.frames.is_empty();
         progress.refuted = progress.refuted.without(&archived.frames);
-        progress.owes_tombstone &= !archived.erased;
         let mut news = Manifest { deleted: archived.erased, ..take.manifest.clone() };
         match self.mode {
             ArchiveMode::Mirror => self.mirrored.entry(key.clone()).or_default().merge(&archived),
             _ => news.archived = archived,
         }
         take.merge(now, &news);
+        take.owes_tombstone &= !news.deleted;
         store.active.insert(key.clone());
         // A backlog moves as fast as the archive takes it, not at the pace of the heartbeat.
         self.next_check = now;

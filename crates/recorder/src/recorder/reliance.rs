@@ -79,8 +79,12 @@ impl Doubt {
     /// None if the archive outlives any one relay.
     fn of(survey: &Survey, me: RelayId, members: &[Member]) -> Option<Self> {
         // A relay that has left the member list may still be where the folder is.
-        if !survey.on_disk_of.is_empty() {
-            return Some(Self::OnDiskOf(survey.on_disk_of.clone()));
+        let mut on_disk_of = survey.on_disk_of.clone();
+        // One in a container cannot tell that its own machine serves the share.
+        let is_server = |it: &&Member| Some(it.host) == survey.server;
+        on_disk_of.extend(members.iter().filter(is_server).map(|member| member.id));
+        if !on_disk_of.is_empty() {
+            return Some(Self::OnDiskOf(on_disk_of));
         }
         let others = || members.iter().map(|member| member.id).filter(|&relay| relay != me);
         let unsigned: BTreeSet<_> = others().filter(|it| !survey.apart_from.contains(it)).collect();
@@ -97,7 +101,10 @@ impl fmt::Display for Doubt {
         let (Self::OnDiskOf(relays) | Self::Unsigned(relays)) = self;
         let relays = relays.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
         match self {
-            Self::OnDiskOf(_) => write!(out, "the archive is on the own disk of relay {relays}"),
+            Self::OnDiskOf(_) => write!(
+                out,
+                "the archive is on the own disk of relay {relays}, or is not known to be elsewhere"
+            ),
             Self::Unsigned(_) => write!(
                 out,
                 "relay {relays} has not signed in at this relay's archive: is it the same for all, \

@@ -72,6 +72,8 @@ pub(super) struct TakeState {
     pub coming: FrameSet,
     /// Whether the disk has synced the take's deletion.
     pub erased: bool,
+    /// Whether this relay has yet to take the deletion to its archive, which may not be the others'.
+    pub owes_tombstone: bool,
     /// The mean size of its latest frames. Frequent keyframes can make it thrice the nominal.
     pub frame_bytes: usize,
     /// Whether it knows that it has the end of the take. A disk cannot tell that it is an old one,
@@ -118,6 +120,7 @@ impl TakeState {
             held: FrameSet::default(),
             coming: FrameSet::default(),
             erased: false,
+            owes_tombstone: false,
             has_tail: false,
             is_announced: false,
             recent: VecDeque::new(),
@@ -140,13 +143,15 @@ impl TakeState {
     pub fn found(now: Time, manifest: Manifest, held: FrameSet) -> Self {
         let (erased, written) = (manifest.deleted, Some((manifest.clone(), now)));
         let held = if erased { FrameSet::default() } else { held };
-        Self { held, erased, written, ..Self::new(now, manifest) }
+        let owes_tombstone = erased && !manifest.archived.erased;
+        Self { held, erased, owes_tombstone, written, ..Self::new(now, manifest) }
     }
 
     pub fn merge(&mut self, now: Time, other: &Manifest) {
         if other.settled > self.manifest.settled {
             self.changed = now;
         }
+        self.owes_tombstone |= other.deleted && !self.manifest.deleted;
         self.manifest.merge(other);
         if self.manifest.deleted {
             (self.held, self.coming, self.session) = Default::default();

@@ -3,7 +3,8 @@
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Manifest};
 use panorelay_recorder::{
-    Account, AdminError, Finding, MemoryArchive, RecorderStatus, Survey, Task, read_archive_alone,
+    Account, AdminError, ArchiveMode, Finding, MemoryArchive, RecorderStatus, Survey, Task,
+    read_archive_alone,
 };
 
 use crate::site::{FPS, Site, take};
@@ -11,7 +12,7 @@ use crate::site::{FPS, Site, take};
 /// A folder at which these relays have signed in.
 fn folder(apart_from: &[u32], on_disk_of: &[u32]) -> Survey {
     let relays = |ids: &[u32]| ids.iter().copied().map(RelayId).collect();
-    Survey { apart_from: relays(apart_from), on_disk_of: relays(on_disk_of), is_vouched_for: false }
+    Survey { apart_from: relays(apart_from), on_disk_of: relays(on_disk_of), ..Survey::default() }
 }
 
 /// Records a take, gives the archive time, and returns the frames.
@@ -61,6 +62,18 @@ fn a_relay_does_not_drop_on_the_word_of_one_with_a_copy_of_its_archive() {
 }
 
 #[test]
+fn a_relay_that_hears_late_of_a_deletion_erases_its_own_archive_too() {
+    let mut site = Site::with_archive(3);
+    site.relays[1].own_archive = Some(MemoryArchive::default());
+    record(&mut site);
+    site.kill(1);
+    site.operate(Task::Delete, "").unwrap();
+    site.start(1);
+    site.run(30.0);
+    assert!(site.relays[1].own_archive.as_ref().unwrap().frames(&site.key).is_empty());
+}
+
+#[test]
 fn a_folder_on_one_relays_disk_is_no_replica_for_any() {
     let mut site = Site::with_archive(3);
     (0..3).for_each(|relay| site.survey(relay, folder(&[1, 2], &[0])));
@@ -73,6 +86,44 @@ fn a_folder_on_one_relays_disk_is_no_replica_for_any() {
     site.kill(2);
     assert_eq!(listed(&mut site).single, frames);
     assert_eq!(site.verify().single, frames);
+}
+
+/// Whether any relay drops frames for a share that each takes to be on another machine.
+fn drops_for_share(server: [u8; 4]) -> bool {
+    let mut site = Site::with_archive(3);
+    let survey = Survey { server: Some(server.into()), ..folder(&[0, 1, 2], &[]) };
+    (0..3).for_each(|relay| site.survey(relay, survey.clone()));
+    let frames = record(&mut site);
+    (0..3).any(|relay| site.on_disk(relay) != frames)
+}
+
+#[test]
+fn a_share_that_is_served_from_a_members_address_is_no_replica() {
+    assert!(!drops_for_share([10, 0, 0, 1]));
+    assert!(drops_for_share([10, 0, 0, 2]));
+}
+
+#[test]
+#[should_panic(expected = "relays rely on their own host")]
+fn known_issue_relays_in_containers_do_not_know_their_host_by_another_address() {
+    assert!(!drops_for_share([172, 17, 0, 1]), "relays rely on their own host");
+}
+
+#[test]
+fn relays_that_were_started_without_their_archive_do_not_say_that_a_take_is_erased() {
+    let mut site = Site::with_archive(3);
+    record(&mut site);
+    let restart = |site: &mut Site, mode| {
+        site.archive_mode = mode;
+        (0..3).for_each(|relay| site.start(relay));
+        site.run(10.0);
+    };
+    restart(&mut site, ArchiveMode::Off);
+    let refused = site.operate(Task::Delete, "").unwrap_err();
+    assert_eq!(refused, AdminError::ArchiveNotErased(site.key.clone()));
+    restart(&mut site, ArchiveMode::Durable);
+    assert!(site.archive.frames(&site.key).is_empty());
+    site.operate(Task::Delete, "").unwrap();
 }
 
 #[test]

@@ -127,7 +127,8 @@ pub struct Site {
     pub archive: MemoryArchive,
     pub archive_down: bool,
     pub uploaded_frames: usize,
-    archive_mode: ArchiveMode,
+    /// How each relay uses the archive from its next start.
+    pub archive_mode: ArchiveMode,
     /// Whether connections with no operator behind them stay open.
     pestering: bool,
     /// The relay that stands still, when its socket is full, and what waits there.

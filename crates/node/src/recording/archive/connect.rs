@@ -56,6 +56,9 @@ impl Archive {
         let ((sender, resolved), path) = (mpsc::channel(), unresolved.clone());
         std::thread::spawn(move || {
             let resolve = || match may_make {
+                _ if path.metadata().is_err_and(|it| requests::is_outage(&it)) => {
+                    std::path::absolute(&path)
+                }
                 true => std::fs::create_dir_all(&path).and_then(|()| path.canonicalize()),
                 false if path.is_dir() => path.canonicalize(),
                 false => Err(std::io::Error::other("it is no folder")),
@@ -133,6 +136,7 @@ impl Archive {
             // A share may yet be mounted.
             Some(Mismatch::Missing(_)) => self.folder.is_some(),
             Some(Mismatch::Other(_)) => false,
+            None if requests::io_error(&error).is_some_and(requests::is_outage) => true,
             None => requests::is_full(&error) || self.folder.is_none() && !is_refused,
         };
         Err(if may_pass { ArchiveError::Unreachable(error.to_string()) } else { unusable(error) })

@@ -6,7 +6,6 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -15,6 +14,7 @@ use object_store::{Error, Result};
 use panorelay_proto::member::RelayId;
 use panorelay_recorder::Survey;
 
+use super::mount::Place;
 use super::{Archive, requests};
 
 const IDENTITY: &str = "identity";
@@ -23,8 +23,6 @@ const APART: &str = "apart";
 const OWN_DISK: &str = "own-disk";
 /// Among a relay's recordings: the identity of the archive that it has dropped frames for.
 const PIN: &str = "archive-identity";
-/// Btrfs, ZFS and overlays are on the machine's own disks, though they name no block device.
-const LOCAL_FILE_SYSTEMS: [i128; 3] = [0x9123_683e, 0x2fc1_2fc1, 0x794c_7630];
 
 /// The relay that uses an archive.
 #[derive(Clone, Debug)]
@@ -177,12 +175,17 @@ impl Archive {
         binding.expect(found.as_deref())?;
 
         let ArchiveUser { relay, recordings, trusts_folder } = binding.user.clone();
-        let is_own = match self.folder.clone().filter(|_| !trusts_folder) {
-            Some(folder) => self.blocking(move || is_on_own_disk(&folder, recordings)).await?,
-            None => false,
+        let place = match self.folder.clone().filter(|_| !trusts_folder) {
+            Some(folder) => {
+                self.blocking(move || Place::of(&folder, recordings.as_deref())).await?
+            }
+            None => Place::Apart(None),
         };
         let mark = |word| Path::from_iter([RELAYS, &format!("{relay}.{word}")]);
-        let (mine, stale) = if is_own { (OWN_DISK, APART) } else { (APART, OWN_DISK) };
+        let (mine, stale, server) = match place {
+            Place::Here => (OWN_DISK, APART, None),
+            Place::Apart(server) => (APART, OWN_DISK, server),
+        };
         let (mine, stale, mut marks) = (mark(mine), mark(stale), self.paths(&RELAYS.into()).await?);
         if !marks.contains(&mine) {
             self.put(&mine, "".into()).await?;
@@ -200,14 +203,11 @@ impl Archive {
             marks.iter().filter_map(relay).collect()
         };
         let is_vouched_for = self.folder.is_none() || trusts_folder;
-        Ok(Survey { apart_from: signed(APART), on_disk_of: signed(OWN_DISK), is_vouched_for })
+        Ok(Survey {
+            apart_from: signed(APART),
+            on_disk_of: signed(OWN_DISK),
+            server,
+            is_vouched_for,
+        })
     }
-}
-
-/// Whether a folder is with a relay's recordings, or on any other disk of its machine.
-fn is_on_own_disk(folder: &std::path::Path, recordings: Option<PathBuf>) -> io::Result<bool> {
-    let device = folder.metadata()?.dev();
-    Ok(rustix::fs::major(device as _) != 0
-        || LOCAL_FILE_SYSTEMS.contains(&rustix::fs::statfs(folder)?.f_type.into())
-        || recordings.map(|it| it.metadata()).transpose()?.is_some_and(|it| it.dev() == device))
 }

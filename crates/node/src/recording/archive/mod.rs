@@ -10,10 +10,11 @@
 //!
 //! No frame is ever overwritten. Whoever brings one that is there already must bring the same.
 
-mod connect;
 #[cfg(test)]
-mod full_disk;
+mod bad_disk;
+mod connect;
 mod identity;
+mod mount;
 mod reader;
 mod requests;
 mod service;
@@ -114,7 +115,14 @@ impl Archive {
                 takes.entry(key).or_default().push(path);
             }
         }
-        let find = async |(key, paths)| self.find(&key, paths).await.map(|found| (key, found));
+        let find = async |(key, paths)| match self.find(&key, paths).await {
+            // One take's bad sector must not hide the others. A disk that fails wholly does so below.
+            Err(error) if requests::io_error(&error).is_some() => {
+                tracing::warn!("cannot read {key} in the archive: {error}");
+                Ok((key, None))
+            }
+            found => found.map(|found| (key, found)),
+        };
         let mut found = stream::iter(takes).map(find).buffered(LISTED_AT_ONCE);
         let mut listed = ArchivedTakes::default();
         while let Some((key, found)) = found.try_next().await? {

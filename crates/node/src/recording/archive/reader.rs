@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use object_store::Result;
 use panorelay_proto::recording::{Key, RecordedFrame};
 use panorelay_proto::unit::Frame;
 
-use super::{Archive, path_of};
-use crate::recording::{Record, read_fetched};
+use super::{Archive, path_of, requests};
+use crate::recording::Record;
+use crate::recording::record::{HEAD_BYTES, Head};
 
 /// A reader's window of frames spans at most so many whole objects.
 const CACHED_OBJECTS: usize = 2;
@@ -23,11 +25,14 @@ pub struct ArchiveReader {
     objects: Vec<Range<Frame>>,
     cached: VecDeque<(Range<Frame>, BTreeMap<Frame, RecordedFrame>)>,
     failed: Option<Instant>,
+    /// The objects that could not be read while the archive answered, and when.
+    unreadable: Vec<(Range<Frame>, Instant)>,
 }
 
 impl ArchiveReader {
     pub fn new(archive: Archive, key: Key) -> Self {
-        Self { archive, key, objects: Vec::new(), cached: VecDeque::new(), failed: None }
+        let (objects, unreadable) = (Vec::new(), Vec::new());
+        Self { archive, key, objects, cached: VecDeque::new(), failed: None, unreadable }
     }
 
     pub fn key(&self) -> &Key {
@@ -54,18 +59,24 @@ impl ArchiveReader {
         if !self.objects.iter().any(|object| object.contains(&frame)) {
             self.objects = self.archive.objects(&self.key).await?;
         }
+        self.unreadable.retain(|(_, at)| at.elapsed() < FAIL_FAST_FOR);
         for object in self.objects.iter().filter(|object| object.contains(&frame)) {
-            if self.cached.iter().any(|(cached, _)| cached == object) {
+            if self.cached.iter().any(|(cached, _)| cached == object)
+                || self.unreadable.iter().any(|(it, _)| it == object)
+            {
                 continue;
             }
-            let bytes = self.archive.get(&path_of(&self.key, object)).await?.unwrap_or_default();
-            let mut frames = BTreeMap::new();
-            // What follows damage in an object is missed, and so reported.
-            for record in read_fetched(&bytes[..]).flatten() {
-                if let Record::Frame(whole) = record {
-                    frames.insert(whole.frame, whole);
+            let bytes = match self.archive.get(&path_of(&self.key, object)).await {
+                Err(error) if !requests::is_no_answer(&error) => {
+                    // If the archive still answers, the fault is this object's alone.
+                    self.archive.objects_with(&self.key, object).await?;
+                    tracing::warn!("cannot read {} from the archive: {error}", self.key);
+                    self.unreadable.push((object.clone(), Instant::now()));
+                    continue;
                 }
-            }
+                bytes => bytes?.unwrap_or_default(),
+            };
+            let frames = intact_frames(&bytes);
             let found = frames.get(&frame).cloned();
             self.cached.truncate(CACHED_OBJECTS - 1);
             self.cached.push_front((object.clone(), frames));
@@ -75,4 +86,21 @@ impl ArchiveReader {
         }
         Ok(None)
     }
+}
+
+/// The intact frames of an object. What follows a damaged head is missed, and so reported: a search
+/// for the next head could find one inside a payload.
+fn intact_frames(mut object: &[u8]) -> BTreeMap<Frame, RecordedFrame> {
+    let mut frames = BTreeMap::new();
+    while let Some(head) =
+        Head::decode(object).filter(|it| it.record_bytes() <= object.len() as u64)
+    {
+        let record;
+        (record, object) = object.split_at(head.record_bytes() as usize);
+        let body = Bytes::copy_from_slice(&record[HEAD_BYTES..]);
+        if let Some(Record::Frame(whole)) = Record::decode(&head, body) {
+            frames.insert(whole.frame, whole);
+        }
+    }
+    frames
 }

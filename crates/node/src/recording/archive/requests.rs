@@ -176,8 +176,16 @@ impl Archive {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("it did not answer")]
+struct NoAnswer;
+
 fn no_answer() -> Error {
-    failure("it did not answer".into())
+    Error::Generic { store: "archive", source: NoAnswer.into() }
+}
+
+pub(super) fn is_no_answer(error: &Error) -> bool {
+    std::error::Error::source(error).is_some_and(|cause| cause.is::<NoAnswer>())
 }
 
 fn if_found<T>(outcome: Result<T>) -> Result<Option<T>> {
@@ -188,9 +196,20 @@ fn if_found<T>(outcome: Result<T>) -> Result<Option<T>> {
 }
 
 /// The file system's error behind one of the store's.
-fn io_kind(error: &Error) -> Option<ErrorKind> {
+pub(super) fn io_error(error: &Error) -> Option<&io::Error> {
     let causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
-    causes.filter_map(|cause| cause.downcast_ref::<io::Error>()).map(io::Error::kind).next()
+    causes.filter_map(|cause| cause.downcast_ref::<io::Error>()).next()
+}
+
+fn io_kind(error: &Error) -> Option<ErrorKind> {
+    io_error(error).map(io::Error::kind)
+}
+
+/// Whether it is how a share fails whose server is away, or a disk that is failing.
+pub(super) fn is_outage(error: &io::Error) -> bool {
+    use rustix::io::Errno as E;
+    let outages = [E::IO, E::STALE, E::NOTCONN, E::TIMEDOUT, E::HOSTDOWN, E::HOSTUNREACH, E::NODEV];
+    E::from_io_error(error).is_some_and(|it| outages.contains(&it))
 }
 
 pub(super) fn is_full(error: &Error) -> bool {

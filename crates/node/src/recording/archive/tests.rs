@@ -15,7 +15,7 @@ use super::*;
 use crate::recording::tests::{frame, key, manifest};
 use crate::recording::{Record, Store, StoreConfig};
 
-async fn upload_as(
+pub(super) async fn upload_as(
     archive: &Archive,
     manifest: Manifest,
     frames: Range<Frame>,
@@ -195,6 +195,20 @@ async fn the_frames_of_a_damaged_object_are_stored_beside_it() {
     let mut reader = ArchiveReader::new(archive, key());
     for number in 0..6 {
         assert_eq!(reader.read(number).await, Some(frame(number)));
+    }
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_one_frame_costs_no_other_of_its_object() {
+    let folder = TempDir::new().unwrap();
+    let archive = open(&folder);
+    upload(&archive, 0..6).await;
+    let mut bytes = fs::read(&files(&folder, FRAMES)[0]).unwrap();
+    bytes[40] ^= 1;
+    fs::write(&files(&folder, FRAMES)[0], bytes).unwrap();
+    let mut reader = ArchiveReader::new(archive, key());
+    for number in 0..6 {
+        assert_eq!(reader.read(number).await, (number > 0).then(|| frame(number)));
     }
 }
 

@@ -1,0 +1,134 @@
+//! An archive whose disk has filled up, or fails to read.
+
+use std::io;
+
+use futures_util::StreamExt;
+use futures_util::stream::BoxStream;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::*;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::Manifest;
+use panorelay_proto::unit::TakeId;
+use tempfile::TempDir;
+
+use super::tests::{upload, upload_as};
+use super::{Archive, ArchiveError, ArchiveReader, ArchiveUser, FRAMES, Threads};
+use crate::recording::tests::{frame, key, manifest};
+
+/// A store in memory, with a fault.
+#[derive(Debug)]
+struct Faulty(InMemory, Fault);
+
+#[derive(Debug)]
+enum Fault {
+    /// It has no room for anything while it has any frames.
+    Small,
+    /// It cannot read the files whose paths have this in them.
+    Unreadable(&'static str),
+}
+
+impl std::fmt::Display for Faulty {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(out)
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for Faulty {
+    async fn put_opts(&self, path: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
+        if matches!(self.1, Fault::Small) && self.list(Some(&FRAMES.into())).next().await.is_some()
+        {
+            let source = io::Error::from(io::ErrorKind::StorageFull).into();
+            return Err(Error::Generic { store: "small", source });
+        }
+        self.0.put_opts(path, bytes, how).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        how: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.0.put_multipart_opts(path, how).await
+    }
+
+    async fn get_opts(&self, path: &Path, how: GetOptions) -> Result<GetResult> {
+        if matches!(self.1, Fault::Unreadable(part) if !how.head && path.as_ref().contains(part)) {
+            let source = io::Error::from(rustix::io::Errno::IO).into();
+            return Err(Error::Generic { store: "faulty", source });
+        }
+        self.0.get_opts(path, how).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.0.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.0.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.0.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
+        self.0.copy_opts(from, to, how).await
+    }
+}
+
+#[test]
+fn a_relay_starts_with_an_archive_too_full_for_an_identity_and_a_deletion_makes_room() {
+    let (folder, threads) = (TempDir::new().unwrap(), Threads::start().unwrap());
+    let archive = Archive::new(Faulty(InMemory::new(), Fault::Small), Some(folder.path().into()));
+    threads.block_on(upload(&archive, 0..6));
+    let user = ArchiveUser { relay: RelayId(0), recordings: None, trusts_folder: true };
+    let archive = archive.used_by(user).unwrap();
+    assert!(matches!(archive.probe(), Err(ArchiveError::Unreachable(_))));
+    threads.block_on(archive.erase(&Manifest { deleted: true, ..*manifest() })).unwrap();
+    assert!(threads.block_on(archive.list(None)).unwrap().manifests[0].deleted);
+    assert!(threads.block_on(archive.paths(&FRAMES.into())).unwrap().is_empty());
+    archive.probe().unwrap();
+}
+
+/// An archive, and the same with a fault.
+fn twins(fault: Fault) -> (Archive, Archive) {
+    let store = InMemory::new();
+    (Archive::new(store.clone(), None), Archive::new(Faulty(store, fault), None))
+}
+
+#[tokio::test]
+async fn an_object_that_cannot_be_read_puts_no_other_out_of_reach() {
+    let (sound, faulty) = twins(Fault::Unreadable("0000000003-0000000006"));
+    for frames in [0..3, 3..6, 5..9, 9..12] {
+        upload(&sound, frames).await;
+    }
+    let mut reader = ArchiveReader::new(faulty, key());
+    for number in 0..12 {
+        assert_eq!(reader.read(number).await, (!(3..5).contains(&number)).then(|| frame(number)));
+    }
+}
+
+#[tokio::test]
+async fn a_manifest_that_cannot_be_read_spoils_only_its_own_take() {
+    let (sound, faulty) = twins(Fault::Unreadable("/404/"));
+    let mut other = *manifest();
+    other.take.id = TakeId(404);
+    upload(&sound, 0..3).await;
+    upload_as(&sound, other.clone(), 0..3, frame).await.unwrap();
+    let listed = faulty.list(None).await.unwrap();
+    assert_eq!(listed.manifests, [manifest().as_archived((0..3).into())]);
+    assert_eq!(listed.damaged, [other.key()]);
+}
+
+#[test]
+fn a_relay_starts_while_its_share_answers_with_errors() {
+    let (folder, store) = (TempDir::new().unwrap(), Faulty(InMemory::new(), Fault::Unreadable("")));
+    let user = ArchiveUser { relay: RelayId(0), recordings: None, trusts_folder: true };
+    let archive = Archive::new(store, Some(folder.path().into())).used_by(user).unwrap();
+    assert!(matches!(archive.probe(), Err(ArchiveError::Unreachable(_))));
+}
