@@ -142,6 +142,9 @@ pub struct Briefing {
 pub struct RoomState {
     /// How many are watching.
     pub audience: u32,
+    /// Some of those, so that one who watches on many connections counts once. It names all in a small call.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub watchers: Vec<ParticipantId>,
     /// How many look at each cell of [`HEAT_GRID`], row by row. Empty in a small call.
     pub heat: Vec<u32>,
     /// The listed participants: guides, then speakers, then raised hands, then the rest.
@@ -175,6 +178,7 @@ impl RoomState {
     /// Whether it is within the protocol's limits. Checked wherever one arrives from the network.
     pub fn is_valid(&self) -> bool {
         [0, HEAT_GRID[0] * HEAT_GRID[1]].contains(&self.heat.len())
+            && self.watchers.len() <= SMALL_CALL as usize
             && self.participants.len() <= MAX_LISTED
             && self.participants.iter().all(|it| it.name.chars().count() <= MAX_NAME_CHARS)
             && self.rulings.len() <= MAX_RULINGS
@@ -189,9 +193,21 @@ impl RoomState {
         self.heat[cell(down, rows) * columns + cell(across, columns)] += 1;
     }
 
-    /// Adds a disjoint set of viewers, such as another shard's. Decisions are left out.
+    /// Counts a viewer that is watching, unless it is among the watchers.
+    pub fn add_watcher(&mut self, id: ParticipantId) {
+        if !self.watchers.contains(&id) {
+            self.audience = self.audience.saturating_add(1);
+            if !self.is_large() {
+                self.watchers.push(id);
+            }
+        }
+    }
+
+    /// Adds the viewers on other connections, such as another shard's. Decisions are left out.
     pub fn add(&mut self, other: &Self) {
-        self.audience = self.audience.saturating_add(other.audience);
+        other.watchers.iter().for_each(|&id| self.add_watcher(id));
+        let unnamed = other.audience.saturating_sub(other.watchers.len() as u32);
+        self.audience = self.audience.saturating_add(unnamed);
         self.heat.resize(self.heat.len().max(other.heat.len()), 0);
         for (sum, count) in self.heat.iter_mut().zip(&other.heat) {
             *sum = sum.saturating_add(*count);

@@ -254,7 +254,8 @@ impl Room {
     }
 
     pub fn on_state(&mut self, state: &RoomState) {
-        self.known = RoomState { rulings: Vec::new(), ..state.clone() };
+        let (rulings, watchers) = Default::default();
+        self.known = RoomState { rulings, watchers, ..state.clone() };
     }
 
     pub fn forget(&mut self, conn: ConnId) {
@@ -299,7 +300,7 @@ impl Room {
         for conn in conns {
             let Some(viewer) = attendance(conn) else { continue };
             if let Some(gaze) = viewer.gaze {
-                part.audience += 1;
+                part.add_watcher(viewer.id);
                 if self.known.is_large() {
                     part.add_heat(gaze);
                 }

@@ -12,7 +12,7 @@ use panorelay_proto::wire::{Constraints, Message, Reason};
 
 use crate::calls::{ingest, running};
 use crate::decisions::{guarded, leave, restart, rule, stop_camera};
-use crate::room::{join, room, watched};
+use crate::room::{join, names, room, watched};
 use crate::tickets::{LINK, NEXT_KEY, Puppet, admitted, door, knock, lock, revoke, shards};
 use crate::world::{World, take};
 
@@ -82,6 +82,24 @@ fn asking_to_move_as_a_leaked_key_is_removed_gets_no_ticket_under_the_next() {
         world.run(500);
         assert_eq!(again.refusal(&world), Some(Reason::Denied), "after {wait_ms} ms");
     }
+}
+
+#[test]
+fn one_ticket_on_many_connections_does_not_make_the_call_too_large_to_list_its_bearer() {
+    let mut world = running(12, 1000.0, 0);
+    let guide = join(&mut world, "guide", "gus");
+    let (token, shards) = ("good listener for eve", shards(&world));
+    let ticket = admitted(&mut world, token);
+    let twice = shards.iter().chain(&shards);
+    let eve: Vec<_> =
+        twice.map(|&it| Puppet::join(&mut world, it, token, ticket.clone())).collect();
+    for _ in 0..50 {
+        eve.iter().for_each(|it| it.report(&mut world));
+        world.run(100);
+    }
+    assert_eq!(eve.iter().filter(|it| it.was_fed(&world)).count(), 48);
+    let room = room(&world, guide);
+    assert_eq!((room.audience, names(room)), (1, vec!["", "gus"]));
 }
 
 #[test]
