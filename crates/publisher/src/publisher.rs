@@ -262,6 +262,9 @@ impl Publisher {
                         voices.push(at, voice);
                     }
                 }
+                Output::Denied(refusal) => {
+                    self.config.warn(format!("refused, and trying again: {refusal}"));
+                }
                 Output::Refused(refusal) => bail!("refused: {refusal}"),
             }
         }

@@ -62,6 +62,9 @@ pub enum Output {
     },
     /// A participant's voice has arrived at this time, to be recorded.
     Voice(Time, Voice),
+    /// Relays turn its running take away, as when its token is revoked. It keeps the frames, and
+    /// goes on dialling.
+    Denied(Refusal),
     /// The cluster will not have it. It has stopped.
     Refused(Refusal),
 }

@@ -63,6 +63,8 @@ pub struct Camera {
     finish_by: Option<Time>,
     /// Whether the call ends with this take.
     last: bool,
+    /// Whether it has told of a denial since it last had homes.
+    is_denied: bool,
     done: bool,
     outputs: Vec<Output>,
 }
@@ -88,6 +90,7 @@ impl Camera {
             review_at: now,
             finish_by: None,
             last: true,
+            is_denied: false,
             done: false,
             outputs: Vec::new(),
         }
@@ -299,6 +302,7 @@ impl Camera {
             Box::new(Homes { take, epoch, ingest, second, record, ended, replaces, camera: None });
         self.homes.iter().for_each(|home| net.send(home.conn, Message::Homes(homes.clone())));
         if !ended {
+            self.is_denied = false;
             self.outputs.push(Output::Homes { ingest, second });
         }
     }
@@ -374,6 +378,9 @@ impl Camera {
         if may_retry || matches!(refusal.reason, Reason::Version | Reason::Denied) {
             let stands = self.search.on_refused(now, conn, &refusal);
             if !stands || may_retry || self.epoch > 0 {
+                if stands && !may_retry && !std::mem::replace(&mut self.is_denied, true) {
+                    self.outputs.push(Output::Denied(refusal));
+                }
                 net.close(conn);
                 return self.handle(now, conn, Event::Closed, net);
             }

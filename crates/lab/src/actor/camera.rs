@@ -137,6 +137,7 @@ impl CameraActor {
                 | Output::GaveUp(_)
                 | Output::NotSaving { .. }
                 | Output::Voice(..)
+                | Output::Denied(_)
                 | Output::Refused(_) => {}
             }
         }

@@ -3,6 +3,7 @@
 
 use std::sync::atomic::Ordering;
 
+use panorelay_client::camera;
 use panorelay_client::viewer::Config;
 use panorelay_proto::access::ViewerId;
 use panorelay_proto::machine::Net;
@@ -14,7 +15,7 @@ use crate::calls::{ingest, running};
 use crate::decisions::{guarded, leave, restart, rule, stop_camera};
 use crate::room::{join, names, room, watched};
 use crate::tickets::{LINK, NEXT_KEY, Puppet, admitted, door, knock, lock, revoke, shards};
-use crate::world::{World, take};
+use crate::world::{Node, TOKEN, World, take};
 
 /// A guide that the test speaks for, at one relay.
 fn guide_at(world: &mut World, relay: u32, token: &str) -> Puppet {
@@ -100,6 +101,22 @@ fn one_ticket_on_many_connections_does_not_make_the_call_too_large_to_list_its_b
     assert_eq!(eve.iter().filter(|it| it.was_fed(&world)).count(), 48);
     let room = room(&world, guide);
     assert_eq!((room.audience, names(room)), (1, vec!["", "gus"]));
+}
+
+#[test]
+fn a_camera_whose_token_is_revoked_says_so_once_and_goes_on_if_that_was_a_slip() {
+    let mut world = World::new(3, 1000.0);
+    let camera = world.add_camera(0, take(1));
+    world.run(2000);
+    revoke(&world, TOKEN);
+    world.run(20_000);
+    let has_camera = |world: &World| world.hall().iter().any(|(_, call)| call.camera);
+    let Node::Camera(.., outputs) = &world.nodes[camera] else { unreachable!() };
+    let denials = outputs.iter().filter(|it| matches!(it, camera::Output::Denied(_))).count();
+    assert_eq!((denials, has_camera(&world)), (1, false));
+    world.keys.revoked.lock().unwrap().clear();
+    world.run(10_000);
+    assert!(has_camera(&world));
 }
 
 #[test]
