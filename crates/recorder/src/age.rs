@@ -56,6 +56,7 @@ impl Listing {
         // The archive's manifest of an open take is that of its first seconds, and so is its stamp.
         let is_abandoned = || {
             *is_on_relays
+                && !self.has_camera.contains(&manifest.key())
                 && manifest.pair.relays.iter().all(|relay| self.answered.contains(relay))
                 && (quiet.as_secs_f64() > params().abandon_timeout.as_secs() || is_superseded())
         };

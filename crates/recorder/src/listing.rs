@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{ArchiveAnswer, FrameSet, Key, Manifest, Standing};
+use panorelay_proto::unit::Frame;
 use panorelay_proto::wire::Refusal;
 use serde::Serialize;
 
@@ -58,6 +59,8 @@ pub struct Copies {
     pub held: BTreeMap<RelayId, FrameSet>,
     /// The relays that are sure to have the end of what was saved to them.
     with_tail: BTreeSet<RelayId>,
+    /// The relays that have it from its camera, and the end of what each knows to be saved or holds.
+    first_hand: BTreeMap<RelayId, Frame>,
     /// What cameras that came later have recorded under the same number.
     pub rivals: Vec<Copies>,
     /// Whether any relay has the manifest, and whether the archive has.
@@ -72,11 +75,12 @@ pub struct Copies {
 impl Copies {
     /// A take of which no relay has said anything yet.
     pub(super) fn new(manifest: Manifest) -> Self {
-        let (held, with_tail, rivals, not_in_archive, mirrored) = Default::default();
+        let (held, with_tail, first_hand, rivals, not_in_archive, mirrored) = Default::default();
         Self {
             manifest,
             held,
             with_tail,
+            first_hand,
             rivals,
             is_on_relays: false,
             is_in_archive: false,
@@ -90,6 +94,7 @@ impl Copies {
         self.manifest.merge(&other.manifest);
         self.held.extend(other.held);
         self.with_tail.extend(other.with_tail);
+        self.first_hand.extend(other.first_hand);
         self.is_on_relays |= other.is_on_relays;
         self.is_in_archive |= other.is_in_archive;
     }
@@ -174,8 +179,9 @@ impl Listing {
     pub(super) fn add(
         &mut self,
         relay: RelayId,
-        Found { manifest, held, has_tail, in_archive }: Found,
+        Found { mut manifest, held, has_tail, in_archive }: Found,
     ) {
+        let is_second_hand = std::mem::take(&mut manifest.provenance).is_second_hand();
         let new = || Copies::new(manifest.clone());
         let copies = self.takes.entry(manifest.key()).or_insert_with(new);
         copies.add_by_owner(&manifest, |copies| {
@@ -183,6 +189,9 @@ impl Listing {
             copies.is_on_relays |= !in_archive;
             copies.is_in_archive |= in_archive;
             copies.with_tail.extend(has_tail.then_some(relay));
+            if !in_archive && !is_second_hand {
+                copies.first_hand.entry(relay).or_insert(held.end().max(manifest.saved.end()));
+            }
             if !held.is_empty() {
                 copies.held.insert(relay, held);
             }
@@ -224,11 +233,15 @@ impl Listing {
     }
 
     /// Either relay of the last pair was given all that was saved after the manifest's latest news.
-    /// One that has restarted since may have lost it, but then the other has not.
-    fn knows_tail(&self, Copies { manifest, held, with_tail, .. }: &Copies) -> bool {
+    /// One that has restarted since may have lost it, so both must then answer, and one show no sign of that.
+    fn knows_tail(&self, Copies { manifest, held, with_tail, first_hand, .. }: &Copies) -> bool {
         let pair = &manifest.pair.relays;
         let has_answered = |&relay: &RelayId| self.has_heard(relay, &manifest.key());
-        let was_wiped = |relay| manifest.holders.contains(relay) && !held.contains_key(relay);
+        let was_wiped = |relay| {
+            let is_holder = manifest.holders.contains(relay) && !manifest.may_name_empty_holders();
+            is_holder && !held.contains_key(relay)
+                || first_hand.get(relay).is_none_or(|&end| end < manifest.saved.end())
+        };
         pair.iter().any(|relay| has_answered(relay) && with_tail.contains(relay))
             || (pair.iter().all(has_answered) && !pair.iter().all(was_wiped))
     }

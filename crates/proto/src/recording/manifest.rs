@@ -86,6 +86,29 @@ impl Archived {
     }
 }
 
+/// Whether one relay has a take from its camera, or only *second-hand*, as when its disk has been
+/// replaced. It counts each change, so that the latest of a log's manifests stands in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Provenance(u32);
+
+impl Provenance {
+    /// Whether frames may have been saved to the relay of which it now knows nothing.
+    pub fn is_second_hand(self) -> bool {
+        self.0 % 2 == 1
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_second_hand(&mut self, is_second_hand: bool) -> bool {
+        let is_change = self.is_second_hand() != is_second_hand;
+        self.0 = self.0.wrapping_add(is_change.into());
+        is_change
+    }
+
+    fn is_unchanged(&self) -> bool {
+        self.0 == 0
+    }
+}
+
 /// Which frames of a take should exist, and who may have them.
 ///
 /// It is a state-based CRDT: every field only grows, so copies [`merge`](Self::merge) in any order
@@ -126,6 +149,9 @@ pub struct Manifest {
     pub archived: Archived,
     /// The tombstone: whoever learns of it erases the frames and keeps the manifest.
     pub deleted: bool,
+    /// Of one relay's copy alone. It is set on that relay's disk and in its listings, and nowhere else.
+    #[serde(default, skip_serializing_if = "Provenance::is_unchanged")]
+    pub provenance: Provenance,
 }
 
 impl Manifest {
@@ -145,6 +171,7 @@ impl Manifest {
             holders: BTreeSet::new(),
             archived: Archived::default(),
             deleted: false,
+            provenance: Provenance::default(),
         }
     }
 
@@ -171,6 +198,14 @@ impl Manifest {
     pub fn close(&mut self, frames: Frame) {
         self.settled = self.settled.max(frames).max(self.saved.end());
         self.ended = Some(self.settled);
+    }
+
+    /// Whether its homes may be named as holders though they never synced a frame. Relays from before
+    /// takes had owners named themselves as soon as they began to write one.
+    pub fn may_name_empty_holders(&self) -> bool {
+        self.owner.claim().is_none()
+            && self.saved.is_empty()
+            && self.holders.iter().all(|holder| self.pair.relays.contains(holder))
     }
 
     /// Whether another camera recorded `other` under the same number. A tombstone is for the number,
@@ -219,6 +254,7 @@ impl Manifest {
         other.holders.iter().for_each(|&holder| self.add_holder(holder));
         self.archived.merge(&other.archived);
         self.deleted |= other.deleted;
+        self.provenance = self.provenance.max(other.provenance);
     }
 
     /// What a manifest in the archive means beside `frames`. Frames past its end that it does not

@@ -253,6 +253,9 @@ pub struct ReplicaStatus {
     pub confirmed: u32,
     /// Whether it has synced the take's tombstone.
     pub erased: bool,
+    /// Whether it has the take only from other relays, and so cannot say where that ends.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub second_hand: bool,
 }
 
 /// The saved frames that one relay lacks, and that are short of copies elsewhere too.

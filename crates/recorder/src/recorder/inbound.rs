@@ -247,12 +247,12 @@ impl Server<'_> {
                 self.authorise_afresh(conn, Right::Administer, &manifest.call)?;
                 self.store.allow_delete(now, &manifest.key())?;
                 // A tombstone needs no list of frames, and its age decides when it may be forgotten.
-                let (saved, archived) = Default::default();
+                let (saved, archived, provenance) = Default::default();
                 let heard_ms = Some(self.store.calendar_ms(now));
                 self.follow(
                     now,
                     conn,
-                    &Manifest { deleted: true, saved, archived, heard_ms, ..manifest },
+                    &Manifest { deleted: true, saved, archived, heard_ms, provenance, ..manifest },
                 )?;
             }
             RecorderMessage::Frame { key, units } => {

@@ -192,7 +192,7 @@ impl Source<'_> {
                 (manifest, FrameSet::default(), false)
             } else if let Some((key, take)) = own.next() {
                 *after = Some(key.clone());
-                (take.manifest.clone(), take.held.clone(), take.has_tail)
+                (take.own_manifest(), take.held.clone(), take.has_tail)
             } else {
                 let members = if is_entry { self.peers.members.to_vec() } else { Vec::new() };
                 let (relay, archive) = (self.store.me, *archive);

@@ -23,6 +23,7 @@ mod rereads;
 mod rescue;
 mod store;
 mod sync;
+mod tail;
 mod take;
 mod tombstones;
 

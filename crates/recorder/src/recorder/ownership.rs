@@ -29,7 +29,7 @@ impl Store {
             first.owner.add_sighting(calendar_ms, me);
             first
         };
-        let take = self.takes.entry(key).or_insert_with(|| TakeState::new(now, first()));
+        let take = self.takes.entry(key).or_insert_with(|| TakeState::learned(now, first()));
         if manifest.owner == Owner::Unsaid {
             take.is_on_old_relay = true;
             if has_news(manifest, &take.manifest) {
@@ -39,6 +39,7 @@ impl Store {
         let seniority = manifest.owner.seniority();
         if !take.manifest.is_rival_of(manifest) {
             let is_new_claim = take.manifest.owner.claim().is_none();
+            take.doubt_tail(manifest);
             take.merge(now, manifest);
             if is_new_claim {
                 take.manifest.owner.add_sighting(calendar_ms, me);

@@ -82,6 +82,10 @@ impl Store {
                 }
                 Some(take) => {
                     take.held.add(&found.held);
+                    // What could not be read at first is as good as it would have been then.
+                    found.doubt_tail(&take.manifest);
+                    take.provenance = take.provenance.max(found.provenance);
+                    take.set_second_hand(found.provenance.is_second_hand() && !take.has_tail);
                     take.merge(now, &found.manifest);
                 }
                 None => {
@@ -130,7 +134,7 @@ impl Store {
     pub fn trim(&mut self, key: &Key, frames: FrameSet) {
         let Some(take) = self.takes.get_mut(key) else { return };
         take.held = take.held.without(&frames);
-        self.requests.push(DiskRequest::Trim(Box::new(take.manifest.clone()), frames));
+        self.requests.push(DiskRequest::Trim(Box::new(take.own_manifest()), frames));
         self.commit.add_manifest(key, false);
         self.active.insert(key.clone());
     }

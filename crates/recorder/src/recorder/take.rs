@@ -6,7 +6,8 @@ use std::sync::Arc;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{
-    FrameSet, Intake, Levels, Manifest, RecordMode, RecordedFrame, ReplicaStatus, Wanted,
+    FrameSet, Intake, Levels, Manifest, Provenance, RecordMode, RecordedFrame, ReplicaStatus,
+    Wanted,
 };
 use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::units::{Rate, Time};
@@ -81,6 +82,9 @@ pub(super) struct TakeState {
     pub has_tail: bool,
     /// Whether the camera may be told of its first frames: see [`super::sync::is_announced`].
     pub is_announced: bool,
+    /// Whether it has had the camera's word since it started.
+    pub has_met_camera: bool,
+    pub provenance: Provenance,
     /// The latest frames from the live path, oldest first. They stay in memory until most have been
     /// sent to a third relay.
     recent: VecDeque<(Time, RecordedFrame)>,
@@ -123,6 +127,8 @@ impl TakeState {
             owes_tombstone: false,
             has_tail: false,
             is_announced: false,
+            has_met_camera: false,
+            provenance: Provenance::default(),
             recent: VecDeque::new(),
             session: None,
             wanted: Wanted::default(),
@@ -140,11 +146,31 @@ impl TakeState {
     }
 
     /// A take that was on the disk at the start.
-    pub fn found(now: Time, manifest: Manifest, held: FrameSet) -> Self {
+    pub fn found(now: Time, mut manifest: Manifest, held: FrameSet) -> Self {
+        let provenance = std::mem::take(&mut manifest.provenance);
         let (erased, written) = (manifest.deleted, Some((manifest.clone(), now)));
         let held = if erased { FrameSet::default() } else { held };
         let owes_tombstone = erased && !manifest.archived.erased;
-        Self { held, erased, owes_tombstone, written, ..Self::new(now, manifest) }
+        Self { held, erased, owes_tombstone, written, provenance, ..Self::new(now, manifest) }
+    }
+
+    /// A take that this relay has only just heard of.
+    pub fn learned(now: Time, manifest: Manifest) -> Self {
+        let mut take = Self::new(now, manifest);
+        take.set_second_hand(true);
+        take
+    }
+
+    /// The manifest for its disk and its listings.
+    pub fn own_manifest(&self) -> Manifest {
+        Manifest { provenance: self.provenance, ..self.manifest.clone() }
+    }
+
+    pub fn set_second_hand(&mut self, is_second_hand: bool) {
+        self.has_tail &= !is_second_hand;
+        if self.provenance.set_second_hand(is_second_hand) {
+            self.written = None;
+        }
     }
 
     pub fn merge(&mut self, now: Time, other: &Manifest) {
@@ -162,7 +188,8 @@ impl TakeState {
     pub fn give_way(&mut self, now: Time, senior: Manifest) {
         let (version, mut followers) = (self.version + 1, std::mem::take(&mut self.followers));
         followers.values_mut().for_each(|follower| follower.is_rival = true);
-        *self = Self { version, followers, ..Self::new(now, senior) };
+        *self = Self { version, followers, provenance: self.provenance, ..Self::new(now, senior) };
+        self.set_second_hand(true);
     }
 
     /// Serves the take's camera, in place of any earlier connection of it.
@@ -175,7 +202,8 @@ impl TakeState {
             let frames = FrameSet::from(frames).without(&self.held);
             !frames.since(from).is_empty() || !frames.common(&wanted).is_empty()
         });
-        self.has_tail = true;
+        (self.has_tail, self.has_met_camera) = (true, true);
+        self.set_second_hand(false);
         self.session = (!self.manifest.deleted).then_some(Session {
             conn,
             from,
@@ -284,39 +312,13 @@ impl TakeState {
         (due && (now >= self.retry_at || !self.coming.is_empty())).then(|| {
             self.version += 1;
             self.written = Some((self.manifest.clone(), now));
-            self.manifest.clone()
+            self.own_manifest()
         })
     }
 
     /// The disk may have lost the latest manifest.
     pub fn forget_written_manifest(&mut self, now: Time) {
         (self.written, self.retry_at) = (None, now + params().manifest_interval);
-    }
-
-    /// Whether it is time to end the take for a camera that never did. Only a relay of the last pair
-    /// can: it has every frame that was saved after the manifest's latest news.
-    pub fn is_abandoned(&self, now: Time, me: RelayId) -> bool {
-        self.could_close(me)
-            && self.session.is_none()
-            && now - self.changed > params().abandon_timeout
-    }
-
-    /// Sees whether the rest of the pair has said that it has nothing later than this relay has.
-    pub fn compare_tails(&mut self, me: RelayId) {
-        let end = |relay| Some(self.syncs.get(relay)?.answer.as_ref()?.held.end());
-        let mut others = self.manifest.pair.relays.iter().filter(|&&relay| relay != me);
-        let is_level = others.all(|relay| end(relay).is_some_and(|end| end <= self.held.end()));
-        // Nothing was saved to a pair of which one has never synced a frame. Otherwise two that hold
-        // nothing may both have lost their disks.
-        let Manifest { pair, holders, .. } = &self.manifest;
-        let has_saved_nothing =
-            pair.relays.contains(&me) && !pair.relays.iter().all(|relay| holders.contains(relay));
-        self.has_tail |= is_level && (!self.held.is_empty() || has_saved_nothing);
-    }
-
-    fn could_close(&self, me: RelayId) -> bool {
-        let manifest = &self.manifest;
-        !manifest.is_closed() && self.has_tail && manifest.pair.relays.contains(&me)
     }
 
     /// Whether the next tick has something to do even if nothing happens.
@@ -369,6 +371,7 @@ impl TakeState {
             late: is_late && session.is_some(),
             confirmed,
             erased: self.erased,
+            second_hand: self.provenance.is_second_hand(),
         }
     }
 }

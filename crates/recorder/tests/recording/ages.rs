@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use panorelay_proto::access::Right;
-use panorelay_proto::recording::{Manifest, RecorderHello, RecorderMessage};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{CameraId, Manifest, Owner, RecorderHello, RecorderMessage};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 use panorelay_recorder::{Age, DiskRequest, Finding, Task};
@@ -106,6 +107,27 @@ fn a_running_take_is_not_over_because_one_with_a_later_number_is() {
 }
 
 #[test]
+fn a_running_take_is_not_over_because_a_second_camera_has_begun_another() {
+    let mut site = Site::new(2);
+    set_calendars(&mut site, (0, 0));
+    site.run(3.0);
+    let mut later = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
+    later.owner = Owner::camera(CameraId::of(None, "second"));
+    // One of the relays that saw it has a clock that is a minute ahead.
+    later.owner.add_sighting(true_ms(&site) + 60_000, RelayId(9));
+    later.close(0);
+    site.relays[0].disk.serve(DiskRequest::WriteManifest(later.into()));
+    site.relays[0].disk.serve(DiskRequest::Sync);
+    site.start(0);
+    set_calendars(&mut site, (0, 0));
+    site.run(5.0);
+    assert!(!age(&mut site, 0).is_over);
+    site.kill_camera();
+    site.run(1.0);
+    assert!(age(&mut site, 0).is_over);
+}
+
+#[test]
 fn a_take_that_crashed_before_its_first_frame_is_whole_and_is_ended() {
     for relays in [2, 3, 5] {
         let mut site = Site::new(relays);
@@ -152,8 +174,7 @@ fn an_open_take_that_only_the_archive_knows_is_not_as_old_as_its_first_manifest(
 }
 
 #[test]
-#[should_panic(expected = "an empty take passes for two lost disks")]
-fn known_issue_an_empty_take_from_before_the_upgrade_fails_reads() {
+fn an_empty_take_from_before_the_upgrade_fails_no_read() {
     let mut site = Site::new(2);
     site.relays.iter_mut().for_each(|relay| relay.disk.full = true);
     site.run(3.0);

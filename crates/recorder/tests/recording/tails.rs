@@ -1,0 +1,113 @@
+//! The end of a take whose camera died is known only to a home that has kept its disk.
+
+use panorelay_proto::access::Right;
+use panorelay_proto::recording::{Manifest, RecorderHello, RecorderMessage};
+use panorelay_recorder::{DiskRequest, MemoryDisk};
+
+use crate::owners::manifest_on;
+use crate::site::Site;
+
+fn restart_all(site: &mut Site) {
+    (0..site.relays.len()).for_each(|relay| site.start(relay));
+}
+
+/// The camera saves a last second to its homes alone, and dies. Returns their disks from before
+/// the other relays' latest news.
+fn die_with_an_unshared_tail(site: &mut Site) -> [MemoryDisk; 2] {
+    site.run(2.0);
+    let backups = [0, 1].map(|home| site.relays[home].disk.clone());
+    site.run(4.0);
+    (2..site.relays.len()).for_each(|relay| site.kill(relay));
+    site.run(1.0);
+    site.kill_camera();
+    backups
+}
+
+#[track_caller]
+fn assert_missed_aloud(site: &mut Site) {
+    for seconds in [0.0, 10.0, 130.0] {
+        site.run(seconds);
+        let account = site.verify();
+        assert!(!site.saved().without(&account.present).is_empty(), "the tail is gone");
+        assert!(!account.is_whole(), "after {seconds} s: {account:?}");
+        restart_all(site);
+    }
+}
+
+#[track_caller]
+fn assert_whole_and_ended(site: &mut Site) {
+    site.run(5.0);
+    assert!(site.verify().is_whole());
+    site.run(125.0);
+    let account = site.verify();
+    assert!(account.is_whole() && account.manifest.is_closed(), "{account:?}");
+    assert!(site.saved().without(&account.present).is_empty());
+}
+
+#[test]
+fn homes_that_were_both_refilled_from_a_third_copy_do_not_vouch_for_the_end() {
+    for mut site in [Site::new(3), Site::new(5), Site::with_archive(3), Site::with_archive(5)] {
+        die_with_an_unshared_tail(&mut site);
+        (0..2).for_each(|home| site.wipe(home));
+        restart_all(&mut site);
+        assert_missed_aloud(&mut site);
+    }
+}
+
+#[test]
+fn homes_that_both_come_back_older_than_a_third_copy_do_not_vouch_for_the_end() {
+    for relays in [3, 5] {
+        let mut site = Site::new(relays);
+        let backups = die_with_an_unshared_tail(&mut site);
+        site.relays.iter_mut().zip(backups).for_each(|(home, backup)| home.disk = backup);
+        restart_all(&mut site);
+        assert_missed_aloud(&mut site);
+    }
+}
+
+#[test]
+fn homes_that_lose_their_disks_before_a_witness_knows_them_for_holders_do_not_pass_for_empty() {
+    let mut site = Site::new(3);
+    site.kill(2);
+    site.run(1.0);
+    site.kill_camera();
+    let known = manifest_on(&site, 0).unwrap();
+    let first = Manifest::new(known.call, known.take);
+    let manifest = Manifest { owner: known.owner, pair: known.pair, ..first };
+    site.relays[2].disk.serve(DiskRequest::WriteManifest(manifest.clone().into()));
+    site.relays[2].disk.serve(DiskRequest::Sync);
+    (0..2).for_each(|home| site.wipe(home));
+    restart_all(&mut site);
+    assert!(!site.verify().is_whole(), "neither home knows the take");
+
+    let hello = RecorderHello::new(String::new(), Right::Peer, None);
+    site.pester(0, 1, &[RecorderMessage::Hello(hello), RecorderMessage::Manifest { manifest }]);
+    assert_missed_aloud(&mut site);
+}
+
+#[test]
+fn homes_that_are_refilled_from_each_other_in_turn_still_know_the_end() {
+    let sites = [2, 3, 5].into_iter().flat_map(|it| [Site::new(it), Site::with_archive(it)]);
+    for mut site in sites {
+        die_with_an_unshared_tail(&mut site);
+        for home in 0..2 {
+            site.wipe(home);
+            restart_all(&mut site);
+            site.run(20.0);
+        }
+        restart_all(&mut site);
+        assert_whole_and_ended(&mut site);
+    }
+}
+
+#[test]
+fn homes_that_restart_once_the_archive_has_every_frame_still_know_the_end() {
+    for relays in [2, 3, 5] {
+        let mut site = Site::with_archive(relays);
+        site.run(7.0);
+        site.kill_camera();
+        site.run(40.0);
+        restart_all(&mut site);
+        assert_whole_and_ended(&mut site);
+    }
+}

@@ -1,0 +1,17 @@
+# Refilled homes vouched for a take's end
+
+Reports: none; found while reviewing the fix of archive-11.
+
+**How it showed.** A camera died, and both its homes lost their disks, or were put back from backups. A third relay refilled them. A read then
+called the take whole, though its last second, which only the homes had had, was gone. Two minutes later they ended the take there. If they were lost before a
+witness knew them for holders, the take read as whole and empty.
+
+**Cause.** A lost disk was known only by a holder that holds nothing, which the first copied frame hid.
+
+**Fix.** A relay notes that it has a take *second-hand* when it learns of it from anyone but the camera, or learns of saved frames beyond all that it knew. The note is on its disk
+before any frame is. It is lifted by the camera, or once the relay has all that the other home has, if that one is first-hand. Readers and relays take the end only from a first-hand home.
+
+**Cost.** A few bytes in a relay's manifest. If power fails in the milliseconds after a witness has synced a take's first manifest and before either home has,
+that empty take passes for two lost disks, and fails reads until `recording delete --take`. Backups that are no older than any other relay's news of the take cannot be noticed.
+
+**Tests.** `tails::` in the recorder's tests.
