@@ -124,6 +124,11 @@ impl Link {
         self.heard.is_some_and(|heard| now - heard < params().suspect_after)
     }
 
+    /// Whether its relay is of an earlier release, which shows in a load that no briefing came before.
+    pub fn is_old(&self) -> bool {
+        self.region.is_some() && !self.briefs
+    }
+
     pub fn is_dead(&self, now: Time) -> bool {
         now - self.heard.unwrap_or(self.since) > params().suspect_after * 2.0
     }

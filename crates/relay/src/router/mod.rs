@@ -308,7 +308,7 @@ impl CallRouter {
             Message::Load(load) if load.is_valid() && load.member.id == link.relay => {
                 link.heard = Some(cx.now);
                 link.region = Some(load.member.region.clone());
-                if !link.briefs || load.has_old_peer {
+                if link.is_old() || load.has_old_peer {
                     cx.shard.note_old_relay(cx.now);
                 }
                 self.links.meet(&load.member);

@@ -169,7 +169,7 @@ impl CallRouter {
             strained: summary.strained,
             work: summary.work.clone(),
             viewers: (0..summary.work.len()).map(viewers).collect(),
-            has_old_peer: self.links.open.values().any(|it| !it.briefs && it.is_alive(cx.now)),
+            has_old_peer: self.links.open.values().any(|it| it.is_old() && it.is_alive(cx.now)),
         }
         .clamped()
     }

@@ -77,3 +77,14 @@ fn a_camera_gets_a_ticket_that_an_old_relay_reads_and_a_newcomer_that_waits_does
     world.run(7000);
     assert!(!is_read_by_old_relays(camera.ticket(&world)));
 }
+
+#[test]
+fn a_relay_whose_briefing_is_still_on_its_way_is_not_taken_for_an_old_one() {
+    let mut world = running(3, 1000.0, 3);
+    let (home, hello) = (door(&world, ingest(&world).0), hello("peer"));
+    Puppet::dial(&mut world, home, Message::Link { hello, relay: RelayId(9) });
+    world.run(500);
+    for relay in 0..3 {
+        assert!(!is_read_by_old_relays(knock(&mut world, relay, LINK).ticket(&world)));
+    }
+}
