@@ -17,6 +17,9 @@ whatever the clocks say. Between two of them, each relay has noted when it learn
 earliest note counts, so one wrong clock decides nothing. A relay with the later copy gives way if it has no frame, and otherwise keeps
 the frames and refuses the camera. `verify` fails on copies that differ.
 
+If two slow clocks put a later claim first, the take's number is a third clock: a read fails if the claim that came second was seen nearer to it.
+A take from before may have been forged already, so `fetch` and `export` compare all its copies too, which reads up to three times as much.
+
 Two other ways lost. Refusing numbers far from the relay's clock would keep a camera with a wrong date from recording. Putting the hash
 in the take's key would have renamed every file and object, and kept relays from being upgraded one at a time.
 

@@ -315,7 +315,7 @@ impl AdminClient {
                     let present = std::mem::take(&mut reading.present);
                     let mut account =
                         self.listing.account(&reading.copies, present, &reading.twice);
-                    account.differing = std::mem::take(&mut reading.differing);
+                    account.differing.add(&reading.differing);
                     self.findings.push_back(Ok(Finding::Read(account)));
                 }
                 Stage::Deleting(key, erased) if self.listing.answered.is_subset(erased) => {
@@ -387,7 +387,10 @@ impl AdminClient {
             self.stage = Stage::Deleting(copies.manifest.key(), BTreeSet::new());
         } else {
             self.findings.push_back(Ok(Finding::Take(copies.manifest.clone())));
+            // Any camera could have saved other frames to a relay from before takes had owners.
+            let is_unowned = copies.manifest.owner.claim().is_none_or(|it| it.has_unowned_copies);
             let every_copy = self.request.task == Task::Verify
+                || is_unowned
                 || self.listing.doubtful.contains(&copies.manifest.key());
             let has_archive = match self.listing.archive {
                 ArchiveAnswer::NotAsked => !copies.manifest.archived.is_empty(),

@@ -33,12 +33,14 @@ impl Listing {
     }
 
     /// A take's age. `own_ms` is the caller's calendar, which can only make the take younger.
-    pub fn age(&self, Copies { manifest, is_on_relays, .. }: &Copies, own_ms: u64) -> Age {
+    pub fn age(&self, copies: &Copies, own_ms: u64) -> Age {
+        let Copies { manifest, is_on_relays, .. } = copies;
         let now_ms = self.calendar_ms().unwrap_or(0).min(own_ms);
         let captured_ms = (f64::from(manifest.settled) / manifest.take.fps * 1000.0) as u64;
         let began_ms = manifest.owner.began_ms().unwrap_or(manifest.take.id.0);
         let counted_ms = began_ms.saturating_add(captured_ms);
-        let heard_ms = manifest.heard_ms.unwrap_or(u64::MAX);
+        let stamps = copies.contenders().map(|rival| rival.manifest.heard_ms);
+        let heard_ms = stamps.fold(manifest.heard_ms, Option::max).unwrap_or(u64::MAX);
         // A take without an owner was stamped when a relay was upgraded, and perhaps by that one alone.
         let (end_ms, gone_ms) = match manifest.owner.claim() {
             Some(_) if heard_ms <= own_ms.saturating_add(MAX_SKEW_MS) => (heard_ms, heard_ms),

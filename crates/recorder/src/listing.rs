@@ -133,7 +133,8 @@ pub struct Account {
     pub tail_unknown: bool,
     /// Holders that are not answering, or cannot read all that they have.
     pub silent: Vec<RelayId>,
-    /// Frames of which two copies with good checksums were read, and differ.
+    /// Frames of which two copies with good checksums were read, and differ, or of which a rival may
+    /// have the true ones.
     pub differing: FrameSet,
     /// Relays with frames that a later camera recorded under the same number, which are left out.
     pub rivals: Vec<RelayId>,
@@ -227,7 +228,7 @@ impl Listing {
             unreachable,
             lost,
             silent,
-            differing: FrameSet::default(),
+            differing: copies.contested(),
             rivals: copies.rivals.iter().flat_map(|rival| rival.held.keys().copied()).collect(),
         }
     }

@@ -1,7 +1,7 @@
 //! Telling a take from what other cameras have recorded under its number.
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::Manifest;
+use panorelay_proto::recording::{FrameSet, Manifest};
 
 use crate::Copies;
 
@@ -25,6 +25,24 @@ impl Copies {
         *self = all.remove(0);
         self.manifest.deleted |= all.iter().any(|rival| rival.manifest.deleted);
         self.rivals = all;
+    }
+
+    /// The rivals that only relays' clocks put second, against the camera's. A take's number is its
+    /// camera's date, so a claim that relays say they saw well before that may have had slow clocks.
+    pub(super) fn contenders(&self) -> impl Iterator<Item = &Self> {
+        let error_ms = |Self { manifest, .. }: &Self| {
+            manifest.owner.claim().filter(|claim| claim.is_cleared)?;
+            Some(manifest.owner.began_ms()?.abs_diff(manifest.take.id.0))
+        };
+        let own = error_ms(self);
+        self.rivals.iter().filter(move |rival| error_ms(rival).zip(own).is_some_and(|(a, b)| a < b))
+    }
+
+    /// The frames that contenders have saved.
+    pub(super) fn contested(&self) -> FrameSet {
+        let mut frames = FrameSet::default();
+        self.contenders().for_each(|rival| frames.add(&rival.manifest.saved));
+        frames
     }
 
     /// Whether a relay has a rival's frames, so that it must not be asked for the take's.

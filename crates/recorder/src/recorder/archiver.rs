@@ -157,7 +157,10 @@ impl Archiver {
         let is_urgent = lacks.tombstone || lacks.reopening || self.is_flushing;
         let goes_first = progress.has_turn || is_urgent || self.mode == ArchiveMode::Mirror;
         let turn = if goes_first { 0 } else { rank(manifest, me) };
-        if has_room && now >= progress.retry_at.max(since + params().archive_takeover * turn as f64)
+        // The archive accepts no second claim, so a later camera must not get there first.
+        let may_begin = has_room && (!take.awaits_witness || lacks.tombstone);
+        if may_begin
+            && now >= progress.retry_at.max(since + params().archive_takeover * turn as f64)
         {
             let mut whole = Box::new(manifest.clone());
             self.uploading.insert(key.clone(), frames.clone());

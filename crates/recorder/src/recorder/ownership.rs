@@ -109,12 +109,12 @@ pub(super) fn clear_claim(take: &mut TakeState, relays: &[RelayId], peers: &Peer
     let is_open = take.manifest.owner.claim().is_some_and(|claim| !claim.is_cleared);
     let has_answered = |&relay: &RelayId| status_at(take, relay, peers).is_some();
     let is_down = |&relay: &RelayId| peers.get(relay).is_some_and(|peer| peer.down);
-    let has_asked_all = || {
-        relays.iter().any(has_answered) && relays.iter().all(|it| has_answered(it) || is_down(it))
-    };
+    let awaits_witness = is_open && !relays.iter().all(|it| has_answered(it) || is_down(it));
+    let has_asked_all = is_open && !awaits_witness && relays.iter().any(has_answered);
+    take.awaits_witness = awaits_witness;
     // The archive accepts no second claim, and a relay that has dropped its frames asks nobody.
     let is_archived = !take.manifest.archived.frames.is_empty();
-    if is_open && !take.manifest.is_outranked() && (is_archived || has_asked_all()) {
+    if is_open && !take.manifest.is_outranked() && (is_archived || has_asked_all) {
         take.manifest.owner = take.manifest.owner.clone().cleared();
     }
 }

@@ -8,7 +8,8 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::*;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Header, TakeId, Unit};
-use panorelay_recorder::{DiskRequest, Finding, Task};
+use panorelay_proto::units::TimeDelta;
+use panorelay_recorder::{Account, DiskRequest, Finding, Task};
 
 use crate::site::{Relay, Site, take, unit};
 
@@ -196,6 +197,57 @@ fn copies_that_differ_fail_a_verification() {
     }
 }
 
+/// Fetches a take of which one relay has another last frame, with a good checksum.
+fn fetch_unequal_copies(relays: usize, is_old: bool) -> Account {
+    let mut site = Site::new(relays);
+    let frame = record(&mut site, 3.0).end() - 1;
+    let mut other = site.relays[1].disk.frame(&site.key, frame).unwrap().clone();
+    let alter = |unit: &Arc<Unit>| Arc::new(Unit::hollow(Header { checksum: 7777, ..unit.header }));
+    other.units = other.units.iter().map(alter).collect();
+    site.relays[1].disk.serve(DiskRequest::Write(site.key.clone(), other));
+    site.relays[1].disk.serve(DiskRequest::Sync);
+    if is_old {
+        make_old(&mut site);
+    }
+    let Some(Finding::Read(account)) = site.operate(Task::Fetch, "").unwrap().pop() else {
+        panic!("no account")
+    };
+    account
+}
+
+#[test]
+fn copies_that_differ_fail_a_fetch_of_a_take_that_any_camera_could_have_added_to() {
+    for relays in [2, 3, 5] {
+        assert_eq!(fetch_unequal_copies(relays, true).differing.len(), 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a fetch reads one copy")]
+fn known_issue_a_fetch_does_not_notice_that_a_takes_own_camera_sent_its_homes_different_frames() {
+    assert!(!fetch_unequal_copies(3, false).is_whole(), "a fetch reads one copy");
+}
+
+#[test]
+fn another_camera_does_not_get_into_the_archive_first_while_the_witnesses_are_slow() {
+    let mut site = Site::with_archive(8);
+    site.archive_down = true;
+    record(&mut site, 3.0);
+    let (knowing, others) = knowing(&site);
+    // The take's own relays have yet to upload to this archive, and are a second away from the others.
+    for &relay in &knowing {
+        site.relays[relay].own_archive = Some(Default::default());
+        site.relays[relay].ignores_relays_until = site.now + TimeDelta::ms(1200);
+    }
+    (site.secret, site.scene, site.archive_down) = (TakeSecret::new(b"forger"), 0xbad, false);
+    site.begin_call(site.key.call.clone(), &others[..2]);
+    site.run(0.2);
+    site.end_take();
+    site.run(5.0);
+    assert!(!site.on_disk(others[0]).is_empty(), "the forger did write frames");
+    assert!(site.archive.frames(&site.key).is_empty());
+}
+
 #[test]
 fn another_camera_adds_nothing_to_a_take_that_only_the_archive_knows() {
     let mut site = Site::with_archive(3);
@@ -255,6 +307,33 @@ fn outlasts_slow_clocks(is_cut_off: bool) -> bool {
 #[test]
 fn no_slow_clocks_put_a_later_camera_first_while_a_witness_answers() {
     assert!(outlasts_slow_clocks(false));
+}
+
+#[test]
+fn slow_clocks_that_put_a_later_camera_first_fail_the_read_if_the_first_cameras_date_is_right() {
+    const ID: u64 = 1_000_000;
+    for (forger_seen_ms, is_contested) in [(ID - 90_000, true), (ID + 10_000, false)] {
+        let mut site = Site::new(4);
+        site.kill_camera();
+        site.run(0.1);
+        for relay in 0..4 {
+            let (camera, seen_ms) = [("first", ID + 100), ("forger", forger_seen_ms)][relay / 2];
+            let mut manifest =
+                Manifest::new(site.key.call.clone(), Take { id: TakeId(ID), ..take() });
+            manifest.owner = Owner::camera(CameraId::of(None, camera)).cleared();
+            (0..2).for_each(|it| manifest.owner.add_sighting(seen_ms, RelayId(8 + it)));
+            manifest.add_holder(RelayId(relay as u32));
+            manifest.add_saved(0, None);
+            manifest.close(1);
+            site.wipe(relay);
+            site.relays[relay].disk.serve(DiskRequest::WriteManifest(manifest.into()));
+            site.relays[relay].disk.serve(DiskRequest::Sync);
+            site.start(relay);
+        }
+        let findings = site.operate(Task::Fetch, "").unwrap();
+        let Some(Finding::Read(account)) = findings.last() else { panic!("no account") };
+        assert_eq!(account.differing.len(), usize::from(is_contested));
+    }
 }
 
 #[test]

@@ -91,6 +91,8 @@ pub struct Relay {
     pub deaf: bool,
     /// What reaches it before this time waits until then, if it is from the operator.
     pub ignores_operator_until: Time,
+    /// What reaches it before this time waits until then, if it is from another relay.
+    pub ignores_relays_until: Time,
     /// What becomes of each message that it sends the operator.
     pub tamper: Option<fn(Message) -> Event<'static>>,
 }
@@ -429,7 +431,10 @@ impl Site {
     fn carry(&mut self, conn: ConnId, event: Event<'static>) -> Option<Event<'static>> {
         let ends = [conn, ConnId(conn.0 ^ 1)].map(|end| self.wires.ends.get(&end).copied());
         let [Some(to), Some(from)] = ends else { return Some(event) };
-        if from == OPERATOR && self.now < self.relays[to].ignores_operator_until {
+        if from == OPERATOR && self.now < self.relays[to].ignores_operator_until
+            || from < CAMERA
+                && self.relays.get(to).is_some_and(|it| self.now < it.ignores_relays_until)
+        {
             self.wires.flying.push_back((conn, event));
             return None;
         }
