@@ -185,6 +185,23 @@ async fn no_frame_is_replaced_whatever_the_bounds_and_no_other_camera_adds_any()
 }
 
 #[tokio::test]
+async fn of_two_cameras_whose_first_manifests_crossed_neither_stores_a_frame() {
+    let (folder, elsewhere) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let archive = open(&folder);
+    let rival = Manifest { owner: Owner::camera(CameraId::of(None, "rival")), ..closed(10) };
+    upload(&archive, 0..1).await;
+    upload_as(&open(&elsewhere), rival.clone(), 0..1, frame).await.unwrap();
+    let crossed = &files(&elsewhere, MANIFESTS)[0];
+    let beside = files(&folder, MANIFESTS)[0].with_file_name(crossed.file_name().unwrap());
+    fs::copy(crossed, beside).unwrap();
+    for manifest in [rival, *manifest()] {
+        let refused = upload_as(&archive, manifest, 1..10, frame).await;
+        assert!(refused.unwrap_err().to_string().contains("is being uploaded"));
+    }
+    assert_eq!(files(&folder, FRAMES).len(), 1);
+}
+
+#[tokio::test]
 async fn the_frames_of_a_damaged_object_are_stored_beside_it() {
     let folder = TempDir::new().unwrap();
     let archive = open(&folder);
