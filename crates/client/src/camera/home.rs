@@ -4,10 +4,12 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use panorelay_cc::filter::TrunkFilter;
+use panorelay_cc::trunk::Priority;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::CatalogSender;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
@@ -33,6 +35,8 @@ pub(super) struct Home {
     pub partitioned: bool,
     /// A home that was told to leave still keeps its place until then.
     pub kept_until: Time,
+    /// When it was last sent any of a unit.
+    pub sent_at: Time,
     adopted: Time,
     /// When it was given the first unit since its last answer.
     unanswered_since: Option<Time>,
@@ -53,6 +57,7 @@ impl Home {
             catalog_sent: CatalogSender::default(),
             partitioned: false,
             kept_until: now,
+            sent_at: now,
             adopted: now,
             unanswered_since: None,
             silence_reset: now,
@@ -77,6 +82,25 @@ impl Home {
         self.unanswered_since = None;
         self.last_feedback_at = now;
         self.filter.on_feedback(now, feedback);
+    }
+
+    /// Whether its trunk has found the uplink to have little room for two copies of the base.
+    pub fn is_thin(&self, take: &Take) -> bool {
+        self.filter.trunk.capacity() < take.base_rate * params().thin_bases
+    }
+
+    /// Whether, as the ingest, it has part of the base waiting for an uplink too thin to carry two
+    /// copies at once. The second home then gets that sooner from the ingest than from the camera.
+    pub fn needs_uplink(&self, now: Time, take: &Take) -> bool {
+        self.is_thin(take)
+            && self.filter.trunk.waiting(Priority::Essential) > 0
+            && self.is_answering(now)
+            && self.health(now) == Health::Good
+    }
+
+    /// How many bytes it may be sent while it gives way to the ingest.
+    pub fn trickle(&self, now: Time) -> usize {
+        usize::from(now - self.sent_at >= params().trickle_interval)
     }
 
     /// Counts its silence from now, as after an outage of the uplink.

@@ -210,7 +210,15 @@ impl Camera {
         self.review_at = now + params().review_interval;
         let mut undelivered = None;
         if let [ingest, second] = &mut self.homes[..] {
-            let uplink = ingest.filter.trunk.rate();
+            // Two floors that add up to more than the uplink would keep its buffer full.
+            let (take, uplink) = (self.cache.take(), ingest.filter.trunk.rate());
+            let bases = if ingest.is_thin(take) {
+                [params().thin_min_rate_bases, params().thin_second_rate_bases]
+            } else {
+                [params().min_rate_bases; 2]
+            };
+            ingest.filter.trunk.set_min_rate(take.base_rate * bases[0]);
+            second.filter.trunk.set_min_rate(take.base_rate * bases[1]);
             second.filter.trunk.assume(uplink * params().second_share..=uplink);
             if second.outranks(now, ingest) {
                 second.filter.trunk.assume(uplink..=uplink);
@@ -277,6 +285,9 @@ impl Camera {
     fn review_recording(&mut self, now: Time, net: &mut dyn Net) {
         let Some(recording) = &mut self.recording else { return };
         let ingest = self.homes.first().filter(|home| home.is_answering(now));
+        if let Some(ingest) = ingest {
+            recording.uploader.set_uplink(ingest.filter.trunk.capacity());
+        }
         recording.decide_levels(now, ingest.map(|home| &home.filter.trunk), &self.tracks);
         recording.uploader.wake(now, net);
         if let Some(relay) = recording.uploader.stuck_home(now)
@@ -355,18 +366,19 @@ impl Camera {
     /// congestion, so a recording's backlog goes to the second home only while the ingest's is idle.
     fn send(&mut self, now: Time, net: &mut dyn Net) {
         let is_ingest_busy = self.homes.first().is_some_and(|it| !it.filter.trunk.is_empty());
+        let is_base_waiting =
+            self.homes.first().is_some_and(|it| it.needs_uplink(now, self.cache.take()));
         // The second home goes first, so that its base does not queue behind the tiles.
         for (index, home) in self.homes.iter_mut().enumerate().rev() {
+            let bytes = if index > 0 && is_base_waiting { home.trickle(now) } else { usize::MAX };
             let trunk = &mut home.filter.trunk;
             let must_wait = index > 0 && is_ingest_busy && trunk.waiting(Priority::Backlog) > 0;
             let bytes_with_tiles = if must_wait { 0 } else { usize::MAX };
             if trunk.deadline() <= now {
-                trunk.wake_within(
-                    now,
-                    Limits { bytes: usize::MAX, bytes_with_tiles },
-                    home.conn,
-                    net,
-                );
+                let limits = Limits { bytes, bytes_with_tiles: bytes_with_tiles.min(bytes) };
+                if trunk.wake_within(now, limits, home.conn, net) > 0 {
+                    home.sent_at = now;
+                }
             }
         }
     }

@@ -24,6 +24,16 @@ panorelay_proto::params! {
         first_guess: f64 = 1.25,
         /// A trunk does not back off for other flows below this many times the base's bitrate.
         min_rate_bases: f64 = 2.0,
+        /// On an uplink of less than this many times the base, the second home's copy waits for the ingest's.
+        thin_bases: f64 = 5.0,
+        /// What takes the place of `min_rate_bases` on such an uplink, for the ingest's trunk.
+        thin_min_rate_bases: f64 = 1.2,
+        /// The same for the second home's trunk.
+        thin_second_rate_bases: f64 = 0.3,
+        /// How often the second home is sent a few bytes meanwhile, which show that it is alive.
+        trickle_interval: TimeDelta = TimeDelta::ms(60),
+        /// The share of the uplink that messages to the recorders may take.
+        recorder_share: f64 = 0.05,
         /// How long a rise of the bandwidth estimate must last before it is used.
         rise_after: TimeDelta = TimeDelta::ms(300),
         /// The time over which the median of the bandwidth estimate is taken.

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::recording::{FrameSet, RecorderMessage};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::replica::Replica;
 
@@ -23,6 +24,10 @@ pub(super) struct Confirmations {
     /// The number of the latest round, and the frames that both holders had acknowledged by then.
     serial: u32,
     asked: FrameSet,
+    asked_at: Option<Time>,
+    /// The least time between two rounds, and whether one is waiting for that to pass.
+    pub interval: TimeDelta,
+    pub is_put_off: bool,
     /// Each unanswered round, with the frames that both recorders had acknowledged when it began.
     rounds: VecDeque<(u32, FrameSet)>,
 }
@@ -30,11 +35,16 @@ pub(super) struct Confirmations {
 impl Confirmations {
     /// Takes in the holders' latest reports, and begins a round if those have new frames in common.
     /// Returns the frames that both held at one moment, if a round has just shown that.
-    pub fn update(&mut self, holders: [&Replica; 2], net: &mut dyn Net) -> Option<FrameSet> {
+    pub fn update(
+        &mut self,
+        now: Time,
+        holders: [&Replica; 2],
+        net: &mut dyn Net,
+    ) -> Option<FrameSet> {
         let mut conns = holders.map(|replica| replica.conn);
         conns.sort();
         if conns != self.conns {
-            *self = Self { conns, serial: self.serial, ..Self::default() };
+            *self = Self { conns, serial: self.serial, interval: self.interval, ..Self::default() };
         }
         let (one, other) = (holders[0].status.as_ref()?, holders[1].status.as_ref()?);
         let both = one.held.common(&other.held);
@@ -44,7 +54,10 @@ impl Confirmations {
             confirmed = Some(frames.common(&both));
         }
         self.asked = self.asked.common(&both);
-        if both != self.asked && self.rounds.len() < MAX_ROUNDS {
+        self.is_put_off =
+            both != self.asked && self.asked_at.is_some_and(|at| now - at < self.interval);
+        if both != self.asked && self.rounds.len() < MAX_ROUNDS && !self.is_put_off {
+            self.asked_at = Some(now);
             self.serial += 1;
             self.asked = both.clone();
             self.rounds.push_back((self.serial, both));

@@ -18,7 +18,7 @@ use panorelay_proto::recording::{
 };
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Unit};
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use self::confirm::Confirmations;
@@ -30,6 +30,8 @@ use crate::camera::params::params;
 
 /// The most reasons for not saving that are reported between two saved frames.
 const MAX_REFUSALS: usize = 8;
+/// About what a decision, a confirmation and a quarter of a manifest take to both recorders, with acknowledgements.
+const ROUND_BYTES: usize = 1000;
 
 /// Saves one take. The camera gives it every unit, and its homes whenever they change.
 #[derive(Debug)]
@@ -90,6 +92,14 @@ impl Uploader {
     /// Shows recorders this token from now on.
     pub fn set_token(&mut self, token: String) {
         (self.hello.token, self.hello.ticket) = (token, None);
+    }
+
+    /// Spaces its messages to fit an uplink of this rate. They go outside congestion control.
+    pub fn set_uplink(&mut self, uplink: Rate) {
+        let interval = (uplink * params().recorder_share).time_for(ROUND_BYTES);
+        let is_short = interval < params().review_interval * 2.0;
+        self.confirmations.interval =
+            if is_short { TimeDelta::ZERO } else { interval.min(params().manifest_interval) };
     }
 
     /// The camera's latest ticket.
@@ -218,13 +228,13 @@ impl Uploader {
         self.outputs.drain(..)
     }
 
-    fn count_saved(&mut self, net: &mut dyn Net) {
+    fn count_saved(&mut self, now: Time, net: &mut dyn Net) {
         let [one, other] = &self.replicas[..] else { return };
         if one.relay == other.relay {
             return;
         }
         let holders = [one.relay, other.relay];
-        let Some(held_by_both) = self.confirmations.update([one, other], net) else { return };
+        let Some(held_by_both) = self.confirmations.update(now, [one, other], net) else { return };
         let saved = self.spool.settle(&held_by_both);
         if !saved.is_empty() {
             for frame in saved.iter() {
@@ -271,7 +281,10 @@ impl Uploader {
         let (levels, (sent_at, sent_end)) = (self.spool.levels(), self.levels_sent);
         let Some(&LevelRun { start, .. }) = levels.runs().last() else { return };
         let end = levels.end();
-        if levels.is_fixed() || end == sent_end || now - sent_at < params().levels_interval {
+        if levels.is_fixed()
+            || end == sent_end
+            || now - sent_at < params().levels_interval.max(self.confirmations.interval)
+        {
             return;
         }
         if start >= sent_end {
@@ -324,7 +337,7 @@ impl Machine for Uploader {
             }
             RecorderMessage::Status(status) if status.relay == relay => {
                 replica.on_status(now, status);
-                self.count_saved(net);
+                self.count_saved(now, net);
             }
             RecorderMessage::Alive { refusal, .. } => {
                 replica.refusing = refusal.is_some();
@@ -345,13 +358,17 @@ impl Machine for Uploader {
             self.send_manifest(now, net);
         }
         self.send_levels(now, net);
+        if self.confirmations.is_put_off {
+            self.count_saved(now, net);
+        }
     }
 
     fn deadline(&self) -> Time {
         if self.is_done() {
             Time::NEVER
         } else {
-            self.manifest_sent_at + params().manifest_interval
+            self.manifest_sent_at
+                + params().manifest_interval.max(self.confirmations.interval * 4.0)
         }
     }
 }
