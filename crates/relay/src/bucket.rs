@@ -27,7 +27,7 @@ pub(super) enum Priority {
     ClaimedReplicas,
     /// Tiles to a recording's second home.
     RecordedTiles,
-    /// The base to a relay that gets it from the ingest too.
+    /// The base to a relay that gets it from the ingest too, or from a small relay to one without viewers.
     SpareBase,
     /// The base to a viewer.
     Base,
@@ -187,6 +187,26 @@ mod tests {
         let flood = LIMIT.bytes_in(TimeDelta::ms(700)) as u64;
         let drained_at = EgressBucket::new(Time(0), LIMIT).charge_shard(Time(0), flood);
         assert_eq!(drained_at, Time(0) + params().max_depth);
+    }
+
+    /// QUIC sends a whole window again after an outage, and the card then drops bases as well.
+    #[test]
+    #[should_panic(expected = "the card is given more than it can send")]
+    fn known_issue_a_recorders_retransmissions_and_the_bases_overflow_the_network_card() {
+        let mut recorder = EgressBucket::new(Time(0), LIMIT);
+        let (mut shard, mut pacer) = (recorder.clone(), Pacer::new(Time(0), LIMIT, 1));
+        let (mut bases, mut copies, turn) = (0, 0, TimeDelta::ms(2));
+        for now in (0..400).map(|index| Time(index * turn.0)) {
+            copies += (LIMIT * 0.6).bytes_in(turn) as u64;
+            recorder.charge_recorder(now, copies);
+            while pacer.has_room(now) {
+                pacer.spend(now, 1200);
+                bases += 1350;
+            }
+            pacer.set_drained_at(shard.charge_shard(now, bases));
+        }
+        let sent = Rate::of((bases + copies) as usize, turn * 400.0);
+        assert!(sent < LIMIT * 1.1, "the card is given more than it can send");
     }
 
     #[test]

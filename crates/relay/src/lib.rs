@@ -334,7 +334,9 @@ impl Shard {
                     .and_modify(|subscribers| subscribers.on_inter_region_delay(ms, cx));
             }
             ShardMessage::Partitioned(call, is_cut_off) => {
-                by_call.entry(call).and_modify(|subscribers| subscribers.is_cut_off = is_cut_off);
+                by_call
+                    .entry(call)
+                    .and_modify(|subscribers| subscribers.on_partitioned(is_cut_off, cx));
             }
             ShardMessage::Decided(call, decisions) => {
                 self.calls.with(now, &call, |router| router.on_decisions(None, &decisions, cx));

@@ -245,6 +245,16 @@ impl Room {
         (listeners > 0).then(|| (each * listeners.into(), listeners))
     }
 
+    /// The connections that listen here, unless there has lately been nothing to hear.
+    pub fn listeners(&self, now: Time) -> impl Iterator<Item = ConnId> {
+        let is_in_use =
+            self.streams.bitrate(now) > Rate::ZERO || voice_reservation(&self.known) > Rate::ZERO;
+        self.attendees
+            .iter()
+            .filter(move |(_, it)| is_in_use && it.told.is_some())
+            .map(|(&conn, _)| conn)
+    }
+
     /// The egress that is reserved for the signals to the viewer on `conn`.
     pub fn reservation(&self, now: Time, conn: ConnId) -> Rate {
         if !self.attendees.contains_key(&conn) {

@@ -167,6 +167,15 @@ impl Subscribers {
         }
     }
 
+    /// Viewers stay with a partitioned ingest until the camera has left it, but voices have stopped.
+    pub fn on_partitioned(&mut self, partitioned: bool, cx: &mut Context<'_>) {
+        if std::mem::replace(&mut self.is_cut_off, partitioned) != partitioned {
+            for conn in self.room.listeners(cx.now) {
+                cx.net.send(conn, Message::Partitioned { partitioned });
+            }
+        }
+    }
+
     pub fn on_inter_region_delay(&mut self, ms: u16, cx: &mut Context<'_>) {
         if std::mem::replace(&mut self.inter_region_delay_ms, ms) != ms {
             self.conns

@@ -202,8 +202,12 @@ impl Room {
         self.updated_at = now;
         self.repeat_look_here(now, pool, net);
         let Some(presence) = &mut self.presence else { return };
+        let lacks_voices = pool.lacks_voices(now);
         for candidate in pool.candidates.iter_mut().filter(|it| it.welcomed_at.is_some()) {
-            presence.listening = !pool.wants_video && candidate.role == Role::Edge;
+            presence.listening = match candidate.role {
+                Role::Edge => !pool.wants_video,
+                role => role == Role::Standby && lacks_voices,
+            };
             if candidate.presence.as_deref() != Some(presence)
                 && (candidate.presence.is_none() || candidate.state != State::Failed)
                 && candidate.allowance.has_spare(now)

@@ -194,7 +194,8 @@ pub enum Message {
         endpoints: Vec<Endpoint>,
     },
     /// From a home to the camera: whether it is cut off from all other relays. If it is, the camera
-    /// should look for a better home.
+    /// should look for a better home. From any relay to a viewer who listens to voices, likewise: it
+    /// should listen on its standby too.
     Partitioned {
         /// True when the partition begins, and false when it ends.
         partitioned: bool,

@@ -173,8 +173,10 @@ impl Candidate {
         &self,
         AdmissionContext { reservation, threshold, .. }: AdmissionContext<'_>,
     ) -> bool {
+        // On a small relay one viewer too many is a large share. The call's first is let in even so.
+        let own = if self.viewers > 0 { reservation } else { Rate::ZERO };
         !self.load.strained
-            && self.committed(reservation) < self.load.member.capacity * threshold
+            && self.committed(reservation) + own <= self.load.member.capacity * threshold
             && self.committed(reservation) + reservation
                 < self.load.member.capacity * params().takeover_share
             && self.can_take_over(reservation)

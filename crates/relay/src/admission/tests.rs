@@ -278,3 +278,9 @@ fn a_tour_that_has_all_its_edges_takes_on_a_few_idle_relays_but_no_others() {
     assert!((1..=5).contains(&targets(0, 0)));
     assert_eq!([targets(120, 0), targets(0, 1000)], [0, 0]);
 }
+
+#[test]
+fn a_small_relay_is_not_given_a_viewer_that_takes_it_over_its_share() {
+    let admitted = Home::new(2, 8.0).admit(12).iter().filter(|it| !it.is_empty()).count();
+    assert_eq!(admitted, 4, "one relay alone may commit 5.04 Mbit/s");
+}

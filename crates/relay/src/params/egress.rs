@@ -24,6 +24,9 @@ panorelay_proto::params! {
         /// Each priority may fill the relay's queue by this much more than the one below it. The
         /// highest must leave room in the network card's own queue.
         depth_step: TimeDelta = TimeDelta::ms(4),
+        /// A relay that needs this long to send one keyframe of the base is so small that its own
+        /// viewers go before the relays that only stand by.
+        small_keyframe_time: TimeDelta = TimeDelta::ms(30),
         /// The longest that the queue is taken to be, whatever has been sent regardless of it. The
         /// network card has dropped the rest.
         max_depth: TimeDelta = TimeDelta::ms(100),

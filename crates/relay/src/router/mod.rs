@@ -32,7 +32,7 @@ use panorelay_proto::room::RoomState;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{
-    Datagram, Message, Reason, Refusal, Signal, TransportFeedback, misbehaved,
+    Datagram, Message, Reason, Refusal, Signal, TransportFeedback, Want, misbehaved,
 };
 pub(super) use room::Origin;
 pub(super) use source::candidates;
@@ -51,6 +51,8 @@ use super::events::{EventKind, RelayEvent};
 use super::shard_message::{Interest, ShardMessage};
 use super::timers::Alarm;
 use super::watched::Watched;
+use crate::params::egress::params as egress_params;
+use crate::params::peers::params as peer_params;
 
 /// A camera that reconnects leaves a dead connection behind. Beyond this many, one that has
 /// declared no take goes, or else the oldest.
@@ -207,8 +209,13 @@ impl CallRouter {
         self.review(cx);
         self.sources.iter_mut().for_each(|(&conn, it)| it.receiver.wake(cx.now, conn, cx.net));
         let is_spare = self.homes.as_ref().is_some_and(|homes| homes.ingest != cx.shard.id());
+        let keyframe = self.cache.as_ref().map_or(0, Cache::base_keyframe_bytes);
+        let is_small = cx.shard.config.member.capacity.time_for(keyframe)
+            > egress_params().small_keyframe_time;
         self.links.each_flowing(|conn, link| {
-            if link.wake(conn, is_spare, cx) > 0 {
+            let is_home = self.homes.as_ref().is_some_and(|homes| homes.include(link.relay));
+            let can_wait = is_small && link.pull.want == Want::Base && !is_home;
+            if link.wake(conn, is_spare || can_wait, cx) > 0 {
                 self.partition.on_sent(cx.now);
             }
         });
@@ -234,6 +241,10 @@ impl CallRouter {
 
     /// Passes on a signal from a viewer of this relay, or from another relay on the link `from`.
     pub fn on_signal(&mut self, from: Option<ConnId>, signal: Signal, cx: &mut Context<'_>) {
+        // Without a camera there is no feedback on the base to show that the others are in reach.
+        if cx.now - self.advanced > peer_params().load_interval && self.links.hears(cx.now) {
+            self.partition.on_sent(cx.now);
+        }
         let (room, to) = self.room();
         room.on_signal(from, signal, to, cx);
     }

@@ -336,3 +336,62 @@ fn the_list_follows_who_leaves_at_the_last_relay_of_a_call_without_a_camera() {
     world.run(9000);
     assert_eq!(names(room(&world, guide)), ["gus"]);
 }
+
+/// The longest that a far listener goes without one of four voices, when `strike` hits its edge. That
+/// is the ingest, in a call so large that the speakers are on other relays too.
+fn longest_silence_ms(has_camera: bool, strike: fn(&mut World, RelayId)) -> f64 {
+    let mut world = running(4, 10_000.0, 200);
+    let edge = crate::calls::ingest(&world);
+    let mut join_where = |role, is_on_edge: bool| {
+        let found = (0..40).find_map(|_| {
+            let name = world.nodes.len().to_string();
+            let node = join(&mut world, role, &name);
+            world.wires.far.node = is_on_edge.then_some(node);
+            world.run(if is_on_edge { 1000 } else { 200 });
+            (is_on_edge == (watched(&world, node).edge == Some(edge))).then_some(node)
+        });
+        found.expect("viewers are spread over the relays")
+    };
+    let speakers = [(); 4].map(|()| join_where("speaker", false));
+    let listener = join_where("listener", true);
+    if !has_camera {
+        *world.nodes.iter_mut().find(|it| matches!(it, Node::Camera(..))).unwrap() = Node::Dead;
+    }
+    talk(&mut world, &speakers, 1500);
+    assert_eq!(watched(&world, listener).edge, Some(edge));
+    strike(&mut world, edge);
+    talk(&mut world, &speakers, 2000);
+    let heard = voices(&world, listener);
+    let longest = |speaker| {
+        let id = room(&world, speaker).you;
+        let times = heard.iter().filter(|it| it.0 == id).map(|it| it.1).chain([world.now()]);
+        let times: Vec<_> = times.collect();
+        assert!(times.len() > 70, "it was hardly heard");
+        times.windows(2).map(|pair| (pair[1] - pair[0]).as_ms()).fold(0.0, f64::max)
+    };
+    let longest = speakers.map(longest).into_iter().fold(0.0, f64::max);
+    assert!(longest > 150.0, "no voice depended on that relay");
+    longest
+}
+
+fn cut_off(world: &mut World, relay: RelayId) {
+    world.is_cut = Box::new(move |from, to| from == relay || to == relay);
+}
+
+#[test]
+fn voices_are_back_within_half_a_second_when_the_ingest_is_cut_off_from_the_other_relays() {
+    let ms = longest_silence_ms(true, cut_off);
+    assert!(ms < 500.0, "{ms} ms");
+}
+
+#[test]
+fn without_a_camera_voices_are_back_within_half_a_second_when_a_relay_dies() {
+    let ms = longest_silence_ms(false, World::kill);
+    assert!(ms < 500.0, "{ms} ms");
+}
+
+#[test]
+fn without_a_camera_voices_are_back_within_half_a_second_when_a_relay_is_cut_off() {
+    let ms = longest_silence_ms(false, cut_off);
+    assert!(ms < 500.0, "{ms} ms");
+}
