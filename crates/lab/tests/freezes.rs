@@ -124,20 +124,22 @@ fn four_voices_leave_the_base_its_room_on_links_of_two_and_a_half_bases() {
     }
 }
 
+/// Eight viewers behind each steady link of 3.5 times their bases, whose buffer holds 60 ms.
+const SHALLOW: &str = "name = 'shallow'
+    duration_s = 12
+    cluster = { relays = 3, threads = 1, egress_mbps = 2000 }
+    events = [{ at_s = 8, fault = { kind = 'kill', relay = 'busiest' } }]
+    [[calls]]
+    viewers = 16
+    join_over_s = 2
+    camera = { top_mbps = 8, grid = [6, 3], fps = 15, uplink = { mbps = 30, rtt_ms = 20 } }
+    [[calls.audience]]
+    head = { model = 'wander' }
+    link = { shared = 8, mbps = 3.7, rtt_ms = 80, buffer_ms = 60, jitter_ms = 3, loss = 0.002 }";
+
 #[test]
 fn eight_viewers_do_not_flood_a_link_with_a_shallow_buffer() {
-    let scenario = "name = 'shallow'
-        duration_s = 12
-        cluster = { relays = 3, threads = 1, egress_mbps = 2000 }
-        events = [{ at_s = 8, fault = { kind = 'kill', relay = 'busiest' } }]
-        [[calls]]
-        viewers = 16
-        join_over_s = 2
-        camera = { top_mbps = 8, grid = [6, 3], fps = 15, uplink = { mbps = 30, rtt_ms = 20 } }
-        [[calls.audience]]
-        head = { model = 'wander' }
-        link = { shared = 8, mbps = 3.7, rtt_ms = 80, buffer_ms = 60, jitter_ms = 3, loss = 0.002 }";
-    for report in assert_no_violation_on(&[1, 2], scenario) {
+    for report in assert_no_violation_on(&[1, 2], SHALLOW) {
         assert!(report.links.congestion_loss < 0.1, "{}", report.summary());
     }
 }
@@ -180,4 +182,111 @@ fn far_viewers_on_thin_links_come_through_short_pauses_of_their_edge() {
 fn far_viewers_on_thin_links_come_through_kills_under_large_frames() {
     let reports = assert_no_violation_on(&[21, 1003, 1008], &far_and_thin("kill"));
     assert!(reports.iter().map(|report| report.long_gaps).sum::<u64>() < 4);
+}
+
+#[test]
+fn a_recording_and_a_second_copy_leave_a_thin_uplink_to_the_base() {
+    for mbps in [0.45, 0.6] {
+        let scenario = format!(
+            "name = 'thin-uplink'
+            duration_s = 14
+            cluster = {{ relays = 3, threads = 1 }}
+            events = [{{ at_s = 8, fault = {{ kind = 'kill', relay = 'ingest:0' }} }}]
+            [[calls]]
+            viewers = 2
+            record = 'fit'
+            camera = {{ top_mbps = 12, grid = [4, 2], uplink = {{ mbps = {mbps}, rtt_ms = 60 }} }}
+            audience = [{{ head = {{ model = 'still' }}, link = {{ mbps = 3, rtt_ms = 40 }} }}]"
+        );
+        for report in assert_no_violation_on(&[1, 2, 3], &scenario) {
+            assert!(report.eye.mean_age_ms < 400.0, "{}", report.summary());
+        }
+    }
+}
+
+#[test]
+fn a_new_second_home_leaves_an_uplink_of_twice_the_base_to_the_ingest() {
+    let scenario = "name = 'twice-the-base'
+        duration_s = 24
+        cluster = { relays = 3, threads = 1, egress_mbps = 1000 }
+        events = [
+            { at_s = 9.3, fault = { kind = 'kill', relay = 'ingest:0', for_s = 2 } },
+            { at_s = 18.6, fault = { kind = 'kill', relay = 'ingest:1', for_s = 2 } },
+        ]
+        [[calls]]
+        count = 3
+        viewers = 2
+        camera = { grid = [4, 2], top_mbps = 60, motion = 'still', uplink = { mbps = 2.2, rtt_ms = 60, loss = 0.002 } }
+        audience = [{ head = { model = 'still' }, link = { mbps = 10, rtt_ms = [20, 100] } }]";
+    for report in assert_no_violation_on(&[1, 2, 3], scenario) {
+        assert!(report.eye.stall_ms_per_min < 5000.0, "{}", report.summary());
+    }
+}
+
+fn freezes_on(seeds: std::ops::RangeInclusive<u64>, scenario: &str) -> u64 {
+    let reports = run_on(&seeds.collect::<Vec<_>>(), scenario);
+    reports.iter().map(|report| report.violations.freeze).sum()
+}
+
+/// Every seed tried has a freeze.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_eight_viewers_freeze_on_a_shallow_link_of_little_over_twice_their_bases() {
+    assert!(freezes_on(1..=4, &SHALLOW.replace("mbps = 3.7", "mbps = 2.4")) == 0, "viewers froze");
+}
+
+/// Six seeds in seven have a freeze.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_far_viewers_on_twice_the_base_freeze_when_their_edge_pauses() {
+    let scenario =
+        far_and_thin("pause").replace("[0.4, 0.55]", "[0.27, 0.28]").replace("0.002", "0.005");
+    assert!(freezes_on(1..=6, &scenario) == 0, "viewers froze");
+}
+
+/// Over half of all seeds have a freeze.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_a_full_relay_of_a_few_megabits_freezes_its_viewers_when_another_fails() {
+    let scenario = "name = 'full-and-small'
+        duration_s = 45
+        cluster = { relays = 4, threads = 1, egress_mbps = 4 }
+        events = [
+            { at_s = 8.2, fault = { kind = 'kill', relay = 'ingest:0', for_s = 2 } },
+            { at_s = 16.5, fault = { kind = 'kill', relay = 'busiest', for_s = 2 } },
+            { at_s = 24.8, fault = { kind = 'isolate', relay = 'ingest:0', for_s = 2 } },
+            { at_s = 33.1, fault = { kind = 'pause', relay = 'busiest', for_s = 2 } },
+            { at_s = 41.4, fault = { kind = 'kill', relay = 'ingest:0', for_s = 2 } },
+        ]
+        [[calls]]
+        viewers = 30
+        camera = { grid = [4, 2], motion = 'still', uplink = { mbps = 150, rtt_ms = 100, loss = 0.005 } }
+        [[calls.audience]]
+        head = { model = 'still' }
+        link = { mbps = [3, 25], swing_s = [2, 5], rtt_ms = [20, 120], jitter_ms = 2, loss = 0.005 }";
+    assert!(freezes_on(1..=10, scenario) == 0, "viewers froze");
+}
+
+/// Every seed tried misses the guard.
+#[test]
+#[should_panic(expected = "tiles outside the view outshone the focus")]
+fn known_issue_on_phones_tiles_outside_the_view_outshine_the_focus_in_over_one_frame_of_a_hundred()
+{
+    let scenario = "name = 'phones'
+        duration_s = 40
+        warmup_s = 4
+        cluster = { relays = 2, threads = 1, egress_mbps = 1200 }
+        [[calls]]
+        viewers = 16
+        camera = { projection = 'eac', grid = [6, 4], fps = 24, top_mbps = 30, motion = 'still', uplink = { mbps = 100, rtt_ms = 60 } }
+        [[calls.audience]]
+        fov_deg = [50, 80]
+        gaze_hz = 20
+        head = { model = 'wander' }
+        link = { traces = 'links/lte', mbps = [3, 25], rtt_ms = [40, 150], jitter_ms = 10, loss = 0.005, loss_burst = 2 }";
+    let holds = |report: &Report| !report.guards.failed().contains(&"sacrifice");
+    assert!(
+        run_on(&[1, 2, 3], scenario).iter().all(holds),
+        "tiles outside the view outshone the focus"
+    );
 }
