@@ -109,10 +109,17 @@ impl Archive {
     pub(super) async fn list(&self, call: Option<&CallName>) -> Result<ArchivedTakes> {
         let prefix = Path::from_iter([MANIFESTS].into_iter().chain(call.map(CallName::as_str)));
         let mut takes = BTreeMap::<Key, Vec<Path>>::new();
+        // A manifest is stored before any frames, so those that are seen first must have one.
+        let with_frames = self.takes_with_frames(call).await?;
         for path in self.paths(&prefix).await? {
             let is_manifest = name_of(&path).is_some() || is_tombstone(&path);
             if let Some(key) = key_of(&path).filter(|_| is_manifest) {
                 takes.entry(key).or_default().push(path);
+            }
+        }
+        for key in with_frames {
+            if !takes.contains_key(&key) && !self.objects(&key).await?.is_empty() {
+                takes.insert(key, Vec::new());
             }
         }
         let find = async |(key, paths)| match self.find(&key, paths).await {
@@ -133,6 +140,16 @@ impl Archive {
             }
         }
         self.identify().await.map(|()| listed)
+    }
+
+    /// The takes of one call, or of all, that have a folder of frames.
+    async fn takes_with_frames(&self, call: Option<&CallName>) -> Result<Vec<Key>> {
+        let calls = match call {
+            Some(call) => vec![Path::from_iter([FRAMES, call.as_str()])],
+            None => self.folders(FRAMES.into()).await?,
+        };
+        let folders = stream::iter(calls).map(|call| self.folders(call)).buffered(LISTED_AT_ONCE);
+        Ok(folders.try_concat().await?.iter().filter_map(key_of).collect())
     }
 
     /// Merges a take's intact manifests, if it has any, and adds which frames are there.

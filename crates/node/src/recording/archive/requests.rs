@@ -133,6 +133,14 @@ impl Archive {
         self.paths_after(prefix, None).await
     }
 
+    /// The folders that are directly under `prefix`.
+    pub(super) async fn folders(&self, prefix: Path) -> Result<Vec<Path>> {
+        let store = self.store.clone();
+        let list =
+            async move { Ok(store.list_with_delimiter(Some(&prefix)).await?.common_prefixes) };
+        self.promptly(list).await
+    }
+
     /// The objects under `prefix` whose names sort after `offset`.
     pub(super) async fn paths_after(
         &self,

@@ -261,6 +261,19 @@ async fn a_damaged_or_stray_file_among_the_manifests_spoils_no_other() {
 }
 
 #[tokio::test]
+async fn a_take_whose_manifests_are_missing_is_named_as_long_as_it_has_frames() {
+    let folder = TempDir::new().unwrap();
+    let archive = open(&folder);
+    upload(&archive, 0..6).await;
+    for (kind, damaged) in [(MANIFESTS, vec![key()]), (FRAMES, vec![])] {
+        fs::remove_file(&files(&folder, kind)[0]).unwrap();
+        for call in [None, Some(&key().call)] {
+            assert_eq!(archive.list(call).await.unwrap().damaged, damaged);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_deletion_removes_uploads_that_were_cut_short() {
     let folder = TempDir::new().unwrap();
     let archive = open(&folder);
