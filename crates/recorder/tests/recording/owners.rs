@@ -249,6 +249,19 @@ fn another_camera_does_not_get_into_the_archive_first_while_the_witnesses_are_sl
 }
 
 #[test]
+#[should_panic(expected = "the archive has the later camera's frames")]
+fn known_issue_a_later_camera_that_is_cut_off_from_the_witnesses_can_reach_the_archive_first() {
+    let mut site = Site::with_archive(8);
+    site.archive_down = true;
+    record(&mut site, 3.0);
+    let (knowing, others) = knowing(&site);
+    knowing.iter().for_each(|&relay| site.kill(relay));
+    site.archive_down = false;
+    forge(&mut site, &others[..2]);
+    assert!(site.archive.frames(&site.key).is_empty(), "the archive has the later camera's frames");
+}
+
+#[test]
 fn another_camera_adds_nothing_to_a_take_that_only_the_archive_knows() {
     let mut site = Site::with_archive(3);
     let saved = record(&mut site, 3.0);

@@ -111,3 +111,13 @@ fn homes_that_restart_once_the_archive_has_every_frame_still_know_the_end() {
         assert_whole_and_ended(&mut site);
     }
 }
+
+#[test]
+#[should_panic(expected = "nothing shows that the disks are old")]
+fn known_issue_homes_that_both_come_back_from_backups_end_a_take_there_if_no_relay_knows_more() {
+    let mut site = Site::new(2);
+    let backups = die_with_an_unshared_tail(&mut site);
+    site.relays.iter_mut().zip(backups).for_each(|(home, backup)| home.disk = backup);
+    restart_all(&mut site);
+    assert!(!site.verify().is_whole(), "nothing shows that the disks are old");
+}
