@@ -102,11 +102,22 @@ fn a_drain_records_all_that_had_arrived() {
 
 #[test]
 fn a_drain_saves_all_of_a_camera_that_is_ahead_and_moves_to_another_ingest() {
+    move_a_camera_that_is_ahead(8);
+}
+
+#[test]
+#[should_panic(expected = "the drain saves all")]
+fn known_issue_a_drain_that_cannot_catch_up_loses_the_rest_when_its_camera_moves() {
+    move_a_camera_that_is_ahead(240);
+}
+
+fn move_a_camera_that_is_ahead(seconds: u32) {
     let cluster = Cluster::start(2);
     let [mut drained, next] = [(); 2].map(|()| cluster.ingest("--cores 2 --drain-s 0.1"));
     let key = cluster.key("hall");
-    // Eight seconds come at once, and the rest at their own pace. Any machine can hurry so few frames.
-    let ahead = "color=gray:s=384x192:r=2,setpts=max(N-16\\,0)/2/TB,realtime,setpts=N/2/TB";
+    // So many seconds come at once, and the rest at their own pace. Any machine can hurry so few frames.
+    let pace = format!("setpts=max(N/2-{seconds}\\,0)/TB,realtime");
+    let ahead = format!("color=gray:s=384x192:r=2,{pace},setpts=N/2/TB");
     let encoding = "-c:v libx264 -preset ultrafast -tune zerolatency -g 10";
     let url = drained.url("rtmp", &key);
     let arguments = format!("-v error -nostdin -f lavfi -i {ahead} {encoding} -f flv {url}");
@@ -117,7 +128,7 @@ fn a_drain_saves_all_of_a_camera_that_is_ahead_and_moves_to_another_ingest() {
     drained.process.signal(Signal::TERM);
     complaint(pushing);
     let _camera = camera(&shaded("200"), &next.url("rtmp", &key));
-    assert_eq!(exit_code(&mut drained), Some(0));
+    assert_eq!(exit_code(&mut drained), Some(0), "the drain saves all");
     next.saves_more("hall");
 }
 

@@ -10,11 +10,14 @@ use crate::sound::{SAMPLE_RATE, Sample};
 const RATE: f64 = SAMPLE_RATE as f64;
 /// Sound that is this close to its timestamps is left as it is: FLV's are whole milliseconds.
 const TOLERANCE: f64 = 0.004 * RATE;
-/// Sound that is further than this from its timestamps follows a gap, or overlaps what came before.
+/// Sound that is further than this from its timestamps, beyond their jitter, follows a gap or
+/// overlaps what came before.
 const BREAK: f64 = 0.025 * RATE;
-/// The time over which the jitter of timestamps is averaged, and that in which a drift is made good.
-const SMOOTHING: f64 = 0.05 * RATE;
-const SETTLING: f64 = 0.2 * RATE;
+/// Cameras that stamp sound as their encoder gives it out jitter by up to this.
+const MAX_JITTER: f64 = 0.1 * RATE;
+/// The time over which that jitter is watched, and that in which a drift is made good.
+const MEMORY: f64 = 0.3 * RATE;
+const SETTLING: f64 = 0.3 * RATE;
 /// The most that sound is stretched or squeezed for a drift, and squeezed for an overlap.
 const DRIFT_SHARE: f64 = 0.02;
 const OVERLAP_SHARE: f64 = 0.5;
@@ -29,8 +32,9 @@ pub struct Soundtrack {
     held: usize,
     /// The place after the newest sample.
     end: Option<i64>,
-    /// How many samples the timestamps have lately been ahead of `end`.
-    error: f64,
+    /// How many samples the latest timestamps were ahead of their sound, newest first, less what has
+    /// been made good since.
+    errors: VecDeque<f64>,
 }
 
 impl Soundtrack {
@@ -38,20 +42,21 @@ impl Soundtrack {
     pub fn push(&mut self, time_s: f64, mut samples: Vec<Sample>) {
         let stamped = place(time_s);
         let mut start = self.end.unwrap_or(stamped);
-        if (stamped - start) as f64 > BREAK {
-            (start, self.error) = (stamped, 0.0);
+        let error = (stamped - start) as f64;
+        if error > BREAK + self.errors.iter().copied().fold(0.0, f64::max).min(MAX_JITTER) {
+            start = stamped;
+            self.errors.clear();
+        } else if error < -MAX_JITTER {
+            self.errors.clear();
         }
         let len = samples.len() as f64;
-        self.error += ((stamped - start) as f64 - self.error) * (len / SMOOTHING).min(1.0);
-        let excess = self.error - self.error.clamp(-TOLERANCE, TOLERANCE);
-        let share = match self.error < -BREAK {
-            true => -OVERLAP_SHARE,
-            false => (excess / SETTLING).clamp(-DRIFT_SHARE, DRIFT_SHARE),
-        };
+        self.errors.push_front((stamped - start) as f64);
+        self.errors.truncate((MEMORY / len.max(1.0)).ceil() as usize);
+        let share = self.share();
         let added = (len * share).round();
         if added != 0.0 && len + added >= 2.0 {
             samples = resample(&samples, (len + added) as usize);
-            self.error -= added;
+            self.errors.iter_mut().for_each(|error| *error -= added);
         }
         self.end = Some(start + samples.len() as i64);
         self.held += samples.len();
@@ -59,6 +64,18 @@ impl Soundtrack {
         while self.held > MAX_HELD_SAMPLES {
             self.pop();
         }
+    }
+
+    /// By what share of its length the next packet is stretched.
+    fn share(&self) -> f64 {
+        let errors = || self.errors.iter().copied();
+        let (least, most) = (errors().fold(f64::MAX, f64::min), errors().fold(f64::MIN, f64::max));
+        if most < -BREAK {
+            return -OVERLAP_SHARE;
+        }
+        let mean = errors().sum::<f64>() / self.errors.len() as f64;
+        let tolerance = TOLERANCE + (most - least) / 8.0;
+        ((mean - mean.clamp(-tolerance, tolerance)) / SETTLING).clamp(-DRIFT_SHARE, DRIFT_SHARE)
     }
 
     /// When the oldest packet that is held starts.

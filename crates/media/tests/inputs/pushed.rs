@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 
-use panorelay_media::{Container, Format, Input, LiveEncoder, Push, Settings, Step};
+use panorelay_media::{Container, Format, Input, LiveEncoder, Push, Settings, Source, Step};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
@@ -86,6 +86,48 @@ fn a_jump_in_timestamps_costs_no_picture_and_no_sound() {
 }
 
 #[test]
+fn one_stray_timestamp_leaves_sound_with_its_picture() {
+    let clip = tags(30, AAC);
+    let strays = [600, 2000, 3500, 60_000, -600, -2000];
+    each(strays.into_iter().flat_map(|ms| [(SOUND, ms), (PICTURE, ms)]), |(kind, ms)| {
+        let mut sent = clip.clone();
+        let stray = sent.iter_mut().find(|tag| tag.kind == kind && tag.ms >= 3200).unwrap();
+        stray.ms = stray.ms.wrapping_add_signed(ms);
+        let played = play(sent);
+        played.hears(1..12);
+        played.shows(0..180);
+    });
+}
+
+#[test]
+#[should_panic(expected = "beep 8:")]
+fn known_issue_a_short_jump_in_one_track_alone_puts_sound_out_of_step() {
+    let jump_ms = |tag: &Tag| if tag.kind == SOUND && tag.ms >= 3200 { 2000 } else { 0 };
+    play(restamped(&tags(30, AAC), |tag| tag.ms + jump_ms(tag))).hears([8]);
+}
+
+#[test]
+fn sound_whose_timestamps_jitter_is_not_chopped() {
+    let (beeps, tone) =
+        (tags(30, AAC), tags(30, &format!("{AAC} -af aeval=sin(2*PI*1500*t)/2:c=same")));
+    // Stamped as a busy encoder gives it out, or as a microphone's buffer is emptied.
+    let stamps: [fn(u32) -> u32; 2] = [|ms| ms + ms * ms % 71, |ms| ms.next_multiple_of(80)];
+    each(stamps, |stamp| {
+        let jitter = |tag: &Tag| if tag.kind == SOUND { stamp(tag.ms) } else { tag.ms + 40 };
+        play(restamped(&beeps, jitter)).hears(2..12);
+        let stream = Cursor::new(flv(restamped(&tone, jitter)));
+        let mut push = Push::probe(Container::Flv, stream).unwrap();
+        push.skip_nothing();
+        let (mut input, mut cycles) = (push.decode(30.0).unwrap(), Vec::new());
+        while crate::next_picture(&mut input).is_some() {
+            let pairs = input.sound().windows(2);
+            cycles.push(pairs.filter(|two| two[0][0] < 0.0 && two[1][0] >= 0.0).count());
+        }
+        assert!(cycles[45..165].iter().all(|it| it.abs_diff(50) <= 2), "{cycles:?}");
+    });
+}
+
+#[test]
 fn mpeg_ts_plays_on_when_its_timestamps_wrap_or_start_again() {
     let wrapping = format!("{AAC} -output_ts_offset {} -f mpegts", (1u64 << 33) / 90_000 - 4);
     let (wrapping, plain) = (clip(30, &wrapping), clip(30, &format!("{AAC} -f mpegts")));
@@ -161,6 +203,14 @@ fn sound_that_is_sent_long_before_or_after_its_picture_is_in_step() {
         played.hears(1..12);
         played.shows(0..180);
     });
+}
+
+#[test]
+#[should_panic(expected = "beep 1:")]
+fn known_issue_sound_that_comes_over_four_seconds_after_its_picture_is_dropped() {
+    let mut sent = tags(30, AAC);
+    sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 300 { 5000 } else { 0 });
+    play(sent).hears([1]);
 }
 
 #[test]

@@ -29,6 +29,8 @@ struct Track {
     last: i64,
     /// How far that was from the one before.
     step: i64,
+    /// Where it was before its last long step forward, which may prove a stray timestamp.
+    leapt_from: Option<i64>,
 }
 
 /// The clock of one connection.
@@ -52,10 +54,13 @@ impl Clock {
         let shared = other.map(|it| it.offset).filter(is_in_step);
         let Some(track) = own else {
             let offset = shared.unwrap_or(other.map_or(START, |it| it.last) - stamp);
-            return own.insert(Track { offset, last: stamp + offset, step: FIRST_STEP }).last;
+            let last = stamp + offset;
+            return own.insert(Track { offset, last, step: FIRST_STEP, leapt_from: None }).last;
         };
         let next = track.last + track.step;
-        if (stamp + track.offset - track.last).abs() > MAX_STEP {
+        let moved = stamp + track.offset;
+        let is_back = track.leapt_from.take_if(|from| (0..=MAX_STEP).contains(&(moved - *from)));
+        if is_back.is_none() && (moved - track.last).abs() > MAX_STEP {
             let is_onward = |offset: &i64| stamp + offset >= track.last - MAX_STEP;
             let is_pause = |offset: &i64| stamp + offset <= track.last + MAX_SKEW;
             let kept = Some(track.offset).filter(|it| is_in_step(it) || is_pause(it));
@@ -72,6 +77,9 @@ impl Clock {
         let time = stamp + track.offset;
         if (1..=MAX_USUAL_STEP).contains(&(time - track.last)) {
             track.step = time - track.last;
+        }
+        if time - track.last > MAX_STEP {
+            track.leapt_from = Some(track.last);
         }
         track.last = track.last.max(time);
         time
