@@ -299,6 +299,23 @@ fn mpeg_ts_gives_a_picture_within_a_second_of_stream_after_its_first_keyframe() 
 }
 
 #[test]
+fn a_stream_that_grows_to_8k_has_the_memory_for_it() {
+    let part = |size: &str, luma: &str| {
+        let picture = format!("color=s=2x2:r=10,geq=lum={luma}:cb=128:cr=128,scale={size}");
+        let encoding = "-c:v libx264 -preset ultrafast -threads 1 -refs 16 -qp 10";
+        ffmpeg(&format!("-f lavfi -i {picture}:flags=neighbor -t 2 {encoding} -f mpegts -"))
+    };
+    let stream = [part("128x64", "20"), part("7680x3840", "30+10*N")].concat();
+    let mut push = Push::probe(Container::MpegTs, Cursor::new(stream)).unwrap();
+    push.skip_nothing();
+    let mut input = push.decode(10.0).unwrap();
+    let pictures = std::iter::from_fn(|| crate::next_picture(&mut input));
+    let mut shades: Vec<_> = pictures.map(|picture| picture.bytes()[0]).collect();
+    shades.dedup_by(|next, one| next.abs_diff(*one) < 3);
+    assert!(shades.len() == 21 && shades.is_sorted(), "{shades:?}");
+}
+
+#[test]
 fn only_the_first_pictures_of_a_program_are_decoded() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("clip.ts").display().to_string();

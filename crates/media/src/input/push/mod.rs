@@ -49,9 +49,9 @@ const CONFINEMENT: [&str; 10] = [
 ];
 /// The memory that ffprobe may take, which holds a few pictures of 8K.
 const PROBE_MEMORY_BYTES: usize = 900 << 20;
-/// The memory that ffmpeg may take: so much, and for each pixel enough for 16 reference pictures of
-/// 10 bits, for tone mapping and for each thread's picture.
-const DECODER_MEMORY_BYTES: usize = 768 << 20;
+/// The memory that ffmpeg may take: enough for a stream that grows to 8K, and for each pixel enough
+/// for 16 reference pictures of 10 bits, for tone mapping and for each thread's picture.
+const DECODER_MEMORY_BYTES: usize = 1792 << 20;
 const BYTES_A_PIXEL: usize = 128;
 const BYTES_A_PIXEL_AND_THREAD: usize = 8;
 /// What one thread decodes in a second, with room to spare. Each further thread adds a frame of delay.
