@@ -1,8 +1,8 @@
-# A stream that grew to 8K ran out of memory, and turned grey
+# A stream that grew to 8K ran out of memory
 
 Reports: none; found while pushing odd streams at the fix of ingest-5.
 
-**How it showed.** A camera went from 1280 wide to 8K without reconnecting. Its pictures were grey or missing from then on, and the status showed no problem.
+**How it showed.** A camera went from 1280 wide to 8K without reconnecting. Its pictures were wrong or missing from then on, and the status showed no problem.
 
 **Cause.** ffmpeg's memory limit went by the first picture's size, and its decoders go on when they cannot allocate a picture.
 
