@@ -1,7 +1,7 @@
 # The promises at their limits
 
 [The promises](../docs/promises.md) state their conditions without figures. These are the runs that set each condition, as of commit d27cc9a.
-Later entries on failover and replication supersede them where they differ.
+Later entries on failover and replication, and [The base first](the-base-first.md), supersede them where they differ.
 
 ## 1. Whole sphere
 

@@ -2,3 +2,28 @@
 
 Everything else now gives way to the base: voices, the list of participants, tiles on a shared link, and a second relay's copy. The entries named `bug-` have each cause.
 All figures are simulated, on seeds that nothing was tuned on.
+"Before" is commit caaae12, on other seeds or fewer of them.
+
+| Scenario, as in `crates/lab/tests/freezes.rs` | Runs with a freeze, before | Now | Gaps over 300, 400 and 500 ms, now | Stall, ms a minute |
+|---|---|---|---|---|
+| Eight viewers on a steady link of 3.5 bases each, with a buffer of 60 ms | 120 of 150 | 3 of 140 | 48, 8, 4 | 5,060 to 620 |
+| Eight on a link that swings down to 3.2 bases each, 115 ms away | 19 of 300 | 1 of 140 | 11, 3, 1 | 2,490 to 1,000 |
+| Far viewers on 3 to 4 bases, five pauses | 117 of 150 | 1 of 140 | 18, 8, 1 | 1,360 to 730 |
+| The same, five kills | 23 of 150 | 0 of 140 | 1, 0, 0 | 1,110 to 640 |
+| Four voices on 2.5 bases | 28 of 28 | 0 of 42 | 1, 0, 0 | 28,400 to 250 |
+| A recorded camera on 3 bases | 21 of 48 | 3 of 140 | 7, 6, 4 | 12,500 to 970 |
+| Three fixed cameras on 2.2 bases, four kills | 7 of 7 | 1 of 14 | 1, 1, 1 | 12,900 to 2,020 |
+
+What it costs, on seeds 501 and 502 with recorded heads and links:
+
+| | Turns sharp in 150 ms | Stall, ms a minute | Mean age, ms | Admitted |
+|---|---|---|---|---|
+| `swing.toml` | 98.07 to 97.83% | 5 to 5 | 285, unchanged | All |
+| `mobile.toml` | 94.69 to 93.42% | 12 to 10 | 285, unchanged | All |
+| `failover.toml` | 97.31 to 96.90% | 5 to 5 | 285, unchanged | All |
+
+Far viewers of a fixed camera on 3 to 4 bases see a picture that is 453 ms old, where it was 313. A full cluster in which four talk admits under half as many viewers, if the base is far thinner than the voices.
+
+**Not mended.** The recorder's socket still sends its retransmissions regardless of the relay's bucket. Relays of a few megabits still admit more than they can carry through a failure:
+with real processes one viewer of 18 froze for 539 ms on relays of 14 bases. Phones still miss the `sacrifice` guard. Trials 5088000236, 5000820020, 5000002125, 8002235 and 5151000069 freeze
+after a client's own outage. The README's known issues name a test for each.

@@ -184,21 +184,25 @@ fn far_viewers_on_thin_links_come_through_kills_under_large_frames() {
     assert!(reports.iter().map(|report| report.long_gaps).sum::<u64>() < 4);
 }
 
+/// A recorded camera with a base of 0.2 Mbit/s on this `uplink`, whose ingest is killed.
+fn recorded_on(uplink: &str) -> String {
+    format!(
+        "name = 'thin-uplink'
+        duration_s = 14
+        cluster = {{ relays = 3, threads = 1 }}
+        events = [{{ at_s = 8, fault = {{ kind = 'kill', relay = 'ingest:0' }} }}]
+        [[calls]]
+        viewers = 2
+        record = 'fit'
+        camera = {{ top_mbps = 12, grid = [4, 2], uplink = {{ {uplink} }} }}
+        audience = [{{ head = {{ model = 'still' }}, link = {{ mbps = 3, rtt_ms = 40 }} }}]"
+    )
+}
+
 #[test]
 fn a_recording_and_a_second_copy_leave_a_thin_uplink_to_the_base() {
-    for mbps in [0.45, 0.6] {
-        let scenario = format!(
-            "name = 'thin-uplink'
-            duration_s = 14
-            cluster = {{ relays = 3, threads = 1 }}
-            events = [{{ at_s = 8, fault = {{ kind = 'kill', relay = 'ingest:0' }} }}]
-            [[calls]]
-            viewers = 2
-            record = 'fit'
-            camera = {{ top_mbps = 12, grid = [4, 2], uplink = {{ mbps = {mbps}, rtt_ms = 60 }} }}
-            audience = [{{ head = {{ model = 'still' }}, link = {{ mbps = 3, rtt_ms = 40 }} }}]"
-        );
-        for report in assert_no_violation_on(&[1, 2, 3], &scenario) {
+    for uplink in ["mbps = 0.45, rtt_ms = 60", "mbps = 0.6, rtt_ms = 60"] {
+        for report in assert_no_violation_on(&[1, 2, 3], &recorded_on(uplink)) {
             assert!(report.eye.mean_age_ms < 400.0, "{}", report.summary());
         }
     }
@@ -289,4 +293,11 @@ fn known_issue_on_phones_tiles_outside_the_view_outshine_the_focus_in_over_one_f
         run_on(&[1, 2, 3], scenario).iter().all(holds),
         "tiles outside the view outshone the focus"
     );
+}
+
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_a_recorded_camera_far_away_on_twice_its_base_freezes_its_viewers() {
+    let scenario = recorded_on("mbps = 0.41, rtt_ms = 140, loss = 0.005");
+    assert!(freezes_on(1..=14, &scenario) == 0, "viewers froze");
 }

@@ -130,6 +130,15 @@ fn nobody_freezes_on_coming_back_to_a_cluster_that_has_changed() {
     }
 }
 
+/// In each, a viewer's or a camera's own link has been out. That is outside the promise.
+#[test]
+#[should_panic(expected = "a viewer froze")]
+fn known_issue_the_picture_can_take_over_half_a_second_to_return_after_an_outage() {
+    let passes = |seed| Trial::new(seed, None).run(None).unwrap().report.violations.freeze == 0;
+    let seeds = [8_002_235, 5_000_820_020, 5_088_000_236, 5_000_002_125, 5_151_000_069];
+    assert!(seeds.into_iter().all(passes), "a viewer froze");
+}
+
 #[test]
 fn a_crowd_that_comes_before_the_first_keyframe_is_not_all_let_in() {
     let TrialResult { report, wrong, .. } =
