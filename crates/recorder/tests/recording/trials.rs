@@ -132,7 +132,7 @@ impl Trial {
                 self.site.start(relay);
             }
         }
-        self.site.run(30.0);
+        self.site.run(10.0);
         for call in self.calls() {
             assert!(self.read(call), "{}\nit is not all there in the end", self.story);
         }
