@@ -76,6 +76,11 @@ impl Contacts {
         self.probes = members.iter().filter(is_quiet).map(|it| (it.id, it.recorder())).collect();
     }
 
+    /// Whether a relay's port has been found closed since `then`. It has forgotten all last words.
+    pub fn has_stopped_since(&self, relay: RelayId, then: Time) -> bool {
+        self.tracked.get(&relay).is_some_and(|&(at, is_stopped)| is_stopped && at > then)
+    }
+
     /// The relays that have not run since they last told of all their takes.
     pub fn stopped(&self, now: Time) -> BTreeSet<RelayId> {
         let stopped = self.tracked.iter().filter(|(_, it)| it.1 && is_recent(now, it.0));

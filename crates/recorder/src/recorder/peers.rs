@@ -111,8 +111,10 @@ impl Peers {
         // Heartbeats go on until the peer has timed out.
         let is_recent = |at| now - at <= params().peer_timeout + contact::lease();
         let mut outside = self.all.iter().filter(|(relay, _)| !pair.contains(relay));
-        outside.any(|(_, peer)| peer.answered_at.is_some_and(is_recent))
-            || now < self.old_lease_until && self.members.len() > 2
+        outside.any(|(&relay, peer)| {
+            let last = peer.answered_at;
+            last.is_some_and(|at| is_recent(at) && !self.contacts.has_stopped_since(relay, at))
+        }) || now < self.old_lease_until && self.members.len() > 2
     }
 
     pub fn owns(&self, conn: ConnId) -> bool {

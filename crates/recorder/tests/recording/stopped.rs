@@ -148,3 +148,49 @@ fn two_relays_that_restart_unseen_and_die_again_have_saved_no_take_unknown_to_th
     site.apart.clear();
     assert!(!misses_a_saved_take_in_silence(&mut site));
 }
+
+/// Like [`after_one_call`], with a third relay that holds frames too, and so talks to the others.
+fn after_one_call_on_all_three() -> Site {
+    let mut site = Site::new(3);
+    site.run(5.0);
+    site.finish();
+    site.hosts_answer = true;
+    site.outputs.clear();
+    site
+}
+
+/// Whether a take that begins as the only third relay dies has a saved frame two seconds later.
+fn saves_promptly_without_the_third(hosts_answer: bool) -> bool {
+    let mut site = after_one_call_on_all_three();
+    site.hosts_answer = hosts_answer;
+    site.kill(2);
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
+    site.run(2.0);
+    site.saved().contains(0)
+}
+
+#[test]
+fn a_new_take_does_not_wait_for_a_third_relay_that_is_known_to_have_stopped() {
+    assert!(saves_promptly_without_the_third(true));
+}
+
+#[test]
+#[should_panic(expected = "saving pauses for over 2 s")]
+fn known_issue_a_new_take_waits_for_the_only_third_relay_if_that_has_just_fallen_silent() {
+    assert!(saves_promptly_without_the_third(false), "saving pauses for over 2 s");
+}
+
+#[test]
+fn a_third_relay_that_had_stopped_is_waited_for_again_once_it_is_back() {
+    for tenths in (0..30).step_by(2) {
+        let mut site = after_one_call_on_all_three();
+        site.kill(2);
+        site.run(1.0);
+        site.start(2);
+        site.run(f64::from(tenths) / 10.0);
+        site.apart = vec![2];
+        record_and_die(&mut site, 1.5);
+        site.apart.clear();
+        assert!(!misses_a_saved_take_in_silence(&mut site), "{tenths}");
+    }
+}
