@@ -8,6 +8,7 @@ use panorelay_lab::judge::judge;
 use panorelay_lab::population::Population;
 use panorelay_lab::scenario::{Scenario, moment};
 use panorelay_lab::sim::{self, InjectedFault, Options};
+use panorelay_proto::unit::Level;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 /// Runs one recorded call of 12 Mbit/s, in which no promise may be broken.
@@ -121,4 +122,24 @@ fn a_recording_leaves_either_home_when_its_disk_is_full() {
         let full = (moment(5.0), InjectedFault::Disk { relay, full: true });
         assert_all_saved(&run((4, 1000), "viewers = 2", "", vec![full]));
     }
+}
+
+/// To a camera, a path that is thin at its ingest's end looks the same as this one.
+#[test]
+#[should_panic(expected = "it stays with its ingest")]
+fn known_issue_a_camera_that_records_a_lower_level_tries_no_other_ingest() {
+    let text = "name = 'recording'
+        duration_s = 36
+        cluster = { relays = 4, threads = 1, egress_mbps = 1000 }
+        [[calls]]
+        record = 'fit'
+        viewers = 1
+        audience = [{ head = { model = 'snap' }, link = { mbps = 5 } }]
+        camera.top_mbps = 12
+        camera.uplink = { mbps = 6 }";
+    let population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
+    let camera = &sim::run(&population, &Options::default(), |_| {}).run.cameras[0];
+    assert_ne!(camera.saved.last().unwrap().level, Some(Level::Top));
+    let ingests: BTreeSet<_> = camera.homes.iter().filter_map(|(_, homes)| homes.first()).collect();
+    assert!(ingests.len() > 1, "it stays with its ingest");
 }

@@ -6,7 +6,7 @@
 mod archive_view;
 mod relisting;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use panorelay_proto::access::Right;
@@ -106,6 +106,9 @@ pub struct AdminClient {
     findings: VecDeque<Result<Finding, AdminError>>,
     /// Until when the deletion under way waits for the archive, if it still does.
     erase_by: Option<Time>,
+    /// The relays that have yet to erase that take from archives that they do not rely on, and until
+    /// when each is waited for.
+    mirrors: BTreeMap<RelayId, Time>,
     next_tick: Time,
 }
 
@@ -138,6 +141,7 @@ impl AdminClient {
             queue: VecDeque::new(),
             findings: VecDeque::new(),
             erase_by: None,
+            mirrors: BTreeMap::new(),
             next_tick: now,
         }
     }
@@ -231,6 +235,11 @@ impl AdminClient {
                 if status.erased && status.key == *key =>
             {
                 erased.insert(relay);
+                if status.owes_archive {
+                    self.mirrors.entry(relay).or_insert(now + ERASE_TIMEOUT);
+                } else {
+                    self.mirrors.remove(&relay);
+                }
             }
             (RecorderMessage::Manifest { manifest }, Stage::Deleting(key, _), _)
                 if manifest.archived.erased && manifest.key() == *key =>
@@ -301,6 +310,9 @@ impl AdminClient {
                         return;
                     }
                     self.archive.conclude(self.request.take, &mut self.listing);
+                    if self.request.task == Task::Delete {
+                        self.listing.adopt_damaged();
+                    }
                     self.findings.push_back(Ok(Finding::Listed(self.listing.clone())));
                     self.queue = match self.request.task {
                         Task::List => VecDeque::new(),
@@ -323,7 +335,7 @@ impl AdminClient {
                     if erased.len() < 2 && !self.listing.silent.is_empty() {
                         return self.finish(Err(AdminError::DeletionUnsafe(key)), net);
                     }
-                    match self.erase_by {
+                    match self.erase_by.max(self.mirrors.values().copied().max()) {
                         Some(deadline) if now < deadline => return,
                         Some(_) => return self.finish(Err(AdminError::ArchiveNotErased(key)), net),
                         None => {}

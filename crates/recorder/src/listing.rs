@@ -165,6 +165,12 @@ impl Listing {
             || self.relays_may_hide_takes()
     }
 
+    /// Lists the damaged takes among the others, so that they can be deleted.
+    pub(super) fn adopt_damaged(&mut self) {
+        let tombstones = self.damaged.drain(..).map(Manifest::tombstone);
+        self.takes.extend(tombstones.map(|it| (it.key(), Copies::new(it))));
+    }
+
     /// A take's account if what the relays say they hold can indeed be read.
     pub fn expected(&self, copies: &Copies) -> Account {
         let (mut once, twice) = copies.once_and_twice();

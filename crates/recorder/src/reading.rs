@@ -213,7 +213,11 @@ pub fn read_archive_alone<E>(
     mut emit: impl FnMut(Finding) -> Result<(), E>,
 ) -> Result<(), E> {
     let takes = manifests.into_iter().map(|it| (it.key(), Copies::new(it))).collect();
-    let listing = Listing { takes, damaged, archive: ArchiveAnswer::Listed, ..Listing::default() };
+    let mut listing =
+        Listing { takes, damaged, archive: ArchiveAnswer::Listed, ..Listing::default() };
+    if task == Task::Delete {
+        listing.adopt_damaged();
+    }
     emit(Finding::Listed(listing.clone()))?;
     for copies in listing.kept().filter(|_| matches!(task, Task::Fetch | Task::Verify)) {
         emit(Finding::Take(copies.manifest.clone()))?;

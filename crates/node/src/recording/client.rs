@@ -80,7 +80,9 @@ pub fn operate_on_archive(
         };
         let emit = |finding| sender.send(finding).map_err(|_| io::Error::other("abandoned"));
         read_archive_alone(takes.clone(), task, read, emit)?;
-        for manifest in takes.manifests.into_iter().filter(|_| task == Task::Delete) {
+        let damaged = takes.damaged.into_iter().map(Manifest::tombstone);
+        for manifest in takes.manifests.into_iter().chain(damaged).filter(|_| task == Task::Delete)
+        {
             let tombstone = Manifest { deleted: true, ..manifest };
             runtime.block_on(archive.erase(&tombstone)).map_err(io::Error::other)?;
             emit(Finding::Deleted { key: tombstone.key(), pending: Vec::new() })?;

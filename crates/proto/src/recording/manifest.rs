@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 use super::{FrameSet, Owner, Seniority};
 use crate::call::CallName;
 use crate::member::RelayId;
+use crate::sphere::{Layout, Projection};
 use crate::take::Take;
 use crate::unit::{Frame, Level, TakeId};
+use crate::units::Rate;
 
 /// The most replicas that a manifest lists. It bounds a manifest's size, and is more than any take
 /// has in its life.
@@ -186,6 +188,20 @@ impl Manifest {
             && self.owner.is_valid()
             && self.pair.relays.len() <= 2
             && self.holders.len() <= MAX_HOLDERS
+    }
+
+    /// The tombstone of a take of which only the name is known.
+    pub fn tombstone(Key { call, take: id }: Key) -> Self {
+        let take = Take {
+            id,
+            layout: Layout::grid(Projection::Erp, 2, 1),
+            fps: 30.0,
+            base_rate: Rate::mbps(1.0),
+            level_rates: [Rate::mbps(1.0); 3],
+            pictures: None,
+            sound: false,
+        };
+        Self { deleted: true, ..Self::new(call, take) }
     }
 
     /// Whether `saved` is final. A camera that comes back after its take was ended for it opens

@@ -256,6 +256,9 @@ pub struct ReplicaStatus {
     /// Whether it has the take only from other relays, and so cannot say where that ends.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub second_hand: bool,
+    /// To an operator: whether it has yet to erase the take from an archive that it does not rely on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub owes_archive: bool,
 }
 
 /// The saved frames that one relay lacks, and that are short of copies elsewhere too.

@@ -91,6 +91,11 @@ impl Archiver {
         self.mode == ArchiveMode::Off || store.takes.values().all(lacks_nothing)
     }
 
+    /// Whether it has yet to erase a take from an archive of which its manifests say nothing.
+    pub fn owes_mirror(&self, me: RelayId, take: &TakeState) -> bool {
+        self.mode == ArchiveMode::Mirror && take.manifest.deleted && self.lacks(me, take).tombstone
+    }
+
     /// An error of the archive's that has not passed.
     pub fn trouble(&self, now: Time) -> Option<String> {
         let error = |it: &Progress| it.upload_error.clone().or_else(|| it.check_error.clone());

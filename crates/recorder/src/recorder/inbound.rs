@@ -173,6 +173,9 @@ impl Server<'_> {
             if self.store.commit.is_hung {
                 status.coming = FrameSet::default();
             }
+            let grant = || self.inbounds.get(&conn)?.granted.as_ref();
+            status.owes_archive = self.archiver.owes_mirror(self.store.me, take)
+                && grant().is_some_and(|grant| grant.right == Right::Administer);
             follower.has_news = follower.status.as_ref() != Some(&status);
             if follower.has_news && now >= follower.next_at {
                 let turn = reports.time_for(status.likely_bytes() * self.inbounds.len());

@@ -375,6 +375,7 @@ impl TakeState {
             confirmed,
             erased: self.erased,
             second_hand: self.provenance.is_second_hand(),
+            owes_archive: false,
         }
     }
 }

@@ -1,7 +1,9 @@
 //! A relay drops a frame only if its own archive has it, and would outlive any one relay.
 
+use panorelay_proto::machine::Event;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{FrameSet, Manifest};
+use panorelay_proto::recording::{FrameSet, Key, Manifest, RecorderMessage};
+use panorelay_proto::wire::Message;
 use panorelay_recorder::{
     Account, AdminError, ArchiveMode, Finding, MemoryArchive, RecorderStatus, Survey, Task,
     read_archive_alone,
@@ -235,4 +237,47 @@ fn a_relay_that_is_to_stop_uploads_what_it_has_without_waiting() {
     site.run(0.5);
     assert!(is_flushed(&mut site));
     assert_eq!(site.archive.frames(&site.key), site.saved());
+}
+
+#[test]
+fn a_deletion_waits_for_an_archive_that_relays_do_not_rely_on() {
+    for is_down in [false, true] {
+        let mut site = Site::with_archive(3);
+        (0..3).for_each(|relay| site.survey(relay, folder(&[1, 2], &[0])));
+        record(&mut site);
+        site.archive_down = is_down;
+        let error = site.operate(Task::Delete, "").err();
+        assert_eq!(error, is_down.then(|| AdminError::ArchiveNotErased(site.key.clone())));
+        assert_eq!(site.archive.frames(&site.key).is_empty(), !is_down);
+        site.archive_down = false;
+        site.operate(Task::Delete, "").unwrap();
+        assert!(site.archive.frames(&site.key).is_empty());
+    }
+}
+
+/// Makes a listing say that the archive has the take, but no intact manifest of it.
+fn damage_manifests(mut message: Message) -> Event<'static> {
+    if let Message::Recording(note) = &mut message {
+        match &mut **note {
+            RecorderMessage::Found { .. } => return Event::Opened,
+            RecorderMessage::Listed { archive_report: Some(report), .. } => {
+                report.damaged.push(Key { call: "hall".parse().unwrap(), take: take().id });
+            }
+            _ => {}
+        }
+    }
+    Event::Message(message)
+}
+
+#[test]
+fn a_take_that_is_known_only_by_damaged_manifests_can_be_deleted() {
+    let mut site = Site::with_archive(3);
+    record(&mut site);
+    site.kill_camera();
+    (0..3).for_each(|relay| site.wipe(relay));
+    (0..3).for_each(|relay| site.start(relay));
+    site.relays[0].tamper = Some(damage_manifests);
+    let findings = site.operate(Task::Delete, "").unwrap();
+    assert!(matches!(findings.last(), Some(Finding::Deleted { .. })), "{findings:?}");
+    assert!(site.archive.frames(&site.key).is_empty());
 }

@@ -121,3 +121,17 @@ fn known_issue_homes_that_both_come_back_from_backups_end_a_take_there_if_no_rel
     restart_all(&mut site);
     assert!(!site.verify().is_whole(), "nothing shows that the disks are old");
 }
+
+#[test]
+#[should_panic(expected = "an empty take fails the read")]
+fn known_issue_an_empty_take_that_only_a_witness_synced_before_a_power_cut_fails_reads() {
+    let mut site = Site::new(3);
+    (0..2).for_each(|home| site.relays[home].disk_stuck = true);
+    site.run(1.0);
+    site.kill_camera();
+    restart_all(&mut site);
+    (0..2).for_each(|home| site.relays[home].disk_stuck = false);
+    site.run(130.0);
+    assert!(site.saved().is_empty());
+    assert!(site.verify().is_whole(), "an empty take fails the read");
+}

@@ -8,12 +8,12 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{CameraId, Owner, RecordedFrame};
 use panorelay_proto::unit::{Track, Unit, UnitId};
 use panorelay_proto::units::Time;
-use panorelay_recorder::{ArchiveEvent, ArchiveRequest, Upload};
+use panorelay_recorder::{ArchiveEvent, ArchiveRequest, Task, Upload};
 use tempfile::TempDir;
 
 use super::*;
 use crate::recording::tests::{frame, key, manifest};
-use crate::recording::{Record, Store, StoreConfig};
+use crate::recording::{Record, Store, StoreConfig, operate_on_archive};
 
 pub(super) async fn upload_as(
     archive: &Archive,
@@ -368,4 +368,27 @@ fn reads_of_more_takes_than_there_are_readers_wait_their_turn() {
     assert!(
         events.iter().take(100).all(|event| matches!(event, ArchiveEvent::Read(_, 0, Some(_))))
     );
+}
+
+#[test]
+fn a_take_whose_manifests_are_all_damaged_can_be_deleted_from_the_archive_alone() {
+    let (folder, threads) = (TempDir::new().unwrap(), Threads::start().unwrap());
+    let archive = open(&folder);
+    threads.block_on(upload(&archive, 0..6));
+    files(&folder, MANIFESTS).iter().for_each(|path| fs::write(path, "torn").unwrap());
+    let findings = operate_on_archive(archive.clone(), Some(key().call), None, Task::Delete);
+    findings.unwrap().collect::<io::Result<Vec<_>>>().unwrap();
+    assert!(files(&folder, FRAMES).is_empty());
+    let listed = threads.block_on(archive.list(None)).unwrap();
+    assert!(listed.damaged.is_empty() && listed.manifests[0].deleted);
+}
+
+#[tokio::test]
+#[should_panic(expected = "damaged frames may be dropped")]
+async fn known_issue_the_check_before_a_drop_does_not_read_the_objects() {
+    let folder = TempDir::new().unwrap();
+    let archive = open(&folder);
+    upload(&archive, 0..6).await;
+    files(&folder, FRAMES).iter().for_each(|path| fs::write(path, "torn").unwrap());
+    assert!(archive.check(&key(), 0).await.unwrap().is_empty(), "damaged frames may be dropped");
 }
