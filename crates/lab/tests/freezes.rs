@@ -301,3 +301,55 @@ fn known_issue_a_recorded_camera_far_away_on_twice_its_base_freezes_its_viewers(
     let scenario = recorded_on("mbps = 0.41, rtt_ms = 140, loss = 0.005");
     assert!(freezes_on(1..=14, &scenario) == 0, "viewers froze");
 }
+
+/// The feeds take one another for downloads, and then none heeds an overload. Every seed tried has freezes.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_eight_viewers_who_hear_voices_on_one_link_freeze_without_any_failure() {
+    let scenario = "name = 'talk-shared'
+        duration_s = 14
+        warmup_s = 3
+        cluster = { relays = 3, threads = 1, egress_mbps = 2000 }
+        [[calls]]
+        viewers = 8
+        voices = 4
+        join_over_s = 2
+        camera = { top_mbps = 8, grid = [4, 2], fps = 15, uplink = { mbps = 40, rtt_ms = 20 } }
+        [[calls.audience]]
+        gaze_hz = 30
+        head = { model = 'wander' }
+        link = { shared = 8, mbps = 3.7, rtt_ms = 80, jitter_ms = 3, loss = 0.002 }";
+    assert!(freezes_on(1..=3, scenario) == 0, "viewers froze");
+}
+
+/// Two of eight viewers talk. Each has a link of its own, of 3 to 12 times the base, with these `flaws`.
+fn alone_on(flaws: &str) -> Vec<Report> {
+    let scenario = format!(
+        "name = 'flawed'
+        duration_s = 20
+        warmup_s = 4
+        cluster = {{ relays = 3, threads = 1, egress_mbps = 2000 }}
+        [[calls]]
+        viewers = 8
+        voices = 2
+        camera = {{ top_mbps = 60, grid = [4, 2], uplink = {{ mbps = 150, rtt_ms = 20 }} }}
+        audience = [{{ gaze_hz = 30, link = {{ mbps = [3, 12], rtt_ms = 60, {flaws} }} }}]"
+    );
+    assert_no_violation_on(&[1, 2, 3], &scenario)
+}
+
+/// Without overloads the viewport is bare for about a quarter of the time.
+#[test]
+#[should_panic(expected = "the viewport was mostly bare")]
+fn known_issue_random_loss_of_one_packet_in_twenty_is_taken_for_an_overload() {
+    let reports = alone_on("loss = 0.05, jitter_ms = 3");
+    assert!(reports.iter().all(|report| report.eye.bare < 0.4), "the viewport was mostly bare");
+}
+
+/// The link itself costs the voices one packet in a thousand.
+#[test]
+#[should_panic(expected = "voices were left out")]
+fn known_issue_voices_are_left_out_on_a_jittery_link_that_has_room_for_them() {
+    let reports = alone_on("loss = 0.03, jitter_ms = 30");
+    assert!(reports.iter().all(|report| report.voices.missed < 0.01), "voices were left out");
+}
