@@ -1,6 +1,6 @@
 //! Frames whose reads have failed. They are tried again until they read, or prove damaged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use panorelay_proto::recording::{FrameSet, Key};
@@ -10,12 +10,16 @@ use panorelay_proto::units::Time;
 use crate::DiskRequest;
 use crate::params::params;
 
-/// One frame is tried at a time, in turn: the next at once if it reads, and else after a wait.
+/// How many are tried at once on a disk that reads again. Until they have been, readers cannot have them.
+const WINDOW: usize = 8;
+
+/// Frames are tried in turn: several at once while they read, and else one after each wait.
 #[derive(Debug, Default)]
 pub(super) struct Rereads {
     frames: BTreeMap<Key, FrameSet>,
     last: Option<(Key, Frame)>,
-    is_waiting: bool,
+    waiting: BTreeSet<(Key, Frame)>,
+    is_reading: bool,
     next_at: Time,
 }
 
@@ -46,15 +50,22 @@ impl Rereads {
 
     /// Notes the disk's answer to any read.
     pub fn on_answer(&mut self, now: Time, key: &Key, frame: Frame, has_failed: bool) {
-        if self.is_waiting && self.last.as_ref().is_some_and(|it| (&it.0, it.1) == (key, frame)) {
-            self.is_waiting = false;
-            self.next_at = if has_failed { now + params().retry_interval } else { now };
+        if self.waiting.remove(&(key.clone(), frame)) {
+            self.is_reading = !has_failed;
+            if has_failed {
+                self.next_at = now + params().retry_interval;
+            }
         }
     }
 
-    /// The read to make now, if one is due.
-    pub fn due(&mut self, now: Time) -> Option<DiskRequest> {
-        if self.is_waiting || now < self.next_at {
+    /// The reads to make now.
+    pub fn due(&mut self, now: Time) -> impl Iterator<Item = DiskRequest> + '_ {
+        std::iter::from_fn(move || self.next_due(now))
+    }
+
+    fn next_due(&mut self, now: Time) -> Option<DiskRequest> {
+        let window = if self.is_reading { WINDOW } else { 1 };
+        if self.waiting.len() >= window || now < self.next_at {
             return None;
         }
         let first = |(key, frames): (&Key, &FrameSet)| Some((key.clone(), frames.first()?));
@@ -64,7 +75,10 @@ impl Rereads {
             of_take.map(|frame| (key.clone(), frame)).or_else(|| later.find_map(first))
         });
         let (key, frame) = after_last.or_else(|| self.frames.iter().find_map(first))?;
-        (self.last, self.is_waiting) = (Some((key.clone(), frame)), true);
+        if !self.waiting.insert((key.clone(), frame)) {
+            return None;
+        }
+        self.last = Some((key.clone(), frame));
         Some(DiskRequest::Read(key, frame))
     }
 }

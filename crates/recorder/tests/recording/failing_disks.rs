@@ -140,3 +140,18 @@ fn a_relay_that_cannot_believe_its_latest_manifest_does_not_vouch_for_the_end() 
     site.run(125.0);
     assert!(site.verify().tail_unknown);
 }
+
+#[test]
+fn a_long_take_soon_comes_back_from_a_disk_that_has_healed() {
+    let mut site = Site::with_two_copies(2);
+    site.run(100.0);
+    site.finish();
+    site.kill_camera();
+    site.kill(1);
+    site.relays[0].disk.failing = true;
+    assert_eq!(site.verify().unreachable, site.saved());
+    site.run(5.0);
+    site.relays[0].disk.failing = false;
+    site.run(10.0);
+    assert_eq!(site.verify().present, site.saved());
+}
