@@ -83,6 +83,7 @@ pub struct Input {
     /// Whether `picture` is as it was decoded, and has yet to be stitched if need be.
     is_raw: bool,
     sound: Vec<Sample>,
+    has_missed_sound: bool,
     /// How long the decoder has had something to do since its last frame.
     unanswered: Duration,
     /// When the frame left the decoder, and when it is due if the input is live.
@@ -208,6 +209,7 @@ impl Input {
             picture: frame.picture.expect("the first frame has a picture"),
             is_raw: true,
             sound: frame.sound,
+            has_missed_sound: false,
             unanswered: Duration::ZERO,
             arrived: live_since.unwrap_or_else(Instant::now),
             due: None,
@@ -241,6 +243,11 @@ impl Input {
             buffer.set_interval(Duration::from_secs_f64(1.0 / (HURRY * self.fps)));
         }
         self.has_caught_up
+    }
+
+    /// Whether any sound has come too late for its picture, and been dropped, since this was last asked.
+    pub fn has_missed_sound(&mut self) -> bool {
+        std::mem::take(&mut self.has_missed_sound)
     }
 
     /// Looks out for dual fisheye, which is stitched if the lenses' field of view is given, and
@@ -295,6 +302,7 @@ impl Input {
             let skip = self.is_live() && self.is_overdue(&decoded, asked.elapsed());
             (self.arrived, self.unanswered) = (decoded.arrived, Duration::ZERO);
             self.sound = decoded.frame.sound;
+            self.has_missed_sound |= decoded.frame.has_missed_sound;
             if let Some(picture) = decoded.frame.picture {
                 // The reader may have ended already.
                 let _ = self.spares.send(std::mem::replace(&mut self.picture, picture));

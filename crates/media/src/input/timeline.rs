@@ -4,6 +4,7 @@
 //! of the two comes first waits for the other, but only for so long: either may have stopped.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use super::nut::{Packet, Streams};
 use super::soundtrack::{Soundtrack, resample};
@@ -37,6 +38,8 @@ pub struct Frame {
     pub sound: Vec<Sample>,
     /// Whether it has neither a picture nor sound of its own, and only fills a gap.
     pub is_filler: bool,
+    /// Whether sound has come since the last frame that was too late for its own.
+    pub has_missed_sound: bool,
 }
 
 /// The pictures and the sound that are not yet in frames.
@@ -54,6 +57,9 @@ pub struct Timeline {
     /// The newest picture that came too late for its frame, and has not been shown.
     missed: Option<Picture>,
     sound: Soundtrack,
+    /// The times that frames have covered so far.
+    played_s: Option<Range<f64>>,
+    has_missed_sound: bool,
     wait_for_sound_s: f64,
     wait_for_picture_s: f64,
     has_ended: bool,
@@ -74,6 +80,8 @@ impl Timeline {
             max_pictures: affordable.clamp(MIN_WAIT_S * fps, 2.0 * MAX_WAIT_S * fps) as usize,
             missed: None,
             sound: Soundtrack::default(),
+            played_s: None,
+            has_missed_sound: false,
             wait_for_sound_s: MIN_WAIT_S,
             wait_for_picture_s: MIN_WAIT_S,
             has_ended: false,
@@ -96,6 +104,8 @@ impl Timeline {
                 let lag_s = self.pictures.back().map_or(0.0, |(newest_s, _)| newest_s - time_s);
                 grow(&mut self.wait_for_sound_s, lag_s);
                 self.sound.push(time_s, samples);
+                let late = self.played_s.as_ref().zip(self.sound.end_s());
+                self.has_missed_sound |= late.is_some_and(|(it, end_s)| it.contains(&end_s));
             }
             None => self.has_ended = true,
         }
@@ -138,7 +148,10 @@ impl Timeline {
         let sound = sound.map(|sound| if slew == 0 { sound } else { resample(&sound, len) });
         self.frames += 1;
         let is_filler = picture.is_none() && sound.is_none();
-        Some(Frame { picture, sound: sound.unwrap_or_else(|| vec![[0.0; 2]; len]), is_filler })
+        self.played_s.get_or_insert(time_s..time_s).end = time_s;
+        let sound = sound.unwrap_or_else(|| vec![[0.0; 2]; len]);
+        let has_missed_sound = std::mem::take(&mut self.has_missed_sound);
+        Some(Frame { picture, sound, is_filler, has_missed_sound })
     }
 
     /// How many more samples a frame is to cover, whose picture is `offset_s` later than it.

@@ -20,6 +20,12 @@ fn restamped(tags: &[Tag], stamp: impl Fn(&Tag) -> u32) -> Vec<Tag> {
     tags.iter().map(|tag| Tag { ms: stamp(tag), ..tag.clone() }).collect()
 }
 
+/// With one track's timestamps moved from 3.2 s on.
+fn jumped(tags: &[Tag], kind: u8, ms: i32) -> Vec<Tag> {
+    let jump_ms = |tag: &Tag| if tag.kind == kind && tag.ms >= 3200 { ms } else { 0 };
+    restamped(tags, |tag| tag.ms.wrapping_add_signed(jump_ms(tag)))
+}
+
 /// Inputs play in real time, so cases run side by side.
 fn each<T: Send>(cases: impl IntoIterator<Item = T>, test: impl Fn(T) + Sync) {
     std::thread::scope(|scope| {
@@ -100,10 +106,61 @@ fn one_stray_timestamp_leaves_sound_with_its_picture() {
 }
 
 #[test]
-#[should_panic(expected = "beep 8:")]
-fn known_issue_a_short_jump_in_one_track_alone_puts_sound_out_of_step() {
-    let jump_ms = |tag: &Tag| if tag.kind == SOUND && tag.ms >= 3200 { 2000 } else { 0 };
-    play(restamped(&tags(30, AAC), |tag| tag.ms + jump_ms(tag))).hears([8]);
+fn a_short_jump_in_one_track_alone_leaves_sound_with_its_picture() {
+    let (clip, jumps) = (tags(30, AAC), [300, 800, 2000, 3500, -300, -800]);
+    each(jumps.into_iter().flat_map(|ms| [(SOUND, ms), (PICTURE, ms)]), |(kind, ms)| {
+        let played = play(jumped(&clip, kind, ms));
+        played.hears((1..7).chain(8..12));
+        played.shows(0..180);
+    });
+}
+
+#[test]
+fn a_track_that_jumps_alone_and_then_back_is_in_step_again() {
+    let (clip, jumps) = (tags(30, AAC), [(600, 1500), (-600, 1500), (2000, 800), (2000, 1500)]);
+    each(jumps.into_iter().flat_map(|it| [(SOUND, it), (PICTURE, it)]), |(kind, (ms, for_ms))| {
+        let is_moved = |tag: &Tag| tag.kind == kind && (1700..1700 + for_ms).contains(&tag.ms);
+        let stamp = |tag: &Tag| tag.ms.wrapping_add_signed(if is_moved(tag) { ms } else { 0 });
+        play(restamped(&clip, stamp)).hears(9..12);
+    });
+}
+
+#[test]
+fn stray_timestamps_in_a_row_leave_sound_with_its_picture() {
+    let mut sent = tags(30, AAC);
+    let strays = sent.iter_mut().filter(|tag| tag.kind == SOUND && tag.ms >= 2200);
+    strays.zip([1500, 3000]).for_each(|(tag, ms)| tag.ms += ms);
+    play(sent).hears(1..12);
+}
+
+#[test]
+#[should_panic(expected = "beep 10:")]
+fn known_issue_a_tiny_jump_in_one_track_alone_puts_sound_out_of_step() {
+    play(jumped(&tags(30, AAC), SOUND, 150)).hears([10]);
+}
+
+#[test]
+fn a_loss_is_not_taken_for_a_jump_whatever_the_order_of_the_stream() {
+    let clip = tags(30, AAC);
+    // Which tracks lose a second, and by how much pictures are sent late before that and after it.
+    let cases: [(&[u8], _, _); 6] = [
+        (&[PICTURE], 0, 0),
+        (&[PICTURE], 1000, 0),
+        (&[SOUND], 700, 700),
+        (&[SOUND, PICTURE], 0, 0),
+        (&[SOUND, PICTURE], 700, 700),
+        (&[SOUND, PICTURE], -700, -700),
+    ];
+    each(cases, |(kinds, before_ms, after_ms)| {
+        let mut sent = clip.clone();
+        sent.retain(|tag| !kinds.contains(&tag.kind) || !(2000..3000).contains(&tag.ms));
+        sent.sort_by_key(|tag| match (tag.kind, tag.ms as i32) {
+            _ if tag.is_header() => i32::MIN,
+            (PICTURE, ms) => ms + if ms < 2000 { before_ms } else { after_ms },
+            (_, ms) => ms,
+        });
+        play(sent).hears(7..12);
+    });
 }
 
 #[test]
@@ -206,8 +263,27 @@ fn sound_that_is_sent_long_before_or_after_its_picture_is_in_step() {
 }
 
 #[test]
+fn sound_that_stays_many_seconds_behind_its_picture_is_awaited_once_that_is_known() {
+    let clip = tags(30, AAC);
+    let again = |nth: u32| {
+        let packets = clip.iter().filter(|tag| !tag.is_header() && tag.ms < 6000);
+        packets.map(move |tag| Tag { ms: tag.ms + 6000 * nth, ..tag.clone() })
+    };
+    each([5000, 7000], |lag_ms| {
+        let headers = clip.iter().filter(|tag| tag.is_header() && tag.ms == 0).cloned();
+        let mut sent: Vec<_> = headers.chain((0..4).flat_map(again)).collect();
+        sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 300 { lag_ms } else { 0 });
+        let mut played = play(sent);
+        played.shows(0..180);
+        let in_step = played.beeps.extract_if(.., |(beep, lag_ms)| *beep > 0 && lag_ms.abs() <= 40);
+        let heard: Vec<_> = in_step.map(|(beep, _)| beep).collect();
+        assert!(heard.ends_with(&Vec::from_iter(1..12).repeat(2)), "{heard:?} {played:?}");
+    });
+}
+
+#[test]
 #[should_panic(expected = "beep 1:")]
-fn known_issue_sound_that_comes_over_four_seconds_after_its_picture_is_dropped() {
+fn known_issue_the_start_of_sound_that_suddenly_comes_seconds_late_is_dropped() {
     let mut sent = tags(30, AAC);
     sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 300 { 5000 } else { 0 });
     play(sent).hears([1]);

@@ -5,6 +5,7 @@
 //! still belong together, so that they stay in step.
 
 use super::piece::Kind;
+use super::skew::Skew;
 
 /// Ticks in a second, as in MPEG-TS.
 pub const SECOND: i64 = 90_000;
@@ -29,14 +30,17 @@ struct Track {
     last: i64,
     /// How far that was from the one before.
     step: i64,
-    /// Where it was before its last long step forward, which may prove a stray timestamp.
-    leapt_from: Option<i64>,
+    /// Where it was before and after its last long steps forward, which may prove stray timestamps.
+    leap: Option<(i64, i64)>,
 }
 
 /// The clock of one connection.
 #[derive(Default)]
 pub struct Clock {
     tracks: [Option<Track>; 2],
+    skews: [Skew; 2],
+    /// What is added to each track's timestamps first, for the short jumps of the other alone.
+    biases: [i64; 2],
 }
 
 impl Clock {
@@ -47,6 +51,27 @@ impl Clock {
 
     /// The time of a packet with this decoding timestamp. A timestamp that wraps is one that jumps.
     pub fn place(&mut self, kind: Kind, stamp: i64) -> i64 {
+        let (own, other) = (kind as usize, 1 - kind as usize);
+        let time = self.follow(kind, stamp + self.biases[own]);
+        if let Some(track) = &mut self.tracks[other]
+            && let Some(jump) = self.skews[own].note(time, track.last)
+        {
+            // Times that have been given cannot be taken back, so the other track jumps too.
+            track.last += jump;
+            self.biases[other] += jump;
+            self.skews[other].shift(jump);
+        }
+        if let ([Some(picture), Some(sound)], [first, second]) = (&mut self.tracks, self.biases)
+            && (picture.offset + first - sound.offset - second).abs() <= JITTER
+        {
+            // The two agree again, so either may take the other's offset.
+            (picture.offset, sound.offset) = (picture.offset + first, sound.offset + second);
+            self.biases = [0; 2];
+        }
+        time
+    }
+
+    fn follow(&mut self, kind: Kind, stamp: i64) -> i64 {
         let [picture, sound] = &mut self.tracks;
         let (own, other) = if kind == Kind::Picture { (picture, sound) } else { (sound, picture) };
         let is_in_step =
@@ -55,11 +80,11 @@ impl Clock {
         let Some(track) = own else {
             let offset = shared.unwrap_or(other.map_or(START, |it| it.last) - stamp);
             let last = stamp + offset;
-            return own.insert(Track { offset, last, step: FIRST_STEP, leapt_from: None }).last;
+            return own.insert(Track { offset, last, step: FIRST_STEP, leap: None }).last;
         };
         let next = track.last + track.step;
         let moved = stamp + track.offset;
-        let is_back = track.leapt_from.take_if(|from| (0..=MAX_STEP).contains(&(moved - *from)));
+        let is_back = track.leap.take_if(|(from, _)| (0..=MAX_STEP).contains(&(moved - *from)));
         if is_back.is_none() && (moved - track.last).abs() > MAX_STEP {
             let is_onward = |offset: &i64| stamp + offset >= track.last - MAX_STEP;
             let is_pause = |offset: &i64| stamp + offset <= track.last + MAX_SKEW;
@@ -79,7 +104,8 @@ impl Clock {
             track.step = time - track.last;
         }
         if time - track.last > MAX_STEP {
-            track.leapt_from = Some(track.last);
+            let unbroken = track.leap.filter(|&(_, to)| to == track.last);
+            track.leap = Some((unbroken.map_or(track.last, |(from, _)| from), time));
         }
         track.last = track.last.max(time);
         time

@@ -5,9 +5,11 @@
 
 mod clock;
 mod flv;
+mod holdback;
 mod mpegts;
 mod piece;
 mod pump;
+mod skew;
 mod window;
 
 use std::io::Read;

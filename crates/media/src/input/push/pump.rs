@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use super::clock::SECOND;
+use super::holdback::Holdback;
 use super::piece::Kind;
 use super::window::Window;
 use crate::input::reader::STALL;
@@ -66,13 +67,15 @@ impl Pump {
             self.is_offering.store(true, Ordering::Relaxed);
             let written = decoder.write_all(bytes).ok();
             self.is_offering.store(false, Ordering::Relaxed);
-            self.has_offered.store(true, Ordering::Relaxed);
+            self.has_offered.fetch_or(!bytes.is_empty(), Ordering::Relaxed);
             written_at = Instant::now();
             written
         };
         let started = write(&start);
         drop(start);
-        let sequel = started.and_then(|()| pass_on(window, fps, write));
+        let mut held = Holdback::default();
+        let sequel = started.and_then(|()| pass_on(window, fps, &mut held, &mut write));
+        held.rest().try_for_each(|bytes| write(&bytes));
         *self.sequel.lock().expect("nothing panics with it") = sequel;
         self.is_offering.store(true, Ordering::Relaxed);
     }
@@ -81,6 +84,7 @@ impl Pump {
 fn pass_on(
     mut window: Window,
     fps: f64,
+    held: &mut Holdback,
     mut write: impl FnMut(&[u8]) -> Option<()>,
 ) -> Option<Sequel> {
     let codecs = |window: &Window| [Kind::Picture, Kind::Sound].map(|kind| window.codec_id(kind));
@@ -106,7 +110,9 @@ fn pass_on(
             }
         }
         if is_decoded {
-            write(&piece.bytes)?;
+            // Even an empty write shows that the camera has not stalled.
+            write(if held.keeps(piece) { &[] } else { &piece.bytes })?;
+            std::iter::from_fn(|| held.release()).try_for_each(|bytes| write(&bytes))?;
             fed[piece.kind as usize] = piece.time.or(fed[piece.kind as usize]);
         }
         if let Some(time) = picture_time.filter(|&time| time >= tidied + SECOND) {
