@@ -31,7 +31,13 @@ pub struct Connection {
     pub reader: Reader,
     /// Cuts the camera off.
     pub closer: Closer,
+    /// Tells how much is waiting.
+    pub gauge: Gauge,
 }
+
+/// Watches the queue of one connection.
+#[derive(Clone)]
+pub struct Gauge(Arc<Semaphore>);
 
 /// Blocks its thread until the camera sends more.
 pub struct Reader {
@@ -47,10 +53,10 @@ pub struct Closer(watch::Sender<Option<String>>);
 pub fn pair(container: Container, admission: Admission) -> (Writer, Connection) {
     let ((sender, pieces), closer) = (mpsc::unbounded_channel(), Closer(watch::Sender::new(None)));
     let room = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-    let reader = Reader { pieces, piece: Bytes::new() };
+    let (reader, gauge) = (Reader { pieces, piece: Bytes::new() }, Gauge(room.clone()));
     (
         Writer { pieces: sender, room, closer: closer.clone() },
-        Connection { container, admission, reader, closer },
+        Connection { container, admission, reader, closer, gauge },
     )
 }
 
@@ -72,6 +78,13 @@ impl Writer {
         let mut reasons = self.closer.0.subscribe();
         let reason = reasons.wait_for(Option::is_some).await.expect("this end has a sender");
         reason.clone().unwrap_or_default()
+    }
+}
+
+impl Gauge {
+    /// Whether the camera is being held up, or nearly.
+    pub fn is_full(&self) -> bool {
+        self.0.available_permits() < MAX_QUEUED_BYTES / 16
     }
 }
 

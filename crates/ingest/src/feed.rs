@@ -13,7 +13,8 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::sphere::Tile;
 
 use crate::capacity::Grant;
-use crate::connection::{Closer, Connection};
+use crate::catch_up::CatchUp;
+use crate::connection::{Closer, Connection, Gauge};
 use crate::key::Admission;
 use crate::params::params;
 use crate::registry::{Refusal, Registry, Stop};
@@ -25,8 +26,9 @@ const CONNECTION_WAIT: Duration = Duration::from_secs(1);
 const FIRST_PICTURE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long what has arrived on a connection may go on playing, once a newer one is waiting.
 const PLAY_OUT: Duration = Duration::from_secs(10);
-/// How long a call may take to catch up with a camera that is to be handed over.
-const CATCH_UP: Duration = Duration::from_secs(20);
+/// How long the status tells of sound that was dropped.
+const MISSED_SOUND_NOTICE: Duration = Duration::from_secs(60);
+const MISSED_SOUND: &str = "some sound came too long after its picture, and was dropped";
 /// Frame rates are estimated, so two that are this close are taken to be the same.
 const FPS_TOLERANCE: f64 = 0.05;
 
@@ -41,6 +43,7 @@ fn unusable(error: Error) -> Failure {
 pub struct Stream {
     input: Input,
     closer: Closer,
+    gauge: Gauge,
     admission: Admission,
     /// What it may be tiled at.
     pub grant: Grant,
@@ -55,8 +58,8 @@ impl Stream {
         connection: Connection,
         fps: Option<f64>,
     ) -> Option<Self> {
-        let Connection { container, admission, reader, closer } = connection;
-        Self::start(registry, call, closer, admission, || {
+        let Connection { container, admission, reader, closer, gauge } = connection;
+        Self::start(registry, call, closer, gauge, admission, || {
             let mut push = Push::probe(container, reader).map_err(unusable)?;
             let mut grant = registry.reserve(call, push.found()).map_err(|why| ("busy", why))?;
             if let Some(fps) = fps.filter(|fps| (fps / grant.fps - 1.0).abs() < FPS_TOLERANCE) {
@@ -72,13 +75,13 @@ impl Stream {
     /// Goes on with the same connection, if its input has ended only because the stream has changed.
     fn sequel(&mut self, registry: &Registry, call: &CallName) -> Option<Self> {
         let sequel = self.input.sequel()?;
-        let stream =
-            Self::start(registry, call, self.closer.clone(), self.admission.clone(), || {
-                let push = Push::resume(sequel).map_err(unusable)?;
-                // A call that is running keeps what it has, if there are no cores for more.
-                let grant = registry.reserve(call, push.found()).unwrap_or(self.grant);
-                Ok((push, grant))
-            });
+        let (closer, gauge) = (self.closer.clone(), self.gauge.clone());
+        let stream = Self::start(registry, call, closer, gauge, self.admission.clone(), || {
+            let push = Push::resume(sequel).map_err(unusable)?;
+            // A call that is running keeps what it has, if there are no cores for more.
+            let grant = registry.reserve(call, push.found()).unwrap_or(self.grant);
+            Ok((push, grant))
+        });
         if stream.is_none() {
             registry.note_loss(call, "its stream changed, and could not be decoded any further");
         }
@@ -89,6 +92,7 @@ impl Stream {
         registry: &Registry,
         call: &CallName,
         closer: Closer,
+        gauge: Gauge,
         admission: Admission,
         probe: impl FnOnce() -> Result<(Push, Grant), Failure>,
     ) -> Option<Self> {
@@ -116,7 +120,7 @@ impl Stream {
         match opened {
             Ok((input, grant)) => {
                 registry.update(call, |status| status.problem = None);
-                Some(Self { input, closer, admission, grant })
+                Some(Self { input, closer, gauge, admission, grant })
             }
             Err((cause, why)) => {
                 registry.give_up(call, &closer, cause, &why);
@@ -146,6 +150,9 @@ pub struct Feed {
     is_connected: bool,
     /// Since when the connection has been played faster, to be done with it.
     hurried_at: Option<Instant>,
+    catch_up: CatchUp,
+    /// When sound was last dropped, while the status says so.
+    missed_sound_at: Option<Instant>,
     is_live: bool,
     last_picture: Instant,
     format: Option<Format>,
@@ -166,6 +173,8 @@ impl Feed {
             stream,
             is_connected,
             hurried_at: None,
+            catch_up: CatchUp::default(),
+            missed_sound_at: None,
             is_live,
             last_picture,
             format: None,
@@ -207,8 +216,11 @@ impl Feed {
             return;
         }
         let has_caught_up = self.stream.input.hurry();
-        let limit = if is_leaving { CATCH_UP } else { PLAY_OUT };
-        let is_overdue = self.hurried_at.get_or_insert_with(Instant::now).elapsed() > limit;
+        let hurried = self.hurried_at.get_or_insert_with(Instant::now).elapsed();
+        let is_overdue = match is_leaving {
+            true => self.catch_up.is_hopeless(hurried, self.stream.gauge.is_full()),
+            false => hurried > PLAY_OUT,
+        };
         if is_leaving && (has_caught_up || is_overdue) {
             // Not sooner: once the camera has begun a take elsewhere, relays refuse the rest of this.
             self.stream.closer.close(&Refusal::Draining.to_string());
@@ -217,6 +229,21 @@ impl Feed {
             tracing::warn!(call = %self.call, "{why}");
             self.registry.note_loss(&self.call, why);
             self.is_connected = false;
+        }
+    }
+
+    /// Tells of sound that is dropped, until none has been for a while.
+    fn review_sound(&mut self) {
+        if self.stream.input.has_missed_sound() {
+            if self.missed_sound_at.replace(Instant::now()).is_none() {
+                tracing::warn!(call = %self.call, "{MISSED_SOUND}");
+            }
+            self.registry.update(&self.call, |status| status.problem = Some(MISSED_SOUND.into()));
+            self.registry.note_loss(&self.call, MISSED_SOUND);
+        } else if self.missed_sound_at.take_if(|at| at.elapsed() > MISSED_SOUND_NOTICE).is_some() {
+            self.registry.update(&self.call, |status| {
+                status.problem.take_if(|problem| problem == MISSED_SOUND);
+            });
         }
     }
 
@@ -241,6 +268,10 @@ impl Source for Feed {
         self.stream.input.due()
     }
 
+    fn is_urgent(&self) -> bool {
+        self.catch_up.is_urgent()
+    }
+
     fn prepare(&mut self, format: &Format) {
         self.format = Some(*format);
         self.stream.input.prepare(format);
@@ -250,7 +281,7 @@ impl Source for Feed {
         if !self.is_connected {
             match self.registry.next_connection(&self.call, CONNECTION_WAIT) {
                 Some(connection) => {
-                    self.hurried_at = None;
+                    (self.hurried_at, self.catch_up) = (None, CatchUp::default());
                     let fps = Some(self.stream.grant.fps);
                     if !self.switch(Stream::open(&self.registry, &self.call, connection, fps)) {
                         return Ok(Advance::Ended);
@@ -268,6 +299,10 @@ impl Source for Feed {
                 Ok(Advance::Frame) => {
                     self.last_picture = Instant::now();
                     self.set_live(true);
+                    self.review_sound();
+                    if self.hurried_at.is_some() {
+                        self.catch_up.play(self.stream.input.fps());
+                    }
                     return Ok(Advance::Frame);
                 }
                 Ok(Advance::Stalled) => {}

@@ -10,6 +10,7 @@
 
 mod call;
 mod capacity;
+mod catch_up;
 mod config;
 mod connection;
 mod feed;

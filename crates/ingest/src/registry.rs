@@ -231,8 +231,9 @@ impl Registry {
     /// Notes that some of what a camera sent will never be saved, which makes a drain fail.
     pub fn note_loss(&self, call: &CallName, why: &str) {
         let mut state = self.state.lock();
-        if state.status.draining {
-            state.losses.push(format!("{call}: {why}"));
+        let loss = format!("{call}: {why}");
+        if state.status.draining && !state.losses.contains(&loss) {
+            state.losses.push(loss);
         }
     }
 

@@ -17,6 +17,8 @@ const MAX_LAG: TimeDelta = TimeDelta::ms(100);
 /// If the clock slips by this much within [`SLIP_WINDOW`], the user should hear of it.
 const NOTABLE_SLIP: TimeDelta = TimeDelta::ms(1000);
 const SLIP_WINDOW: TimeDelta = TimeDelta::ms(10_000);
+/// How much faster than its rate an urgent source is to be encoded.
+const URGENT_SPEED: f64 = 2.0;
 
 /// Gives frames their capture times, and waits for each.
 pub struct Pace {
@@ -206,7 +208,11 @@ impl LiveEncoder {
     fn review(&mut self, painting: TimeDelta) {
         let from = self.adapter.format();
         // Painting and encoding overlap, and each slows the other when they compete for cores.
-        let work = painting.max(TimeDelta::secs(self.encoder.work_s()));
+        let mut work = painting.max(TimeDelta::secs(self.encoder.work_s()));
+        if self.source.is_urgent() {
+            self.adapter.release();
+            work = TimeDelta::secs(work.as_secs() * URGENT_SPEED);
+        }
         if let Some(assessment) = self.adapter.note(work) {
             if !std::mem::replace(&mut self.measured, true) {
                 let (load, format) = (assessment.load, assessment.capacity);

@@ -33,6 +33,11 @@ pub trait Source: Send + Sync {
         None
     }
 
+    /// Whether its frames must be encoded well ahead of their rate, at whatever size that takes.
+    fn is_urgent(&self) -> bool {
+        false
+    }
+
     /// Makes ready to paint tiles of this format.
     fn prepare(&mut self, format: &Format);
 

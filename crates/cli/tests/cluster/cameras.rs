@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use panorelay_node::keys::Keys;
@@ -102,30 +102,43 @@ fn a_drain_records_all_that_had_arrived() {
 
 #[test]
 fn a_drain_saves_all_of_a_camera_that_is_ahead_and_moves_to_another_ingest() {
-    move_a_camera_that_is_ahead(8);
+    move_a_camera(&ahead_by(8), Duration::ZERO);
+}
+
+#[test]
+fn a_drain_keeps_a_camera_that_is_minutes_ahead_until_it_has_caught_up() {
+    move_a_camera(&ahead_by(240), Duration::from_secs(240));
 }
 
 #[test]
 #[should_panic(expected = "the drain saves all")]
-fn known_issue_a_drain_that_cannot_catch_up_loses_the_rest_when_its_camera_moves() {
-    move_a_camera_that_is_ahead(240);
+fn known_issue_a_drain_loses_the_rest_of_a_camera_that_outruns_it_and_moves() {
+    move_a_camera("color=gray:s=384x192:r=2,noise=alls=40:allf=t", Duration::from_secs(300));
 }
 
-fn move_a_camera_that_is_ahead(seconds: u32) {
+/// So many seconds come at once, and the rest at their own pace. Any machine can hurry so few frames.
+fn ahead_by(seconds: u32) -> String {
+    let pace = format!("setpts=max(N/2-{seconds}\\,0)/TB,realtime");
+    format!("color=gray:s=384x192:r=2,{pace},setpts=N/2/TB")
+}
+
+/// Drains a camera's ingest, which may take `catching_up` longer than usual to cut it off.
+fn move_a_camera(picture: &str, catching_up: Duration) {
     let cluster = Cluster::start(2);
     let [mut drained, next] = [(); 2].map(|()| cluster.ingest("--cores 2 --drain-s 0.1"));
     let key = cluster.key("hall");
-    // So many seconds come at once, and the rest at their own pace. Any machine can hurry so few frames.
-    let pace = format!("setpts=max(N/2-{seconds}\\,0)/TB,realtime");
-    let ahead = format!("color=gray:s=384x192:r=2,{pace},setpts=N/2/TB");
     let encoding = "-c:v libx264 -preset ultrafast -tune zerolatency -g 10";
     let url = drained.url("rtmp", &key);
-    let arguments = format!("-v error -nostdin -f lavfi -i {ahead} {encoding} -f flv {url}");
+    let arguments = format!("-v error -nostdin -f lavfi -i {picture} {encoding} -f flv {url}");
     let mut command = Command::new("ffmpeg");
-    let pushing =
+    let mut pushing =
         Process(command.args(arguments.split(' ')).stderr(Stdio::piped()).spawn().unwrap());
     eventually("it is live", || call(&drained, "hall")["state"] == "live");
     drained.process.signal(Signal::TERM);
+    let signalled = Instant::now();
+    while pushing.is_running() && signalled.elapsed() < catching_up {
+        thread::sleep(Duration::from_millis(5));
+    }
     complaint(pushing);
     let _camera = camera(&shaded("200"), &next.url("rtmp", &key));
     assert_eq!(exit_code(&mut drained), Some(0), "the drain saves all");
@@ -227,6 +240,27 @@ fn the_status_says_when_no_relay_has_a_call_and_when_one_has_again() {
     ingest.finds_problem("hall", "no relay answers");
     cluster.relays.restart(0).unwrap();
     eventually("the problem is over", || call(&ingest, "hall")["problem"].is_null());
+}
+
+#[test]
+fn the_status_says_when_sound_comes_too_late_for_its_picture() {
+    let inputs = format!("-f lavfi -i {PATTERN} -f lavfi -i sine -t 12");
+    let clip = ffmpeg(&format!("{inputs} -c:v libx264 -preset ultrafast -g 10 -c:a aac -f flv -"));
+    let (header, mut rest) = clip.split_at(13);
+    let number = |bytes: &[u8]| u32::from_be_bytes([0, bytes[0], bytes[1], bytes[2]]) as usize;
+    let next_tag = || rest.split_off(..15 + number(rest.get(1..4)?));
+    let mut tags: Vec<_> = std::iter::from_fn(next_tag).collect();
+    tags.sort_by_key(|tag| match (tag[0], number(&tag[4..])) {
+        (8, ms @ 3000..) => ms + 5000,
+        (_, ms) => ms,
+    });
+    let (cluster, folder) = (Cluster::start(2), TempDir::new().unwrap());
+    let (ingest, path) = (cluster.ingest("--cores 2"), folder.path().join("late.flv"));
+    fs::write(&path, [header, &tags.concat()].concat()).unwrap();
+    let url = ingest.url("rtmp", &cluster.key("hall"));
+    // As data, so that ffmpeg does not put the tags in order.
+    ffmpeg(&format!("-f data -i {} -map 0 -c copy -f data {url}", path.display()));
+    ingest.finds_problem("hall", "sound came too long after its picture");
 }
 
 #[test]
