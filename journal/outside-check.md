@@ -610,3 +610,44 @@ On 1ad91f6, one run each, on new seeds. None was void, and none broke a promise.
 No voice was lost and the removed viewer never got in, but these runs are weak evidence for either fix: pages were seldom stalled, and there were only 118 attempts.
 The test that 4d4f042 changed was reviewed, and is stricter than before. **Still open,** from reading: a removed viewer that presents a ticket, which
 lasts ten minutes, is not checked by a home. A shard with no viewer of the call admits it until the room's state arrives.
+
+## The twelfth round
+
+**Commit 02d1a9f**, after about 120 bugs of caaae12 were fixed, against [the frozen list of 80 promises](../docs/dev/promise-list.md). The checker wrote none of the fixes, and its scripts are kept apart from the project.
+Every node was its own process, each run on four cores while `make test` ran on others. Each ran once, and only the browsers' runs were void. **No saved frame was lost, and no read or picture was wrong.**
+
+| Runs | Seed | Breaches |
+|---|---|---|
+| The driver: a keyed cluster of 3 to 5 relays under 28 kinds of fault, with long and short recorded calls | 398959400 | **1**, **5** |
+| | 398959401, 398959406 | **4** |
+| | 398959403, a full cluster | **3**, **5** |
+| | 398959402, 398959404, 398959405 (full) | none |
+| Twelve scenarios for `bench` | 44328822 | The order of sacrifice on phones, at 1.6% and 2.5%, which is a known issue. **3** on thin links |
+| New: readers on both sides of a partition, of one relay in three and of two in five | 44328822 | none |
+| New: eight faults of a disk; clocks 45 s to 400 days off; eight kinds of hostile peer | 44328822 | none |
+| New: a lock, a removal and a revocation just after each of six faults, and lapsed tickets | 44328822 | **6** |
+| One relay of three throttled for a minute | 44328823 | **1**, **5**. Two reads of takes that were never saved then failed aloud, after two disks were wiped. On caaae12, none |
+| `audit_commands.py`, `audit_archive.py`, `audit_calls.py` | | none in 37, 10 and 5 cases |
+| Browsers, as relays and as ingests fail, side by side. **Both void:** the load driver ran late | 44328822 | none. The longest gap at a relay's failure was 271 ms, and in a voice 315 |
+| The 123 scripts that reproduce the bugs | | Five still show theirs: freeze-5, -7 and -8, promises-8 and -9. That of ingest-13 could not set up its case |
+
+Nine scripts were ported to new flags and formats. Each port only adds a flag or a step, and eight showed their bug on caaae12. That of archive-16, which depends on a race, did not in its one run there.
+In `storms` the judge's `storm` guard failed, at 2.2 times: the camera's uplink had doubled 0.3 s before the storm.
+
+The new runs were first tried on three overloaded cores, with seeds 11 to 14. On caaae12, partitions gave short reads, wrong clocks erased recordings, and removed viewers and lapsed tickets got in; the disks broke only timings, in a void run;
+and two of its six runs stopped the driver, the one with hostile peers among them. So nothing shows that the runs with disks or hostile peers would have caught the old bugs. Of nine runs on a build from shortly before 02d1a9f, two were void, with freezes and gaps in voices.
+They showed breaches 2 and 6, and gaps after a short take's last frame while it waited to be saved. One check was mended then: "found no recording, but whole takes may be missing" is a read that fails aloud.
+
+### What the twelfth round broke
+
+None of these was a known issue at 02d1a9f.
+
+1. **New takes were never saved while one relay of three could receive only 150 kB/s,** though the other two were healthy: 3 and 4 of 36 short calls. Others took up to 13 s to their first save. `publish` said so and exited 1.
+   The camera changed its second home every 2 to 4 s, apparently blaming it for the new wait for a third relay. caaae12 saved them all.
+2. **A relay that was isolated while a call was locked admits newcomers by the shared link** for about 0.2 s after it returns, and they stay. A script that knocks just then got in four times of four.
+3. **Gaps in voices:** 0.6 to 1.5 s for all twelve listeners in a full cluster under partial faults, and up to 677 ms in the script of promises-9. On links of 2.5 times the base, where voices now give way to it, some of four speakers go unheard for up to 21 s.
+4. **Saving pauses for 2.0 to 3.2 s,** against a limit of 2, when a home is throttled, or cut off in part.
+5. **Viewers were not told that a take had ended.** Most waited on a take of breach 1. One joined at a home that had been deaf at the end: it was shown five stale frames, and then waited until it left. The check counts that as a freeze too.
+6. **A relay that was cut off from its peers sent a removed viewer three frames,** all made before the removal, once in 532 tries.
+
+Not covered: `tour`, turns, Firefox, `serve` and S3 under faults, a disk that loses what it had not synced, and commits after 02d1a9f.
