@@ -614,7 +614,7 @@ lasts ten minutes, is not checked by a home. A shard with no viewer of the call 
 ## The twelfth round
 
 **Commit 02d1a9f**, after about 120 bugs of caaae12 were fixed, against [the frozen list of 80 promises](../docs/dev/promise-list.md). The checker wrote none of the fixes, and its scripts are kept apart from the project.
-Every node was its own process, each run on four cores while `make test` ran on others. Each ran once, and only the browsers' runs were void. **No saved frame was lost, and no read or picture was wrong.**
+Every node was its own process, most runs on four cores while `make test` ran on others. Only the browsers' first runs were void, and only they were repeated. **No saved frame was lost, and no read or picture was wrong.**
 
 | Runs | Seed | Breaches |
 |---|---|---|
@@ -629,6 +629,7 @@ Every node was its own process, each run on four cores while `make test` ran on 
 | One relay of three throttled for a minute | 44328823 | **1**, **5**. Two reads of takes that were never saved then failed aloud, after two disks were wiped. On caaae12, none |
 | `audit_commands.py`, `audit_archive.py`, `audit_calls.py` | | none in 37, 10 and 5 cases |
 | Browsers, as relays and as ingests fail, side by side. **Both void:** the load driver ran late | 44328822 | none. The longest gap at a relay's failure was 271 ms, and in a voice 315 |
+| The same, one after the other on 16 cores, and valid | 44328822 | none. 208 ms, and 180 in a voice. The picture was back within 1 s of its camera |
 | The 123 scripts that reproduce the bugs | | Five still show theirs: freeze-5, -7 and -8, promises-8 and -9. That of ingest-13 could not set up its case |
 
 Nine scripts were ported to new flags and formats. Each port only adds a flag or a step, and eight showed their bug on caaae12. That of archive-16, which depends on a race, did not in its one run there.
