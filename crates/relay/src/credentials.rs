@@ -14,6 +14,7 @@ use panorelay_proto::wire::{Message, Reason, Refusal};
 
 use super::clock::CallClock;
 use super::context::Context;
+use crate::params::room::params as room_params;
 use crate::params::session::params;
 
 /// How often a ticket is renewed that only has to outlast its token.
@@ -57,6 +58,8 @@ pub(super) struct Credentials {
     secret: Secret,
     /// Whether the last renewal was for relays of an earlier release to read.
     is_for_old_relays: bool,
+    /// Whether the ticket had lapsed, and a relay that may have missed a lock has put off renewing it.
+    is_in_doubt: bool,
     since: Time,
     renewed_at: Time,
     renew_at: Time,
@@ -80,6 +83,7 @@ impl Credentials {
             // The keys may have changed since the token or the ticket was checked.
             secret: cx.shard.secrets[0],
             is_for_old_relays: false,
+            is_in_doubt: false,
             token,
             since: cx.now,
             renewed_at: cx.now,
@@ -130,6 +134,27 @@ impl Credentials {
         } else {
             self.check_bars(decisions.is_locked(), cx)
         }
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+
+    /// The clock to renew the ticket by, if it may be. A relay that is cut off does not count the bearer
+    /// of a lapsed one as being in the call again, unless it has kept the camera for long enough to be
+    /// the last relay alive.
+    pub fn renewal_clock(
+        &mut self,
+        clock: Option<CallClock>,
+        is_cut_off: bool,
+        is_live: bool,
+        now: Time,
+    ) -> Option<CallClock> {
+        let has_lapsed = clock.is_some_and(|it| it.ms(self.since) >= self.terms.inside_ms);
+        let is_last = is_live && now - self.since >= room_params().catch_up;
+        let is_new = self.is_in_doubt || self.renewed_at == self.since;
+        self.is_in_doubt = is_new && has_lapsed && is_cut_off && !is_last;
+        clock.filter(|_| !self.is_in_doubt)
     }
 
     fn check_bars(&self, is_locked: bool, cx: &mut Context<'_>) -> Result<(), Refusal> {

@@ -4,19 +4,17 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::{ParticipantId, Ruling};
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Reason, Refusal};
 
 use super::clock::CallClock;
 use super::context::Context;
 use super::credentials::for_now;
 use super::shard_message::ShardMessage;
+use crate::params::room::params;
 
 /// The most requests that wait for the shard to be briefed.
 const MAX_HELD: usize = 256;
-
-/// How long a relay that was partitioned is given to hear what was decided meanwhile.
-const CATCH_UP: TimeDelta = TimeDelta::ms(2000);
 
 /// What a guide asks for.
 #[derive(Clone, Copy)]
@@ -40,7 +38,7 @@ pub(super) struct Decided {
 impl Decided {
     /// Whether the shard would have heard of a guide's removal.
     pub fn is_current(&self, now: Time) -> bool {
-        self.clock.is_some() && self.partitioned_at.is_none_or(|at| now - at >= CATCH_UP)
+        self.clock.is_some() && self.partitioned_at.is_none_or(|at| now - at >= params().catch_up)
     }
 
     /// Takes in decisions that have been made or found here, and tells the router.

@@ -194,11 +194,16 @@ impl Viewers {
             if !news.is_empty() {
                 self.sessions.entry(conn).and_modify(|it| it.credentials.on_new_decisions());
             }
-            let outcome = match first_clock.zip(self.sessions.get(&conn)) {
-                Some((clock, session)) => session.credentials.check_viewer(decisions, clock, cx),
-                None if decisions.is_removed(viewer.into()) => Err(removal()),
-                None => Ok(()),
-            };
+            let is_unchecked =
+                |it: &&ViewerSession| first_clock.is_some() || it.credentials.is_in_doubt();
+            let outcome =
+                match room.decided.clock.zip(self.sessions.get(&conn).filter(is_unchecked)) {
+                    Some((clock, session)) => {
+                        session.credentials.check_viewer(decisions, clock, cx)
+                    }
+                    None if decisions.is_removed(viewer.into()) => Err(removal()),
+                    None => Ok(()),
+                };
             if let Err(refusal) = outcome {
                 room.forget(conn);
                 cx.refuse(conn, refusal);
@@ -364,7 +369,14 @@ impl Viewers {
             let Some(subscribers) = subscribers else { continue };
             let Decided { decisions, clock, .. } = &subscribers.room.decided;
             let to = (&session.call, conn);
-            if let Err(refusal) = session.credentials.renew_viewer(to, decisions, *clock, cx) {
+            let is_cut_off = subscribers.is_cut_off || cx.shard.summary.partitioned;
+            let clock = session.credentials.renewal_clock(
+                *clock,
+                is_cut_off,
+                subscribers.is_live(),
+                cx.now,
+            );
+            if let Err(refusal) = session.credentials.renew_viewer(to, decisions, clock, cx) {
                 cx.refuse(conn, refusal);
                 continue;
             }

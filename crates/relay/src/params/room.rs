@@ -25,6 +25,10 @@ panorelay_proto::params! {
         memory: TimeDelta = TimeDelta::ms(600_000),
         /// A new home that no relay can tell the decisions waits this long for those that are silent.
         briefing_timeout: TimeDelta = TimeDelta::ms(500),
+        /// A home that has heard no camera and no relay for this long and a frame may have missed a decision.
+        absent_after: TimeDelta = TimeDelta::ms(500),
+        /// How long a relay that was cut off is given to hear what was decided meanwhile.
+        catch_up: TimeDelta = TimeDelta::ms(2000),
         /// Whoever has been heard, or has watched for too short a time to be listed, stays listed
         /// for this long.
         listed_after: TimeDelta = TimeDelta::ms(5000),

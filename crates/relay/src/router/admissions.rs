@@ -128,6 +128,7 @@ impl CallRouter {
         let is_trusted = !cx.shard.summary.partitioned || age >= params().answer_timeout;
         let is_sure = self.has_camera()
             && self.clock.is_some()
+            && !self.may_be_behind(cx)
             && (ingest == Some(cx.shard.id()) || (is_settled && is_trusted));
         (self.is_home(cx) && !defers && (is_sure || is_mover))
             || (request.is_local() && is_mover && age >= params().answer_timeout)

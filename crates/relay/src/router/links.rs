@@ -93,6 +93,11 @@ impl Links {
         self.living(now, relay).is_some()
     }
 
+    /// Whether a relay's load has come since then, and so all that it had sent before.
+    pub fn has_heard_since(&self, since: Time, relay: RelayId) -> bool {
+        self.with(relay).any(|(_, link)| link.region.is_some() && link.heard >= Some(since))
+    }
+
     /// A link on which a relay has lately spoken, whoever dialled it.
     pub fn living(&self, now: Time, relay: RelayId) -> Option<ConnId> {
         self.with(relay).find(|(_, link)| link.is_alive(now)).map(|(conn, _)| conn)

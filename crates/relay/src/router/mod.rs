@@ -4,6 +4,7 @@
 //! [`Homes`] from the camera or from any link, and passes them on. It pulls what its viewers
 //! need from the homes, and serves whatever others pull from it.
 
+mod absence;
 mod admission_queue;
 mod admissions;
 mod allowance;
@@ -37,6 +38,7 @@ use panorelay_proto::wire::{
 pub(super) use room::Origin;
 pub(super) use source::candidates;
 
+use self::absence::Absence;
 use self::admission_queue::AdmissionQueue;
 use self::allowance::Allowance;
 use self::link::Link;
@@ -75,6 +77,7 @@ pub(super) struct CallRouter {
     home_since: Option<Time>,
     sources: BTreeMap<ConnId, Source>,
     links: Links,
+    absence: Absence,
     partition: PartitionDetector,
     /// Whether it last reported itself as partitioned.
     was_partitioned: bool,
@@ -107,6 +110,7 @@ impl CallRouter {
             home_since: None,
             sources: BTreeMap::new(),
             links: Links::default(),
+            absence: Absence::new(now),
             partition: PartitionDetector::default(),
             was_partitioned: false,
             admissions: AdmissionQueue::default(),
@@ -178,6 +182,7 @@ impl CallRouter {
     pub fn handle(&mut self, conn: ConnId, event: Event<'_>, cx: &mut Context<'_>) {
         if matches!(event, Event::Message(_) | Event::Datagram(_)) {
             self.sources.entry(conn).and_modify(|source| source.heard = cx.now);
+            self.on_heard(cx.now);
         }
         let outcome = match event {
             Event::Opened => Ok(()),

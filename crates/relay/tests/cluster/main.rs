@@ -2,6 +2,7 @@
 //!
 //! These tell the stories one at a time. `panorelay chaos` mixes them, on imperfect links.
 
+mod absences;
 mod assignments;
 mod browsers;
 mod calls;

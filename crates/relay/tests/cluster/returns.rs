@@ -18,7 +18,7 @@ use crate::tickets::{LINK, NEXT_KEY, Puppet, admitted, door, knock, lock, revoke
 use crate::world::{Node, TOKEN, World, take};
 
 /// A guide that the test speaks for, at one relay.
-fn guide_at(world: &mut World, relay: u32, token: &str) -> Puppet {
+pub fn guide_at(world: &mut World, relay: u32, token: &str) -> Puppet {
     let (address, ticket) = (door(world, relay), admitted(world, token));
     let guide = Puppet::join(world, address, token, ticket);
     world

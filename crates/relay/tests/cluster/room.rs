@@ -395,3 +395,27 @@ fn without_a_camera_voices_are_back_within_half_a_second_when_a_relay_is_cut_off
     let ms = longest_silence_ms(false, cut_off);
     assert!(ms < 500.0, "{ms} ms");
 }
+
+#[test]
+#[should_panic(expected = "a voice had a gap")]
+fn known_issue_a_relay_whose_packets_to_its_peers_stutter_interrupts_voices_in_a_small_cluster() {
+    for (sick, period) in [8, 7, 9].into_iter().flat_map(|it| [2, 0, 1, 3, 4].map(|id| (id, it))) {
+        let mut world = running(5, 8.0, 0);
+        let people: Vec<_> = (0..10).map(|n| join(&mut world, "speaker", &n.to_string())).collect();
+        world.run(2500);
+        talk(&mut world, &people[..4], 1000);
+        for round in 0..60 {
+            let is_mute = round < 40 && round % period != 0;
+            world.is_cut = Box::new(move |from, _| is_mute && from == RelayId(sick));
+            talk(&mut world, &people[..4], 100);
+        }
+        for (&node, &speaker) in
+            people.iter().flat_map(|it| people[..4].iter().map(move |s| (it, s)))
+        {
+            let id = room(&world, speaker).you;
+            let heard: Vec<_> = voices(&world, node).into_iter().filter(|it| it.0 == id).collect();
+            let has_gap = heard.windows(2).any(|pair| (pair[1].1 - pair[0].1).as_ms() > 500.0);
+            assert!(!has_gap, "a voice had a gap");
+        }
+    }
+}

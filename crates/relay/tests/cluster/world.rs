@@ -251,6 +251,8 @@ pub struct World {
     pub wires: Wires,
     /// Whether packets from one relay to another are lost.
     pub is_cut: Box<dyn Fn(RelayId, RelayId) -> bool>,
+    /// A relay that loses all packets, to and from clients too.
+    pub isolated: Option<RelayId>,
 }
 
 impl World {
@@ -283,7 +285,7 @@ impl World {
         };
         let (nodes, keys, wires) = Default::default();
         let (members, is_cut) = ((0..relays).map(member).collect(), Box::new(|_, _| false));
-        let mut world = Self { members, floor, keys, nodes, wires, is_cut };
+        let mut world = Self { members, floor, keys, nodes, wires, is_cut, isolated: None };
         let list = world.members.clone().into();
         (0..relays).for_each(|id| world.start(RelayId(id), &list));
         world
@@ -439,6 +441,11 @@ impl World {
         if let (Some(&Node::Shard(from, _)), &Node::Shard(to, _)) = (sender, &self.nodes[owner])
             && (self.is_cut)(from, to)
         {
+            return;
+        }
+        let is_isolated =
+            |it: &Node| matches!(it, Node::Shard(id, _) if Some(*id) == self.isolated);
+        if sender.is_some_and(is_isolated) || is_isolated(&self.nodes[owner]) {
             return;
         }
         if matches!(packet, Packet::Opened) {
