@@ -239,6 +239,13 @@ pub struct ReplicaStatus {
     pub held: FrameSet,
     /// Frames on their way to its disk, which need not be sent again.
     pub coming: FrameSet,
+    /// For the camera alone: those of `coming` that are synced, but count only once three relays know
+    /// of the take, or this one's lease has run out.
+    #[serde(default, skip_serializing_if = "FrameSet::is_empty")]
+    pub withheld: FrameSet,
+    /// For the camera alone, until a frame is saved: two other relays have answered for the take.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub witnessed: bool,
     /// For the camera alone: the oldest unfinished frames, at most [`Self::MAX_UNFINISHED`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unfinished: Vec<Unfinished>,
@@ -298,7 +305,8 @@ impl ReplicaStatus {
     /// About how much egress it takes to send this status, and to acknowledge the answer.
     pub fn likely_bytes(&self) -> usize {
         let words = self.unfinished.iter().map(|frame| 2 + frame.has.len());
-        let sets = [&self.held, &self.coming, &self.wanted.lost, &self.wanted.single];
+        let sets =
+            [&self.held, &self.coming, &self.withheld, &self.wanted.lost, &self.wanted.single];
         350 + 12 * words.chain(sets.map(FrameSet::run_count)).sum::<usize>()
     }
 }

@@ -393,7 +393,7 @@ impl Recorder {
             let relays = &relays;
             ownership::clear_claim(take, relays, &self.peers);
             sync::send_manifest(now, take, relays, &mut self.peers, net);
-            take.is_announced = take.is_announced || sync::is_announced(now, take, &self.peers);
+            sync::review_announcement(now, take, me, &self.peers);
             Planner { now, me, redundancy, peers: &self.peers, relays }.plan(take, queue);
         }
         self.server().report(now, key, net);

@@ -4,7 +4,7 @@ use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::placement;
 use panorelay_proto::recording::{RecorderMessage, ReplicaStatus};
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use super::contact;
@@ -107,12 +107,35 @@ pub(super) fn send_manifest(
     }
 }
 
-/// Whether a take could not be missed in silence, were both of its homes to die now.
-pub(super) fn is_announced(now: Time, take: &TakeState, peers: &Peers) -> bool {
-    let Some(session) = &take.session else { return false };
-    take.syncs.keys().filter(|&&relay| status_at(take, relay, peers).is_some()).count() >= 2
-        || now - session.since > contact::lease()
-        || !peers.is_answered_for(now, &take.manifest.pair.relays)
+/// How far a relay has got with making a new take known.
+#[derive(Debug, Default)]
+pub(super) struct Announcement {
+    /// Since when it has told of the take before it says that it has told all. A camera that dials
+    /// anew does not renew the lease.
+    since: Option<Time>,
+    /// Whether two other relays have answered for it.
+    pub is_witnessed: bool,
+    /// Whether the take could not be missed in silence, were both of its homes to die now.
+    pub is_over: bool,
+    /// Whether it began so long ago that a take with nothing saved is held up. Only then is the
+    /// camera told how things stand: most takes are saved sooner, and statuses take egress.
+    pub is_overdue: bool,
+}
+
+/// Call it after [`send_manifest`].
+pub(super) fn review_announcement(now: Time, take: &mut TakeState, me: RelayId, peers: &Peers) {
+    let answers = take.syncs.keys().filter(|&&relay| status_at(take, relay, peers).is_some());
+    let (is_witnessed, is_telling) = (answers.count() >= 2, take.has_something(me));
+    let announcement = &mut take.announcement;
+    announcement.since = is_telling.then(|| announcement.since.unwrap_or(now));
+    let age = announcement.since.map_or(TimeDelta::ZERO, |since| now - since);
+    announcement.is_overdue = age > params().heartbeat_interval * 2.0;
+    announcement.is_witnessed |= is_witnessed;
+    if take.session.is_some() && !announcement.is_over {
+        announcement.is_over = announcement.is_witnessed
+            || age > contact::lease()
+            || !peers.is_answered_for(now, &take.manifest.pair.relays);
+    }
 }
 
 /// The other relays that hold a take or its manifest, those first that are best given a replica:

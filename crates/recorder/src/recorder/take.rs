@@ -13,6 +13,7 @@ use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::units::{Rate, Time};
 
 use super::rescue::Rescue;
+use super::sync::Announcement;
 use crate::params::params;
 
 /// About how many frames the mean size of a take's frames is taken over.
@@ -80,8 +81,7 @@ pub(super) struct TakeState {
     /// Whether it knows that it has the end of the take. A disk cannot tell that it is an old one,
     /// so this takes the camera's word, or that of the other relay of the pair.
     pub has_tail: bool,
-    /// Whether the camera may be told of its first frames: see [`super::sync::is_announced`].
-    pub is_announced: bool,
+    pub announcement: Announcement,
     /// Whether it has had the camera's word since it started.
     pub has_met_camera: bool,
     pub provenance: Provenance,
@@ -128,7 +128,7 @@ impl TakeState {
             erased: false,
             owes_tombstone: false,
             has_tail: false,
-            is_announced: false,
+            announcement: Announcement::default(),
             has_met_camera: false,
             provenance: Provenance::default(),
             recent: VecDeque::new(),
@@ -360,15 +360,20 @@ impl TakeState {
         let session = self.session.as_ref().filter(|session| session.conn == conn);
         let unfinished = session.into_iter().flat_map(|it| it.intake.unfinished(it.from));
         let mut held = self.held.since(session.map_or(0, |session| session.from));
-        let mut coming = self.coming.clone();
-        if session.is_some() && !self.is_announced && self.manifest.saved.is_empty() {
-            coming.add(&std::mem::take(&mut held));
+        let (mut coming, mut withheld) = (self.coming.clone(), FrameSet::default());
+        let is_new = session.is_some() && self.manifest.saved.is_empty();
+        if is_new && !self.announcement.is_over {
+            withheld = std::mem::take(&mut held);
+            coming.add(&withheld);
         }
+        let is_held_up = is_new && self.announcement.is_overdue;
         ReplicaStatus {
             relay: me,
             key: self.manifest.key(),
             held: held.within_limit(),
             coming: coming.within_limit(),
+            withheld: if is_held_up { withheld.within_limit() } else { FrameSet::default() },
+            witnessed: is_held_up && self.announcement.is_witnessed,
             unfinished: unfinished.take(ReplicaStatus::MAX_UNFINISHED).collect(),
             wanted: session.map(|_| self.wanted.clone()).unwrap_or_default(),
             late: is_late && session.is_some(),

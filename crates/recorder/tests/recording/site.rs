@@ -111,6 +111,8 @@ pub struct Site {
     pub helping: bool,
     /// The relays, and perhaps the operator, that reach each other and nobody else.
     pub apart: Vec<usize>,
+    /// Pairs that do not reach each other.
+    pub cuts: Vec<[usize; 2]>,
     /// What a cut holds up, if it is to arrive once that heals, as over QUIC. Otherwise it is lost.
     pub held_up: Option<Vec<Flying>>,
     /// Whether the host of a relay that is not running says so, and whether a firewall says the same
@@ -201,6 +203,7 @@ impl Site {
             helping: false,
             redundancy: Redundancy::Three,
             apart: Vec::new(),
+            cuts: Vec::new(),
             held_up: None,
             hosts_answer: false,
             firewall_rejects: false,
@@ -425,6 +428,7 @@ impl Site {
 
     fn reaches(&self, one: usize, other: usize) -> bool {
         self.apart.contains(&one) == self.apart.contains(&other)
+            && !self.cuts.iter().any(|cut| *cut == [one, other] || *cut == [other, one])
     }
 
     /// What arrives now of an event, given the faults between its two ends.

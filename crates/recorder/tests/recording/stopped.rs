@@ -31,7 +31,7 @@ fn say_nothing(_: Message) -> Event<'static> {
     Event::Opened
 }
 
-fn misses_a_saved_take_in_silence(site: &mut Site) -> bool {
+pub fn misses_a_saved_take_in_silence(site: &mut Site) -> bool {
     let listing = listing(site);
     !site.saved().is_empty() && listing.kept().count() == 0 && !listing.may_hide_takes()
 }
@@ -150,7 +150,7 @@ fn two_relays_that_restart_unseen_and_die_again_have_saved_no_take_unknown_to_th
 }
 
 /// Like [`after_one_call`], with a third relay that holds frames too, and so talks to the others.
-fn after_one_call_on_all_three() -> Site {
+pub fn after_one_call_on_all_three() -> Site {
     let mut site = Site::new(3);
     site.run(5.0);
     site.finish();

@@ -7,6 +7,7 @@ mod replica;
 mod spool;
 mod trend;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use panorelay_proto::access::{Right, Ticket};
@@ -42,6 +43,8 @@ pub struct Uploader {
     /// The ingest first.
     replicas: Vec<Replica>,
     confirmations: Confirmations,
+    /// The relays that have reported on the take, until three are known to have it.
+    reporters: Option<BTreeSet<RelayId>>,
     /// How often each holder has been given a part of the backlog.
     backlog_turns: [usize; 2],
     /// When the recorders were last sent the manifest.
@@ -70,6 +73,7 @@ impl Uploader {
             manifest: Manifest::new(call, take),
             replicas: Vec::new(),
             confirmations: Confirmations::default(),
+            reporters: Some(BTreeSet::new()),
             backlog_turns: [0; 2],
             manifest_sent_at: now,
             levels_sent: (now, 0),
@@ -160,7 +164,7 @@ impl Uploader {
         let is_slow = self.is_falling_behind(now);
         let [ingest, second] = &mut self.replicas[..] else { return None };
         let from = self.spool.oldest_needed();
-        let (at_ingest, at_second) = (ingest.held().since(from), second.held().since(from));
+        let (at_ingest, at_second) = (ingest.synced().since(from), second.synced().since(from));
         let stuck = [ingest.is_stuck(now, &at_second), second.is_stuck(now, &at_ingest)];
         let (since, backoff) = (now - self.replaced_at, self.backoff);
         let waiting = (self.spool.end() - self.spool.oldest_unsaved()?) as usize;
@@ -184,10 +188,12 @@ impl Uploader {
         Some(culprit.relay)
     }
 
-    /// Whether the lag keeps growing, although both homes answer and no rescue goes first.
+    /// Whether the lag keeps growing, although both homes answer, no rescue goes first and no lease runs.
     fn is_falling_behind(&mut self, now: Time) -> bool {
         let answering = self.replicas.iter().filter_map(Replica::accepting);
-        if answering.filter(|status| status.wanted.is_empty() && !status.late).count() < 2 {
+        let unhindered =
+            answering.filter(|it| it.wanted.is_empty() && !it.late && it.withheld.is_empty());
+        if unhindered.count() < 2 {
             self.trend = LagTrend::default();
         }
         self.trend.is_growing(now, self.spool.lag(now))
@@ -331,12 +337,20 @@ impl Machine for Uploader {
         };
         match message {
             RecorderMessage::Status(status)
-                if status.held.end() > self.spool.end() && !self.abandoned =>
+                if status.held.end().max(status.withheld.end()) > self.spool.end()
+                    && !self.abandoned =>
             {
                 self.abandon(relay, "another take of this number has been recorded");
             }
             RecorderMessage::Status(status) if status.relay == relay => {
+                self.reporters.take_if(|reporters| {
+                    reporters.insert(relay);
+                    status.witnessed || reporters.len() > 2
+                });
                 replica.on_status(now, status);
+                if self.reporters.is_none() {
+                    self.replicas.iter_mut().for_each(Replica::count_withheld);
+                }
                 self.count_saved(now, net);
             }
             RecorderMessage::Alive { refusal, .. } => {

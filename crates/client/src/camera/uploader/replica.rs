@@ -36,8 +36,20 @@ impl Replica {
         }
     }
 
-    pub fn held(&self) -> FrameSet {
-        self.status.as_ref().map(|status| status.held.clone()).unwrap_or_default()
+    /// What it has synced, whether or not that counts yet.
+    pub fn synced(&self) -> FrameSet {
+        let mut synced = FrameSet::default();
+        for frames in self.status.iter().flat_map(|status| [&status.held, &status.withheld]) {
+            synced.add(frames);
+        }
+        synced
+    }
+
+    /// Three relays know of the take, so the frames that were waiting for that count.
+    pub fn count_withheld(&mut self) {
+        if let Some(status) = &mut self.status {
+            status.held.add(&std::mem::take(&mut status.withheld));
+        }
     }
 
     /// Its latest report, unless it refuses frames.
@@ -48,15 +60,16 @@ impl Replica {
     pub fn on_status(&mut self, now: Time, status: ReplicaStatus) {
         let wants = |status: &ReplicaStatus| status.wanted.all().len();
         let is_rescued = self.status.as_ref().is_some_and(|old| wants(&status) < wants(old));
-        if is_rescued || !status.held.without(&self.held()).is_empty() {
+        let before = self.synced();
+        self.status = Some(status);
+        if is_rescued || !self.synced().without(&before).is_empty() {
             self.moved = now;
         }
-        self.status = Some(status);
     }
 
     /// Whether it is stuck, given the frames that it could have had by now.
     pub fn is_stuck(&mut self, now: Time, offered: &FrameSet) -> bool {
-        if !self.refusing && offered.without(&self.held()).is_empty() {
+        if !self.refusing && offered.without(&self.synced()).is_empty() {
             self.moved = now;
         }
         now - self.moved > params().stuck_timeout
