@@ -140,6 +140,27 @@ fn known_issue_a_tiny_jump_in_one_track_alone_puts_sound_out_of_step() {
 }
 
 #[test]
+#[should_panic(expected = "every picture is shown")]
+fn known_issue_pictures_whose_timestamps_jitter_are_dropped() {
+    // Only once the frame rate has been found.
+    let jitter_ms = |tag: &Tag| match tag.kind {
+        PICTURE if tag.ms > 1500 => (tag.ms * tag.ms % 61) as i32 - 30,
+        _ => 0,
+    };
+    let played = play(restamped(&tags(30, AAC), |tag| tag.ms.wrapping_add_signed(jitter_ms(tag))));
+    assert!((0..180).all(|it| played.pictures.contains(&it)), "every picture is shown: {played:?}");
+}
+
+#[test]
+#[should_panic(expected = "every picture is shown")]
+fn known_issue_a_stray_timestamp_at_the_start_lowers_the_frame_rate() {
+    let mut sent = tags(30, AAC);
+    sent.iter_mut().find(|tag| tag.kind == SOUND && tag.ms >= 100).unwrap().ms += 2000;
+    let played = play(sent);
+    assert!((0..180).all(|it| played.pictures.contains(&it)), "every picture is shown: {played:?}");
+}
+
+#[test]
 fn a_loss_is_not_taken_for_a_jump_whatever_the_order_of_the_stream() {
     let clip = tags(30, AAC);
     // Which tracks lose a second, and by how much pictures are sent late before that and after it.
