@@ -49,12 +49,12 @@ fn a_new_take_leaves_a_sick_home_in_two_seconds_and_does_not_wait_for_it_after_t
 
 #[test]
 fn a_home_that_waits_for_the_third_relay_is_not_left_for_it() {
-    // Relay 1 waits for longer than relay 0, since the camera reaches it later.
-    let mut site = begin([0, 1], &[[0, 2], [1, 2], [CAMERA, 2]]);
-    site.set_homes(&[0]);
-    site.run(3.0);
-    site.set_homes(&[0, 1]);
-    site.run(0.01);
+    // Relay 0 lost touch with relay 2 so long ago that only relay 1 waits.
+    let mut site = after_one_call_on_all_three();
+    site.cuts = vec![[0, 2]];
+    site.run(8.0);
+    site.cuts.extend([[1, 2], [CAMERA, 2]]);
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
     let (seconds, left) = until_saved(&mut site, [0, 1]);
     assert!(seconds < 5.7 && left.is_empty(), "saved after {seconds} s, left {left:?}");
 }
