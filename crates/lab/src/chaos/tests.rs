@@ -125,6 +125,7 @@ fn nobody_freezes_on_coming_back_to_a_cluster_that_has_changed() {
         FIRST_RARE_SEED + 1728,
         9166,
         FIRST_LOSS_SEED + 10_624,
+        FIRST_RARE_SEED + 151_000_069,
     ] {
         assert_eq!(Trial::new(seed, None).run(None).unwrap().wrong, [""; 0], "seed {seed}");
     }
@@ -135,7 +136,7 @@ fn nobody_freezes_on_coming_back_to_a_cluster_that_has_changed() {
 #[should_panic(expected = "a viewer froze")]
 fn known_issue_the_picture_can_take_over_half_a_second_to_return_after_an_outage() {
     let passes = |seed| Trial::new(seed, None).run(None).unwrap().report.violations.freeze == 0;
-    let seeds = [8_002_235, 5_000_820_020, 5_088_000_236, 5_000_002_125, 5_151_000_069];
+    let seeds = [8_002_235, 5_000_820_020, 5_088_000_236, 5_000_002_125];
     assert!(seeds.into_iter().all(passes), "a viewer froze");
 }
 

@@ -24,7 +24,7 @@ pub fn running(relays: u32, mbps: f64, viewers: usize) -> World {
     world
 }
 
-fn ranked(members: &[Member]) -> Vec<RelayId> {
+pub fn ranked(members: &[Member]) -> Vec<RelayId> {
     rank(&"hall".parse().unwrap(), members, 8).iter().map(|member| member.id).collect()
 }
 

@@ -8,7 +8,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::room::{ParticipantId, Presence, Role, Ruling};
 use panorelay_proto::wire::{Datagram, Message, Reason, Signal, SignalBody};
 
-use crate::calls::{ingest, running};
+use crate::calls::{ingest, ranked, running};
 use crate::room::{act, join, names, room, voices, watched};
 use crate::tickets::{LINK, Puppet, admitted, door, knock, lock, shards};
 use crate::world::{Node, Watched, World, take};
@@ -140,6 +140,28 @@ fn decisions_outlast_a_camera_that_restarts_in_an_empty_call_but_not_the_call() 
     world.add_camera(0, take(3));
     world.run(2000);
     assert!(knock(&mut world, 0, LINK).is_assigned(&world));
+}
+
+/// As a relay becomes a home it seeks fewer relays, and then more as it finds those silent.
+#[test]
+fn a_new_home_waits_only_once_for_the_briefings_of_relays_that_are_dead() {
+    for camera_ms in [50, 100, 150, 200] {
+        let mut world = running(4, 1000.0, 0);
+        let (ranked, ticket) = (ranked(&world.members), admitted(&mut world, LINK));
+        stop_camera(&mut world);
+        ranked.iter().for_each(|&relay| world.kill(relay));
+        let list = world.members.clone().into();
+        ranked[..2].iter().for_each(|&relay| world.start(relay, &list));
+        let (address, asked_at) = (door(&world, ranked[0].0), world.now());
+        let viewer = Puppet::join(&mut world, address, LINK, ticket);
+        world.run(camera_ms);
+        world.add_camera(ranked[0].0 as usize, take(2));
+        while !viewer.was_fed(&world) {
+            assert!((world.now() - asked_at).as_ms() < 700.0, "no picture yet");
+            viewer.report(&mut world);
+            world.run(20);
+        }
+    }
 }
 
 #[test]
