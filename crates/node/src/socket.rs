@@ -7,9 +7,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::SystemTime;
 
 use panorelay_proto::units::TimeDelta;
+use panorelay_relay::SocketGate;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use rustix::io::Errno;
 
+use crate::clock;
 use crate::packet::{Batch, Burst, Packet};
 
 /// Rides out a tenth of a second off the core. The kernel caps it at `net.core.rmem_max`.
@@ -40,6 +42,7 @@ pub struct Socket {
     /// How many packets one system call may send. quinn's own figure falls to 1 for good when any
     /// address is refused, and strangers choose addresses.
     segments: AtomicUsize,
+    gate: Option<SocketGate>,
 }
 
 /// Room for the packets of one system call. The sockets of a thread can share one.
@@ -64,7 +67,7 @@ impl Socket {
         state.set_recv_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES).ok();
         state.set_send_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES).ok();
         let (wildcard, segments) = (address.ip().is_unspecified(), state.max_gso_segments().into());
-        Ok(Self { udp, state, wildcard, sent_bytes: 0.into(), segments })
+        Ok(Self { udp, state, wildcard, sent_bytes: 0.into(), segments, gate: None })
     }
 
     /// Binds any free port from which `peer` can be reached.
@@ -80,15 +83,26 @@ impl Socket {
         self.udp.local_addr()
     }
 
+    /// Has it lose the packets that `gate` turns away.
+    pub fn behind(self, gate: SocketGate) -> Self {
+        Self { gate: Some(gate), ..self }
+    }
+
     /// All that it has sent, headers included.
     pub fn sent_bytes(&self) -> u64 {
         self.sent_bytes.load(Ordering::Relaxed)
     }
 
     /// Sends a burst. What the kernel will not take is lost, as on any full link.
-    pub fn send(&self, burst: Burst<'_>) {
+    pub fn send(&self, mut burst: Burst<'_>) {
         if ISOLATED.load(Ordering::Relaxed) {
             return;
+        }
+        if let Some(gate) = &self.gate {
+            let now = clock::now();
+            let sizes = burst.packets().map(<[u8]>::len);
+            let admitted = sizes.take_while(|size| gate.admits(now, size + HEADER_BYTES)).sum();
+            burst.bytes = &burst.bytes[..admitted];
         }
         let headers = burst.bytes.len().div_ceil(burst.packet_bytes) * HEADER_BYTES;
         self.sent_bytes.fetch_add((burst.bytes.len() + headers) as u64, Ordering::Relaxed);
@@ -168,9 +182,23 @@ impl AsFd for Socket {
 
 #[cfg(test)]
 mod tests {
+    use panorelay_proto::units::Rate;
+    use panorelay_relay::EgressBucket;
     use rustix::event::{PollFd, PollFlags, poll};
 
     use super::*;
+
+    #[test]
+    fn a_socket_behind_a_gate_sends_no_more_than_the_card_can_queue_but_still_acknowledges() {
+        // One packet takes this relay over a minute.
+        let gate = EgressBucket::new(clock::now(), Rate(100)).socket_gate();
+        let socket = Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap().behind(gate);
+        let to = socket.address().unwrap();
+        for bytes in [&[1; 4000][..], &[1; 1000], &[1; 40]] {
+            socket.send(Burst { to, local_ip: None, bytes, packet_bytes: 1000 });
+        }
+        assert_eq!(socket.sent_bytes() as usize, 1040 + 2 * HEADER_BYTES);
+    }
 
     #[test]
     fn an_address_that_the_kernel_refuses_does_not_end_segmentation_offload() {

@@ -14,6 +14,9 @@ use panorelay_recorder::{EgressGates, Need, Recorder};
 
 use crate::params::egress::params;
 
+/// The recorder's packets of up to this size always go: they say what has arrived, or is saved.
+const ACKNOWLEDGEMENT_BYTES: usize = 300;
+
 /// What a relay sends, from the lowest priority to the highest.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Priority {
@@ -59,15 +62,44 @@ pub struct EgressBucket {
 struct Shared {
     /// When the queue will be empty, in microseconds.
     drained_at: AtomicI64,
+    /// When the recorder's socket may next send, in microseconds. Only its thread uses this.
+    socket_opens_at: AtomicI64,
     /// What the recorder asks of the first shard, and the mean bitrate that it is left in return.
     /// Nobody waits for the lock, since both try again at their next turn.
     recorder: Mutex<(Need, Option<Rate>)>,
 }
 
+/// Keeps the recorder's socket from overflowing the network card, which would drop bases too.
+///
+/// The recorder writes only what the bucket has room for, but QUIC sends that when it likes, and
+/// again if it is lost. A packet that is turned away here is lost as well, and QUIC slows down.
+#[derive(Clone, Debug)]
+pub struct SocketGate {
+    shared: Arc<Shared>,
+    rate: Rate,
+}
+
+impl SocketGate {
+    /// Whether a packet of so many bytes may leave, and if so counts it.
+    pub fn admits(&self, now: Time, bytes: usize) -> bool {
+        let opens_at = Time(self.shared.socket_opens_at.load(Relaxed));
+        let admits = opens_at <= now || bytes <= ACKNOWLEDGEMENT_BYTES;
+        if admits {
+            let later = opens_at.max(now - params().socket_depth) + self.rate.time_for(bytes);
+            self.shared.socket_opens_at.store(later.0, Relaxed);
+        }
+        admits
+    }
+}
+
 impl EgressBucket {
     /// A bucket for a relay with this egress limit.
     pub fn new(now: Time, limit: Rate) -> Self {
-        let shared = Shared { drained_at: AtomicI64::new(now.0), ..Shared::default() };
+        let shared = Shared {
+            drained_at: AtomicI64::new(now.0),
+            socket_opens_at: AtomicI64::new((now - params().socket_depth).0),
+            ..Shared::default()
+        };
         Self {
             shared: Arc::new(shared),
             rate: paced_rate(limit),
@@ -75,6 +107,11 @@ impl EgressBucket {
             synced_at: now,
             debt: TimeDelta::ZERO,
         }
+    }
+
+    /// The gate through which the recorder's socket must send.
+    pub fn socket_gate(&self) -> SocketGate {
+        SocketGate { shared: self.shared.clone(), rate: self.rate }
     }
 
     /// Charges for a shard whose socket has sent `sent_bytes` in all. Returns when the queue will
@@ -108,14 +145,19 @@ impl EgressBucket {
 
     /// QUIC sends acknowledgements and retransmissions for the recorder however long the queue is,
     /// and after an outage a whole window at once. The bases must not stop for that, so it is
-    /// charged bit by bit, and holds up only the recorder and the tiles.
+    /// charged bit by bit, and holds up only the recorder and the tiles. The card has the debt queued
+    /// as well, so the socket's gate shuts until that is paid or there is room for it.
     fn charge_recorder(&mut self, now: Time, sent_bytes: u64) -> Time {
         let elapsed = now - std::mem::replace(&mut self.synced_at, now);
         let owed = (self.debt + self.cost(sent_bytes)).min(params().max_depth);
         let queue = (Time(self.shared.drained_at.load(Relaxed)) - now).max(TimeDelta::ZERO);
         let room = (Priority::SpareBase.depth() - queue).max(elapsed * params().unpaced_share);
         self.debt = (owed - room).max(TimeDelta::ZERO);
-        self.lengthen_queue(now, owed - self.debt)
+        let drained_at = self.lengthen_queue(now, owed - self.debt);
+        let paid_at = now + self.debt * params().unpaced_share.recip();
+        let opens_at = (drained_at + self.debt - params().socket_depth).min(paid_at);
+        self.shared.socket_opens_at.store(opens_at.0, Relaxed);
+        drained_at
     }
 
     /// How long it takes to send what the socket has sent since the last call.
@@ -189,15 +231,17 @@ mod tests {
         assert_eq!(drained_at, Time(0) + params().max_depth);
     }
 
-    /// QUIC sends a whole window again after an outage, and the card then drops bases as well.
+    /// QUIC sends a whole window again after an outage, and a full card would drop bases as well.
     #[test]
-    #[should_panic(expected = "the card is given more than it can send")]
-    fn known_issue_a_recorders_retransmissions_and_the_bases_overflow_the_network_card() {
+    fn a_recorders_retransmissions_and_the_bases_do_not_overflow_the_network_card() {
         let mut recorder = EgressBucket::new(Time(0), LIMIT);
         let (mut shard, mut pacer) = (recorder.clone(), Pacer::new(Time(0), LIMIT, 1));
+        let gate = recorder.socket_gate();
         let (mut bases, mut copies, turn) = (0, 0, TimeDelta::ms(2));
         for now in (0..400).map(|index| Time(index * turn.0)) {
-            copies += (LIMIT * 0.6).bytes_in(turn) as u64;
+            let offered = (LIMIT * 0.6).bytes_in(turn) / 1250;
+            copies += 1250 * (0..offered).filter(|_| gate.admits(now, 1250)).count() as u64;
+            assert!(gate.admits(now, 0), "an acknowledgement is held back");
             recorder.charge_recorder(now, copies);
             while pacer.has_room(now) {
                 pacer.spend(now, 1200);
@@ -207,6 +251,10 @@ mod tests {
         }
         let sent = Rate::of((bases + copies) as usize, turn * 400.0);
         assert!(sent < LIMIT * 1.1, "the card is given more than it can send");
+        assert!(
+            (0.08..0.2).contains(&(copies as f64 / bases as f64)),
+            "{copies} and {bases} bytes"
+        );
     }
 
     #[test]

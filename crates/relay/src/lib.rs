@@ -50,7 +50,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, misbehaved};
 use rustc_hash::FxHashMap;
 
-pub use self::bucket::EgressBucket;
+pub use self::bucket::{EgressBucket, SocketGate};
 pub use self::config::Config;
 use self::config::TICK;
 use self::context::{Context, ShardState};

@@ -11,8 +11,10 @@ use panorelay_proto::units::{Rate, Time};
 use panorelay_recorder::ArchiveEvent;
 use panorelay_relay::{EgressBucket, Shard, ShardEnvelope};
 
+use super::packet::Packet;
 use super::recorder::Recording;
 use crate::actor::Clock;
+use crate::link::HEADER_BYTES;
 
 /// What reaches a thread other than by its socket.
 pub enum Input {
@@ -80,6 +82,16 @@ impl Program {
             );
             let record = |(call, camera, unit)| (recorder_port, Input::Record(call, camera, unit));
             outputs.extend(shard.recorded().map(record));
+        }
+    }
+
+    /// Drops those of its socket's `packets` that a recorder's gate turns away.
+    pub fn pass_gate(&self, packets: &mut Vec<Packet>) {
+        if matches!(self.role, Role::Recorder(_)) {
+            let gate = self.egress.socket_gate();
+            packets.retain(|it| {
+                gate.admits(self.clock.local(it.at), it.bytes as usize + HEADER_BYTES)
+            });
         }
     }
 

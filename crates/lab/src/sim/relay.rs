@@ -83,6 +83,7 @@ impl Thread {
                 self.unread.drain(..).chain(arrivals).for_each(|packet| self.host.receive(packet));
                 self.host.run_until(now + STEP);
                 self.host.machine.outputs(conditions.recorder_port, &mut self.outputs);
+                self.host.machine.pass_gate(&mut self.host.endpoint.sent);
                 let sent =
                     self.host.endpoint.sent.iter().map(|it| it.bytes as usize + HEADER_BYTES);
                 self.host.machine.count_sent(sent.sum());

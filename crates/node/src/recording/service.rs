@@ -58,6 +58,7 @@ pub(crate) fn start(
     archive: Option<Archive>,
     mut egress: EgressBucket,
 ) -> io::Result<(Running<Recorder>, Tap)> {
+    let socket = socket.behind(egress.socket_gate());
     let runner = Runner::new(socket, Host::new(&transport.clone().bulk(), recorder), TICK)?;
     let (units, tapped) = crossbeam_channel::bounded(MAX_TAPPED);
     let has_lost_disk = Arc::new(AtomicBool::new(false));

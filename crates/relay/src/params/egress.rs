@@ -33,6 +33,9 @@ panorelay_proto::params! {
         /// The largest share of the egress that bases leave to what the recorder's QUIC sends
         /// regardless of the queue.
         unpaced_share: f64 = 0.1,
+        /// Beyond that share, the recorder's socket sends only while the network card's queue is
+        /// shorter than this. It is above all that the bases fill.
+        socket_depth: TimeDelta = TimeDelta::ms(40),
         /// Viewers use less than their caps, so the caps may add up to this many times a shard's
         /// budget.
         max_overbooking: f64 = 1.5,
