@@ -10,7 +10,7 @@ Reports: freeze-7.
 But one keyframe may be twice the mean, so that was not enough. A relay that needs over 30 ms for a keyframe now sends the base to its own viewers before relays that only stand by.
 And a newcomer must itself fit within a relay's share, where it used to be enough that the others did.
 
-**What is left.** Seed 2029 still freezes in about one harmless variation of ten. Relays of four or five times the base still freeze their viewers in a third to a half of runs with five to seven failures. That is a known issue.
+Seed 2029 then still froze in about one harmless variation of ten, until admission [counted what a failure adds](bug-small-relays-admitted-too-many.md).
 
 **Cost.** Fewer viewers of such a camera are admitted. Other footage is reserved what it was, and each relay admits at most one viewer fewer.
 

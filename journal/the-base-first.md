@@ -24,6 +24,5 @@ What it costs, on seeds 501 and 502 with recorded heads and links:
 
 Far viewers of a fixed camera on 3 to 4 bases see a picture that is 453 ms old, where it was 313. A full cluster in which four talk admits under half as many viewers, if the base is far thinner than the voices.
 
-**Not mended.** The recorder's socket still sends its retransmissions regardless of the relay's bucket. Relays of a few megabits still admit more than they can carry through a failure:
-with real processes one viewer of 18 froze for 539 ms on relays of 14 bases. Phones still miss the `sacrifice` guard. Trials 5088000236, 5000820020, 5000002125, 8002235 and 5151000069 freeze
+**Not mended.** Two relays of four bases [can still freeze a viewer](bug-small-relays-admitted-too-many.md). Phones still miss the `sacrifice` guard. Trials 5088000236, 5000820020, 5000002125 and 8002235 freeze
 after a client's own outage. The README's known issues name a test for each.

@@ -248,27 +248,34 @@ fn known_issue_far_viewers_on_twice_the_base_freeze_when_their_edge_pauses() {
     assert!(freezes_on(1..=6, &scenario) == 0, "viewers froze");
 }
 
-/// Over half of all seeds have a freeze.
+const FULL_AND_SMALL: &str = "name = 'full-and-small'
+    duration_s = 45
+    cluster = { relays = 4, threads = 1, egress_mbps = 4 }
+    events = [
+        { at_s = 8.2, fault = { kind = 'kill', relay = 'ingest:0', for_s = 2 } },
+        { at_s = 16.5, fault = { kind = 'kill', relay = 'busiest', for_s = 2 } },
+        { at_s = 24.8, fault = { kind = 'isolate', relay = 'ingest:0', for_s = 2 } },
+        { at_s = 33.1, fault = { kind = 'pause', relay = 'busiest', for_s = 2 } },
+        { at_s = 41.4, fault = { kind = 'kill', relay = 'ingest:0', for_s = 2 } },
+    ]
+    [[calls]]
+    viewers = 30
+    camera = { grid = [4, 2], motion = 'still', uplink = { mbps = 150, rtt_ms = 100, loss = 0.005 } }
+    [[calls.audience]]
+    head = { model = 'still' }
+    link = { mbps = [3, 25], swing_s = [2, 5], rtt_ms = [20, 120], jitter_ms = 2, loss = 0.005 }";
+
+#[test]
+fn full_relays_of_a_few_megabits_admit_only_those_whom_they_carry_through_failures() {
+    assert!(freezes_on(1..=10, FULL_AND_SMALL) == 0, "viewers froze");
+}
+
+/// One seed in thirty has a freeze.
 #[test]
 #[should_panic(expected = "viewers froze")]
-fn known_issue_a_full_relay_of_a_few_megabits_freezes_its_viewers_when_another_fails() {
-    let scenario = "name = 'full-and-small'
-        duration_s = 45
-        cluster = { relays = 4, threads = 1, egress_mbps = 4 }
-        events = [
-            { at_s = 8.2, fault = { kind = 'kill', relay = 'ingest:0', for_s = 2 } },
-            { at_s = 16.5, fault = { kind = 'kill', relay = 'busiest', for_s = 2 } },
-            { at_s = 24.8, fault = { kind = 'isolate', relay = 'ingest:0', for_s = 2 } },
-            { at_s = 33.1, fault = { kind = 'pause', relay = 'busiest', for_s = 2 } },
-            { at_s = 41.4, fault = { kind = 'kill', relay = 'ingest:0', for_s = 2 } },
-        ]
-        [[calls]]
-        viewers = 30
-        camera = { grid = [4, 2], motion = 'still', uplink = { mbps = 150, rtt_ms = 100, loss = 0.005 } }
-        [[calls.audience]]
-        head = { model = 'still' }
-        link = { mbps = [3, 25], swing_s = [2, 5], rtt_ms = [20, 120], jitter_ms = 2, loss = 0.005 }";
-    assert!(freezes_on(1..=10, scenario) == 0, "viewers froze");
+fn known_issue_two_full_relays_of_four_bases_can_freeze_a_viewer_when_one_fails() {
+    let reports = run_on(&[103, 144], &FULL_AND_SMALL.replace("relays = 4", "relays = 2"));
+    assert!(reports.iter().all(|report| report.violations.freeze == 0), "viewers froze");
 }
 
 /// Every seed tried misses the guard.

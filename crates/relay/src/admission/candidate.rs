@@ -182,6 +182,18 @@ impl Candidate {
             && self.can_take_over(reservation)
     }
 
+    /// Whether, with one more viewer, it could also send what a failure adds. A home has `trunks` to
+    /// feed, whether or not its load shows them yet.
+    pub fn has_room_for_a_failure(&self, context: AdmissionContext<'_>, trunks: usize) -> bool {
+        let AdmissionContext { homes, reservation, threshold, .. } = context;
+        let trunks = if homes.include(self.id()) { trunks } else { 0 };
+        let unshown = (reservation * trunks as f64 - self.load.committed).max(Rate::ZERO);
+        let capacity = self.load.member.capacity;
+        let chains = reservation * params().failure_chains - capacity * params().allowed_chains;
+        self.committed(reservation) + reservation + unshown + chains.max(Rate::ZERO)
+            <= capacity * threshold
+    }
+
     /// The shards for so many of a call's viewers. Each must be sent every unit, so they are few.
     fn shards(&self, call: &CallName, viewers: u32) -> Vec<usize> {
         let (first, all) = (router_shard(call, &self.load.member), self.work.len());

@@ -128,7 +128,14 @@ impl LoadTable {
     ) -> Option<RelayId> {
         let take = &context.homes.take;
         let allowed = self.allowed(context, &applicant.constraints, None);
-        let allowed = allowed.filter(|relay| !applicant.newcomer || relay.has_room(context));
+        let trunks =
+            self.relays.values().filter(|it| it.carries(context)).count().saturating_sub(1);
+        // The last of two relays has no other to feed. And a call's first viewer is let in even so.
+        let is_exempt = self.relays.len() <= 2 || self.relays.values().all(|it| it.viewers == 0);
+        let has_room = |it: &Candidate| {
+            it.has_room(context) && (is_exempt || it.has_room_for_a_failure(context, trunks))
+        };
+        let allowed = allowed.filter(|relay| !applicant.newcomer || has_room(relay));
         let remoteness = |it: &&Candidate| (!it.is_in(&applicant.region), !it.is_edge(context));
         let region = allowed.clone().min_by_key(remoteness)?.region();
         let (old, mut new): (Vec<_>, Vec<_>) =

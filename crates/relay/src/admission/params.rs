@@ -23,6 +23,12 @@ panorelay_proto::params! {
         /// The share of its egress that a relay may come to commit by taking over a failed relay's
         /// viewers. A call that is too small to pay for another pull stays on its edge up to it too.
         takeover_share: f64 = 0.9,
+        /// A failure has a relay send whole chains of the base, to a new second home and to viewers
+        /// that do not scatter evenly. It keeps so many viewers' reservations for that.
+        failure_chains: f64 = 1.25,
+        /// The share of the egress that `committed_share` already leaves for those chains. So only
+        /// a relay of under 50 reservations keeps more.
+        allowed_chains: f64 = 0.025,
         /// The share of the sphere's tiles that a viewport of 90 degrees touches, with their entry
         /// chains.
         viewport_share: f64 = 0.35,

@@ -284,3 +284,16 @@ fn a_small_relay_is_not_given_a_viewer_that_takes_it_over_its_share() {
     let admitted = Home::new(2, 8.0).admit(12).iter().filter(|it| !it.is_empty()).count();
     assert_eq!(admitted, 4, "one relay alone may commit 5.04 Mbit/s");
 }
+
+#[test]
+fn small_homes_keep_room_for_trunks_that_their_loads_do_not_show_yet_and_for_a_chain() {
+    let assignments = Home::new(4, 14.0).admit(30);
+    let edges = tally(assignments.iter().filter_map(|it| Some(it.first()?.relay.0)));
+    // Each may commit 6.6 Mbit/s, of which a chain takes 0.9, and a home's three trunks 3.
+    assert!(edges[&2] == 5 && edges[&3] == 5 && edges[&0] + edges[&1] <= 6, "{edges:?}");
+}
+
+#[test]
+fn relays_that_have_no_room_for_a_failure_admit_only_the_first_viewer() {
+    assert_eq!(Home::new(4, 4.0).admit(9).iter().filter(|it| !it.is_empty()).count(), 1);
+}
