@@ -26,6 +26,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [The viewer's failover](viewer-failover.md) | A pool of candidates and one pure selection, as in ICE |
 | *[Failover, the first rounds](failover.md)* | When to doubt a relay, on falling links and after an outage |
 | [One urgency](one-urgency.md) | The base's loss recovery follows how near the viewer is to running out |
+| [The base first](the-base-first.md) | Everything else on a link gives way to the base, and what that costs |
 | [Sharp again within a second](sharp-again.md) | Live units before old chains; how a home finds that it is cut off |
 | [Change of ingest](change-of-ingest.md) | The second home takes over within 50 ms, and the missed frames are replayed |
 | *[Large keyframes of the base](base-keyframes.md)* | Halve them, and bound the frames that sharpen them |
@@ -98,3 +99,212 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [The promises at their limits](limits-of-the-promises.md) | The runs that set each condition, and the trials that still fail |
 | [Fuzzing](fuzzing.md) | Targets, runs and findings |
 | [A checker written apart from the judge](outside-check.md) | Each round of it, and a verdict on every test that was changed |
+
+## Bugs
+
+One entry for each: how it showed, its cause, the fix and its test. The numbers are those of the review of commit caaae12.
+What is still open is in the README's [known issues](../README.md#known-issues).
+
+### Recording
+
+- [A cut-off relay answered for the cluster](bug-a-cut-off-relay-answered-for-the-cluster.md): recording-1
+- [Another camera replaced a take's frames](bug-another-camera-replaced-a-takes-frames.md): recording-2, access-1
+- [A recording expired by its camera's date](bug-recording-expired-by-the-cameras-date.md): recording-3, archive-5, archive-18
+- [Recovery cut logs that it could not read](bug-recovery-cut-logs-that-it-could-not-read.md): recording-4
+- [Tombstones used up the takes](bug-tombstones-used-up-the-takes.md): recording-5
+- [One damaged take hung every command](bug-one-damaged-take-hung-every-command.md): recording-6
+- [A camera that sent no frames filled memory and disks](bug-manifests-filled-memory-and-disks.md): recording-7
+- [A hung disk counted as a replica](bug-a-hung-disk-counted-as-a-replica.md): recording-8
+- [A payload passed for a tombstone](bug-a-payload-passed-for-a-tombstone.md): recording-9
+- [An old disk answered before it had caught up](bug-an-old-disk-answered-before-it-had-caught-up.md): recording-10
+- [A passing read error was for ever](bug-a-passing-read-error-was-for-ever.md): recording-11
+- [One message spoiled a take that had ended](bug-one-message-spoiled-an-ended-take.md): recording-12, access-5
+- [A parked holder died unnoticed](bug-a-parked-holder-died-unnoticed.md): recording-13
+- [Frames were saved without their chains](bug-frames-were-saved-without-their-chains.md): recording-14
+- [A far parent was altered on disk](bug-a-far-parent-was-altered-on-disk.md): recording-15
+- [One refusal stopped every read](bug-one-refusal-stopped-every-read.md): recording-16
+- [`fetch` replaced a pipe and left a hidden file, and `list` refused a good token](bug-small-faults-of-fetch-and-list.md): recording-17
+
+### The archive and export
+
+- [Relays dropped frames that were in one relay's private folder](bug-archive-folder-not-shared.md): archive-1
+- [Relays dropped frames for a folder on another relay's disk](bug-archive-on-one-relays-disk.md): archive-2
+- [Relays archived beneath a mount point](bug-archive-unmounted.md): archive-3
+- [An upload replaced frames that were in the archive](bug-archive-objects-overwritten.md): archive-4
+- [Another camera added to a take that only the archive knew](bug-another-camera-added-to-an-archived-take.md): archive-4
+- [Export dropped frames after a change of frame rate](bug-export-dropped-frames.md): archive-6
+- [`serve` deleted a recording that was still being made](bug-serve-deleted-a-running-recording.md): archive-7
+- [One upload could exhaust a relay's memory](bug-upload-exhausted-memory.md): archive-8
+- [Nothing could be deleted from a full archive, and no relay could start](bug-full-archive.md): archive-9
+- [A hung archive folder made every command wait for ever](bug-hung-archive-folder.md): archive-10
+- [A take without frames never ended](bug-take-without-frames-never-ended.md): archive-11
+- [An orderly stop left saved frames out of the archive](bug-stop-left-frames-unarchived.md): archive-12
+- [A deleted recording's MP4 could still be downloaded](bug-mp4-outlived-its-recording.md): archive-13
+- [A deletion left video in a half-written upload](bug-deletion-left-unfinished-upload.md): archive-14
+- [After a change of archive, recordings were listed as whole and could not be read](bug-archive-changed.md): archive-15
+- [The archive passed a reopened take for whole](bug-archive-reopened-take.md): archive-16
+- [One damaged manifest made a whole call unreadable](bug-damaged-archive-manifest.md): archive-17
+- [A call of many short takes could not be fetched from the archive](bug-many-takes-out-of-reach.md): archive-19
+- [An object that took over 30 s to upload never arrived](bug-slow-upload-never-arrived.md): archive-21
+- [Export said "Wrote" of a file that was not on disk](bug-export-was-not-synced.md): archive-22, recording-17
+- [Export cut a gap to 10 s, and said that it had not](bug-export-cut-gaps-in-silence.md): archive-23
+
+### Hostile peers
+
+- [Two layouts under one take number killed a relay](bug-two-layouts-under-one-take-number.md): relay-1
+- [WebSocket pings had no limit](bug-websocket-pings-had-no-limit.md): relay-2, relay-12
+- [Strangers' messages froze a shard](bug-strangers-messages-froze-a-shard.md): relay-3
+- [One address held every handshake](bug-one-address-held-every-handshake.md): relay-4
+- [Path challenges amplified traffic](bug-path-challenges-amplified-traffic.md): relay-5
+- [A camera's catalog cut every link between relays](bug-a-catalog-cut-every-link.md): relay-6
+- [A take that was only declared filled the cluster](bug-a-declared-take-filled-the-cluster.md): relay-7
+- [Tiny fragments made a shard zero huge units](bug-tiny-fragments-zeroed-huge-units.md): relay-8
+- [Long chains stalled a shard](bug-long-chains-stalled-a-shard.md): relay-9
+- [Snapshots kept a call's video for ever](bug-snapshots-pinned-video.md): relay-10
+- [Tickets that were collected and then used at once froze another call](bug-hoarded-tickets-froze-others.md): relay-11
+- [One packet ended segmentation offload](bug-one-packet-ended-offload.md): relay-13
+
+### Access
+
+- [Spare tickets got a viewer past the lock and a revocation](bug-spare-tickets-pass-the-lock.md): access-2
+- [A viewer could watch or talk without being on the guide's list](bug-viewers-missing-from-the-guides-list.md): access-3
+- [A removed viewer kept watching, and a removed guide was obeyed](bug-removed-viewer-kept-watching.md): access-4
+- [A camera's ticket outlived the revocation of its token, and its key](bug-camera-ticket-outlived-its-token.md): access-6
+- [A slip in a `revoked` line became a signing key](bug-slip-in-key-file-became-a-key.md): access-7
+- [`serve` never read its key file again](bug-serve-ignored-its-key-file.md): access-8
+- [An idle connection to a recorder outlived its token and its key](bug-recorder-connection-outlived-its-token.md): access-9
+- [A stream key bought the guide's rights](bug-stream-key-made-a-guide.md): access-10
+- [One viewer kept every newcomer out by asking to move](bug-moves-kept-newcomers-out.md): access-11
+- [One call's deletions stopped the recording of all](bug-one-calls-deletions-stopped-all-recording.md): access-12
+- [The lock and the removals were lost when relays or the camera restarted](bug-lock-lost-in-restarts.md): access-13
+- [A new ingest admitted newcomers to a locked call](bug-new-ingest-ignored-the-lock.md): access-14
+- [After a change of keys the owner's page gave dead links](bug-dead-links-after-new-keys.md): access-15, archive-20
+- [Replacing a key made a listener of the guide](bug-new-key-demoted-the-guide.md): access-16
+- [A newcomer that waited for the camera was admitted with a revoked token](bug-waiting-outlived-revocation.md): access-17
+- [A WebSocket viewer's token was in the log](bug-token-in-the-trace-log.md): access-18
+- [After 256 removals the first was forgotten, and muting did nothing](bug-old-removals-forgotten.md): access-19
+
+### Viewers and clusters
+
+- [A viewer was thrown out when one of two relays died](bug-viewer-thrown-out-when-one-of-two-relays-dies.md): cluster-1, player-1
+- [Clients that pinned relays lost each one that restarted](bug-pinned-relays-lost-by-a-restart.md): cluster-2
+- [One relay with a wrong clock or key turned clients away](bug-one-faulty-relay-turned-clients-away.md): cluster-3
+- [A relay without a member list answered for the cluster](bug-a-relay-without-members-answered-for-the-cluster.md): cluster-4, recording-10
+- [A viewer with a good token was denied after ten minutes asleep](bug-viewer-denied-after-sleep.md): player-2
+- [After one of two relays was down, Chromium got no standby](bug-browser-without-standby-after-a-reboot.md): player-3
+- ["The call has ended" covered a live picture](bug-ended-over-a-live-take.md): player-4
+- [Voices fell behind without limit on a slow page](bug-voices-fell-behind-on-a-slow-page.md): player-5
+- [A guide who muted everyone was thrown out](bug-guide-thrown-out-for-muting-everyone.md): player-6
+- [With one of two relays down, a guide saw a dead camera as sending](bug-dead-camera-shown-as-sending.md): player-7
+- [A viewer who waited for the camera was denied when its token expired](bug-token-expired-while-waiting.md): player-8
+- [A viewer that the page restarted knew only the page's relay](bug-restarted-viewer-forgot-its-relays.md): player-9
+- [An open page ignored a camera whose calendar was behind](bug-page-ignored-an-earlier-take.md): player-10
+- [One bad value from the embedding page made the viewer panic for ever](bug-bad-value-panicked-the-viewer.md): player-11
+- [The microphone stayed open out of a call](bug-microphone-stayed-open.md): player-12
+- [Without a camera, a relay's failure silenced voices for over 800 ms](bug-voices-stopped-without-a-camera.md): player-13
+- [A named viewer who waited for the camera was told that the call was full](bug-full-while-waiting.md): player-14
+- [A hidden tab of Firefox turned to `connecting`](bug-hidden-firefox-said-connecting.md): player-15
+
+### Freezes, voices and saving under load
+
+- [Viewers who shared a link flooded it, and lost the base](bug-viewers-on-one-link-flooded-it.md): freeze-1, promises-4
+- [After a short pause of the edge, two relays sent the same frames](bug-two-relays-sent-the-same-frames.md): freeze-2
+- [A new relay resent a large frame that the viewer nearly had](bug-a-new-relay-resent-a-large-frame.md): freeze-3
+- [A lost packet of the base waited for parity that was never sent](bug-a-lost-packet-waited-for-parity.md): freeze-4
+- [A second copy and the recorders' messages took a thin uplink from the base](bug-a-thin-uplink-froze-every-viewer.md): freeze-5, promises-7
+- [A recorder's copies pushed the base out of the network card](bug-a-recorders-copies-overflowed-the-card.md): freeze-6
+- [A small home was promised more relays than it could feed](bug-a-small-home-was-promised-too-much.md): freeze-7
+- [On phones, tiles outside the view outshine the focus too often](bug-tiles-outside-the-view-outshine-the-focus.md): freeze-8, promises-8
+- [Voices took a full relay's egress from the base](bug-voices-took-the-egress-from-the-base.md): promises-1
+- [The camera stayed with a slow home](bug-the-camera-stayed-with-a-slow-home.md): promises-2
+- [A late answer made frames look lost](bug-a-late-answer-made-frames-look-lost.md): promises-3
+- [Voices took a thin link from the base](bug-voices-took-a-thin-link-from-the-base.md): promises-5
+- [Small relays admitted more than they could carry through a failure](bug-small-relays-admitted-too-many.md): promises-6
+- [Voices stopped for 600 ms when a home was cut off](bug-voices-stopped-at-a-partition.md): promises-9
+
+### Cameras
+
+- [A noisy picture overflowed the H.264 encoder's buffer](bug-noise-overflowed-the-encoders-buffer.md): ingest-1
+- [One SRT packet stopped every call of an ingest](bug-one-srt-packet-stopped-every-call.md): ingest-2
+- [A little drift put sound seconds late](bug-drift-put-sound-seconds-late.md): ingest-3
+- [A camera could fill the ingest's memory while it was probed](bug-probing-kept-every-byte.md): ingest-4
+- [A small stream made ffprobe or ffmpeg take gigabytes](bug-ffmpeg-had-no-memory-limit.md): ingest-5
+- [A jump in timestamps froze the call](bug-a-jump-in-timestamps-froze-the-call.md): ingest-6
+- [Sound was skipped with repeated pictures](bug-sound-was-skipped-with-repeated-pictures.md): ingest-7
+- [A drain dropped what had arrived, and reported success](bug-a-drain-dropped-what-had-arrived.md): ingest-8
+- [A new stream key's `--record` was ignored](bug-a-new-keys-record-flag-was-ignored.md): ingest-9
+- [After a key was replaced, a call could not survive a relay's failure](bug-a-call-kept-a-dead-token.md): ingest-10
+- [Absent sound gave no picture, and late sound was never heard](bug-late-or-absent-sound.md): ingest-11
+- [A stream whose metadata was not stamped 0 was refused as having no H.264](bug-metadata-not-at-zero.md): ingest-12
+- [SRT took 2 s to give a picture, and 10 s from between keyframes](bug-srt-was-slow-to-start.md): ingest-13
+- [The first half second set the frame rate for good](bug-the-first-half-second-set-the-frame-rate.md): ingest-14
+- [With every relay dead, the status said `live` and had no problem](bug-live-without-any-relay.md): ingest-15
+- [Sound was over 50 ms ahead at 48 and 50 frames/s](bug-sound-led-at-50-frames.md): ingest-16
+- [One lost packet failed an SRT connection](bug-srt-handshake-was-not-repeated.md): ingest-17
+- [A long SRT latency lost frames on a clean link](bug-long-srt-latency-lost-frames.md): ingest-18
+- [A hung ffprobe blocked its call and the drain for good](bug-a-hung-ffprobe-blocked-its-call.md): ingest-19
+- [Ctrl-C on a waiting `publish` left ffmpeg holding the port](bug-publish-left-ffmpeg-behind.md): ingest-20
+- [Two-byte datagrams kept SRT cameras out](bug-two-byte-datagrams-locked-srt.md): ingest-21
+- [A narrowed call reserved and reported a width that it did not have](bug-cores-for-a-width-never-used.md): ingest-22
+- [Sound that changed its format fell seconds behind](bug-sound-that-changed-format-fell-behind.md): ingest-23
+
+### Found since the review
+
+- [A camera whose token was revoked said only that no relay answers](bug-a-revoked-camera-blamed-the-network.md)
+- [A deleted take stayed in an archive](bug-deleted-take-stayed-in-an-archive.md)
+- [A disk that had healed was slow to give its frames back](bug-a-healed-disk-was-slow-to-give-its-frames-back.md)
+- [A distant stop overflowed frame numbers](bug-a-distant-stop-overflowed-frame-numbers.md)
+- [A drain gave up on a camera that was far ahead](bug-a-drain-gave-up-on-a-camera-far-ahead.md)
+- [A false frame was fetched beside true copies](bug-a-false-frame-was-fetched-beside-true-copies.md)
+- [A flood of handshakes kept relays from linking](bug-a-flood-kept-relays-from-linking.md)
+- [A herd was held back by a declared base](bug-a-herd-was-held-back-by-a-declared-base.md)
+- [A home that came back from isolation admitted newcomers to a locked call](bug-a-returning-home-admitted-past-the-lock.md)
+- [A hung disk hung every read](bug-a-hung-disk-hung-every-read.md)
+- [A later camera reached the archive first](bug-a-later-camera-reached-the-archive-first.md)
+- [A listing was newer in its standing than in its takes](bug-a-listing-was-newer-in-its-standing-than-its-takes.md)
+- [A new home waited twice for the briefing of a dead relay](bug-a-new-home-waited-twice-for-a-briefing.md)
+- [A new take waited for a relay that had stopped](bug-a-new-take-waited-for-a-stopped-relay.md)
+- [A new take was never saved beside a sick relay](bug-a-new-take-was-never-saved-beside-a-sick-relay.md)
+- [A page dropped part of a slow camera's sound](bug-slow-cameras-sound-was-dropped.md)
+- [A paused relay believed old heartbeats](bug-a-paused-relay-believed-old-heartbeats.md)
+- [A relay closed a folder that all users share](bug-a-relay-closed-a-shared-folder.md)
+- [A relay that was cut off made a lapsed ticket pass the lock](bug-a-cut-off-relay-renewed-a-lapsed-ticket.md)
+- [A relay that was cut off obeyed a removed guide](bug-a-cut-off-relay-obeyed-a-removed-guide.md)
+- [A relay with a stopped thread said that it was ready](bug-ready-with-a-stopped-thread.md)
+- [A ruling was lost if the guide's connections both failed just after it](bug-ruling-died-with-its-relays.md)
+- [A second camera made a running take seem over](bug-a-second-camera-made-a-running-take-over.md)
+- [A short jump in one track put the sound out of step](bug-a-short-jump-put-sound-out-of-step.md)
+- [A stream that grew to 8K ran out of memory](bug-a-stream-that-grew-ran-out-of-memory.md)
+- [A take that was begun in a short cut was missed](bug-a-take-begun-in-a-short-cut-was-missed.md)
+- [A take whose manifests were missing from the archive was left out in silence](bug-archived-take-without-manifests.md)
+- [A take with damaged manifests could not be deleted](bug-a-take-with-damaged-manifests-could-not-be-deleted.md)
+- [A viewer that had followed a lower take froze when the first camera came back](bug-returning-camera-was-ignored.md)
+- [After a long sleep, a page said that its connection was lost when only the camera was](bug-lost-after-sleep-without-a-camera.md)
+- [An empty home called frames lost](bug-an-empty-home-called-frames-lost.md)
+- [An ingest's first call could be thrown out by every relay](bug-a-first-frame-had-a-negative-time.md)
+- [Asking to move got a thief a ticket under the next key](bug-a-move-outlived-a-leaked-key.md)
+- [Bytes sent by WebSocket were not charged to the egress](bug-websocket-bytes-were-not-charged.md)
+- [During an upgrade, old relays refused the tickets of new ones](bug-old-relays-refused-new-tickets.md)
+- [Jittery timestamps chopped the sound](bug-jittery-timestamps-chopped-the-sound.md)
+- [No relay could start while its archive's share gave errors](bug-failing-share-stopped-a-start.md)
+- [Old frames got past the base's limit](bug-old-frames-passed-the-bases-limit.md)
+- [One bad file in the archive put intact frames and takes out of reach](bug-one-bad-file-in-the-archive.md)
+- [One bad unit made a recording impossible to export](bug-one-bad-unit-failed-an-export.md)
+- [One call's snapshots stalled a shard](bug-snapshots-stalled-a-shard.md)
+- [One stray timestamp put the sound out of step for good](bug-one-stray-timestamp-put-sound-out-of-step.md)
+- [One survivor answered for four stopped relays](bug-one-survivor-answered-for-four.md)
+- [One ticket made a call too large to list anyone](bug-one-ticket-made-a-call-large.md)
+- [Other users of the machine could read recordings](bug-recordings-readable-by-other-users.md)
+- [Random loss is taken for an overload](bug-random-loss-was-taken-for-an-overload.md)
+- [Refilled homes vouched for a take's end](bug-refilled-homes-vouched-for-a-takes-end.md)
+- [Relays beyond a long cut were forgotten](bug-relays-beyond-a-long-cut-were-forgotten.md)
+- [Relays dropped frames for an archive in their own machine's memory](bug-archive-in-memory.md)
+- [Sound far behind its picture was dropped in silence](bug-sound-far-behind-its-picture-was-dropped.md)
+- [The camera gave up frames too young](bug-the-camera-gave-up-frames-too-young.md)
+- [The first failed read called frames lost](bug-the-first-failed-read-called-frames-lost.md)
+- [The guide's list lacked people for a moment after a change of relay](bug-list-lacked-people-after-a-failover.md)
+- [Three odd streams lose pictures without a word](bug-odd-streams-lose-pictures.md)
+- [Viewers of long chains stalled a shard](bug-viewers-of-long-chains-stalled-a-shard.md)
+- [Viewers on one link take one another for downloads](bug-viewers-on-one-link-took-each-other-for-downloads.md)
+- [Voices are left out on a jittery link that has room for them](bug-voices-were-left-out-on-a-jittery-link.md)
+- [`delete` did not wait for an archive that relays do not rely on](bug-delete-did-not-wait-for-a-doubted-archive.md)
