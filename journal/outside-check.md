@@ -652,3 +652,38 @@ None of these was a known issue at 02d1a9f.
 6. **A relay that was cut off from its peers sent a removed viewer three frames,** all made before the removal, once in 532 tries.
 
 Not covered: `tour`, turns, Firefox, `serve` and S3 under faults, a disk that loses what it had not synced, and commits after 02d1a9f.
+
+## The thirteenth round
+
+**Commit 8d2a4be**, after fixes for breaches 1, 2 and 5 above, freeze-6, freeze-7 and promises-6. The checker again wrote none of the code. Each run had four cores, and was made once. None that ended was void.
+**No saved frame was lost, no read or picture was wrong, and no viewer froze.**
+
+| Runs | Seed | Breaches |
+|---|---|---|
+| The driver | 325911144, 325911145, 325911149 | Saving paused for 2.0 to 2.9 s, a known issue |
+| | 325911147 | The same for up to 3.2 s, and **2** |
+| | 325911148, a full cluster | Gaps of 1.0 s in a voice for 6 of 12 listeners, a known issue |
+| | 325911143, 325911146 (full) | none |
+| Twelve scenarios for `bench` | 36212349 | The order of sacrifice on phones, at 1.5% and 1.7%, a known issue. On links of 2.5 times the base, all 40 viewers missed some voice for 6 to 25 s, as voices give way to the base |
+| One relay of three throttled for a minute | 44328823 | Every take was saved and every viewer told of its end, where 4 and 8 were not. But 23 of 36 first saves took over 2 s, and up to 7.9: the known wait for a third relay, which the driver does not count |
+| A lock while one home of three relays is isolated | | none: nobody got in on its return |
+| New: a lock while both homes, of five relays, hear only each other | | **1** |
+| The scripts of freeze-6 and -7, access-2, -13 and -14, and recording-1 | | none. That of freeze-7 failed on 02d1a9f |
+| Readers on both sides of a partition of one relay in three; eight kinds of hostile peer | 36212349 | none |
+| A lock, a removal and a revocation just after each of six faults | 36212349 | In 2 of 528 tries a removed viewer got one frame while a relay was cut off, the known issue: once by a kept ticket, and once on the connection that it had |
+| Faults of a disk; a partition of two relays in five; wrong clocks | 36212349 | **No result:** stopped unfinished, for lack of time |
+
+Two scripts of the twelfth round were also run a second time on 02d1a9f, not by this checker. That of promises-9, which had failed on a loaded machine with 9 frozen pictures, passed once on quiet cores, with a longest gap of 440 ms.
+Its failure stands. That of ingest-13, which had crashed with a refused connection, passed when run alone.
+
+### What the thirteenth round broke
+
+Both are now known issues, and neither has a test yet.
+
+1. **Two homes that were cut off together while the call was locked admit a newcomer by the shared link as they return.** The first knock got a ticket, and 258 frames, and was still in 6 s later. From 0.1 s on, knocks were refused.
+   The fix of the twelfth round's breach 2 acts only at a home that has heard nobody, and these heard each other.
+2. **Saving paused for 6.6 s** in one of three recorded calls, while one relay of three was isolated again and again for 5 s, for under half a second each time. The known issue had at most 3.2 s. The cause was not sought.
+
+The table gives only breaches of the list's promises. The judge's own guards of age, sharpness, saving and the like failed in most of these runs, and were not looked into.
+
+Not covered: what the twelfth round left out, browsers, the three audits, and the other scripts that reproduce the bugs.
