@@ -161,3 +161,33 @@ fn the_last_relay_of_two_renews_a_lapsed_ticket() {
     back.watch(&mut world, 2000);
     assert!(back.ticket(&world).is_some());
 }
+
+#[test]
+#[should_panic(expected = "a newcomer was admitted to the locked call")]
+fn known_issue_two_homes_that_were_isolated_together_admit_newcomers_on_their_return() {
+    // One of these pairs is the call's homes.
+    for second in 1..5 {
+        let mut world = running(5, 1000.0, 0);
+        let relays = relays(&world);
+        let away = [relays[0], relays[second]];
+        let guide = guide_at(&mut world, relays[second % 4 + 1].0, "good guide");
+        guide.watch(&mut world, 2000);
+        world.island = away.into();
+        guide.watch(&mut world, 3000);
+        world.wires.send(guide.conn, Message::Lock { locked: true });
+        guide.watch(&mut world, 700);
+        let address = door(&world, relays[second % 4 + 1].0);
+        let control = Puppet::join(&mut world, address, LINK, None);
+        guide.watch(&mut world, 300);
+        assert_eq!(control.refusal(&world), Some(Reason::Locked));
+        // Clients get through a little sooner than their peers do.
+        world.island.clear();
+        world.is_cut = Box::new(move |from, to| away.contains(&from) != away.contains(&to));
+        let address = door(&world, away[0].0);
+        let knock = Puppet::join(&mut world, address, LINK, None);
+        guide.watch(&mut world, 200);
+        world.is_cut = Box::new(|_, _| false);
+        guide.watch(&mut world, 2000);
+        assert!(!knock.is_assigned(&world), "a newcomer was admitted to the locked call");
+    }
+}

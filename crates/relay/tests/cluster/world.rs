@@ -253,6 +253,8 @@ pub struct World {
     pub is_cut: Box<dyn Fn(RelayId, RelayId) -> bool>,
     /// A relay that loses all packets, to and from clients too.
     pub isolated: Option<RelayId>,
+    /// Relays that hear only each other.
+    pub island: Vec<RelayId>,
 }
 
 impl World {
@@ -283,9 +285,9 @@ impl World {
             change(&mut member);
             member
         };
-        let (nodes, keys, wires) = Default::default();
+        let (nodes, keys, wires, island) = Default::default();
         let (members, is_cut) = ((0..relays).map(member).collect(), Box::new(|_, _| false));
-        let mut world = Self { members, floor, keys, nodes, wires, is_cut, isolated: None };
+        let mut world = Self { members, floor, keys, nodes, wires, is_cut, isolated: None, island };
         let list = world.members.clone().into();
         (0..relays).for_each(|id| world.start(RelayId(id), &list));
         world
@@ -446,6 +448,10 @@ impl World {
         let is_isolated =
             |it: &Node| matches!(it, Node::Shard(id, _) if Some(*id) == self.isolated);
         if sender.is_some_and(is_isolated) || is_isolated(&self.nodes[owner]) {
+            return;
+        }
+        let is_on_island = |it: &Node| matches!(it, Node::Shard(id, _) if self.island.contains(id));
+        if sender.is_some_and(is_on_island) != is_on_island(&self.nodes[owner]) {
             return;
         }
         if matches!(packet, Packet::Opened) {
