@@ -231,6 +231,11 @@ impl AdminClient {
                 reading.on_answer(relay, frame, None);
                 self.listing.has_more.extend(has_more.then_some((key, relay)));
             }
+            (
+                RecorderMessage::Digest { key, frame, digest },
+                Stage::Reading(reading),
+                Some(relay),
+            ) if key == reading.key => reading.on_digest(relay, frame, digest),
             (RecorderMessage::Status(status), Stage::Deleting(key, erased), Some(relay))
                 if status.erased && status.key == *key =>
             {
@@ -362,8 +367,8 @@ impl AdminClient {
         let conn_of =
             |relay| connections.iter().find(|connection| connection.relay == Some(relay))?.conn;
         loop {
-            for (conn, frame, archived) in reading.requests(conn_of) {
-                RecorderMessage::Read { key: reading.key.clone(), frame, archived }.send(conn, net);
+            for (conn, read) in reading.requests(conn_of) {
+                read.send(conn, net);
             }
             if !reading.is_first_known() || !findings.is_empty() {
                 return reading.is_done();

@@ -1,10 +1,15 @@
 //! Reading one take: asks its holders for a window of frames, and hands them on in order.
+//!
+//! A camera can send its homes different frames under one number. So one copy of a frame is read, and
+//! every other is compared with it by its digest.
 
 use std::collections::BTreeMap;
 
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{ArchiveAnswer, FrameSet, Key, RecordedFrame};
+use panorelay_proto::recording::{
+    ArchiveAnswer, FrameDigest, FrameSet, Key, RecordedFrame, RecorderMessage,
+};
 use panorelay_proto::unit::{Frame, Header, MAX_CHAIN_FRAMES, Tracks};
 
 use crate::{ArchivedTakes, Copies, Finding, Listing, Task};
@@ -25,13 +30,16 @@ struct Source {
 }
 
 /// One frame that is under way.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct PendingFrame {
     /// The sources not yet asked. The last is tried first.
     untried: Vec<Source>,
     asked: Vec<Source>,
     found: Option<RecordedFrame>,
     copies: usize,
+    digests: Vec<FrameDigest>,
+    /// The sources that have sent a digest, and can still be asked for the frame.
+    spare: Vec<Source>,
 }
 
 /// The reading of one take, with a sliding window of requests.
@@ -39,7 +47,7 @@ struct PendingFrame {
 pub(super) struct Reading {
     pub key: Key,
     pub copies: Copies,
-    /// Whether every replica is read and compared, as `recording verify` does.
+    /// Whether every replica is sent whole and counted, as `recording verify` does.
     every_copy: bool,
     /// The relays through which the archive is read. The last is always tried first, so its cache stays warm.
     gateways: Vec<RelayId>,
@@ -86,20 +94,18 @@ impl Reading {
         self.window.values().any(|wanted| wanted.asked.iter().any(|it| it.relay == relay))
     }
 
-    /// The reads to send now, to the relays that still have a connection, each with whether it is
-    /// of the archive.
+    /// The reads to send now, to the relays that still have a connection.
     pub fn requests(
         &mut self,
         conn_of: impl Fn(RelayId) -> Option<ConnId>,
-    ) -> Vec<(ConnId, Frame, bool)> {
+    ) -> Vec<(ConnId, RecorderMessage)> {
         let fit = READ_WINDOW_BYTES / self.copies.manifest.frame_bytes().max(1);
         while self.window.len() < fit.clamp(2, READ_WINDOW)
             && let Some(frame) = self.to_read.next_from(self.next)
         {
             self.next = frame + 1;
             let untried = self.sources_of(frame);
-            self.window
-                .insert(frame, PendingFrame { untried, asked: Vec::new(), found: None, copies: 0 });
+            self.window.insert(frame, PendingFrame { untried, ..PendingFrame::default() });
         }
         let mut requests = Vec::new();
         for (&frame, wanted) in &mut self.window {
@@ -107,13 +113,14 @@ impl Reading {
             loop {
                 let is_lacking = wanted.asked.is_empty() && wanted.found.is_none();
                 let awaits_archive = wanted.asked.iter().any(|source| source.archived);
-                let is_next = |source: &mut Source| {
-                    is_lacking || self.every_copy && !awaits_archive && !source.archived
-                };
-                let Some(source) = wanted.untried.pop_if(is_next) else { break };
+                let is_next = |it: &mut Source| is_lacking || !awaits_archive && !it.archived;
+                let spare = wanted.spare.pop_if(|_| is_lacking);
+                let Some(source) = spare.or_else(|| wanted.untried.pop_if(is_next)) else { break };
                 if let Some(conn) = conn_of(source.relay) {
                     wanted.asked.push(source);
-                    requests.push((conn, frame, source.archived));
+                    let (key, archived) = (self.key.clone(), source.archived);
+                    let digest = !is_lacking && !self.every_copy;
+                    requests.push((conn, RecorderMessage::Read { key, frame, archived, digest }));
                 }
             }
         }
@@ -137,9 +144,22 @@ impl Reading {
                     wanted.copies += 1;
                     let held =
                         |relay| self.copies.held.get(&relay).is_some_and(|it| it.contains(frame));
-                    wanted.untried.retain(|it| self.every_copy && !it.archived && held(it.relay));
+                    wanted.untried.retain(|it| !it.archived && held(it.relay));
                 }
             }
+        }
+    }
+
+    /// A relay's answer, if it was asked for no more than a digest.
+    pub fn on_digest(&mut self, relay: RelayId, frame: Frame, digest: FrameDigest) {
+        let Some(wanted) = self.window.get_mut(&frame) else { return };
+        if let Some(at) = wanted.asked.iter().position(|asked| asked.relay == relay) {
+            let source = wanted.asked.remove(at);
+            // A relay that never sends the frame must not be asked for ever.
+            if wanted.digests.len() < self.copies.held.len() + self.copies.manifest.holders.len() {
+                wanted.spare.push(source);
+            }
+            wanted.digests.push(digest);
         }
     }
 
@@ -150,21 +170,24 @@ impl Reading {
 
     /// Ends the wait for the oldest frame. Returns it, if it was found.
     pub fn pop(&mut self) -> Option<Finding> {
-        let (number, PendingFrame { found, copies, .. }) = self.window.pop_first()?;
+        let (number, PendingFrame { found, copies, digests, .. }) = self.window.pop_first()?;
+        let own = found.as_ref().filter(|_| !digests.is_empty()).map(RecordedFrame::digest);
+        if own.is_some_and(|own| digests.iter().any(|other| *other != own)) {
+            self.differing.insert(number);
+        }
         if copies >= 2 {
             self.twice.insert(number);
         }
         found.map(|frame| Finding::Frame { decodable: self.follow_chains(&frame), frame })
     }
 
-    /// A holder may drop a frame at any time, so the archive is the last resort for each. To verify
-    /// a frame that it should have, it is the first.
+    /// A holder may drop a frame at any time, so the archive is the last resort for each. For a frame
+    /// that it should have, it is the first, since its copy must be compared too.
     fn sources_of(&self, frame: Frame) -> Vec<Source> {
         let archive = self.gateways.iter().map(|&relay| Source { relay, archived: true });
         let holders =
             self.holders_of(frame).into_iter().map(|relay| Source { relay, archived: false });
-        let is_held = self.copies.held.values().any(|held| held.contains(frame));
-        if self.copies.manifest.archived.frames.contains(frame) && (self.every_copy || !is_held) {
+        if self.copies.manifest.archived.frames.contains(frame) {
             holders.chain(archive).collect()
         } else {
             archive.chain(holders).collect()

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::take::Take;
 use crate::unit::{Frame, Level, Track, Unit};
 
@@ -13,6 +15,10 @@ pub fn recorded_tracks(
 ) -> impl DoubleEndedIterator<Item = Track> + use<> {
     take.tracks().filter(move |track| track.tile().is_none_or(|(_, it)| Some(it) == level))
 }
+
+/// The BLAKE3 hash of a recorded frame. Checksums would not do: a camera can make two of them agree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrameDigest([u32; 8]);
 
 /// One frame's unit of every recorded track. It is stored and copied whole.
 ///
@@ -31,6 +37,15 @@ impl RecordedFrame {
     /// The size of its units.
     pub fn bytes(&self) -> usize {
         self.units.iter().map(|unit| unit.header.size as usize).sum()
+    }
+
+    /// The hash of its units, each with its header.
+    pub fn digest(&self) -> FrameDigest {
+        let mut encoded = Vec::new();
+        self.units.iter().for_each(|unit| unit.encode(&mut encoded));
+        let hash = blake3::hash(&encoded);
+        let words = hash.as_bytes().as_chunks().0;
+        FrameDigest(std::array::from_fn(|word| u32::from_be_bytes(words[word])))
     }
 
     /// The level of its tiles; none if it has only the base and the sound.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use super::{FrameSet, Key, Levels, Manifest, TakeSecret, Unfinished};
+use super::{FrameDigest, FrameSet, Key, Levels, Manifest, TakeSecret, Unfinished};
 use crate::access::{Right, Ticket};
 use crate::call::CallName;
 use crate::member::{Member, RelayId};
@@ -75,6 +75,9 @@ pub enum RecorderMessage {
         /// Whether to read it from the archive, and not from the relay's disk.
         #[serde(default)]
         archived: bool,
+        /// Whether a `Digest` will do for an answer. A relay of an earlier release sends the frame.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        digest: bool,
     },
 
     /// The `Piece` messages that follow make up one frame of this take.
@@ -83,6 +86,15 @@ pub enum RecorderMessage {
         key: Key,
         /// How many units the frame has, any ancestors that it carries included.
         units: usize,
+    },
+    /// Stands for a frame that has just been read, so that copies can be compared without being sent.
+    Digest {
+        /// The take.
+        key: Key,
+        /// The frame.
+        frame: Frame,
+        /// Its hash.
+        digest: FrameDigest,
     },
     /// A frame that was asked for cannot be read, or one that was offered was not taken.
     Missing {

@@ -8,7 +8,7 @@ mod message;
 mod owner;
 mod set;
 
-pub use frame::{RecordedFrame, recorded_tracks};
+pub use frame::{FrameDigest, RecordedFrame, recorded_tracks};
 pub use intake::{Intake, Unfinished};
 pub use levels::{LevelRun, Levels, RecordMode};
 pub use manifest::{Archived, Key, Manifest, Pair, Provenance};

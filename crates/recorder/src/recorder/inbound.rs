@@ -288,8 +288,8 @@ impl Server<'_> {
                 let hello = self.hello(conn)?.clone();
                 self.listings.begin((conn, hello), call, members, self.archiver.mode)?;
             }
-            RecorderMessage::Read { key, frame, archived } => {
-                self.on_read(conn, (key, frame), archived, net)?
+            RecorderMessage::Read { key, frame, archived, digest } => {
+                self.on_read(conn, (key, frame), archived, digest, net)?
             }
             _ => return Err(misbehaved("that is an answer, not a request")),
         }
@@ -416,6 +416,7 @@ impl Server<'_> {
         conn: ConnId,
         (key, frame): (Key, Frame),
         archived: bool,
+        digest: bool,
         net: &mut dyn Net,
     ) -> Result<(), Refusal> {
         if self.authorise(conn, Right::Read, &key.call)?.newest_take < key.take {
@@ -438,6 +439,9 @@ impl Server<'_> {
                     (&key, frame),
                     take.frame_bytes,
                 ));
+                if digest {
+                    self.outbox.prefer_digest(conn, (key, frame));
+                }
             }
             _ => {
                 let has_more = self.store.has_more(&key);

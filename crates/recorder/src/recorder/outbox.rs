@@ -23,6 +23,8 @@ const MAX_PIECE_BYTES: usize = 64 << 10;
 const HEADER_SHARE: f64 = 0.045;
 /// The header of one piece.
 const MESSAGE_OVERHEAD_BYTES: usize = 42;
+/// A digest is paced as this part of its frame, since reading and hashing that must have a limit too.
+const DIGEST_DIVISOR: usize = 4;
 
 /// When the relay's egress will next have room for the recorder.
 #[derive(Clone, Copy, Debug, Default)]
@@ -58,6 +60,26 @@ struct Queue {
     /// Frames that have not begun to leave, whether read yet or not.
     frames: usize,
     messages: VecDeque<Message>,
+    /// The frames being read of which it wants only digests, and those that wait to be hashed.
+    wants_digest: BTreeSet<(Key, Frame)>,
+    to_hash: VecDeque<(Key, RecordedFrame)>,
+}
+
+impl Queue {
+    fn is_ready(&self) -> bool {
+        !self.messages.is_empty() || !self.to_hash.is_empty()
+    }
+
+    /// The next message, and for how many bytes it stands.
+    fn pop(&mut self) -> Option<(Message, usize)> {
+        let Some((key, whole)) = self.to_hash.pop_front() else {
+            let message = self.messages.pop_front()?;
+            let bytes = payload(&message);
+            return Some((message, bytes));
+        };
+        let note = RecorderMessage::Digest { key, frame: whole.frame, digest: whole.digest() };
+        Some((note.into(), whole.bytes() / DIGEST_DIVISOR))
+    }
 }
 
 /// Connections take turns, piece by piece, so that a long copy starves no reader.
@@ -158,7 +180,7 @@ impl Outbox {
 
     /// Whether a connection is kept waiting only by the pace.
     pub fn is_pacing(&self, conn: ConnId) -> bool {
-        self.queues.get(&conn).is_some_and(|queue| !queue.messages.is_empty())
+        self.queues.get(&conn).is_some_and(Queue::is_ready)
     }
 
     /// Has a frame sent to a connection. Returns the read that this needs, unless one is under way.
@@ -182,6 +204,11 @@ impl Outbox {
         self.order(conn, (key, frame), 0).is_some() && self.archived.insert((key.clone(), frame))
     }
 
+    /// Has only the digest sent of a frame that has just been ordered.
+    pub fn prefer_digest(&mut self, conn: ConnId, read: (Key, Frame)) {
+        self.queues.entry(conn).or_default().wants_digest.insert(read);
+    }
+
     /// Whether a connection waits for the archive, which answers in the end. A disk may never.
     pub fn awaits_archive(&self, conn: ConnId) -> bool {
         self.queued_frames(conn) > 0
@@ -191,7 +218,11 @@ impl Outbox {
     pub fn on_read(&mut self, key: &Key, frame: &RecordedFrame) {
         let most = self.rate().bytes_in(params().burst).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
         for conn in self.end_read(key, frame.frame) {
-            if let Some(queue) = self.queues.get_mut(&conn) {
+            let Some(queue) = self.queues.get_mut(&conn) else { continue };
+            if queue.wants_digest.remove(&(key.clone(), frame.frame)) {
+                self.bytes += frame.bytes() / DIGEST_DIVISOR;
+                queue.to_hash.push_back((key.clone(), frame.clone()));
+            } else {
                 self.bytes += frame.bytes();
                 queue.messages.extend(carry(key, frame, most));
             }
@@ -201,14 +232,20 @@ impl Outbox {
     /// Returns the connections that were waiting for the frame.
     pub fn on_unreadable(&mut self, key: &Key, frame: Frame) -> Vec<ConnId> {
         let mut conns = self.end_read(key, frame);
-        conns.retain(|conn| self.queues.get_mut(conn).map(|queue| queue.frames -= 1).is_some());
+        conns.retain(|conn| {
+            let Some(queue) = self.queues.get_mut(conn) else { return false };
+            queue.frames -= 1;
+            queue.wants_digest.remove(&(key.clone(), frame));
+            true
+        });
         conns
     }
 
     /// Drops all that is for a connection that has closed.
     pub fn forget(&mut self, conn: ConnId) {
-        let dropped = self.queues.remove(&conn).unwrap_or_default().messages;
-        self.bytes -= dropped.iter().map(payload).sum::<usize>();
+        let Queue { messages, to_hash, .. } = self.queues.remove(&conn).unwrap_or_default();
+        let digests = to_hash.iter().map(|(_, whole)| whole.bytes() / DIGEST_DIVISOR);
+        self.bytes -= messages.iter().map(payload).chain(digests).sum::<usize>();
     }
 
     pub fn send(&mut self, now: Time, net: &mut dyn Net) {
@@ -220,12 +257,11 @@ impl Outbox {
         while self.next_send_at() <= now
             && let Some(conn) = self.next_turn()
             && let Some(queue) = self.queues.get_mut(&conn)
-            && let Some(message) = queue.messages.pop_front()
+            && let Some((message, bytes)) = queue.pop()
         {
-            let bytes = payload(&message);
             queue.frames -= usize::from(matches!(message, Message::Recording(_)));
             self.bytes -= bytes;
-            self.sent_bytes += bytes as u64;
+            self.sent_bytes += payload(&message) as u64;
             self.charge(
                 now,
                 bytes + (bytes as f64 * HEADER_SHARE) as usize + MESSAGE_OVERHEAD_BYTES,
@@ -261,10 +297,7 @@ impl Outbox {
 
     fn next_turn(&self) -> Option<ConnId> {
         let later = self.queues.range((Bound::Excluded(self.served), Bound::Unbounded));
-        later
-            .chain(&self.queues)
-            .find(|(_, queue)| !queue.messages.is_empty())
-            .map(|(&conn, _)| conn)
+        later.chain(&self.queues).find(|(_, queue)| queue.is_ready()).map(|(&conn, _)| conn)
     }
 
     fn end_read(&mut self, key: &Key, frame: Frame) -> Vec<ConnId> {

@@ -223,8 +223,7 @@ fn copies_that_differ_fail_a_fetch_of_a_take_that_any_camera_could_have_added_to
 }
 
 #[test]
-#[should_panic(expected = "a fetch reads one copy")]
-fn known_issue_a_fetch_does_not_notice_that_a_takes_own_camera_sent_its_homes_different_frames() {
+fn a_fetch_notices_that_a_takes_own_camera_sent_its_homes_different_frames() {
     assert!(!fetch_unequal_copies(3, false).is_whole(), "a fetch reads one copy");
 }
 

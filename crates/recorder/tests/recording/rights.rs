@@ -144,7 +144,12 @@ fn an_expired_token_finishes_reading_but_lists_and_deletes_nothing_and_reads_no_
     let camera = desk.open(Right::Publish, None);
     assert!(desk.accepts(camera, save(2)));
     desk.set(Standing::Expired);
-    let read = |id| RecorderMessage::Read { key: manifest(id).key(), frame: 0, archived: false };
+    let read = |id| RecorderMessage::Read {
+        key: manifest(id).key(),
+        frame: 0,
+        archived: false,
+        digest: false,
+    };
     assert!(desk.accepts(reader, read(1)));
     assert!(!desk.accepts(reader, read(2)));
     assert!(!desk.accepts(lister, RecorderMessage::List { call: Some(hall()), members: false }));

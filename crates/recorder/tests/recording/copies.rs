@@ -1,0 +1,72 @@
+//! Every read compares all the copies of a frame that are within reach.
+
+use std::sync::Arc;
+
+use panorelay_proto::recording::{FrameSet, RecordedFrame};
+use panorelay_proto::unit::{Frame, Unit};
+use panorelay_recorder::{Account, DiskRequest, Finding, Task};
+
+use crate::site::Site;
+
+/// Gives a relay other bytes for a frame, under the same headers and so the same checksums.
+fn alter(site: &mut Site, relay: usize, frame: Frame) {
+    let disk = &mut site.relays[relay].disk;
+    let other = |unit: &Arc<Unit>| Arc::new(Unit { header: unit.header, bytes: "other".into() });
+    let units = disk.frame(&site.key, frame).unwrap().units.iter().map(other).collect();
+    disk.serve(DiskRequest::Write(site.key.clone(), RecordedFrame { frame, units }));
+    disk.serve(DiskRequest::Sync);
+}
+
+fn fetch(site: &mut Site) -> Account {
+    let Some(Finding::Read(account)) = site.operate(Task::Fetch, "").unwrap().pop() else {
+        panic!("no account")
+    };
+    account
+}
+
+fn recorded(mut site: Site) -> Site {
+    site.run(3.0);
+    site.finish();
+    site.run(3.0);
+    site
+}
+
+#[test]
+fn a_fetch_compares_every_holders_copy_and_is_sent_only_one() {
+    let mut site = recorded(Site::new(3));
+    let sent = |site: &Site| -> u64 {
+        site.relays.iter().map(|it| it.recorder.as_ref().unwrap().status().sent_bytes).sum()
+    };
+    let before = sent(&site);
+    assert!(fetch(&mut site).is_whole());
+    let bytes: usize = site.relays[0].disk.synced(&site.key).map(RecordedFrame::bytes).sum();
+    assert_eq!(sent(&site) - before, bytes as u64);
+
+    // Holders take turns, and none is asked for the whole of the frame that is altered on it.
+    for (relay, frame) in [(0, 30), (1, 33), (2, 34)] {
+        alter(&mut site, relay, frame);
+    }
+    assert_eq!(fetch(&mut site).differing, FrameSet::from_iter([30, 33, 34]));
+}
+
+#[test]
+fn a_holder_that_has_sent_a_digest_is_asked_for_the_frame_if_the_others_fail() {
+    let mut site = recorded(Site::new(3));
+    for frame in 0..site.frames {
+        site.relays[0].disk.damage(&site.key, frame);
+        site.relays[2].disk.damage(&site.key, frame);
+    }
+    assert_eq!(fetch(&mut site).present, (0..site.frames).into());
+}
+
+#[test]
+fn a_fetch_compares_the_archives_copy_with_those_of_holders() {
+    let mut site = Site::with_archive(3);
+    site.run(8.0);
+    site.filming = false;
+    site.run(15.0);
+    let frame = site.frames - 1;
+    assert!(site.archive.frames(&site.key).contains(frame));
+    (0..3).for_each(|relay| alter(&mut site, relay, frame));
+    assert_eq!(fetch(&mut site).differing, (frame..frame + 1).into());
+}
