@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::Key;
+use panorelay_proto::recording::{Key, Standing};
 
 use crate::Listing;
 
@@ -62,11 +62,22 @@ impl Listing {
             && !self.standings.get(&relay).is_some_and(|standing| standing.hides_takes)
     }
 
+    /// The relays whose disks are from backups, and may have had takes that only `unheard` has now.
+    pub fn restored_without(&self, unheard: RelayId) -> impl Iterator<Item = RelayId> {
+        let is_behind =
+            move |it: &Standing| it.is_restored && !it.caught_up_with.contains(&unheard);
+        let others = self.standings.iter().filter(move |&(&relay, _)| relay != unheard);
+        others.filter(move |(_, standing)| is_behind(standing)).map(|(&relay, _)| relay)
+    }
+
     /// Whether the others know of all that one relay has, although a disk cannot tell that it has
-    /// been emptied, or put back from a backup.
+    /// been emptied, or rolled back to a snapshot.
     fn can_answer_for(&self, unheard: RelayId) -> bool {
         let others = || self.answered.iter().filter(move |&&relay| relay != unheard);
         let standings = || others().filter_map(|relay| self.standings.get(relay));
+        if self.restored_without(unheard).next().is_some() {
+            return false;
+        }
         if standings().any(|standing| standing.caught_up_with.contains(&unheard)) {
             return true;
         }

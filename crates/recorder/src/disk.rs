@@ -20,6 +20,8 @@ pub enum DiskRequest {
     /// Makes every earlier write survive a loss of power. Answered by
     /// [`DiskEvent::Synced`]. Only one is under way at a time.
     Sync,
+    /// Once every earlier write is synced, it is to stop saying [`DiskEvent::Restored`].
+    CaughtUp,
     /// Answered by [`DiskEvent::Read`], [`DiskEvent::Damaged`] or [`DiskEvent::Unreadable`].
     Read(Key, Frame),
 }
@@ -27,6 +29,8 @@ pub enum DiskRequest {
 /// What the disk has to say.
 #[derive(Clone, Debug)]
 pub enum DiskEvent {
+    /// Comes before [`Self::Loaded`] if the disk's files are copies, as from a backup.
+    Restored,
     /// Comes before any answer: every take found on the disk, with the frames that are safely there.
     Loaded(Vec<(Manifest, FrameSet)>),
     /// More takes and frames, which could not be read before, and what still cannot. If anything
@@ -63,7 +67,7 @@ impl Unread {
 }
 
 /// A disk in memory, for simulations. It answers at once; delays are the caller's to add.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct MemoryDisk {
     manifests: BTreeMap<Key, Manifest>,
     frames: BTreeMap<Key, BTreeMap<Frame, RecordedFrame>>,
@@ -72,6 +76,16 @@ pub struct MemoryDisk {
     pub full: bool,
     /// While set, every read of a frame fails.
     pub failing: bool,
+    /// Whether it is to say [`DiskEvent::Restored`].
+    pub is_restored: bool,
+}
+
+/// A clone is a backup of the files, and shows that as a real one does.
+impl Clone for MemoryDisk {
+    fn clone(&self) -> Self {
+        let (manifests, frames) = (self.manifests.clone(), self.frames.clone());
+        Self { manifests, frames, unsynced: self.unsynced.clone(), is_restored: true, ..*self }
+    }
 }
 
 impl MemoryDisk {
@@ -118,7 +132,14 @@ impl MemoryDisk {
             DiskRequest::Write(key, frame) if self.full => {
                 Some(DiskEvent::Refused(key, frame.frame, "the disk is full".into()))
             }
-            DiskRequest::WriteManifest(_) | DiskRequest::Write(..) | DiskRequest::Trim(..) => {
+            DiskRequest::CaughtUp if self.unsynced.is_empty() => {
+                self.keep(request);
+                None
+            }
+            DiskRequest::WriteManifest(_)
+            | DiskRequest::Write(..)
+            | DiskRequest::Trim(..)
+            | DiskRequest::CaughtUp => {
                 self.unsynced.push(request);
                 None
             }
@@ -156,6 +177,7 @@ impl MemoryDisk {
                 frames.retain(|&frame, _| !trimmed.contains(frame));
                 self.manifests.insert(manifest.key(), *manifest);
             }
+            DiskRequest::CaughtUp => self.is_restored = false,
             DiskRequest::Forget(_) | DiskRequest::Sync | DiskRequest::Read(..) => {}
         }
     }

@@ -98,8 +98,13 @@ pub fn hidden_takes(listing: &Listing) -> Option<String> {
     };
     let unread = listing.unheard().into_iter().filter(|relay| !listing.silent.contains(relay));
     let unread = unread.map(|relay| format!("relay {relay} cannot read its disk"));
-    let refusals =
-        unread.chain(refusals(listing)).map(|refusal| format!("; {refusal}")).collect::<String>();
+    let restored = listing.silent.first().into_iter().flat_map(|&it| listing.restored_without(it));
+    let restored = restored.map(|relay| format!("the disk of relay {relay} is from a backup"));
+    let refusals = unread
+        .chain(restored)
+        .chain(refusals(listing))
+        .map(|refusal| format!("; {refusal}"))
+        .collect::<String>();
     let warning = || format!("whole takes may be missing: {silent} did not answer{refusals}");
     listing.may_hide_takes().then(warning)
 }

@@ -107,8 +107,10 @@ impl RecordedCall {
 
     /// A relay's file of the take.
     fn log(&self, relay: usize) -> File {
-        let mut entries = fs::read_dir(self.cluster.plan().recordings(relay)).unwrap();
-        File::options().write(true).open(entries.next().unwrap().unwrap().path()).unwrap()
+        let entries = fs::read_dir(self.cluster.plan().recordings(relay)).unwrap();
+        let mut paths = entries.map(|entry| entry.unwrap().path());
+        let log = paths.find(|path| path.extension().is_some_and(|it| it == "log"));
+        File::options().write(true).open(log.unwrap()).unwrap()
     }
 
     fn bytes_on_disk(&self, relay: usize) -> u64 {
@@ -191,6 +193,25 @@ fn an_empty_a_torn_and_a_corrupted_disk_each_catch_up() {
         recorded.cluster.kill(1).unwrap();
         recorded.fetches(frames);
     }
+}
+
+#[test]
+fn a_take_whose_homes_are_both_put_back_from_backups_is_fetched_only_as_a_part() {
+    let mut recorded = RecordedCall::new(2, &[]);
+    recorded.saves_more();
+    let disks = [0, 1].map(|relay| recorded.cluster.plan().recordings(relay));
+    let files = disks.iter().flat_map(|disk| fs::read_dir(disk).unwrap());
+    let paths = files.map(|entry| entry.unwrap().path());
+    let backups = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+    recorded.saves_more();
+    recorded.finish();
+    (0..2).for_each(|relay| recorded.cluster.wipe(relay).unwrap());
+    backups.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    for _ in 0..2 {
+        (0..2).for_each(|relay| recorded.cluster.restart(relay).unwrap());
+        assert!(recorded.fails("fetch hall").contains("may have been saved"));
+    }
+    assert!(recorded.run("fetch hall --partial").status.success());
 }
 
 #[test]

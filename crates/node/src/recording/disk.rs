@@ -13,6 +13,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_recorder::{DiskEvent, DiskRequest, Unread};
 
 use super::index::Index;
+use super::origin::Origin;
 use super::store::Store;
 use crate::clock;
 
@@ -142,23 +143,26 @@ fn write(
     tell: impl Fn(DiskEvent),
 ) {
     let takes = store.load();
+    let (origin, is_copy) = store.origin();
+    if is_copy {
+        tell(DiskEvent::Restored);
+    }
     if store.unread() != Unread::default() {
         tell(DiskEvent::Reloaded(Vec::new(), store.unread()));
     }
     tell(DiskEvent::Loaded(takes));
     loaded.send(()).ok();
+    let mut writer = Writer { store, origin, is_caught_up: false };
     let (mut wait, mut reloaded) = (RELOAD_AFTER[0], Instant::now());
-    let mut has_unread = !store.unread().is_empty();
+    let mut has_unread = !writer.store.unread().is_empty();
     loop {
         match requests.recv_timeout(RELOAD_AFTER[0]) {
-            Ok(batch) => {
-                batch.into_iter().for_each(|it| watch.time(|| serve(&mut store, it, &tell)))
-            }
+            Ok(batch) => batch.into_iter().for_each(|it| watch.time(|| writer.serve(it, &tell))),
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
         if has_unread && reloaded.elapsed() >= wait {
-            let (takes, unread) = (store.reload(), store.unread());
+            let (takes, unread) = (writer.store.reload(), writer.store.unread());
             has_unread = !unread.is_empty();
             tell(DiskEvent::Reloaded(takes, unread));
             (wait, reloaded) = (RELOAD_AFTER[1].min(wait * 2), Instant::now());
@@ -166,19 +170,38 @@ fn write(
     }
 }
 
-fn serve(store: &mut Store, request: DiskRequest, tell: impl Fn(DiskEvent)) {
-    match request {
-        DiskRequest::WriteManifest(manifest) => store.write_manifest(manifest),
-        DiskRequest::Forget(key) => store.forget(&key),
-        DiskRequest::Trim(manifest, frames) => store.trim(manifest, &frames),
-        DiskRequest::Write(key, whole) => {
-            let frame = whole.frame;
-            if let Err(error) = store.write(&key, whole) {
-                tell(DiskEvent::Refused(key, frame, error.to_string()));
+struct Writer {
+    store: Store,
+    origin: Origin,
+    /// Whether the directory is to pass for the relay's own, once all is synced.
+    is_caught_up: bool,
+}
+
+impl Writer {
+    fn serve(&mut self, request: DiskRequest, tell: impl Fn(DiskEvent)) {
+        let store = &mut self.store;
+        match request {
+            DiskRequest::WriteManifest(manifest) => store.write_manifest(manifest),
+            DiskRequest::Forget(key) => store.forget(&key),
+            DiskRequest::Trim(manifest, frames) => store.trim(manifest, &frames),
+            DiskRequest::Write(key, whole) => {
+                let frame = whole.frame;
+                if let Err(error) = store.write(&key, whole) {
+                    tell(DiskEvent::Refused(key, frame, error.to_string()));
+                }
             }
+            DiskRequest::Sync => {
+                let outcome = store.sync();
+                self.is_caught_up &= outcome.is_ok();
+                tell(DiskEvent::Synced(outcome.map_err(|e| e.to_string())));
+                self.origin.on_synced();
+            }
+            DiskRequest::CaughtUp => self.is_caught_up = true,
+            DiskRequest::Read(key, frame) => tell(store.index().read(key, frame)),
         }
-        DiskRequest::Sync => tell(DiskEvent::Synced(store.sync().map_err(|e| e.to_string()))),
-        DiskRequest::Read(key, frame) => tell(store.index().read(key, frame)),
+        if store.is_synced() && std::mem::take(&mut self.is_caught_up) {
+            self.origin.vouch();
+        }
     }
 }
 

@@ -7,6 +7,7 @@ mod disk;
 mod fetched;
 mod index;
 mod log;
+mod origin;
 mod probe;
 mod record;
 mod service;

@@ -122,6 +122,10 @@ pub(crate) fn start(
 /// Tells the operator of trouble. That the disk refuses is said again only after `quiet_until`.
 fn log(now: Time, event: &DiskEvent, quiet_until: &mut Time) {
     match event {
+        DiskEvent::Restored => tracing::warn!(
+            "the recordings are copies, as from a backup: until every other relay has been heard, \
+             this one answers for none that is down"
+        ),
         DiskEvent::Loaded(takes) => tracing::debug!(takes = takes.len(), "recordings loaded"),
         DiskEvent::Damaged(key, frame) => tracing::warn!("frame {frame} of {key} is damaged"),
         DiskEvent::Unreadable(key, frame, why) if now >= *quiet_until => {

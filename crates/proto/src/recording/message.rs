@@ -178,6 +178,9 @@ pub struct Standing {
     pub remembers: BTreeSet<RelayId>,
     /// Whether its disk may have takes that it cannot read at present.
     pub hides_takes: bool,
+    /// Whether its disk is a copy, as from a backup, and it has yet to catch up with some member.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_restored: bool,
 }
 
 /// What came of asking the archive for its takes.
@@ -224,12 +227,15 @@ pub struct RecorderHello {
     /// A camera's proof that its take is its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub secret: Option<TakeSecret>,
+    /// A recorder whose disk is a copy names itself here, to be dialled and told all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored: Option<RelayId>,
 }
 
 impl RecorderHello {
     /// A first message in this version of the protocol.
     pub fn new(token: String, right: Right, call: Option<CallName>) -> Self {
-        Self { version: VERSION, token, right, call, ticket: None, secret: None }
+        Self { version: VERSION, token, right, call, ticket: None, secret: None, restored: None }
     }
 }
 

@@ -230,8 +230,12 @@ impl Server<'_> {
         match message {
             RecorderMessage::Hello(hello @ RecorderHello { version: VERSION, right, .. }) => {
                 let call = hello.call.clone().unwrap_or_else(any_call);
+                let restored = hello.restored.filter(|_| right == Right::Peer);
                 self.inbound(conn).hello = Some(hello);
                 self.authorise_afresh(conn, right, &call)?;
+                if let Some(relay) = restored {
+                    self.peers.address(now, relay);
+                }
             }
             RecorderMessage::Hello(hello) => return Err(other_version(hello.version)),
             RecorderMessage::Save { manifest, from, levels } => {

@@ -156,6 +156,7 @@ impl Source<'_> {
             stopped: self.peers.contacts.stopped(self.now),
             remembers: self.store.remembers.clone(),
             hides_takes: self.store.unread.hides_takes,
+            is_restored: self.peers.restored.is_some(),
         }
     }
 

@@ -223,6 +223,9 @@ impl Recorder {
     /// Takes in what the disk has to say.
     pub fn on_disk(&mut self, now: Time, event: DiskEvent, net: &mut dyn Net) {
         match event {
+            DiskEvent::Restored => {
+                (self.store.was_restored, self.peers.restored) = (true, Some(self.store.me));
+            }
             DiskEvent::Loaded(takes) => {
                 self.is_loaded = true;
                 self.peers.allow_for_restart(now, !takes.is_empty());
@@ -367,6 +370,10 @@ impl Recorder {
         }
         if self.is_loaded && self.store.stale.is_empty() && !self.store.unread.hides_takes {
             self.peers.send_told_all(self.store.me, net);
+            // The ends of takes that are still unread must be doubted after a restart too.
+            if self.peers.catch_up(now) && self.store.unread.is_empty() {
+                self.store.requests.push(DiskRequest::CaughtUp);
+            }
         }
         self.claim.update(now, &queue, &mut self.outbox);
         queue.run(now, self.claim.is_late, &mut self.store, &mut self.peers, &mut self.outbox);

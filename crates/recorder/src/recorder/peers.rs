@@ -83,6 +83,8 @@ pub(super) struct Peers {
     /// Whether it has been given that list. Until then it knows only of itself.
     pub has_members: bool,
     pub contacts: Contacts,
+    /// This relay, while its disk is a copy and some member has yet to tell it all.
+    pub restored: Option<RelayId>,
     all: BTreeMap<RelayId, Peer>,
     by_conn: BTreeMap<ConnId, RelayId>,
     visits: Visits,
@@ -115,6 +117,16 @@ impl Peers {
             let last = peer.answered_at;
             last.is_some_and(|at| is_recent(at) && !self.contacts.has_stopped_since(relay, at))
         }) || now < self.old_lease_until && self.members.len() > 2
+    }
+
+    /// Has a restored relay dial each member that has yet to tell it all. Returns true once, when
+    /// none is left.
+    pub fn catch_up(&mut self, now: Time) -> bool {
+        let Some(me) = self.restored.filter(|_| self.has_members) else { return false };
+        let others = self.members.iter().map(|member| member.id).filter(|&relay| relay != me);
+        let left = Vec::from_iter(others.filter(|it| !self.contacts.caught_up_with.contains(it)));
+        left.iter().for_each(|&relay| _ = self.entry(now, relay));
+        self.restored.take_if(|_| left.is_empty()).is_some()
     }
 
     pub fn owns(&self, conn: ConnId) -> bool {
@@ -262,12 +274,9 @@ impl Peers {
                 }
                 (None, Some(member)) if now - peer.dialled >= params().redial_interval => {
                     let conn = net.dial(member.recorder());
-                    RecorderMessage::Hello(RecorderHello::new(
-                        keys.peer_token(),
-                        Right::Peer,
-                        None,
-                    ))
-                    .send(conn, net);
+                    let hello = RecorderHello::new(keys.peer_token(), Right::Peer, None);
+                    RecorderMessage::Hello(RecorderHello { restored: self.restored, ..hello })
+                        .send(conn, net);
                     (peer.conn, peer.dialled) = (Some(conn), now);
                     self.by_conn.insert(conn, relay);
                     self.changed.insert(relay);

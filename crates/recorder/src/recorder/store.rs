@@ -33,6 +33,8 @@ pub(super) struct Store {
     pub unread: Unread,
     /// The relays that held, or were being sent, the takes that were found on the disk.
     pub remembers: BTreeSet<RelayId>,
+    /// Whether the disk was a copy at the start, and so may lack the ends of its takes.
+    pub was_restored: bool,
     pub allowances: Allowances,
     pub max_takes: usize,
     /// How many of the takes are synced tombstones.
@@ -57,6 +59,7 @@ impl Store {
             rereads: Rereads::default(),
             unread: Unread::default(),
             remembers: BTreeSet::new(),
+            was_restored: false,
             allowances: Allowances::default(),
             max_takes: MAX_TAKES,
             erased_takes: 0,
@@ -72,6 +75,9 @@ impl Store {
             self.remembers.extend(manifest.holders.iter().chain(&manifest.pair.relays));
             let mut found = TakeState::found(now, manifest, held);
             found.manifest = stamped(found.manifest, self.calendar_ms(now));
+            if self.was_restored && !found.manifest.is_closed() && !found.erased {
+                found.set_second_hand(true);
+            }
             // The power may have failed between a first frame and the manifest that says so.
             if !found.held.is_empty() {
                 found.manifest.add_holder(self.me);

@@ -152,11 +152,58 @@ fn an_old_disk_has_not_caught_up_by_meeting_an_empty_one() {
     assert!(!listing.may_hide_takes() && listing.kept().count() == 1);
 }
 
+#[test]
+fn two_old_disks_do_not_answer_for_a_relay_that_is_down() {
+    let mut site = with_an_old_disk();
+    site.start(2);
+    site.run(10.0);
+    site.start(2);
+    for _ in 0..2 {
+        let listing = listing(&mut site);
+        assert!(
+            listing.may_hide_takes() || listing.kept().count() == 1,
+            "a take is missed in silence"
+        );
+        site.start(0);
+    }
+}
+
+#[test]
+fn a_relay_that_caught_up_before_a_cut_does_not_make_up_for_a_restored_disk() {
+    let mut site = Site::new(3);
+    site.run(3.0);
+    site.finish();
+    let backup = site.relays[0].disk.clone();
+    site.apart = vec![2];
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
+    site.run(7.0);
+    site.finish();
+    site.kill(1);
+    site.relays[0].disk = backup;
+    site.start(0);
+    site.apart.clear();
+    assert!(listing(&mut site).may_hide_takes());
+}
+
+#[test]
+fn a_restored_disk_counts_again_once_every_member_has_told_it_all() {
+    // Most of these share no take with it, and so have no other reason to speak.
+    let (mut site, _) = recorded(9);
+    site.relays[0].disk = site.relays[0].disk.clone();
+    site.start(0);
+    site.run(5.0);
+    (0..8).for_each(|relay| site.start(relay));
+    site.kill(8);
+    assert!(!listing(&mut site).may_hide_takes());
+}
+
 /// To the reader this is a cluster that has restarted with one relay down, which it must read.
 #[test]
 #[should_panic(expected = "a take is missed in silence")]
-fn known_issue_two_old_disks_answer_for_a_relay_that_is_down() {
+fn known_issue_a_disk_that_was_rolled_back_to_a_snapshot_answers_for_a_relay_that_is_down() {
     let mut site = with_an_old_disk();
+    site.relays[0].disk.is_restored = false;
+    site.start(0);
     site.start(2);
     site.run(10.0);
     site.start(2);

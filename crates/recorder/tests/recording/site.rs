@@ -355,6 +355,9 @@ impl Site {
         recorder.set_egress(Rate::mbps(100.0));
         recorder.set_redundancy(self.redundancy);
         recorder.set_archive(self.archive_mode);
+        if self.relays[relay].disk.is_restored {
+            recorder.on_disk(self.now, DiskEvent::Restored, self.wires.of(relay));
+        }
         recorder.on_disk(self.now, self.relays[relay].disk.boot(), self.wires.of(relay));
         self.relays[relay].recorder = Some(recorder);
     }

@@ -113,11 +113,36 @@ fn homes_that_restart_once_the_archive_has_every_frame_still_know_the_end() {
 }
 
 #[test]
-#[should_panic(expected = "nothing shows that the disks are old")]
-fn known_issue_homes_that_both_come_back_from_backups_end_a_take_there_if_no_relay_knows_more() {
+fn homes_that_both_come_back_from_backups_do_not_end_a_take_there() {
     let mut site = Site::new(2);
     let backups = die_with_an_unshared_tail(&mut site);
     site.relays.iter_mut().zip(backups).for_each(|(home, backup)| home.disk = backup);
+    restart_all(&mut site);
+    assert!(!site.verify().is_whole(), "nothing shows that the disks are old");
+    assert_missed_aloud(&mut site);
+}
+
+#[test]
+fn homes_that_come_back_from_backups_in_turn_still_know_the_end() {
+    let mut site = Site::new(2);
+    let backups = die_with_an_unshared_tail(&mut site);
+    for (home, backup) in backups.into_iter().enumerate() {
+        site.relays[home].disk = backup;
+        restart_all(&mut site);
+        site.run(20.0);
+    }
+    restart_all(&mut site);
+    assert_whole_and_ended(&mut site);
+}
+
+/// Each disk is just what a power cut at the time of the snapshot would have left.
+#[test]
+#[should_panic(expected = "nothing shows that the disks are old")]
+fn known_issue_homes_that_are_both_rolled_back_to_snapshots_end_a_take_there() {
+    let mut site = Site::new(2);
+    let backups = die_with_an_unshared_tail(&mut site);
+    site.relays.iter_mut().zip(backups).for_each(|(home, backup)| home.disk = backup);
+    site.relays.iter_mut().for_each(|home| home.disk.is_restored = false);
     restart_all(&mut site);
     assert!(!site.verify().is_whole(), "nothing shows that the disks are old");
 }

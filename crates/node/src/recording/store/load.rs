@@ -9,6 +9,7 @@ use panorelay_recorder::{DiskEvent, Unread};
 use super::Store;
 use crate::recording::index::Offsets;
 use crate::recording::log;
+use crate::recording::origin::Origin;
 
 /// The part of a take's log that has yet to be read.
 #[derive(Default)]
@@ -38,6 +39,16 @@ impl Store {
         }
         let unread = std::mem::take(&mut self.unread);
         unread.into_iter().filter_map(|(key, take)| self.load_take(key, take)).collect()
+    }
+
+    /// Call it after [`Self::load`]. Logs with marks were written beside an [`Origin`].
+    pub(in crate::recording) fn origin(&self) -> (Origin, bool) {
+        Origin::open(&self.index.directory, !self.marks.is_empty())
+    }
+
+    /// Whether all that it has been given is on the disk.
+    pub(in crate::recording) fn is_synced(&self) -> bool {
+        self.dirty.is_empty() && self.deferred.is_empty() && self.failure.is_none()
     }
 
     /// What could not be read at the last try.
