@@ -10,6 +10,6 @@ with it, by two that started with takes on their disks, or if nothing shows that
 The last two left a gap, since they look just like a cluster that has restarted with one relay down, and like one whose third relay has never started. Both must be readable.
 It is closed where [the disk itself shows that it is a copy](bug-a-backup-passed-for-the-relays-own-disk.md).
 
-A relay that etcd's list has forgotten is not missed either, so [two that are lost stay listed](bug-relays-beyond-a-long-cut-were-forgotten.md).
+A relay that etcd's list has forgotten is not missed either, so [those that are lost stay listed](bug-relays-beyond-a-long-cut-were-forgotten.md).
 
 Tests: `an_old_disk_has_not_caught_up_by_meeting_an_empty_one`.

@@ -4,9 +4,15 @@ Reports: none; left open by the fix of recording-1.
 
 Ten minutes into a cut, the relays on etcd's side forgot those beyond it. Reads there no longer missed them, and lacked in silence what they had gone on recording. A relay that joined during the cut never knew of them.
 
-When two or more relays have left etcd without draining, the first working relay now writes their records back, as gone and with no lease. Every relay, new or restarted, then lists them until they return.
+When a relay has left etcd without draining, the first working relay now writes its record back, as gone and with no lease, and does so again if etcd loses its data. Every relay, new or restarted, then lists it until it returns.
+At first that was done only for two or more, but a second relay can join the first beyond the cut after that has been forgotten.
 
-So after two relays have died for good within ten minutes of each other, `list`, `expire` and reads without `--take` fail until an operator deletes those records, or starts relays under those numbers. Nothing else can tell
-them from relays that are recording. One relay alone is still forgotten, or every death would need an operator: `known_issue_a_relay_that_was_forgotten_while_cut_off_is_not_missed`.
+So each relay that dies for good needs an operator, who deletes its record or starts another under its number. Nothing else can tell it from one that is recording. Until then each read waits 3 s for it, and with a second relay down,
+`list`, `expire` and reads without `--take` fail. The deletion now takes effect at once.
 
-Tests: `two_lost_relays_are_missed_even_by_one_that_joins_later_until_they_return`, `two_lost_members_are_forgotten_only_once_an_operator_has_deleted_them`, `one_lost_member_is_not_kept_nor_are_those_that_drained`.
+A relay that has drained is still forgotten, since that is how one is removed. If it is started again beyond a cut, etcd's side has seen just what it would of a removal, and the relay just what it would if etcd and the others were down.
+So either no relay could be removed without `etcdctl`, or one that had been stopped in order could not record while etcd is down. That would lose recordings, where this only hides some until the cut heals:
+`known_issue_a_relay_that_was_removed_and_runs_again_beyond_a_cut_is_not_missed`.
+
+Tests: `two_lost_relays_are_missed_even_by_one_that_joins_later_until_they_return`, `one_lost_relay_is_missed_even_by_one_that_joins_later`, `lost_members_are_forgotten_only_once_an_operator_has_deleted_them`,
+`a_lost_member_is_written_back_again_when_etcd_has_lost_its_data`, `members_that_drained_are_not_kept`.

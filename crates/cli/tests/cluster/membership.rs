@@ -139,6 +139,21 @@ fn two_lost_relays_are_missed_even_by_one_that_joins_later_until_they_return() {
 }
 
 #[test]
+fn one_lost_relay_is_missed_even_by_one_that_joins_later() {
+    let etcd = Etcd::new();
+    let mut live = etcd.live(3);
+    live.cluster.kill(2).unwrap();
+    agree(&live, 0..2, 2);
+    live.cluster.add(1).unwrap();
+    agree(&live, [0, 1, 3], 3);
+    eventually("the new relay misses it", || {
+        let arguments = format!("recording list --relay {}", live.cluster.entries()[3]);
+        let output = Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap();
+        String::from_utf8(output.stderr).unwrap().contains("relay 2")
+    });
+}
+
+#[test]
 fn with_etcd_down_calls_go_on_fail_over_and_start_even_after_a_restart() {
     let mut etcd = Etcd::new();
     let mut live = etcd.live(3);

@@ -2,10 +2,11 @@
 //!
 //! An expired lease shows only that a relay and etcd lost touch, and the relay may still be some
 //! call's home. So it fades: first it gets time to come back, then it is given no new work but can
-//! still be dialled, and only long after is it forgotten. Time passes only while etcd answers.
+//! still be dialled. Time passes only while etcd answers.
 //!
-//! Two that are lost may be recording between them, and a read must go on missing them. So they are
-//! written back to etcd as gone, and stay listed until they return or an operator deletes them.
+//! A relay that is lost like that may hold or make recordings, and a read must go on missing it. So
+//! it is written back to etcd as gone, and stays listed until it returns or an operator deletes it.
+//! Only one that has drained is forgotten by itself.
 
 use std::collections::BTreeMap;
 
@@ -33,8 +34,10 @@ struct Entry {
     member: Member,
     /// For how many ticks etcd has lacked it.
     absent: Option<u32>,
-    /// Whether it left etcd without having drained.
+    /// Whether it left etcd without having drained, or etcd has lost the record that says so.
     is_lost: bool,
+    /// Whether that record was seen in etcd.
+    is_kept: bool,
 }
 
 impl Entry {
@@ -45,9 +48,19 @@ impl Entry {
 }
 
 impl MemberList {
+    /// Enters a record of etcd's.
     pub fn insert(&mut self, member: Member) {
+        self.enter(member.is_gone(), member);
+    }
+
+    /// Enters a record of the last known list, in which one that has drained is gone too.
+    pub fn recall(&mut self, member: Member) {
+        self.enter(false, member);
+    }
+
+    fn enter(&mut self, is_kept: bool, member: Member) {
         if self.entries.len() < MAX_MEMBERS || self.entries.contains_key(&member.id) {
-            let entry = Entry { member, absent: None, is_lost: false };
+            let entry = Entry { member, absent: None, is_lost: false, is_kept };
             let before = self.entries.insert(entry.member.id, entry);
             if before.is_some_and(|it| it.absent.is_some() && !it.member.draining) {
                 self.quiet_ticks = 0;
@@ -55,15 +68,21 @@ impl MemberList {
         }
     }
 
+    /// A record has left etcd. One that was kept there has no lease, so an operator has deleted it.
     pub fn mark_absent(&mut self, relay: RelayId) {
-        self.entries.entry(relay).and_modify(Entry::mark_absent);
+        let Some(entry) = self.entries.get_mut(&relay) else { return };
+        entry.mark_absent();
+        if std::mem::take(&mut entry.is_kept) {
+            (entry.absent, entry.is_lost) = (Some(FORGET_TICKS), false);
+        }
     }
 
-    /// Comes before entering a whole new list.
+    /// Comes before entering a whole new list, which may be that of an etcd that has lost its data.
     pub fn mark_all_absent(&mut self) {
         for entry in self.entries.values_mut() {
             entry.mark_absent();
             entry.absent = Some(0);
+            entry.is_lost |= entry.is_kept;
         }
     }
 
@@ -80,32 +99,31 @@ impl MemberList {
         let most_are_missing = 2 * missing > working.count();
         self.quiet_ticks = self.quiet_ticks.saturating_add(1);
         let (settled, mut changed) = (self.quiet_ticks > GRACE_TICKS && !most_are_missing, false);
-        self.entries.retain(|_, Entry { member, absent, .. }| {
+        self.entries.retain(|_, Entry { member, absent, is_lost, .. }| {
             let Some(ticks) = absent else { return true };
-            *ticks += 1;
+            *ticks = ticks.saturating_add(1);
             let given_up = member.draining || (*ticks > GRACE_TICKS && settled);
             if given_up && !member.is_gone() {
                 (member.draining, member.capacity, changed) = (true, Rate::ZERO, true);
             }
-            changed |= *ticks > FORGET_TICKS;
-            *ticks <= FORGET_TICKS
+            let is_forgotten = *ticks > FORGET_TICKS && !*is_lost;
+            changed |= is_forgotten;
+            !is_forgotten
         });
         changed
     }
 
-    /// The records that `me` is to write back to etcd. The first working member does that.
+    /// The records that `me` is to write back to etcd. The first working member does that, and
+    /// later any, since the first may never have known of them.
     pub fn to_keep(&self, me: RelayId) -> Vec<Member> {
         let entries = || self.entries.values();
         let first = entries().find(|it| it.absent.is_none() && !it.member.draining);
+        let is_first = first.is_some_and(|it| it.member.id == me);
         // While most are missing none is passed over, which its record would bring about.
-        let is_due =
-            |it: &&Entry| it.is_lost && (it.member.is_gone() || it.absent > Some(FORGET_TICKS / 2));
-        let kept = entries().filter(|it| it.absent.is_none() && it.member.is_gone());
-        if first.is_none_or(|it| it.member.id != me)
-            || kept.count() + entries().filter(is_due).count() < 2
-        {
-            return Vec::new();
-        }
+        let is_due = |it: &&Entry| {
+            let is_late = it.absent > Some(FORGET_TICKS / 2);
+            it.is_lost && it.member.id != me && (is_first && it.member.is_gone() || is_late)
+        };
         let gone =
             |it: &Entry| Member { draining: true, capacity: Rate::ZERO, ..it.member.clone() };
         entries().filter(is_due).map(gone).collect()
@@ -138,11 +156,11 @@ mod tests {
     }
 
     #[test]
-    fn a_missing_member_is_waited_for_then_passed_over_then_forgotten() {
+    fn a_missing_member_is_waited_for_then_passed_over_and_never_forgotten() {
         let mut list = list_missing(&[1]);
         assert_eq!(pass(&mut list, GRACE_TICKS), (0, vec![false; 4]));
         assert_eq!(pass(&mut list, 1), (1, vec![false, true, false, false]));
-        assert_eq!(pass(&mut list, FORGET_TICKS), (1, vec![false; 3]));
+        assert_eq!(pass(&mut list, 3 * FORGET_TICKS), (0, vec![false, true, false, false]));
     }
 
     #[test]
@@ -157,8 +175,8 @@ mod tests {
     }
 
     #[test]
-    fn two_lost_members_are_forgotten_only_once_an_operator_has_deleted_them() {
-        for missing in [&[2, 3][..], &[1, 2, 3]] {
+    fn lost_members_are_forgotten_only_once_an_operator_has_deleted_them() {
+        for missing in [&[3][..], &[2, 3], &[1, 2, 3]] {
             let mut list = list_missing(missing);
             for _ in 0..2 * FORGET_TICKS {
                 list.tick();
@@ -167,20 +185,33 @@ mod tests {
             assert_eq!(list.members().iter().filter(|it| it.is_gone()).count(), missing.len());
 
             missing.iter().for_each(|&id| list.mark_absent(RelayId(id)));
-            pass(&mut list, FORGET_TICKS);
             assert_eq!(list.to_keep(RelayId(0)), []);
             assert_eq!(pass(&mut list, 1).1.len(), 4 - missing.len());
         }
     }
 
     #[test]
-    fn one_lost_member_is_not_kept_nor_are_those_that_drained() {
-        let mut list = list_missing(&[1]);
+    fn a_lost_member_is_written_back_again_when_etcd_has_lost_its_data() {
+        let mut list = list_missing(&[3]);
+        pass(&mut list, 2 * GRACE_TICKS);
+        let kept = list.to_keep(RelayId(0));
+        list.insert(kept[0].clone());
+        list.mark_all_absent();
+        (0..3).for_each(|id| list.insert(member(id)));
+        assert_eq!([0, 1].map(|me| list.to_keep(RelayId(me))), [kept.clone(), Vec::new()]);
+        pass(&mut list, FORGET_TICKS);
+        assert_eq!(list.to_keep(RelayId(1)), kept);
+    }
+
+    #[test]
+    fn members_that_drained_are_not_kept() {
+        let mut list = list_missing(&[]);
         for id in [2, 3] {
             list.insert(Member { draining: true, ..member(id) });
             list.mark_absent(RelayId(id));
         }
         pass(&mut list, FORGET_TICKS);
         assert_eq!(list.to_keep(RelayId(0)), []);
+        assert_eq!(pass(&mut list, 1), (1, vec![false; 2]));
     }
 }

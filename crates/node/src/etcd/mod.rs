@@ -75,7 +75,7 @@ impl Membership {
         config.tls.load()?;
         let mut list = MemberList::default();
         let last_known = config.last_known.iter().flat_map(|path| read_members(path)).flatten();
-        last_known.for_each(|member| list.insert(member));
+        last_known.for_each(|member| list.recall(member));
         relay.set_members(list.members());
         let prefix = format!("/{}/members/", config.cluster);
         let (changed, client, lease, seen, written) = Default::default();
@@ -228,7 +228,7 @@ impl Membership {
         if let Some(lost) = self.list.to_keep(this.id).first() {
             self.put(lost, NO_LEASE).await?;
             tracing::warn!(
-                "relay {0} is lost with others, so reads miss it until it returns: if it never \
+                "relay {0} is lost, so reads miss it until it returns: if it never \
                  will, `etcdctl del {1}{0}`",
                 lost.id,
                 self.prefix
