@@ -87,6 +87,11 @@ impl Member {
         self.draining && self.capacity == Rate::ZERO
     }
 
+    /// Whether the two relays' addresses say that they run on one host.
+    pub fn shares_host_with(&self, other: &Self) -> bool {
+        self.host == other.host || self.host.is_loopback() && other.host.is_loopback()
+    }
+
     /// Where its recorder listens.
     pub fn recorder(&self) -> SocketAddr {
         SocketAddr::new(self.host, self.recorder_port)

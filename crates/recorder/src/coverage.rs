@@ -19,7 +19,7 @@ impl Listing {
     }
 
     /// Whether the relays that were not heard could have recorded what no other knows of, were they
-    /// running. A firewall can make them seem stopped, so nothing is erased unless this is false.
+    /// running. Nothing is erased unless this is false.
     pub fn may_be_partial(&self) -> bool {
         self.may_have_more(self.unheard())
     }

@@ -172,7 +172,7 @@ pub enum RecorderMessage {
 pub struct Standing {
     /// The relays that have told it of all their takes since it started.
     pub caught_up_with: BTreeSet<RelayId>,
-    /// Those of them whose hosts have said, ever since they last spoke, that they are not running.
+    /// Those of them, on its own host, that it has seen not to be running ever since they last spoke.
     pub stopped: BTreeSet<RelayId>,
     /// The relays that held, or were being sent, the takes that it found on its disk.
     pub remembers: BTreeSet<RelayId>,

@@ -1,10 +1,12 @@
 //! Of which other relays a recorder knows all that they have.
 //!
-//! Silence does not tell a relay that has stopped from one that is recording beyond a cut. Its host
-//! does, if it says that the relay's port is closed, and has said so ever since the relay last spoke.
+//! Silence does not tell a relay that has stopped from one that is recording beyond a cut. Nor does
+//! any answer from the network, which a firewall can give too. Only a relay on the same host can
+//! tell, if it sees that the other's port is closed, and has been ever since the other last spoke.
 //!
 //! That allows for a gap of a few seconds, in which a relay could begin a take unheard. So its last
-//! words are a lease: until a third relay knows of a take, or the lease has run out, nothing is saved.
+//! words to such a neighbour are a lease: until a third relay knows of a take, or the lease has run
+//! out, nothing is saved.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -64,8 +66,8 @@ impl Contacts {
         }
     }
 
-    /// Call it at each heartbeat. It has the members probed that have missed two of their own.
-    pub fn tend(&mut self, now: Time, members: &[Member]) {
+    /// Call it at each heartbeat. It has the neighbours probed that have missed two of their own.
+    pub fn tend(&mut self, now: Time, neighbours: &[Member]) {
         self.notice_pause(now);
         self.tended_at = Some(now);
         self.tracked.retain(|_, &mut (at, _)| is_recent(now, at));
@@ -73,7 +75,7 @@ impl Contacts {
             let tracked = self.tracked.get(&member.id);
             tracked.is_some_and(|&(at, _)| now - at > params().heartbeat_interval * 2.0)
         };
-        self.probes = members.iter().filter(is_quiet).map(|it| (it.id, it.recorder())).collect();
+        self.probes = neighbours.iter().filter(is_quiet).map(|it| (it.id, it.recorder())).collect();
     }
 
     /// Whether a relay's port has been found closed since `then`. It has forgotten all last words.

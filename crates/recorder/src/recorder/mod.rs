@@ -125,6 +125,10 @@ impl Recorder {
         self.peers.has_members = true;
         if members != self.peers.members {
             self.archiver.reconsider(&members, &mut self.store);
+            let (this, others): (Vec<_>, Vec<_>) =
+                members.iter().partition(|member| member.id == self.store.me);
+            let is_near = |other: &&Member| this.iter().all(|it| it.shares_host_with(other));
+            self.peers.neighbours = others.into_iter().filter(is_near).cloned().collect();
             self.peers.members = members;
             for (key, take) in &mut self.store.takes {
                 take.candidates.clear();
@@ -209,13 +213,13 @@ impl Recorder {
         self.archiver.requests.drain(..)
     }
 
-    /// The relays that have fallen quiet, and where their recorders listen. Each should be sent a
-    /// datagram, to see whether its host says that the port is closed.
+    /// The relays of its own host that have fallen quiet, and where their recorders listen. The
+    /// caller is to see whether those ports are closed.
     pub fn probes(&mut self) -> impl Iterator<Item = (RelayId, SocketAddr)> + '_ {
         self.peers.contacts.probes.drain(..)
     }
 
-    /// Takes in that answer to a probe.
+    /// Takes in that one is. It must be sure.
     pub fn on_port_closed(&mut self, now: Time, relay: RelayId) {
         self.peers.contacts.on_port_closed(now, relay);
     }
@@ -354,7 +358,7 @@ impl Recorder {
             self.store.allowances.expire(now);
             self.server().send_heartbeats(now, net);
             self.peers.send_heartbeats(self.store.me, net);
-            self.peers.contacts.tend(now, &self.peers.members);
+            self.peers.contacts.tend(now, &self.peers.neighbours);
         }
         self.peers.reset_ack_timeouts(now, |conn| self.outbox.is_pacing(conn));
         self.peers.visit_parked(now, self.store.me, &*self.authority, net);

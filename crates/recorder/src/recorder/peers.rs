@@ -80,6 +80,8 @@ impl Peer {
 pub(super) struct Peers {
     /// The cluster's member list.
     pub members: Arc<[Member]>,
+    /// The other members on this relay's host. No others can see that it has stopped, nor it them.
+    pub neighbours: Vec<Member>,
     /// Whether it has been given that list. Until then it knows only of itself.
     pub has_members: bool,
     pub contacts: Contacts,
@@ -112,11 +114,12 @@ impl Peers {
     pub fn is_answered_for(&self, now: Time, pair: &[RelayId]) -> bool {
         // Heartbeats go on until the peer has timed out.
         let is_recent = |at| now - at <= params().peer_timeout + contact::lease();
-        let mut outside = self.all.iter().filter(|(relay, _)| !pair.contains(relay));
-        outside.any(|(&relay, peer)| {
-            let last = peer.answered_at;
+        let mut outside = self.neighbours.iter().map(|it| it.id).filter(|it| !pair.contains(it));
+        outside.any(|relay| {
+            let last = self.get(relay).and_then(|peer| peer.answered_at);
             last.is_some_and(|at| is_recent(at) && !self.contacts.has_stopped_since(relay, at))
-        }) || now < self.old_lease_until && self.members.len() > 2
+                || now < self.old_lease_until && self.members.len() > 2
+        })
     }
 
     /// Has a restored relay dial each member that has yet to tell it all. Returns true once, when

@@ -73,6 +73,9 @@ fn with_any_one_relay_down_a_read_is_whole_and_an_abandoned_take_is_ended() {
 fn cut_between_takes(firewall_rejects: bool) -> Site {
     let (mut site, _) = recorded(3);
     (site.hosts_answer, site.firewall_rejects) = (true, firewall_rejects);
+    if firewall_rejects {
+        site.spread();
+    }
     site.apart = vec![2, OPERATOR];
     site.begin_call("yard".parse().unwrap(), &[0, 1]);
     site.run(5.0);
@@ -100,16 +103,15 @@ fn two_silent_relays_are_answered_for_only_if_they_have_been_stopped_since_they_
 }
 
 #[test]
-#[should_panic(expected = "a take is missed in silence")]
-fn known_issue_a_firewall_that_rejects_makes_relays_seem_stopped() {
+fn a_firewall_that_rejects_makes_no_relay_seem_stopped() {
     let listing = listing(&mut cut_between_takes(true));
     assert!(listing.may_hide_takes() || listing.kept().count() == 1, "a take is missed in silence");
 }
 
-/// Under etcd, a relay that has been out of its reach for ten minutes, alone, leaves the member list.
+/// Under etcd, a relay that has drained leaves the member list, even if it then starts beyond a cut.
 #[test]
 #[should_panic(expected = "a take is missed in silence")]
-fn known_issue_a_relay_that_was_forgotten_while_cut_off_is_not_missed() {
+fn known_issue_a_relay_that_was_removed_and_runs_again_beyond_a_cut_is_not_missed() {
     let (mut site, _) = recorded(4);
     site.apart = vec![0, 1, OPERATOR];
     site.begin_call("yard".parse().unwrap(), &[2, 3]);

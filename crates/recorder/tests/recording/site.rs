@@ -336,6 +336,14 @@ impl Site {
         self.relays[relay].disk = MemoryDisk::default();
     }
 
+    /// Gives each relay a host of its own. They begin on one.
+    pub fn spread(&mut self) {
+        let moved = |it: &Member| Member { host: [10, 0, 1, it.id.0 as u8].into(), ..it.clone() };
+        self.members = self.members.iter().map(moved).collect();
+        let recorders = self.relays.iter_mut().flat_map(|relay| &mut relay.recorder);
+        recorders.for_each(|recorder| recorder.set_members(self.members.clone()));
+    }
+
     /// Takes the last relay off the member list.
     pub fn unlist_last(&mut self) {
         self.members = self.members[..self.members.len() - 1].into();

@@ -170,6 +170,16 @@ fn saves_promptly_without_the_third(hosts_answer: bool) -> bool {
 }
 
 #[test]
+fn a_new_take_does_not_wait_for_a_third_relay_on_another_host_which_answers_for_no_two() {
+    let mut site = after_one_call_on_all_three();
+    site.spread();
+    site.apart = vec![2];
+    record_and_die(&mut site, 0.5);
+    site.apart.clear();
+    assert!(site.saved().contains(0) && !misses_a_saved_take_in_silence(&mut site));
+}
+
+#[test]
 fn a_new_take_does_not_wait_for_a_third_relay_that_is_known_to_have_stopped() {
     assert!(saves_promptly_without_the_third(true));
 }
