@@ -6,10 +6,14 @@ Reports: none; found while trying to break the fix of access-4.
 
 **Cause.** A relay that had once heard all decisions took itself to know them for ever.
 
-**Fix.** A relay that is partitioned holds guides' requests as one that has not been briefed does, until 2 s after it has rejoined, and then obeys those who are still guides. A guide sends each decision to
-both its relays, so the other obeys at once. Relays that are cut off together do not know it, and still obey. Mending that needs decisions that name their author and can be taken back.
+**Fix.** Each decision names its guide and its time, by the call's clock but later than all that were known (`proto/src/decisions/`). Removals are taken in that order, and a decision falls if its guide
+had been removed by then. The last four about each subject are kept, so that the one before stands again. Tickets carry the authors too, or the removed guide's own would bring its decisions back without them.
 
-**Cost.** The last living relay of a cluster obeys no guide while it lacks the camera, nor for 2 s after.
+A relay that knows itself partitioned dates a guide's decision at once, and withholds it until 2 s after it has rejoined. Dating it only then let a guide who was removed there get in first.
+A guide sends each decision to both its relays, so the other obeys at once. Relays that are cut off together cannot know of the removal, and obey until the cut ends.
 
-**Tests.** In `relay/tests/cluster/returns.rs`: `a_relay_that_is_cut_off_obeys_a_guide_only_once_it_knows_that_it_was_not_removed`, and
-`known_issue_relays_that_are_cut_off_together_obey_a_guide_who_was_removed_meanwhile`.
+**Cost.** The last living relay of a cluster obeys no guide while it lacks the camera, nor for 2 s after. A ruling between relays is nearly twice as long. Whoever a removed guide has put out must open the link again.
+Relays' readings of the clock can differ by a second, and so can the order. A relay of an earlier release takes nothing back.
+
+**Tests.** In `relay/tests/cluster/`: `a_relay_that_is_cut_off_obeys_a_guide_only_once_it_knows_that_it_was_not_removed`,
+`what_a_removed_guide_decided_at_relays_that_were_cut_off_together_falls_after_the_cut` and `of_two_guides_who_remove_each_other_across_a_cut_the_first_stays_wherever_it_is`; and those of `proto/src/decisions/`.

@@ -10,4 +10,4 @@ Reports: access-19.
 
 **Cost.** At the limit a new link begins with 270 KB. Earlier relays still know only 256.
 
-**Tests.** `after_hundreds_of_removals_the_first_still_holds_everywhere_and_muting_works` and `a_guide_is_told_when_the_call_takes_no_more_rulings_and_none_is_forgotten` in `relay/tests/cluster/decisions.rs`, and those of `proto/src/decisions.rs`.
+**Tests.** `after_hundreds_of_removals_the_first_still_holds_everywhere_and_muting_works` and `a_guide_is_told_when_the_call_takes_no_more_rulings_and_none_is_forgotten` in `relay/tests/cluster/decisions.rs`, and those of `proto/src/decisions/`.

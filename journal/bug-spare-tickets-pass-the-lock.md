@@ -13,7 +13,7 @@ With a fixed grace, a brief visit every 25 s would have kept any number of spare
 
 Relays' calendars may differ by minutes, so `inside_ms` is by a clock that the call's relays share (`relay/src/clock.rs`).
 
-**Cost.** Each connection gets a ticket every 10 s, where it was 150. A viewer who is away for over 20 to 30 s from a locked call, or with a replaced link, is out.
+**Cost.** Each connection gets a ticket every 10 s, where it was 150. A viewer who was away for over 20 to 30 s from a locked call was out, [until that was narrowed](bug-an-absence-cost-a-place-in-a-locked-call.md).
 Tickets have a new form, which earlier relays do not read, so [an upgrade](bug-old-relays-refused-new-tickets.md) keeps the old one.
 
 **Tests.** In `relay/tests/cluster/tickets.rs`: `a_spare_ticket_passes_neither_a_lock_nor_a_revocation`, `looking_in_now_and_then_keeps_no_spare_ticket_good_in_a_locked_call`,

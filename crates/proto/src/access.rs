@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::call::CallName;
-use crate::room::{ParticipantId, Role, Ruling};
+use crate::room::{Author, ParticipantId, Role};
 use crate::unit::TakeId;
 
 /// What a token allows.
@@ -155,9 +155,24 @@ pub struct Terms {
     #[serde(skip_serializing_if = "is_default")]
     pub waiting: bool,
     /// Until when, by the call's [clock](crate::room::ClockReading), the bearer counts as being in
-    /// the call. Only so long does the ticket pass a lock or the withdrawal of its token.
+    /// the call. So long the ticket passes a lock or the withdrawal of its token.
     #[serde(skip_serializing_if = "is_default")]
     pub inside_ms: u64,
+    /// When the bearer last came in as anybody with its token could have. A lock from before that
+    /// puts it out, since its relay cannot have heard of it.
+    #[serde(skip_serializing_if = "is_default")]
+    pub entered_ms: u64,
+    /// Above the version of the [last removal](crate::decisions::Decisions::last_removal) after which
+    /// the guide has had time to see the bearer. Until the next, the ticket passes a lock after
+    /// `inside_ms` too.
+    #[serde(skip_serializing_if = "is_default")]
+    pub seen: u32,
+    /// Whether the bearer was also seen after its token was withdrawn.
+    #[serde(skip_serializing_if = "is_default")]
+    pub seen_withdrawn: bool,
+    /// When the bearer last came back for having been `seen`. A removal from before that puts it out.
+    #[serde(skip_serializing_if = "is_default")]
+    pub returned_ms: u64,
     /// The one take that a camera's ticket is good for.
     #[serde(skip_serializing_if = "is_default")]
     pub take: Option<TakeId>,
@@ -165,9 +180,12 @@ pub struct Terms {
     /// all relays.
     #[serde(skip_serializing_if = "is_default")]
     pub lock: u32,
-    /// In a guide's or a camera's ticket likewise the newest rulings: whom each is about, and its version.
+    /// Who made that change, and when.
     #[serde(skip_serializing_if = "is_default")]
-    pub rulings: Vec<(ParticipantId, u32, Ruling)>,
+    pub lock_by: Option<Author>,
+    /// In a guide's or a camera's ticket likewise the newest rulings, [packed](crate::decisions::Decisions::pack).
+    #[serde(skip_serializing_if = "is_default")]
+    pub ruled: String,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

@@ -101,6 +101,25 @@ pub enum Ruling {
     Removed,
 }
 
+/// When a decision was made, and by whom. Decisions are taken in this order, and one falls if its
+/// guide had been removed by then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Author {
+    /// By the call's [clock](ClockReading), but later than every decision known where it was made.
+    pub at_ms: u64,
+    /// Who made it.
+    pub guide: ParticipantId,
+}
+
+/// A guide's locking or unlocking of the call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockChange {
+    /// What it makes of [`RoomState::lock_changes`].
+    pub version: u32,
+    /// Who made it, and when.
+    pub by: Author,
+}
+
 /// A ruling, as a last-writer-wins register: the highest version about a participant stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VersionedRuling {
@@ -110,13 +129,9 @@ pub struct VersionedRuling {
     pub version: u32,
     /// What it says.
     pub ruling: Ruling,
-}
-
-impl VersionedRuling {
-    /// Of two rulings about one participant, the greater stands.
-    pub fn precedence(&self) -> (bool, u32, Ruling) {
-        (self.ruling == Ruling::Removed, self.version, self.ruling)
-    }
+    /// Who made it, and when. A relay of an earlier release does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by: Option<Author>,
 }
 
 /// A reading of the clock that the relays of a call share, by which tickets are judged. Their own
@@ -149,10 +164,13 @@ pub struct RoomState {
     pub heat: Vec<u32>,
     /// The listed participants: guides, then speakers, then raised hands, then the rest.
     pub participants: Vec<Participant>,
-    /// The newest rulings, each about another participant.
+    /// The newest rulings. A briefing also has some that were replaced, in case those that replaced them fall.
     pub rulings: Vec<VersionedRuling>,
     /// Grows when a guide locks or unlocks the call, and is odd while it is locked. The highest stands.
     pub lock_changes: u32,
+    /// The latest of those changes, with their authors.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub locks: Vec<LockChange>,
     /// See [`Briefing`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub briefing: Option<Briefing>,
@@ -181,7 +199,7 @@ impl RoomState {
             && self.watchers.len() <= SMALL_CALL as usize
             && self.participants.len() <= MAX_LISTED
             && self.participants.iter().all(|it| it.name.chars().count() <= MAX_NAME_CHARS)
-            && self.rulings.len() <= MAX_RULINGS
+            && self.rulings.len().max(self.locks.len()) <= MAX_RULINGS
     }
 
     /// Counts one gaze in the heat map.

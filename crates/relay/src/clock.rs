@@ -31,10 +31,6 @@ impl CallClock {
         (at - self.zero).as_ms() as u64
     }
 
-    pub fn seconds(self, at: Time) -> u32 {
-        (self.ms(at) / 1000).try_into().unwrap_or(u32::MAX)
-    }
-
     pub fn reading(self, now: Time) -> ClockReading {
         ClockReading { now_ms: self.ms(now), age_ms: (now - self.started).as_ms() as u64 }
     }

@@ -1,19 +1,20 @@
 //! What a viewer or a camera has shown to get in, and the tickets that it is given.
 //!
 //! A ticket excuses its token's expiry. It passes a lock, a revocation or a removed key only while
-//! its bearer counts as being in the call, which is for a short time that staying renews.
+//! its bearer has a [place](super::place) in the call.
 
 use panorelay_proto::access::{Pass, Right, Secret, Terms, Ticket, ViewerId, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::room::{Role, VersionedRuling};
+use panorelay_proto::room::Role;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Message, Reason, Refusal};
 
 use super::clock::CallClock;
 use super::context::Context;
+use super::place::{self, Stay};
 use crate::params::room::params as room_params;
 use crate::params::session::params;
 
@@ -60,6 +61,9 @@ pub(super) struct Credentials {
     is_for_old_relays: bool,
     /// Whether the ticket had lapsed, and a relay that may have missed a lock has put off renewing it.
     is_in_doubt: bool,
+    /// Whether the ticket has been renewed here as that of someone who is in the call.
+    has_arrived: bool,
+    stay: Stay,
     since: Time,
     renewed_at: Time,
     renew_at: Time,
@@ -84,6 +88,8 @@ impl Credentials {
             secret: cx.shard.secrets[0],
             is_for_old_relays: false,
             is_in_doubt: false,
+            has_arrived: false,
+            stay: Stay::new(cx.now),
             token,
             since: cx.now,
             renewed_at: cx.now,
@@ -101,16 +107,14 @@ impl Credentials {
 
     /// Takes out the decisions that the ticket has brought.
     pub fn take_decisions(&mut self) -> Decisions {
-        let ruling =
-            |(participant, version, ruling)| VersionedRuling { participant, version, ruling };
-        let rulings = std::mem::take(&mut self.terms.rulings).into_iter().map(ruling);
-        Decisions::new(&rulings.collect::<Vec<_>>(), self.terms.lock)
+        let decisions = Decisions::unpack(&self.terms);
+        self.terms.ruled = String::new();
+        decisions
     }
 
     /// Whether a newcomer with this token would be kept out.
     pub fn is_barred(&self, is_locked: bool) -> bool {
-        let passes_lock = self.terms.role == Role::Guide || self.terms.named;
-        self.withdrawal.is_some() || (is_locked && !passes_lock)
+        self.withdrawal.is_some() || (is_locked && !place::passes_lock(&self.terms))
     }
 
     /// Looks at a newcomer's token again, since it may have waited for long.
@@ -127,13 +131,35 @@ impl Credentials {
         clock: CallClock,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
-        if decisions.is_removed(self.viewer.into()) {
-            Err(removal())
-        } else if clock.ms(self.since) < self.terms.inside_ms {
+        self.check_entry(decisions, clock, cx)?;
+        if clock.ms(self.since) < self.terms.inside_ms
+            || place::is_kept(&self.terms, self.withdrawal.is_some(), decisions)
+        {
             Ok(())
         } else {
             self.check_bars(decisions.is_locked(), cx)
         }
+    }
+
+    /// Checks that a viewer who has got in has not been removed, nor was let in for want of a decision.
+    pub fn check_entry(
+        &self,
+        decisions: &Decisions,
+        clock: CallClock,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        if decisions.is_removed(self.viewer.into()) {
+            Err(removal())
+        } else if place::is_mistaken(&self.terms, decisions, clock.ms(cx.now)) {
+            self.check_bars(decisions.is_locked(), cx)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Notes how long the bearer has been there for the guide to see.
+    pub fn attend(&mut self, now: Time, is_present: bool, decisions: &Decisions) {
+        self.stay.note(now, is_present, decisions);
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -177,6 +203,7 @@ impl Credentials {
     ) -> Ticket {
         self.terms.waiting = false;
         self.terms.inside_ms = clock.map_or(0, |it| it.ms(cx.now + params().first_inside_time));
+        place::enter(&mut self.terms, clock.map_or(0, |it| it.ms(cx.now)));
         self.extend(cx);
         self.ticket(call, decisions, cx)
     }
@@ -205,12 +232,19 @@ impl Credentials {
         }
         self.review(Right::Watch, cx)?;
         if let Some(clock) = clock {
+            let is_withdrawn = self.withdrawal.is_some();
+            place::forget_lost_clock(&mut self.terms, clock.ms(cx.now));
+            if !std::mem::replace(&mut self.has_arrived, true) {
+                place::note_arrival(&mut self.terms, is_withdrawn, decisions, clock.ms(self.since));
+            }
+            self.stay.credit(cx.now, &mut self.terms, is_withdrawn);
             let most = clock.ms(cx.now + params().inside_time);
             // Whoever could not get in anew earns its time away by staying, and is listed meanwhile.
             // So looking in for a moment keeps no spare ticket good.
             let earned = self.terms.inside_ms.max(clock.ms(self.renewed_at))
                 + (cx.now - self.renewed_at).as_ms() as u64 * 2;
-            let is_barred = self.is_barred(decisions.is_locked());
+            let is_barred = self.is_barred(decisions.is_locked())
+                && !place::is_kept(&self.terms, is_withdrawn, decisions);
             self.terms.inside_ms = if is_barred { earned.min(most) } else { most };
             self.renew_at =
                 cx.now + (cx.now - self.since).max(QUICK_RENEWAL).min(params().ticket_interval);
@@ -297,11 +331,9 @@ impl Credentials {
 
     /// A ticket that lasts no longer than the one before.
     pub fn ticket(&self, call: &CallName, decisions: &Decisions, cx: &Context<'_>) -> Ticket {
-        let mut terms = Terms { lock: decisions.lock_changes(), ..self.terms.clone() };
-        if self.keeps_rulings() {
-            let rulings = decisions.summary().rulings.into_iter();
-            terms.rulings = rulings.map(|it| (it.participant, it.version, it.ruling)).collect();
-        }
+        let (lock, lock_by) = (decisions.lock_changes(), decisions.lock_author());
+        let ruled = if self.keeps_rulings() { decisions.pack() } else { String::new() };
+        let terms = Terms { lock, lock_by, ruled, ..self.terms.clone() };
         // Without terms a ticket admits, which one to wait with must not.
         let terms = (terms.waiting || !cx.shard.has_old_relay(cx.now)).then_some(terms);
         let pass = Pass { viewer: self.viewer, expiry_s: self.expiry_s, terms };

@@ -23,6 +23,7 @@ mod hello;
 mod limits;
 mod pacer;
 pub mod params;
+mod place;
 mod room;
 mod room_decisions;
 mod router;
@@ -179,6 +180,28 @@ impl Shard {
         &mut self,
     ) -> impl Iterator<Item = (CallName, Option<CameraId>, Arc<Unit>)> + '_ {
         self.state.recorded.drain(..)
+    }
+
+    /// Takes the decisions that should be saved, so that they outlast a restart: those of each call that
+    /// have changed, or were last taken long ago.
+    pub fn take_decisions(&mut self, now: Time) -> Vec<(CallName, Arc<Decisions>)> {
+        let routers = self.calls.routers.iter_mut();
+        routers.filter_map(|(call, it)| Some((call.clone(), it.take_decisions(now)?))).collect()
+    }
+
+    /// Gives a new shard a call's decisions that were saved `age` ago. Every shard should be given them.
+    pub fn recall(
+        &mut self,
+        now: Time,
+        call: &CallName,
+        decisions: Arc<Decisions>,
+        age: TimeDelta,
+    ) {
+        // The call may have run on until they were due to be saved again.
+        let age = (age - params::room::params().save_interval).max(TimeDelta::ZERO);
+        if self.state.routers(call) && age < params::room::params().memory {
+            self.calls.remembered.insert(call.clone(), (decisions, now - age));
+        }
     }
 
     /// Starts sending its cameras and viewers to other relays. Every shard should be told.
@@ -365,6 +388,9 @@ impl Shard {
             ShardMessage::Migrate(call, migration) => self.viewers.migrate(&call, migration, cx),
             ShardMessage::Units(call, units) => {
                 by_call.entry(call).and_modify(|subscribers| subscribers.on_units(&units, cx));
+            }
+            ShardMessage::Advanced(call, at) => {
+                by_call.entry(call).and_modify(|subscribers| subscribers.on_advanced(now, at));
             }
         }
     }

@@ -166,19 +166,18 @@ impl Room {
         request: Request,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
-        let is_guide = |it: &Attendee| it.role(&self.decided.decisions) == Role::Guide;
-        if !self.attendees.get(&conn).is_some_and(is_guide) {
-            return Ok(());
-        }
+        let is_guide = |it: &&Attendee| it.role(&self.decided.decisions) == Role::Guide;
+        let Some(guide) = self.attendees.get(&conn).filter(is_guide) else { return Ok(()) };
         self.refresh_at = None;
-        self.decided.obey(conn, call, request, cx)
+        self.decided.obey((conn, guide.id), call, request, cx)
     }
 
     /// Takes the requests that have been held, once it is known who is still a guide.
     pub fn obey_held(&mut self, call: &CallName, cx: &mut Context<'_>) {
-        if !self.decided.is_current(cx.now) {
+        if self.decided.clock.is_none() {
             return;
         }
+        self.decided.release(call, cx);
         for (conn, request) in std::mem::take(&mut self.decided.held) {
             if let Err(refusal) = self.on_request(conn, call, request, cx) {
                 self.forget(conn);
@@ -264,8 +263,8 @@ impl Room {
     }
 
     pub fn on_state(&mut self, state: &RoomState) {
-        let (rulings, watchers) = Default::default();
-        self.known = RoomState { rulings, watchers, ..state.clone() };
+        let (rulings, locks, watchers) = Default::default();
+        self.known = RoomState { rulings, locks, watchers, ..state.clone() };
     }
 
     pub fn forget(&mut self, conn: ConnId) {

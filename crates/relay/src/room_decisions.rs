@@ -1,5 +1,7 @@
 //! A shard's knowledge of what the guides of a call have decided.
 
+use std::borrow::Cow;
+
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
@@ -29,15 +31,18 @@ pub(super) struct Decided {
     /// The call's clock, which comes with the last of the decisions. Until then nobody is fed, heard
     /// or obeyed.
     pub clock: Option<CallClock>,
-    /// Requests that came while the shard might have lacked a decision.
+    /// Requests that came before the clock.
     pub held: Vec<(ConnId, Request)>,
+    /// Decisions made while the shard might not have heard of their guide's removal. They have their
+    /// place in time, and take effect once it would have.
+    withheld: Decisions,
     /// When this relay was last seen to be partitioned.
     pub partitioned_at: Option<Time>,
 }
 
 impl Decided {
     /// Whether the shard would have heard of a guide's removal.
-    pub fn is_current(&self, now: Time) -> bool {
+    fn is_current(&self, now: Time) -> bool {
         self.clock.is_some() && self.partitioned_at.is_none_or(|at| now - at >= params().catch_up)
     }
 
@@ -49,16 +54,32 @@ impl Decided {
         }
     }
 
+    /// Lets the withheld decisions take effect, if it is time.
+    pub fn release(&mut self, call: &CallName, cx: &mut Context<'_>) {
+        if !self.withheld.is_empty() && self.is_current(cx.now) {
+            let withheld = std::mem::take(&mut self.withheld);
+            self.adopt(call, &withheld, cx);
+        }
+    }
+
+    /// Takes in the router's decisions. A guide whom they remove may have removed their author first.
+    pub fn on_news(&mut self, call: &CallName, news: &Decisions, cx: &mut Context<'_>) {
+        self.decisions.adopt(news);
+        if self.withheld.guides().any(|guide| news.is_removed(guide)) {
+            let withheld = std::mem::take(&mut self.withheld);
+            self.adopt(call, &withheld, cx);
+        }
+    }
+
     /// Does what a guide asks, or holds that until it is known whether the guide has been removed.
     pub fn obey(
         &mut self,
-        conn: ConnId,
+        (conn, guide): (ConnId, ParticipantId),
         call: &CallName,
         request: Request,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
-        let may_obey = self.is_current(cx.now) && self.held.is_empty();
-        let Some(clock) = self.clock.filter(|_| may_obey) else {
+        let Some(clock) = self.clock.filter(|_| self.held.is_empty()) else {
             if self.held.len() >= MAX_HELD {
                 return Err(for_now(
                     Refusal::new(Reason::Full, "the relay cannot find the call"),
@@ -68,15 +89,25 @@ impl Decided {
             self.held.push((conn, request));
             return Ok(());
         };
-        let now_s = clock.seconds(cx.now);
+        self.release(call, cx);
+        let (now_ms, is_current) = (clock.ms(cx.now), self.is_current(cx.now));
+        let mut known = Cow::Borrowed(&self.decisions);
+        if !self.withheld.is_empty() {
+            known.to_mut().adopt(&self.withheld);
+        }
         let decision = match request {
-            Request::Lock(locked) => Some(self.decisions.locking(locked, now_s)),
+            Request::Lock(locked) if is_current && locked == known.is_locked() => return Ok(()),
+            Request::Lock(locked) => known.locking(locked, guide, now_ms),
+            // The guide's view of the room says when no more rulings are taken.
             Request::Rule(participant, ruling) => {
-                self.decisions.ruling_on(participant, ruling, now_s)
+                known.ruling_on(participant, ruling, guide, now_ms).unwrap_or_default()
             }
         };
-        // The guide's view of the room says when no more rulings are taken.
-        self.adopt(call, &decision.unwrap_or_default(), cx);
+        if is_current {
+            self.adopt(call, &decision, cx);
+        } else {
+            self.withheld.adopt(&decision);
+        }
         Ok(())
     }
 }

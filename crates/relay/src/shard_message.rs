@@ -10,6 +10,7 @@ use panorelay_proto::member::Endpoint;
 use panorelay_proto::room::{ParticipantId, RoomState};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Constraints, Migration, Signal};
 
 use super::clock::CallClock;
@@ -59,6 +60,8 @@ pub(super) enum ShardMessage {
     SignalDown(CallName, Signal),
     /// From a router to each shard with subscribers: new units.
     Units(CallName, Arc<[Arc<Unit>]>),
+    /// From a router to a shard that it has just sent its whole cache: when the newest base came.
+    Advanced(CallName, Time),
 }
 
 /// How many viewers one shard has in one call, and which tracks they are being sent.

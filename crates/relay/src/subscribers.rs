@@ -55,6 +55,8 @@ pub(super) struct Subscribers {
     pub is_cut_off: bool,
     /// When the last new frame of the base arrived.
     advanced: Time,
+    /// Whether all the cached frames were already old when the router handed them over.
+    has_only_old: bool,
     notice: Notice,
     /// The last relay that ceased to be the ingest or a home, and when.
     dropped: Option<(RelayId, Time)>,
@@ -79,6 +81,7 @@ impl Subscribers {
             bases: Rate::ZERO,
             is_cut_off: false,
             advanced: now,
+            has_only_old: false,
             notice: Notice::Live,
             dropped: None,
             inter_region_delay_ms: 0,
@@ -106,9 +109,10 @@ impl Subscribers {
         self.notice != Notice::Live
     }
 
-    /// Whether the cached frames are too old to send. Another relay may have newer ones.
+    /// Whether the cached frames are too old to send. Another relay may have newer ones, and have heard
+    /// of a removal that this one has not.
     pub fn is_stale(&self) -> bool {
-        self.notice == Notice::Waiting
+        self.notice == Notice::Waiting || self.has_only_old
     }
 
     /// Whether this relay is partitioned, so that its viewers would do better elsewhere. That does
@@ -193,19 +197,26 @@ impl Subscribers {
             cache.insert(unit.clone());
         }
         if cache.newest() > before {
-            self.advanced = cx.now;
+            (self.advanced, self.has_only_old) = (cx.now, false);
             if self.notice == Notice::Waiting {
                 self.announce(Notice::Live, cx);
             }
         }
     }
 
+    /// Takes the router's word of when the newest base that it has handed over came.
+    pub fn on_advanced(&mut self, now: Time, at: Time) {
+        self.has_only_old = now - at > self.camera_timeout();
+    }
+
+    fn camera_timeout(&self) -> TimeDelta {
+        let frame = self.cache.as_ref().map_or(TimeDelta::ZERO, |it| it.take().frame_interval());
+        params().camera_timeout + frame * 2.0
+    }
+
     pub fn tick(&mut self, cx: &mut Context<'_>) {
         self.cache.iter_mut().for_each(|cache| cache.tick(cx.now));
-        let frames =
-            self.cache.as_ref().map_or(TimeDelta::ZERO, |it| it.take().frame_interval() * 2.0);
-        if self.notice == Notice::Live && cx.now - self.advanced > params().camera_timeout + frames
-        {
+        if self.notice == Notice::Live && cx.now - self.advanced > self.camera_timeout() {
             self.announce(Notice::Waiting, cx);
         }
         self.send_uplink_summary(cx);

@@ -186,7 +186,7 @@ impl Viewers {
         cx: &mut Context<'_>,
     ) {
         let Some(Subscribers { room, conns, .. }) = self.by_call.get_mut(call) else { return };
-        room.decided.decisions.adopt(news);
+        room.decided.on_news(call, news, cx);
         let first_clock = clock.filter(|_| room.decided.clock.is_none());
         room.decided.clock = clock.or(room.decided.clock);
         for &(viewer, conn) in conns.iter() {
@@ -194,16 +194,15 @@ impl Viewers {
             if !news.is_empty() {
                 self.sessions.entry(conn).and_modify(|it| it.credentials.on_new_decisions());
             }
-            let is_unchecked =
-                |it: &&ViewerSession| first_clock.is_some() || it.credentials.is_in_doubt();
-            let outcome =
-                match room.decided.clock.zip(self.sessions.get(&conn).filter(is_unchecked)) {
-                    Some((clock, session)) => {
-                        session.credentials.check_viewer(decisions, clock, cx)
-                    }
-                    None if decisions.is_removed(viewer.into()) => Err(removal()),
-                    None => Ok(()),
-                };
+            let credentials = self.sessions.get(&conn).map(|it| &it.credentials);
+            let outcome = match room.decided.clock.zip(credentials) {
+                Some((clock, it)) if first_clock.is_some() || it.is_in_doubt() => {
+                    it.check_viewer(decisions, clock, cx)
+                }
+                Some((clock, it)) => it.check_entry(decisions, clock, cx),
+                None if decisions.is_removed(viewer.into()) => Err(removal()),
+                None => Ok(()),
+            };
             if let Err(refusal) = outcome {
                 room.forget(conn);
                 cx.refuse(conn, refusal);
@@ -369,6 +368,7 @@ impl Viewers {
             let Some(subscribers) = subscribers else { continue };
             let Decided { decisions, clock, .. } = &subscribers.room.decided;
             let to = (&session.call, conn);
+            session.credentials.attend(cx.now, session.is_present(cx.now), decisions);
             let is_cut_off = subscribers.is_cut_off || cx.shard.summary.partitioned;
             let clock = session.credentials.renewal_clock(
                 *clock,

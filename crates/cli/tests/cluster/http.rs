@@ -39,7 +39,7 @@ impl Fallback {
     }
 
     /// Joins, and waits for the message that `wanted` makes something of.
-    fn join<T>(&mut self, join: &Message, wanted: impl Fn(Message) -> Option<T>) -> T {
+    pub fn join<T>(&mut self, join: &Message, wanted: impl Fn(Message) -> Option<T>) -> T {
         self.send(0, &serde_json::to_vec(join).unwrap());
         let mut messages = std::iter::from_fn(|| self.next(0));
         messages.find_map(|json| wanted(serde_json::from_slice(&json).unwrap())).unwrap()

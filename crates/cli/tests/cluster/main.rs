@@ -4,6 +4,7 @@ mod access;
 mod archive;
 mod cameras;
 mod commands;
+mod decisions;
 mod events;
 mod faults;
 mod hostile;

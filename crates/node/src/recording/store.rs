@@ -138,6 +138,10 @@ impl Store {
         })
     }
 
+    pub(crate) fn folder(&self) -> &std::path::Path {
+        &self.index.directory
+    }
+
     pub(super) fn index(&self) -> Index {
         self.index.clone()
     }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod control;
+mod decisions;
 mod event_log;
 mod members;
 mod metrics;
@@ -28,6 +29,7 @@ pub use status::{RelayStatus, ShardStatus};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
+use self::decisions::DecisionFile;
 use self::event_log::EventLog;
 use crate::clock;
 use crate::http::{self, Page};
@@ -63,7 +65,7 @@ pub struct Settings {
     pub floor: Floor,
     /// The viewer's page.
     pub page: Page,
-    /// Where it keeps recordings. Without a store it refuses to record.
+    /// Where it keeps recordings, and the guides' decisions. Without a store it refuses to record.
     pub store: Option<Store>,
     /// How many copies of them it sees to.
     pub redundancy: Redundancy,
@@ -108,6 +110,7 @@ impl Relay {
         let transport = Config::server(identity.clone(), trust.clone());
         let transport = if keys.is_some() { transport } else { transport.for_local_pages() };
         let (authority, store) = (authority(&keys), settings.store);
+        let decisions = store.as_ref().map(|it| DecisionFile::open(it.folder())).transpose()?;
         let turns = metrics::turns();
         let mut recorder = Recorder::new(crate::clock::now(), &member, authority.clone());
         recorder.set_redundancy(settings.redundancy);
@@ -123,7 +126,7 @@ impl Relay {
             egress.clone(),
         )?;
         let (_event_log, events) = EventLog::start()?;
-        let outputs = shard::Outputs { tap, egress, turns: turns.clone(), events };
+        let outputs = shard::Outputs { tap, egress, turns: turns.clone(), events, decisions };
         let threads = shard::spawn_all(
             &member,
             sockets,

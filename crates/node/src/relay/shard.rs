@@ -12,6 +12,7 @@ use panorelay_relay::feed::Strategy;
 use panorelay_relay::{EgressBucket, Shard, ShardEnvelope};
 use prometheus_client::metrics::histogram::Histogram;
 
+use super::decisions::DecisionFile;
 use super::event_log::EventSink;
 use crate::clock;
 use crate::recording::Tap;
@@ -37,6 +38,8 @@ pub(super) struct Outputs {
     pub turns: Histogram,
     /// What an operator would ask about.
     pub events: EventSink,
+    /// What guides have decided, if the relay has a folder.
+    pub decisions: Option<DecisionFile>,
 }
 
 /// Starts a shard on each socket, in a thread of its own.
@@ -52,7 +55,9 @@ pub(super) fn spawn_all(
         let (member, authority) = (member.clone(), authority.clone());
         let config =
             relay::Config { member, shard, authority, strategy, floor, seed: fastrand::u64(..) };
-        Runner::new(socket, Host::new(transport, Shard::new(clock::now(), config)), TICK)
+        let mut shard = Shard::new(clock::now(), config);
+        outputs.decisions.iter().for_each(|file| file.recall(clock::now(), &mut shard));
+        Runner::new(socket, Host::new(transport, shard), TICK)
     };
     let runners = sockets.into_iter().enumerate().map(prepare).collect::<io::Result<Vec<_>>>()?;
     let shards: Vec<_> = runners.iter().map(Runner::handle).collect();
@@ -124,6 +129,7 @@ impl AfterPoll {
             let busy = self.shards[self.index].stats().busy();
             shard.set_cpu_load(((busy - self.busy_before) / (now - self.window_start)).min(1.0));
             (self.window_start, self.busy_before) = (now, busy);
+            self.outputs.decisions.iter().for_each(|file| file.save(now, shard));
             for ms in shard.take_turns_ms() {
                 self.outputs.turns.observe(f64::from(ms) / 1e3);
             }

@@ -62,10 +62,13 @@ fn has_too_many_values(json: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use panorelay_proto::access::{Open, Pass, Terms, Ticket, ViewerId};
     use panorelay_proto::catalog::{CatalogUpdate, TrackInfo};
+    use panorelay_proto::decisions::Decisions;
+    use panorelay_proto::room::{ParticipantId, Role, Ruling};
     use panorelay_proto::unit::{Frame, TakeId, Track};
     use panorelay_proto::units::Rate;
-    use panorelay_proto::wire::SnapshotRequest;
+    use panorelay_proto::wire::{Hello, SnapshotRequest};
 
     use super::*;
 
@@ -89,5 +92,22 @@ mod tests {
             base_mse: Some(vec![1.0 / 30_000.0; 256]),
         };
         assert!(passes(Standing::Camera, &Message::Catalog(Box::new(catalog))));
+    }
+
+    #[test]
+    fn a_ticket_with_all_its_rulings_passes_beside_the_longest_token() {
+        let (mut all, ms) = (Decisions::default(), 1 << 42);
+        for id in (0..300).map(|it| ParticipantId((1 << 48) - 1 - it)) {
+            all.adopt(&all.ruling_on(id, Ruling::Removed, id, ms).unwrap());
+            all.adopt(&all.locking(true, id, ms));
+        }
+        let (lock, lock_by, ruled) = (u32::MAX, all.lock_author(), all.pack());
+        let (role, seen, inside_ms, returned_ms) = (Role::Guide, u32::MAX, ms, ms);
+        let terms =
+            Terms { role, seen, inside_ms, returned_ms, lock, lock_by, ruled, ..Terms::default() };
+        let hello = Hello::new(&"x".repeat(64).parse().unwrap(), &"x".repeat(4096));
+        let pass = Pass::new(&Open, ViewerId(u64::MAX), terms);
+        let ticket = Some(Ticket::issue(&Open, &"hall".parse().unwrap(), "", &pass));
+        assert!(passes(Standing::Stranger, &Message::Join { hello, ticket }));
     }
 }

@@ -23,6 +23,8 @@ panorelay_proto::params! {
         refresh_interval: TimeDelta = TimeDelta::ms(500),
         /// A call's decisions are kept for this long after its camera and its viewers have gone.
         memory: TimeDelta = TimeDelta::ms(600_000),
+        /// How often the decisions of a running call are saved again, so that their age is known.
+        save_interval: TimeDelta = TimeDelta::ms(60_000),
         /// A new home that no relay can tell the decisions waits this long for those that are silent.
         briefing_timeout: TimeDelta = TimeDelta::ms(500),
         /// A home that has heard no camera and no relay for this long and a frame may have missed a decision.

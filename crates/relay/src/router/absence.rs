@@ -2,7 +2,8 @@
 //!
 //! A home that is isolated or paused keeps its camera's silent connection, and the room as it was. A
 //! newcomer that it admitted on its return would count as being in the call everywhere, lock or no
-//! lock. While all is well, this costs no packet and no wait.
+//! lock, until that is heard. Two that are isolated together still hear each other, but not the camera.
+//! While all is well, this costs no packet and no wait.
 
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -49,11 +50,25 @@ impl CallRouter {
                 && (cx.now - back >= params().catch_up
                     || homes.any(|home| self.links.has_heard_since(fresh, home)))
         };
-        self.hears_nobody(cx.now) || !self.absence.ended.is_none_or(has_caught_up)
+        self.hears_nobody(cx.now)
+            || !self.absence.ended.is_none_or(has_caught_up)
+            || self.may_be_replaced(cx)
+    }
+
+    /// Whether the camera is silent, and may have gone to a relay that is not heard here.
+    fn may_be_replaced(&self, cx: &Context<'_>) -> bool {
+        let mut cameras = self.sources.values().filter(|source| source.take.is_some());
+        let is_heard = |relay| relay == cx.shard.id() || self.links.is_alive(cx.now, relay);
+        cameras.all(|source| self.is_long_ago(cx.now, source.heard))
+            && !self.links.listed().all(is_heard)
     }
 
     fn hears_nobody(&self, now: Time) -> bool {
+        self.is_long_ago(now, self.absence.heard)
+    }
+
+    fn is_long_ago(&self, now: Time, heard: Time) -> bool {
         let frame = self.homes.as_ref().map_or(TimeDelta::ZERO, |it| it.take.frame_interval());
-        now - self.absence.heard > params().absent_after + frame
+        now - heard > params().absent_after + frame
     }
 }

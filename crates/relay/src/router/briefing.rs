@@ -9,6 +9,7 @@ use std::sync::Arc;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::{Briefing, RoomState};
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::Message;
 
 use super::CallRouter;
@@ -16,9 +17,6 @@ use crate::clock::CallClock;
 use crate::context::Context;
 use crate::params::room::params;
 use crate::shard_message::ShardMessage;
-
-/// So many rulings fit in a message that may follow a link's hello before that has been accepted.
-const RULINGS_PER_MESSAGE: usize = 128;
 
 impl CallRouter {
     /// Takes in decisions from a shard or a camera's ticket, or from the relay on the link `from`.
@@ -32,7 +30,10 @@ impl CallRouter {
             return;
         }
         let news = Arc::new(Arc::make_mut(&mut self.decisions).adopt(decisions));
-        self.room.decided = self.decisions.summary();
+        if news.is_empty() {
+            return;
+        }
+        (self.room.decided, self.saved_at) = (self.decisions.summary(), None);
         self.sources.values_mut().for_each(|source| source.credentials.on_new_decisions());
         for (&conn, link) in &self.links.open {
             if link.is_briefed && Some(conn) != from {
@@ -44,9 +45,18 @@ impl CallRouter {
         }
     }
 
+    /// The decisions, if it is time to save them.
+    pub(crate) fn take_decisions(&mut self, now: Time) -> Option<Arc<Decisions>> {
+        let is_due = self.saved_at.is_none_or(|at| now - at >= params().save_interval);
+        (is_due && !self.decisions.is_empty()).then(|| {
+            self.saved_at = Some(now);
+            self.decisions.clone()
+        })
+    }
+
     /// Takes in the decisions and the clock that another relay's account of the room has.
     pub(super) fn on_briefing(&mut self, conn: ConnId, state: &RoomState, cx: &mut Context<'_>) {
-        self.on_decisions(Some(conn), &Decisions::new(&state.rulings, state.lock_changes), cx);
+        self.on_decisions(Some(conn), &Decisions::of(state), cx);
         let Some(briefing) = state.briefing else { return };
         self.links.open.entry(conn).and_modify(|link| link.briefs = true);
         if let Some(other) = briefing.clock.map(|reading| CallClock::of(cx.now, reading)) {
@@ -107,16 +117,10 @@ pub(super) fn send(
     clock: Option<CallClock>,
     cx: &mut Context<'_>,
 ) {
-    let mut rest = decisions.rulings().peekable();
-    loop {
-        let rulings = rest.by_ref().take(RULINGS_PER_MESSAGE).collect();
-        let is_last = rest.peek().is_none();
-        let clock = clock.filter(|_| is_last).map(|clock| clock.reading(cx.now));
-        let (lock_changes, briefing) = (decisions.lock_changes(), Some(Briefing { clock }));
-        let state = RoomState { rulings, lock_changes, briefing, ..RoomState::default() };
+    let mut parts = decisions.parts().into_iter().peekable();
+    while let Some(part) = parts.next() {
+        let clock = clock.filter(|_| parts.peek().is_none()).map(|clock| clock.reading(cx.now));
+        let state = RoomState { briefing: Some(Briefing { clock }), ..part };
         cx.net.send(conn, Message::RoomState(Box::new(state)));
-        if is_last {
-            return;
-        }
     }
 }

@@ -124,5 +124,6 @@ impl CallRouter {
         cx.shard.post(shard, ShardMessage::Homes(self.call.clone(), homes.clone()));
         cx.shard.post(shard, ShardMessage::Catalog(self.call.clone(), cache.catalog().clone()));
         cx.shard.post(shard, ShardMessage::Units(self.call.clone(), units));
+        cx.shard.post(shard, ShardMessage::Advanced(self.call.clone(), self.advanced));
     }
 }

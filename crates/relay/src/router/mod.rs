@@ -70,6 +70,8 @@ pub(super) struct CallRouter {
     pub alarm: Alarm,
     /// What the guides have decided, as far as this relay has heard.
     pub decisions: Arc<Decisions>,
+    /// When those were last handed over to be saved, unless they have changed since.
+    saved_at: Option<Time>,
     /// The call's clock, once this relay knows that it has heard all decisions.
     clock: Option<CallClock>,
     call: CallName,
@@ -105,6 +107,7 @@ impl CallRouter {
             homes: None,
             cache: None,
             alarm: Alarm::OFF,
+            saved_at: None,
             clock: None,
             call,
             home_since: None,

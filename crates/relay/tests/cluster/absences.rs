@@ -101,8 +101,7 @@ fn a_home_that_was_isolated_while_the_take_ended_shows_newcomers_no_stale_frames
 }
 
 #[test]
-#[should_panic(expected = "the removed viewer was fed")]
-fn known_issue_a_relay_that_is_cut_off_gives_a_removed_viewer_the_frames_that_it_had() {
+fn a_relay_that_is_cut_off_gives_a_removed_viewer_none_of_the_frames_that_it_had() {
     let mut world = running(3, 1000.0, 0);
     let (token, relays) = ("good listener for eve", relays(&world));
     let ticket = admitted(&mut world, token);
@@ -163,8 +162,7 @@ fn the_last_relay_of_two_renews_a_lapsed_ticket() {
 }
 
 #[test]
-#[should_panic(expected = "a newcomer was admitted to the locked call")]
-fn known_issue_two_homes_that_were_isolated_together_admit_newcomers_on_their_return() {
+fn two_homes_that_were_isolated_together_admit_nobody_on_their_return() {
     // One of these pairs is the call's homes.
     for second in 1..5 {
         let mut world = running(5, 1000.0, 0);

@@ -10,6 +10,7 @@ mod decisions;
 mod hostile;
 mod hostile_cameras;
 mod outages;
+mod places;
 mod refusals;
 mod returns;
 mod room;

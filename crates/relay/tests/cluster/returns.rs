@@ -64,8 +64,7 @@ fn a_relay_that_is_cut_off_obeys_a_guide_only_once_it_knows_that_it_was_not_remo
 }
 
 #[test]
-#[should_panic(expected = "the removed guide was obeyed")]
-fn known_issue_relays_that_are_cut_off_together_obey_a_guide_who_was_removed_meanwhile() {
+fn what_a_removed_guide_decided_at_relays_that_were_cut_off_together_falls_after_the_cut() {
     assert!(!is_obeyed_beyond_a_cut(|home, it| it != home, true), "the removed guide was obeyed");
 }
 
@@ -143,8 +142,7 @@ fn whoever_has_just_come_in_changes_relay_though_the_call_is_then_locked_and_its
 }
 
 #[test]
-#[should_panic(expected = "the viewer is locked out")]
-fn known_issue_half_a_minute_without_any_relay_puts_a_viewer_out_of_a_locked_call() {
+fn half_a_minute_without_any_relay_puts_nobody_out_of_a_locked_call() {
     let mut world = running(1, 1000.0, 0);
     let guide = join(&mut world, "guide", "gus");
     let viewer = world.add_viewer_with(0, |config| Config { token: LINK.into(), ..config });
@@ -161,9 +159,9 @@ fn known_issue_half_a_minute_without_any_relay_puts_a_viewer_out_of_a_locked_cal
 }
 
 #[test]
-#[should_panic(expected = "the call is open again")]
-fn known_issue_an_empty_call_is_unlocked_when_its_camera_and_all_relays_restart() {
+fn an_empty_call_stays_locked_when_its_camera_and_all_relays_restart() {
     let (mut world, guide) = guarded(2);
+    world.disks = Some(Default::default());
     leave(&mut world, guide);
     stop_camera(&mut world);
     restart(&mut world, &[0, 1]);

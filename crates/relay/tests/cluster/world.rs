@@ -11,6 +11,7 @@ use panorelay_client::{camera, viewer};
 use panorelay_proto::access::{Authority, Right, Secret, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event, Host, Machine, Net};
 use panorelay_proto::member::{Endpoint, Member, RelayId};
 use panorelay_proto::recording::RecordMode;
@@ -243,6 +244,8 @@ impl Net for Wires {
     }
 }
 
+type Disk = BTreeMap<CallName, (Arc<Decisions>, Time)>;
+
 pub struct World {
     pub members: Vec<Member>,
     pub floor: Floor,
@@ -255,6 +258,8 @@ pub struct World {
     pub isolated: Option<RelayId>,
     /// Relays that hear only each other.
     pub island: Vec<RelayId>,
+    /// The decisions that each relay has saved and when, if relays have disks.
+    pub disks: Option<BTreeMap<RelayId, Disk>>,
 }
 
 impl World {
@@ -285,9 +290,10 @@ impl World {
             change(&mut member);
             member
         };
-        let (nodes, keys, wires, island) = Default::default();
+        let (nodes, keys, wires, isolated, island, disks) = Default::default();
         let (members, is_cut) = ((0..relays).map(member).collect(), Box::new(|_, _| false));
-        let mut world = Self { members, floor, keys, nodes, wires, is_cut, isolated: None, island };
+        let mut world =
+            Self { members, floor, keys, nodes, wires, is_cut, isolated, island, disks };
         let list = world.members.clone().into();
         (0..relays).for_each(|id| world.start(RelayId(id), &list));
         world
@@ -309,6 +315,9 @@ impl World {
                 relay::Config { member, shard, authority, strategy, floor: self.floor, seed };
             let mut shard = Box::new(Shard::new(self.now(), config));
             shard.set_members(self.now(), list.clone());
+            for (call, (saved, at)) in self.disks.iter().filter_map(|it| it.get(&relay)).flatten() {
+                shard.recall(self.now(), call, saved.clone(), self.now() - *at);
+            }
             self.nodes.push(Node::Shard(relay, shard));
         }
     }
@@ -489,8 +498,12 @@ impl World {
             }
         };
         match &mut self.nodes[index] {
-            Node::Shard(_, shard) => {
+            Node::Shard(id, shard) => {
                 wake(&mut **shard);
+                if let Some(disks) = &mut self.disks {
+                    let saved = shard.take_decisions(now).into_iter();
+                    disks.entry(*id).or_default().extend(saved.map(|(call, it)| (call, (it, now))));
+                }
                 let (bucket, sent_bytes) = self.wires.egress.get_mut(&index).expect("it has one");
                 shard.sync_egress(now, *sent_bytes, bucket);
                 let (envelopes, relay): (Vec<_>, _) =

@@ -1,0 +1,115 @@
+//! Keeps the guides' decisions in the relay's folder. If the camera and all relays restart while a call
+//! is empty, nothing else is left of its lock and its removals.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
+
+use crossbeam_channel::{Receiver, Sender};
+use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
+use panorelay_proto::room::RoomState;
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_relay::Shard;
+use panorelay_relay::params::room::params;
+use serde::{Deserialize, Serialize};
+
+const FILE: &str = "decisions.json";
+/// The least time between two writes, each of which is of the whole file.
+const WRITE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Each call's decisions, and when it last had a camera or a viewer, to within a minute.
+type Calls = BTreeMap<CallName, (Arc<Decisions>, SystemTime)>;
+
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    at: SystemTime,
+    parts: Vec<RoomState>,
+}
+
+/// The file of decisions. A thread writes it, so that a slow disk holds up no shard.
+#[derive(Clone)]
+pub(super) struct DecisionFile {
+    calls: Arc<Mutex<Calls>>,
+    changed: Sender<()>,
+}
+
+impl DecisionFile {
+    /// Reads the file. A relay starts even if that fails, since the others may know what it held.
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        let path = folder.join(FILE);
+        let calls = read(&path).unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                tracing::error!(file = %path.display(), %error, "calls' locks and removals may be lost");
+            }
+            Calls::new()
+        });
+        let (changed, changes) = crossbeam_channel::bounded(1);
+        let file = Self { calls: Arc::new(Mutex::new(calls)), changed };
+        let (calls, thread) = (file.calls.clone(), std::thread::Builder::new());
+        thread.name("decisions".into()).spawn(move || keep_writing(&path, &calls, &changes))?;
+        Ok(file)
+    }
+
+    /// Tells a new shard what was saved.
+    pub fn recall(&self, now: Time, shard: &mut Shard) {
+        for (call, (decisions, at)) in self.calls.lock().expect("no holder panics").iter() {
+            shard.recall(now, call, decisions.clone(), age(*at));
+        }
+    }
+
+    /// Has what a shard has to save written soon.
+    pub fn save(&self, now: Time, shard: &mut Shard) {
+        for (call, decisions) in shard.take_decisions(now) {
+            self.calls
+                .lock()
+                .expect("no holder panics")
+                .insert(call, (decisions, SystemTime::now()));
+            self.changed.try_send(()).ok();
+        }
+    }
+}
+
+fn age(at: SystemTime) -> TimeDelta {
+    TimeDelta::secs(at.elapsed().unwrap_or_default().as_secs_f64())
+}
+
+fn keep_writing(path: &Path, calls: &Mutex<Calls>, changes: &Receiver<()>) {
+    let mut has_failed = false;
+    for () in changes {
+        let mut calls = calls.lock().expect("no holder panics");
+        calls.retain(|_, (_, at)| age(*at) < params().memory * 2.0);
+        let copy = calls.clone();
+        drop(calls);
+        let outcome = write(path, &copy);
+        if let Some(error) = outcome.as_ref().err().filter(|_| !has_failed) {
+            tracing::error!(file = %path.display(), %error, "cannot save calls' locks and removals");
+        }
+        has_failed = outcome.is_err();
+        std::thread::sleep(WRITE_INTERVAL);
+    }
+}
+
+fn read(path: &Path) -> io::Result<Calls> {
+    let saved: BTreeMap<CallName, Saved> = serde_json::from_slice(&fs::read(path)?)?;
+    let merge = |(call, Saved { at, parts })| {
+        let mut decisions = Decisions::default();
+        parts.iter().for_each(|part| _ = decisions.adopt(&Decisions::of(part)));
+        (call, (Arc::new(decisions), at))
+    };
+    Ok(saved.into_iter().map(merge).collect())
+}
+
+/// After a crash the file holds either the old text or the new.
+fn write(path: &Path, calls: &Calls) -> io::Result<()> {
+    let saved = calls.iter().map(|(call, (it, at))| (call, Saved { at: *at, parts: it.parts() }));
+    let next = path.with_extension("new");
+    let mut file = File::create(&next)?;
+    file.write_all(&serde_json::to_vec(&saved.collect::<BTreeMap<_, _>>())?)?;
+    file.sync_all()?;
+    fs::rename(next, path)?;
+    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+}

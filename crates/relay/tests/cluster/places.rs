@@ -1,0 +1,238 @@
+//! Who keeps a place in a locked call through an absence, and what a cut's end takes back.
+
+use panorelay_proto::access::{Ticket, ViewerId};
+use panorelay_proto::machine::Net;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::room::{ParticipantId, Ruling};
+use panorelay_proto::wire::{Message, Reason};
+
+use crate::calls::{ingest, running};
+use crate::decisions::{assert_guarded, guarded, leave, restart, stop_camera};
+use crate::returns::guide_at;
+use crate::tickets::{LINK, Puppet, admitted, door, knock, revoke};
+use crate::world::{World, take};
+
+const GUS: &str = "good guide for gus";
+const EVE: &str = "good guide for eve";
+
+/// Runs the world while these report.
+fn stay(world: &mut World, puppets: &[Puppet], ms: i64) {
+    for _ in 0..ms / 100 {
+        puppets.iter().for_each(|it| it.report(world));
+        world.run(100);
+    }
+}
+
+fn show(world: &mut World, relay: u32, ticket: Option<Ticket>) -> Puppet {
+    Puppet::join(world, door(world, relay), LINK, ticket)
+}
+
+/// Shows a ticket beside a guide, stays for so long, and leaves with the newest.
+fn visit(world: &mut World, guide: Puppet, ticket: Option<Ticket>, ms: i64) -> Option<Ticket> {
+    let visitor = show(world, 0, ticket);
+    stay(world, &[guide, visitor], ms);
+    assert!(visitor.was_fed(world));
+    world.wires.close(visitor.conn);
+    visitor.ticket(world)
+}
+
+fn remove(world: &mut World, guide: Puppet, participant: ParticipantId) {
+    world.wires.send(guide.conn, Message::Rule { participant, ruling: Ruling::Removed });
+}
+
+fn lock(world: &mut World, guide: Puppet) {
+    world.wires.send(guide.conn, Message::Lock { locked: true });
+}
+
+/// What the bearer of a ticket is told after five minutes away.
+fn after_long(world: &mut World, guide: Puppet, ticket: Option<Ticket>) -> Option<Reason> {
+    stay(world, &[guide], 300_000);
+    let back = show(world, 0, ticket);
+    stay(world, &[guide, back], 1000);
+    assert_eq!(back.was_fed(world), back.refusal(world).is_none());
+    back.refusal(world)
+}
+
+fn cut_off(world: &mut World, far: [RelayId; 2]) {
+    world.is_cut = Box::new(move |from, to| far.contains(&from) != far.contains(&to));
+}
+
+/// Four relays, and the two that are not the call's homes.
+fn homes_and_others() -> (World, [RelayId; 2]) {
+    let world = running(4, 1000.0, 0);
+    let is_home = |it: &RelayId| world.hall().iter().any(|(id, call)| id == it && call.camera);
+    let others: Vec<_> = (0..4).map(RelayId).filter(|it| !is_home(it)).collect();
+    (world, others.try_into().unwrap())
+}
+
+#[test]
+fn minutes_away_cost_no_place_unless_the_link_was_replaced_meanwhile() {
+    for (is_replaced_before, is_replaced_after) in [(false, false), (true, false), (false, true)] {
+        let mut world = running(2, 1000.0, 0);
+        let (guide, ticket) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
+        if is_replaced_before {
+            revoke(&world, LINK);
+        }
+        let ticket = visit(&mut world, guide, ticket, 2500);
+        lock(&mut world, guide);
+        if is_replaced_after {
+            revoke(&world, LINK);
+        }
+        let refusal = after_long(&mut world, guide, ticket);
+        assert_eq!(refusal, is_replaced_after.then_some(Reason::Denied));
+    }
+}
+
+#[test]
+fn after_a_removal_only_half_a_minute_in_sight_makes_a_ticket_outlast_an_absence() {
+    for (in_sight_ms, refusal) in [(0, true), (20_000, true), (45_000, false)] {
+        let mut world = running(2, 1000.0, 0);
+        let (guide, spare) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
+        let mut spare = visit(&mut world, guide, spare, 5000);
+        lock(&mut world, guide);
+        remove(&mut world, guide, ParticipantId(1));
+        if in_sight_ms > 0 {
+            spare = visit(&mut world, guide, spare, in_sight_ms);
+        }
+        assert_eq!(after_long(&mut world, guide, spare), refusal.then_some(Reason::Locked));
+    }
+}
+
+#[test]
+fn whoever_homes_admitted_beyond_a_cut_after_the_lock_is_out_once_they_hear_of_it() {
+    let (mut world, far) = homes_and_others();
+    let (home, guide) = (ingest(&world).0, guide_at(&mut world, far[0].0, GUS));
+    let peer = guide_at(&mut world, far[1].0, EVE);
+    stay(&mut world, &[guide, peer], 2000);
+    cut_off(&mut world, far);
+    stay(&mut world, &[guide, peer], 5000);
+    let enter = |world: &mut World| {
+        let ticket = knock(world, home, LINK);
+        world.run(500);
+        let ticket = ticket.ticket(world);
+        show(world, home, ticket)
+    };
+    let early = enter(&mut world);
+    lock(&mut world, guide);
+    stay(&mut world, &[guide, peer, early], 2000);
+    let late = enter(&mut world);
+    stay(&mut world, &[guide, peer, early, late], 5000);
+    assert!(early.was_fed(&world) && late.was_fed(&world), "the homes had not heard of the lock");
+    world.is_cut = Box::new(|_, _| false);
+    stay(&mut world, &[guide, peer, early, late], 2000);
+    assert_eq!([early, late].map(|it| it.refusal(&world)), [None, Some(Reason::Locked)]);
+    for relay in 0..4 {
+        let again = [early, late].map(|it| it.ticket(&world)).map(|it| show(&mut world, relay, it));
+        stay(&mut world, &again, 500);
+        assert_eq!(again.map(|it| it.was_fed(&world)), [true, false]);
+    }
+}
+
+#[test]
+fn a_spare_that_came_back_beyond_a_cut_after_a_removal_is_out_once_that_is_heard() {
+    let (mut world, far) = homes_and_others();
+    let (home, guide) = (ingest(&world).0, guide_at(&mut world, far[0].0, GUS));
+    let peer = guide_at(&mut world, far[1].0, EVE);
+    let spare = admitted(&mut world, LINK);
+    let spare = visit(&mut world, guide, spare, 3000);
+    lock(&mut world, guide);
+    stay(&mut world, &[peer, guide], 40_000);
+    cut_off(&mut world, far);
+    stay(&mut world, &[guide, peer], 5000);
+    remove(&mut world, guide, ParticipantId(1));
+    stay(&mut world, &[guide, peer], 2000);
+    let back = show(&mut world, home, spare);
+    stay(&mut world, &[guide, peer, back], 5000);
+    assert!(back.was_fed(&world), "the homes had not heard of the removal");
+    world.is_cut = Box::new(|_, _| false);
+    stay(&mut world, &[guide, peer, back], 2000);
+    assert_eq!(back.refusal(&world), Some(Reason::Locked));
+}
+
+#[test]
+fn of_two_guides_who_remove_each_other_across_a_cut_the_first_stays_wherever_it_is() {
+    for alone in 0..4 {
+        for is_first_alone in [true, false] {
+            let mut world = running(4, 1000.0, 0);
+            let mut places = [alone, (alone + 1) % 4];
+            places.rotate_left(usize::from(!is_first_alone));
+            let guides =
+                [(places[0], GUS), (places[1], EVE)].map(|it| guide_at(&mut world, it.0, it.1));
+            stay(&mut world, &guides, 2000);
+            cut_off(&mut world, [RelayId(alone); 2]);
+            stay(&mut world, &guides, 3000);
+            for (guide, other) in guides.into_iter().zip(["eve", "gus"]) {
+                remove(&mut world, guide, ViewerId::named(other).into());
+                stay(&mut world, &guides, 1000);
+            }
+            world.is_cut = Box::new(|_, _| false);
+            stay(&mut world, &guides, 6000);
+            let removed = [None, Some(Reason::Removed)];
+            assert_eq!(guides.map(|it| it.refusal(&world)), removed, "at {places:?}");
+            for relay in 0..4 {
+                let knocks = [GUS, EVE].map(|token| knock(&mut world, relay, token));
+                assert_eq!(knocks.map(|it| it.refusal(&world)), removed, "at {places:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn saved_decisions_outlast_a_restart_of_everything_but_not_the_call() {
+    for (down_ms, is_kept) in [(300_000, true), (700_000, false)] {
+        let (mut world, guide) = guarded(2);
+        world.disks = Some(Default::default());
+        leave(&mut world, guide);
+        world.run(600_000);
+        stop_camera(&mut world);
+        (0..2).for_each(|relay| world.kill(RelayId(relay)));
+        world.run(down_ms);
+        restart(&mut world, &[0, 1]);
+        world.add_camera(0, take(2));
+        world.run(2000);
+        if is_kept {
+            assert_guarded(&mut world);
+        } else {
+            assert!(knock(&mut world, 0, LINK).is_assigned(&world));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the viewer is locked out")]
+fn known_issue_a_removal_puts_out_whoever_is_away_from_a_locked_call_for_half_a_minute() {
+    let mut world = running(2, 1000.0, 0);
+    let (guide, ticket) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
+    let ticket = visit(&mut world, guide, ticket, 60_000);
+    lock(&mut world, guide);
+    remove(&mut world, guide, ParticipantId(1));
+    assert_eq!(after_long(&mut world, guide, ticket), None, "the viewer is locked out");
+}
+
+/// Cuts a guide's relays off from the ingest, where a viewer watches, and removes that viewer.
+/// Returns whether it is put out within a second and a half.
+fn is_removed_across_a_cut(mut world: World, far: [RelayId; 2]) -> bool {
+    let guides = [(far[0], GUS), (far[1], EVE)].map(|it| guide_at(&mut world, it.0.0, it.1));
+    let (token, address) = ("good listener for mal", door(&world, ingest(&world).0));
+    let ticket = admitted(&mut world, token);
+    let all = [guides[0], guides[1], Puppet::join(&mut world, address, token, ticket)];
+    // The ingest is not alone either, so the camera has no reason to leave it.
+    let others = (0..4).filter(|&it| !far.contains(&RelayId(it)));
+    let near: Vec<_> = others.map(|it| (it, format!("good guide for {it}"))).collect();
+    let near = near.iter().map(|(relay, token)| guide_at(&mut world, *relay, token));
+    let all: Vec<_> = all.into_iter().chain(near).collect();
+    stay(&mut world, &all, 2000);
+    cut_off(&mut world, far);
+    stay(&mut world, &all, 5000);
+    assert_eq!(door(&world, ingest(&world).0), address);
+    remove(&mut world, guides[0], ViewerId::named("mal").into());
+    stay(&mut world, &all, 1500);
+    all[2].refusal(&world) == Some(Reason::Removed)
+}
+
+#[test]
+#[should_panic(expected = "the removed viewer still watches")]
+fn known_issue_a_removed_viewer_watches_for_as_long_as_a_cut_keeps_the_guide_from_both_homes() {
+    let (world, far) = homes_and_others();
+    assert!(is_removed_across_a_cut(world, far), "the removed viewer still watches");
+}
