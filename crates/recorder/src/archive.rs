@@ -57,8 +57,9 @@ pub enum ArchiveRequest {
     Upload(Upload),
     /// Keeps this tombstone, and erases the rest of its take. Answered by [`ArchiveEvent::Stored`].
     Erase(Box<Manifest>),
-    /// Finds out what it has of a take, from this frame on. Answered by [`ArchiveEvent::Checked`].
-    Check(Key, Frame),
+    /// Reads these frames back, and compares them with those on the relay's disk. Answered by
+    /// [`ArchiveEvent::Checked`].
+    Check(Key, FrameSet),
     /// Finds the takes of a call, or of all, for the listing on a connection.
     List(ConnId, Option<CallName>),
     /// Answered by [`ArchiveEvent::Read`].
@@ -95,7 +96,7 @@ pub enum ArchiveEvent {
     Stored(Key, Result<Archived, String>),
     /// An upload was not made, since the archive has this take of another camera under its number.
     Taken(Box<Manifest>),
-    /// The frames that a reader would find there now.
+    /// The frames that a reader would find there now, just as the relay has them.
     Checked(Key, Result<FrameSet, String>),
     /// Who has signed in. It comes unasked, every few seconds, and settles the [`ArchiveMode`].
     Surveyed(Result<Survey, String>),
@@ -112,6 +113,7 @@ pub enum ArchiveEvent {
 pub struct MemoryArchive {
     manifests: BTreeMap<Key, Manifest>,
     frames: BTreeMap<Key, BTreeMap<Frame, RecordedFrame>>,
+    differing: BTreeMap<Key, FrameSet>,
 }
 
 impl MemoryArchive {
@@ -125,10 +127,20 @@ impl MemoryArchive {
         self.frames.get(key)?.get(&frame)
     }
 
+    /// Loses one frame without a word, as a bad sector does.
+    pub fn damage(&mut self, key: &Key, frame: Frame) {
+        self.frames.get_mut(key).map(|frames| frames.remove(&frame));
+    }
+
     /// The takes of a call, or of all.
     pub fn takes(&self, call: Option<&CallName>) -> ArchivedTakes {
         let listed = self.manifests.values().filter(|it| call.is_none_or(|call| *call == it.call));
-        let listed = listed.map(|it| it.clone().as_archived(self.frames(&it.key())));
+        let listed = listed.map(|it| {
+            let mut manifest = it.clone().as_archived(self.frames(&it.key()));
+            manifest.archived.differing =
+                self.differing.get(&it.key()).cloned().unwrap_or_default();
+            manifest
+        });
         ArchivedTakes { manifests: listed.collect(), damaged: Vec::new() }
     }
 
@@ -144,9 +156,9 @@ impl MemoryArchive {
             ArchiveRequest::List(conn, call) => {
                 ArchiveEvent::Listed(conn, Ok(self.takes(call.as_ref())))
             }
-            ArchiveRequest::Check(key, from) => {
-                let frames = self.manifests.get(&key).map(|_| self.frames(&key).since(from));
-                ArchiveEvent::Checked(key, Ok(frames.unwrap_or_default()))
+            ArchiveRequest::Check(key, sought) => {
+                let same = self.check(&key, &sought, disk);
+                ArchiveEvent::Checked(key, Ok(same))
             }
             ArchiveRequest::Read(key, frame) => {
                 let found = self.frame(&key, frame).cloned();
@@ -167,6 +179,19 @@ impl MemoryArchive {
         }
     }
 
+    fn check(&mut self, key: &Key, sought: &FrameSet, disk: &MemoryDisk) -> FrameSet {
+        let mut same = FrameSet::default();
+        for frame in sought.iter().filter(|_| self.manifests.contains_key(key)) {
+            let stored = self.frames.get(key).and_then(|frames| frames.get(&frame));
+            match stored.zip(disk.frame(key, frame)) {
+                Some((stored, own)) if stored == own => same.insert(frame),
+                Some(_) => self.differing.entry(key.clone()).or_default().insert(frame),
+                None => {}
+            }
+        }
+        same
+    }
+
     fn upload(&mut self, upload: Upload, disk: &MemoryDisk) -> ArchiveEvent {
         let (outcome, Upload { key, manifest, frames }) = (upload.outcome(), upload);
         if self.manifests.get(&key).is_some_and(|manifest| manifest.deleted) {
@@ -181,6 +206,10 @@ impl MemoryArchive {
         let mut object = Vec::new();
         for frame in frames {
             match disk.frame(&key, frame) {
+                Some(whole) if self.frame(&key, frame).is_some_and(|stored| stored != whole) => {
+                    let why = format!("it has another frame {frame} than this relay");
+                    return ArchiveEvent::Stored(key, Err(why));
+                }
                 Some(whole) => object.push((frame, whole.clone())),
                 None => return ArchiveEvent::Unreadable(key, frame),
             }

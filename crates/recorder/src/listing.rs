@@ -222,6 +222,8 @@ impl Listing {
         let unreachable =
             if has_heard_all { missing.common(&manifest.archived.frames) } else { missing.clone() };
         let lost = missing.without(&unreachable);
+        let mut differing = copies.contested();
+        differing.add(&manifest.archived.differing);
         Account {
             single: present.common(&manifest.saved).without(twice),
             never_saved: FrameSet::from(0..manifest.settled)
@@ -234,7 +236,7 @@ impl Listing {
             unreachable,
             lost,
             silent,
-            differing: copies.contested(),
+            differing,
             rivals: copies.rivals.iter().flat_map(|rival| rival.held.keys().copied()).collect(),
         }
     }

@@ -76,8 +76,8 @@ impl Archive {
                             ArchiveRequest::Upload(upload) if self.lies => {
                                 ArchiveEvent::Stored(upload.key.clone(), Ok(upload.outcome()))
                             }
-                            ArchiveRequest::Check(key, from) if self.lies => {
-                                ArchiveEvent::Checked(key, Ok((from..Frame::MAX).into()))
+                            ArchiveRequest::Check(key, sought) if self.lies => {
+                                ArchiveEvent::Checked(key, Ok(sought))
                             }
                             request => self.objects.serve(request, &relay.drive().disk),
                         };

@@ -60,6 +60,9 @@ pub struct Archived {
     /// The latest end of the take that a manifest in the archive goes beyond.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reopened: Option<Frame>,
+    /// The frames of which a relay has found that its own copy is not the archive's.
+    #[serde(default, skip_serializing_if = "FrameSet::is_empty")]
+    pub differing: FrameSet,
     /// Whether the archive has the take's tombstone, and no frames.
     pub erased: bool,
 }
@@ -82,6 +85,8 @@ impl Archived {
         if frames.run_count() <= FrameSet::MAX_RUNS {
             self.frames = frames;
         }
+        self.differing.add(&other.differing);
+        self.differing = std::mem::take(&mut self.differing).within_limit();
         self.ended = self.ended.max(other.ended);
         self.reopened = self.reopened.max(other.reopened);
         self.erased |= other.erased;
@@ -290,7 +295,7 @@ impl Manifest {
     pub fn once_stored(&self, frames: FrameSet) -> Archived {
         let ended = self.ended.filter(|_| self.is_closed());
         let reopened = self.ended.filter(|_| !self.is_closed());
-        Archived { frames, ended, reopened, erased: self.deleted }
+        Archived { frames, ended, reopened, erased: self.deleted, ..Archived::default() }
     }
 
     /// Counts a frame as saved, with its tiles at `level`.

@@ -2,7 +2,7 @@
 //!
 //! Holders do not agree on who uploads. Each has a rank, and waits that many turns for the others.
 //! What the archive holds spreads with the manifest, so every holder learns what it need not upload.
-//! Before it drops any of that, each looks for it in the archive that it has itself.
+//! Before it drops any of that, each reads it back from the archive that it has itself.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,6 +18,9 @@ use super::take::TakeState;
 use crate::params::params;
 use crate::{ArchiveMode, ArchiveRequest, Upload};
 
+/// The most stretches that one check reads back, so that a backlog frees the disk as it goes.
+const STRETCHES_PER_CHECK: Frame = 4;
+
 /// The state of a recorder's uploads to the archive.
 #[derive(Debug, Default)]
 pub(super) struct Archiver {
@@ -30,7 +33,7 @@ pub(super) struct Archiver {
     pending: BTreeMap<Key, Progress>,
     /// The frames of each upload that is under way.
     uploading: BTreeMap<Key, Range<Frame>>,
-    /// The frames that are being looked for in the archive, so that they can be dropped.
+    /// The frames that are being read back from the archive, so that they can be dropped.
     checking: BTreeMap<Key, FrameSet>,
     /// The take that began the last upload. Takes go in turn when there is not room for all.
     served: Option<Key>,
@@ -47,7 +50,7 @@ struct Progress {
     waiting: Option<(Frame, Time)>,
     /// Whether the last upload was this relay's, which then goes on without waiting its turn.
     has_turn: bool,
-    /// Frames that are said to be archived, and that this relay's archive lacks.
+    /// Frames that are said to be archived, and that this relay's archive did not give back.
     refuted: FrameSet,
     /// Why the last upload failed, and why the last check did.
     upload_error: Option<String>,
@@ -224,8 +227,14 @@ impl Archiver {
         self.next_check = now;
     }
 
-    /// Drops the frames that were looked for, if the archive has them all. Only here is any dropped.
-    pub fn on_checked(&mut self, key: &Key, found: Result<FrameSet, String>, store: &mut Store) {
+    /// Drops the frames that the archive has given back unaltered. Only here is any dropped.
+    pub fn on_checked(
+        &mut self,
+        now: Time,
+        key: &Key,
+        found: Result<FrameSet, String>,
+        store: &mut Store,
+    ) {
         let (Some(sought), Some(progress), Some(take)) =
             (self.checking.remove(key), self.pending.get_mut(key), store.takes.get(key))
         else {
@@ -234,6 +243,9 @@ impl Archiver {
         progress.check_error = found.as_ref().err().cloned();
         let Ok(found) = found else { return };
         progress.refuted.add(&sought.without(&found));
+        if found == sought && !droppable(take, &progress.refuted).without(&sought).is_empty() {
+            (progress.trim_at, self.next_check) = (now, now);
+        }
         let frames = droppable(take, &progress.refuted).common(&sought);
         // An upload of frames that another holder has meanwhile archived is still reading them.
         let frames = frames.without(&self.uploading.get(key).cloned().unwrap_or_default().into());
@@ -260,23 +272,26 @@ impl Archiver {
         }
     }
 
-    /// Looks for the frames of a take that are said to be archived, if it could drop any. Returns
-    /// whether it must be asked again.
+    /// Reads back the frames of a take that it could drop. Returns whether it must be asked again.
     fn check(&mut self, now: Time, take: &TakeState) -> bool {
         let key = take.manifest.key();
         let Some(progress) = self.pending.get_mut(&key) else { return false };
         if self.checking.contains_key(&key) {
             return true;
         }
-        if self.mode != ArchiveMode::Durable || droppable(take, &progress.refuted).is_empty() {
+        let frames =
+            (self.mode == ArchiveMode::Durable).then(|| droppable(take, &progress.refuted));
+        let frames = frames.unwrap_or_default();
+        let Some(first) = frames.first() else {
             progress.check_error = None;
             return false;
-        }
+        };
         if now >= progress.trim_at && self.checking.len() < params().archive_uploads {
             progress.trim_at = now + params().archive_stretch * 0.25;
-            let sought =
-                take.held.common(&take.manifest.archived.frames).without(&progress.refuted);
-            self.requests.push(ArchiveRequest::Check(key.clone(), sought.first().unwrap_or(0)));
+            let stretch = stretch_frames(&take.manifest);
+            let end = (first / stretch).saturating_add(STRETCHES_PER_CHECK).saturating_mul(stretch);
+            let sought = frames.before(end);
+            self.requests.push(ArchiveRequest::Check(key.clone(), sought.clone()));
             self.checking.insert(key, sought);
         }
         true
@@ -322,7 +337,9 @@ fn droppable(take: &TakeState, refuted: &FrameSet) -> FrameSet {
     let mut frames = take.held.common(&archived);
     // Unsaved frames need their ancestors on the homes, and only a holder can say where a take ends.
     if !manifest.is_closed() || manifest.archived.ended != manifest.ended {
-        frames = frames.before(manifest.settled.saturating_sub(manifest.take.chain_frames() + 1));
+        let end = manifest.settled.saturating_sub(manifest.take.chain_frames() + 1);
+        // Whole stretches, so that each object is read back once.
+        frames = frames.before(end - end % stretch_frames(manifest));
     }
     let mut existing = manifest.saved.clone();
     existing.add(&take.held);

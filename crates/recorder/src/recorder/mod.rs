@@ -278,7 +278,7 @@ impl Recorder {
                 self.store.learn(now, &rival);
             }
             ArchiveEvent::Checked(key, found) => {
-                self.archiver.on_checked(&key, found, &mut self.store)
+                self.archiver.on_checked(now, &key, found, &mut self.store)
             }
             ArchiveEvent::Surveyed(survey) => {
                 self.archiver.reliance.on_surveyed(survey);

@@ -91,3 +91,26 @@ fn a_deletion_reaches_it_late_if_need_be_and_an_old_disk_brings_nothing_back() {
     site.run(20.0);
     assert!(archived(&site).is_empty() && (0..3).all(|relay| site.on_disk(relay).is_empty()));
 }
+
+#[test]
+fn each_holder_reads_each_stretch_back_once() {
+    let mut site = Site::with_archive(3);
+    site.run(40.0);
+    site.finish();
+    site.run(5.0);
+    assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
+    assert!(site.checks.iter().all(|&(first, _)| (first as usize).is_multiple_of(4 * FPS)));
+    assert_eq!(site.checks.iter().map(|it| it.1).sum::<usize>(), 3 * site.frames as usize);
+}
+
+#[test]
+fn a_frame_that_the_archive_loses_before_it_is_dropped_is_uploaded_again() {
+    let mut site = Site::with_archive(3);
+    site.run(5.0);
+    assert!(archived(&site).contains(10));
+    site.archive.damage(&site.key, 10);
+    site.finish();
+    site.run(20.0);
+    assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
+    assert_eq!(site.verify().present, (0..site.frames).into());
+}

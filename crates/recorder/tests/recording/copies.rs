@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use panorelay_proto::recording::{FrameSet, RecordedFrame};
 use panorelay_proto::unit::{Frame, Unit};
-use panorelay_recorder::{Account, DiskRequest, Finding, Task};
+use panorelay_recorder::{Account, DiskRequest, Finding, Task, read_archive_alone};
 
 use crate::site::Site;
 
@@ -69,4 +69,25 @@ fn a_fetch_compares_the_archives_copy_with_those_of_holders() {
     assert!(site.archive.frames(&site.key).contains(frame));
     (0..3).for_each(|relay| alter(&mut site, relay, frame));
     assert_eq!(fetch(&mut site).differing, (frame..frame + 1).into());
+}
+
+#[test]
+fn a_home_keeps_a_frame_that_the_archive_has_otherwise_and_reads_fail_even_once_it_is_gone() {
+    let mut site = Site::with_archive(3);
+    site.run(3.0);
+    alter(&mut site, 0, 20);
+    site.finish();
+    site.run(30.0);
+    assert!(site.on_disk(0).contains(20) && site.on_disk(1).is_empty());
+    assert!(site.relays[0].recorder.as_ref().unwrap().status().archive_trouble.is_some());
+    site.wipe(0);
+    assert_eq!(fetch(&mut site).differing, (20..21).into());
+
+    let (read, mut last) = (|key: &_, frame| site.archive.frame(key, frame).cloned(), None);
+    let note = |finding| {
+        last = Some(finding);
+        Ok::<_, ()>(())
+    };
+    read_archive_alone(site.archive.takes(None), Task::Fetch, read, note).unwrap();
+    assert!(matches!(last, Some(Finding::Read(account)) if account.differing.contains(20)));
 }

@@ -131,6 +131,8 @@ pub struct Site {
     pub archive: MemoryArchive,
     pub archive_down: bool,
     pub uploaded_frames: usize,
+    /// The first frame of each check before a drop, and how many it has read back.
+    pub checks: Vec<(Frame, usize)>,
     /// How each relay uses the archive from its next start.
     pub archive_mode: ArchiveMode,
     /// Whether connections with no operator behind them stay open.
@@ -215,6 +217,7 @@ impl Site {
             archive: MemoryArchive::default(),
             archive_down: false,
             uploaded_frames: 0,
+            checks: Vec::new(),
             archive_mode: ArchiveMode::Off,
             pestering: false,
             paused: None,
@@ -529,6 +532,9 @@ impl Site {
             for request in recorder.archive_requests().collect::<Vec<_>>() {
                 if let ArchiveRequest::Upload(upload) = &request {
                     self.uploaded_frames += upload.frames.len();
+                }
+                if let ArchiveRequest::Check(_, frames) = &request {
+                    self.checks.extend(frames.first().map(|first| (first, frames.len())));
                 }
                 let event = match self.archive_down {
                     true => MemoryArchive::refuse(request),

@@ -12,7 +12,7 @@ use panorelay_proto::recording::Manifest;
 use panorelay_proto::unit::TakeId;
 use tempfile::TempDir;
 
-use super::tests::{upload, upload_as};
+use super::tests::{check, upload, upload_as};
 use super::{Archive, ArchiveError, ArchiveReader, ArchiveUser, FRAMES, Threads};
 use crate::recording::tests::{frame, key, manifest};
 
@@ -111,6 +111,17 @@ async fn an_object_that_cannot_be_read_puts_no_other_out_of_reach() {
     for number in 0..12 {
         assert_eq!(reader.read(number).await, (!(3..5).contains(&number)).then(|| frame(number)));
     }
+}
+
+#[tokio::test]
+async fn the_frames_of_an_object_that_cannot_be_read_are_kept_and_stored_again() {
+    let (sound, faulty) = twins(Fault::Unreadable("0000000003-0000000006"));
+    upload(&sound, 0..3).await;
+    upload(&sound, 3..6).await;
+    assert_eq!(check(&faulty).await.unwrap(), (0..3).into());
+    upload(&faulty, 3..6).await;
+    upload(&faulty, 5..6).await;
+    assert_eq!(check(&faulty).await.unwrap(), (0..6).into());
 }
 
 #[tokio::test]

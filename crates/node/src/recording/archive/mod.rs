@@ -3,6 +3,7 @@
 //! ```text
 //! manifests/CALL/TAKE/SETTLED-CHECKSUM.json   a manifest as it once was; readers merge them all
 //! manifests/CALL/TAKE/deleted.json            the tombstone
+//! manifests/CALL/TAKE/FIRST-END.differs       a relay has other frames there than the archive
 //! frames/CALL/TAKE/FIRST-END.panorec          the records of exactly these frames
 //! identity                                    a random number, which tells this archive from others
 //! relays/ID.apart, relays/ID.own-disk         who uses it, and whether it would be lost with them
@@ -12,6 +13,9 @@
 
 #[cfg(test)]
 mod bad_disk;
+mod check;
+#[cfg(test)]
+mod check_tests;
 mod connect;
 mod identity;
 mod mount;
@@ -45,6 +49,7 @@ pub(super) use self::service::{ArchiveService, Threads};
 
 const MANIFESTS: &str = "manifests";
 const FRAMES: &str = "frames";
+const DIFFERS: &str = "differs";
 const TOMBSTONE: &str = "deleted.json";
 /// What the error of an upload says, if the take's number is in use.
 const RIVAL: &str = "another camera's take";
@@ -89,32 +94,19 @@ impl Archive {
         self.identify().await.map(|()| Archived::erased())
     }
 
-    /// The frames of a take that a reader would find, from `from` on at least. They may be dropped.
-    pub(super) async fn check(&self, key: &Key, from: Frame) -> Result<FrameSet> {
-        let manifests = self.paths(&folder_of(MANIFESTS, key)).await?;
-        let mut frames = FrameSet::default();
-        if manifests.iter().any(|path| name_of(path).is_some()) {
-            for object in self.objects_with(key, &(from..Frame::MAX)).await? {
-                frames.add(&object.into());
-            }
-        }
-        self.identify().await?;
-        if !frames.is_empty() {
-            self.pin().await;
-        }
-        Ok(frames)
-    }
-
     /// The takes of one call, or of all. The first looks at nothing of any other call.
     pub(super) async fn list(&self, call: Option<&CallName>) -> Result<ArchivedTakes> {
         let prefix = Path::from_iter([MANIFESTS].into_iter().chain(call.map(CallName::as_str)));
         let mut takes = BTreeMap::<Key, Vec<Path>>::new();
+        let mut differing = BTreeMap::<Key, FrameSet>::new();
         // A manifest is stored before any frames, so those that are seen first must have one.
         let with_frames = self.takes_with_frames(call).await?;
         for path in self.paths(&prefix).await? {
             let is_manifest = name_of(&path).is_some() || is_tombstone(&path);
-            if let Some(key) = key_of(&path).filter(|_| is_manifest) {
-                takes.entry(key).or_default().push(path);
+            match (key_of(&path), range_of(&path, DIFFERS)) {
+                (Some(key), _) if is_manifest => takes.entry(key).or_default().push(path),
+                (Some(key), Some(frames)) => differing.entry(key).or_default().add(&frames.into()),
+                _ => {}
             }
         }
         for key in with_frames {
@@ -134,7 +126,11 @@ impl Archive {
         let mut listed = ArchivedTakes::default();
         while let Some((key, found)) = found.try_next().await? {
             match found {
-                Some(manifest) => listed.manifests.push(manifest),
+                Some(mut manifest) => {
+                    manifest.archived.differing =
+                        differing.remove(&key).unwrap_or_default().within_limit();
+                    listed.manifests.push(manifest);
+                }
                 None if self.is_deleted(&key).await? => {}
                 None => listed.damaged.push(key),
             }
@@ -282,6 +278,12 @@ fn path_of(key: &Key, frames: &Range<Frame>) -> Path {
 
 /// Undoes [`path_of`].
 fn frames_of(path: &Path) -> Option<Range<Frame>> {
-    let (first, end) = path.filename()?.strip_suffix(".panorec")?.split_once('-')?;
+    range_of(path, "panorec")
+}
+
+/// The frames that a name of this kind stands for.
+fn range_of(path: &Path, extension: &str) -> Option<Range<Frame>> {
+    let (first, end) =
+        path.filename()?.strip_suffix(extension)?.strip_suffix('.')?.split_once('-')?;
     Some(first.parse().ok()?..end.parse().ok()?)
 }

@@ -76,7 +76,7 @@ impl ArchiveReader {
                 }
                 bytes => bytes?.unwrap_or_default(),
             };
-            let frames = intact_frames(&bytes);
+            let frames = intact_frames(&self.key, object, &bytes);
             let found = frames.get(&frame).cloned();
             self.cached.truncate(CACHED_OBJECTS - 1);
             self.cached.push_front((object.clone(), frames));
@@ -89,8 +89,12 @@ impl ArchiveReader {
 }
 
 /// The intact frames of an object. What follows a damaged head is missed, and so reported: a search
-/// for the next head could find one inside a payload.
-fn intact_frames(mut object: &[u8]) -> BTreeMap<Frame, RecordedFrame> {
+/// for the next head could find one inside a payload. Frames that are not those of its name are damage too.
+pub(super) fn intact_frames(
+    key: &Key,
+    named: &Range<Frame>,
+    mut object: &[u8],
+) -> BTreeMap<Frame, RecordedFrame> {
     let mut frames = BTreeMap::new();
     while let Some(head) =
         Head::decode(object).filter(|it| it.record_bytes() <= object.len() as u64)
@@ -98,7 +102,10 @@ fn intact_frames(mut object: &[u8]) -> BTreeMap<Frame, RecordedFrame> {
         let record;
         (record, object) = object.split_at(head.record_bytes() as usize);
         let body = Bytes::copy_from_slice(&record[HEAD_BYTES..]);
-        if let Some(Record::Frame(whole)) = Record::decode(&head, body) {
+        if let Some(Record::Frame(whole)) = Record::decode(&head, body)
+            && named.contains(&whole.frame)
+            && whole.units.iter().all(|unit| unit.header.take == key.take)
+        {
             frames.insert(whole.frame, whole);
         }
     }

@@ -100,8 +100,13 @@ impl ArchiveService {
                 let erased = archive.erase(&tombstone).await;
                 ArchiveEvent::Stored(tombstone.key(), erased.map_err(|error| error.to_string()))
             }),
-            ArchiveRequest::Check(key, from) => self.spawn(async move {
-                let found = archive.check(&key, from).await;
+            ArchiveRequest::Check(key, sought) => self.spawn(async move {
+                let take = key.clone();
+                let own = move |frame| match index.as_ref()?.read(take.clone(), frame) {
+                    DiskEvent::Read(_, whole) => Some(whole),
+                    _ => None,
+                };
+                let found = archive.check(&key, &sought, own).await;
                 ArchiveEvent::Checked(key, found.map_err(|error| error.to_string()))
             }),
             ArchiveRequest::List(conn, call) => {

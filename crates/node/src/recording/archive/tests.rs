@@ -31,8 +31,20 @@ pub(super) async fn upload(archive: &Archive, frames: Range<Frame>) -> Archived 
     upload_as(archive, *manifest(), frames, frame).await.unwrap()
 }
 
+/// What a relay that has a hundred frames may drop.
+pub(super) async fn check(archive: &Archive) -> Result<FrameSet> {
+    archive.check(&key(), &(0..100).into(), |number| Some(frame(number))).await
+}
+
+/// A frame of another take.
+pub(super) fn frame_of(take: TakeId, number: Frame) -> RecordedFrame {
+    let id = UnitId { track: Track(0), frame: number };
+    let unit = Unit::seal(take, id, None, Time(5), "other".into());
+    RecordedFrame { frame: number, units: [Arc::new(unit)].into() }
+}
+
 /// A frame that is one unit of zeros.
-fn filler(frame: Frame, bytes: usize) -> RecordedFrame {
+pub(super) fn filler(frame: Frame, bytes: usize) -> RecordedFrame {
     let id = UnitId { track: Track(0), frame };
     let unit = Unit::seal(key().take, id, None, Time(5), vec![0; bytes].into());
     RecordedFrame { frame, units: [Arc::new(unit)].into() }
@@ -54,7 +66,7 @@ fn of_relay(site: &TempDir, relay: u32, trusts_folder: bool) -> Archive {
     Archive::open(site.path().join("store").to_str().unwrap()).unwrap().used_by(user).unwrap()
 }
 
-fn files(folder: &TempDir, kind: &str) -> Vec<std::path::PathBuf> {
+pub(super) fn files(folder: &TempDir, kind: &str) -> Vec<std::path::PathBuf> {
     let entries = fs::read_dir(folder.path().join(folder_of(kind, &key()).as_ref())).unwrap();
     let mut files: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
     files.sort();
@@ -68,7 +80,7 @@ fn slow_bucket(write: Duration, read: Duration) -> Archive {
     Archive::new(ThrottledStore::new(InMemory::new(), config), None)
 }
 
-fn open(folder: &TempDir) -> Archive {
+pub(super) fn open(folder: &TempDir) -> Archive {
     Archive::open(folder.path().to_str().unwrap()).unwrap()
 }
 
@@ -140,13 +152,13 @@ async fn nothing_is_stored_or_believed_beneath_a_mount_point() {
     fs::create_dir(&store).unwrap();
     assert!(upload_as(&archive, *manifest(), 6..9, frame).await.is_err());
     assert!(archive.erase(&Manifest { deleted: true, ..*manifest() }).await.is_err());
-    assert!(archive.check(&key(), 0).await.is_err() && archive.list(None).await.is_err());
+    assert!(check(&archive).await.is_err() && archive.list(None).await.is_err());
     assert!(archive.survey().await.is_err());
 
     fs::remove_dir(&store).expect("it is still empty");
     fs::rename(&away, &store).unwrap();
     upload(&archive, 6..9).await;
-    assert_eq!(archive.check(&key(), 0).await.unwrap(), (0..9).into());
+    assert_eq!(check(&archive).await.unwrap(), (0..9).into());
 }
 
 #[test]
@@ -154,7 +166,7 @@ fn a_relay_that_has_dropped_frames_for_one_archive_accepts_no_other() {
     let (site, threads) = (TempDir::new().unwrap(), Threads::start().unwrap());
     let (archive, store) = (of_relay(&site, 0, true), site.path().join("store"));
     threads.block_on(upload(&archive, 0..6));
-    threads.block_on(archive.check(&key(), 0)).unwrap();
+    threads.block_on(check(&archive)).unwrap();
     fs::rename(&store, site.path().join("away")).unwrap();
     let restarted = of_relay(&site, 0, true);
     assert!(matches!(restarted.probe(), Err(ArchiveError::Unreachable(_))));
@@ -164,7 +176,7 @@ fn a_relay_that_has_dropped_frames_for_one_archive_accepts_no_other() {
 
     fs::copy(site.path().join("away/identity"), store.join("identity")).unwrap();
     restarted.probe().unwrap();
-    assert!(threads.block_on(restarted.check(&key(), 0)).unwrap().is_empty());
+    assert!(threads.block_on(check(&restarted)).unwrap().is_empty());
 }
 
 #[tokio::test]
@@ -362,6 +374,7 @@ fn reads_of_more_takes_than_there_are_readers_wait_their_turn() {
     for take in 0..100 {
         let mut manifest = *manifest();
         manifest.take.id = TakeId(take);
+        let frame = |number| frame_of(TakeId(take), number);
         threads.block_on(upload_as(&archive, manifest.clone(), 0..1, frame)).unwrap();
         service.ask(ArchiveRequest::Read(manifest.key(), 0));
     }
@@ -381,14 +394,4 @@ fn a_take_whose_manifests_are_all_damaged_can_be_deleted_from_the_archive_alone(
     assert!(files(&folder, FRAMES).is_empty());
     let listed = threads.block_on(archive.list(None)).unwrap();
     assert!(listed.damaged.is_empty() && listed.manifests[0].deleted);
-}
-
-#[tokio::test]
-#[should_panic(expected = "damaged frames may be dropped")]
-async fn known_issue_the_check_before_a_drop_does_not_read_the_objects() {
-    let folder = TempDir::new().unwrap();
-    let archive = open(&folder);
-    upload(&archive, 0..6).await;
-    files(&folder, FRAMES).iter().for_each(|path| fs::write(path, "torn").unwrap());
-    assert!(archive.check(&key(), 0).await.unwrap().is_empty(), "damaged frames may be dropped");
 }

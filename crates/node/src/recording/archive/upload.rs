@@ -9,10 +9,13 @@ use panorelay_proto::unit::{Frame, checksum};
 use panorelay_recorder::Upload;
 
 use super::{Archive, MANIFESTS, RIVAL, failure, folder_of, json_of, name_of, path_of};
-use crate::recording::{Record, read_fetched};
+use crate::recording::Record;
 
 /// Frames are refused when a folder has less than this free, so that tombstones still fit.
 const RESERVE_BYTES: u64 = 1 << 20;
+/// A frame that is damaged in so many objects is not stored again, lest a store that spoils all that
+/// it is given be filled with copies.
+const MAX_DAMAGED_COPIES: usize = 4;
 
 impl Archive {
     /// Stores a manifest and a record for each frame, and makes sure that they are there. The
@@ -26,7 +29,8 @@ impl Archive {
         };
         let objects = self.objects_with(key, frames).await?;
         let mut frames = frames.clone();
-        let is_there = self.compare(key, &objects, &frames, &records).await?.len() == frames.len();
+        let same = self.compare(key, &objects, &frames, &records).await?;
+        let lacking = FrameSet::from(frames.clone()).without(&same).first();
         if let Some(manifest) = manifest {
             if is_needed {
                 self.keep(manifest).await?;
@@ -36,7 +40,12 @@ impl Archive {
                 return Err(failure(format!("{RIVAL} is being uploaded as {key} too")));
             }
         }
-        if !is_there {
+        if let Some(frame) = lacking {
+            if objects.iter().filter(|it| it.contains(&frame)).count() >= MAX_DAMAGED_COPIES {
+                return Err(failure(format!(
+                    "it has damaged every copy of frame {frame} of {key}"
+                )));
+            }
             // An object of this name is damaged, so its frames are stored under other names.
             while objects.contains(&frames) && frames.len() > 1 {
                 frames.end -= 1;
@@ -60,20 +69,19 @@ impl Archive {
         records: &[Bytes],
     ) -> Result<FrameSet> {
         let mut same = FrameSet::default();
-        for path in objects.iter().map(|object| path_of(key, object)) {
-            let bytes = self.get(&path).await?.unwrap_or_default();
-            for record in read_fetched(&bytes[..]).flatten() {
-                let Record::Frame(whole) = &record else { continue };
-                if !frames.contains(&whole.frame) {
+        for object in objects {
+            for (frame, whole) in self.read_object(key, object).await? {
+                if !frames.contains(&frame) {
                     continue;
                 }
-                if record.encode(0).to_vec() != records[(whole.frame - frames.start) as usize] {
-                    let frame = whole.frame;
+                let stored = Record::Frame(whole).encode(0).to_vec();
+                if stored != records[(frame - frames.start) as usize] {
+                    let path = path_of(key, object);
                     return Err(failure(format!(
                         "{path} has another frame {frame} than this relay"
                     )));
                 }
-                same.insert(whole.frame);
+                same.insert(frame);
             }
         }
         Ok(same)
@@ -99,6 +107,10 @@ impl Archive {
         {
             return Ok(());
         }
+        // A single frame has no other name, and a damaged object of one frame has nothing to lose.
+        if frames.len() == 1 && self.get(&path).await.is_ok() {
+            return self.put(&path, records.iter().cloned().collect()).await;
+        }
         Err(failure(format!("{path} is damaged")))
     }
 
@@ -122,7 +134,7 @@ impl Archive {
     }
 
     /// A take's intact manifests, but for its tombstone.
-    async fn manifests(&self, key: &Key) -> Result<Vec<Manifest>> {
+    pub(super) async fn manifests(&self, key: &Key) -> Result<Vec<Manifest>> {
         let mut stored = Vec::new();
         let paths = self.paths(&folder_of(MANIFESTS, key)).await?;
         for path in paths.iter().filter(|path| name_of(path).is_some()) {
