@@ -8,7 +8,11 @@ No manifest was uploaded when an end ceased to hold. The test showed a second ca
 
 Now a frame saved past the end reopens a take, and every holder then uploads its manifest at once. For older archives, an object past the end that no manifest knows of reopens the take too.
 Saving does not wait for the archive, so the manifest arrives about half a second and one write after the first frame is saved. If every relay is lost in between, or while the archive is down, the archive still shows the old end.
-That remains a known issue. The archive is the same then as if the camera had never come back, so a reader cannot tell. Relays could refuse to save until the archive knows, which would lose a live call's frames
-whenever it is down. Or every take that relays ended could count as incomplete for good. Having the camera begin a new take would not help: the archive would lack that take just as silently, as it lacks any that began while it was down.
+The archive is then the same, byte for byte, as if the camera had never come back. So an end that relays gave a take is now marked as `presumed_end`, and a read no longer believes it once the homes have lost the take.
+From the archive alone, or through relays that have replaced both homes, the read fails and says that more may have been saved. An end that the camera gave is not marked.
 
-Tests: `the_archive_alone_does_not_pass_a_reopened_take_for_whole` in `crates/recorder/tests/recording/doubt.rs`, and `objects_past_a_takes_end_reopen_it_unless_its_manifest_knows_of_them` in `crates/node/src/recording/archive/tests.rs`.
+**Cost:** a take whose camera died for good needs `--partial` once its homes are gone, although it is whole. Ends that earlier releases presumed carry no mark, and are believed as before. The other ways were worse. Relays that refuse to save until the archive knows
+would lose a live call's frames whenever it is down. If the camera began a new take, the archive would lack that one just as silently.
+
+Tests: `the_archive_alone_does_not_pass_a_reopened_take_for_whole`, `an_archive_that_was_down_when_a_take_was_reopened_does_not_vouch_for_its_old_end` and
+`new_relays_do_not_vouch_for_the_old_end_of_a_reopened_take_either` in `crates/recorder/tests/recording/doubt.rs`, and `objects_past_a_takes_end_reopen_it_unless_its_manifest_knows_of_them` in `crates/node/src/recording/archive/tests.rs`.

@@ -230,7 +230,8 @@ impl Listing {
                 .without(&manifest.saved)
                 .without(&present),
             tail_unknown: !manifest.is_closed()
-                && (self.may_hide_tail(&manifest.key()) || !self.knows_tail(copies)),
+                && (self.may_hide_tail(&manifest.key()) || !self.knows_tail(copies))
+                || self.may_have_gone_on(copies),
             manifest,
             present,
             unreachable,
@@ -239,6 +240,15 @@ impl Listing {
             differing,
             rivals: copies.rivals.iter().flat_map(|rival| rival.held.keys().copied()).collect(),
         }
+    }
+
+    /// Whether relays ended a take for its camera, and those that would know of its return are gone.
+    /// The archive cannot say: it is not asked before a frame is saved.
+    fn may_have_gone_on(&self, Copies { manifest, first_hand, is_on_relays, .. }: &Copies) -> bool {
+        let has_answered = |&relay: &RelayId| self.has_heard(relay, &manifest.key());
+        manifest.is_end_presumed()
+            && first_hand.is_empty()
+            && (!is_on_relays || manifest.pair.relays.iter().all(has_answered))
     }
 
     /// Either relay of the last pair was given all that was saved after the manifest's latest news.

@@ -147,6 +147,9 @@ pub struct Manifest {
     pub settled: Frame,
     /// How many frames the take had when it ended.
     pub ended: Option<Frame>,
+    /// The latest end that relays gave it for a camera that was away, and that may come back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub presumed_end: Option<Frame>,
     /// The relays that frames from `settled` on were being sent to.
     pub pair: Pair,
     /// Every relay that has ever held a frame.
@@ -174,6 +177,7 @@ impl Manifest {
             saved_by_level: [0; 4],
             settled: 0,
             ended: None,
+            presumed_end: None,
             pair: Pair::default(),
             holders: BTreeSet::new(),
             archived: Archived::default(),
@@ -219,6 +223,17 @@ impl Manifest {
     pub fn close(&mut self, frames: Frame) {
         self.settled = self.settled.max(frames).max(self.saved.end());
         self.ended = Some(self.settled);
+    }
+
+    /// Ends the take for a camera that has not.
+    pub fn presume_closed(&mut self, frames: Frame) {
+        self.close(frames);
+        self.presumed_end = self.ended;
+    }
+
+    /// Whether it is closed only because its camera was away.
+    pub fn is_end_presumed(&self) -> bool {
+        self.is_closed() && self.presumed_end == self.ended
     }
 
     /// Whether its homes may be named as holders though they never synced a frame. Relays from before
@@ -269,6 +284,7 @@ impl Manifest {
         }
         self.settled = self.settled.max(other.settled);
         self.ended = self.ended.max(other.ended);
+        self.presumed_end = self.presumed_end.max(other.presumed_end);
         if other.pair > self.pair {
             self.pair = other.pair.clone();
         }

@@ -194,7 +194,7 @@ pub(super) fn close_if_abandoned(
     let members = peers.members.iter().filter(|member| relays.contains(&member.id));
     let out_of_reach = members.filter(|member| status_at(take, member.id, peers).is_none());
     if peers.has_members && out_of_reach.count() < 2 {
-        take.manifest.close(take.held.end());
+        take.manifest.presume_closed(take.held.end());
     }
 }
 

@@ -178,7 +178,7 @@ fn reopened(is_archive_down: bool) -> Site {
     site.run(9.0);
     site.without_camera(|site| site.run(140.0));
     let ended = site.archive.frames(&site.key).end();
-    assert!(is_whole_in_archive_alone(&site));
+    assert!(site.archive.takes(None).manifests[0].is_closed() && site.verify().is_whole());
     site.archive_down = is_archive_down;
     while site.saved().end() <= ended {
         site.run(0.1);
@@ -192,15 +192,34 @@ fn reopened(is_archive_down: bool) -> Site {
 fn the_archive_alone_does_not_pass_a_reopened_take_for_whole() {
     let mut site = reopened(false);
     assert!(!is_whole_in_archive_alone(&site));
+    assert!(!site.archive.takes(None).manifests[0].is_closed());
     site.finish();
     site.run(15.0);
     assert!(is_whole_in_archive_alone(&site));
 }
 
 #[test]
-#[should_panic(expected = "the archive passes the take for whole")]
-fn known_issue_an_archive_that_was_down_when_a_take_was_reopened_shows_its_old_end() {
+fn an_archive_that_was_down_when_a_take_was_reopened_does_not_vouch_for_its_old_end() {
     assert!(!is_whole_in_archive_alone(&reopened(true)), "the archive passes the take for whole");
+}
+
+#[test]
+fn new_relays_do_not_vouch_for_the_old_end_of_a_reopened_take_either() {
+    for is_third_kept in [false, true] {
+        let mut site = Site::with_archive(3);
+        site.run(9.0);
+        site.without_camera(|site| site.run(140.0));
+        site.kill(2);
+        site.archive_down = true;
+        site.run(10.0);
+        assert!(site.archive.frames(&site.key).end() < site.saved().end());
+        site.kill_camera();
+        (0..3 - usize::from(is_third_kept)).for_each(|relay| site.wipe(relay));
+        site.archive_down = false;
+        (0..3).for_each(|relay| site.start(relay));
+        site.run(20.0);
+        assert!(site.verify().tail_unknown, "{is_third_kept}");
+    }
 }
 
 #[test]
