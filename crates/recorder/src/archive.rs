@@ -35,10 +35,12 @@ pub struct Survey {
     pub apart_from: BTreeSet<RelayId>,
     /// Those that it would be lost with.
     pub on_disk_of: BTreeSet<RelayId>,
-    /// The machine that serves it, if it is a share.
+    /// The machine that serves it, if it is a share, or a bucket at an address.
     pub server: Option<IpAddr>,
     /// Whether it is a bucket, or a folder that the operator has said to rely on.
     pub is_vouched_for: bool,
+    /// Whether it is a cloud provider's own, or the operator has said that no relay's machine serves it.
+    pub is_said_apart: bool,
 }
 
 /// A listing of the archive.

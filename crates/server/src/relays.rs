@@ -186,7 +186,12 @@ pub fn command(program: &Path) -> Command {
 /// A relay would start without its archive, which may yet be mounted. A server's owner has more
 /// likely changed `--archive`, and is there to be told.
 fn ensure_same(location: &str, relay: RelayId, recordings: &Path) -> anyhow::Result<()> {
-    let user = ArchiveUser { relay, recordings: Some(recordings.into()), trusts_folder: true };
+    let user = ArchiveUser {
+        relay,
+        recordings: Some(recordings.into()),
+        trusts_folder: true,
+        says_apart: false,
+    };
     let same = || anyhow::Ok(Archive::open(location)?.used_by(user)?.ensure_same()?);
     same().with_context(|| format!("cannot archive to {location}"))
 }

@@ -84,7 +84,11 @@ pub struct Args {
     /// Give all relays the same [default: keep them on the relays for good]
     #[arg(long, value_name = "URL")]
     archive: Option<String>,
-    /// Rely on a shared archive folder although it is on this machine's own disk, as when all relays
+    /// Say that the archive's server shares no machine with any relay, not even as the host of a
+    /// container or virtual machine. Only a cloud provider's own bucket is relied on without this
+    #[arg(long, requires = "archive")]
+    archive_is_apart: bool,
+    /// Rely on a shared archive although it is on this machine's own disk, as when all relays
     /// share that disk anyway, or although some relays do not use it
     #[arg(long, requires = "archive")]
     trust_archive_disk: bool,
@@ -183,6 +187,7 @@ impl Args {
             relay: RelayId(self.id),
             recordings: self.recordings.clone(),
             trusts_folder: self.trust_archive_disk,
+            says_apart: self.archive_is_apart,
         };
         let archive = Archive::open(location).map_err(blame)?.used_by(user)?;
         match archive.probe() {

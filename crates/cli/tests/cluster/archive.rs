@@ -64,9 +64,10 @@ struct ArchivedCluster {
 impl ArchivedCluster {
     fn new(folder: TempDir, location: &str, variables: Vec<(String, String)>) -> Self {
         let plan = Plan::new(PROGRAM.into(), folder.path().into(), 3);
-        let arguments = ["--archive", location, "--set", "recorder.archive_stretch=1000ms"]
-            .map(Into::into)
-            .into();
+        let arguments = ["--archive", location, "--set", "recorder.archive_stretch=1000ms"];
+        // The S3 server runs on the relays' own machine.
+        let trust = location.starts_with("s3:").then_some("--trust-archive-disk");
+        let arguments = arguments.into_iter().chain(trust).map(Into::into).collect();
         let cluster =
             LocalCluster::start(Plan { threads: 1, arguments, variables, ..plan }).unwrap();
         Self { cluster, folder }

@@ -1,7 +1,9 @@
 //! Whether the archive can stand in for a relay's replicas.
 //!
 //! No relay can tell that alone: a folder may be private to it, or lie on another relay's disk. So
-//! each signs in at the archive, and says whether it would take the archive with it.
+//! each signs in at the archive, and says whether it would take the archive with it. Nor can
+//! they all tell together: a server at any address may be the host of a relay's container or virtual
+//! machine, or a guest of the same host. Only the operator knows that.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -73,6 +75,8 @@ enum Doubt {
     OnDiskOf(BTreeSet<RelayId>),
     /// These members have not signed in, so the archive may be this relay's alone, or on their disks.
     Unsigned(BTreeSet<RelayId>),
+    /// Nobody has said that its server shares no machine with a relay.
+    MayShareHost,
 }
 
 impl Doubt {
@@ -92,23 +96,33 @@ impl Doubt {
             true => survey.apart_from.iter().any(|&relay| relay != me),
             false => unsigned.is_empty() && others().next().is_some(),
         };
-        (!is_shared).then_some(Self::Unsigned(unsigned))
+        if !is_shared {
+            return Some(Self::Unsigned(unsigned));
+        }
+        (!survey.is_said_apart).then_some(Self::MayShareHost)
     }
 }
 
 impl fmt::Display for Doubt {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (Self::OnDiskOf(relays) | Self::Unsigned(relays)) = self;
-        let relays = relays.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+        let names = |relays: &BTreeSet<RelayId>| {
+            relays.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+        };
         match self {
-            Self::OnDiskOf(_) => write!(
+            Self::OnDiskOf(relays) => write!(
                 out,
-                "the archive is on the own disk of relay {relays}, or is not known to be elsewhere"
+                "the archive is on the own disk of relay {}, or is not known to be elsewhere",
+                names(relays)
             ),
-            Self::Unsigned(_) => write!(
+            Self::Unsigned(relays) => write!(
                 out,
-                "relay {relays} has not signed in at this relay's archive: is it the same for all, \
-                 and mounted?"
+                "relay {} has not signed in at this relay's archive: is it the same for all, and \
+                 mounted?",
+                names(relays)
+            ),
+            Self::MayShareHost => out.write_str(
+                "the archive's server may share a machine with a relay: give --archive-is-apart if \
+                 it does not",
             ),
         }
     }

@@ -11,10 +11,15 @@ use panorelay_recorder::{
 
 use crate::site::{FPS, Site, take};
 
-/// A folder at which these relays have signed in.
+/// A folder at which these relays have signed in, and whose server is said to be apart from them.
 fn folder(apart_from: &[u32], on_disk_of: &[u32]) -> Survey {
     let relays = |ids: &[u32]| ids.iter().copied().map(RelayId).collect();
-    Survey { apart_from: relays(apart_from), on_disk_of: relays(on_disk_of), ..Survey::default() }
+    Survey {
+        apart_from: relays(apart_from),
+        on_disk_of: relays(on_disk_of),
+        is_said_apart: true,
+        ..Survey::default()
+    }
 }
 
 /// Records a take, gives the archive time, and returns the frames.
@@ -91,24 +96,26 @@ fn a_folder_on_one_relays_disk_is_no_replica_for_any() {
 }
 
 /// Whether any relay drops frames for a share that each takes to be on another machine.
-fn drops_for_share(server: [u8; 4]) -> bool {
+fn drops_for_share(server: [u8; 4], is_said_apart: bool) -> bool {
     let mut site = Site::with_archive(3);
-    let survey = Survey { server: Some(server.into()), ..folder(&[0, 1, 2], &[]) };
+    let survey = Survey { server: Some(server.into()), is_said_apart, ..folder(&[0, 1, 2], &[]) };
     (0..3).for_each(|relay| site.survey(relay, survey.clone()));
     let frames = record(&mut site);
-    (0..3).any(|relay| site.on_disk(relay) != frames)
+    let drops = (0..3).any(|relay| site.on_disk(relay) != frames);
+    assert_eq!(status(&site, 0).archive_doubt.is_none(), drops);
+    drops
 }
 
 #[test]
 fn a_share_that_is_served_from_a_members_address_is_no_replica() {
-    assert!(!drops_for_share([10, 0, 0, 1]));
-    assert!(drops_for_share([10, 0, 0, 2]));
+    assert!(!drops_for_share([10, 0, 0, 1], true));
+    assert!(drops_for_share([10, 0, 0, 2], true));
 }
 
 #[test]
-#[should_panic(expected = "relays rely on their own host")]
-fn known_issue_relays_in_containers_do_not_know_their_host_by_another_address() {
-    assert!(!drops_for_share([172, 17, 0, 1]), "relays rely on their own host");
+fn relays_in_containers_do_not_rely_on_their_host_under_another_address() {
+    assert!(!drops_for_share([172, 17, 0, 1], false), "relays rely on their own host");
+    assert!(!drops_for_share([192, 0, 2, 9], false), "a host may have any address");
 }
 
 #[test]

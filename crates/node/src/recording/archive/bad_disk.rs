@@ -86,7 +86,8 @@ fn a_relay_starts_with_an_archive_too_full_for_an_identity_and_a_deletion_makes_
     let (folder, threads) = (TempDir::new().unwrap(), Threads::start().unwrap());
     let archive = Archive::new(Faulty(InMemory::new(), Fault::Small), Some(folder.path().into()));
     threads.block_on(upload(&archive, 0..6));
-    let user = ArchiveUser { relay: RelayId(0), recordings: None, trusts_folder: true };
+    let user =
+        ArchiveUser { relay: RelayId(0), recordings: None, trusts_folder: true, says_apart: false };
     let archive = archive.used_by(user).unwrap();
     assert!(matches!(archive.probe(), Err(ArchiveError::Unreachable(_))));
     threads.block_on(archive.erase(&Manifest { deleted: true, ..*manifest() })).unwrap();
@@ -139,7 +140,8 @@ async fn a_manifest_that_cannot_be_read_spoils_only_its_own_take() {
 #[test]
 fn a_relay_starts_while_its_share_answers_with_errors() {
     let (folder, store) = (TempDir::new().unwrap(), Faulty(InMemory::new(), Fault::Unreadable("")));
-    let user = ArchiveUser { relay: RelayId(0), recordings: None, trusts_folder: true };
+    let user =
+        ArchiveUser { relay: RelayId(0), recordings: None, trusts_folder: true, says_apart: false };
     let archive = Archive::new(store, Some(folder.path().into())).used_by(user).unwrap();
     assert!(matches!(archive.probe(), Err(ArchiveError::Unreachable(_))));
 }

@@ -85,37 +85,41 @@ impl Archive {
             retry_timeout: RETRY_FOR,
             ..RetryConfig::default()
         };
-        let store: Box<dyn ObjectStore> = match scheme {
-            ObjectStoreScheme::AmazonS3 => Box::new(
-                AmazonS3Builder::from_env()
+        let (endpoint, store): (_, Box<dyn ObjectStore>) = match scheme {
+            ObjectStoreScheme::AmazonS3 => {
+                let builder = AmazonS3Builder::from_env()
                     .with_config(
                         AmazonS3ConfigKey::Client(ClientConfigKey::Timeout),
                         CLIENT_TIMEOUT,
                     )
                     .with_url(url)
-                    .with_retry(retry)
-                    .build()
-                    .map_err(unusable)?,
-            ),
-            ObjectStoreScheme::GoogleCloudStorage => Box::new(
-                GoogleCloudStorageBuilder::from_env()
+                    .with_retry(retry);
+                let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+                let endpoint = keys.iter().find_map(|key| builder.get_config_value(key));
+                (endpoint, Box::new(builder.build().map_err(unusable)?))
+            }
+            ObjectStoreScheme::GoogleCloudStorage => {
+                let builder = GoogleCloudStorageBuilder::from_env()
                     .with_config(GoogleConfigKey::Client(ClientConfigKey::Timeout), CLIENT_TIMEOUT)
                     .with_url(url)
-                    .with_retry(retry)
-                    .build()
-                    .map_err(unusable)?,
-            ),
-            ObjectStoreScheme::MicrosoftAzure => Box::new(
-                MicrosoftAzureBuilder::from_env()
+                    .with_retry(retry);
+                let endpoint = builder.get_config_value(&GoogleConfigKey::BaseUrl);
+                (endpoint, Box::new(builder.build().map_err(unusable)?))
+            }
+            ObjectStoreScheme::MicrosoftAzure => {
+                let builder = MicrosoftAzureBuilder::from_env()
                     .with_config(AzureConfigKey::Client(ClientConfigKey::Timeout), CLIENT_TIMEOUT)
                     .with_url(url)
-                    .with_retry(retry)
-                    .build()
-                    .map_err(unusable)?,
-            ),
+                    .with_retry(retry);
+                let emulator = builder.get_config_value(&AzureConfigKey::UseEmulator);
+                let emulator =
+                    emulator.filter(|it| it != "false").map(|_| "http://localhost".into());
+                let endpoint = emulator.or(builder.get_config_value(&AzureConfigKey::Endpoint));
+                (endpoint, Box::new(builder.build().map_err(unusable)?))
+            }
             _ => return Err(unusable("expected s3://, gs://, az:// or a folder")),
         };
-        Ok(Self::new(PrefixStore::new(store, prefix), None))
+        Ok(Self { endpoint, ..Self::new(PrefixStore::new(store, prefix), None) })
     }
 
     /// Signs in, and writes, looks at and removes a small object, as a relay must be able to. It

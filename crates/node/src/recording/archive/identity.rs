@@ -31,8 +31,10 @@ pub struct ArchiveUser {
     pub relay: RelayId,
     /// The folder of its recordings, if it has one.
     pub recordings: Option<PathBuf>,
-    /// Whether it was told to rely on a folder, wherever that is.
+    /// Whether it was told to rely on the archive, wherever that is.
     pub trusts_folder: bool,
+    /// Whether it was told that the archive's server shares no machine with any relay.
+    pub says_apart: bool,
 }
 
 /// A relay, and what it knows of its archive.
@@ -174,12 +176,13 @@ impl Archive {
         }
         binding.expect(found.as_deref())?;
 
-        let ArchiveUser { relay, recordings, trusts_folder } = binding.user.clone();
-        let place = match self.folder.clone().filter(|_| !trusts_folder) {
+        let ArchiveUser { relay, recordings, trusts_folder, says_apart } = binding.user.clone();
+        let place = match self.folder.clone() {
+            _ if trusts_folder => Place::Apart(None),
             Some(folder) => {
                 self.blocking(move || Place::of(&folder, recordings.as_deref())).await?
             }
-            None => Place::Apart(None),
+            None => self.endpoint.as_deref().map_or(Place::Apart(None), Place::of_endpoint),
         };
         let mark = |word| Path::from_iter([RELAYS, &format!("{relay}.{word}")]);
         let (mine, stale, server) = match place {
@@ -203,11 +206,13 @@ impl Archive {
             marks.iter().filter_map(relay).collect()
         };
         let is_vouched_for = self.folder.is_none() || trusts_folder;
+        let is_providers = self.folder.is_none() && self.endpoint.is_none();
         Ok(Survey {
             apart_from: signed(APART),
             on_disk_of: signed(OWN_DISK),
             server,
             is_vouched_for,
+            is_said_apart: is_providers || trusts_folder || says_apart,
         })
     }
 }

@@ -64,6 +64,8 @@ pub struct Archive {
     store: Arc<dyn ObjectStore>,
     /// The folder that it is, if it is one.
     folder: Option<std::path::PathBuf>,
+    /// The URL of a bucket's server, unless that is its provider's own.
+    endpoint: Option<String>,
     /// The relay that uses it, unless a command does.
     binding: Option<Arc<identity::Binding>>,
     /// Counts the calls that are under way in a folder.
@@ -75,7 +77,8 @@ pub struct Archive {
 impl Archive {
     fn new(store: impl ObjectStore, folder: Option<std::path::PathBuf>) -> Self {
         let calls = Arc::new(Semaphore::new(requests::MAX_FOLDER_CALLS));
-        Self { store: Arc::new(store), folder, binding: None, calls, doublings: Arc::default() }
+        let (endpoint, binding, doublings) = Default::default();
+        Self { store: Arc::new(store), folder, endpoint, binding, calls, doublings }
     }
 
     /// Keeps a tombstone, and removes all else of its take.

@@ -1,16 +1,19 @@
-//! Whether a folder is on another machine. It is taken to be on this one unless that is known.
+//! Whether an archive seems to be on another machine. A folder is taken to be on this one unless its
+//! mount says otherwise.
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, UdpSocket};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use url::{Host, Url};
+
 /// File systems that one server has, whose address the kernel gives.
 const SERVED: [&str; 4] = ["nfs", "nfs4", "cifs", "smb3"];
 /// File systems that are spread over a cluster of their own.
 const SPREAD: [&str; 4] = ["ceph", "lustre", "gpfs", "beegfs"];
 
-/// Where a folder's files are.
+/// Where an archive's files are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Place {
     /// In this machine's disks or memory, for all that is known.
@@ -32,6 +35,17 @@ impl Place {
         };
         let [major, minor] = [rustix::fs::major, rustix::fs::minor].map(|part| part(device as _));
         Self::among(&String::from_utf8_lossy(&mounts), &format!("{major}:{minor}"))
+    }
+
+    /// Where the server of a bucket is, as far as its URL shows.
+    pub fn of_endpoint(endpoint: &str) -> Self {
+        let server = match Url::parse(endpoint).as_ref().ok().and_then(Url::host) {
+            Some(Host::Ipv4(address)) => IpAddr::from(address),
+            Some(Host::Ipv6(address)) => IpAddr::from(address).to_canonical(),
+            Some(Host::Domain("localhost")) | None => return Self::Here,
+            Some(Host::Domain(_)) => return Self::Apart(None),
+        };
+        if is_own(server).unwrap_or(true) { Self::Here } else { Self::Apart(Some(server)) }
     }
 
     fn among(mounts: &str, device: &str) -> io::Result<Self> {
@@ -79,6 +93,15 @@ mod tests {
         let share = place("nfs4 nas:/x rw,vers=4.2,clientaddr=127.0.0.1,addr=192.0.2.9");
         assert_eq!(share, Place::Apart(Some([192, 0, 2, 9].into())));
         assert_eq!(place("ceph 192.0.2.9:6789:/ rw"), Place::Apart(None));
+    }
+
+    #[test]
+    fn a_bucket_that_this_machine_serves_is_not_apart() {
+        for endpoint in ["http://127.0.0.1:9000", "http://localhost:9000", "https://[::1]"] {
+            assert_eq!(Place::of_endpoint(endpoint), Place::Here, "{endpoint}");
+        }
+        let server = Some([192, 0, 2, 9].into());
+        assert_eq!(Place::of_endpoint("http://192.0.2.9:9000"), Place::Apart(server));
     }
 
     #[test]

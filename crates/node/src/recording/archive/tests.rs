@@ -62,7 +62,12 @@ fn closed(frames: Frame) -> Manifest {
 fn of_relay(site: &TempDir, relay: u32, trusts_folder: bool) -> Archive {
     let recordings = site.path().join(relay.to_string());
     fs::create_dir_all(&recordings).unwrap();
-    let user = ArchiveUser { relay: RelayId(relay), recordings: Some(recordings), trusts_folder };
+    let user = ArchiveUser {
+        relay: RelayId(relay),
+        recordings: Some(recordings),
+        trusts_folder,
+        says_apart: false,
+    };
     Archive::open(site.path().join("store").to_str().unwrap()).unwrap().used_by(user).unwrap()
 }
 
@@ -140,6 +145,22 @@ async fn every_relay_learns_on_whose_disk_a_folder_is() {
     assert_eq!((survey.on_disk_of, survey.apart_from), ([RelayId(0)].into(), [RelayId(1)].into()));
     of_relay(&site, 0, true).survey().await.unwrap();
     assert!(other.survey().await.unwrap().on_disk_of.is_empty());
+}
+
+#[tokio::test]
+async fn only_a_providers_own_bucket_is_apart_without_the_operators_word() {
+    let survey = async |endpoint: Option<&str>, says_apart| {
+        let user =
+            ArchiveUser { relay: RelayId(0), recordings: None, trusts_folder: false, says_apart };
+        let archive =
+            Archive { endpoint: endpoint.map(Into::into), ..Archive::new(InMemory::new(), None) };
+        let survey = archive.used_by(user).unwrap().survey().await.unwrap();
+        survey.is_said_apart && survey.on_disk_of.is_empty()
+    };
+    assert!(survey(None, false).await);
+    assert!(!survey(Some("http://host.docker.internal:9000"), false).await);
+    assert!(survey(Some("https://store.example.com"), true).await);
+    assert!(!survey(Some("http://127.0.0.1:9000"), true).await);
 }
 
 #[tokio::test]
