@@ -19,7 +19,7 @@ top_mbps = sys.argv[4] if len(sys.argv) > 4 else "60"
 
 
 def start(number, folder):
-    flags = f"--id {number} --port 0 --http-port 0 --threads 1 --members members --recordings {number} --log warn"
+    flags = f"--id {number} --port 0 --http-port 0 --threads 1 --members members --recordings {number} --log warn --trust-archive-disk"
     relay = subprocess.Popen([program, "relay", *flags.split(), "--archive", archive], cwd=folder, stdout=subprocess.PIPE)
     return relay, json.loads(relay.stdout.readline())
 

@@ -10,6 +10,8 @@ mod log;
 #[allow(dead_code, reason = "the archive alone copies records")]
 #[path = "../../crates/node/src/recording/record.rs"]
 mod record;
+#[path = "../../crates/node/src/recording/scan.rs"]
+mod scan;
 
 use std::fs::File;
 use std::sync::Arc;

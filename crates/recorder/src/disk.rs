@@ -53,8 +53,10 @@ pub enum DiskEvent {
 pub struct Unread {
     /// The takes of which it may have more than it has said.
     pub takes: BTreeSet<Key>,
-    /// The takes whose latest manifests or frames follow damage, and may be part of a payload.
+    /// The takes whose latest manifests or frames follow damage.
     pub doubtful: BTreeSet<Key>,
+    /// The frames among those that may be part of a payload, and that it does not claim.
+    pub unproven: BTreeMap<Key, FrameSet>,
     /// Whether it may have takes of which it has said nothing.
     pub hides_takes: bool,
 }

@@ -10,6 +10,7 @@ mod log;
 mod origin;
 mod probe;
 mod record;
+mod scan;
 mod service;
 mod store;
 mod sync_log;

@@ -98,6 +98,8 @@ pub struct Store {
     unread: BTreeMap<Key, UnreadTake>,
     /// The takes of which manifests were found that cannot be believed.
     doubtful: BTreeSet<Key>,
+    /// The frames that were found after damage, and may be part of a payload. They are not claimed.
+    unproven: BTreeMap<Key, FrameSet>,
     /// Whether the names of all its files are known.
     is_listed: bool,
     dirty: BTreeMap<Key, Dirty>,
@@ -130,6 +132,7 @@ impl Store {
             marks: BTreeMap::new(),
             unread: BTreeMap::new(),
             doubtful: BTreeSet::new(),
+            unproven: BTreeMap::new(),
             is_listed: true,
             dirty: BTreeMap::new(),
             deferred: BTreeMap::new(),
@@ -188,10 +191,13 @@ impl Store {
         let is_empty =
             offsets.is_empty() && self.dirty.get(&key).is_none_or(|it| it.frames.is_empty());
         drop(index);
-        let is_empty = is_empty && self.is_listed && !self.unread.contains_key(&key);
+        // Frames that cannot be believed may yet be true, and the last copies.
+        let unarchived = manifest.saved.without(&manifest.archived.frames);
+        let is_spare = self.unproven.get(&key).is_none_or(|it| it.common(&unarchived).is_empty());
+        let is_empty = is_empty && is_spare && self.is_listed && !self.unread.contains_key(&key);
         let outcome = if is_empty { self.replace(manifest) } else { self.append(manifest) };
         if let Some(dirty) = self.dirty.get_mut(&key) {
-            dirty.trimmed = true;
+            dirty.trimmed = is_spare;
         }
         self.failure = self.failure.take().or(outcome.err());
     }

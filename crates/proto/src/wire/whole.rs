@@ -28,7 +28,8 @@ impl Header {
         out.put_u32(checksum);
     }
 
-    fn decode(bytes: &mut impl Buf) -> Result<Self, Malformed> {
+    /// Takes a header off the front of `bytes`.
+    pub fn decode(bytes: &mut impl Buf) -> Result<Self, Malformed> {
         if bytes.remaining() < Self::BYTES {
             return Err(Malformed("length"));
         }

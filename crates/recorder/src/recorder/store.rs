@@ -105,7 +105,12 @@ impl Store {
     /// Whether the disk may have more of a take than it can read, or believe, at present.
     pub fn has_more(&self, key: &Key) -> bool {
         let is_open = || self.takes.get(key).is_some_and(|take| !take.manifest.is_closed());
+        let lacks = |(frames, take): (&FrameSet, &TakeState)| {
+            let lacking = frames.common(&take.manifest.saved).without(&take.held);
+            !lacking.without(&take.manifest.archived.frames).is_empty()
+        };
         self.unread.takes.contains(key)
+            || self.unread.unproven.get(key).zip(self.takes.get(key)).is_some_and(lacks)
             || self.rereads.has_any(key)
             || self.unread.doubtful.contains(key) && is_open()
     }

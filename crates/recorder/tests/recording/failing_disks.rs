@@ -90,6 +90,21 @@ fn a_fetch_compares_every_copy_of_a_take_whose_log_may_have_a_frame_from_a_paylo
 }
 
 #[test]
+fn a_frame_that_may_be_from_a_payload_is_out_of_reach_and_not_lost() {
+    let (mut site, all) = recorded(2);
+    let last = FrameSet::from(all.end() - 1..all.end());
+    for relay in 0..2 {
+        site.relays[relay].disk.damage(&site.key, all.end() - 1);
+        site.start(relay);
+    }
+    let unread = Unread { unproven: [(site.key.clone(), last.clone())].into(), ..<_>::default() };
+    tell(&mut site, 0, DiskEvent::Reloaded(Vec::new(), unread));
+    site.run(3.0);
+    let account = site.verify();
+    assert_eq!((account.unreachable, account.lost), (last, FrameSet::default()));
+}
+
+#[test]
 fn the_third_replica_goes_past_a_disk_that_hangs() {
     for hung in [2, 3] {
         let mut site = Site::new(4);

@@ -57,6 +57,7 @@ impl Store {
         Unread {
             takes: self.unread.keys().cloned().collect(),
             doubtful: self.doubtful.clone(),
+            unproven: self.unproven.clone(),
             hides_takes: !self.is_listed || self.unread.values().any(is_nameless),
         }
     }
@@ -83,6 +84,7 @@ impl Store {
         let UnreadTake { segments, mut manifest } = take;
         let (mut offsets, mut tail_bytes) = (Offsets::new(), log::LIVE_TAIL_BYTES);
         let (mut failed, mut doubtful) = (BTreeSet::new(), Vec::new());
+        let mut marks = BTreeMap::new();
         for &segment in segments.iter().rev() {
             let path = self.path(&key, segment);
             let found = log::recover(&path, &key, &mut manifest, tail_bytes);
@@ -96,20 +98,30 @@ impl Store {
                 offsets.entry(frame).or_insert((segment, offset));
             }
             tail_bytes = tail_bytes.saturating_sub(found.bytes);
+            marks.extend(found.mark.or(found.doubtful.mark).map(|mark| (segment, mark)));
             doubtful.push((segment, found.doubtful));
             self.set_size(&key, segment, found.bytes);
             if let Some(mark) = found.mark {
                 self.marks.entry(key.clone()).or_insert((segment, mark));
-                // The later segments of a log have the same mark, which so outlasts their first heads.
-                doubtful.retain(|(_, it)| it.mark == Some(mark));
             }
             if let Some(error) = found.error {
                 tracing::error!("cannot read {}, and will try again: {error}", path.display());
                 failed.insert(segment);
             }
         }
-        for (segment, log::Doubtful { frames, manifest: unsure, .. }) in doubtful {
-            self.doubtful.extend((unsure.is_some() || !frames.is_empty()).then(|| key.clone()));
+        for (segment, log::Doubtful { mut frames, unproven, manifest: unsure, .. }) in doubtful {
+            // The later segments of a log have the same mark, which so outlasts their first heads.
+            let is_marked = marks.range(..=segment).next().is_some();
+            for (frame, offset, mark) in unproven {
+                if marks.values().any(|known| Some(*known) == mark) {
+                    frames.push((frame, offset));
+                } else if !is_marked {
+                    self.unproven.entry(key.clone()).or_default().insert(frame);
+                }
+            }
+            if unsure.is_some() || !frames.is_empty() || self.unproven.contains_key(&key) {
+                self.doubtful.insert(key.clone());
+            }
             for (frame, offset) in frames.into_iter().rev() {
                 offsets.entry(frame).or_insert((segment, offset));
             }

@@ -6,8 +6,10 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use panorelay_proto::unit::{Header, MAX_UNIT_BYTES};
+
 use super::*;
-use crate::recording::record::HEAD_BYTES;
+use crate::recording::record::{HEAD_BYTES, Mark};
 use crate::recording::store::new_mark;
 
 /// A take of nine frames, as a release before marks recorded it.
@@ -197,19 +199,27 @@ fn a_log_without_marks_keeps_the_frames_after_damage_and_says_that_its_manifest_
 }
 
 #[test]
-fn a_frame_that_may_be_from_a_payload_makes_its_take_doubtful() {
+fn a_frame_that_may_be_from_a_payload_is_not_claimed_and_not_destroyed() {
     let folder = TempDir::new().unwrap();
     let (damage, found) = (vec![0; 100], Record::Frame(frame(8)).encode(0).to_vec());
     let bytes = [Record::Manifest(manifest()).encode(0).to_vec(), damage, found].concat();
-    fs::write(first_segment(&folder), bytes).unwrap();
+    fs::write(first_segment(&folder), &bytes).unwrap();
     let mut store = Store::open(&config(&folder)).unwrap();
-    assert!(store.load()[0].1.contains(8));
+    assert!(store.load()[0].1.is_empty());
     assert_eq!(store.unread().doubtful, [key()].into());
+    assert_eq!(store.unread().unproven, [(key(), (8..9).into())].into());
+
+    let mut archived = Manifest { saved: (8..10).into(), ..*manifest() };
+    archived.archived.frames = (9..10).into();
+    store.write(&key(), frame(9)).unwrap();
+    store.sync().unwrap();
+    store.trim(archived.into(), &(9..10).into());
+    store.sync().unwrap();
+    assert_eq!(fs::read(first_segment(&folder)).unwrap(), bytes);
 }
 
 #[test]
-#[should_panic(expected = "a frame from a payload is claimed")]
-fn known_issue_a_damaged_log_without_marks_takes_a_frame_from_a_payload() {
+fn a_damaged_log_without_marks_takes_no_frame_from_a_payload() {
     let folder = TempDir::new().unwrap();
     let mut hostile = Record::Frame(hostile_frame(&[7])).encode(0).to_vec();
     hostile[..HEAD_BYTES].fill(0);
@@ -217,4 +227,74 @@ fn known_issue_a_damaged_log_without_marks_takes_a_frame_from_a_payload() {
     fs::write(first_segment(&folder), bytes).unwrap();
     let held = Store::open(&config(&folder)).unwrap().load().remove(0).1;
     assert!(held.is_empty(), "a frame from a payload is claimed");
+}
+
+fn unmarked(whole: RecordedFrame) -> Vec<u8> {
+    Record::Frame(whole).encode(0).to_vec()
+}
+
+fn claimed(bytes: &[u8]) -> FrameSet {
+    let folder = TempDir::new().unwrap();
+    fs::write(first_segment(&folder), bytes).unwrap();
+    Store::open(&config(&folder)).unwrap().load().pop().map(|it| it.1).unwrap_or_default()
+}
+
+#[test]
+fn no_stretch_of_damage_lets_a_payload_pass_for_a_frame() {
+    let front = Record::Manifest(manifest()).encode(0).to_vec();
+    // The false frames end with the payload, so that they lead on to the true ones.
+    let payload = [vec![1; 40], unmarked(frame(7)), unmarked(frame(8))].concat();
+    let bytes = [front.clone(), unmarked(frame_with(1, payload)), unmarked(frame(2))].concat();
+    for start in (0..front.len() + HEAD_BYTES).step_by(5) {
+        for length in [1, 20, 28, 45, 70, 90, 300] {
+            let mut damaged = bytes.clone();
+            damaged[start..start + length].fill(0);
+            let held = claimed(&damaged);
+            assert_eq!(held.since(3), FrameSet::default(), "{length} from {start}");
+            let is_in_head = start >= front.len() && start + length <= front.len() + HEAD_BYTES;
+            assert!(held.contains(2) || !is_in_head, "{length} from {start}");
+        }
+    }
+}
+
+/// Frames of 1 MiB each, of which the first has lost its first sector.
+fn after_a_lost_sector(mark: Option<Mark>, frames: Frame) -> Vec<u8> {
+    let record = |it| Record::Frame(frame_with(it, vec![1; 1 << 20])).encode_marked(mark, 0);
+    let mut bytes: Vec<_> = (0..frames).flat_map(|number| record(number).to_vec()).collect();
+    bytes[..4096].fill(0);
+    bytes
+}
+
+#[test]
+fn frames_are_believed_again_beyond_the_reach_of_any_payload() {
+    let front = Record::Manifest(manifest()).encode(0).to_vec();
+    assert_eq!(claimed(&[front, after_a_lost_sector(None, 8)].concat()), (5..8).into());
+    // A mark that is shown to be true shows that those before are true too.
+    let mark = new_mark().ok();
+    let last = Record::Manifest(manifest()).encode_marked(mark, 0).to_vec();
+    assert_eq!(claimed(&[after_a_lost_sector(mark, 8), last].concat()), (1..8).into());
+}
+
+#[test]
+fn false_records_that_span_the_headers_of_true_units_are_not_believed() {
+    let size = MAX_UNIT_BYTES as usize * 3 / 4;
+    // Each false record starts in one true unit, and goes on in the next.
+    let header = &unmarked(frame_with(1, vec![1; size]))[HEAD_BYTES..][..Header::BYTES];
+    let spanning = |number| {
+        unmarked(frame_with(number, [&vec![1; size / 2], header, &vec![1; size / 2]].concat()))
+    };
+    let front = Record::Manifest(manifest()).encode(0).to_vec();
+    let bytes = [front, vec![0; 100], spanning(5), spanning(6), spanning(7), unmarked(frame(8))];
+    assert_eq!(claimed(&bytes.concat()), FrameSet::default());
+}
+
+#[test]
+fn a_mark_in_a_payload_is_not_taken_for_that_of_a_log_whose_first_sector_is_lost() {
+    let mark = new_mark().ok();
+    let records = [Record::Manifest(manifest()), Record::Frame(frame(7))];
+    let payload = records.iter().flat_map(|it| it.encode_marked(mark, 0).to_vec());
+    let hostile = unmarked(frame_with(1, vec![1; 4096].into_iter().chain(payload).collect()));
+    let mut bytes = [Record::Manifest(manifest()).encode(0).to_vec(), hostile].concat();
+    bytes[..4096].fill(0);
+    assert_eq!(claimed(&bytes), FrameSet::default());
 }
