@@ -4,9 +4,10 @@
 //! holds. No relay keeps an index of others' disks, so there is none to be stale or lost.
 
 mod archive_view;
+mod erasure;
 mod relisting;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use panorelay_proto::access::Right;
@@ -17,6 +18,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Message, Reason, Refusal};
 
 use self::archive_view::ArchiveView;
+use self::erasure::Erasure;
 use self::relisting::FirstRound;
 use crate::arrival::Arrival;
 use crate::listing::Found;
@@ -30,8 +32,6 @@ const TICK: TimeDelta = TimeDelta::ms(200);
 /// A relay that hangs up this often in the middle of its listing is taken to be down.
 const MAX_HANG_UPS: u32 = 3;
 
-/// How long a deletion waits for a relay to erase the take from the archive.
-const ERASE_TIMEOUT: TimeDelta = TimeDelta::ms(20_000);
 /// How many relays are tried for a frame in the archive.
 const GATEWAYS: usize = 2;
 
@@ -104,11 +104,7 @@ pub struct AdminClient {
     /// The takes not yet begun.
     queue: VecDeque<Copies>,
     findings: VecDeque<Result<Finding, AdminError>>,
-    /// Until when the deletion under way waits for the archive, if it still does.
-    erase_by: Option<Time>,
-    /// The relays that have yet to erase that take from archives that they do not rely on, and until
-    /// when each is waited for.
-    mirrors: BTreeMap<RelayId, Time>,
+    erasure: Erasure,
     next_tick: Time,
 }
 
@@ -140,8 +136,7 @@ impl AdminClient {
             archive: ArchiveView::default(),
             queue: VecDeque::new(),
             findings: VecDeque::new(),
-            erase_by: None,
-            mirrors: BTreeMap::new(),
+            erasure: Erasure::default(),
             next_tick: now,
         }
     }
@@ -240,16 +235,12 @@ impl AdminClient {
                 if status.erased && status.key == *key =>
             {
                 erased.insert(relay);
-                if status.owes_archive {
-                    self.mirrors.entry(relay).or_insert(now + ERASE_TIMEOUT);
-                } else {
-                    self.mirrors.remove(&relay);
-                }
+                self.erasure.on_status(now, &status);
             }
             (RecorderMessage::Manifest { manifest }, Stage::Deleting(key, _), _)
-                if manifest.archived.erased && manifest.key() == *key =>
+                if manifest.key() == *key =>
             {
-                self.erase_by = None;
+                self.erasure.on_manifest(&manifest);
             }
             _ => {}
         }
@@ -340,7 +331,7 @@ impl AdminClient {
                     if erased.len() < 2 && !self.listing.silent.is_empty() {
                         return self.finish(Err(AdminError::DeletionUnsafe(key)), net);
                     }
-                    match self.erase_by.max(self.mirrors.values().copied().max()) {
+                    match self.erasure.deadline() {
                         Some(deadline) if now < deadline => return,
                         Some(_) => return self.finish(Err(AdminError::ArchiveNotErased(key)), net),
                         None => {}
@@ -394,13 +385,10 @@ impl AdminClient {
             }
             let has_archive = match self.listing.archive {
                 // Relays may have been started without the archive that they moved frames to.
-                ArchiveAnswer::NotAsked => {
-                    let archived = &copies.manifest.archived;
-                    !archived.frames.is_empty() && !archived.erased
-                }
+                ArchiveAnswer::NotAsked => copies.manifest.archived.may_have_frames(),
                 _ => !self.archive.is_mirror(),
             };
-            self.erase_by = has_archive.then(|| now + ERASE_TIMEOUT);
+            self.erasure = Erasure::new(now, has_archive);
             self.stage = Stage::Deleting(copies.manifest.key(), BTreeSet::new());
         } else {
             self.findings.push_back(Ok(Finding::Take(copies.manifest.clone())));

@@ -22,7 +22,7 @@ pub enum ArchiveMode {
     #[default]
     Off,
     /// It may be lost with one relay, and so is no further replica. The relay copies its frames
-    /// there, tells nobody, and drops none.
+    /// there, says only that it has copied some, and drops none.
     Mirror,
     /// It outlives any relay. Frames that it holds need no replica on one.
     Durable,
@@ -31,6 +31,8 @@ pub enum ArchiveMode {
 /// Which relays have signed in at the archive, and what they have said there.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Survey {
+    /// What tells it from other archives.
+    pub identity: String,
     /// Those that it would outlive.
     pub apart_from: BTreeSet<RelayId>,
     /// Those that it would be lost with.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{ArchiveAnswer, FrameSet, Key, Manifest, Standing};
+use panorelay_proto::recording::{ArchiveAnswer, ArchiveReport, FrameSet, Key, Manifest, Standing};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::wire::Refusal;
 use serde::Serialize;
@@ -167,8 +167,14 @@ impl Listing {
 
     /// Lists the damaged takes among the others, so that they can be deleted.
     pub(super) fn adopt_damaged(&mut self) {
-        let tombstones = self.damaged.drain(..).map(Manifest::tombstone);
-        self.takes.extend(tombstones.map(|it| (it.key(), Copies::new(it))));
+        for key in &self.damaged {
+            let tombstone = || Copies::new(Manifest::tombstone(key.clone()));
+            self.takes.entry(key.clone()).or_insert_with(tombstone);
+        }
+        // Otherwise there may be more, and the deletion must say so.
+        if self.damaged.len() < ArchiveReport::MAX_DAMAGED {
+            self.damaged.clear();
+        }
     }
 
     /// A take's account if what the relays say they hold can indeed be read.

@@ -65,6 +65,28 @@ pub struct Archived {
     pub differing: FrameSet,
     /// Whether the archive has the take's tombstone, and no frames.
     pub erased: bool,
+    /// What has been done in an archive that relays do not rely on. The other fields say nothing of that.
+    #[serde(default, skip_serializing_if = "Mirrored::is_never")]
+    pub mirror: Mirrored,
+}
+
+/// Whether a take has been copied to an archive that relays do not rely on. It only moves on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mirrored {
+    /// No frame of it has.
+    #[default]
+    Never,
+    /// Some frames have.
+    Copied,
+    /// They have since been erased there.
+    Erased,
+}
+
+impl Mirrored {
+    fn is_never(&self) -> bool {
+        *self == Self::Never
+    }
 }
 
 impl Archived {
@@ -76,6 +98,11 @@ impl Archived {
     /// Whether nothing of the take is known to be in the archive.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Whether frames went to an archive, and are not known to have been erased there.
+    pub fn may_have_frames(&self) -> bool {
+        !self.erased && (!self.frames.is_empty() || self.mirror == Mirrored::Copied)
     }
 
     /// Merges another relay's knowledge into this.
@@ -90,6 +117,7 @@ impl Archived {
         self.ended = self.ended.max(other.ended);
         self.reopened = self.reopened.max(other.reopened);
         self.erased |= other.erased;
+        self.mirror = self.mirror.max(other.mirror);
     }
 }
 

@@ -208,6 +208,11 @@ pub struct ArchiveReport {
     pub damaged: Vec<Key>,
 }
 
+impl ArchiveReport {
+    /// The most damaged takes that it names. With so many, there may be more.
+    pub const MAX_DAMAGED: usize = 64;
+}
+
 /// The first message to a recorder: who is connecting, and with what right.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecorderHello {
@@ -284,6 +289,9 @@ pub struct ReplicaStatus {
     /// To an operator: whether it has yet to erase the take from an archive that it does not rely on.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub owes_archive: bool,
+    /// To an operator: whether it relies on an archive, and has not heard that this has erased the take.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_archive: bool,
 }
 
 /// The saved frames that one relay lacks, and that are short of copies elsewhere too.

@@ -11,7 +11,7 @@ mod set;
 pub use frame::{FrameDigest, RecordedFrame, recorded_tracks};
 pub use intake::{Intake, Unfinished};
 pub use levels::{LevelRun, Levels, RecordMode};
-pub use manifest::{Archived, Key, Manifest, Pair, Provenance};
+pub use manifest::{Archived, Key, Manifest, Mirrored, Pair, Provenance};
 pub use message::{
     ArchiveAnswer, ArchiveReport, RecorderHello, RecorderMessage, ReplicaStatus, Standing, Wanted,
 };

@@ -1,9 +1,11 @@
 //! What the archive itself shows of recordings, held against what relays believe of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::machine::Net;
-use panorelay_proto::recording::{ArchiveAnswer, ArchiveReport, FrameSet, Key, RecorderMessage};
+use panorelay_proto::recording::{
+    ArchiveAnswer, ArchiveReport, FrameSet, Key, Mirrored, RecorderMessage,
+};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 
@@ -20,12 +22,16 @@ pub(super) struct ArchiveView {
     /// What relays had said is archived, and the first listing lacked.
     doubted: BTreeMap<Key, FrameSet>,
     has_looked_again: bool,
+    /// The takes of which the relay that listed it holds frames.
+    held_by_entry: BTreeSet<Key>,
 }
 
 impl ArchiveView {
     /// Takes in a listing of the archive, before `found` is merged with what relays know.
     pub fn take_in(&mut self, report: ArchiveReport, found: &mut [Found], listing: &mut Listing) {
         let mut shown = BTreeMap::new();
+        let held = found.iter().filter(|found| !found.held.is_empty());
+        self.held_by_entry = held.map(|found| found.manifest.key()).collect();
         for Found { manifest, .. } in found.iter_mut().filter(|found| found.in_archive) {
             shown.insert(manifest.key(), manifest.archived.frames.clone());
             if report.is_mirror {
@@ -67,8 +73,10 @@ impl ArchiveView {
                 copies.mirrored = frames.clone();
             }
         }
+        // Those that are named may all be known, and others not.
+        let is_cut = wanted.is_none() && self.report.damaged.len() >= ArchiveReport::MAX_DAMAGED;
         let is_hidden = |key: &&Key| {
-            wanted.is_none_or(|take| take == key.take) && !listing.takes.contains_key(key)
+            is_cut || wanted.is_none_or(|take| take == key.take) && !listing.takes.contains_key(key)
         };
         listing.damaged = self.report.damaged.iter().filter(is_hidden).cloned().collect();
         // Relays that are too old to tell their standing do not sign in either.
@@ -80,10 +88,16 @@ impl ArchiveView {
         self.report.is_mirror
     }
 
-    /// Whether relays have moved frames of a take to an archive, and this one has never had it.
+    /// Whether relays have moved or copied frames of a take to an archive, and this one has never had it.
     pub fn is_elsewhere(&self, key: &Key, listing: &Listing) -> bool {
+        // One relay's own folder has only what that relay holds.
+        let should_have_copy = (!self.report.is_unshared || self.held_by_entry.contains(key))
+            && !self.report.damaged.contains(key);
         self.shown.as_ref().is_some_and(|shown| !shown.contains_key(key))
-            && listing.takes.get(key).is_some_and(|copies| !copies.not_in_archive.is_empty())
+            && listing.takes.get(key).is_some_and(|copies| {
+                !copies.not_in_archive.is_empty()
+                    || should_have_copy && copies.manifest.archived.mirror == Mirrored::Copied
+            })
     }
 }
 

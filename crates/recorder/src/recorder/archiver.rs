@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::recording::{ArchiveReport, Archived, FrameSet, Key, Manifest};
+use panorelay_proto::recording::{ArchiveReport, Archived, FrameSet, Key, Manifest, Mirrored};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
@@ -39,6 +39,8 @@ pub(super) struct Archiver {
     served: Option<Key>,
     /// In [`ArchiveMode::Mirror`], what the folder holds.
     mirrored: BTreeMap<Key, Archived>,
+    /// The identity of that folder. Another may be mounted over it.
+    identity: String,
     /// When the takes are next looked at.
     next_check: Time,
 }
@@ -114,7 +116,9 @@ impl Archiver {
     /// Settles how far the archive is relied on, after a survey or a change of members.
     pub fn reconsider(&mut self, members: &[Member], store: &mut Store) {
         let mode = self.reliance.reconsider(store.me, members).unwrap_or(self.mode);
-        if std::mem::replace(&mut self.mode, mode) != mode {
+        let identity = self.reliance.identity();
+        if (self.mode, self.identity.as_str()) != (mode, identity) {
+            (self.mode, self.identity) = (mode, identity.to_owned());
             self.mirrored.clear();
             store.stale.extend(store.takes.keys().cloned());
         }
@@ -217,7 +221,14 @@ impl Archiver {
         progress.refuted = progress.refuted.without(&archived.frames);
         let mut news = Manifest { deleted: archived.erased, ..take.manifest.clone() };
         match self.mode {
-            ArchiveMode::Mirror => self.mirrored.entry(key.clone()).or_default().merge(&archived),
+            ArchiveMode::Mirror => {
+                self.mirrored.entry(key.clone()).or_default().merge(&archived);
+                if !archived.frames.is_empty() {
+                    news.archived.mirror = Mirrored::Copied;
+                } else if archived.erased && news.archived.mirror == Mirrored::Copied {
+                    news.archived.mirror = Mirrored::Erased;
+                }
+            }
             _ => news.archived = archived,
         }
         take.merge(now, &news);

@@ -174,8 +174,11 @@ impl Server<'_> {
                 status.coming = FrameSet::default();
             }
             let grant = || self.inbounds.get(&conn)?.granted.as_ref();
-            status.owes_archive = self.archiver.owes_mirror(self.store.me, take)
-                && grant().is_some_and(|grant| grant.right == Right::Administer);
+            if take.manifest.deleted && grant().is_some_and(|it| it.right == Right::Administer) {
+                status.owes_archive = self.archiver.owes_mirror(self.store.me, take);
+                status.awaits_archive =
+                    self.archiver.mode == ArchiveMode::Durable && !take.manifest.archived.erased;
+            }
             follower.has_news = follower.status.as_ref() != Some(&status);
             if follower.has_news && now >= follower.next_at {
                 let turn = reports.time_for(status.likely_bytes() * self.inbounds.len());

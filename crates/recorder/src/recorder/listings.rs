@@ -21,8 +21,6 @@ use crate::{ArchiveMode, ArchiveRequest, ArchivedTakes};
 
 /// The most listings that a relay has the archive make at once.
 const MAX_ARCHIVE_LISTINGS: usize = 4;
-/// The most damaged takes that a listing names.
-const MAX_DAMAGED: usize = 64;
 
 /// The listings that are under way, in the order of their next turns.
 #[derive(Debug, Default)]
@@ -164,8 +162,8 @@ impl Source<'_> {
     fn visible(&self, report: ArchiveReport, hello: &RecorderHello) -> ArchiveReport {
         let may_read =
             |key: &Key| access::check(self.authority, hello, Right::Read, &key.call).is_ok();
-        let damaged = report.damaged.into_iter().filter(may_read).take(MAX_DAMAGED).collect();
-        ArchiveReport { damaged, ..report }
+        let damaged = report.damaged.into_iter().filter(may_read).take(ArchiveReport::MAX_DAMAGED);
+        ArchiveReport { damaged: damaged.collect(), ..report }
     }
 
     /// Sends the archive's takes and then the relay's own. Returns whether the listing is done.

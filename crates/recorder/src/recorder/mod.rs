@@ -291,6 +291,7 @@ impl Recorder {
             }
             ArchiveEvent::Listed(conn, listed) => {
                 listed.iter().for_each(|it| self.store.learn_from_archive(now, &it.manifests));
+                listed.iter().for_each(|it| self.store.learn_deletions(now, &it.manifests));
                 let report = self.archiver.report(self.store.me);
                 self.listings.on_listed(conn, listed, report)
             }

@@ -37,6 +37,11 @@ impl Reliance {
         Some(if self.doubt.is_some() { ArchiveMode::Mirror } else { ArchiveMode::Durable })
     }
 
+    /// Which archive it is; empty until it has been surveyed.
+    pub fn identity(&self) -> &str {
+        self.survey.as_ref().map_or("", |survey| &survey.identity)
+    }
+
     /// Whether the relay has only just started, so that the others may be about to sign in.
     pub fn is_settling(&mut self, now: Time) -> bool {
         self.started.get_or_insert(now);

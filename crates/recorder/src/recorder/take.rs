@@ -381,6 +381,7 @@ impl TakeState {
             erased: self.erased,
             second_hand: self.provenance.is_second_hand(),
             owes_archive: false,
+            awaits_archive: false,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::Key;
+use panorelay_proto::recording::{Key, Manifest};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::store::Store;
@@ -30,6 +30,17 @@ enum Need {
 }
 
 impl Store {
+    /// Deletes those of its takes that have been deleted from the archive alone. Readers are told that
+    /// they are gone.
+    pub fn learn_deletions(&mut self, now: Time, archived: &[Manifest]) {
+        for key in archived.iter().filter(|manifest| manifest.deleted).map(Manifest::key) {
+            if let Some(take) = self.takes.get_mut(&key).filter(|take| !take.manifest.deleted) {
+                take.merge(now, &Manifest { deleted: true, ..take.manifest.clone() });
+                self.active.insert(key);
+            }
+        }
+    }
+
     /// Forgets a few tombstones, if there are more than a quarter as many as there may be takes,
     /// and returns them.
     pub fn forget_tombstones(&mut self, now: Time, has_archive: bool) -> Vec<(Key, TakeState)> {

@@ -12,7 +12,7 @@ use panorelay_recorder::{
 use crate::site::{FPS, Site, take};
 
 /// A folder at which these relays have signed in, and whose server is said to be apart from them.
-fn folder(apart_from: &[u32], on_disk_of: &[u32]) -> Survey {
+pub fn folder(apart_from: &[u32], on_disk_of: &[u32]) -> Survey {
     let relays = |ids: &[u32]| ids.iter().copied().map(RelayId).collect();
     Survey {
         apart_from: relays(apart_from),
@@ -23,7 +23,7 @@ fn folder(apart_from: &[u32], on_disk_of: &[u32]) -> Survey {
 }
 
 /// Records a take, gives the archive time, and returns the frames.
-fn record(site: &mut Site) -> FrameSet {
+pub fn record(site: &mut Site) -> FrameSet {
     site.run(10.0);
     site.finish();
     site.run(30.0);

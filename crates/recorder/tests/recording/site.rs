@@ -85,6 +85,8 @@ pub struct Relay {
     pub disk: MemoryDisk,
     /// The archive that it has in place of the site's.
     pub own_archive: Option<MemoryArchive>,
+    /// While set, its archive is down for it alone.
+    pub archive_down: bool,
     /// While set, requests wait for the disk.
     pub disk_stuck: bool,
     /// While set, it hears no other relay, though they hear it.
@@ -518,7 +520,7 @@ impl Site {
         }
         self.film();
         self.answer_probes();
-        for (node, Relay { recorder, disk, own_archive, disk_stuck, .. }) in
+        for (node, Relay { recorder, disk, own_archive, archive_down, disk_stuck, .. }) in
             self.relays.iter_mut().enumerate()
         {
             let Some(recorder) = recorder else { continue };
@@ -536,7 +538,7 @@ impl Site {
                 if let ArchiveRequest::Check(_, frames) = &request {
                     self.checks.extend(frames.first().map(|first| (first, frames.len())));
                 }
-                let event = match self.archive_down {
+                let event = match self.archive_down || *archive_down {
                     true => MemoryArchive::refuse(request),
                     false => own_archive.as_mut().unwrap_or(&mut self.archive).serve(request, disk),
                 };

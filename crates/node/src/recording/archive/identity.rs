@@ -208,6 +208,7 @@ impl Archive {
         let is_vouched_for = self.folder.is_none() || trusts_folder;
         let is_providers = self.folder.is_none() && self.endpoint.is_none();
         Ok(Survey {
+            identity: found.unwrap_or_default(),
             apart_from: signed(APART),
             on_disk_of: signed(OWN_DISK),
             server,

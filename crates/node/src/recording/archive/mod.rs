@@ -134,7 +134,7 @@ impl Archive {
                         differing.remove(&key).unwrap_or_default().within_limit();
                     listed.manifests.push(manifest);
                 }
-                None if self.is_deleted(&key).await? => {}
+                None if self.is_deleted(&key).await? => _ = self.sweep(&key).await,
                 None => listed.damaged.push(key),
             }
         }

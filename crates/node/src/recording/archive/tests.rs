@@ -416,3 +416,15 @@ fn a_take_whose_manifests_are_all_damaged_can_be_deleted_from_the_archive_alone(
     let listed = threads.block_on(archive.list(None)).unwrap();
     assert!(listed.damaged.is_empty() && listed.manifests[0].deleted);
 }
+
+#[tokio::test]
+async fn a_deletion_that_was_cut_short_is_finished_although_its_tombstone_is_damaged() {
+    let folder = TempDir::new().unwrap();
+    let archive = open(&folder);
+    upload(&archive, 0..6).await;
+    let manifest = &files(&folder, MANIFESTS)[0];
+    fs::write(manifest, "torn").unwrap();
+    fs::write(manifest.with_file_name(TOMBSTONE), "torn").unwrap();
+    assert_eq!(archive.list(None).await.unwrap(), ArchivedTakes::default());
+    assert!(files(&folder, FRAMES).is_empty());
+}

@@ -1,0 +1,109 @@
+//! A take is said to be deleted only once every archive within reach has erased it.
+
+use panorelay_proto::machine::Event;
+use panorelay_proto::recording::{Key, Manifest, RecorderMessage};
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::wire::Message;
+use panorelay_recorder::{
+    AdminError, ArchiveMode, ArchiveRequest, Finding, MemoryArchive, MemoryDisk, Survey, Task,
+};
+
+use crate::doubt::{folder, record};
+use crate::site::Site;
+
+/// Has the relays only copy to their archive, since it is on the disk of the first.
+fn doubt(site: &mut Site) {
+    (0..3).for_each(|relay| site.survey(relay, folder(&[1, 2], &[0])));
+}
+
+fn mirrored() -> Site {
+    let mut site = Site::with_archive(3);
+    doubt(&mut site);
+    record(&mut site);
+    site
+}
+
+#[test]
+fn a_deletion_waits_for_relays_that_rely_on_their_archive_if_its_entry_has_another() {
+    let mut site = Site::with_archive(3);
+    site.relays[0].own_archive = Some(MemoryArchive::default());
+    site.survey(0, folder(&[0], &[]));
+    record(&mut site);
+    site.relays[1].archive_down = true;
+    site.relays[2].archive_down = true;
+    let error = site.operate(Task::Delete, "").err();
+    assert!(!site.archive.frames(&site.key).is_empty());
+    assert_eq!(error, Some(AdminError::ArchiveNotErased(site.key.clone())));
+}
+
+#[test]
+fn relays_that_were_started_without_an_archive_in_doubt_do_not_say_that_a_take_is_erased() {
+    let mut site = mirrored();
+    site.archive_mode = ArchiveMode::Off;
+    (0..3).for_each(|relay| site.start(relay));
+    site.run(10.0);
+    let error = site.operate(Task::Delete, "").err();
+    assert_eq!(error, Some(AdminError::ArchiveNotErased(site.key.clone())));
+    site.archive_mode = ArchiveMode::Mirror;
+    (0..3).for_each(|relay| site.start(relay));
+    site.operate(Task::Delete, "").unwrap();
+    assert!(site.archive.frames(&site.key).is_empty());
+}
+
+#[test]
+fn a_deletion_succeeds_if_an_archive_in_doubt_fails_only_its_entry() {
+    let mut site = mirrored();
+    site.relays[0].archive_down = true;
+    site.relays[0].tamper = Some(|mut message| {
+        // The entry's archive comes back just after the listing.
+        if let Message::Recording(note) = &mut message
+            && let RecorderMessage::Status(status) = &mut **note
+        {
+            status.owes_archive = false;
+        }
+        Event::Message(message)
+    });
+    site.operate(Task::Delete, "").unwrap();
+    assert!(site.archive.frames(&site.key).is_empty());
+}
+
+#[test]
+fn a_deletion_that_went_to_an_empty_mount_point_reaches_the_share_once_that_is_mounted() {
+    let mut site = mirrored();
+    let survey = |identity: &str| Survey { identity: identity.into(), ..folder(&[1, 2], &[0]) };
+    let share = std::mem::take(&mut site.archive);
+    (0..3).for_each(|relay| site.survey(relay, survey("mount point")));
+    let error = site.operate(Task::Delete, "").err();
+    assert_eq!(error, Some(AdminError::ArchivedElsewhere(site.key.clone())));
+    site.archive = share;
+    (0..3).for_each(|relay| site.survey(relay, survey("share")));
+    site.run(5.0);
+    assert!(site.archive.frames(&site.key).is_empty());
+}
+
+#[test]
+fn relays_erase_a_take_that_they_find_deleted_from_the_archive() {
+    let mut site = mirrored();
+    let tombstone = Manifest { deleted: true, ..site.archive.takes(None).manifests[0].clone() };
+    site.archive.serve(ArchiveRequest::Erase(tombstone.into()), &MemoryDisk::default());
+    let findings = site.operate(Task::List, "").unwrap();
+    assert!(matches!(&findings[0], Finding::Listed(listing) if listing.kept().count() == 0));
+    site.run(5.0);
+    assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
+}
+
+#[test]
+fn a_deletion_that_was_not_told_of_every_damaged_take_says_that_some_may_be_left() {
+    let mut site = mirrored();
+    site.relays[0].tamper = Some(|mut message| {
+        if let Message::Recording(note) = &mut message
+            && let RecorderMessage::Listed { archive_report: Some(report), .. } = &mut **note
+        {
+            let key = |take| Key { call: "hall".parse().unwrap(), take: TakeId(take) };
+            report.damaged = (100..164).map(key).collect();
+        }
+        Event::Message(message)
+    });
+    let findings = site.operate(Task::Delete, "").unwrap();
+    assert!(matches!(&findings[0], Finding::Listed(listing) if listing.may_hide_takes()));
+}
