@@ -64,6 +64,8 @@ pub(super) struct Credentials {
     /// Whether the ticket has been renewed here as that of someone who is in the call.
     has_arrived: bool,
     stay: Stay,
+    /// Whether a camera is asked to show its tickets to its other home.
+    pass_on: bool,
     since: Time,
     renewed_at: Time,
     renew_at: Time,
@@ -90,6 +92,7 @@ impl Credentials {
             is_in_doubt: false,
             has_arrived: false,
             stay: Stay::new(cx.now),
+            pass_on: false,
             token,
             since: cx.now,
             renewed_at: cx.now,
@@ -267,6 +270,13 @@ impl Credentials {
         }
     }
 
+    /// Has a camera carry the decisions to its other home, or no longer.
+    pub fn set_pass_on(&mut self, pass_on: bool) {
+        if !std::mem::replace(&mut self.pass_on, pass_on) && pass_on {
+            self.on_new_decisions();
+        }
+    }
+
     /// The one take that a camera may publish, if its token alone would not have let it in.
     pub fn take(&self) -> Option<TakeId> {
         self.terms.take
@@ -322,7 +332,7 @@ impl Credentials {
         self.is_for_old_relays = cx.shard.has_old_relay(cx.now);
         self.extend(cx);
         let ticket = self.ticket(call, decisions, cx);
-        cx.net.send(conn, Message::Ticket { ticket });
+        cx.net.send(conn, Message::Ticket { ticket, pass_on: self.pass_on });
     }
 
     fn extend(&mut self, cx: &Context<'_>) {

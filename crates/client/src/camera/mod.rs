@@ -419,14 +419,18 @@ impl Machine for Camera {
         let home = self.homes.iter().position(|home| home.conn == conn);
         match (event, home) {
             _ if self.done => {}
+            (event, None) if self.search.is_showing(conn) => self.search.on_shown(&event, net),
             (Event::Message(Message::Refused(refusal)), _) => {
                 self.on_refused(now, conn, refusal, net)
             }
-            (Event::Message(Message::Ticket { ticket }), _) => {
+            (Event::Message(Message::Ticket { ticket, pass_on }), _) => {
                 if let Some(uploader) = self.uploader() {
                     uploader.set_ticket(ticket.clone());
                 }
                 self.search.ticket = Some(ticket);
+                if let Some(other) = self.homes.iter().find(|it| pass_on && it.conn != conn) {
+                    self.search.show_ticket(&other.endpoint, net);
+                }
             }
             (Event::Message(Message::Candidates { endpoints }), _) => {
                 self.search.on_candidates(now, conn, endpoints, net);

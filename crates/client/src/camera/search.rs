@@ -18,6 +18,8 @@ const MAX_CANDIDATES: usize = 16;
 
 pub(super) struct Search {
     pub ticket: Option<Ticket>,
+    /// A connection that only shows a home the other home's ticket.
+    showing: Option<ConnId>,
     hello: Hello,
     dialer: Dialer,
     candidates: Vec<Endpoint>,
@@ -58,6 +60,7 @@ impl Search {
         dialer.dial_urgently(now, Rate::UNLIMITED);
         Self {
             ticket: None,
+            showing: None,
             hello: Hello { secret: Some(config.secret), ..Hello::new(&config.call, &config.token) },
             dialer,
             candidates: Vec::new(),
@@ -193,7 +196,26 @@ impl Search {
         None
     }
 
+    /// Shows a home the latest ticket. It takes a connection, since a ticket is read only in a first message.
+    pub fn show_ticket(&mut self, home: &Endpoint, net: &mut dyn Net) {
+        let conn = net.dial(home.address);
+        net.send(conn, self.publish_message(true));
+        self.showing.replace(conn).into_iter().for_each(|conn| net.close(conn));
+    }
+
+    pub fn is_showing(&self, conn: ConnId) -> bool {
+        self.showing == Some(conn)
+    }
+
+    /// Takes an event on that connection. Any answer means that the ticket has been read.
+    pub fn on_shown(&mut self, event: &Event<'_>, net: &mut dyn Net) {
+        if let Some(conn) = self.showing.take_if(|_| !matches!(event, Event::Opened)) {
+            net.close(conn);
+        }
+    }
+
     pub fn stop(&mut self, net: &mut dyn Net) {
+        self.showing.take().into_iter().for_each(|conn| net.close(conn));
         self.attempts.drain(..).for_each(|attempt| net.close(attempt.conn));
         self.dialer.shut(net);
     }

@@ -83,6 +83,11 @@ pub enum Message {
     Ticket {
         /// The new ticket.
         ticket: Ticket,
+        /// From a home that does not hear the other: the camera should show that one the ticket,
+        /// for the guides' decisions in it.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        #[cfg_attr(target_family = "wasm", serde(skip))]
+        pass_on: bool,
     },
 
     /// To a viewer: where to connect. The first endpoint is its edge, the second its standby. The

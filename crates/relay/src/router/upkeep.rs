@@ -41,7 +41,10 @@ impl CallRouter {
         usage.has_live_peer |= self.links.hears(cx.now);
         usage.has_unreachable_peer |= self.links.has_tried(cx.now);
         self.links.report_silence(&self.call, cx);
+        let mut homes = self.homes.iter().flat_map(|homes| homes.relays());
+        let is_apart = homes.any(|home| self.links.is_missing(cx.now, home));
         for (&conn, source) in &mut self.sources {
+            source.credentials.set_pass_on(is_apart && !self.decisions.is_empty());
             source.tick(&self.call, conn, &self.decisions, cx);
         }
         for (&conn, link) in &mut self.links.open {

@@ -231,6 +231,13 @@ fn is_removed_across_a_cut(mut world: World, far: [RelayId; 2]) -> bool {
 }
 
 #[test]
+fn the_camera_carries_a_removal_across_a_cut_between_its_homes() {
+    let (world, others) = homes_and_others();
+    let second = (0..4).map(RelayId).find(|it| !others.contains(it) && *it != ingest(&world));
+    assert!(is_removed_across_a_cut(world, [others[0], second.unwrap()]));
+}
+
+#[test]
 #[should_panic(expected = "the removed viewer still watches")]
 fn known_issue_a_removed_viewer_watches_for_as_long_as_a_cut_keeps_the_guide_from_both_homes() {
     let (world, far) = homes_and_others();

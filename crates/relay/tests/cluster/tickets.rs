@@ -56,7 +56,9 @@ impl Puppet {
 
     pub fn ticket(self, world: &World) -> Option<Ticket> {
         self.messages(world).iter().rev().find_map(|message| match message {
-            Message::Ticket { ticket } | Message::Assignment { ticket, .. } => Some(ticket.clone()),
+            Message::Ticket { ticket, .. } | Message::Assignment { ticket, .. } => {
+                Some(ticket.clone())
+            }
             _ => None,
         })
     }
