@@ -11,6 +11,7 @@ use panorelay_proto::access::{Authority, Right};
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::Layout;
+use panorelay_proto::unit::TakeId;
 use panorelay_publisher::{Config, Publisher, Report, new_take_id};
 
 use crate::feed::{Feed, Stream};
@@ -61,11 +62,18 @@ fn publish_streams(
     publisher: &mut Option<Publisher>,
 ) -> anyhow::Result<()> {
     let (successor, streams) = mpsc::channel();
+    let mut last_id = None;
     for stream in [first].into_iter().chain(streams.try_iter()) {
         let grant = stream.grant;
         let record = if stream.is_recorded() { RecordMode::Fit } else { RecordMode::Off };
         let format =
             Format { layout: Layout::DEFAULT, width: grant.width, fps: grant.fps, top_rate: None };
+        let id = match last_id {
+            // The camera may be live elsewhere by now, and a later take would put it out.
+            Some(TakeId(id)) if registry.stop_of(call) == Some(Stop::HandOver) => TakeId(id + 1),
+            _ => new_take_id(),
+        };
+        last_id = Some(id);
         let feed = Feed::new(registry.clone(), call.clone(), stream, successor.clone());
         // However hard its pictures are to encode, a call cannot take the cores of the others.
         let pool =
@@ -73,8 +81,7 @@ fn publish_streams(
         pool.install(|| {
             let settings =
                 Settings { keep_size: registry.config.tiling.keep_size, ..Settings::default() };
-            let mut live =
-                LiveEncoder::new(Box::new(feed), format, new_take_id(), settings, clock::now)?;
+            let mut live = LiveEncoder::new(Box::new(feed), format, id, settings, clock::now)?;
             let take = live.encoder().take().clone();
             let publisher = match publisher {
                 Some(publisher) => publisher.begin(take, record).map(|()| publisher)?,
@@ -97,6 +104,7 @@ fn config(registry: &Arc<Registry>, call: &CallName, record: RecordMode) -> Conf
     };
     let (stopping, reporting) =
         ((registry.clone(), call.clone()), (registry.clone(), call.clone()));
+    let draining = registry.clone();
     Config {
         entries: registry.config.entries.clone(),
         trust: registry.config.trust.clone(),
@@ -105,6 +113,7 @@ fn config(registry: &Arc<Registry>, call: &CallName, record: RecordMode) -> Conf
         renew_token: Box::new(renew_token),
         record,
         should_stop: Box::new(move || stopping.0.stop_of(&stopping.1) == Some(Stop::End)),
+        is_draining: Box::new(move || draining.is_draining()),
         report: Box::new(move |news| report(&reporting.0, &reporting.1, news)),
     }
 }

@@ -1,8 +1,8 @@
 //! How long a draining call keeps a camera that is ahead of it.
 //!
-//! Once the camera is cut off it begins a take elsewhere, and relays refuse the rest of this one. So
+//! Once the camera is cut off it begins a take elsewhere, and viewers never see the rest of this one. So
 //! it is kept while the call gains on it. If it does not, it tries a smaller size, and then gives up:
-//! waiting would only add to what is left.
+//! waiting would only add to what is left to record.
 
 use std::time::Duration;
 

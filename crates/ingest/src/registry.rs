@@ -294,6 +294,10 @@ impl Registry {
         self.changed.notify_all();
     }
 
+    pub fn is_draining(&self) -> bool {
+        self.state.lock().status.draining
+    }
+
     pub fn drain(&self) {
         self.state.lock().status.draining = true;
     }

@@ -22,6 +22,8 @@ pub struct Config {
     pub record: RecordMode,
     /// Asked between frames: whether to stop.
     pub should_stop: Box<dyn Fn() -> bool + Send>,
+    /// Asked several times a second: whether a later take may begin elsewhere before this one is all saved.
+    pub is_draining: Box<dyn Fn() -> bool + Send>,
     /// Is given whatever the user should hear of.
     pub report: Box<dyn Fn(Report) + Send>,
 }

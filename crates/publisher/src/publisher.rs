@@ -214,6 +214,9 @@ impl Publisher {
             self.config.token.clone_from(&token);
             self.camera.act(|_, camera, _| camera.set_token(token))?;
         }
+        if (self.config.is_draining)() {
+            self.camera.act(|_, camera, _| camera.drain())?;
+        }
         let is_heard = self.camera.ask(|now, camera, _| camera.is_heard(now))?;
         self.unheard_since = (!is_heard).then(|| self.unheard_since.unwrap_or(now));
         let is_sure = self.unheard_since.is_none_or(|since| now - since >= OUTAGE_WARNING);
@@ -318,7 +321,11 @@ fn dial(args: &Config, take: Take) -> anyhow::Result<(Running<Camera>, Receiver<
         secret,
         record: args.record,
     };
-    let runner = Runner::client(args.entries[0], trust, Camera::new(clock::now(), config))?;
+    let mut camera = Camera::new(clock::now(), config);
+    if (args.is_draining)() {
+        camera.drain();
+    }
+    let runner = Runner::client(args.entries[0], trust, camera)?;
     let (sender, outputs) = mpsc::sync_channel(MAX_OUTPUTS);
     let camera = runner.spawn("camera", move |_, camera, _| {
         camera.outputs().for_each(|output| drop(sender.try_send(output)));

@@ -132,6 +132,7 @@ impl Args {
             token: self.cluster.token.clone(),
             renew_token: Box::new(|| None),
             record: self.record.unwrap_or_default(),
+            is_draining: Box::new(|| false),
             should_stop: Box::new(move || {
                 stop.is_asked() || ends.is_some_and(|ends| clock::now() >= ends)
             }),

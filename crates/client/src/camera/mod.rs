@@ -63,6 +63,9 @@ pub struct Camera {
     finish_by: Option<Time>,
     /// Whether the call ends with this take.
     last: bool,
+    /// Whether the take is to be recorded to its end though a later one begins, and whether the homes know.
+    draining: bool,
+    has_told_draining: bool,
     /// Whether it has told of a denial since it last had homes.
     is_denied: bool,
     done: bool,
@@ -90,6 +93,8 @@ impl Camera {
             review_at: now,
             finish_by: None,
             last: true,
+            draining: false,
+            has_told_draining: false,
             is_denied: false,
             done: false,
             outputs: Vec::new(),
@@ -144,6 +149,11 @@ impl Camera {
     pub fn hand_over(&mut self, now: Time) {
         self.last = false;
         self.finish(now);
+    }
+
+    /// Has relays record all that it still sends, even once a later take has the call.
+    pub fn drain(&mut self) {
+        self.draining = true;
     }
 
     /// Uses another token whenever it next connects, as when the key of its own is being replaced.
@@ -243,6 +253,9 @@ impl Camera {
                 uploader.set_homes(now, self.homes.iter().map(|home| &home.endpoint), net);
             }
         }
+        if self.draining && !self.has_told_draining {
+            self.announce(false, net);
+        }
         self.send_catalog(net);
         self.search.seek(now, &self.homes, self.epoch > 0, net);
     }
@@ -308,9 +321,19 @@ impl Camera {
         let (Some(ingest), second) = (relays.next(), relays.next()) else { return };
         self.epoch += 1;
         let (take, epoch, record) = (self.cache.take().clone(), self.epoch, self.record);
-        let replaces = self.failed.take();
-        let homes =
-            Box::new(Homes { take, epoch, ingest, second, record, ended, replaces, camera: None });
+        let (replaces, draining) = (self.failed.take(), self.draining);
+        self.has_told_draining = draining;
+        let homes = Box::new(Homes {
+            take,
+            epoch,
+            ingest,
+            second,
+            record,
+            ended,
+            replaces,
+            camera: None,
+            draining,
+        });
         self.homes.iter().for_each(|home| net.send(home.conn, Message::Homes(homes.clone())));
         if !ended {
             self.is_denied = false;

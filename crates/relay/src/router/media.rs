@@ -19,7 +19,7 @@ const BATCH: TimeDelta = TimeDelta::ms(2);
 /// told when one has come, since a home that is short of egress may still have its copy queued.
 const LARGE_SPAN: TimeDelta = TimeDelta::ms(200);
 /// The most units kept for a recorder that does not collect them.
-const MAX_RECORDED: usize = 1 << 14;
+pub(super) const MAX_RECORDED: usize = 1 << 14;
 
 impl CallRouter {
     pub(super) fn on_media(

@@ -10,6 +10,7 @@ mod admissions;
 mod allowance;
 mod briefing;
 mod catalog;
+mod finishers;
 mod link;
 mod links;
 mod media;
@@ -41,6 +42,7 @@ pub(super) use source::candidates;
 use self::absence::Absence;
 use self::admission_queue::AdmissionQueue;
 use self::allowance::Allowance;
+use self::finishers::Finisher;
 use self::link::Link;
 use self::links::Links;
 use self::partition::PartitionDetector;
@@ -78,6 +80,7 @@ pub(super) struct CallRouter {
     /// Since when this relay has been a home, if it is one.
     home_since: Option<Time>,
     sources: BTreeMap<ConnId, Source>,
+    finishers: BTreeMap<ConnId, Finisher>,
     links: Links,
     absence: Absence,
     partition: PartitionDetector,
@@ -112,6 +115,7 @@ impl CallRouter {
             call,
             home_since: None,
             sources: BTreeMap::new(),
+            finishers: BTreeMap::new(),
             links: Links::default(),
             absence: Absence::new(now),
             partition: PartitionDetector::default(),
@@ -164,6 +168,7 @@ impl CallRouter {
 
     pub fn forget(&mut self, conn: ConnId) {
         self.sources.remove(&conn);
+        self.finishers.remove(&conn);
         self.links.remove(conn);
     }
 
@@ -183,6 +188,9 @@ impl CallRouter {
     }
 
     pub fn handle(&mut self, conn: ConnId, event: Event<'_>, cx: &mut Context<'_>) {
+        if self.finishers.contains_key(&conn) {
+            return self.on_finisher_event(conn, event, cx);
+        }
         if matches!(event, Event::Message(_) | Event::Datagram(_)) {
             self.sources.entry(conn).and_modify(|source| source.heard = cx.now);
             self.on_heard(cx.now);
@@ -215,7 +223,7 @@ impl CallRouter {
             self.flush(cx);
         }
         self.review(cx);
-        self.sources.iter_mut().for_each(|(&conn, it)| it.receiver.wake(cx.now, conn, cx.net));
+        self.cameras_mut().for_each(|(conn, it)| it.receiver.wake(cx.now, conn, cx.net));
         let is_spare = self.homes.as_ref().is_some_and(|homes| homes.ingest != cx.shard.id());
         let keyframe = self.cache.as_ref().map_or(0, Cache::base_keyframe_bytes);
         let is_small = cx.shard.config.member.capacity.time_for(keyframe)
@@ -231,14 +239,16 @@ impl CallRouter {
     }
 
     pub fn deadline(&self) -> Time {
-        let sources = self.sources.values().map(|source| source.receiver.deadline());
+        let finishers = self.finishers.values().map(|finisher| &finisher.source);
+        let sources =
+            self.sources.values().chain(finishers).map(|source| source.receiver.deadline());
         let soonest =
             self.admissions.deadline().min(self.links.deadline()).min(self.partition.deadline());
         sources.chain(self.flush_at).fold(soonest, Time::min)
     }
 
     pub fn drain(&mut self, cx: &mut Context<'_>) {
-        self.sources.keys().for_each(|&conn| cx.net.send(conn, Message::Leave));
+        self.cameras_mut().for_each(|(conn, _)| cx.net.send(conn, Message::Leave));
         self.links.open.values_mut().for_each(|link| link.load_sent = None);
         self.reconcile(cx);
     }
@@ -273,7 +283,7 @@ impl CallRouter {
     /// Whether nothing at all refers to it.
     pub fn is_idle(&self, now: Time) -> bool {
         let unused = self.shards.is_empty() && !self.admissions.is_busy(now);
-        unused && self.sources.is_empty() && self.links.open.is_empty()
+        unused && self.sources.is_empty() && self.finishers.is_empty() && self.links.open.is_empty()
     }
 
     fn is_home(&self, cx: &Context<'_>) -> bool {
@@ -311,8 +321,11 @@ impl CallRouter {
         if *source.take.get_or_insert(homes.take.id) != homes.take.id {
             return Err(misbehaved("a new take needs a new connection"));
         }
-        self.learn(homes, cx)?;
-        self.refuse_old_cameras(cx);
+        source.homes = Some(homes.clone());
+        self.learn(homes, cx).inspect_err(|_| {
+            self.sources.entry(conn).and_modify(|source| source.homes = None);
+        })?;
+        self.dismiss_old_cameras(cx);
         Ok(())
     }
 
@@ -359,7 +372,7 @@ impl CallRouter {
                     self.conclude_briefing(cx);
                 }
                 self.learn(*homes, cx)?;
-                self.refuse_old_cameras(cx);
+                self.dismiss_old_cameras(cx);
             }
             Message::Catalog(catalog) if link.dialled => self.on_catalog(*catalog, cx)?,
             Message::Pull { take, want } if !link.dialled => {
@@ -429,13 +442,5 @@ impl CallRouter {
         self.reconcile(cx);
         self.nudge_admissions(cx.now);
         Ok(())
-    }
-
-    fn refuse_old_cameras(&self, cx: &mut Context<'_>) {
-        let newest = self.homes.as_ref().map(|homes| homes.take.id);
-        let old = self.sources.iter().filter(|(_, it)| it.take.is_some() && it.take < newest);
-        for (&conn, _) in old {
-            cx.refuse(conn, Refusal::new(Reason::Superseded, "a later camera has the call"));
-        }
     }
 }

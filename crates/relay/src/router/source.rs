@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use panorelay_cc::trunk::TrunkReceiver;
-use panorelay_proto::call::CallName;
+use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::Member;
@@ -30,6 +30,8 @@ pub(super) struct Source {
     pub camera: CameraId,
     /// The take that it has declared, or that its ticket binds it to.
     pub take: Option<TakeId>,
+    /// What it last declared.
+    pub homes: Option<Homes>,
     pub heard: Time,
     /// What it was last told is being watched.
     pub watched: Watched,
@@ -47,6 +49,7 @@ impl Source {
             receiver: TrunkReceiver::default(),
             camera,
             take: credentials.take(),
+            homes: None,
             heard: cx.now,
             watched: Watched::default(),
             partitioned: false,

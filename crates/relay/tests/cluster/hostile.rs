@@ -89,6 +89,7 @@ fn publish(world: &mut World, take: Take) -> (usize, ConnId) {
         record: Default::default(),
         ended: false,
         replaces: None,
+        draining: false,
         camera: None,
     };
     world.wires.send(conn, Message::Homes(Box::new(homes)));
@@ -155,6 +156,7 @@ fn another_camera_cannot_go_on_with_a_running_take() {
             record: Default::default(),
             ended: true,
             replaces: None,
+            draining: false,
             camera: Some(CameraId::of(Some(TakeSecret::default()), TOKEN)),
         };
         world.wires.send(conn, Message::Homes(Box::new(homes)));

@@ -98,6 +98,7 @@ impl Relay {
             record,
             ended: false,
             replaces: None,
+            draining: false,
             camera: None,
         };
         let hello = Hello::new(&self.call, "");

@@ -151,6 +151,7 @@ pub fn publish(world: &mut World, token: &str, ticket: Option<Ticket>, id: u64) 
         record: Default::default(),
         ended: false,
         replaces: None,
+        draining: false,
         camera: None,
     };
     world.wires.send(camera.conn, Message::Homes(Box::new(homes)));
