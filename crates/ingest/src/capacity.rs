@@ -18,6 +18,11 @@ pub struct Grant {
     pub cores: f64,
 }
 
+/// The rate that a stream is published at: its own, or a whole fraction of it.
+pub fn frame_rate(input_fps: f64) -> f64 {
+    input_fps / (input_fps / params().max_fps).ceil()
+}
+
 /// The largest grant, up to `max_width`, that fits `free_cores`. The error is for people.
 pub fn grant(
     input: Size,
@@ -25,7 +30,7 @@ pub fn grant(
     max_width: usize,
     free_cores: f64,
 ) -> Result<Grant, String> {
-    let fps = input_fps / (input_fps / params().max_fps).ceil();
+    let fps = frame_rate(input_fps);
     let decoding = input.area() as f64 * input_fps / params().decoded_pixel_rate;
     let cost =
         |width: usize| decoding + (width * width / 2) as f64 * fps / params().tiled_pixel_rate;

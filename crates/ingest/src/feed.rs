@@ -7,12 +7,12 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use panorelay_media::sound::Sample;
-use panorelay_media::{Advance, Error, Format, Input, Picture, Push, Source};
+use panorelay_media::{Advance, Error, Format, Input, Losses, Picture, Push, Source};
 use panorelay_node::clock;
 use panorelay_proto::call::CallName;
 use panorelay_proto::sphere::Tile;
 
-use crate::capacity::Grant;
+use crate::capacity::{self, Grant};
 use crate::catch_up::CatchUp;
 use crate::connection::{Closer, Connection, Gauge};
 use crate::key::Admission;
@@ -26,9 +26,10 @@ const CONNECTION_WAIT: Duration = Duration::from_secs(1);
 const FIRST_PICTURE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long what has arrived on a connection may go on playing, once a newer one is waiting.
 const PLAY_OUT: Duration = Duration::from_secs(10);
-/// How long the status tells of sound that was dropped.
-const MISSED_SOUND_NOTICE: Duration = Duration::from_secs(60);
-const MISSED_SOUND: &str = "some sound came too long after its picture, and was dropped";
+/// How long the status tells of pictures or sound that were dropped.
+const LOSS_NOTICE: Duration = Duration::from_secs(60);
+/// The least rate at which a drain plays the rest of a camera that it has cut off: that of any stream.
+const LEAVING_FPS: f64 = 30.0;
 /// Frame rates are estimated, so two that are this close are taken to be the same.
 const FPS_TOLERANCE: f64 = 0.05;
 
@@ -47,6 +48,8 @@ pub struct Stream {
     admission: Admission,
     /// What it may be tiled at.
     pub grant: Grant,
+    /// Whether it has become faster than there are cores for.
+    is_starved: bool,
 }
 
 impl Stream {
@@ -76,16 +79,18 @@ impl Stream {
     fn sequel(&mut self, registry: &Registry, call: &CallName) -> Option<Self> {
         let sequel = self.input.sequel()?;
         let (closer, gauge) = (self.closer.clone(), self.gauge.clone());
+        let mut is_starved = false;
         let stream = Self::start(registry, call, closer, gauge, self.admission.clone(), || {
             let push = Push::resume(sequel).map_err(unusable)?;
             // A call that is running keeps what it has, if there are no cores for more.
             let grant = registry.reserve(call, push.found()).unwrap_or(self.grant);
+            is_starved = grant.fps < capacity::frame_rate(push.found().fps) * (1.0 - FPS_TOLERANCE);
             Ok((push, grant))
         });
         if stream.is_none() {
             registry.note_loss(call, "its stream changed, and could not be decoded any further");
         }
-        stream
+        stream.map(|stream| Self { is_starved, ..stream })
     }
 
     fn start(
@@ -120,7 +125,7 @@ impl Stream {
         match opened {
             Ok((input, grant)) => {
                 registry.update(call, |status| status.problem = None);
-                Some(Self { input, closer, gauge, admission, grant })
+                Some(Self { input, closer, gauge, admission, grant, is_starved: false })
             }
             Err((cause, why)) => {
                 registry.give_up(call, &closer, cause, &why);
@@ -151,8 +156,8 @@ pub struct Feed {
     /// Since when the connection has been played faster, to be done with it.
     hurried_at: Option<Instant>,
     catch_up: CatchUp,
-    /// When sound was last dropped, while the status says so.
-    missed_sound_at: Option<Instant>,
+    /// While the status tells of losses: when the last was, and all of them.
+    losses: Option<(Instant, Losses)>,
     is_live: bool,
     last_picture: Instant,
     format: Option<Format>,
@@ -174,7 +179,7 @@ impl Feed {
             is_connected,
             hurried_at: None,
             catch_up: CatchUp::default(),
-            missed_sound_at: None,
+            losses: None,
             is_live,
             last_picture,
             format: None,
@@ -215,14 +220,15 @@ impl Feed {
         if !is_leaving && !self.registry.has_connection(&self.call) {
             return;
         }
-        let has_caught_up = self.stream.input.hurry();
+        let min_fps = if is_leaving && self.stream.closer.is_closed() { LEAVING_FPS } else { 0.0 };
+        let has_caught_up = self.stream.input.hurry(min_fps);
         let hurried = self.hurried_at.get_or_insert_with(Instant::now).elapsed();
         let is_overdue = match is_leaving {
             true => self.catch_up.is_hopeless(hurried, self.stream.gauge.is_full()),
             false => hurried > PLAY_OUT,
         };
         if is_leaving && (has_caught_up || is_overdue) {
-            // Not sooner: once the camera has begun a take elsewhere, relays refuse the rest of this.
+            // Not sooner: once the camera has begun a take elsewhere, the rest of this is only recorded.
             self.stream.closer.close(&Refusal::Draining.to_string());
         } else if is_overdue {
             let why = "a newer connection has taken over before all of the last had been played";
@@ -232,19 +238,34 @@ impl Feed {
         }
     }
 
-    /// Tells of sound that is dropped, until none has been for a while.
-    fn review_sound(&mut self) {
-        if self.stream.input.has_missed_sound() {
-            if self.missed_sound_at.replace(Instant::now()).is_none() {
-                tracing::warn!(call = %self.call, "{MISSED_SOUND}");
+    /// Tells of pictures and sound that are dropped, until none have been for a while.
+    fn review_losses(&mut self) {
+        let mut new = self.stream.input.take_losses();
+        let dropped = new.misfits + new.undecoded;
+        new.misfits += u64::from(self.stream.is_starved);
+        if new.is_empty() {
+            if let Some((_, old)) = self.losses.take_if(|(at, _)| at.elapsed() > LOSS_NOTICE) {
+                self.registry.update(&self.call, |status| {
+                    status.problem.take_if(|problem| problem.starts_with(&old.to_string()));
+                });
             }
-            self.registry.update(&self.call, |status| status.problem = Some(MISSED_SOUND.into()));
-            self.registry.note_loss(&self.call, MISSED_SOUND);
-        } else if self.missed_sound_at.take_if(|at| at.elapsed() > MISSED_SOUND_NOTICE).is_some() {
-            self.registry.update(&self.call, |status| {
-                status.problem.take_if(|problem| problem == MISSED_SOUND);
-            });
+            return;
         }
+        let mut all = self.losses.map(|(_, all)| all).unwrap_or_default();
+        let told = all.to_string();
+        all += new;
+        self.losses = Some((Instant::now(), all));
+        let problem = match self.stream.input.complaints() {
+            words if all.undecoded > 0 && !words.is_empty() => format!("{all} ({words})"),
+            _ => all.to_string(),
+        };
+        if all.to_string() != told {
+            tracing::warn!(call = %self.call, "{problem}");
+        }
+        self.registry.update(&self.call, |status| {
+            (status.dropped, status.problem) = (status.dropped + dropped, Some(problem));
+        });
+        self.registry.note_loss(&self.call, &new.to_string());
     }
 
     fn set_live(&mut self, is_live: bool) {
@@ -295,11 +316,12 @@ impl Source for Feed {
             self.review_connection();
         }
         if self.is_connected {
-            match self.stream.input.advance() {
+            let advance = self.stream.input.advance();
+            self.review_losses();
+            match advance {
                 Ok(Advance::Frame) => {
                     self.last_picture = Instant::now();
                     self.set_live(true);
-                    self.review_sound();
                     if self.hurried_at.is_some() {
                         self.catch_up.play(self.stream.input.fps());
                     }

@@ -39,6 +39,8 @@ pub struct CallStatus {
     pub frames: u64,
     /// How many of them are saved, if it is recorded.
     pub saved: Option<u64>,
+    /// Pictures that arrived and are in no frame, other than those of a frame rate that is thinned.
+    pub dropped: u64,
     /// The latest thing that went wrong, for people, until it is put right.
     pub problem: Option<String>,
 }

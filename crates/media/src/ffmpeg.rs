@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::{BufRead, BufReader, ErrorKind};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, Command};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock, Mutex};
 use std::thread::{self, JoinHandle};
 
 use crate::{Error, child};
@@ -15,7 +15,8 @@ const KEPT_LINES: usize = 3;
 /// A running ffmpeg.
 pub(crate) struct Ffmpeg {
     child: Child,
-    complaints: Option<JoinHandle<Vec<String>>>,
+    complaints: Arc<Mutex<VecDeque<String>>>,
+    listener: Option<JoinHandle<()>>,
 }
 
 impl Ffmpeg {
@@ -52,18 +53,24 @@ impl Ffmpeg {
             _ => Error::Ffmpeg(error.to_string()),
         })?;
         let stderr = BufReader::new(child.stderr.take().expect("piped by `command`"));
-        let complaints = thread::spawn(move || {
-            let mut last = VecDeque::new();
+        let complaints = Arc::<Mutex<VecDeque<_>>>::default();
+        let kept = complaints.clone();
+        let listener = thread::spawn(move || {
             for line in stderr.split(b'\n').map_while(Result::ok) {
                 let line = String::from_utf8_lossy(&line);
                 // A line may start with the name and address of the part that wrote it.
                 let text = line.strip_prefix('[').and_then(|rest| rest.split_once("] "));
+                let last = &mut *kept.lock().expect("nothing panics with it");
                 last.push_back(text.map_or(&*line, |(_, text)| text).trim().to_owned());
                 last.drain(..last.len().saturating_sub(KEPT_LINES));
             }
-            last.into()
         });
-        Ok(Self { child, complaints: Some(complaints) })
+        Ok(Self { child, complaints, listener: Some(listener) })
+    }
+
+    /// The last lines that it has written.
+    pub fn complaints(&self) -> String {
+        self.complaints.lock().expect("nothing panics with it").make_contiguous().join("; ")
     }
 
     /// Has it fail rather than take more memory than this.
@@ -84,11 +91,11 @@ impl Ffmpeg {
     /// Closes its standard input and waits for it. The error holds its own words.
     pub fn wait(&mut self) -> Result<(), Error> {
         let status = self.child.wait()?;
-        let complaints = self.complaints.take().and_then(|thread| thread.join().ok());
-        match complaints.unwrap_or_default() {
+        self.listener.take().map(JoinHandle::join);
+        match self.complaints() {
             _ if status.success() => Ok(()),
-            lines if lines.is_empty() => Err(Error::Ffmpeg(status.to_string())),
-            lines => Err(Error::Ffmpeg(lines.join("; "))),
+            words if words.is_empty() => Err(Error::Ffmpeg(status.to_string())),
+            words => Err(Error::Ffmpeg(words)),
         }
     }
 }

@@ -35,6 +35,6 @@ pub use live::{LiveEncoder, Notice, Pace, Step};
 pub use picture::{Picture, Size};
 pub use pre_encoded::PreEncodedLoop;
 pub use scene::Scene;
-pub use source::{Advance, Source};
+pub use source::{Advance, Losses, Source};
 pub use test_clip::test_clip;
 pub use voices::VoiceQueue;

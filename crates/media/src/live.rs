@@ -8,7 +8,7 @@ use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::adapter::ResolutionAdapter;
-use crate::{Advance, Error, Format, Settings, Source, SphereEncoder};
+use crate::{Advance, Error, Format, Losses, Settings, Source, SphereEncoder};
 
 /// The most frames that are encoded at once. With more, the oldest would be too late to show.
 const MAX_PENDING: usize = 3;
@@ -82,6 +82,8 @@ pub enum Notice {
     Resumed,
     /// Frames leave more slowly than they should play, and no smaller size would help.
     Slow,
+    /// The source has lost pictures or sound, of a kind that it had not lost before.
+    Lost(Losses),
 }
 
 impl fmt::Display for Notice {
@@ -102,6 +104,7 @@ impl fmt::Display for Notice {
             }
             Self::Stalled => write!(out, "The input has stalled: waiting for it"),
             Self::Resumed => write!(out, "The input is back"),
+            Self::Lost(losses) => write!(out, "Of the input, {losses}"),
             Self::Slow => {
                 write!(out, "Playing slower than real time: the machine or the input is too slow")
             }
@@ -120,6 +123,7 @@ pub struct LiveEncoder {
     notices: VecDeque<Notice>,
     measured: bool,
     stalled: bool,
+    losses: Losses,
     /// How the source ended, once it has. The frames that are pending still go out.
     ending: Option<Result<(), Error>>,
     /// When slipping is next judged; never again, once it has been reported.
@@ -149,6 +153,7 @@ impl LiveEncoder {
             notices: VecDeque::new(),
             measured: false,
             stalled: false,
+            losses: Losses::default(),
             ending: None,
             slip_check: clock() + SLIP_WINDOW,
         })
@@ -182,6 +187,11 @@ impl LiveEncoder {
                 }
                 Ok(Advance::Ended) => self.ending = Some(Ok(())),
                 Err(error) => self.ending = Some(Err(error)),
+            }
+            let (before, new) = (self.losses, self.source.take_losses());
+            self.losses += new;
+            if !new.is_empty() && self.losses.to_string() != before.to_string() {
+                self.notices.push_back(Notice::Lost(self.losses));
             }
         }
     }

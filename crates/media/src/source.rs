@@ -1,5 +1,7 @@
 //! Where pictures come from.
 
+use std::fmt;
+use std::ops::AddAssign;
 use std::time::Instant;
 
 use panorelay_proto::sphere::Tile;
@@ -15,6 +17,45 @@ pub enum Advance {
     Stalled,
     /// There are no more.
     Ended,
+}
+
+/// What has reached a source, and is in none of its frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Losses {
+    /// Pictures that came faster than the frame rate, or after their frames had left.
+    pub misfits: u64,
+    /// Pictures that did not come out of the decoder.
+    pub undecoded: u64,
+    /// Whether any sound came after its frame had left.
+    pub has_late_sound: bool,
+}
+
+impl Losses {
+    /// Whether nothing is lost.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl AddAssign for Losses {
+    fn add_assign(&mut self, more: Self) {
+        self.misfits += more.misfits;
+        self.undecoded += more.undecoded;
+        self.has_late_sound |= more.has_late_sound;
+    }
+}
+
+/// Says what kinds of loss there are.
+impl fmt::Display for Losses {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kinds = [
+            (self.has_late_sound, "some sound came too long after its picture, and was dropped"),
+            (self.misfits > 0, "some pictures came too fast or too late, and were dropped"),
+            (self.undecoded > 0, "some pictures could not be decoded"),
+        ];
+        let words = kinds.into_iter().filter_map(|(is_so, words)| is_so.then_some(words));
+        out.write_str(&Vec::from_iter(words).join("; "))
+    }
 }
 
 /// A run of frames, each a whole sphere with its sound.
@@ -36,6 +77,11 @@ pub trait Source: Send + Sync {
     /// Whether its frames must be encoded well ahead of their rate, at whatever size that takes.
     fn is_urgent(&self) -> bool {
         false
+    }
+
+    /// What has been lost since this was last asked.
+    fn take_losses(&mut self) -> Losses {
+        Losses::default()
     }
 
     /// Makes ready to paint tiles of this format.

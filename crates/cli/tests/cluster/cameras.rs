@@ -1,5 +1,6 @@
 //! What becomes of a camera's call when its keys change, relays die, children hang or the ingest drains.
 
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use std::{env, fs, thread};
 use panorelay_node::keys::Keys;
 use panorelay_node::local::Process;
 use panorelay_proto::access::Right;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -111,9 +112,32 @@ fn a_drain_keeps_a_camera_that_is_minutes_ahead_until_it_has_caught_up() {
 }
 
 #[test]
-#[should_panic(expected = "the drain saves all")]
-fn known_issue_a_drain_loses_the_rest_of_a_camera_that_outruns_it_and_moves() {
+fn a_drain_saves_the_rest_of_a_camera_that_outruns_it_and_moves() {
     move_a_camera("color=gray:s=384x192:r=2,noise=alls=40:allf=t", Duration::from_secs(300));
+}
+
+#[test]
+fn a_drain_records_the_rest_of_a_camera_that_is_already_live_elsewhere() {
+    let cluster = Cluster::start(3);
+    let [mut drained, mut next] = [(); 2].map(|()| cluster.ingest("--cores 2 --drain-s 0.1"));
+    let key = cluster.key("hall");
+    // The shade rises with each frame. Sound begins near the end, and with it another take.
+    let inputs = format!("-f lavfi -i {} -itsoffset 36 -f lavfi -i sine -t 40", shaded("80+N*0.3"));
+    let encoding = "-c:v libx264 -preset ultrafast -qp 0 -g 10 -c:a aac -max_interleave_delta 1";
+    ffmpeg(&format!("{inputs} {encoding} -f flv {}", drained.url("rtmp", &key)));
+    drained.saves_more("hall");
+    drained.process.signal(Signal::TERM);
+    eventually("it drains", || drained.status()["draining"] == true);
+    let mut moved = camera(&shaded("30"), &next.url("rtmp", &key));
+    assert_eq!(exit_code(&mut drained), Some(0));
+    next.saves_more("hall");
+    assert!(moved.is_running() && call(&next, "hall")["problem"].is_null());
+    next.process.signal(Signal::TERM);
+    assert_eq!(exit_code(&mut next), Some(0));
+    let shades = recorded_shades(&cluster, "hall");
+    let (old, new) = shades.split_at(shades.iter().position(|&shade| shade < 50).unwrap());
+    let is_whole = old.windows(2).all(|two| two[1] <= two[0] + 4) && old[old.len() - 1] >= 196;
+    assert!(is_whole && new.iter().all(|&shade| shade < 50), "{shades:?}");
 }
 
 /// So many seconds come at once, and the rest at their own pace. Any machine can hurry so few frames.
@@ -141,6 +165,9 @@ fn move_a_camera(picture: &str, catching_up: Duration) {
     }
     complaint(pushing);
     let _camera = camera(&shaded("200"), &next.url("rtmp", &key));
+    while drained.process.child.try_wait().unwrap().is_none() && signalled.elapsed() < catching_up {
+        thread::sleep(Duration::from_millis(5));
+    }
     assert_eq!(exit_code(&mut drained), Some(0), "the drain saves all");
     next.saves_more("hall");
 }
@@ -244,14 +271,14 @@ fn the_status_says_when_no_relay_has_a_call_and_when_one_has_again() {
 
 #[test]
 fn the_status_says_when_sound_comes_too_late_for_its_picture() {
-    let inputs = format!("-f lavfi -i {PATTERN} -f lavfi -i sine -t 12");
+    let inputs = format!("-f lavfi -i {PATTERN} -f lavfi -i sine -t 36");
     let clip = ffmpeg(&format!("{inputs} -c:v libx264 -preset ultrafast -g 10 -c:a aac -f flv -"));
     let (header, mut rest) = clip.split_at(13);
     let number = |bytes: &[u8]| u32::from_be_bytes([0, bytes[0], bytes[1], bytes[2]]) as usize;
     let next_tag = || rest.split_off(..15 + number(rest.get(1..4)?));
     let mut tags: Vec<_> = std::iter::from_fn(next_tag).collect();
     tags.sort_by_key(|tag| match (tag[0], number(&tag[4..])) {
-        (8, ms @ 3000..) => ms + 5000,
+        (8, ms @ 1000..) => ms + 32_000,
         (_, ms) => ms,
     });
     let (cluster, folder) = (Cluster::start(2), TempDir::new().unwrap());
@@ -261,6 +288,39 @@ fn the_status_says_when_sound_comes_too_late_for_its_picture() {
     // As data, so that ffmpeg does not put the tags in order.
     ffmpeg(&format!("-f data -i {} -map 0 -c copy -f data {url}", path.display()));
     ingest.finds_problem("hall", "sound came too long after its picture");
+}
+
+#[test]
+fn the_status_counts_the_pictures_that_a_decoder_has_no_memory_for() {
+    let part = |size: &str, seconds: u32| {
+        let encoding = "-c:v libx264 -preset ultrafast -threads 1 -refs 16 -g 100";
+        ffmpeg(&format!("-f lavfi -i color=gray:s={size}:r=10 -t {seconds} {encoding} -f mpegts -"))
+    };
+    let cluster = Cluster::start(2);
+    let ingest = cluster.ingest("--cores 2");
+    let url = ingest.url("srt", &cluster.key("hall"));
+    let arguments = format!(
+        "-v error -f data -raw_packet_size 188 -i - -map 0 -c copy -flush_packets 1 -f data {url}"
+    );
+    let mut command = Command::new("ffmpeg");
+    let mut pushing =
+        Process(command.args(arguments.split(' ')).stdin(Stdio::piped()).spawn().unwrap());
+    let (mut stream, small) = (pushing.0.stdin.take().unwrap(), part("384x192", 1));
+    eventually("it is live", || {
+        stream.write_all(&small).unwrap();
+        thread::sleep(Duration::from_millis(500));
+        call(&ingest, "hall")["frames"].as_u64() > Some(0)
+    });
+
+    // Room for some of the 17 pictures of 3 MiB that the decoder is about to need.
+    let decoder = children(ingest.process.child.id())[0];
+    let status = fs::read_to_string(format!("/proc/{}/status", decoder.as_raw_nonzero())).unwrap();
+    let used = status.split_whitespace().skip_while(|&word| word != "VmData:").nth(1).unwrap();
+    let limit = Some(used.parse::<u64>().unwrap() * 1024 + (40 << 20));
+    prlimit(Some(decoder), Resource::Data, Rlimit { current: limit, maximum: limit }).unwrap();
+    stream.write_all(&[part("2048x1024", 3), small.repeat(3)].concat()).unwrap();
+    ingest.finds_problem("hall", "some pictures could not be decoded (");
+    assert!(call(&ingest, "hall")["dropped"].as_u64() > Some(0));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Anything that ffmpeg can open, or that a camera pushes, as a source.
 
+mod cadence;
 mod fisheye;
 mod jitter_buffer;
 mod nut;
@@ -33,7 +34,7 @@ use self::timeline::Timeline;
 use crate::ffmpeg::Ffmpeg;
 use crate::remap::Remap;
 use crate::sound::Sample;
-use crate::{Advance, Error, Format, Picture, Size, Source};
+use crate::{Advance, Error, Format, Losses, Picture, Size, Source};
 
 /// Streams whose scheme starts so, and devices whose path does, have a pace of their own.
 const LIVE_SCHEMES: [&str; 7] = ["rtsp", "rtmp", "srt", "rtp", "rist", "udp", "tcp"];
@@ -58,6 +59,8 @@ const COLOURS_BY_TAGS: &str = "scale=out_color_matrix=bt709:out_range=tv";
 struct Timing {
     /// The rate to make, if not the input's own.
     fps: Option<f64>,
+    /// Whether pictures are meant to be left out for that.
+    is_thinned: bool,
     /// Since when the input has been sending, if it is live.
     live_since: Option<Instant>,
     /// The timestamp at which it takes over from another input, without skipping anything.
@@ -83,7 +86,7 @@ pub struct Input {
     /// Whether `picture` is as it was decoded, and has yet to be stitched if need be.
     is_raw: bool,
     sound: Vec<Sample>,
-    has_missed_sound: bool,
+    losses: Arc<Mutex<Losses>>,
     /// How long the decoder has had something to do since its last frame.
     unanswered: Duration,
     /// When the frame left the decoder, and when it is due if the input is live.
@@ -92,6 +95,7 @@ pub struct Input {
     /// Whether the frame is the first, which `advance` has yet to give.
     is_first: bool,
     backlog: Backlog,
+    is_hurried: bool,
     has_caught_up: bool,
     lenses: Lenses,
     cut: Cut,
@@ -155,8 +159,9 @@ impl Input {
         command.args(["-threads:a", "1"]);
         let colours = probe.as_ref().map_or(COLOURS_BY_TAGS, |probe| &probe.colour_filter);
         output_options(command.args(options).args(["-i", name]), colours);
-        let timing = Timing { fps, live_since: is_live(name).then(Instant::now), from_s: None };
-        Self::start(name, command, |_| (), timing, timeout)
+        let live_since = is_live(name).then(Instant::now);
+        let timing = Timing { fps, is_thinned: fps.is_some(), live_since, from_s: None };
+        Self::start(name, command, |_| (), None, timing, timeout)
     }
 
     /// Runs ffmpeg until its first picture.
@@ -164,7 +169,8 @@ impl Input {
         name: &str,
         mut command: Command,
         feed: impl FnOnce(&mut Ffmpeg),
-        Timing { fps, live_since, from_s }: Timing,
+        pump: Option<Arc<Pump>>,
+        Timing { fps, is_thinned, live_since, from_s }: Timing,
         timeout: Duration,
     ) -> Result<Self, Error> {
         // A socket has a larger buffer than a pipe, and can time out.
@@ -183,9 +189,11 @@ impl Input {
         let fps = fps.or(streams.fps).unwrap_or(USUAL_FPS);
         check_shape(streams.size, fps)?;
         let first_s = from_s.map_or(0.0, |from_s| from_s + TIME_OFFSET_S);
-        let timeline = Timeline::new(streams, fps, live_since.is_some(), first_s);
+        let timeline = Timeline::new(streams, fps, is_thinned, live_since.is_some(), first_s);
         let (spares, used) = mpsc::channel();
-        let mut reader = Reader { packets, timeline, used };
+        let losses = Arc::<Mutex<Losses>>::default();
+        let mut reader =
+            Reader { packets, timeline, used, pump: pump.clone(), losses: losses.clone() };
         let frame = match reader.next() {
             Ok(Some(decoded)) => decoded.frame,
             Ok(None) => return Err(refusal(name, ffmpeg.wait())),
@@ -199,7 +207,7 @@ impl Input {
         Ok(Self {
             name: name.into(),
             ffmpeg,
-            pump: None,
+            pump,
             streams,
             fps,
             jitter_buffer: live_since.map(|_| JitterBuffer::new(interval)),
@@ -209,12 +217,13 @@ impl Input {
             picture: frame.picture.expect("the first frame has a picture"),
             is_raw: true,
             sound: frame.sound,
-            has_missed_sound: false,
+            losses,
             unanswered: Duration::ZERO,
             arrived: live_since.unwrap_or_else(Instant::now),
             due: None,
             is_first: live_since.is_none() || from_s.is_some(),
             backlog: Backlog::default(),
+            is_hurried: false,
             has_caught_up: false,
             lenses: Lenses::Ignore,
             cut: Cut::Remaps(Vec::new()),
@@ -236,18 +245,19 @@ impl Input {
         self.pump.as_ref()?.take_sequel()
     }
 
-    /// Has a live input play faster from now on. Returns whether nothing that had arrived was left
-    /// waiting when the last frame was asked for.
-    pub fn hurry(&mut self) -> bool {
+    /// Has a live input play faster from now on, at `min_fps` or more, and skip no picture. Returns
+    /// whether nothing that had arrived was left waiting when the last frame was asked for.
+    pub fn hurry(&mut self, min_fps: f64) -> bool {
         if let Some(buffer) = &mut self.jitter_buffer {
-            buffer.set_interval(Duration::from_secs_f64(1.0 / (HURRY * self.fps)));
+            buffer.set_interval(Duration::from_secs_f64(1.0 / (HURRY * self.fps).max(min_fps)));
         }
+        self.is_hurried = true;
         self.has_caught_up
     }
 
-    /// Whether any sound has come too late for its picture, and been dropped, since this was last asked.
-    pub fn has_missed_sound(&mut self) -> bool {
-        std::mem::take(&mut self.has_missed_sound)
+    /// The last things that its decoder has complained of.
+    pub fn complaints(&self) -> String {
+        conceal(&self.name, &self.ffmpeg.complaints())
     }
 
     /// Looks out for dual fisheye, which is stitched if the lenses' field of view is given, and
@@ -302,7 +312,6 @@ impl Input {
             let skip = self.is_live() && self.is_overdue(&decoded, asked.elapsed());
             (self.arrived, self.unanswered) = (decoded.arrived, Duration::ZERO);
             self.sound = decoded.frame.sound;
-            self.has_missed_sound |= decoded.frame.has_missed_sound;
             if let Some(picture) = decoded.frame.picture {
                 // The reader may have ended already.
                 let _ = self.spares.send(std::mem::replace(&mut self.picture, picture));
@@ -334,7 +343,8 @@ impl Input {
             self.backlog.length = Duration::ZERO;
         }
         self.backlog.length = self.backlog.length.saturating_sub(interval);
-        !self.backlog.length.is_zero() && (self.backlog.is_stale || decoded.frame.is_filler)
+        let is_stale = self.backlog.is_stale && !self.is_hurried;
+        !self.backlog.length.is_zero() && (is_stale || decoded.frame.is_filler)
     }
 }
 
@@ -389,6 +399,10 @@ impl Source for Input {
 
     fn due(&self) -> Option<Instant> {
         self.due
+    }
+
+    fn take_losses(&mut self) -> Losses {
+        std::mem::take(&mut self.losses.lock().expect("nothing panics with it"))
     }
 
     fn prepare(&mut self, format: &Format) {
@@ -450,7 +464,7 @@ mod tests {
     fn failure(script: &str, timeout: Duration) -> Option<Error> {
         let mut command = Command::new("sh");
         command.args(["-c", script]).stderr(std::process::Stdio::piped());
-        Input::start("input", command, |_| (), Timing::default(), timeout).err()
+        Input::start("input", command, |_| (), None, Timing::default(), timeout).err()
     }
 
     #[test]

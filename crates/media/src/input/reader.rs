@@ -3,12 +3,14 @@
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::sync::mpsc::{Receiver, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use super::nut;
+use super::push::Pump;
 use super::timeline::{Frame, Timeline};
 use crate::ffmpeg::Ffmpeg;
-use crate::{Error, Picture};
+use crate::{Error, Losses, Picture};
 
 /// An input that gives nothing for this long has stalled. A live input's frames that a stall held
 /// up are skipped, where those of a shorter delay are played late.
@@ -46,6 +48,9 @@ pub struct Reader {
     pub timeline: Timeline,
     /// Pictures that may be read into again.
     pub used: Receiver<Picture>,
+    /// None unless the input is pushed.
+    pub pump: Option<Arc<Pump>>,
+    pub losses: Arc<Mutex<Losses>>,
 }
 
 impl Reader {
@@ -53,7 +58,10 @@ impl Reader {
     pub fn next(&mut self) -> Result<Option<Decoded>, Error> {
         let (size, mut silence) = (self.packets.streams.size, Duration::ZERO);
         loop {
-            if let Some(frame) = self.timeline.pop() {
+            let frame = self.timeline.pop();
+            *self.losses.lock().expect("nothing panics with it") +=
+                std::mem::take(&mut self.timeline.losses);
+            if let Some(frame) = frame {
                 return Ok(Some(Decoded { frame, arrived: Instant::now(), silence }));
             }
             if self.timeline.has_ended() {
@@ -61,7 +69,11 @@ impl Reader {
             }
             let asked = Instant::now();
             let spare = || self.used.try_recv().unwrap_or_else(|_| Picture::new(size));
-            self.timeline.push(self.packets.next(spare)?);
+            let packet = self.packets.next(spare)?;
+            if let Some(pump) = &self.pump {
+                self.timeline.losses.undecoded += pump.see(packet.as_ref());
+            }
+            self.timeline.push(packet);
             silence = silence.max(asked.elapsed());
         }
     }

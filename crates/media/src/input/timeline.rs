@@ -6,10 +6,11 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use super::cadence::Cadence;
 use super::nut::{Packet, Streams};
 use super::soundtrack::{Soundtrack, resample};
-use crate::Picture;
 use crate::sound::{self, SAMPLE_RATE, Sample};
+use crate::{Losses, Picture};
 
 /// How far pictures or sound may at first run ahead of the other. It grows to what has been
 /// needed, with a margin, up to a limit.
@@ -23,13 +24,8 @@ const MAX_STEP_S: f64 = 0.25;
 /// A longer gap in both the pictures and the sound of a live input is left out. Either the
 /// timestamps have jumped, or the picture has already stood still for that long.
 const MAX_GAP_S: f64 = 1.0;
-/// A picture may be this much further from its frame than half an interval, so that timestamps
-/// which jitter about the middle do not drop and repeat pictures by turns.
-const HYSTERESIS_S: f64 = 0.008;
-/// Below this frame rate, a picture that is half an interval from its frame is out of step with its
-/// sound. Frames then follow the pictures' timestamps, by up to this share of their length.
-const SLOW_FPS: f64 = 20.0;
-const SLEW: f64 = 0.01;
+/// How many later pictures may show that a picture's timestamp is late.
+const LOOKAHEAD: usize = 3;
 
 /// One picture with the sound that lasts until the next.
 pub struct Frame {
@@ -38,8 +34,6 @@ pub struct Frame {
     pub sound: Vec<Sample>,
     /// Whether it has neither a picture nor sound of its own, and only fills a gap.
     pub is_filler: bool,
-    /// Whether sound has come since the last frame that was too late for its own.
-    pub has_missed_sound: bool,
 }
 
 /// The pictures and the sound that are not yet in frames.
@@ -54,12 +48,14 @@ pub struct Timeline {
     frames: u64,
     pictures: VecDeque<(f64, Picture)>,
     max_pictures: usize,
+    cadence: Cadence,
     /// The newest picture that came too late for its frame, and has not been shown.
     missed: Option<Picture>,
     sound: Soundtrack,
     /// The times that frames have covered so far.
     played_s: Option<Range<f64>>,
-    has_missed_sound: bool,
+    /// What has been dropped, until it is taken.
+    pub losses: Losses,
     wait_for_sound_s: f64,
     wait_for_picture_s: f64,
     has_ended: bool,
@@ -67,7 +63,7 @@ pub struct Timeline {
 
 impl Timeline {
     /// A timeline that begins with the first picture at or after `from_s`.
-    pub fn new(streams: Streams, fps: f64, is_live: bool, from_s: f64) -> Self {
+    pub fn new(streams: Streams, fps: f64, is_thinned: bool, is_live: bool, from_s: f64) -> Self {
         let affordable = (MAX_HELD_BYTES / (streams.size.area() * 3 / 2).max(1)) as f64;
         Self {
             fps,
@@ -78,10 +74,11 @@ impl Timeline {
             frames: 0,
             pictures: VecDeque::new(),
             max_pictures: affordable.clamp(MIN_WAIT_S * fps, 2.0 * MAX_WAIT_S * fps) as usize,
+            cadence: Cadence::new(fps, is_thinned),
             missed: None,
             sound: Soundtrack::default(),
             played_s: None,
-            has_missed_sound: false,
+            losses: Losses::default(),
             wait_for_sound_s: MIN_WAIT_S,
             wait_for_picture_s: MIN_WAIT_S,
             has_ended: false,
@@ -98,6 +95,7 @@ impl Timeline {
             Some(Packet::Picture(time_s, picture)) => {
                 let lead_s = self.sound.end_s().map_or(0.0, |end_s| end_s - time_s);
                 grow(&mut self.wait_for_picture_s, lead_s);
+                self.cadence.note(time_s);
                 self.pictures.push_back((time_s, picture));
             }
             Some(Packet::Sound(time_s, samples)) => {
@@ -105,7 +103,7 @@ impl Timeline {
                 grow(&mut self.wait_for_sound_s, lag_s);
                 self.sound.push(time_s, samples);
                 let late = self.played_s.as_ref().zip(self.sound.end_s());
-                self.has_missed_sound |= late.is_some_and(|(it, end_s)| it.contains(&end_s));
+                self.losses.has_late_sound |= late.is_some_and(|(it, end_s)| it.contains(&end_s));
             }
             None => self.has_ended = true,
         }
@@ -119,16 +117,25 @@ impl Timeline {
     /// The next frame, if nothing more is to be awaited for it.
     pub fn pop(&mut self) -> Option<Frame> {
         let interval_s = 1.0 / self.fps;
-        let tolerance_s = interval_s / 2.0 + HYSTERESIS_S.min(interval_s / 4.0);
+        let (early_s, late_s) = self.cadence.tolerances_s();
         let origin_s = self.origin_s.or_else(|| self.first_origin_s())?;
         let samples = sound::samples_of(self.frames, self.fps);
         let time_s = origin_s + samples.start as f64 / f64::from(SAMPLE_RATE);
-        while self.pictures.front().is_some_and(|(at_s, _)| *at_s < time_s - tolerance_s) {
-            self.missed = self.pictures.pop_front().map(|(_, picture)| picture);
+        while let Some((_, picture)) = self.pictures.pop_front_if(|it| it.0 < time_s - late_s) {
+            self.drop_missed();
+            self.missed = Some(picture);
         }
         let picture_s = self.pictures.front().map(|&(at_s, _)| at_s);
-        let is_due = picture_s.is_some_and(|at_s| self.frames == 0 || at_s <= time_s + tolerance_s);
-        let slew = picture_s.filter(|_| is_due).map_or(0, |at_s| self.slew(at_s - time_s));
+        // A picture is due whatever its own timestamp says, if those after it need the next frames.
+        let mut upcoming = self.pictures.iter().take(LOOKAHEAD + 1).zip(0..);
+        let is_due = upcoming.any(|((at_s, _), nth)| {
+            let is_counted = nth == 0 || !self.cadence.is_thinned;
+            self.frames == 0
+                || (is_counted && *at_s <= time_s + f64::from(nth) * interval_s + early_s)
+        });
+        let offset_s = picture_s.filter(|_| is_due && self.is_live).map(|at_s| at_s - time_s);
+        let slew_s = offset_s.map_or(0.0, |it| self.cadence.slew_s(it, self.has_sound));
+        let slew = (slew_s * f64::from(SAMPLE_RATE)) as isize;
         let slew_s = slew as f64 / f64::from(SAMPLE_RATE);
         if !self.is_complete(time_s + interval_s + slew_s) {
             return None;
@@ -142,6 +149,12 @@ impl Timeline {
         }
         self.origin_s = Some(origin_s + slew_s);
         let own = if is_due { self.pictures.pop_front() } else { None };
+        if own.is_some() {
+            self.drop_missed();
+        }
+        if let Some(offset_s) = offset_s {
+            self.cadence.show(offset_s, slew_s);
+        }
         let picture = own.map(|(_, picture)| picture).or(self.missed.take());
         let len = samples.count();
         let sound = self.sound.take(time_s, len.saturating_add_signed(slew));
@@ -150,17 +163,11 @@ impl Timeline {
         let is_filler = picture.is_none() && sound.is_none();
         self.played_s.get_or_insert(time_s..time_s).end = time_s;
         let sound = sound.unwrap_or_else(|| vec![[0.0; 2]; len]);
-        let has_missed_sound = std::mem::take(&mut self.has_missed_sound);
-        Some(Frame { picture, sound, is_filler, has_missed_sound })
+        Some(Frame { picture, sound, is_filler })
     }
 
-    /// How many more samples a frame is to cover, whose picture is `offset_s` later than it.
-    fn slew(&self, offset_s: f64) -> isize {
-        if !self.is_live || !self.has_sound || self.fps >= SLOW_FPS {
-            return 0;
-        }
-        let excess_s = offset_s - offset_s.clamp(-HYSTERESIS_S, HYSTERESIS_S);
-        (excess_s.clamp(-SLEW / self.fps, SLEW / self.fps) * f64::from(SAMPLE_RATE)) as isize
+    fn drop_missed(&mut self) {
+        self.losses.misfits += u64::from(self.missed.take().is_some() && !self.cadence.is_thinned);
     }
 
     /// That of the first picture, but a file's sound may begin some frames before it.

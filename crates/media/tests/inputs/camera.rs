@@ -3,7 +3,7 @@
 use std::io::Cursor;
 
 use panorelay_media::sound::Sample;
-use panorelay_media::{Container, Input, Push, Source};
+use panorelay_media::{Container, Input, Losses, Push, Source};
 
 use crate::{SIZE, ffmpeg, next_picture};
 
@@ -79,6 +79,7 @@ pub struct Played {
     pub beeps: Vec<(usize, i64)>,
     /// The frame rate of each decoder.
     pub rates: Vec<f64>,
+    pub losses: Losses,
 }
 
 impl Played {
@@ -119,6 +120,7 @@ impl Played {
             }
         }
         self.rates.push(input.fps());
+        self.losses += input.take_losses();
     }
 
     /// Asserts that each of these beeps was heard whole, within 40 ms of its picture.
@@ -130,11 +132,12 @@ impl Played {
         }
     }
 
-    /// Asserts that each of these pictures was shown.
+    /// Asserts that each of these pictures was shown, and that no loss was made up.
     #[track_caller]
     pub fn shows(&self, numbers: impl IntoIterator<Item = usize>) {
         for number in numbers {
             assert!(self.pictures.contains(&number), "picture {number}: {self:?}");
         }
+        assert_eq!(self.losses.undecoded, 0, "{self:?}");
     }
 }

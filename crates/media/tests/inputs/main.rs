@@ -2,6 +2,7 @@
 
 mod camera;
 mod pushed;
+mod timing;
 
 use std::io::{Cursor, Write};
 use std::net::TcpListener;

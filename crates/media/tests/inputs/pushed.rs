@@ -12,22 +12,22 @@ use crate::camera::{
 };
 use crate::{SIZE, TIMEOUT, ffmpeg};
 
-fn play(tags: impl IntoIterator<Item = Tag>) -> Played {
+pub fn play(tags: impl IntoIterator<Item = Tag>) -> Played {
     Played::pushed(Container::Flv, flv(tags), 30)
 }
 
-fn restamped(tags: &[Tag], stamp: impl Fn(&Tag) -> u32) -> Vec<Tag> {
+pub fn restamped(tags: &[Tag], stamp: impl Fn(&Tag) -> u32) -> Vec<Tag> {
     tags.iter().map(|tag| Tag { ms: stamp(tag), ..tag.clone() }).collect()
 }
 
 /// With one track's timestamps moved from 3.2 s on.
-fn jumped(tags: &[Tag], kind: u8, ms: i32) -> Vec<Tag> {
+pub fn jumped(tags: &[Tag], kind: u8, ms: i32) -> Vec<Tag> {
     let jump_ms = |tag: &Tag| if tag.kind == kind && tag.ms >= 3200 { ms } else { 0 };
     restamped(tags, |tag| tag.ms.wrapping_add_signed(jump_ms(tag)))
 }
 
 /// Inputs play in real time, so cases run side by side.
-fn each<T: Send>(cases: impl IntoIterator<Item = T>, test: impl Fn(T) + Sync) {
+pub fn each<T: Send>(cases: impl IntoIterator<Item = T>, test: impl Fn(T) + Sync) {
     std::thread::scope(|scope| {
         for case in cases {
             scope.spawn(|| test(case));
@@ -134,14 +134,12 @@ fn stray_timestamps_in_a_row_leave_sound_with_its_picture() {
 }
 
 #[test]
-#[should_panic(expected = "beep 10:")]
-fn known_issue_a_tiny_jump_in_one_track_alone_puts_sound_out_of_step() {
+fn a_tiny_jump_in_one_track_alone_leaves_sound_with_its_picture() {
     play(jumped(&tags(30, AAC), SOUND, 150)).hears([10]);
 }
 
 #[test]
-#[should_panic(expected = "every picture is shown")]
-fn known_issue_pictures_whose_timestamps_jitter_are_dropped() {
+fn pictures_whose_timestamps_jitter_are_all_shown() {
     // Only once the frame rate has been found.
     let jitter_ms = |tag: &Tag| match tag.kind {
         PICTURE if tag.ms > 1500 => (tag.ms * tag.ms % 61) as i32 - 30,
@@ -152,8 +150,7 @@ fn known_issue_pictures_whose_timestamps_jitter_are_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "every picture is shown")]
-fn known_issue_a_stray_timestamp_at_the_start_lowers_the_frame_rate() {
+fn a_stray_timestamp_at_the_start_costs_no_picture() {
     let mut sent = tags(30, AAC);
     sent.iter_mut().find(|tag| tag.kind == SOUND && tag.ms >= 100).unwrap().ms += 2000;
     let played = play(sent);
@@ -303,8 +300,7 @@ fn sound_that_stays_many_seconds_behind_its_picture_is_awaited_once_that_is_know
 }
 
 #[test]
-#[should_panic(expected = "beep 1:")]
-fn known_issue_the_start_of_sound_that_suddenly_comes_seconds_late_is_dropped() {
+fn the_start_of_sound_that_suddenly_comes_seconds_late_is_heard() {
     let mut sent = tags(30, AAC);
     sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 300 { 5000 } else { 0 });
     play(sent).hears([1]);

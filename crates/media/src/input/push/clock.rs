@@ -4,6 +4,7 @@
 //! timestamps that rise. Pictures and sound are moved by the same amount wherever their timestamps
 //! still belong together, so that they stay in step.
 
+use super::nudge::Nudge;
 use super::piece::Kind;
 use super::skew::Skew;
 
@@ -14,7 +15,7 @@ const START: i64 = 10 * SECOND;
 /// A track whose timestamp moves by more than this has either paused or jumped.
 const MAX_STEP: i64 = SECOND;
 /// A timestamp that is further than this from the other track's is not on the same clock.
-const MAX_SKEW: i64 = 4 * SECOND;
+pub const MAX_SKEW: i64 = 4 * SECOND;
 /// A smaller step back is only jitter.
 const JITTER: i64 = SECOND / 10;
 /// The longest usual step between two packets: MPEG-TS gathers much sound in each.
@@ -32,6 +33,8 @@ struct Track {
     step: i64,
     /// Where it was before and after its last long steps forward, which may prove stray timestamps.
     leap: Option<(i64, i64)>,
+    /// Whether it has had only one timestamp, which may be a stray too.
+    is_new: bool,
 }
 
 /// The clock of one connection.
@@ -39,6 +42,7 @@ struct Track {
 pub struct Clock {
     tracks: [Option<Track>; 2],
     skews: [Skew; 2],
+    nudge: Nudge,
     /// What is added to each track's timestamps first, for the short jumps of the other alone.
     biases: [i64; 2],
 }
@@ -53,13 +57,13 @@ impl Clock {
     pub fn place(&mut self, kind: Kind, stamp: i64) -> i64 {
         let (own, other) = (kind as usize, 1 - kind as usize);
         let time = self.follow(kind, stamp + self.biases[own]);
-        if let Some(track) = &mut self.tracks[other]
+        if let Some(track) = self.tracks[other]
             && let Some(jump) = self.skews[own].note(time, track.last)
         {
-            // Times that have been given cannot be taken back, so the other track jumps too.
-            track.last += jump;
-            self.biases[other] += jump;
-            self.skews[other].shift(jump);
+            self.follow_jump(other, jump);
+        }
+        if let Some((behind, jump)) = self.nudge.note(kind, time) {
+            self.follow_jump(behind as usize, jump);
         }
         if let ([Some(picture), Some(sound)], [first, second]) = (&mut self.tracks, self.biases)
             && (picture.offset + first - sound.offset - second).abs() <= JITTER
@@ -71,6 +75,13 @@ impl Clock {
         time
     }
 
+    /// Times that have been given cannot be taken back, so the track that is behind jumps too.
+    fn follow_jump(&mut self, behind: usize, jump: i64) {
+        self.tracks[behind].iter_mut().for_each(|track| track.last += jump);
+        self.biases[behind] += jump;
+        self.skews[behind].shift(jump);
+    }
+
     fn follow(&mut self, kind: Kind, stamp: i64) -> i64 {
         let [picture, sound] = &mut self.tracks;
         let (own, other) = if kind == Kind::Picture { (picture, sound) } else { (sound, picture) };
@@ -80,12 +91,17 @@ impl Clock {
         let Some(track) = own else {
             let offset = shared.unwrap_or(other.map_or(START, |it| it.last) - stamp);
             let last = stamp + offset;
-            return own.insert(Track { offset, last, step: FIRST_STEP, leap: None }).last;
+            return own
+                .insert(Track { offset, last, step: FIRST_STEP, leap: None, is_new: true })
+                .last;
         };
         let next = track.last + track.step;
         let moved = stamp + track.offset;
         let is_back = track.leap.take_if(|(from, _)| (0..=MAX_STEP).contains(&(moved - *from)));
-        if is_back.is_none() && (moved - track.last).abs() > MAX_STEP {
+        let is_near = |time: i64| other.is_some_and(|it| (time - it.last).abs() <= MAX_STEP / 2);
+        let began_astray =
+            std::mem::take(&mut track.is_new) && moved < track.last && is_near(moved);
+        if is_back.is_none() && !began_astray && (moved - track.last).abs() > MAX_STEP {
             let is_onward = |offset: &i64| stamp + offset >= track.last - MAX_STEP;
             let is_pause = |offset: &i64| stamp + offset <= track.last + MAX_SKEW;
             let kept = Some(track.offset).filter(|it| is_in_step(it) || is_pause(it));

@@ -47,7 +47,9 @@ impl Flv {
             let setup = if is_setup { bytes.clone() } else { Vec::new() };
             *codec = Some(Arc::new(Codec { id, setup }));
         }
-        Some(Piece { kind, codec: codec.clone()?, time, is_key: content == Content::Key, bytes })
+        let shown_after = if kind == Kind::Picture { composition_ms(body) * TICKS_A_MS } else { 0 };
+        let is_key = content == Content::Key;
+        Some(Piece { kind, codec: codec.clone()?, time, shown_after, is_key, bytes })
     }
 }
 
@@ -89,6 +91,17 @@ fn of_picture(body: &[u8]) -> Option<(u8, Content)> {
         (1, 1) => Some((id, Content::Key)),
         (1, 2..=4) => Some((id, Content::Packet)),
         _ => None,
+    }
+}
+
+/// How long after its timestamp the picture in a tag is shown.
+fn composition_ms(body: &[u8]) -> i64 {
+    let signed =
+        |bytes: [u8; 3]| i64::from(i32::from_be_bytes([bytes[0], bytes[1], bytes[2], 0]) >> 8);
+    match *body {
+        [first @ 0..0x80, 1, a, b, c, ..] if matches!(first & 15, 7 | 12) => signed([a, b, c]),
+        [first @ 0x80..=0xff, _, _, _, _, a, b, c, ..] if first & 15 == 1 => signed([a, b, c]),
+        _ => 0,
     }
 }
 

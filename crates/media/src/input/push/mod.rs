@@ -7,9 +7,12 @@ mod clock;
 mod flv;
 mod holdback;
 mod mpegts;
+mod nudge;
 mod piece;
 mod pump;
+mod rate;
 mod skew;
+mod tally;
 mod window;
 
 use std::io::Read;
@@ -22,6 +25,7 @@ pub use self::piece::Container;
 use self::piece::Kind;
 pub(super) use self::pump::Pump;
 pub use self::pump::Sequel;
+use self::rate::{MAX_USUAL_STEP, frame_rate};
 use self::window::Window;
 use super::probe::Prober;
 use super::{Input, Probe, Timing, check_shape, output_options};
@@ -30,6 +34,11 @@ use crate::ffmpeg::Ffmpeg;
 
 /// How much is studied after a keyframe: enough for the frame rate.
 const STUDY: i64 = SECOND / 2;
+/// How much that takes if the pictures' timestamps jitter by more than the second.
+const LONG_STUDY: i64 = SECOND;
+const MAX_BRIEF_JITTER: i64 = SECOND * 15 / 1000;
+/// How many steps between pictures say whether they do.
+const MAX_JUDGED_STEPS: usize = 128;
 /// How long after a keyframe sound is awaited, if it has been announced. Later sound needs a new take.
 const SOUND_WAIT: i64 = SECOND;
 /// After how many seconds a stream is studied though no keyframe has been recognised in it.
@@ -71,15 +80,15 @@ pub struct Push {
     began: Instant,
     /// Where an earlier decoder has left off.
     from: Option<i64>,
+    /// Whether its frame rate is what an earlier decoder has counted.
+    is_sequel: bool,
 }
 
 impl Push {
     /// Reads the start of a stream, to learn its size and frame rate.
     pub fn probe(container: Container, stream: impl Read + Send + 'static) -> Result<Self, Error> {
         let mut push = Self::study(Window::new(container, Box::new(stream)), None)?;
-        let mut times: Vec<_> = push.window.times(Kind::Picture).collect();
-        times.sort_unstable();
-        times.dedup();
+        let times: Vec<_> = push.window.times(Kind::Picture).collect();
         push.probe.fps = frame_rate(push.probe.fps, &times);
         check_shape(push.probe.size, push.probe.fps)?;
         Ok(push)
@@ -94,18 +103,21 @@ impl Push {
     }
 
     fn study(mut window: Window, from: Option<i64>) -> Result<Self, Error> {
-        let began = Instant::now();
+        let (began, is_sequel) = (Instant::now(), from.is_some());
         for limit_s in BLIND_STUDIES_S {
             let options = input_options(window.container, 2.0 * limit_s as f64);
             let prober = Prober::spawn(&options, PROBE_MEMORY_BYTES)?;
-            let has_ended = gather(&mut window, limit_s * SECOND).is_none();
+            // A sequel's rate is known, and the window has what a decoder needs to start.
+            let is_known =
+                is_sequel && limit_s == BLIND_STUDIES_S[0] && window.first_key().is_some();
+            let has_ended = !is_known && gather(&mut window, limit_s * SECOND).is_none();
             if let Some(key) = window.first_key() {
                 window.forget_before(key);
             }
             if let Some((start, has_sound)) = window.replay()
                 && let Some(probe) = prober.study(&start)?
             {
-                return Ok(Self { window, start, has_sound, probe, began, from });
+                return Ok(Self { window, start, has_sound, probe, began, from, is_sequel });
             }
             if has_ended {
                 break;
@@ -131,7 +143,7 @@ impl Push {
     /// Starts decoding at `fps`, and waits for the first picture. The input ends when the stream does,
     /// or where that has a [`Input::sequel`].
     pub fn decode(self, fps: f64) -> Result<Input, Error> {
-        let Self { window, start, has_sound, probe, began, from } = self;
+        let Self { window, start, has_sound, probe, began, from, is_sequel } = self;
         let threads = (probe.size.area() as f64 * probe.fps / PIXELS_A_THREAD).ceil() as usize;
         let mut command = Ffmpeg::command();
         command.args(["-filter_threads", &(2 * threads).to_string(), "-copyts"]);
@@ -144,25 +156,28 @@ impl Push {
         }
         command.args(["-threads:a", "1", "-threads:v", &threads.to_string(), "-i", "pipe:0"]);
         // Pictures that would only be dropped are not converted, nor sent down the pipe.
-        let thinning = match probe.fps / fps {
-            1.5.. => {
-                format!("select=not(lt(t-prev_selected_t\\,{})),", 1.0 / fps - 0.5 / probe.fps)
-            }
-            _ => String::new(),
-        };
+        let ratio = probe.fps / fps;
+        let spacing_s = (ratio >= 1.5).then(|| 1.0 / fps - 0.5 / probe.fps);
+        let thinning = spacing_s.map(|it| format!("select=not(lt(t-prev_selected_t\\,{it})),"));
+        let thinning = thinning.unwrap_or_default();
+        // A camera that returns a little faster goes on at its take's rate, until that proves too low.
+        let most_fps =
+            if is_sequel { probe.fps } else { probe.fps.min(fps * ratio.round().max(1.0)) };
         output_options(command.stdin(Stdio::piped()), &(thinning + &probe.colour_filter));
 
-        let pump = Arc::new(Pump::default());
+        let pump = Arc::new(Pump::new(spacing_s));
         let feed = |ffmpeg: &mut Ffmpeg| {
             let bytes_a_pixel = BYTES_A_PIXEL + BYTES_A_PIXEL_AND_THREAD * threads;
             ffmpeg.limit_memory(DECODER_MEMORY_BYTES + probe.size.area() * bytes_a_pixel);
             let (pump, decoder) = (pump.clone(), ffmpeg.take_stdin().expect("it is piped"));
-            std::thread::spawn(move || pump.run(start, window, probe.fps, decoder));
+            std::thread::spawn(move || pump.run(start, window, most_fps, decoder));
         };
         let from_s = from.map(|time| time as f64 / SECOND as f64);
-        let timing = Timing { fps: Some(fps), live_since: Some(began), from_s };
-        let mut input = Input::start("pipe:0", command, feed, timing, START_TIMEOUT)?;
-        (input.timeout, input.pump) = (Duration::MAX, Some(pump));
+        let is_thinned = spacing_s.is_some();
+        let timing = Timing { fps: Some(fps), is_thinned, live_since: Some(began), from_s };
+        let pump = Some(pump.clone());
+        let mut input = Input::start("pipe:0", command, feed, pump, timing, START_TIMEOUT)?;
+        input.timeout = Duration::MAX;
         Ok(input)
     }
 }
@@ -176,10 +191,44 @@ fn input_options(container: Container, analysis_s: f64) -> Vec<String> {
     [format, &analysis, &CONFINEMENT].concat().into_iter().map(String::from).collect()
 }
 
+/// How much of one track has come. Its longest step does not count if that may be a gap, or a stray timestamp.
+#[derive(Default)]
+struct Progress {
+    last: Option<i64>,
+    length: i64,
+    steps: Vec<i64>,
+    longest_step: i64,
+}
+
+impl Progress {
+    fn note(&mut self, time: i64) {
+        let Some(last) = self.last.replace(time).filter(|&last| last != time) else { return };
+        self.length += time - last;
+        self.longest_step = self.longest_step.max(time - last);
+        if self.steps.len() < MAX_JUDGED_STEPS {
+            self.steps.push(time - last);
+        }
+    }
+
+    fn length(&self) -> i64 {
+        self.length - if self.longest_step > MAX_USUAL_STEP { self.longest_step } else { 0 }
+    }
+
+    /// Whether some steps are shorter than most, which no loss can cause.
+    fn is_jittery(&mut self) -> bool {
+        self.steps.sort_unstable();
+        let usual = self.steps.get(self.steps.len().saturating_sub(1) / 2);
+        usual.is_some_and(|usual| self.steps[0] < usual - MAX_BRIEF_JITTER)
+    }
+}
+
 /// Reads until there is enough to study, or `limit` has brought no keyframe. None if the stream ends.
 fn gather(window: &mut Window, limit: i64) -> Option<()> {
     let mut key = window.first_key();
     let mut first = window.times(Kind::Picture).chain(window.times(Kind::Sound)).min();
+    // Since the keyframe.
+    let [mut pictures, mut sound] = [(); 2].map(|()| Progress::default());
+    window.times(Kind::Picture).filter(|_| key.is_some()).for_each(|time| pictures.note(time));
     loop {
         let piece = window.next()?;
         let (Some(time), is_picture) = (piece.time, piece.kind == Kind::Picture) else { continue };
@@ -189,21 +238,18 @@ fn gather(window: &mut Window, limit: i64) -> Option<()> {
         let has_enough = match key {
             // A keyframe in which nothing was found is not studied again at once.
             Some(key) if limit > BLIND_STUDIES_S[0] * SECOND && Some(key) <= first => is_overdue,
-            Some(key) => time - key >= if is_picture { study } else { limit },
+            Some(_) if is_picture => {
+                pictures.note(time);
+                pictures.length() >= if pictures.is_jittery() { LONG_STUDY } else { study }
+            }
+            Some(_) => {
+                sound.note(time);
+                sound.length() >= limit
+            }
             None => is_overdue,
         };
         if has_enough {
             return Some(());
         }
     }
-}
-
-/// The frame rate that ffprobe has `found`, which is exact, unless the pictures' `times` belie it.
-fn frame_rate(found: f64, times: &[i64]) -> f64 {
-    let Some(mean) = pump::mean_fps(times) else { return found };
-    let mut steps: Vec<_> = times.windows(2).map(|two| two[1] - two[0]).collect();
-    steps.sort_unstable();
-    let usual = SECOND as f64 / steps[steps.len() / 2] as f64;
-    let is_near = |fps: f64| (found / fps - 1.0).abs() < 0.1;
-    if is_near(mean) || is_near(usual) { found } else { mean }
 }

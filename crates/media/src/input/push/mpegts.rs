@@ -51,18 +51,19 @@ impl MpegTs {
             _ => return None,
         };
         [packet[1], packet[2]] = (u16::from(packet[1] & 0x40) << 8 | new_pid).to_be_bytes();
-        let mut time = None;
+        let mut times = None;
         if is_start {
             let stamped = restamp(&mut packet[payload_at..], |it| self.clock.place(kind, it));
-            (track.is_in_packet, time) = (stamped.is_some(), stamped.flatten());
+            (track.is_in_packet, times) = (stamped.is_some(), stamped.flatten());
         }
         match pieces.last_mut() {
             _ if !track.is_in_packet => {}
             Some(last) if !is_start && last.kind == kind => last.bytes.extend(packet),
             _ => {
+                let (time, shown_after) = (times.map(|it| it.0), times.map_or(0, |it| it.1));
                 let is_key = time.is_some() && starts_keyframe(&packet[payload_at..], &track.codec);
                 let (codec, bytes) = (track.codec.clone(), packet.into());
-                pieces.push(Piece { kind, codec, time, is_key, bytes });
+                pieces.push(Piece { kind, codec, time, shown_after, is_key, bytes });
             }
         }
         Some(())
@@ -176,9 +177,9 @@ fn payload_at(packet: &[u8; PACKET_BYTES]) -> Option<usize> {
     (packet[3] & 0x10 != 0 && at < PACKET_BYTES).then_some(at)
 }
 
-/// Moves the timestamps of a PES packet to where `place` puts its decoding time, and returns that.
-/// None if the header is broken, and some none if it has no timestamp.
-fn restamp(pes: &mut [u8], place: impl FnOnce(i64) -> i64) -> Option<Option<i64>> {
+/// Moves the timestamps of a PES packet to where `place` puts its decoding time, and returns that
+/// with how much later it is shown. None if the header is broken, and some none if it has no timestamp.
+fn restamp(pes: &mut [u8], place: impl FnOnce(i64) -> i64) -> Option<Option<(i64, i64)>> {
     let [0, 0, 1, _, _, _, _, flags, _, rest @ ..] = pes else { return None };
     let count = usize::from(*flags >> 6).saturating_sub(1);
     let stamps = rest.as_chunks_mut::<5>().0.get_mut(..count)?;
@@ -187,13 +188,13 @@ fn restamp(pes: &mut [u8], place: impl FnOnce(i64) -> i64) -> Option<Option<i64>
         (a >> 1 & 7) << 30 | b << 22 | c >> 1 << 15 | d << 7 | e >> 1
     };
     let Some(decoding) = stamps.last().map(read) else { return Some(None) };
-    let time = place(decoding);
+    let (time, shown_after) = (place(decoding), (read(&stamps[0]) - decoding) << 31 >> 31);
     for stamp in stamps {
         let new = (read(stamp) - decoding + time) & STAMP_MASK;
         let first = i64::from(stamp[0] & 0xf0) | new >> 29 | 1;
         *stamp = [first, new >> 22, new >> 14 | 1, new >> 7, new << 1 | 1].map(|it| it as u8);
     }
-    Some(Some(time))
+    Some(Some((time, shown_after)))
 }
 
 /// Whether a sequence parameter set is among the first bytes of a PES packet.

@@ -31,11 +31,14 @@ pub struct Codec {
 }
 
 /// Some bytes of one track, still in their container, with the timestamps of the [`super::clock`].
+#[derive(Clone)]
 pub struct Piece {
     pub kind: Kind,
     pub codec: Arc<Codec>,
     /// The decoding time of the packet that it begins, if it begins one.
     pub time: Option<i64>,
+    /// How long after that time a picture is shown, if pictures are decoded out of order.
+    pub shown_after: i64,
     /// Whether that packet is known to be a keyframe.
     pub is_key: bool,
     pub bytes: Vec<u8>,

@@ -1,26 +1,28 @@
 //! Feeds a decoder, until the stream ends or becomes one that needs another.
 //!
-//! ffmpeg settles its tracks and their codecs at its start, and a take its frame rate.
+//! ffmpeg settles its tracks and their codecs at its start, and a take its frame rate. A frame that has
+//! left without its sound cannot be changed, so when that sound comes after all it is decoded again.
 
 use std::io::Write;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Instant;
 
-use super::clock::SECOND;
-use super::holdback::Holdback;
-use super::piece::Kind;
+use super::clock::{MAX_SKEW, SECOND};
+use super::holdback::{Holdback, MAX_LAG};
+use super::piece::{Kind, Piece};
+use super::rate::RateMeter;
+use super::tally::Tally;
 use super::window::Window;
-use crate::input::reader::STALL;
+use crate::input::nut::Packet;
+use crate::input::reader::{STALL, TIME_OFFSET_S};
 
-/// How far back a sequel may have to start, because sound lags behind its pictures.
+/// How far back a sequel starts to join the sound that has been heard. Earlier sound had stopped.
 const MAX_REWIND: i64 = 2 * SECOND;
-/// Pictures that come this much faster than was found, for two seconds, have a new frame rate.
-const FASTER: f64 = 1.15;
-/// No frame rate is taken to be higher.
-const MAX_FPS: f64 = 240.0;
+/// How much late sound may come before the decoder is left, if no picture begins.
+const MAX_UNFED: i64 = SECOND;
 
-/// The rest of a stream that has gained sound, changed a codec or become faster.
+/// The rest of a stream that has gained sound, changed a codec, become faster or left its sound behind.
 pub struct Sequel {
     pub(super) window: Window,
     pub(super) fps: f64,
@@ -35,10 +37,17 @@ pub struct Pump {
     is_offering: AtomicBool,
     has_offered: AtomicBool,
     was_silent: AtomicBool,
+    tally: Mutex<Tally>,
     sequel: Mutex<Option<Sequel>>,
 }
 
 impl Pump {
+    /// One for a decoder that leaves out pictures within `spacing_s` of another, if that is given.
+    pub(super) fn new(spacing_s: Option<f64>) -> Self {
+        let tally = Tally::new(spacing_s.map(|it| (it * SECOND as f64) as i64));
+        Self { tally: Mutex::new(tally), ..Self::default() }
+    }
+
     /// Whether the decoder has had anything to do since this was last asked.
     pub fn has_offered(&self) -> bool {
         self.has_offered.swap(false, Ordering::Relaxed) | self.is_offering.load(Ordering::Relaxed)
@@ -59,7 +68,30 @@ impl Pump {
         self.sequel.lock().ok()?.take()
     }
 
-    /// Gives the decoder `start`, and then each new piece. `fps` is what the stream was found to have.
+    /// Notes what has come out of the decoder, or its end. Returns how many pictures that shows it to have lost.
+    pub fn see(&self, packet: Option<&Packet>) -> u64 {
+        let time = |time_s: &f64| ((time_s - TIME_OFFSET_S) * SECOND as f64).round() as i64;
+        let mut tally = self.tally();
+        match packet {
+            Some(Packet::Picture(time_s, _)) => tally.see_picture(time(time_s)),
+            Some(Packet::Sound(time_s, _)) => tally.see_sound(time(time_s)),
+            None => tally.see_end(),
+        }
+        tally.take_missing()
+    }
+
+    fn tally(&self) -> MutexGuard<'_, Tally> {
+        self.tally.lock().expect("nothing panics with it")
+    }
+
+    fn expect(&self, piece: &Piece) {
+        if let Some(time) = piece.time_of(Kind::Picture) {
+            self.tally().expect(time + piece.shown_after);
+        }
+    }
+
+    /// Gives the decoder `start`, which is what the window keeps, and then each new piece. Pictures may
+    /// come at up to `fps`.
     pub(super) fn run(&self, start: Vec<u8>, window: Window, fps: f64, mut decoder: impl Write) {
         let mut written_at = Instant::now();
         let mut write = |bytes: &[u8]| {
@@ -71,11 +103,21 @@ impl Pump {
             written_at = Instant::now();
             written
         };
+        let mut held = Holdback::new(window.lag);
+        for piece in window.kept() {
+            self.expect(piece);
+            held.skip(piece);
+        }
         let started = write(&start);
         drop(start);
-        let mut held = Holdback::default();
-        let sequel = started.and_then(|()| pass_on(window, fps, &mut held, &mut write));
-        held.rest().try_for_each(|bytes| write(&bytes));
+        let mut feed = |piece: Option<&Piece>| {
+            piece.inspect(|piece| self.expect(piece));
+            write(piece.map_or(&[], |piece| &piece.bytes))
+        };
+        let sequel = started.and_then(|()| pass_on(window, fps, &mut held, &mut feed));
+        if sequel.is_none() {
+            held.rest().try_for_each(|piece| feed(Some(&piece)));
+        }
         *self.sequel.lock().expect("nothing panics with it") = sequel;
         self.is_offering.store(true, Ordering::Relaxed);
     }
@@ -85,68 +127,58 @@ fn pass_on(
     mut window: Window,
     fps: f64,
     held: &mut Holdback,
-    mut write: impl FnMut(&[u8]) -> Option<()>,
+    mut feed: impl FnMut(Option<&Piece>) -> Option<()>,
 ) -> Option<Sequel> {
     let codecs = |window: &Window| [Kind::Picture, Kind::Sound].map(|kind| window.codec_id(kind));
     let (decoded, mut meter) = (codecs(&window), RateMeter::default());
-    let mut fed = [Kind::Picture, Kind::Sound].map(|kind| window.times(kind).next_back());
-    let mut tidied = 0;
+    let mut heard = decoded[1].and(window.times(Kind::Sound).next_back());
+    let (mut first_key, mut tidied) = (window.first_key(), 0);
+    // The time of the first sound that has come after its picture had left.
+    let mut missed = None;
     loop {
         let has_changed =
             codecs(&window).iter().zip(decoded).any(|(now, old)| now.is_some() && *now != old);
-        let piece = window.next()?;
-        let (picture_time, is_decoded) =
-            (piece.time_of(Kind::Picture), decoded[piece.kind as usize] == Some(piece.codec.id));
-        // The decoder is left only between two pictures, so that its last is whole.
-        if let Some(time) = picture_time {
-            let faster = meter.note(time).filter(|&it| it > FASTER * fps);
-            if has_changed || faster.is_some() {
-                let heard = decoded[1].and(fed[1]).filter(|&it| it >= time - MAX_REWIND);
-                let unheard = window.times(Kind::Sound).find(|&it| Some(it) > heard);
-                let sound = heard.or(unheard).unwrap_or(time).max(time - MAX_REWIND);
-                let from = fed[0].map_or(time, |shown| shown + 1).min(sound);
-                window.forget_before(from - SECOND / 2);
-                return Some(Sequel { window, fps: faster.unwrap_or(fps), from });
-            }
+        let Some(piece) = window.next() else {
+            return missed.map(|_| sequel(window, fps, held, heard));
+        };
+        let (picture_time, sound_time) = (piece.time_of(Kind::Picture), piece.time_of(Kind::Sound));
+        let is_decoded = decoded[piece.kind as usize] == Some(piece.codec.id);
+        let can_rewind = |time: &i64| is_decoded && first_key.is_some_and(|key| key <= *time);
+        missed = missed.or(sound_time.filter(|time| can_rewind(time) && held.has_missed(*time)));
+        // The decoder is left between two pictures, so that its last is whole.
+        let faster = picture_time.and_then(|time| meter.note(time, fps));
+        if faster.is_some()
+            || (picture_time.is_some() && (has_changed || missed.is_some()))
+            || sound_time.zip(missed).is_some_and(|(time, first)| time - first > MAX_UNFED)
+        {
+            return Some(sequel(window, faster.unwrap_or(fps), held, heard));
         }
-        if is_decoded {
+        if is_decoded && (piece.kind == Kind::Picture || missed.is_none()) {
             // Even an empty write shows that the camera has not stalled.
-            write(if held.keeps(piece) { &[] } else { &piece.bytes })?;
-            std::iter::from_fn(|| held.release()).try_for_each(|bytes| write(&bytes))?;
-            fed[piece.kind as usize] = piece.time.or(fed[piece.kind as usize]);
+            feed(Some(piece).filter(|piece| !held.keeps(piece)))?;
+            std::iter::from_fn(|| held.release()).try_for_each(|piece| feed(Some(&piece)))?;
+            heard = sound_time.or(heard);
         }
         if let Some(time) = picture_time.filter(|&time| time >= tidied + SECOND) {
-            window.forget_before(time - MAX_REWIND);
-            tidied = time;
+            let awaited = heard.unwrap_or(time - MAX_SKEW);
+            window.forget_before(awaited.clamp(time - MAX_LAG, time) - MAX_REWIND);
+            (first_key, tidied) = (window.first_key(), time);
         }
     }
 }
 
-/// Counts pictures by their timestamps, a second at a time.
-#[derive(Default)]
-struct RateMeter {
-    times: Vec<i64>,
-    last_fps: Option<f64>,
-}
-
-impl RateMeter {
-    /// The frame rate, after each second in which it was about that of the second before.
-    fn note(&mut self, time: i64) -> Option<f64> {
-        if self.times.last().is_none_or(|&last| time > last) {
-            self.times.push(time);
-        }
-        if time - self.times[0] < SECOND {
-            return None;
-        }
-        let fps = mean_fps(&std::mem::replace(&mut self.times, vec![time]))?;
-        let before = self.last_fps.replace(fps)?;
-        (fps.max(before) < FASTER * fps.min(before)).then_some(fps.max(before))
-    }
-}
-
-/// The frame rate of pictures with these rising timestamps: a whole number, if it is near one.
-pub(super) fn mean_fps(times: &[i64]) -> Option<f64> {
-    let span = Some(times.last()? - times.first()?).filter(|&span| span > 0)?;
-    let fps = ((times.len() - 1) as f64 * SECOND as f64 / span as f64).clamp(1.0, MAX_FPS);
-    Some(if (fps.round() / fps - 1.0).abs() < 0.01 { fps.round() } else { fps })
+/// The stream from the first picture or sound that a decoder has not had. Its last sound was `heard`.
+fn sequel(mut window: Window, fps: f64, held: &Holdback, heard: Option<i64>) -> Sequel {
+    let newest = window.times(Kind::Picture).next_back().unwrap_or(0);
+    let picture = held.newest_passed().map_or(newest, |shown| shown + 1);
+    let unheard = window.times(Kind::Sound).find(|&it| Some(it) > heard);
+    let resumed = unheard.filter(|&it| it >= newest - MAX_LAG - MAX_UNFED);
+    let sound = heard.filter(|&it| it >= resumed.unwrap_or(picture) - MAX_REWIND).or(resumed);
+    // Frames begin with a picture, which must not be later than the sound.
+    let shown = |sound| window.times(Kind::Picture).rfind(|&it| it <= sound).unwrap_or(sound);
+    let from = sound.filter(|&it| it < picture).map_or(picture, shown);
+    window.lag = held.lag.max(resumed.map_or(0, |time| newest - time));
+    window.forget_before(from - SECOND / 2);
+    window.unread_pictures_after(from + SECOND / 2);
+    Sequel { window, fps, from }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::{ErrorKind, Read};
 use std::sync::Arc;
 
-use super::clock::SECOND;
+use super::clock::{MAX_SKEW, SECOND};
 use super::flv::Flv;
 use super::mpegts::MpegTs;
 use super::piece::{Container, Demuxer, Kind, Piece};
@@ -21,6 +21,8 @@ const LEADING_SOUNDS: usize = 4;
 /// The stream, and the pieces that have lately been read from it.
 pub struct Window {
     pub container: Container,
+    /// How far behind its pictures sound was known to be when the last decoder was left.
+    pub lag: i64,
     stream: Box<dyn Read + Send>,
     /// What has been read of a tag or packet that is not yet whole.
     partial: Vec<u8>,
@@ -39,7 +41,7 @@ impl Window {
             Container::MpegTs => Box::<MpegTs>::default(),
         };
         let (partial, unread, kept, codecs) = Default::default();
-        Self { container, stream, partial, demuxer, unread, kept, kept_bytes: 0, codecs }
+        Self { container, lag: 0, stream, partial, demuxer, unread, kept, kept_bytes: 0, codecs }
     }
 
     /// Waits for the next piece, and keeps it. None at the end of the stream.
@@ -92,8 +94,32 @@ impl Window {
         let is_by = |piece: &Piece, kind| piece.time_of(kind).is_some_and(|it| it <= time);
         let picture = self.kept.iter().rposition(|it| it.is_key && is_by(it, Kind::Picture));
         let sound = self.kept.iter().rposition(|it| is_by(it, Kind::Sound));
+        // Sound that lags may all be earlier, and a decoder needs some to start with.
+        let latest = self.kept.iter().enumerate().rev().filter(|(_, it)| it.kind == Kind::Sound);
+        let recent = latest.filter(|(_, it)| it.time.is_some_and(|it| it >= time - MAX_SKEW));
+        let sound = recent.take(LEADING_SOUNDS).last().map_or(sound, |(at, _)| sound.min(Some(at)));
         let firsts = [picture, sound].map(Option::unwrap_or_default);
         self.retain(|place, piece| place >= firsts[piece.kind as usize]);
+    }
+
+    /// Has `next` give the pictures after `time` again, as if they had yet to come.
+    pub fn unread_pictures_after(&mut self, time: i64) {
+        let is_later = |piece: &Piece| piece.time_of(Kind::Picture).is_some_and(|it| it > time);
+        // A decoder cannot start without one.
+        let first = self.kept.iter().position(|piece| piece.is_key).map_or(0, |key| key + 1);
+        let Some(at) = self.kept.iter().skip(first).position(is_later) else { return };
+        let later = self.kept.split_off(first + at).into_iter();
+        let (mut pictures, sounds): (VecDeque<_>, _) =
+            later.partition(|it| it.kind == Kind::Picture);
+        self.kept_bytes -= pictures.iter().map(Piece::weight).sum::<usize>();
+        self.kept.extend(sounds);
+        pictures.append(&mut self.unread);
+        self.unread = pictures;
+    }
+
+    /// The pieces that are kept, oldest first.
+    pub fn kept(&self) -> impl Iterator<Item = &Piece> {
+        self.kept.iter()
     }
 
     /// The times of the packets of one kind that are kept.

@@ -1,0 +1,79 @@
+//! How far a picture may be from the frame that shows it, going by how unevenly pictures are stamped.
+//!
+//! A step that is too long may be a loss, but only jitter makes steps that are too short. While there
+//! are such, pictures fill one frame after another, and frames follow the mean of their timestamps.
+
+use std::collections::VecDeque;
+
+/// A picture may be this much further from its frame than half an interval, so that timestamps
+/// which jitter about the middle do not drop and repeat pictures by turns.
+const HYSTERESIS_S: f64 = 0.008;
+/// The most jitter that is allowed for, and how long it is remembered.
+const MAX_JITTER_S: f64 = 0.04;
+const MEMORY_S: f64 = 5.0;
+/// The time over which pictures' distances from their frames are averaged.
+const SMOOTHING_S: f64 = 0.25;
+/// Below this frame rate, a picture that is half an interval from its frame is out of step with its
+/// sound. Frames then grow to follow the pictures' timestamps, by up to this share of their length.
+const SLOW_FPS: f64 = 20.0;
+const MAX_GROWTH: f64 = 0.01;
+/// At any rate, frames shrink by up to this share rather than drop a picture.
+const MAX_SHRINKING: f64 = 0.02;
+
+/// The steps between an input's recent pictures.
+pub struct Cadence {
+    interval_s: f64,
+    /// Whether there are meant to be fewer frames than pictures.
+    pub is_thinned: bool,
+    last_s: Option<f64>,
+    /// By how much each step fell short of the interval, newest first.
+    shortfalls: VecDeque<f64>,
+    /// How much later than their frames pictures have lately been stamped.
+    mean_offset_s: f64,
+}
+
+impl Cadence {
+    pub fn new(fps: f64, is_thinned: bool) -> Self {
+        let (interval_s, shortfalls) = (1.0 / fps, VecDeque::new());
+        Self { interval_s, is_thinned, last_s: None, shortfalls, mean_offset_s: 0.0 }
+    }
+
+    /// Notes the next picture's timestamp.
+    pub fn note(&mut self, time_s: f64) {
+        if let Some(last_s) = self.last_s.replace(time_s).filter(|_| !self.is_thinned) {
+            self.shortfalls.push_front(self.interval_s - (time_s - last_s));
+            self.shortfalls.truncate((MEMORY_S / self.interval_s).ceil() as usize);
+        }
+    }
+
+    /// How long before its timestamp a picture may be shown, and how long after.
+    pub fn tolerances_s(&self) -> (f64, f64) {
+        let jitter_s = self.shortfalls.iter().copied().fold(0.0, f64::max).min(MAX_JITTER_S);
+        let even_s = self.interval_s / 2.0 + HYSTERESIS_S.min(self.interval_s / 4.0);
+        (even_s + jitter_s / 2.0, even_s + 2.0 * jitter_s)
+    }
+
+    /// By how much the next frame is to be longer, whose picture is `offset_s` later than it.
+    pub fn slew_s(&self, offset_s: f64, has_sound: bool) -> f64 {
+        let is_slow = self.interval_s > 1.0 / SLOW_FPS;
+        let (least_s, most_s) = match (is_slow, has_sound) {
+            (true, true) => (-HYSTERESIS_S, HYSTERESIS_S),
+            _ if self.is_thinned => return 0.0,
+            (true, false) => (-HYSTERESIS_S, f64::MAX),
+            (false, _) => (-self.interval_s / 2.0, f64::MAX),
+        };
+        let mean_s = self.mean_with(offset_s);
+        (mean_s - mean_s.clamp(least_s, most_s))
+            .clamp(-MAX_SHRINKING * self.interval_s, MAX_GROWTH * self.interval_s)
+    }
+
+    /// Notes that such a frame has been made.
+    pub fn show(&mut self, offset_s: f64, slew_s: f64) {
+        self.mean_offset_s = self.mean_with(offset_s) - slew_s;
+    }
+
+    fn mean_with(&self, offset_s: f64) -> f64 {
+        let weight = (self.interval_s / SMOOTHING_S).min(1.0);
+        self.mean_offset_s + weight * (offset_s - self.mean_offset_s)
+    }
+}

@@ -1,0 +1,90 @@
+//! A stream's frame rate, from its pictures' timestamps.
+
+use super::clock::SECOND;
+
+/// No frame rate is taken to be higher.
+const MAX_FPS: f64 = 240.0;
+/// Pictures have a new frame rate if they come so much faster, for two periods so long. The timeline
+/// makes room for less than the second, and a jitter of 40 ms cannot feign it.
+const RISES: [(f64, i64); 2] = [(1.15, SECOND), (1.01, 4 * SECOND)];
+/// Two periods whose rates are further apart are not of one rate.
+const ALIKE: f64 = 1.15;
+/// A longer step may be a gap in the timestamps.
+pub const MAX_USUAL_STEP: i64 = SECOND / 4;
+/// Steps that differ by more than this jitter.
+const MAX_EVEN: i64 = SECOND / 200;
+/// The rate of pictures that jitter is not known exactly, and is taken to be one of these if it is this near.
+const USUAL_RATES: [f64; 9] = [10.0, 12.0, 15.0, 20.0, 24.0, 25.0, 30.0, 50.0, 60.0];
+const MAX_DOUBT: f64 = 0.06;
+
+/// Looks out for pictures that come faster than was found.
+#[derive(Default)]
+pub struct RateMeter([Period; 2]);
+
+#[derive(Default)]
+struct Period {
+    /// The first and the newest time, and how many pictures have followed the first.
+    span: Option<(i64, i64)>,
+    steps: usize,
+    last_fps: Option<f64>,
+}
+
+impl RateMeter {
+    /// Notes a picture, and gives the frame rate once that is sure to be above `fps`.
+    pub fn note(&mut self, time: i64, fps: f64) -> Option<f64> {
+        let rates = self.0.iter_mut().zip(RISES).map(|(period, (rise, length))| {
+            let (one, next) = period.note(time, length)?;
+            let (least, most) = (one.min(next), one.max(next));
+            (least > rise * fps && most < ALIKE * least).then_some(most)
+        });
+        rates.flatten().last()
+    }
+}
+
+impl Period {
+    /// The rates of the last two periods, at the end of each.
+    fn note(&mut self, time: i64, length: i64) -> Option<(f64, f64)> {
+        let (first, last) = self.span.unwrap_or((time, time));
+        self.steps += usize::from(time != last);
+        self.span = Some((first, time));
+        if time - first < length {
+            return None;
+        }
+        let fps = rounded((time - first) as f64 / std::mem::take(&mut self.steps) as f64);
+        self.span = Some((time, time));
+        Some((self.last_fps.replace(fps)?, fps))
+    }
+}
+
+/// The frame rate of pictures that are `step` apart: a whole number, if it is near one.
+fn rounded(step: f64) -> f64 {
+    let fps = (SECOND as f64 / step).clamp(1.0, MAX_FPS);
+    if (fps.round() / fps - 1.0).abs() < 0.01 { fps.round() } else { fps }
+}
+
+/// The frame rate that ffprobe has `found`, which is exact, unless the pictures' `times` belie it.
+pub fn frame_rate(found: f64, times: &[i64]) -> f64 {
+    let mut steps: Vec<_> = times.windows(2).map(|two| two[1] - two[0]).collect();
+    let mut sorted: Vec<_> = steps.iter().copied().filter(|&step| step != 0).collect();
+    sorted.sort_unstable();
+    let Some(&usual) = sorted.get(sorted.len().saturating_sub(1) / 2).filter(|&&it| it > 0) else {
+        return found;
+    };
+    let is_jittery = sorted[0] < usual - MAX_EVEN;
+    // Among even steps, two packets with one timestamp are of one picture.
+    steps.retain(|&step| step <= MAX_USUAL_STEP.max(2 * usual) && (is_jittery || step != 0));
+    // The weights of a straight line's fit, on which jitter has far less effect than on the mean.
+    let weight = |nth: usize| ((nth + 1) * (steps.len() - nth)) as f64;
+    let sum: f64 = steps.iter().enumerate().map(|(nth, &step)| weight(nth) * step as f64).sum();
+    let step = sum / (0..steps.len()).map(weight).sum::<f64>();
+    let fitted = rounded(step);
+    if is_jittery {
+        let doubt = |fps: &f64| (fps / fitted - 1.0).abs();
+        let nearest = USUAL_RATES.into_iter().min_by(|a, b| doubt(a).total_cmp(&doubt(b)));
+        return nearest.filter(|fps| doubt(fps) < MAX_DOUBT).unwrap_or(fitted);
+    }
+    // Lost pictures make the fitted rate too low. A rate below it would drop more.
+    let is_near = |fps: f64| (found / fps - 1.0).abs() < 0.1;
+    let is_usual = is_near(SECOND as f64 / usual as f64);
+    if found > 0.995 * fitted && (is_near(fitted) || is_usual) { found } else { fitted }
+}

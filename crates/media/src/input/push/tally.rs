@@ -1,0 +1,90 @@
+//! Finds the pictures that went into a decoder and did not come out.
+//!
+//! ffmpeg goes on when it cannot decode a picture, or has no memory for it, and still ends well.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use super::clock::SECOND;
+
+/// How much a timestamp may have been rounded on its way.
+const ROUNDING: i64 = SECOND / 500;
+/// Pictures come out in the order of their timestamps, but for a jitter of less than this.
+const DISORDER: i64 = SECOND / 4;
+/// While only sound comes out: how many pictures a decoder may hold, for its threads and their
+/// order, and how far behind that sound a picture may still be of use.
+const MAX_IN_DECODER: usize = 64;
+const MAX_LAG: i64 = 5 * SECOND;
+/// More than the pipe to a decoder holds.
+const MAX_AWAITED: usize = 1 << 16;
+const MAX_REMEMBERED: usize = 256;
+
+/// The pictures that a decoder owes, each known by the time at which it is to be shown.
+#[derive(Default)]
+pub struct Tally {
+    awaited: BTreeSet<i64>,
+    /// The latest that came out, newest first.
+    decoded: VecDeque<i64>,
+    /// If the decoder thins pictures, it leaves out those that are this near to another.
+    spacing: Option<i64>,
+    missing: u64,
+}
+
+impl Tally {
+    pub fn new(spacing: Option<i64>) -> Self {
+        Self { spacing, ..Self::default() }
+    }
+
+    /// Notes a picture that goes in.
+    pub fn expect(&mut self, time: i64) {
+        // Some cameras send a picture's side data as a packet of its own, with the same timestamp.
+        if self.decoded.front().is_none_or(|it| (it - time).abs() > ROUNDING) {
+            self.awaited.insert(time);
+        }
+        if self.awaited.len() > MAX_AWAITED {
+            self.give_up_oldest();
+        }
+    }
+
+    /// Notes a picture that has come out. ffmpeg moves one whose timestamp goes back to that of the last.
+    pub fn see_picture(&mut self, time: i64) {
+        let own = self.awaited.range(..=time + ROUNDING).next_back().or(self.awaited.first());
+        if let Some(&own) = own {
+            self.awaited.remove(&own);
+        }
+        if self.decoded.is_empty() {
+            // A stream may begin with pictures whose references were never sent.
+            self.awaited = self.awaited.split_off(&time);
+        }
+        self.decoded.push_front(time);
+        self.decoded.truncate(MAX_REMEMBERED);
+        while self.awaited.first().is_some_and(|&it| it < time - DISORDER) {
+            self.give_up_oldest();
+        }
+    }
+
+    /// Notes sound that has come out.
+    pub fn see_sound(&mut self, time: i64) {
+        while self.awaited.iter().nth(MAX_IN_DECODER).is_some_and(|&it| it < time - MAX_LAG) {
+            self.give_up_oldest();
+        }
+    }
+
+    /// Notes that the decoder has ended. The last picture may have been cut short with its stream.
+    pub fn see_end(&mut self) {
+        while self.awaited.len() > 1 {
+            self.give_up_oldest();
+        }
+    }
+
+    /// How many have been found missing since this was last asked.
+    pub fn take_missing(&mut self) -> u64 {
+        std::mem::take(&mut self.missing)
+    }
+
+    fn give_up_oldest(&mut self) {
+        let Some(time) = self.awaited.pop_first() else { return };
+        let is_near = |spacing| self.decoded.iter().any(|it| (it - time).abs() <= spacing);
+        let is_thinned = self.spacing.is_some_and(|spacing| is_near(spacing + ROUNDING));
+        self.missing += u64::from(!is_thinned && !self.decoded.is_empty());
+    }
+}

@@ -1,0 +1,196 @@
+//! Streams that would cost pictures or sound: each is kept, or its loss is told.
+
+use panorelay_media::Container;
+
+use crate::camera::{AAC, PICTURE, Played, SOUND, SOUND_PID, Tag, clip, flv, packets, tags};
+use crate::pushed::{each, jumped, play, restamped};
+
+/// The six seconds of a clip, so many times in a row.
+fn repeated(clip: &[Tag], times: u32) -> Vec<Tag> {
+    let again = |nth: u32| {
+        let packets = clip.iter().filter(|tag| !tag.is_header() && tag.ms < 6000);
+        packets.map(move |tag| Tag { ms: tag.ms + 6000 * nth, ..tag.clone() })
+    };
+    let headers = clip.iter().filter(|tag| tag.is_header() && tag.ms == 0).cloned();
+    headers.chain((0..times).flat_map(again)).collect()
+}
+
+#[test]
+fn jitter_from_the_first_picture_on_costs_none_and_leaves_sound_in_step() {
+    let clips = [tags(30, AAC), tags(30, "-an")];
+    each((0..12).map(|seed| (seed, &clips[usize::from(seed % 4 == 3)])), |(seed, clip)| {
+        let (mut sent, mut random) = (clip.clone(), fastrand::Rng::with_seed(seed));
+        for tag in sent.iter_mut().filter(|tag| !tag.is_header()) {
+            tag.ms += if tag.kind == PICTURE { random.u32(0..=60) } else { 30 };
+        }
+        let played = play(sent);
+        played.shows(0..180);
+        played.hears((2..12).filter(|_| seed % 4 != 3));
+        assert!(played.pictures.len() <= 186, "{seed}: {played:?}");
+    });
+}
+
+#[test]
+fn a_stray_timestamp_anywhere_at_the_start_leaves_the_frame_rate() {
+    let clip = tags(30, AAC);
+    let strays = [(0, 2000), (20, 2000), (100, 600), (100, 3500), (300, 2000), (450, 300)];
+    each(strays.into_iter().flat_map(|it| [(SOUND, it), (PICTURE, it)]), |(kind, (at_ms, ms))| {
+        let mut sent = clip.clone();
+        sent.iter_mut()
+            .find(|tag| tag.kind == kind && !tag.is_header() && tag.ms >= at_ms)
+            .unwrap()
+            .ms += ms;
+        let played = play(sent);
+        assert!(matches!(played.rates[..], [29.96..=30.0]), "{kind} {at_ms} {ms}: {played:?}");
+        played.shows(0..180);
+        played.hears(2..12);
+    });
+}
+
+/// A camera of 30 frames/s whose pictures come `ratio` times as fast after the first second.
+fn quickened(ratio: f64, times: u32) -> Played {
+    let stamp = |tag: &Tag| tag.ms.min(1000) + (tag.ms.saturating_sub(1000) as f64 / ratio) as u32;
+    play(restamped(&repeated(&tags(30, "-an"), times), stamp))
+}
+
+#[test]
+fn a_camera_that_is_a_little_faster_than_its_frame_rate_loses_no_picture() {
+    each([1.005, 1.015], |ratio| {
+        let mut pictures = quickened(ratio, 2).pictures;
+        pictures.dedup();
+        assert_eq!(pictures, Vec::from_iter(0..180).repeat(2));
+    });
+}
+
+#[test]
+fn a_rate_that_rises_by_a_tenth_is_followed_and_what_it_cost_is_told() {
+    let played = quickened(1.1, 4);
+    assert_eq!(played.rates, [30.0, 33.0]);
+    assert!(played.pictures.ends_with(&Vec::from_iter(0..180)), "{played:?}");
+    let mut shown = played.pictures.clone();
+    shown.dedup();
+    assert!(
+        played.losses.misfits > 0 && shown.len() as u64 + played.losses.misfits == 720,
+        "{played:?}"
+    );
+}
+
+#[test]
+fn pictures_that_do_not_come_out_of_the_decoder_are_counted() {
+    let cases = [
+        (30, "-bf 0", 40..50),
+        (30, "-bf 2", 40..60),
+        (30, "-bf 0", 165..180),
+        (60, "-bf 0", 80..120),
+    ];
+    each(cases, |(fps, options, spoilt)| {
+        let mut sent = tags(fps, &format!("{AAC} {options}"));
+        let pictures = sent.iter_mut().filter(|tag| tag.kind == PICTURE && !tag.is_header());
+        // The length of its first unit is beyond the picture's end.
+        pictures.take(spoilt.end).skip(spoilt.start).for_each(|tag| tag.body[5] = 0x7f);
+        let played = Played::pushed(Container::Flv, flv(sent), fps);
+        let mut shown = played.pictures.clone();
+        shown.dedup();
+        let (missing, told) =
+            (180 - shown.len() as u64, played.losses.undecoded * 30 / u64::from(fps));
+        assert!(missing >= 10 && missing.abs_diff(told) <= 1, "{missing} {played:?}");
+    });
+}
+
+#[test]
+fn no_loss_is_told_of_a_stream_that_has_none() {
+    let formats = [(Container::Flv, "flv"), (Container::MpegTs, "mpegts")];
+    let cases = [(30, "-bf 3"), (60, "-bf 2"), (50, "-an"), (5, "-bf 1 -pes_payload_size 0")];
+    let hevc = (formats[1], (30, "-c:v libx265 -bf 4 -x265-params log-level=none"));
+    let all = formats.into_iter().flat_map(|format| cases.map(|case| (format, case)));
+    each(all.chain([hevc]), |((container, format), (fps, options))| {
+        let stream = clip(fps, &format!("{AAC} {options} -f {format}"));
+        let played = Played::pushed(container, stream, fps);
+        assert!(
+            played.losses.is_empty() && played.rates.len() == 1,
+            "{format} {options} {played:?}"
+        );
+    });
+}
+
+#[test]
+fn a_jump_of_a_tenth_of_a_second_in_either_track_and_direction_is_made_good() {
+    let (clip, jumps) = (tags(30, AAC), [60, 100, 180, -60, -110]);
+    each(jumps.into_iter().flat_map(|ms| [(SOUND, ms), (PICTURE, ms)]), |(kind, ms)| {
+        play(jumped(&clip, kind, ms)).hears((1..7).chain(10..12));
+    });
+}
+
+#[test]
+#[should_panic(expected = "beep 10:")]
+fn known_issue_a_jump_in_one_track_of_a_sorted_stream_puts_sound_out_of_step() {
+    let mut sent = jumped(&tags(30, AAC), SOUND, 150);
+    sent.sort_by_key(|tag| tag.ms);
+    play(sent).hears([10]);
+}
+
+#[test]
+fn a_tiny_loss_is_not_taken_for_a_jump() {
+    let clip = repeated(&tags(30, AAC), 2);
+    // How late a track is sent, by the time in each cycle of 3 s, whose last 0.1 s are lost.
+    let delays: [fn(u32) -> u32; 4] = [|_| 0, |_| 200, |ms| ms / 30, |ms| ms.min(1000) / 10];
+    each(delays.into_iter().flat_map(|it| [(SOUND, it), (PICTURE, it)]), |(kind, delay_ms)| {
+        let mut sent = clip.clone();
+        sent.retain(|tag| tag.kind != kind || !(2800..2900).contains(&(tag.ms % 3000)));
+        sent.sort_by_key(|tag| match tag.kind == kind {
+            _ if tag.is_header() => 0,
+            true => tag.ms + delay_ms((tag.ms + 100) % 3000) * u32::from(tag.ms > 0),
+            false => tag.ms,
+        });
+        let played = play(sent);
+        let in_step = played.beeps.iter().filter(|(beep, lag_ms)| *beep > 0 && lag_ms.abs() <= 40);
+        assert_eq!(in_step.count(), 22, "{played:?}");
+    });
+}
+
+#[test]
+fn no_sound_is_lost_however_suddenly_it_falls_behind() {
+    let clip = repeated(&tags(30, AAC), 3);
+    let delays: [fn(u32) -> u32; 6] = [
+        |ms| if ms > 1300 { 1200 } else { 0 },
+        |ms| if ms > 1300 { 12_000 } else { 0 },
+        // It comes only after the last picture.
+        |ms| if ms > 14_300 { 9000 } else { 0 },
+        // It is held up, and then comes all at once.
+        |ms| if (2300..6000).contains(&ms) { 6000 - ms } else { 0 },
+        |ms| 2000 * (ms.saturating_sub(300) / 4000),
+        |ms| ms / 4,
+    ];
+    each(delays, |delay_ms| {
+        let mut sent = clip.clone();
+        sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND { delay_ms(tag.ms) } else { 0 });
+        let played = play(sent);
+        let in_step = played.beeps.iter().filter(|(beep, lag_ms)| *beep > 0 && lag_ms.abs() <= 40);
+        let heard: Vec<_> = in_step.map(|&(beep, _)| beep).collect();
+        assert_eq!(heard, Vec::from_iter(1..12).repeat(3), "{played:?}");
+        assert!(played.losses.is_empty(), "{played:?}");
+    });
+}
+
+#[test]
+fn no_sound_is_lost_when_it_falls_behind_in_mpeg_ts() {
+    each(["-pes_payload_size 0", "-bf 2"], |options| {
+        let clip = clip(30, &format!("{AAC} {options} -f mpegts"));
+        let mut sent: Vec<_> = packets(&clip).collect();
+        sent.sort_by_key(|&(nth, pid, _)| nth + if pid == SOUND_PID && nth > 40 { 90 } else { 0 });
+        let stream = sent.into_iter().flat_map(|it| it.2).copied().collect();
+        let played = Played::pushed(Container::MpegTs, stream, 30);
+        played.hears(1..12);
+        played.shows(0..180);
+    });
+}
+
+#[test]
+fn sound_that_is_far_behind_is_kept_when_its_codec_changes() {
+    let after = tags(30, "-c:a mp3 -ar 44100");
+    let mut sent = repeated(&tags(30, AAC), 2);
+    sent.retain(|tag| tag.kind != SOUND || tag.ms < 3250);
+    sent.extend(after.into_iter().filter(|tag| tag.kind == SOUND && tag.ms >= 3250));
+    sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 300 { 3500 } else { 0 });
+    Played::pushed(Container::Flv, flv(sent), 30).hears(1..12);
+}
