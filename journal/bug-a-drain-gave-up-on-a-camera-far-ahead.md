@@ -10,9 +10,13 @@ Reports: none; found while pushing odd streams at the fix of ingest-8.
 After one slower round the encoder lowers its size until it has that speed, even with `--keep-size`. After a second the call gives up.
 The cost: such a drain takes longer, 105 s for a camera that is four minutes ahead, and its last part may be recorded smaller.
 
-**What is left.** A camera that keeps its queue of 64 MiB full sends as fast as it is played, and a decoder that is too slow is not helped by a smaller size. Neither is ever caught.
-To stop reading without closing would only move the loss into the camera, where the drain could not report it. To publish the rest as a later take would put the live camera out.
-Only relays could mend it, by recording the end of a take that has been superseded. That was not tried.
+**A camera that is never caught.** One that keeps its queue of 64 MiB full sends as fast as it is played, and a decoder that is too slow is not helped by a smaller size. The rest of those was still lost, as was that of a camera
+that moved by itself. To keep the camera waiting, unread, until all was saved was tried: it works for the first, but only moves a live camera's loss to where the drain cannot report it.
 
-**Test.** `a_drain_keeps_a_camera_that_is_minutes_ahead_until_it_has_caught_up` and `known_issue_a_drain_loses_the_rest_of_a_camera_that_outruns_it_and_moves`, in `crates/cli/tests/cluster/cameras.rs`.
+So relays now record the end of a take that has been superseded. A draining ingest says `draining` in its `homes`, and a home then keeps it apart from the call and gives its units to the recorder alone (`router/finishers.rs`).
+The rest plays at 30 frames/s or more. If it needs another take, that gets the next number and not the calendar's, which would put the live camera out.
+The cost: an optional field, two takes of a call that are recorded at once, and viewers do not see that rest. What the camera had written and the ingest had not read when it was cut off is in neither take.
+
+**Test.** `a_drain_keeps_a_camera_that_is_minutes_ahead_until_it_has_caught_up`, `a_drain_saves_the_rest_of_a_camera_that_outruns_it_and_moves` and `a_drain_records_the_rest_of_a_camera_that_is_already_live_elsewhere`,
+in `crates/cli/tests/cluster/cameras.rs`. `a_superseded_camera_that_drains_is_only_recorded_and_only_a_few_are_kept`, in `crates/relay/tests/cluster/hostile_cameras.rs`.
 `a_camera_is_kept_only_while_the_call_gains_on_it_and_not_for_ever` tries the rule, and `a_size_that_is_kept_is_given_up_only_for_an_urgent_source` the encoder.

@@ -10,7 +10,14 @@ Reports: none; found while pushing odd streams at the fix of ingest-6.
 If that lasts for half a second of both tracks, `input/push/skew.rs` has the other track moved as far. A track that was behind and drops its queue is left alone.
 The cost: half a second out of step, and a still picture or silence for up to the jump's length. If one track loses packets just as the other falls behind by as much, and stays behind, that is taken for a jump.
 
-**What is left.** A jump of under 0.2 s or two packets is within the usual jitter of the order. If the sender sorts its stream by the timestamps after they have jumped, the order is just that of a loss.
+**Tiny jumps.** One of under 0.2 s is within the jitter of a single packet's place in the order, but not of a second's mean. `input/push/nudge.rs` looks for one odd step of 30 ms or more, either way, between two seconds of even ones,
+after which the tracks stand that much further apart than they ever have. An encoder that falls behind and drops its queue, or a clock that is put right, only returns to where it has been, and so adds no error each time.
+
+**What is left, and why it cannot be mended.** Take a camera that sends each packet a fixed time after its timestamp, as a multiplexer of constant delay does. In one history its microphone gives nothing for seven packets, and it must be left alone.
+In the other its sound's clock jumps by seven packets, and the sound must be moved by 149 ms. Both streams have the same timestamps, in the same order, arriving at the same times. AAC's packets have no numbers, and MPEG-TS counts only what was sent.
+Only what the sound means differs. Whatever mends the second breaks the first, and losses are far more common. A sender that waits for its slower track would stall in the first history and not in the second, but nothing says which kind a sender is.
+The same holds where the order varies by as much as the jump, or the track was that far behind from the start: it may have lost packets as it caught up.
 
 **Test.** `a_short_jump_in_one_track_alone_leaves_sound_with_its_picture`, `a_track_that_jumps_alone_and_then_back_is_in_step_again`, `a_loss_is_not_taken_for_a_jump_whatever_the_order_of_the_stream`
-and `known_issue_a_tiny_jump_in_one_track_alone_puts_sound_out_of_step`, in `crates/media/tests/inputs/pushed.rs`.
+and `a_tiny_jump_in_one_track_alone_leaves_sound_with_its_picture`, in `crates/media/tests/inputs/pushed.rs`. `a_jump_of_a_tenth_of_a_second_in_either_track_and_direction_is_made_good`,
+`a_tiny_loss_is_not_taken_for_a_jump` and `known_issue_a_jump_in_one_track_of_a_sorted_stream_puts_sound_out_of_step`, in `timing.rs` beside it.

@@ -1,14 +1,14 @@
-# Three odd streams lose pictures without a word
+# Pictures whose timestamps jitter were dropped
 
-Reports: none; found while pushing odd streams at the ingest. All three are open, and in the README's known issues.
+Reports: none; found while pushing odd streams at the ingest.
 
-**Pictures whose timestamps jitter.** With ±30 ms at 30 frames/s, 6 to 18 of 180 pictures were dropped, depending on the pattern. `input/timeline.rs` gives each frame the picture
-of its own time, with 8 ms to spare, so of two pictures that fall in one frame only one is shown. A fix must smooth the timestamps, and still tell jitter from a loss.
+**How it showed.** With ±30 ms at 30 frames/s, 6 to 18 of 180 pictures were dropped, and as many shown twice. Nothing said so.
 
-**One stray timestamp at the start.** A packet of sound at 0.1 s that was stamped 2 or 3.5 s ahead cost 3 of 180 pictures, evenly spread. The frame rate was found to be 29.42, not 30:
-the stray leaves a gap in the pictures that are studied. `frame_rate` in `input/push/mod.rs` believes ffprobe to within 10%, and later only a rate 15% higher starts a new decoder.
+**Cause.** `input/timeline.rs` gave each frame the picture of its own time, with 8 ms to spare, so of two pictures that fell in one frame only one was shown.
 
-**10-bit 8K with 16 reference pictures,** which no level of H.264 allows, lost 5 of 20 pictures. The cause has not been confirmed; the decoder's limit of memory is the suspect.
+**Fix.** A step that is too long may be a loss, but only jitter makes one that is too short. `input/cadence.rs` widens the tolerances by the shortest step of the last 5 s, so pictures fill one frame after another,
+and frames shrink by up to 2% to follow the mean of their timestamps. The rate of a stream that jitters from the start is fitted over a second, and taken to be the nearest usual one.
+The cost: such a stream opens half a second later, one picture may be shown twice when jitter begins, and the sound is up to 2% lower for some frames.
+One picture that is stamped over 60 ms late, in a stream without a backlog, can leave the pictures that far behind the sound for a second or two. Before, two were dropped.
 
-**Tests.** `known_issue_pictures_whose_timestamps_jitter_are_dropped` and `known_issue_a_stray_timestamp_at_the_start_lowers_the_frame_rate`, in `crates/media/tests/inputs/pushed.rs`,
-are expected to fail. The third has none, since it would take gigabytes of memory.
+**Test.** `pictures_whose_timestamps_jitter_are_all_shown`, in `crates/media/tests/inputs/pushed.rs`, and `jitter_from_the_first_picture_on_costs_none_and_leaves_sound_in_step`, in `timing.rs` beside it.

@@ -7,6 +7,6 @@ Reports: ingest-14.
 **Cause.** The rate was found once.
 
 **Fix.** Pictures are counted by their timestamps. After two seconds that are over 15% faster, [another decoder](bug-late-or-absent-sound.md) begins a new take at that rate, if there are cores for it.
-Those two seconds are still thinned. A declared rate is not believed, since it would cost a slow camera the cores of a fast one.
+Those two seconds are still thinned, [aloud](bug-a-frame-rate-too-low-dropped-pictures.md). A declared rate is not believed, since it would cost a slow camera the cores of a fast one.
 
 **Test.** `a_slow_first_second_does_not_set_the_frame_rate`, in `crates/media/tests/inputs/pushed.rs`.
