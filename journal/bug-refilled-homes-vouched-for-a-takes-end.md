@@ -11,7 +11,7 @@ witness knew them for holders, the take read as whole and empty.
 **Fix.** A relay notes that it has a take *second-hand* when it learns of it from anyone but the camera, or learns of saved frames beyond all that it knew. The note is on its disk
 before any frame is. It is lifted by the camera, or once the relay has all that the other home has, if that one is first-hand. Readers and relays take the end only from a first-hand home.
 
-**Cost.** A few bytes in a relay's manifest. If power fails in the milliseconds after a witness has synced a take's first manifest and before either home has,
-that empty take passes for two lost disks, and fails reads until `recording delete --take`. Backups that are no older than any other relay's news of the take cannot be noticed.
+**Cost.** A few bytes in a relay's manifest. A home must [sync a new take before it tells of it](bug-an-empty-take-passed-for-two-lost-disks.md).
+Backups that are no older than any other relay's news of the take cannot be noticed.
 
 **Tests.** `tails::` in the recorder's tests.

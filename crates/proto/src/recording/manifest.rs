@@ -167,6 +167,9 @@ pub struct Manifest {
     pub heard_ms: Option<u64>,
     /// The frames that the camera has counted as saved.
     pub saved: FrameSet,
+    /// Those of them for which there is only the camera's word: no relay is known to have synced them.
+    #[serde(default, skip_serializing_if = "FrameSet::is_empty")]
+    pub unproven: FrameSet,
     /// How many saved frames have only the base, then how many have tiles at each level, lowest
     /// first.
     #[serde(default)]
@@ -202,6 +205,7 @@ impl Manifest {
             rival: None,
             heard_ms: None,
             saved: FrameSet::default(),
+            unproven: FrameSet::default(),
             saved_by_level: [0; 4],
             settled: 0,
             ended: None,
@@ -245,6 +249,18 @@ impl Manifest {
     /// the take again, by settling or saving frames beyond the end.
     pub fn is_closed(&self) -> bool {
         self.ended == Some(self.settled) && self.saved.end() <= self.settled
+    }
+
+    /// The saved frames that some relay is known to have synced.
+    pub fn proven(&self) -> FrameSet {
+        self.saved.without(&self.unproven)
+    }
+
+    /// Notes that some relay has synced these frames.
+    pub fn prove(&mut self, synced: &FrameSet) {
+        if !self.unproven.is_empty() {
+            self.unproven = self.unproven.without(synced).within_limit();
+        }
     }
 
     /// Ends the take. Frames below `frames` that are not saved by now never will be.
@@ -305,6 +321,9 @@ impl Manifest {
         let mut saved = self.saved.clone();
         saved.add(&other.saved);
         if saved.run_count() <= FrameSet::MAX_RUNS {
+            let mut proven = self.proven();
+            proven.add(&other.proven());
+            self.unproven = saved.without(&proven).within_limit();
             self.saved = saved;
         }
         for (count, other) in self.saved_by_level.iter_mut().zip(other.saved_by_level) {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use super::{FrameDigest, FrameSet, Key, Levels, Manifest, TakeSecret, Unfinished};
+use super::{FrameDigest, FrameSet, Key, Levels, Manifest, Receipt, TakeSecret, Unfinished};
 use crate::access::{Right, Ticket};
 use crate::call::CallName;
 use crate::member::{Member, RelayId};
@@ -235,12 +235,24 @@ pub struct RecorderHello {
     /// A recorder whose disk is a copy names itself here, to be dialled and told all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored: Option<RelayId>,
+    /// A camera's proof that the frames which it has counted as saved were synced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<Receipt>,
 }
 
 impl RecorderHello {
     /// A first message in this version of the protocol.
     pub fn new(token: String, right: Right, call: Option<CallName>) -> Self {
-        Self { version: VERSION, token, right, call, ticket: None, secret: None, restored: None }
+        Self {
+            version: VERSION,
+            token,
+            right,
+            call,
+            ticket: None,
+            secret: None,
+            restored: None,
+            receipt: None,
+        }
     }
 }
 
@@ -269,6 +281,9 @@ pub struct ReplicaStatus {
     /// For the camera alone, until a frame is saved: two other relays have answered for the take.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub witnessed: bool,
+    /// For the camera alone: what it shows later homes of the frames that have been synced so far.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<Receipt>,
     /// For the camera alone: the oldest unfinished frames, at most [`Self::MAX_UNFINISHED`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unfinished: Vec<Unfinished>,

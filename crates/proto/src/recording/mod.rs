@@ -6,6 +6,7 @@ mod levels;
 mod manifest;
 mod message;
 mod owner;
+mod receipt;
 mod set;
 
 pub use frame::{FrameDigest, RecordedFrame, recorded_tracks};
@@ -16,6 +17,7 @@ pub use message::{
     ArchiveAnswer, ArchiveReport, RecorderHello, RecorderMessage, ReplicaStatus, Standing, Wanted,
 };
 pub use owner::{CameraId, Claim, Owner, Seniority, TakeSecret};
+pub use receipt::Receipt;
 pub use set::FrameSet;
 
 /// The most that a camera keeps of its recording, saved or not: about 70 s at 60 Mbit/s.

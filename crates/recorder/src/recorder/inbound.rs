@@ -6,7 +6,7 @@ use panorelay_proto::access::{Authority, Right, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::recording::{
-    CameraId, FrameSet, Key, Levels, Manifest, RecorderHello, RecorderMessage,
+    CameraId, FrameSet, Key, Levels, Manifest, Receipt, RecorderHello, RecorderMessage,
 };
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::{Time, TimeDelta};
@@ -173,6 +173,11 @@ impl Server<'_> {
             if self.store.commit.is_hung {
                 status.coming = FrameSet::default();
             }
+            let has_frames = !status.held.is_empty() || !status.withheld.is_empty();
+            if has_frames && take.session.as_ref().is_some_and(|session| session.conn == conn) {
+                status.receipt =
+                    Some(Receipt::issue(self.authority, &take.manifest, &take.ever_synced()));
+            }
             let grant = || self.inbounds.get(&conn)?.granted.as_ref();
             if take.manifest.deleted && grant().is_some_and(|it| it.right == Right::Administer) {
                 status.owes_archive = self.archiver.owes_mirror(self.store.me, take);
@@ -257,12 +262,20 @@ impl Server<'_> {
                 self.authorise_afresh(conn, Right::Administer, &manifest.call)?;
                 self.store.allow_delete(now, &manifest.key())?;
                 // A tombstone needs no list of frames, and its age decides when it may be forgotten.
-                let (saved, archived, provenance) = Default::default();
+                let (saved, unproven, archived, provenance) = Default::default();
                 let heard_ms = Some(self.store.calendar_ms(now));
                 self.follow(
                     now,
                     conn,
-                    &Manifest { deleted: true, saved, archived, heard_ms, provenance, ..manifest },
+                    &Manifest {
+                        deleted: true,
+                        saved,
+                        unproven,
+                        archived,
+                        heard_ms,
+                        provenance,
+                        ..manifest
+                    },
                 )?;
             }
             RecorderMessage::Frame { key, units } => {
@@ -366,9 +379,17 @@ impl Server<'_> {
             return Err(misbehaved("a camera saves one take, and deletes none"));
         }
         valid(&manifest)?;
-        let RecorderHello { secret, token, .. } = self.hello(conn)?;
-        let mut manifest = self.store.vouch(now, CameraId::of(*secret, token), manifest)?;
+        let RecorderHello { secret, token, receipt, .. } = self.hello(conn)?.clone();
+        let mut manifest = self.store.vouch(now, CameraId::of(secret, &token), manifest)?;
         self.store.allow_save(now, &mut manifest)?;
+        let synced = self.store.takes.get(&key).map(|take| take.ever_synced());
+        manifest.unproven = manifest.saved.without(&synced.unwrap_or_default()).within_limit();
+        if !manifest.unproven.is_empty()
+            && let Some(synced) =
+                receipt.as_ref().and_then(|it| it.check(self.authority, &manifest))
+        {
+            manifest.prove(synced);
+        }
         self.follow(now, conn, &manifest)?;
         self.store.takes.get_mut(&key).expect("it is followed").attach_camera(now, conn, from);
         if !levels.is_valid() {

@@ -401,11 +401,17 @@ impl Recorder {
             }
         }
         self.store.write_manifest(now, key);
+        let may_announce = self.store.may_announce(key);
         if let Some(take) = self.store.takes.get_mut(key) {
             let relays = &relays;
             ownership::clear_claim(take, relays, &self.peers);
-            sync::send_manifest(now, take, relays, &mut self.peers, net);
-            sync::review_announcement(now, take, me, &self.peers);
+            if may_announce {
+                sync::send_manifest(now, take, relays, &mut self.peers, net);
+                sync::review_announcement(now, take, me, &self.peers);
+            } else {
+                // They are dialled meanwhile.
+                relays.iter().for_each(|&relay| _ = self.peers.address(now, relay));
+            }
             Planner { now, me, redundancy, peers: &self.peers, relays }.plan(take, queue);
         }
         self.server().report(now, key, net);

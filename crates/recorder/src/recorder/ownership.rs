@@ -74,7 +74,11 @@ impl Store {
     /// Makes a camera's manifest fit to be merged, unless its take is another camera's. Relays say
     /// for themselves who the owner and the holders are, what the archive has, and what time it is.
     pub fn vouch(&self, now: Time, camera: CameraId, said: Manifest) -> Result<Manifest, Refusal> {
-        let Manifest { call, take, saved, saved_by_level, settled, ended, pair, .. } = said;
+        let Manifest { call, take, saved, saved_by_level, settled, ended, mut pair, .. } = said;
+        // Relays that the camera has never spoken to could never say where the take ends.
+        if !pair.relays.contains(&self.me) {
+            pair.relays = vec![self.me];
+        }
         let blank = Manifest { owner: Owner::camera(camera), ..Manifest::new(call, take) };
         let mut manifest = Manifest { saved, saved_by_level, settled, ended, pair, ..blank };
         let calendar_ms = self.calendar_ms(now);

@@ -141,6 +141,15 @@ impl Store {
         }
     }
 
+    /// Whether a new take's manifest may be passed on. Not before its home has synced it: after a power
+    /// cut, a take that only witnesses knew would pass for one whose homes have lost their disks.
+    pub fn may_announce(&self, key: &Key) -> bool {
+        self.takes.get(key).is_some_and(|take| {
+            let is_new = take.has_met_camera && take.manifest.holders.is_empty();
+            !is_new || take.manifest.deleted || take.is_written() && !self.commit.has_manifest(key)
+        })
+    }
+
     /// Drops frames from the disk.
     pub fn trim(&mut self, key: &Key, frames: FrameSet) {
         let Some(take) = self.takes.get_mut(key) else { return };
@@ -206,6 +215,7 @@ impl Store {
             if has_succeeded && !take.manifest.deleted {
                 take.held.insert(frame);
                 self.rereads.remove(&key, frame);
+                take.manifest.prove(&take.held);
                 take.manifest.add_holder(self.me);
                 self.commit.synced_bytes += bytes as u64;
             }

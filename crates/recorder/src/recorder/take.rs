@@ -182,6 +182,7 @@ impl TakeState {
         }
         self.owes_tombstone |= other.deleted && !self.manifest.deleted;
         self.manifest.merge(other);
+        self.manifest.prove(&self.held);
         if self.manifest.deleted {
             (self.held, self.coming, self.session) = Default::default();
         }
@@ -252,6 +253,14 @@ impl TakeState {
         if self.session.is_some() { rate } else { Rate::ZERO }
     }
 
+    /// The frames that it knows some relay to have synced.
+    pub fn ever_synced(&self) -> FrameSet {
+        let mut synced = self.manifest.proven();
+        synced.add(&self.held);
+        synced.add(&self.manifest.archived.frames);
+        synced
+    }
+
     pub fn has(&self, frame: Frame) -> bool {
         self.held.contains(frame) || self.coming.contains(frame)
     }
@@ -319,6 +328,11 @@ impl TakeState {
         })
     }
 
+    /// Whether the disk has been given a manifest that it is not known to have lost.
+    pub fn is_written(&self) -> bool {
+        self.written.is_some()
+    }
+
     /// The disk may have lost the latest manifest.
     pub fn forget_written_manifest(&mut self, now: Time) {
         (self.written, self.retry_at) = (None, now + params().manifest_interval);
@@ -374,6 +388,7 @@ impl TakeState {
             coming: coming.within_limit(),
             withheld: if is_held_up { withheld.within_limit() } else { FrameSet::default() },
             witnessed: is_held_up && self.announcement.is_witnessed,
+            receipt: None,
             unfinished: unfinished.take(ReplicaStatus::MAX_UNFINISHED).collect(),
             wanted: session.map(|_| self.wanted.clone()).unwrap_or_default(),
             late: is_late && session.is_some(),

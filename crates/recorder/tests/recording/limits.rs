@@ -139,3 +139,28 @@ fn a_manifest_with_more_gaps_than_are_allowed_lags_and_calls_no_saved_frame_unsa
     let second = kept(&mut site);
     assert!(second.is_closed() && second.saved == saved);
 }
+
+#[test]
+fn a_forgotten_tombstone_leaves_its_followers_served_and_is_learned_again_with_its_take() {
+    let deleted = |id| Manifest {
+        deleted: true,
+        heard_ms: Some(id as u64),
+        holders: [RelayId(1)].into(),
+        ..manifest(&format!("call-{id}"), id)
+    };
+    let mut site = cramped(2, &Vec::from_iter((0..2 * MAX_TAKES).map(deleted)));
+    site.relays[1].recorder.as_mut().unwrap().set_max_takes(16 * MAX_TAKES);
+    site.run(65.0);
+    let oldest = |site: &Site| on_disk(site, 0).into_iter().find(|it| it.take.id == TakeId(0));
+    assert_eq!(oldest(&site), None, "relay 0 has room for it");
+    assert_eq!(on_disk(&site, 1).len(), 2 * MAX_TAKES);
+    assert_records(&mut site);
+
+    // A disk from a backup brings the take back to the relay that has forgotten its deletion.
+    site.relays[0].recorder.as_mut().unwrap().set_max_takes(16 * MAX_TAKES);
+    let pair = Pair { turn: 1, relays: vec![RelayId(0), RelayId(1)] };
+    let manifest = Manifest { deleted: false, pair, ..deleted(0) };
+    site.pester(0, 1, &[hello(Right::Peer), RecorderMessage::Manifest { manifest }]);
+    site.run(5.0);
+    assert!(oldest(&site).is_some_and(|it| it.deleted), "a deleted take is back");
+}

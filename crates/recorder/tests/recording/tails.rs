@@ -4,6 +4,7 @@ use panorelay_proto::access::Right;
 use panorelay_proto::recording::{Manifest, RecorderHello, RecorderMessage};
 use panorelay_recorder::{DiskRequest, MemoryDisk};
 
+use crate::claims::is_call_whole;
 use crate::owners::manifest_on;
 use crate::site::Site;
 
@@ -148,15 +149,16 @@ fn known_issue_homes_that_are_both_rolled_back_to_snapshots_end_a_take_there() {
 }
 
 #[test]
-#[should_panic(expected = "an empty take fails the read")]
-fn known_issue_an_empty_take_that_only_a_witness_synced_before_a_power_cut_fails_reads() {
-    let mut site = Site::new(3);
-    (0..2).for_each(|home| site.relays[home].disk_stuck = true);
-    site.run(1.0);
-    site.kill_camera();
-    restart_all(&mut site);
-    (0..2).for_each(|home| site.relays[home].disk_stuck = false);
-    site.run(130.0);
-    assert!(site.saved().is_empty());
-    assert!(site.verify().is_whole(), "an empty take fails the read");
+fn a_power_cut_before_the_homes_have_synced_a_new_take_fails_no_read() {
+    for (relays, stuck) in [3, 5].into_iter().flat_map(|it| [(it, 0..2), (it, 0..1), (it, 1..2)]) {
+        let mut site = Site::new(relays);
+        stuck.clone().for_each(|home| site.relays[home].disk_stuck = true);
+        site.run(1.0);
+        site.kill_camera();
+        restart_all(&mut site);
+        stuck.for_each(|home| site.relays[home].disk_stuck = false);
+        site.run(130.0);
+        assert!(site.saved().is_empty());
+        assert!(is_call_whole(&mut site), "an empty take fails the read");
+    }
 }

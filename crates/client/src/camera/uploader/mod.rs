@@ -243,6 +243,8 @@ impl Uploader {
         let Some(held_by_both) = self.confirmations.update(now, [one, other], net) else { return };
         let saved = self.spool.settle(&held_by_both);
         if !saved.is_empty() {
+            let receipt = [one, other].iter().find_map(|it| it.status.as_ref()?.receipt.clone());
+            self.hello.receipt = receipt.or(self.hello.receipt.take());
             for frame in saved.iter() {
                 let level = self.spool.level_of(frame);
                 self.manifest.add_saved(frame, level);

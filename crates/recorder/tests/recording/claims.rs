@@ -1,0 +1,89 @@
+//! A camera's word alone does not make a frame lost, and its receipts do.
+
+use panorelay_proto::access::{Open, Right};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::*;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::TakeId;
+use panorelay_recorder::{Finding, Task};
+
+use crate::owners::{manifest_on, record};
+use crate::site::{Site, take};
+
+/// Whether a read of the whole call would succeed.
+pub fn is_call_whole(site: &mut Site) -> bool {
+    site.operate(Task::Verify, "").unwrap().iter().all(|finding| match finding {
+        Finding::Listed(listing) => !listing.may_hide_takes(),
+        Finding::Read(account) => account.is_whole(),
+        _ => true,
+    })
+}
+
+fn say(site: &mut Site, relay: usize, manifest: Manifest, receipt: Option<Receipt>) {
+    let hello = RecorderHello::new(String::new(), Right::Publish, Some(site.key.call.clone()));
+    let hello = RecorderHello { secret: Some(site.secret), receipt, ..hello };
+    let save = RecorderMessage::Save { manifest, from: 0, levels: Levels::new(RecordMode::Top) };
+    site.pester(relay, 1, &[RecorderMessage::Hello(hello), save]);
+    site.run(3.0);
+}
+
+#[test]
+fn a_camera_that_claims_more_than_it_has_saved_fails_no_read() {
+    for mut site in [Site::new(2), Site::new(5), Site::with_archive(3)] {
+        let saved = record(&mut site, 3.0);
+        let mut manifest = manifest_on(&site, 0).unwrap();
+        manifest.saved = (0..1000).into();
+        manifest.close(1000);
+        // One receipt is true but for too little, and the other is for another take.
+        let other = Manifest { take: Take { id: TakeId(8), ..take() }, ..manifest.clone() };
+        for (of, frames) in [(&manifest, &saved), (&other, &manifest.saved)] {
+            say(&mut site, 1, manifest.clone(), Some(Receipt::issue(&Open, of, frames)));
+        }
+        (0..site.relays.len()).for_each(|relay| site.start(relay));
+        let account = site.verify();
+        assert!(account.is_whole(), "{account:?}");
+        assert_eq!(account.never_saved, (saved.end()..1000).into());
+    }
+}
+
+#[test]
+fn a_camera_that_names_homes_which_it_never_spoke_to_fails_no_read() {
+    for homes in [&[][..], &[1, 2], &[8, 9]] {
+        let mut site = Site::new(3);
+        record(&mut site, 3.0);
+        let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
+        manifest.pair = Pair { turn: 1, relays: homes.iter().map(|&it| RelayId(it)).collect() };
+        manifest.saved = (0..100).into();
+        say(&mut site, 0, manifest, None);
+        assert!(is_call_whole(&mut site), "{homes:?}");
+    }
+}
+
+#[test]
+fn frames_are_lost_aloud_when_only_the_camera_remembers_that_they_were_saved() {
+    for (relays, homes) in [(2, [0, 1]), (5, [3, 4])] {
+        let mut site = Site::new(relays);
+        site.run(3.0);
+        site.uplink = false;
+        site.run(0.5);
+        (0..relays).for_each(|relay| site.wipe(relay));
+        (0..relays).for_each(|relay| site.start(relay));
+        site.set_homes(&homes);
+        site.run(5.0);
+        assert!(!site.saved().is_empty());
+        assert_eq!(site.verify().lost, site.saved());
+    }
+}
+
+#[test]
+fn a_camera_without_receipts_is_believed_while_its_earlier_homes_are_out_of_reach() {
+    let mut site = Site::new(4);
+    (2..4).for_each(|relay| site.kill(relay));
+    let saved = record(&mut site, 8.0);
+    let mut manifest = manifest_on(&site, 0).unwrap();
+    manifest.pair = Pair { turn: 9, relays: vec![RelayId(2), RelayId(3)] };
+    (0..2).for_each(|relay| site.kill(relay));
+    (2..4).for_each(|relay| site.start(relay));
+    say(&mut site, 2, manifest, None);
+    assert_eq!(site.verify().unreachable, saved);
+}
