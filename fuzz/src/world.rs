@@ -172,7 +172,14 @@ fn run(hostile: Hostile, plot: Plot) -> usize {
         }
         if step == READ_STEP {
             let (entries, token) = (vec![member(0).endpoint(0).address], String::new());
-            let request = Request { entries, token, call: None, take: None, task: Task::Verify };
+            let request = Request {
+                entries,
+                token,
+                call: None,
+                take: None,
+                camera: None,
+                task: Task::Verify,
+            };
             world.operator = Some(AdminClient::new(world.now, request));
         }
         world.viewer.look(world.now, Gaze::new(step as f32 * 3.0 - 180.0, 0.0));

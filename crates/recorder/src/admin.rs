@@ -308,6 +308,8 @@ impl AdminClient {
                     self.archive.conclude(self.request.take, &mut self.listing);
                     if self.request.task == Task::Delete {
                         self.listing.adopt_damaged();
+                    } else if let Some(camera) = self.request.camera {
+                        self.listing.choose(camera);
                     }
                     self.findings.push_back(Ok(Finding::Listed(self.listing.clone())));
                     self.queue = match self.request.task {

@@ -10,7 +10,7 @@ use std::ops::Range;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest, RecordedFrame};
+use panorelay_proto::recording::{Archived, CameraId, FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
 
 use crate::MemoryDisk;
@@ -68,6 +68,18 @@ pub enum ArchiveRequest {
     List(ConnId, Option<CallName>),
     /// Answered by [`ArchiveEvent::Read`].
     Read(Key, Frame),
+    /// An upload, a check or a read of a take that is kept under this camera's name.
+    Apart(CameraId, Box<Self>),
+}
+
+impl ArchiveRequest {
+    /// The same request, for a take that is kept under a camera's name if there is one.
+    pub fn at(self, apart: Option<CameraId>) -> Self {
+        match apart {
+            Some(camera) => Self::Apart(camera, Box::new(self)),
+            None => self,
+        }
+    }
 }
 
 /// Frames to copy from the relay's disk to the archive.
@@ -110,6 +122,20 @@ pub enum ArchiveEvent {
     Listed(ConnId, Result<ArchivedTakes, String>),
     /// A frame with good checksums, unless it has none or did not answer.
     Read(Key, Frame, Option<RecordedFrame>),
+    /// The same, of a take that is kept under this camera's name.
+    ReadApart(CameraId, Key, Frame, Option<RecordedFrame>),
+}
+
+impl ArchiveEvent {
+    /// The same answer, to a request that was [`ArchiveRequest::at`] a camera's name.
+    pub fn at(self, apart: Option<CameraId>) -> Self {
+        match (self, apart) {
+            (Self::Read(key, frame, whole), Some(camera)) => {
+                Self::ReadApart(camera, key, frame, whole)
+            }
+            (event, _) => event,
+        }
+    }
 }
 
 /// An archive in memory, for simulations. It answers at once; delays are the caller's to add.
@@ -118,10 +144,12 @@ pub struct MemoryArchive {
     manifests: BTreeMap<Key, Manifest>,
     frames: BTreeMap<Key, BTreeMap<Frame, RecordedFrame>>,
     differing: BTreeMap<Key, FrameSet>,
+    /// The takes that are kept under their cameras' names.
+    apart: BTreeMap<CameraId, Self>,
 }
 
 impl MemoryArchive {
-    /// The frames that it has of a take.
+    /// The frames that it has under a take's number alone.
     pub fn frames(&self, key: &Key) -> FrameSet {
         self.frames.get(key).into_iter().flat_map(BTreeMap::keys).copied().collect()
     }
@@ -136,6 +164,16 @@ impl MemoryArchive {
         self.frames.get_mut(key).map(|frames| frames.remove(&frame));
     }
 
+    /// Its part for the takes that are kept under a camera's name, or for those that are not.
+    pub fn at(&self, apart: Option<CameraId>) -> Option<&Self> {
+        apart.map_or(Some(self), |camera| self.apart.get(&camera))
+    }
+
+    /// A frame, wherever its take is kept.
+    pub fn find(&self, key: &Key, frame: Frame) -> Option<&RecordedFrame> {
+        std::iter::once(self).chain(self.apart.values()).find_map(|part| part.frame(key, frame))
+    }
+
     /// The takes of a call, or of all.
     pub fn takes(&self, call: Option<&CallName>) -> ArchivedTakes {
         let listed = self.manifests.values().filter(|it| call.is_none_or(|call| *call == it.call));
@@ -145,14 +183,29 @@ impl MemoryArchive {
                 self.differing.get(&it.key()).cloned().unwrap_or_default();
             manifest
         });
-        ArchivedTakes { manifests: listed.collect(), damaged: Vec::new() }
+        let apart = self.apart.values().flat_map(|part| part.takes(call).manifests);
+        ArchivedTakes { manifests: listed.chain(apart).collect(), damaged: Vec::new() }
     }
 
     /// Does one request of the relay that has `disk`.
     pub fn serve(&mut self, request: ArchiveRequest, disk: &MemoryDisk) -> ArchiveEvent {
         match request {
             ArchiveRequest::Upload(upload) => self.upload(upload, disk),
+            ArchiveRequest::Apart(camera, request) => match *request {
+                ArchiveRequest::Upload(Upload { key, .. })
+                    if self.manifests.get(&key).is_some_and(|it| it.deleted) =>
+                {
+                    ArchiveEvent::Stored(key, Ok(Archived::erased()))
+                }
+                request => {
+                    self.apart.entry(camera).or_default().serve(request, disk).at(Some(camera))
+                }
+            },
             ArchiveRequest::Erase(tombstone) => {
+                for part in self.apart.values_mut() {
+                    part.manifests.remove(&tombstone.key());
+                    part.frames.remove(&tombstone.key());
+                }
                 self.keep(&tombstone);
                 self.frames.remove(&tombstone.key());
                 ArchiveEvent::Stored(tombstone.key(), Ok(Archived::erased()))
@@ -180,6 +233,7 @@ impl MemoryArchive {
             ArchiveRequest::Check(key, _) => ArchiveEvent::Checked(key, Err(why)),
             ArchiveRequest::List(conn, _) => ArchiveEvent::Listed(conn, Err(why)),
             ArchiveRequest::Read(key, frame) => ArchiveEvent::Read(key, frame, None),
+            ArchiveRequest::Apart(camera, request) => Self::refuse(*request).at(Some(camera)),
         }
     }
 

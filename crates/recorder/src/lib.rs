@@ -28,3 +28,4 @@ pub use listing::{Account, Copies, Listing};
 pub use reading::read_archive_alone;
 pub use recorder::{EgressGates, Need, Recorder, RecorderStatus, Redundancy};
 pub use request::{Finding, Request, Task};
+pub use rivals::Claimant;

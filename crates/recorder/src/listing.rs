@@ -8,6 +8,8 @@ use panorelay_proto::unit::Frame;
 use panorelay_proto::wire::Refusal;
 use serde::Serialize;
 
+use crate::Claimant;
+
 /// The answers of every relay that gave one.
 #[derive(Clone, Debug, Default)]
 pub struct Listing {
@@ -61,11 +63,15 @@ pub struct Copies {
     with_tail: BTreeSet<RelayId>,
     /// The relays that have it from its camera, and the end of what each knows to be saved or holds.
     first_hand: BTreeMap<RelayId, Frame>,
-    /// What cameras that came later have recorded under the same number.
+    /// What other cameras have recorded under the same number.
     pub rivals: Vec<Copies>,
     /// Whether any relay has the manifest, and whether the archive has.
     pub(super) is_on_relays: bool,
     pub(super) is_in_archive: bool,
+    /// The frames that the archive has under the number alone, if it has the take there.
+    pub(super) under_number: Option<FrameSet>,
+    /// Whether the reader has named its camera.
+    pub(super) is_chosen: bool,
     /// Frames that relays say are archived, and that the archive does not have.
     pub(super) not_in_archive: FrameSet,
     /// Frames in an archive that might be lost with one relay.
@@ -84,6 +90,8 @@ impl Copies {
             rivals,
             is_on_relays: false,
             is_in_archive: false,
+            under_number: None,
+            is_chosen: false,
             not_in_archive,
             mirrored,
         }
@@ -97,6 +105,7 @@ impl Copies {
         self.first_hand.extend(other.first_hand);
         self.is_on_relays |= other.is_on_relays;
         self.is_in_archive |= other.is_in_archive;
+        self.under_number = self.under_number.take().or(other.under_number);
     }
 
     /// The frames with at least one copy, and those with at least two. The archive counts as two,
@@ -133,11 +142,12 @@ pub struct Account {
     pub tail_unknown: bool,
     /// Holders that are not answering, or cannot read all that they have.
     pub silent: Vec<RelayId>,
-    /// Frames of which two copies with good checksums were read, and differ, or of which a rival may
-    /// have the true ones.
+    /// Frames of which two copies with good checksums were read, and differ.
     pub differing: FrameSet,
     /// Relays with frames that a later camera recorded under the same number, which are left out.
     pub rivals: Vec<RelayId>,
+    /// If the number may stand for another camera's take, the cameras to choose from, this one first.
+    pub claimants: Vec<Claimant>,
 }
 
 impl Account {
@@ -148,6 +158,7 @@ impl Account {
             && !self.tail_unknown
             && self.differing.is_empty()
             && !self.manifest.is_outranked()
+            && self.claimants.is_empty()
     }
 }
 
@@ -201,6 +212,9 @@ impl Listing {
             copies.manifest.merge(&manifest);
             copies.is_on_relays |= !in_archive;
             copies.is_in_archive |= in_archive;
+            if in_archive && manifest.owner.apart().is_none() {
+                copies.under_number = Some(manifest.archived.frames.clone());
+            }
             copies.with_tail.extend(has_tail.then_some(relay));
             if !in_archive && !is_second_hand {
                 copies.first_hand.entry(relay).or_insert(held.end().max(manifest.saved.end()));
@@ -229,8 +243,7 @@ impl Listing {
         let unreachable =
             if has_heard_all { missing.common(&manifest.archived.frames) } else { missing.clone() };
         let lost = missing.without(&unreachable);
-        let mut differing = copies.contested();
-        differing.add(&manifest.archived.differing);
+        let differing = manifest.archived.differing.clone();
         Account {
             single: present.common(&manifest.saved).without(twice),
             never_saved: FrameSet::from(0..manifest.settled)
@@ -245,6 +258,7 @@ impl Listing {
             lost,
             silent,
             differing,
+            claimants: self.claimants(copies),
             rivals: copies.rivals.iter().flat_map(|rival| rival.held.keys().copied()).collect(),
         }
     }

@@ -38,6 +38,9 @@ panorelay_proto::params! {
         /// How many relays keep a take's manifest besides the camera's pair, so that it takes four
         /// failures at once to hide a take.
         witnesses: usize = 2,
+        /// In a cluster of up to so many relays, all are asked whether a new take has a rival. In a
+        /// larger one, only the call's first candidates are.
+        max_asked: usize = 32,
         /// A camera or a peer that is silent for this long counts as down, and its frames are replicated anew.
         /// A mistake costs only spare replicas.
         peer_timeout: TimeDelta = TimeDelta::ms(1500),

@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{
-    ArchiveAnswer, FrameDigest, FrameSet, Key, RecordedFrame, RecorderMessage,
+    ArchiveAnswer, CameraId, FrameDigest, FrameSet, Key, RecordedFrame, RecorderMessage,
 };
 use panorelay_proto::unit::{Frame, Header, MAX_CHAIN_FRAMES, Tracks};
 
+use crate::listing::Found;
 use crate::{ArchivedTakes, Copies, Finding, Listing, Task};
 
 /// The most frames under way at once, and their most bytes: 64 frames at 60 Mbit/s.
@@ -66,7 +67,12 @@ pub(super) struct Reading {
 
 impl Reading {
     pub fn new(copies: Copies, every_copy: bool, mut gateways: Vec<RelayId>) -> Self {
-        gateways.retain(|_| !copies.has_rival_in_archive());
+        // A relay of an earlier release reads what is under the number, whichever camera is named. The
+        // last gateway is none, if it has listed a take that is kept apart.
+        if copies.rivals.iter().any(|rival| rival.under_number.is_some()) {
+            let is_apart = copies.is_in_archive && copies.under_number.is_none();
+            gateways = Vec::from_iter(gateways.pop().filter(|_| is_apart));
+        }
         let (mut to_read, twice) = copies.once_and_twice();
         let overtaken = to_read.end()..to_read.end().saturating_add(OVERTAKEN_FRAMES);
         to_read.add(&copies.manifest.saved.common(&overtaken.into()));
@@ -120,7 +126,11 @@ impl Reading {
                     wanted.asked.push(source);
                     let (key, archived) = (self.key.clone(), source.archived);
                     let digest = !is_lacking && !self.every_copy;
-                    requests.push((conn, RecorderMessage::Read { key, frame, archived, digest }));
+                    let apart = self.copies.apart(frame).filter(|_| archived);
+                    requests.push((
+                        conn,
+                        RecorderMessage::Read { key, frame, archived, apart, digest },
+                    ));
                 }
             }
         }
@@ -231,22 +241,26 @@ impl Reading {
 /// the archive. It stops at the first error of `emit`.
 pub fn read_archive_alone<E>(
     ArchivedTakes { manifests, damaged }: ArchivedTakes,
-    task: Task,
-    mut read: impl FnMut(&Key, Frame) -> Option<RecordedFrame>,
+    (task, camera): (Task, Option<CameraId>),
+    mut read: impl FnMut(&Key, Option<CameraId>, Frame) -> Option<RecordedFrame>,
     mut emit: impl FnMut(Finding) -> Result<(), E>,
 ) -> Result<(), E> {
-    let takes = manifests.into_iter().map(|it| (it.key(), Copies::new(it))).collect();
-    let mut listing =
-        Listing { takes, damaged, archive: ArchiveAnswer::Listed, ..Listing::default() };
+    let mut listing = Listing { damaged, archive: ArchiveAnswer::Listed, ..Listing::default() };
+    for manifest in manifests {
+        let (held, has_tail) = Default::default();
+        listing.add(RelayId(0), Found { manifest, held, has_tail, in_archive: true });
+    }
     if task == Task::Delete {
         listing.adopt_damaged();
+    } else if let Some(camera) = camera {
+        listing.choose(camera);
     }
     emit(Finding::Listed(listing.clone()))?;
     for copies in listing.kept().filter(|_| matches!(task, Task::Fetch | Task::Verify)) {
         emit(Finding::Take(copies.manifest.clone()))?;
         let mut reading = Reading::new(copies.clone(), false, Vec::new());
         for number in copies.manifest.archived.frames.iter() {
-            if let Some(frame) = read(&reading.key, number) {
+            if let Some(frame) = read(&reading.key, copies.apart(number), number) {
                 emit(Finding::Frame { decodable: reading.follow_chains(&frame), frame })?;
             }
         }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Key, Manifest, RecordedFrame};
+use panorelay_proto::recording::{CameraId, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::TakeId;
 
 use crate::{Account, Listing};
@@ -33,12 +33,15 @@ pub struct Request {
     pub call: Option<CallName>,
     /// Only this take.
     pub take: Option<TakeId>,
+    /// Only the takes of this camera, where several have used one number. A deletion is of them all.
+    pub camera: Option<CameraId>,
     /// What to do with them.
     pub task: Task,
 }
 
 /// What comes of a request, in this order: the listing, then each take in turn.
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "few are ever waiting")]
 pub enum Finding {
     /// What the relays say.
     Listed(Listing),

@@ -113,7 +113,7 @@ impl Recordings {
         task: Task,
     ) -> io::Result<Findings> {
         let (entries, token) = (self.entries.clone(), self.token.clone());
-        operate(Request { entries, token, call, take, task }, self.trust.clone())
+        operate(Request { entries, token, call, take, camera: None, task }, self.trust.clone())
     }
 }
 

@@ -6,7 +6,7 @@ use panorelay_recorder::{Finding, Task};
 
 use super::read;
 use super::target::{Target, relays};
-use crate::failure::Outcome;
+use crate::failure::{Outcome, bad_input};
 
 /// Erase a recording for good. A relay that is down erases its copy when it returns
 #[derive(clap::Args)]
@@ -16,6 +16,9 @@ pub struct Args {
 }
 
 pub fn run(Args { target }: Args) -> Outcome {
+    if target.camera.is_some() {
+        return Err(bad_input("a deletion erases every camera's take of a number: omit --camera"));
+    }
     let mut hidden = None;
     for finding in target.start(Task::Delete) {
         match finding? {

@@ -24,7 +24,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     let mut is_whole = true;
-    for finding in super::target::start(&args.source, args.call, None, Task::List)? {
+    for finding in super::target::start(&args.source, args.call, (None, None), Task::List)? {
         if let Finding::Listed(listing) = finding? {
             // Relays keep the manifests of what they have archived, unless they are all new.
             let is_blind = listing.may_hide_takes() && listing.takes.is_empty();

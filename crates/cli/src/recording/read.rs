@@ -5,7 +5,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use panorelay_node::recording::Record;
 use panorelay_proto::recording::{ArchiveAnswer, FrameSet, Manifest};
 use panorelay_proto::unit::Level;
-use panorelay_recorder::{Account, Finding, Listing, Task};
+use panorelay_recorder::{Account, Claimant, Finding, Listing, Task};
 
 use super::target::{Target, relays};
 
@@ -146,6 +146,16 @@ pub fn gaps(account: &Account) -> Vec<String> {
     if manifest.is_outranked() {
         gaps.push("this is a later camera's: the first take of this number is out of reach".into());
     }
+    if !account.claimants.is_empty() {
+        let name =
+            |Claimant { camera, frames, .. }: &Claimant| format!("{camera} ({frames} frames)");
+        let cameras = Vec::from_iter(account.claimants.iter().map(name)).join(" or ");
+        let why = match account.claimants.len() {
+            1 => "another camera may have used this number on relays that are out of reach",
+            _ => "several cameras have used this number",
+        };
+        gaps.push(format!("{why}: name the one to read, with --camera {cameras}"));
+    }
     if account.tail_unknown {
         let (from, pair) = (manifest.settled, relays(&manifest.pair.relays));
         gaps.push(format!(
@@ -163,7 +173,7 @@ pub fn remarks(Account { never_saved, single, silent, rivals, .. }: &Account) ->
         single.as_ref().and(silent.first()).map(|_| format!("no answer from {}", relays(silent)));
     let rivals = (!rivals.is_empty()).then(|| {
         format!(
-            "a later camera used the same number: its frames on {} are left out",
+            "another camera used the same number: its frames on {} are left out",
             relays(rivals)
         )
     });

@@ -2,6 +2,7 @@
 
 use panorelay_node::recording::{Archive, Findings, operate, operate_on_archive};
 use panorelay_proto::call::CallName;
+use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::TakeId;
 use panorelay_recorder::{Finding, Request, Task};
 
@@ -16,6 +17,9 @@ pub(super) struct Target {
     /// Only this take, as `recording list` numbers it. May be repeated [default: every take of the call]
     #[arg(long)]
     pub take: Vec<u64>,
+    /// Only this camera's take, if a read has said that several may have used one number
+    #[arg(long, value_name = "NAME")]
+    pub camera: Option<CameraId>,
     #[command(flatten)]
     pub source: Source,
 }
@@ -36,16 +40,18 @@ impl Target {
     pub(super) fn start(&self, task: Task) -> impl Iterator<Item = anyhow::Result<Finding>> {
         let takes = self.take.iter().map(|&take| Some(TakeId(take)));
         takes.chain(self.take.is_empty().then_some(None)).flat_map(move |take| {
-            let (findings, error) = match start(&self.source, Some(self.call.clone()), take, task) {
-                Ok(findings) => (Some(findings), None),
-                Err(error) => (None, Some(Err(error))),
-            };
+            let (findings, error) =
+                match start(&self.source, Some(self.call.clone()), (take, self.camera), task) {
+                    Ok(findings) => (Some(findings), None),
+                    Err(error) => (None, Some(Err(error))),
+                };
             findings.into_iter().flatten().map(|finding| Ok(finding?)).chain(error)
         })
     }
 
     pub(super) fn not_found(&self) -> anyhow::Error {
-        let take: String = self.take.iter().map(|take| format!(" take {take}")).collect();
+        let mut take: String = self.take.iter().map(|take| format!(" take {take}")).collect();
+        take.extend(self.camera.map(|camera| format!(" by camera {camera}")));
         if let Some(archive) = &self.source.archive {
             return anyhow::anyhow!("{archive} has no recording of {}{take}", self.call);
         }
@@ -56,16 +62,16 @@ impl Target {
 pub(super) fn start(
     Source { archive, cluster }: &Source,
     call: Option<CallName>,
-    take: Option<TakeId>,
+    (take, camera): (Option<TakeId>, Option<CameraId>),
     task: Task,
 ) -> anyhow::Result<Findings> {
     if let Some(location) = archive {
         let archive = Archive::open_existing(location)
             .map_err(|error| bad_input(format!("{location}: {error}")))?;
-        return Ok(operate_on_archive(archive, call, take, task)?);
+        return Ok(operate_on_archive(archive, call, (take, camera), task)?);
     }
     let (entries, token) = (cluster.entries.clone(), cluster.token.clone());
-    Ok(operate(Request { entries, token, call, take, task }, cluster.trust()?)?)
+    Ok(operate(Request { entries, token, call, take, camera, task }, cluster.trust()?)?)
 }
 
 /// Names relays for people: `relay 2`, or `relays 0, 3`.

@@ -4,7 +4,7 @@ use std::io;
 
 use crossbeam_channel::Receiver;
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{Key, Manifest};
+use panorelay_proto::recording::{CameraId, Key, Manifest};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::TimeDelta;
 use panorelay_recorder::{AdminClient, AdminError, Finding, Request, Task, read_archive_alone};
@@ -63,7 +63,7 @@ pub fn operate(mut request: Request, trust: Trust) -> io::Result<Findings> {
 pub fn operate_on_archive(
     archive: Archive,
     call: Option<CallName>,
-    take: Option<TakeId>,
+    (take, camera): (Option<TakeId>, Option<CameraId>),
     task: Task,
 ) -> io::Result<Findings> {
     let runtime = Threads::start()?;
@@ -73,13 +73,13 @@ pub fn operate_on_archive(
     let (sender, findings) = crossbeam_channel::bounded(MAX_WAITING);
     let worker = std::thread::spawn(move || -> io::Result<()> {
         let mut reader: Option<ArchiveReader> = None;
-        let read = |key: &Key, frame| {
-            reader.take_if(|reader| reader.key() != key);
-            let new = || ArchiveReader::new(archive.clone(), key.clone());
+        let read = |key: &Key, apart, frame| {
+            reader.take_if(|reader| (reader.key(), reader.apart()) != (key, apart));
+            let new = || ArchiveReader::new(archive.at(key, apart), key.clone());
             runtime.block_on(reader.get_or_insert_with(new).read(frame))
         };
         let emit = |finding| sender.send(finding).map_err(|_| io::Error::other("abandoned"));
-        read_archive_alone(takes.clone(), task, read, emit)?;
+        read_archive_alone(takes.clone(), (task, camera), read, emit)?;
         let damaged = takes.damaged.into_iter().map(Manifest::tombstone);
         for manifest in takes.manifests.into_iter().chain(damaged).filter(|_| task == Task::Delete)
         {

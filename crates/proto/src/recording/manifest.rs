@@ -193,6 +193,9 @@ pub struct Manifest {
     /// Of one relay's copy alone. It is set on that relay's disk and in its listings, and nowhere else.
     #[serde(default, skip_serializing_if = "Provenance::is_unchanged")]
     pub provenance: Provenance,
+    /// Of one message alone: a relay that does not know the take is to say so, and not to learn of it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_inquiry: bool,
 }
 
 impl Manifest {
@@ -215,6 +218,7 @@ impl Manifest {
             archived: Archived::default(),
             deleted: false,
             provenance: Provenance::default(),
+            is_inquiry: false,
         }
     }
 
@@ -296,7 +300,7 @@ impl Manifest {
 
     /// Whether another camera is known to have had the number first.
     pub fn is_outranked(&self) -> bool {
-        !self.deleted && self.rival.is_some_and(|rival| rival < self.owner.seniority())
+        !self.deleted && self.rival.is_some_and(|rival| rival.outranks(self.owner.seniority()))
     }
 
     /// Notes that another camera has a take of the same number.
@@ -349,7 +353,7 @@ impl Manifest {
         }
         Self {
             archived: self.once_stored(frames),
-            owner: self.owner.clone().or_nobody().cleared(),
+            owner: self.owner.clone().or_nobody().archived(),
             ..self
         }
     }

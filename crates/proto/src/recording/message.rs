@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use super::{FrameDigest, FrameSet, Key, Levels, Manifest, Receipt, TakeSecret, Unfinished};
+use super::{
+    CameraId, FrameDigest, FrameSet, Key, Levels, Manifest, Receipt, TakeSecret, Unfinished,
+};
 use crate::access::{Right, Ticket};
 use crate::call::CallName;
 use crate::member::{Member, RelayId};
@@ -75,6 +77,9 @@ pub enum RecorderMessage {
         /// Whether to read it from the archive, and not from the relay's disk.
         #[serde(default)]
         archived: bool,
+        /// The camera under whose name the archive keeps the frame, if it does.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        apart: Option<CameraId>,
         /// Whether a `Digest` will do for an answer. A relay of an earlier release sends the frame.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         digest: bool,
@@ -96,7 +101,8 @@ pub enum RecorderMessage {
         /// Its hash.
         digest: FrameDigest,
     },
-    /// A frame that was asked for cannot be read, or one that was offered was not taken.
+    /// A frame that was asked for cannot be read, or one that was offered was not taken. With the
+    /// highest frame number, it answers an inquiry about a take that the recorder does not know.
     Missing {
         /// The take.
         key: Key,

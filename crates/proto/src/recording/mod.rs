@@ -16,7 +16,7 @@ pub use manifest::{Archived, Key, Manifest, Mirrored, Pair, Provenance};
 pub use message::{
     ArchiveAnswer, ArchiveReport, RecorderHello, RecorderMessage, ReplicaStatus, Standing, Wanted,
 };
-pub use owner::{CameraId, Claim, Owner, Seniority, TakeSecret};
+pub use owner::{CameraId, Claim, Owner, Proof, Seniority, TakeSecret};
 pub use receipt::Receipt;
 pub use set::FrameSet;
 

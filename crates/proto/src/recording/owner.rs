@@ -3,7 +3,11 @@
 //! A camera chooses its take's number, and every viewer is told it, so the number proves nothing.
 //! A camera also makes a secret for each take, and relays keep its hash. A relay that never knew a
 //! take cannot refuse a second camera, so there can be *rivals*: copies with one number and
-//! different owners. Rivals are never mixed, and the one that relays saw first is the take.
+//! different owners. Rivals are never mixed. The number is a camera's own only once the other relays
+//! have said that they know of no rival, which no clock bears on. Otherwise a reader has to choose.
+
+use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +24,8 @@ impl TakeSecret {
     }
 }
 
-impl std::fmt::Debug for TakeSecret {
-    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+impl fmt::Debug for TakeSecret {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.write_str("TakeSecret(..)")
     }
 }
@@ -39,6 +43,23 @@ impl CameraId {
             }
             None => digest("panorelay 1 cameras by token", token.as_bytes()),
         })
+    }
+}
+
+impl fmt::Display for CameraId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|word| write!(out, "{word:08x}"))
+    }
+}
+
+impl FromStr for CameraId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let is_hex = text.len() == 32 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
+        let number = u128::from_str_radix(text, 16).ok().filter(|_| is_hex);
+        let number = number.ok_or("a camera is named by 32 hexadecimal digits")?;
+        Ok(Self([96, 64, 32, 0].map(|shift| (number >> shift) as u32)))
     }
 }
 
@@ -62,7 +83,7 @@ pub enum Owner {
 }
 
 /// A camera's claim to a take's number.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     /// The camera.
     pub camera: CameraId,
@@ -76,6 +97,32 @@ pub struct Claim {
     /// is no rival.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_unowned_copies: bool,
+    /// Who has said that it knows of no rival.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Proof>,
+    /// Whether the archive has the take under its number alone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_archived: bool,
+    /// Whether the archive keeps the take under its camera's name, because it had no proof in time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_set_apart: bool,
+}
+
+/// All but one of these relays knew of no rival. It takes two to save a frame, so none of them had saved any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Proof {
+    /// Those that rank first for the call, in a cluster too large to ask all.
+    Candidates,
+    /// Every member.
+    All,
+}
+
+impl Claim {
+    /// Whether it comes before others for a reason that no clock bears on.
+    pub fn is_established(&self) -> bool {
+        self.proof.is_some() || self.is_archived
+    }
 }
 
 /// Orders rivals: the least is the take. It holds whether the claim has yet to be cleared, which no
@@ -84,6 +131,18 @@ pub struct Claim {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Seniority(bool, usize, u64, CameraId);
 
+impl Seniority {
+    /// Established claims have these times, which come before any sighting's.
+    const ARCHIVED_MS: u64 = 1;
+    const PROVEN_MS: u64 = 2;
+
+    /// Whether it comes before `other`. Of two that were merely cleared, neither does: only
+    /// clocks order them.
+    pub fn outranks(self, other: Self) -> bool {
+        self < other && (self.2 <= Self::PROVEN_MS || other.0)
+    }
+}
+
 /// The later of two sightings counts, so one relay's wrong clock neither ages a claim nor, once a
 /// third relay has seen the claim, makes it younger.
 const SIGHTINGS: usize = 2;
@@ -91,12 +150,7 @@ const SIGHTINGS: usize = 2;
 impl Owner {
     /// The claim of a camera, which no relay has seen yet.
     pub fn camera(camera: CameraId) -> Self {
-        Self::Camera(Claim {
-            camera,
-            seen: Vec::new(),
-            is_cleared: false,
-            has_unowned_copies: false,
-        })
+        Self::Camera(Claim { camera, ..Claim::default() })
     }
 
     /// Its claim, if it is a camera.
@@ -130,13 +184,14 @@ impl Owner {
 
     /// Its place among rivals. No camera can make a take without an owner, so that comes first.
     pub fn seniority(&self) -> Seniority {
-        self.claim().map_or_else(
-            Seniority::default,
-            |Claim { camera, seen, is_cleared, .. }| {
-                let lacking = SIGHTINGS.saturating_sub(seen.len());
-                Seniority(!is_cleared, lacking, self.began_ms().unwrap_or(u64::MAX), *camera)
-            },
-        )
+        let Some(claim) = self.claim() else { return Seniority::default() };
+        let Claim { camera, ref seen, is_cleared, .. } = *claim;
+        if claim.is_established() {
+            let ms = if claim.is_archived { Seniority::ARCHIVED_MS } else { Seniority::PROVEN_MS };
+            return Seniority(false, 0, ms, camera);
+        }
+        let ms = self.began_ms().unwrap_or(u64::MAX).max(Seniority::PROVEN_MS + 1);
+        Seniority(!is_cleared, SIGHTINGS.saturating_sub(seen.len()), ms, camera)
     }
 
     /// Notes that a relay has learned of the take at this time of its calendar.
@@ -170,8 +225,28 @@ impl Owner {
         }
         if let Self::Camera(claim) = self {
             claim.has_unowned_copies = has_unowned_copies;
-            claim.is_cleared |= other.claim().is_some_and(|other| other.is_cleared);
+            if let Some(other) = other.claim() {
+                claim.is_cleared |= other.is_cleared;
+                claim.proof = claim.proof.max(other.proof);
+                claim.is_archived |= other.is_archived;
+                claim.is_set_apart |= other.is_set_apart;
+            }
         }
+    }
+
+    /// Notes that the archive has the take.
+    pub fn archived(mut self) -> Self {
+        if let Self::Camera(claim) = &mut self
+            && !claim.is_set_apart
+        {
+            (claim.is_cleared, claim.is_archived) = (true, true);
+        }
+        self
+    }
+
+    /// The camera under whose name the archive keeps the take, unless it does under the number alone.
+    pub fn apart(&self) -> Option<CameraId> {
+        self.claim().filter(|claim| claim.is_set_apart).map(|claim| claim.camera)
     }
 
     /// Settles an owner that is unsaid. Only the live word of an old relay may pass for any owner's:

@@ -29,11 +29,11 @@ pub(super) struct ArchiveView {
 impl ArchiveView {
     /// Takes in a listing of the archive, before `found` is merged with what relays know.
     pub fn take_in(&mut self, report: ArchiveReport, found: &mut [Found], listing: &mut Listing) {
-        let mut shown = BTreeMap::new();
+        let mut shown = BTreeMap::<_, FrameSet>::new();
         let held = found.iter().filter(|found| !found.held.is_empty());
         self.held_by_entry = held.map(|found| found.manifest.key()).collect();
         for Found { manifest, .. } in found.iter_mut().filter(|found| found.in_archive) {
-            shown.insert(manifest.key(), manifest.archived.frames.clone());
+            shown.entry(manifest.key()).or_default().add(&manifest.archived.frames);
             if report.is_mirror {
                 manifest.archived.frames = FrameSet::default();
             }

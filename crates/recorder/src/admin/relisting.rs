@@ -26,7 +26,11 @@ impl FirstRound {
         listing.takes.retain(|key, _| self.manifests.contains_key(key));
         for (key, copies) in &mut listing.takes {
             let (now, first) = (&mut copies.manifest, &self.manifests[key]);
+            if now.is_rival_of(first) {
+                continue;
+            }
             (now.saved, now.saved_by_level) = (first.saved.clone(), first.saved_by_level);
+            now.unproven = now.unproven.common(&now.saved);
             (now.settled, now.ended) = (first.settled, first.ended);
         }
         (listing.standings, listing.is_in_touch) = (self.standings.clone(), self.is_in_touch);

@@ -91,7 +91,7 @@ impl Archiver {
     pub fn is_flushed(&self, store: &Store) -> bool {
         let lacks_nothing = |take: &TakeState| {
             let Lacks { frames, end, reopening, tombstone, .. } = self.lacks(store.me, take);
-            take.manifest.is_outranked() || frames.is_empty() && !end && !reopening && !tombstone
+            is_shut_out(&take.manifest) || frames.is_empty() && !end && !reopening && !tombstone
         };
         self.mode == ArchiveMode::Off || store.takes.values().all(lacks_nothing)
     }
@@ -147,7 +147,7 @@ impl Archiver {
     /// Begins a take's next upload, if it is this relay's turn. Returns whether any is left to do.
     fn upload(&mut self, now: Time, me: RelayId, take: &TakeState) -> bool {
         let (manifest, key, lacks) = (&take.manifest, take.manifest.key(), self.lacks(me, take));
-        if manifest.is_outranked() {
+        if is_shut_out(manifest) {
             return false;
         }
         let has_room = self.uploading.len() < params().archive_uploads;
@@ -169,8 +169,10 @@ impl Archiver {
         let is_urgent = lacks.tombstone || lacks.reopening || self.is_flushing;
         let goes_first = progress.has_turn || is_urgent || self.mode == ArchiveMode::Mirror;
         let turn = if goes_first { 0 } else { rank(manifest, me) };
-        // The archive accepts no second claim, so a later camera must not get there first.
-        let may_begin = has_room && (!take.awaits_witness || lacks.tombstone);
+        // The number's own place takes no second claim, so a later camera must not get there first.
+        let has_place =
+            manifest.owner.claim().is_none_or(|it| it.is_established() || it.is_set_apart);
+        let may_begin = has_room && (has_place || lacks.tombstone);
         if may_begin
             && now >= progress.retry_at.max(since + params().archive_takeover * turn as f64)
         {
@@ -187,7 +189,9 @@ impl Archiver {
                     whole.archived.frames.add(&take.held.since(manifest.settled));
                 }
                 let is_needed = lacks.end || lacks.reopening || lacks.opening || is_past_end;
+                let is_needed = is_needed || manifest.owner.apart().is_some() && !progress.has_turn;
                 ArchiveRequest::Upload(Upload { key, manifest: is_needed.then_some(whole), frames })
+                    .at(manifest.owner.apart())
             });
         }
         true
@@ -302,11 +306,18 @@ impl Archiver {
             let stretch = stretch_frames(&take.manifest);
             let end = (first / stretch).saturating_add(STRETCHES_PER_CHECK).saturating_mul(stretch);
             let sought = frames.before(end);
-            self.requests.push(ArchiveRequest::Check(key.clone(), sought.clone()));
+            self.requests.push(
+                ArchiveRequest::Check(key.clone(), sought.clone()).at(take.manifest.owner.apart()),
+            );
             self.checking.insert(key, sought);
         }
         true
     }
+}
+
+/// Whether another camera's take is known to have the only place that this one could go to.
+fn is_shut_out(manifest: &Manifest) -> bool {
+    manifest.is_outranked() && manifest.owner.apart().is_none()
 }
 
 /// The oldest run of `lacking` within one finished stretch. Stretches begin at the same frames on

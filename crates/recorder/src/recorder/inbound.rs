@@ -15,7 +15,7 @@ use panorelay_proto::wire::{Message, Piece, Reason, Refusal, VERSION, misbehaved
 use super::access::{self, Grant};
 use super::archiver::Archiver;
 use super::listings::Listings;
-use super::outbox::Outbox;
+use super::outbox::{Outbox, Source};
 use super::peers::Peers;
 use super::store::Store;
 use crate::arrival::Arrival;
@@ -255,7 +255,13 @@ impl Server<'_> {
             RecorderMessage::Confirm { serial } => self.on_confirm(now, conn, serial, net),
             RecorderMessage::Manifest { manifest } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
-                self.follow(now, conn, &manifest)?;
+                let key = manifest.key();
+                if manifest.is_inquiry && !self.store.takes.contains_key(&key) {
+                    let has_more = self.store.has_more(&key) || self.store.unread.hides_takes;
+                    RecorderMessage::Missing { key, frame: Frame::MAX, has_more }.send(conn, net);
+                } else {
+                    self.follow(now, conn, &manifest)?;
+                }
                 self.peers.in_touch = true;
             }
             RecorderMessage::Delete { manifest } => {
@@ -308,8 +314,9 @@ impl Server<'_> {
                 let hello = self.hello(conn)?.clone();
                 self.listings.begin((conn, hello), call, members, self.archiver.mode)?;
             }
-            RecorderMessage::Read { key, frame, archived, digest } => {
-                self.on_read(conn, (key, frame), archived, digest, net)?
+            RecorderMessage::Read { key, frame, archived, apart, digest } => {
+                let source = if archived { Source::Archive(apart) } else { Source::Disk };
+                self.on_read(conn, (key, frame), source, digest, net)?
             }
             _ => return Err(misbehaved("that is an answer, not a request")),
         }
@@ -443,7 +450,7 @@ impl Server<'_> {
         &mut self,
         conn: ConnId,
         (key, frame): (Key, Frame),
-        archived: bool,
+        source: Source,
         digest: bool,
         net: &mut dyn Net,
     ) -> Result<(), Refusal> {
@@ -455,13 +462,15 @@ impl Server<'_> {
         }
         let take = self.store.takes.get(&key);
         let is_deleted = take.is_some_and(|take| take.manifest.deleted);
-        match take {
-            _ if archived && !is_deleted && self.archiver.mode != ArchiveMode::Off => {
-                if self.outbox.order_archived(conn, (&key, frame)) {
-                    self.archiver.requests.push(ArchiveRequest::Read(key, frame));
+        match (source, take) {
+            (Source::Archive(apart), _)
+                if !is_deleted && self.archiver.mode != ArchiveMode::Off =>
+            {
+                if self.outbox.order_archived(conn, (&key, frame), apart) {
+                    self.archiver.requests.push(ArchiveRequest::Read(key, frame).at(apart));
                 }
             }
-            Some(take) if !archived && take.held.contains(frame) => {
+            (Source::Disk, Some(take)) if take.held.contains(frame) => {
                 self.store.requests.extend(self.outbox.order(
                     conn,
                     (&key, frame),

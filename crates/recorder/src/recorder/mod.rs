@@ -16,6 +16,7 @@ mod listings;
 mod outbox;
 mod ownership;
 mod peers;
+mod proof;
 mod queue;
 mod reliance;
 mod repair;
@@ -35,7 +36,7 @@ use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::recording::{CameraId, Key, RecorderMessage};
+use panorelay_proto::recording::{CameraId, Key, RecordedFrame, RecorderMessage};
 use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::units::{Rate, Time};
 use serde::{Deserialize, Serialize};
@@ -44,9 +45,9 @@ use self::archiver::Archiver;
 use self::claim::Claim;
 pub use self::claim::Need;
 use self::inbound::{Inbound, Server};
-use self::listings::{Listings, Source};
+use self::listings::Listings;
 pub use self::outbox::EgressGates;
-use self::outbox::Outbox;
+use self::outbox::{Outbox, Source};
 use self::peers::Peers;
 use self::queue::ReplicationQueue;
 use self::repair::Planner;
@@ -252,16 +253,16 @@ impl Recorder {
                 }
             }
             DiskEvent::Read(key, whole) => {
-                self.outbox.on_read(&key, &whole);
+                self.outbox.on_read(Source::Disk, &key, &whole);
                 self.store.on_read(now, &key, whole.frame);
             }
             DiskEvent::Damaged(key, frame) => {
                 self.store.on_damaged(now, &key, frame);
-                self.on_unreadable(now, &key, frame, net);
+                self.on_unreadable(now, Source::Disk, (&key, frame), net);
             }
             DiskEvent::Unreadable(key, frame, _) => {
                 self.store.on_read_failed(now, &key, frame);
-                self.on_unreadable(now, &key, frame, net);
+                self.on_unreadable(now, Source::Disk, (&key, frame), net);
             }
         }
     }
@@ -295,8 +296,12 @@ impl Recorder {
                 let report = self.archiver.report(self.store.me);
                 self.listings.on_listed(conn, listed, report)
             }
-            ArchiveEvent::Read(key, _, Some(whole)) => self.outbox.on_read(&key, &whole),
-            ArchiveEvent::Read(key, frame, None) => self.on_unreadable(now, &key, frame, net),
+            ArchiveEvent::Read(key, frame, whole) => {
+                self.on_archive_read(now, None, (&key, frame), whole, net)
+            }
+            ArchiveEvent::ReadApart(camera, key, frame, whole) => {
+                self.on_archive_read(now, Some(camera), (&key, frame), whole, net)
+            }
         }
     }
 
@@ -337,9 +342,29 @@ impl Recorder {
         }
     }
 
+    fn on_archive_read(
+        &mut self,
+        now: Time,
+        apart: Option<CameraId>,
+        (key, frame): (&Key, Frame),
+        whole: Option<RecordedFrame>,
+        net: &mut dyn Net,
+    ) {
+        match whole {
+            Some(whole) => self.outbox.on_read(Source::Archive(apart), key, &whole),
+            None => self.on_unreadable(now, Source::Archive(apart), (key, frame), net),
+        }
+    }
+
     /// Tells those who were waiting for a frame that it cannot be read.
-    fn on_unreadable(&mut self, now: Time, key: &Key, frame: Frame, net: &mut dyn Net) {
-        for conn in self.outbox.on_unreadable(key, frame) {
+    fn on_unreadable(
+        &mut self,
+        now: Time,
+        source: Source,
+        (key, frame): (&Key, Frame),
+        net: &mut dyn Net,
+    ) {
+        for conn in self.outbox.on_unreadable(source, key, frame) {
             self.peers.acknowledge(now, conn, key, |in_flight| in_flight == frame);
             if self.inbounds.contains_key(&conn) {
                 let has_more = self.store.has_more(key);
@@ -383,8 +408,12 @@ impl Recorder {
         self.claim.update(now, &queue, &mut self.outbox);
         queue.run(now, self.claim.is_late, &mut self.store, &mut self.peers, &mut self.outbox);
         self.archiver.tick(now, &mut self.store);
-        let source =
-            Source { now, store: &self.store, peers: &self.peers, authority: &*self.authority };
+        let source = listings::Source {
+            now,
+            store: &self.store,
+            peers: &self.peers,
+            authority: &*self.authority,
+        };
         self.listings.tick(&source, &mut self.archiver, net);
         self.server().forget_tombstones(now);
         self.store.end_tick(now);
@@ -404,8 +433,9 @@ impl Recorder {
         let may_announce = self.store.may_announce(key);
         if let Some(take) = self.store.takes.get_mut(key) {
             let relays = &relays;
-            ownership::clear_claim(take, relays, &self.peers);
             if may_announce {
+                let has_archive = self.archiver.mode != ArchiveMode::Off;
+                proof::review(now, (take, relays), (me, has_archive), &mut self.peers, net);
                 sync::send_manifest(now, take, relays, &mut self.peers, net);
                 sync::review_announcement(now, take, me, &self.peers);
             } else {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::recording::{Key, RecordedFrame, RecorderMessage};
+use panorelay_proto::recording::{CameraId, Key, RecordedFrame, RecorderMessage};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, Piece};
@@ -33,6 +33,14 @@ pub struct EgressGates {
     pub claimed: Time,
     /// For what it sends beyond its claim.
     pub idle: Time,
+}
+
+/// Where a frame is read. Each may have another camera's take under one number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Source {
+    Disk,
+    /// Under this camera's name, or under the number alone.
+    Archive(Option<CameraId>),
 }
 
 /// A token bucket that may go into debt by one piece.
@@ -98,9 +106,7 @@ pub(super) struct Outbox {
     /// `sent_bytes` when `throughput` was last measured, and when that was.
     measured: (u64, Time),
     /// Frames being read: whom they are for, and their likely size.
-    reading: BTreeMap<(Key, Frame), (Vec<ConnId>, usize)>,
-    /// Those of them that are being read from the archive.
-    archived: BTreeSet<(Key, Frame)>,
+    reading: BTreeMap<(Source, Key, Frame), (Vec<ConnId>, usize)>,
     queues: BTreeMap<ConnId, Queue>,
     /// The size of all that is being read or is queued.
     bytes: usize,
@@ -137,7 +143,6 @@ impl Outbox {
             throughput: Rate::ZERO,
             measured: (0, Time(0)),
             reading: BTreeMap::new(),
-            archived: BTreeSet::new(),
             queues: BTreeMap::new(),
             bytes: 0,
             served: ConnId(0),
@@ -190,18 +195,33 @@ impl Outbox {
         (key, frame): (&Key, Frame),
         likely_bytes: usize,
     ) -> Option<DiskRequest> {
-        self.ordered_frames += 1;
-        self.queues.entry(conn).or_default().frames += 1;
-        let (conns, bytes) = self.reading.entry((key.clone(), frame)).or_default();
-        conns.push(conn);
-        *bytes += likely_bytes;
-        self.bytes += likely_bytes;
-        (conns.len() == 1).then(|| DiskRequest::Read(key.clone(), frame))
+        let is_first = self.begin_read(conn, (Source::Disk, key.clone(), frame), likely_bytes);
+        is_first.then(|| DiskRequest::Read(key.clone(), frame))
     }
 
     /// As [`Self::order`], from the archive. Returns whether that must be asked.
-    pub fn order_archived(&mut self, conn: ConnId, (key, frame): (&Key, Frame)) -> bool {
-        self.order(conn, (key, frame), 0).is_some() && self.archived.insert((key.clone(), frame))
+    pub fn order_archived(
+        &mut self,
+        conn: ConnId,
+        (key, frame): (&Key, Frame),
+        apart: Option<CameraId>,
+    ) -> bool {
+        self.begin_read(conn, (Source::Archive(apart), key.clone(), frame), 0)
+    }
+
+    fn begin_read(
+        &mut self,
+        conn: ConnId,
+        read: (Source, Key, Frame),
+        likely_bytes: usize,
+    ) -> bool {
+        self.ordered_frames += 1;
+        self.queues.entry(conn).or_default().frames += 1;
+        let (conns, bytes) = self.reading.entry(read).or_default();
+        conns.push(conn);
+        *bytes += likely_bytes;
+        self.bytes += likely_bytes;
+        conns.len() == 1
     }
 
     /// Has only the digest sent of a frame that has just been ordered.
@@ -211,13 +231,13 @@ impl Outbox {
 
     /// Whether a connection waits for the archive, which answers in the end. A disk may never.
     pub fn awaits_archive(&self, conn: ConnId) -> bool {
-        self.queued_frames(conn) > 0
-            && self.archived.iter().any(|read| self.reading[read].0.contains(&conn))
+        let mut archived = self.reading.iter().rev().take_while(|(it, _)| it.0 != Source::Disk);
+        self.queued_frames(conn) > 0 && archived.any(|(_, (conns, _))| conns.contains(&conn))
     }
 
-    pub fn on_read(&mut self, key: &Key, frame: &RecordedFrame) {
+    pub fn on_read(&mut self, source: Source, key: &Key, frame: &RecordedFrame) {
         let most = self.rate().bytes_in(params().burst).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
-        for conn in self.end_read(key, frame.frame) {
+        for conn in self.end_read(source, key, frame.frame) {
             let Some(queue) = self.queues.get_mut(&conn) else { continue };
             if queue.wants_digest.remove(&(key.clone(), frame.frame)) {
                 self.bytes += frame.bytes() / DIGEST_DIVISOR;
@@ -230,8 +250,8 @@ impl Outbox {
     }
 
     /// Returns the connections that were waiting for the frame.
-    pub fn on_unreadable(&mut self, key: &Key, frame: Frame) -> Vec<ConnId> {
-        let mut conns = self.end_read(key, frame);
+    pub fn on_unreadable(&mut self, source: Source, key: &Key, frame: Frame) -> Vec<ConnId> {
+        let mut conns = self.end_read(source, key, frame);
         conns.retain(|conn| {
             let Some(queue) = self.queues.get_mut(conn) else { return false };
             queue.frames -= 1;
@@ -300,9 +320,8 @@ impl Outbox {
         later.chain(&self.queues).find(|(_, queue)| queue.is_ready()).map(|(&conn, _)| conn)
     }
 
-    fn end_read(&mut self, key: &Key, frame: Frame) -> Vec<ConnId> {
-        let read = (key.clone(), frame);
-        self.archived.remove(&read);
+    fn end_read(&mut self, source: Source, key: &Key, frame: Frame) -> Vec<ConnId> {
+        let read = (source, key.clone(), frame);
         let (conns, bytes) = self.reading.remove(&read).unwrap_or_default();
         self.bytes -= bytes;
         conns
@@ -326,7 +345,11 @@ mod tests {
         let mut outbox = Outbox::new(Rate::mbps(10.0));
         outbox.set_rate(Rate::mbps(10.0));
         outbox.order(ConnId(1), (&key, 0), 0);
-        outbox.on_read(&key, &RecordedFrame { frame: 0, units: [Arc::new(unit.clone())].into() });
+        outbox.on_read(
+            Source::Disk,
+            &key,
+            &RecordedFrame { frame: 0, units: [Arc::new(unit.clone())].into() },
+        );
 
         let (mut assembler, mut whole) = (Assembler::default(), None);
         for message in outbox.queues[&ConnId(1)].messages.iter().skip(1) {

@@ -1,13 +1,10 @@
 //! Keeping each take to the camera that began it, and stamping it by this relay's calendar.
 
-use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{CameraId, Manifest, Owner};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Reason, Refusal};
 
-use super::peers::Peers;
 use super::store::Store;
-use super::sync::status_at;
 use super::take::TakeState;
 
 /// A camera that has no news renews its take's stamp this often.
@@ -45,7 +42,11 @@ impl Store {
                 take.manifest.owner.add_sighting(calendar_ms, me);
             }
         } else if seniority >= take.manifest.owner.seniority() {
-            // The rival's relays give way.
+            // The rival's relays give way, unless they have frames. Those may be the true ones.
+            let is_open = take.manifest.owner.claim().is_some_and(|it| !it.is_established());
+            if is_open && !manifest.holders.is_empty() {
+                take.manifest.note_rival(seniority);
+            }
         } else if take.held.is_empty()
             && take.coming.is_empty()
             && !take.manifest.holders.contains(&me)
@@ -107,25 +108,9 @@ fn has_news(manifest: &Manifest, known: &Manifest) -> bool {
     manifest.settled > known.settled || manifest.ended > known.ended
 }
 
-/// Clears a take's claim once each of its other `relays` has answered or is down, and none has known of a
-/// senior one. A later claim then comes second whatever any clock says, unless it too gets past them.
-pub(super) fn clear_claim(take: &mut TakeState, relays: &[RelayId], peers: &Peers) {
-    let is_open = take.manifest.owner.claim().is_some_and(|claim| !claim.is_cleared);
-    let has_answered = |&relay: &RelayId| status_at(take, relay, peers).is_some();
-    let is_down = |&relay: &RelayId| peers.get(relay).is_some_and(|peer| peer.down);
-    let awaits_witness = is_open && !relays.iter().all(|it| has_answered(it) || is_down(it));
-    let has_asked_all = is_open && !awaits_witness && relays.iter().any(has_answered);
-    take.awaits_witness = awaits_witness;
-    // The archive accepts no second claim, and a relay that has dropped its frames asks nobody.
-    let is_archived = !take.manifest.archived.frames.is_empty();
-    if is_open && !take.manifest.is_outranked() && (is_archived || has_asked_all) {
-        take.manifest.owner = take.manifest.owner.clone().cleared();
-    }
-}
-
 /// A manifest as a relay keeps it. A take from before there were stamps counts its age from now,
 /// since only its camera's calendar says that it is any older.
 pub(super) fn stamped(manifest: Manifest, calendar_ms: u64) -> Manifest {
     let heard_ms = manifest.heard_ms.or((!manifest.deleted).then_some(calendar_ms));
-    Manifest { heard_ms, owner: manifest.owner.clone().or_nobody(), ..manifest }
+    Manifest { heard_ms, owner: manifest.owner.clone().or_nobody(), is_inquiry: false, ..manifest }
 }

@@ -9,7 +9,7 @@ use panorelay_proto::recording::{FrameSet, Key};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
-use super::outbox::Outbox;
+use super::outbox::{Outbox, Source};
 use super::peers::Peers;
 use super::store::Store;
 use super::take::TakeState;
@@ -101,7 +101,7 @@ impl ReplicationJob {
             self.order(outbox.rate()).find(|&frame| peer.mark_sent(now, key, frame, bytes))?;
         let read = outbox.order(conn, (key, frame), bytes);
         match take.recent(frame) {
-            Some(whole) => outbox.on_read(key, whole),
+            Some(whole) => outbox.on_read(Source::Disk, key, whole),
             None => store.requests.extend(read),
         }
         take.served_turn = outbox.ordered_frames;

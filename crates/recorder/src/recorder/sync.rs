@@ -3,7 +3,8 @@
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::placement;
-use panorelay_proto::recording::{RecorderMessage, ReplicaStatus};
+use panorelay_proto::recording::{Key, RecorderMessage, ReplicaStatus};
+use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
@@ -41,16 +42,28 @@ pub(super) fn on_peer_event(
                 take.rivals.remove(&relay);
             }
         }
+        RecorderMessage::Missing { key, frame: Frame::MAX, has_more: false } => {
+            on_no_rival(&key, relay, store);
+            peers.acknowledge(now, conn, &key, |in_flight| in_flight == Frame::MAX)
+        }
         RecorderMessage::Missing { key, frame, .. } => {
             peers.acknowledge(now, conn, &key, |in_flight| in_flight == frame)
         }
         RecorderMessage::Status(status) if status.relay == relay => {
+            on_no_rival(&status.key, relay, store);
             on_status(now, conn, status, store, peers)
         }
         _ => {
             net.close(conn);
             peers.hang_up(conn);
         }
+    }
+}
+
+fn on_no_rival(key: &Key, relay: RelayId, store: &mut Store) {
+    if let Some(inquiry) = store.takes.get_mut(key).and_then(|it| it.inquiries.get_mut(&relay)) {
+        inquiry.is_answered = true;
+        store.active.insert(key.clone());
     }
 }
 
@@ -77,7 +90,11 @@ pub(super) fn revisit_changed_peers(store: &mut Store, peers: &mut Peers) {
     }
     for (key, take) in store.takes.iter().filter(|(_, take)| take.has_something(store.me)) {
         let concerned = take.manifest.holders.iter().chain(&take.candidates);
-        if concerned.chain(take.syncs.keys()).any(|relay| changed.contains(relay)) {
+        if concerned
+            .chain(take.syncs.keys())
+            .chain(take.inquiries.keys())
+            .any(|relay| changed.contains(relay))
+        {
             store.stale.insert(key.clone());
         }
     }

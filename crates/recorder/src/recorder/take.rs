@@ -12,6 +12,7 @@ use panorelay_proto::recording::{
 use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::units::{Rate, Time};
 
+use super::proof::Inquiry;
 use super::rescue::Rescue;
 use super::sync::Announcement;
 use crate::params::params;
@@ -97,8 +98,8 @@ pub(super) struct TakeState {
     pub rivals: BTreeSet<RelayId>,
     /// Whether a relay that is too old to know of owners has spoken of it.
     pub is_on_old_relay: bool,
-    /// Whether a relay that might know of a senior claim to it has yet to answer, or to time out.
-    pub awaits_witness: bool,
+    /// The relays that keep no manifest of it, and are being asked whether they know of a rival.
+    pub inquiries: BTreeMap<RelayId, Inquiry>,
     /// The relays that rank first for the call. Empty until needed.
     pub candidates: Vec<RelayId>,
     /// How many frames no peer is known to have synced.
@@ -138,7 +139,7 @@ impl TakeState {
             syncs: BTreeMap::new(),
             rivals: BTreeSet::new(),
             is_on_old_relay: false,
-            awaits_witness: false,
+            inquiries: BTreeMap::new(),
             candidates: Vec::new(),
             lacking_copy: 0,
             rescue: Rescue::default(),

@@ -170,12 +170,12 @@ fn an_upload_that_overtakes_a_listing_is_not_taken_for_a_loss() {
 
 fn is_whole_in_archive_alone(site: &Site) -> bool {
     let (takes, mut is_whole) = (site.archive.takes(None), false);
-    let read = |key: &_, frame| site.archive.frame(key, frame).cloned();
+    let read = |key: &_, _, frame| site.archive.frame(key, frame).cloned();
     let note = |finding| {
         is_whole = matches!(finding, Finding::Read(account) if account.is_whole());
         Ok::<_, ()>(())
     };
-    read_archive_alone(takes, Task::Fetch, read, note).unwrap();
+    read_archive_alone(takes, (Task::Fetch, None), read, note).unwrap();
     is_whole
 }
 

@@ -23,7 +23,7 @@ pub fn record(site: &mut Site, seconds: f64) -> FrameSet {
 }
 
 /// Another camera films other pictures under the take's number, for longer than the first did.
-fn forge(site: &mut Site, homes: &[usize]) {
+pub fn forge(site: &mut Site, homes: &[usize]) {
     (site.secret, site.scene) = (TakeSecret::new(b"forger"), 0xbad);
     site.outputs.clear();
     site.begin_call(site.key.call.clone(), homes);
@@ -32,7 +32,7 @@ fn forge(site: &mut Site, homes: &[usize]) {
 }
 
 /// The relays that have heard of the take, and the others.
-fn knowing(site: &Site) -> (Vec<usize>, Vec<usize>) {
+pub fn knowing(site: &Site) -> (Vec<usize>, Vec<usize>) {
     (0..site.relays.len()).partition(|&relay| manifest_on(site, relay).is_some())
 }
 
@@ -58,7 +58,7 @@ pub fn make_old(site: &mut Site) {
 
 /// [`Site::verify`] checks each frame against what the first camera made.
 #[track_caller]
-fn assert_intact(site: &mut Site, saved: &FrameSet) {
+pub fn assert_intact(site: &mut Site, saved: &FrameSet) {
     let account = site.verify();
     assert!(account.is_whole() && account.manifest.is_closed(), "{account:?}");
     assert_eq!((&account.present, &account.manifest.saved), (saved, saved));
@@ -248,8 +248,8 @@ fn another_camera_does_not_get_into_the_archive_first_while_the_witnesses_are_sl
 }
 
 #[test]
-#[should_panic(expected = "the archive has the later camera's frames")]
-fn known_issue_a_later_camera_that_is_cut_off_from_the_witnesses_can_reach_the_archive_first() {
+fn a_later_camera_that_is_cut_off_from_the_witnesses_does_not_get_the_numbers_place_in_the_archive()
+{
     let mut site = Site::with_archive(8);
     site.archive_down = true;
     record(&mut site, 3.0);
@@ -321,9 +321,9 @@ fn no_slow_clocks_put_a_later_camera_first_while_a_witness_answers() {
 }
 
 #[test]
-fn slow_clocks_that_put_a_later_camera_first_fail_the_read_if_the_first_cameras_date_is_right() {
+fn rivals_that_only_clocks_could_order_fail_the_read() {
     const ID: u64 = 1_000_000;
-    for (forger_seen_ms, is_contested) in [(ID - 90_000, true), (ID + 10_000, false)] {
+    for forger_seen_ms in [ID - 90_000, ID + 10_000] {
         let mut site = Site::new(4);
         site.kill_camera();
         site.run(0.1);
@@ -343,12 +343,11 @@ fn slow_clocks_that_put_a_later_camera_first_fail_the_read_if_the_first_cameras_
         }
         let findings = site.operate(Task::Fetch, "").unwrap();
         let Some(Finding::Read(account)) = findings.last() else { panic!("no account") };
-        assert_eq!(account.differing.len(), usize::from(is_contested));
+        assert!(account.claimants.len() == 2 && !account.is_whole(), "{account:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "the later camera has the take")]
-fn known_issue_two_slow_clocks_can_put_a_later_camera_first_while_no_witness_answers() {
+fn two_slow_clocks_do_not_put_a_later_camera_first_while_no_witness_answers() {
     assert!(outlasts_slow_clocks(true), "the later camera has the take");
 }

@@ -145,6 +145,7 @@ fn an_expired_token_finishes_reading_but_lists_and_deletes_nothing_and_reads_no_
     assert!(desk.accepts(camera, save(2)));
     desk.set(Standing::Expired);
     let read = |id| RecorderMessage::Read {
+        apart: None,
         key: manifest(id).key(),
         frame: 0,
         archived: false,

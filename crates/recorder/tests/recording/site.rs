@@ -126,6 +126,8 @@ pub struct Site {
     /// The secret of the next camera, and what makes its units differ from another's.
     pub secret: TakeSecret,
     pub scene: u32,
+    /// The camera that the operator names.
+    pub camera: Option<CameraId>,
     /// Events on the connections that relay 0 has dialled.
     pub received_by_first: usize,
     /// How many takes relays have told the operator of.
@@ -214,6 +216,7 @@ impl Site {
             frames: 0,
             secret: TakeSecret::default(),
             scene: 0,
+            camera: None,
             received_by_first: 0,
             found_by_operator: 0,
             archive: MemoryArchive::default(),
@@ -413,7 +416,7 @@ impl Site {
         let up = up.filter(|(member, _)| self.reaches(OPERATOR, member.id.0 as usize));
         let entries = up.map(|(member, _)| member.recorder()).take(1).collect();
         let (call, token) = (Some(call), token.into());
-        let request = Request { entries, token, call, take: None, task };
+        let request = Request { entries, token, call, take: None, camera: self.camera, task };
         self.operator = Some(AdminClient::new(self.now, request));
         let (mut findings, began) = (Vec::new(), self.now);
         while let Some(operator) = self.operator.as_mut().filter(|operator| !operator.is_done()) {

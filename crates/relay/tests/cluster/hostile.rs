@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use panorelay_proto::access::Ticket;
+use panorelay_proto::access::{Authority, Ticket};
 use panorelay_proto::call::Homes;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
@@ -13,7 +13,7 @@ use panorelay_proto::unit::{Header, MAX_UNIT_BYTES, TakeId, Track, UnitId, check
 use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_proto::wire::{
     Constraints, Datagram, Fragment, Hello, Media, Message, Reason, Report, SnapshotRequest, Start,
-    Stop, TransportFeedback, VERSION, View,
+    Stop, TransportFeedback, VERSION, View, Want,
 };
 
 use crate::calls::running;
@@ -162,6 +162,42 @@ fn another_camera_cannot_go_on_with_a_running_take() {
         world.wires.send(conn, Message::Homes(Box::new(homes)));
         assert_refused(world, (puppet, conn), Reason::Denied);
     });
+}
+
+/// Links to the call's relay as one whose take of the same number is this camera's, and pulls it.
+fn pull_as_relay_of(world: &mut World, secret: TakeSecret) -> (usize, ConnId) {
+    let hello = Hello { token: world.keys.peer_token(), ..hello("hall") };
+    let first = Message::Link { hello, relay: RelayId(5) };
+    let (puppet, conn) = world.add_puppet(address(world, "hall"), first);
+    let homes = Homes {
+        take: take(1),
+        epoch: 0,
+        ingest: RelayId(5),
+        second: None,
+        record: Default::default(),
+        ended: false,
+        replaces: None,
+        camera: Some(CameraId::of(Some(secret), TOKEN)),
+    };
+    world.wires.send(conn, Message::Homes(Box::new(homes)));
+    world.wires.send(conn, Message::Pull { take: TakeId(1), want: Want::Base });
+    world.run(300);
+    (puppet, conn)
+}
+
+#[test]
+fn no_media_passes_between_relays_that_carry_two_cameras_takes_of_one_number() {
+    let mut world = running(1, EGRESS_MBPS, 1);
+    let (own, _) = pull_as_relay_of(&mut world, TakeSecret::default());
+    assert!(heard(&world, own).1 > 0, "a relay of the same take is sent nothing either");
+
+    let mut world = running(1, EGRESS_MBPS, 1);
+    let (rival, conn) = pull_as_relay_of(&mut world, TakeSecret::new(b"forger"));
+    assert_eq!(heard(&world, rival).1, 0, "it is sent another camera's frames");
+    (0..600).for_each(|frame| send_start_of(&mut world, conn, header(0, frame)));
+    world.run(50);
+    assert!(world.is_open(conn) && heard(&world, rival).1 == 0, "its frames are not ignored");
+    world.assert_all_well(100);
 }
 
 #[test]

@@ -5,12 +5,16 @@
 //! manifests/CALL/TAKE/deleted.json            the tombstone
 //! manifests/CALL/TAKE/FIRST-END.differs       a relay has other frames there than the archive
 //! frames/CALL/TAKE/FIRST-END.panorec          the records of exactly these frames
+//! apart/CALL/TAKE/CAMERA/...                  the same, of a take whose number may have a rival
 //! identity                                    a random number, which tells this archive from others
 //! relays/ID.apart, relays/ID.own-disk         who uses it, and whether it would be lost with them
 //! ```
 //!
 //! No frame is ever overwritten. Whoever brings one that is there already must bring the same.
 
+mod apart;
+#[cfg(test)]
+mod apart_tests;
 #[cfg(test)]
 mod bad_disk;
 mod check;
@@ -37,7 +41,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, Result};
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest};
+use panorelay_proto::recording::{Archived, CameraId, FrameSet, Key, Manifest};
 use panorelay_proto::unit::{Frame, TakeId, checksum};
 use panorelay_recorder::ArchivedTakes;
 use tokio::sync::Semaphore;
@@ -72,13 +76,15 @@ pub struct Archive {
     calls: Arc<Semaphore>,
     /// How often the time that an upload is given has been doubled.
     doublings: Arc<AtomicU32>,
+    /// If it stands for the part that has one camera's take: that camera, and the part's folder.
+    part: Option<(CameraId, Path)>,
 }
 
 impl Archive {
     fn new(store: impl ObjectStore, folder: Option<std::path::PathBuf>) -> Self {
         let calls = Arc::new(Semaphore::new(requests::MAX_FOLDER_CALLS));
-        let (endpoint, binding, doublings) = Default::default();
-        Self { store: Arc::new(store), folder, endpoint, binding, calls, doublings }
+        let (endpoint, binding, doublings, part) = Default::default();
+        Self { store: Arc::new(store), folder, endpoint, binding, calls, doublings, part }
     }
 
     /// Keeps a tombstone, and removes all else of its take.
@@ -94,11 +100,12 @@ impl Archive {
             outcome => outcome?,
         };
         self.sweep(&key).await?;
+        self.sweep_apart(&key).await?;
         self.identify().await.map(|()| Archived::erased())
     }
 
-    /// The takes of one call, or of all. The first looks at nothing of any other call.
-    pub(super) async fn list(&self, call: Option<&CallName>) -> Result<ArchivedTakes> {
+    /// The takes of one call, or of all, but for those that are kept apart.
+    async fn list_by_number(&self, call: Option<&CallName>) -> Result<ArchivedTakes> {
         let prefix = Path::from_iter([MANIFESTS].into_iter().chain(call.map(CallName::as_str)));
         let mut takes = BTreeMap::<Key, Vec<Path>>::new();
         let mut differing = BTreeMap::<Key, FrameSet>::new();
@@ -222,7 +229,7 @@ impl Archive {
         paths.retain(|path| !is_tombstone(path));
         self.remove(&paths).await?;
         let Some(folder) = &self.folder else { return Ok(()) };
-        let folder = folder.join(prefix.as_ref());
+        let folder = folder.join(self.locate(&prefix).as_ref());
         self.blocking(move || remove_unfinished(&folder)).await
     }
 }

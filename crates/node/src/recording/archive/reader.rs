@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use object_store::Result;
-use panorelay_proto::recording::{Key, RecordedFrame};
+use panorelay_proto::recording::{CameraId, Key, RecordedFrame};
 use panorelay_proto::unit::Frame;
 
 use super::{Archive, path_of, requests};
@@ -37,6 +37,11 @@ impl ArchiveReader {
 
     pub fn key(&self) -> &Key {
         &self.key
+    }
+
+    /// The camera under whose name it reads, if any.
+    pub fn apart(&self) -> Option<CameraId> {
+        self.archive.camera()
     }
 
     /// A frame with good checksums, unless the archive has none or does not answer.

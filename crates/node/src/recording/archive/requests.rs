@@ -84,7 +84,7 @@ impl Archive {
     /// Relays drop their replicas on the strength of this, so the store's word is checked.
     async fn write(&self, path: &Path, payload: PutPayload, mode: PutMode) -> Result<()> {
         let (store, name, bytes) =
-            (self.store.clone(), path.clone(), payload.content_length() as u64);
+            (self.store.clone(), self.locate(path), payload.content_length() as u64);
         let (doublings, began) = (self.doublings.load(Relaxed), tokio::time::Instant::now());
         let transfer = Duration::from_secs(bytes / SLOW_BYTES_PER_S);
         let timeout = BUCKET_TIMEOUT + transfer * (1 << doublings);
@@ -103,13 +103,13 @@ impl Archive {
     }
 
     pub(super) async fn size(&self, path: &Path) -> Result<Option<u64>> {
-        let (store, path) = (self.store.clone(), path.clone());
+        let (store, path) = (self.store.clone(), self.locate(path));
         if_found(self.promptly(async move { Ok(store.head(&path).await?.size) }).await)
     }
 
     /// Reads an object, for as long as its bytes keep coming.
     pub(super) async fn get(&self, path: &Path) -> Result<Option<Bytes>> {
-        let (store, path) = (self.store.clone(), path.clone());
+        let (store, path) = (self.store.clone(), self.locate(path));
         let Some(object) = if_found(self.promptly(async move { store.get(&path).await }).await)?
         else {
             return Ok(None);
@@ -135,10 +135,10 @@ impl Archive {
 
     /// The folders that are directly under `prefix`.
     pub(super) async fn folders(&self, prefix: Path) -> Result<Vec<Path>> {
-        let store = self.store.clone();
+        let (store, prefix) = (self.store.clone(), self.locate(&prefix));
         let list =
             async move { Ok(store.list_with_delimiter(Some(&prefix)).await?.common_prefixes) };
-        self.promptly(list).await
+        Ok(self.relative(self.promptly(list).await?))
     }
 
     /// The objects under `prefix` whose names sort after `offset`.
@@ -147,9 +147,10 @@ impl Archive {
         prefix: &Path,
         offset: Option<&Path>,
     ) -> Result<Vec<Path>> {
+        let prefix = self.locate(prefix);
         let objects = match offset {
-            Some(offset) => self.store.list_with_offset(Some(prefix), offset),
-            None => self.store.list(Some(prefix)),
+            Some(offset) => self.store.list_with_offset(Some(&prefix), &self.locate(offset)),
+            None => self.store.list(Some(&prefix)),
         };
         let (mut rest, mut paths) = (objects.map_ok(|object| object.location), Vec::new());
         loop {
@@ -162,7 +163,7 @@ impl Archive {
             let is_last = batch.len() < BATCH;
             paths.extend(batch);
             if is_last {
-                return Ok(paths);
+                return Ok(self.relative(paths));
             }
         }
     }
@@ -170,8 +171,8 @@ impl Archive {
     /// Removes those of these objects that exist.
     pub(super) async fn remove(&self, paths: &[Path]) -> Result<()> {
         for batch in paths.chunks(BATCH) {
-            let mut removed =
-                self.store.delete_stream(stream::iter(batch.to_vec()).map(Ok).boxed());
+            let batch = Vec::from_iter(batch.iter().map(|path| self.locate(path)));
+            let mut removed = self.store.delete_stream(stream::iter(batch).map(Ok).boxed());
             let all = async move {
                 while let Some(outcome) = removed.next().await {
                     if_found(outcome)?;

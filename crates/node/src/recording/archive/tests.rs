@@ -410,7 +410,8 @@ fn a_take_whose_manifests_are_all_damaged_can_be_deleted_from_the_archive_alone(
     let archive = open(&folder);
     threads.block_on(upload(&archive, 0..6));
     files(&folder, MANIFESTS).iter().for_each(|path| fs::write(path, "torn").unwrap());
-    let findings = operate_on_archive(archive.clone(), Some(key().call), None, Task::Delete);
+    let findings =
+        operate_on_archive(archive.clone(), Some(key().call), (None, None), Task::Delete);
     findings.unwrap().collect::<io::Result<Vec<_>>>().unwrap();
     assert!(files(&folder, FRAMES).is_empty());
     let listed = threads.block_on(archive.list(None)).unwrap();
