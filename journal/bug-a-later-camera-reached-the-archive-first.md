@@ -7,8 +7,13 @@ the witnesses had answered. The archive accepts no second claim, so the true tak
 
 **Cause.** An upload waited for nothing but the absence of a known rival.
 
-**Fix.** It waits until each of the take's witnesses has answered or timed out. A forger that is cut off from all of them, and not from the archive, can still get there first.
+**Fix.** Waiting for the witnesses was not enough: a forger that was cut off from all of them still got there first. Now only a take with a [proof](bug-slow-clocks-gave-a-take-to-another-camera.md) that it was first goes under its number alone.
+Any other goes under its camera's name, in `apart/CALL/TAKE/CAMERA/`, where it is in nobody's way. Listings have both, a read names the place, and a deletion erases them all. A relay no longer serves a read of one place with a frame that it was reading from another.
 
-**Cost.** A take's first upload may wait 1.5 s.
+Holding such takes back until they had a proof lost: with two members down for a day, nothing new would have been archived.
 
-**Test.** `another_camera_does_not_get_into_the_archive_first_while_the_witnesses_are_slow`.
+**Cost.** A take's first upload may wait 3 s. A listing makes one more request, and several for each take that is kept apart. Earlier releases do not see those takes in the archive. If one had no proof when its last manifest was stored,
+a read of the archive alone needs `--camera`, since its rival may never have been uploaded.
+
+**Tests.** `another_camera_does_not_get_into_the_archive_first_while_the_witnesses_are_slow`, `a_later_camera_that_is_cut_off_from_the_witnesses_does_not_get_the_numbers_place_in_the_archive`, `rivals::` in the recorder's tests,
+and on the store `takes_of_one_number_are_all_kept_and_read_apart_until_the_number_is_deleted`.

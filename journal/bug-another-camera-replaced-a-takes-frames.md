@@ -13,11 +13,10 @@ the recorder's port and on the live path. A take from before has no owner, and a
 
 A relay that never knew the take cannot refuse at once, so copies with different owners are *rivals*, and are never merged, counted as
 replicas or read together. A claim is *cleared* once its witnesses have answered, or are down, and none knew of a senior one. A cleared claim comes first,
-whatever the clocks say. Between two of them, each relay has noted when it learned of the claim, and the second
-earliest note counts, so one wrong clock decides nothing. A relay with the later copy gives way if it has no frame, and otherwise keeps
+whatever the clocks say. Between two of them, [only a proof decides](bug-slow-clocks-gave-a-take-to-another-camera.md).
+A relay with the later copy gives way if it has no frame, and otherwise keeps
 the frames and refuses the camera. `verify` fails on copies that differ.
 
-If two slow clocks put a later claim first, the take's number is a third clock: a read fails if the claim that came second was seen nearer to it.
 A take from before may have been forged already, so `fetch` and `export` compare all its copies too, which reads up to three times as much.
 
 Two other ways lost. Refusing numbers far from the relay's clock would keep a camera with a wrong date from recording. Putting the hash
@@ -28,4 +27,5 @@ What a camera says of a take of its own [needs a receipt](bug-a-made-up-take-fai
 **Cost.** About 150 bytes in each manifest. A camera from before has no secret, and is known by its token. While a relay from before
 is in the cluster, its copies pass for anybody's.
 
-**Tests.** `owners::` in the recorder's tests, and `another_camera_cannot_go_on_with_a_running_take` in the relay's.
+**Tests.** `owners::` in the recorder's tests, and in the relay's `another_camera_cannot_go_on_with_a_running_take` and
+`no_media_passes_between_relays_that_carry_two_cameras_takes_of_one_number`.

@@ -102,10 +102,12 @@ impl Listing {
     pub(super) fn claimants(&self, copies: &Copies) -> Vec<Claimant> {
         let Copies { manifest, is_chosen, .. } = copies;
         let is_open = manifest.owner.claim().is_some_and(|claim| !claim.is_established());
+        let is_partial =
+            manifest.owner.claim().is_some_and(|it| it.proof == Some(Proof::Candidates));
         // The archive alone does not know of a take that has yet to be uploaded.
-        let may_hide_rival =
-            manifest.rival.is_some() || self.relays_may_hide_takes() || self.answered.is_empty();
-        if *is_chosen || !(is_open && may_hide_rival) && copies.contenders().next().is_none() {
+        let may_hide_rival = is_open && (manifest.rival.is_some() || self.answered.is_empty())
+            || (is_open || is_partial) && self.relays_may_hide_takes();
+        if *is_chosen || !may_hide_rival && copies.contenders().next().is_none() {
             return Vec::new();
         }
         std::iter::once(copies).chain(copies.contenders()).filter_map(Copies::claimant).collect()

@@ -83,11 +83,11 @@ fn a_home_keeps_a_frame_that_the_archive_has_otherwise_and_reads_fail_even_once_
     site.wipe(0);
     assert_eq!(fetch(&mut site).differing, (20..21).into());
 
-    let (read, mut last) = (|key: &_, frame| site.archive.frame(key, frame).cloned(), None);
+    let (read, mut last) = (|key: &_, _, frame| site.archive.frame(key, frame).cloned(), None);
     let note = |finding| {
         last = Some(finding);
         Ok::<_, ()>(())
     };
-    read_archive_alone(site.archive.takes(None), Task::Fetch, read, note).unwrap();
+    read_archive_alone(site.archive.takes(None), (Task::Fetch, None), read, note).unwrap();
     assert!(matches!(last, Some(Finding::Read(account)) if account.differing.contains(20)));
 }

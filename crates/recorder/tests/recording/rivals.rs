@@ -143,3 +143,27 @@ fn a_take_that_begins_while_two_relays_are_down_is_archived_and_proven_when_they
     assert_intact(&mut site, &saved);
     assert!(from_archive(&mut site, None).0.is_whole());
 }
+
+/// The first camera's relays are cut off from the others and from their archive, and stay so.
+fn in_a_large_cluster() -> Site {
+    let mut site = Site::with_archive(40);
+    (0..2).for_each(|relay| site.relays[relay].own_archive = Some(Default::default()));
+    on_both_sides(&mut site, 2, 1000);
+    site.apart = (2..40).chain([OPERATOR]).collect();
+    site
+}
+
+#[test]
+fn a_later_take_does_not_pass_for_one_on_relays_that_a_large_cluster_did_not_ask() {
+    let (account, made_by) = from_relays(&mut in_a_large_cluster(), None);
+    assert_eq!(account.manifest.owner.claim().unwrap().proof, Some(Proof::Candidates));
+    assert!(made_by == 1 && !account.is_whole(), "{account:?}");
+}
+
+#[test]
+#[should_panic(expected = "the later take passes for the first")]
+fn known_issue_the_archive_of_a_large_cluster_alone_can_give_a_later_take_for_one_that_it_never_got()
+ {
+    let (account, made_by) = from_archive(&mut in_a_large_cluster(), None);
+    assert!(made_by == 0 || !account.is_whole(), "the later take passes for the first");
+}

@@ -170,6 +170,7 @@ fn pull_as_relay_of(world: &mut World, secret: TakeSecret) -> (usize, ConnId) {
     let first = Message::Link { hello, relay: RelayId(5) };
     let (puppet, conn) = world.add_puppet(address(world, "hall"), first);
     let homes = Homes {
+        draining: false,
         take: take(1),
         epoch: 0,
         ingest: RelayId(5),
