@@ -35,7 +35,7 @@ const MAX_GUESSED_KEYFRAME: TimeDelta = TimeDelta::ms(1000);
 const MAX_KEYFRAME: TimeDelta = TimeDelta::ms(5000);
 const MAX_THIN_KEYFRAME_BYTES: usize = 256 << 10;
 /// A declared base of up to this, twice that of 8K, is believed before any of it has come.
-const USUAL_BASE_RATE: Rate = Rate::mbps(2.0);
+pub const USUAL_BASE_RATE: Rate = Rate::mbps(2.0);
 /// The encoder caps the size of a base keyframe, and refines it in the next frame of temporal layer
 /// 0, this many frames later. A full relay is then still sending the keyframe, so [`SHARPENING_SHARE`]
 /// of the refining frame's size counts as part of the keyframe's burst. A very still picture is
@@ -205,6 +205,16 @@ impl Cache {
     /// The highest bitrate that the units of late bear out, for a level or else for the base.
     pub fn credible_rate(&self, level: Option<Level>) -> Rate {
         self.inflow.credible_rate(level)
+    }
+
+    /// The bitrate at which a level, or else the base with the sound, has come for some seconds.
+    pub fn mean_rate(&self, level: Option<Level>) -> Rate {
+        self.inflow.mean_rate(level)
+    }
+
+    /// As [`Self::mean_rate`], or that of the last half second if it is higher.
+    pub fn recent_rate(&self, level: Option<Level>) -> Rate {
+        self.inflow.recent_rate(level)
     }
 
     /// The base's declared bitrate, as far as it is usual or has been borne out.

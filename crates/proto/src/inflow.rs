@@ -31,8 +31,16 @@ impl Inflow {
     }
 
     pub fn credible_rate(&self, level: Option<Level>) -> Rate {
+        self.recent_rate(level) * HEADROOM
+    }
+
+    pub fn recent_rate(&self, level: Option<Level>) -> Rate {
         let [short, long] = self.bytes[index(level)];
-        Rate::of(short as usize, SPANS[0]).max(Rate::of(long as usize, SPANS[1])) * HEADROOM
+        Rate::of(short as usize, SPANS[0]).max(Rate::of(long as usize, SPANS[1]))
+    }
+
+    pub fn mean_rate(&self, level: Option<Level>) -> Rate {
+        Rate::of(self.bytes[index(level)][1] as usize, SPANS[1])
     }
 }
 

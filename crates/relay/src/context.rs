@@ -20,6 +20,8 @@ use super::events::{EventKind, Events, RelayEvent};
 use super::limits::RateLimit;
 use super::pacer::Pacer;
 use super::shard_message::{ShardEnvelope, ShardMessage};
+use super::shares::Curb;
+use crate::admission::threshold;
 use crate::params::session::params;
 
 /// A relay of an earlier release counts as being in the cluster for this long after it was heard of.
@@ -110,6 +112,27 @@ impl ShardState {
             (0..self.config.member.ports.len())
                 .for_each(|it| self.post(it, ShardMessage::OldRelay));
         }
+    }
+
+    /// The most that a call may send, if it is greedy and has the relay not to itself.
+    pub fn curb(&self, call: &CallName) -> Option<&Curb> {
+        self.summary.greedy.get(call)?.curb.as_ref()
+    }
+
+    /// How many of a call's viewers the shard may feed.
+    pub fn most_viewers(&self, call: &CallName) -> u32 {
+        self.curb(call).map_or(u32::MAX, |curb| curb.viewers[self.config.shard])
+    }
+
+    /// What other calls would give up for this one, of the committed and of the firm egress.
+    pub fn excess_beside(&self, call: Option<&CallName>) -> [Rate; 2] {
+        let (greedy, mut sum) = (&self.summary.greedy, [Rate::ZERO; 2]);
+        for (_, other) in greedy.iter().filter(|(other, _)| Some(*other) != call) {
+            let most = self.config.member.capacity * threshold(&self.members, Rate::ZERO);
+            let [committed, firm] = other.excess(most, greedy.len());
+            sum = [sum[0] + committed, sum[1] + firm];
+        }
+        sum
     }
 
     pub fn routers(&self, call: &CallName) -> bool {

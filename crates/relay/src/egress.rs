@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use panorelay_cc::filter::Selection;
+use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::Tile;
@@ -15,6 +16,7 @@ use panorelay_proto::wire::Want;
 use panorelay_recorder::Need;
 
 use super::fair_share::water_level;
+use super::shares::{self, CallUsage, Greedy};
 use crate::admission::params::params as admission_params;
 use crate::params::egress::params;
 
@@ -64,6 +66,8 @@ pub(super) struct Usage {
     pub trunks: [Rate; MaxLevel::ALL.len()],
     /// The reservations of its standbys, by the edge that they are on.
     pub handovers: BTreeMap<RelayId, Rate>,
+    /// Each call's part of all this.
+    pub calls: BTreeMap<CallName, CallUsage>,
     /// Whether any of its calls hears another relay.
     pub has_live_peer: bool,
     /// Whether any of its calls has long tried in vain to reach another relay.
@@ -86,6 +90,9 @@ pub(super) struct Summary {
     pub firm: Rate,
     pub reserved: Rate,
     pub reserved_for: Option<RelayId>,
+    /// The worst handover without the standbys of oversized calls, which take only what is left.
+    pub ordinary_handover: Option<(RelayId, Rate)>,
+    pub greedy: BTreeMap<CallName, Greedy>,
     pub demand: Rate,
     pub strained: bool,
     /// Whether it was cut off from the other relays, or the last alive, when it last tried them.
@@ -112,6 +119,7 @@ pub(super) struct Accounts {
     /// When a higher level cap last would not have fitted.
     held_at: Time,
     partitioned: bool,
+    greedy: BTreeMap<CallName, Greedy>,
 }
 
 impl Accounts {
@@ -122,11 +130,21 @@ impl Accounts {
             max_level: MaxLevel::Top,
             held_at: now,
             partitioned: false,
+            greedy: BTreeMap::new(),
         }
     }
 
     /// Shares out `limit`, by what the shards and the recorder have last said.
     pub fn settle(&mut self, now: Time, limit: Rate) -> Summary {
+        let said = self.shards.clone();
+        self.greedy =
+            shares::settle(now, (limit, self.need.steady), &mut self.shards, &self.greedy);
+        let summary = self.share_out(now, limit);
+        self.shards = said;
+        summary
+    }
+
+    fn share_out(&mut self, now: Time, limit: Rate) -> Summary {
         let firm_trunks = self.trunks(MaxLevel::Recording);
         let usable = limit * params().usable_share;
         self.move_max_level(now, usable);
@@ -142,12 +160,14 @@ impl Accounts {
 
         let reservations = self.sum(|shard| shard.reservations);
         let firm = reservations + firm_trunks + self.need.steady;
-        let handover = self.worst_handover();
+        let handover = self.worst_handover(true);
         Summary {
             committed: firm.max(reservations + trunks),
             firm,
             reserved: handover.map_or(Rate::ZERO, |(_, rate)| rate),
             reserved_for: handover.map(|(edge, _)| edge),
+            ordinary_handover: self.worst_handover(false),
+            greedy: self.greedy.clone(),
             demand: demand * params().spent_share + all_trunks,
             strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
             partitioned: self.partitioned,
@@ -179,10 +199,14 @@ impl Accounts {
     }
 
     /// The edge whose death would hand this relay the most, and the reservations of those viewers.
-    fn worst_handover(&self) -> Option<(RelayId, Rate)> {
+    fn worst_handover(&self, with_oversized: bool) -> Option<(RelayId, Rate)> {
         let mut handovers = BTreeMap::<RelayId, Rate>::new();
         for (&edge, &rate) in self.shards.iter().flat_map(|shard| &shard.handovers) {
             *handovers.entry(edge).or_default() += rate;
+        }
+        let calls = self.shards.iter().flat_map(|shard| shard.calls.values());
+        for (&edge, &rate) in calls.filter(|_| !with_oversized).flat_map(|call| &call.handovers) {
+            *handovers.entry(edge).or_default() -= rate;
         }
         handovers.into_iter().max_by_key(|&(_, rate)| rate)
     }

@@ -35,6 +35,8 @@ pub enum EventKind {
     Shortage(Resource),
     /// Viewers are no longer held back.
     ShortageOver,
+    /// A call takes more than its share of the egress, and gives way to other calls.
+    OverShare,
 }
 
 /// What a relay can be short of.
@@ -56,7 +58,7 @@ impl EventKind {
         all.extend(MigrationCause::ALL.map(Self::Migration));
         all.extend([Reason::Full, Reason::Denied, Reason::Version].map(Self::Refusal));
         all.extend([Resource::Egress, Resource::Cpu].map(Self::Shortage));
-        all.push(Self::ShortageOver);
+        all.extend([Self::ShortageOver, Self::OverShare]);
         all
     }
 }

@@ -29,6 +29,7 @@ mod room_decisions;
 mod router;
 mod session;
 mod shard_message;
+mod shares;
 mod signals;
 mod snapshot;
 mod status;
@@ -241,10 +242,12 @@ impl Shard {
         self.state.events.take()
     }
 
-    /// How much more in bases the relay would admit.
+    /// How much more in bases the relay would admit of a new call.
     fn room(&self) -> Rate {
         let ShardState { config, members, summary, .. } = &self.state;
-        let room = config.member.capacity * threshold(members, Rate::ZERO) - summary.committed;
+        let [excess, _] = self.state.excess_beside(None);
+        let room =
+            config.member.capacity * threshold(members, Rate::ZERO) - (summary.committed - excess);
         if summary.strained || config.member.draining { Rate::ZERO } else { room.max(Rate::ZERO) }
     }
 

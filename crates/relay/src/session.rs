@@ -194,8 +194,10 @@ impl ViewerSession {
         }
         if report.active && !had_room && self.is_heard(cx.now) {
             let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.base_rate());
-            self.started =
-                headroom::start(base, &mut subscribers.bases, cx.shard).then_some(cx.now);
+            let has_room = subscribers.feeds < cx.shard.most_viewers(&self.call)
+                && headroom::start(base, &mut subscribers.bases, cx.shard);
+            subscribers.feeds += u32::from(has_room);
+            self.started = has_room.then_some(cx.now);
             if self.started.is_none() {
                 // It is answered as a standby is, and turns to another relay or asks again.
                 return self.answer(

@@ -51,6 +51,8 @@ pub(super) struct Subscribers {
     pub counted: Interest,
     /// The call's part of the shard's `bases`.
     pub bases: Rate,
+    /// Its viewers that were being fed at the last tick, and those that have started since.
+    pub feeds: u32,
     /// Whether no other relay answers the router.
     pub is_cut_off: bool,
     /// When the last new frame of the base arrived.
@@ -79,6 +81,7 @@ impl Subscribers {
             told,
             counted,
             bases: Rate::ZERO,
+            feeds: 0,
             is_cut_off: false,
             advanced: now,
             has_only_old: false,

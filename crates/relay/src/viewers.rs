@@ -1,5 +1,6 @@
 //! All the viewers of one shard.
 
+use panorelay_cc::filter::Selection;
 use panorelay_proto::access::ViewerId;
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
@@ -21,6 +22,7 @@ use super::headroom;
 use super::room_decisions::Decided;
 use super::session::ViewerSession;
 use super::shard_message::{AssignResponse, ShardMessage};
+use super::shares::{is_oversized, uncounted};
 use super::subscribers::Subscribers;
 use super::throttle::Throttle;
 use super::timers::{Batch, Timers};
@@ -318,6 +320,7 @@ impl Viewers {
             let counted = std::mem::take(&mut subscribers.counted);
             let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.base_rate());
             subscribers.bases = base * counted.viewers.into();
+            subscribers.feeds = counted.viewers;
             subscribers.moves.retain(|_, limit| !limit.is_rested(cx.now));
             let has_passers = subscribers.room.has_passers(cx.now);
             if subscribers.conns.is_empty() && subscribers.moves.is_empty() && !has_passers {
@@ -359,6 +362,10 @@ impl Viewers {
     fn count(&mut self, cx: &mut Context<'_>) -> (Usage, Vec<Rate>) {
         let (mut usage, mut demands) = (Usage::default(), Vec::new());
         let floor = cx.shard.config.floor;
+        for (call, subscribers) in &self.by_call {
+            usage.calls.entry(call.clone()).or_default().is_oversized =
+                subscribers.cache.as_ref().is_some_and(is_oversized);
+        }
         for (&conn, session) in &mut self.sessions {
             if session.is_gone(cx.now) {
                 cx.close(conn);
@@ -388,15 +395,22 @@ impl Viewers {
             let (base, reservation) = rates.unwrap_or_default();
             let reservation = reservation + subscribers.room.reservation(cx.now, conn);
             if let Some(started) = session.active_feed(cx.now).and(session.started) {
-                if headroom::stop((cx.now, started), base, &mut subscribers.bases, cx.shard) {
+                if subscribers.counted.viewers >= cx.shard.most_viewers(&session.call)
+                    || headroom::stop((cx.now, started), base, &mut subscribers.bases, cx.shard)
+                {
                     session.started = None;
                 } else if subscribers.cache.is_none() {
                     // What it costs is not known yet.
                     session.started = Some(cx.now);
                 }
             }
+            let of_call = usage.calls.get_mut(&session.call).expect("it has subscribers");
             if let Some(feed) = session.active_feed(cx.now) {
                 let demand = feed.demand().max(base);
+                of_call.viewers.add(base, reservation, demand);
+                if let Some(cache) = subscribers.cache.as_ref().filter(|_| of_call.is_oversized) {
+                    of_call.viewers.uncounted += uncounted(Selection::BASE, cache);
+                }
                 demands.push(demand);
                 usage.viewers += 1;
                 usage.bases += base;
@@ -408,6 +422,9 @@ impl Viewers {
                 subscribers.counted.watched.add_viewer(feed.watched());
             } else if let Some(edge) = session.beside.filter(|_| session.is_present(cx.now)) {
                 *usage.handovers.entry(edge).or_default() += reservation;
+                if of_call.is_oversized {
+                    *of_call.handovers.entry(edge).or_default() += reservation;
+                }
             }
         }
         usage.work = usage.viewers;

@@ -66,7 +66,13 @@ fn log(RelayEvent { kind, peer, call, detail, count }: RelayEvent) {
     let detail = (!detail.is_empty()).then_some(detail);
     let (peer, call) = (peer.map(|peer| peer.0), call.map(String::from));
     let text = describe(kind);
-    if matches!(kind, EventKind::PeerSilent | EventKind::Partitioned | EventKind::Shortage(_)) {
+    if matches!(
+        kind,
+        EventKind::PeerSilent
+            | EventKind::Partitioned
+            | EventKind::Shortage(_)
+            | EventKind::OverShare
+    ) {
         tracing::warn!(event, cause, peer, call, detail, count, "{text}");
     } else {
         tracing::info!(event, cause, peer, call, detail, count, "{text}");
@@ -85,5 +91,6 @@ fn describe(kind: EventKind) -> &'static str {
         EventKind::Rejoined => "other relays answer again",
         EventKind::Shortage(_) => "holding viewers' tiles back",
         EventKind::ShortageOver => "no longer holding tiles back",
+        EventKind::OverShare => "a call takes more than its share, and gives way to other calls",
     }
 }

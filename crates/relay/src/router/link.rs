@@ -160,12 +160,19 @@ impl Link {
     }
 
     /// Passes on newer homes, and brings what flows into line with what is pulled.
-    pub fn update(&mut self, conn: ConnId, homes: &Homes, cache: &Cache, cx: &mut Context<'_>) {
+    /// Without a `max_level`, nothing does.
+    pub fn update(
+        &mut self,
+        conn: ConnId,
+        (homes, cache): (&Homes, &Cache),
+        max_level: Option<MaxLevel>,
+        cx: &mut Context<'_>,
+    ) {
         if self.knows < Some(homes.stamp()) {
             self.knows = Some(homes.stamp());
             cx.net.send(conn, Message::Homes(Box::new(homes.clone())));
         }
-        let selection = self.selection(homes, cx.shard.summary.max_level);
+        let selection = max_level.map(|it| self.selection(homes, it)).unwrap_or_default();
         self.records = homes.second == Some(self.relay) && homes.record.is_on();
         if selection.essentials && self.filter.is_none() {
             self.filter = Some(TrunkFilter::new(cx.now, first_rate(homes, cx)));

@@ -11,6 +11,7 @@ use panorelay_proto::wire::{Media, Message, Refusal, Want, misbehaved};
 
 use super::CallRouter;
 use crate::context::Context;
+use crate::egress::MaxLevel;
 use crate::shard_message::ShardMessage;
 
 /// New units are passed on in batches this far apart: waking a shard costs more than a unit does.
@@ -66,7 +67,11 @@ impl CallRouter {
         if cache.newest() > newest {
             self.advanced = cx.now;
         }
-        let records = homes.record.may_record(header.track) && homes.include(cx.shard.id());
+        // The recorder would replicate the tiles that the trunks have no room for.
+        let has_room = header.track.is_essential()
+            || cx.shard.curb(&self.call).is_none_or(|curb| curb.max_level > MaxLevel::Base);
+        let records =
+            homes.record.may_record(header.track) && homes.include(cx.shard.id()) && has_room;
         if records && cx.shard.recorded.len() < MAX_RECORDED {
             cx.shard.recorded.push((self.call.clone(), homes.camera, unit.clone()));
         }

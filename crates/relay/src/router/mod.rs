@@ -86,6 +86,8 @@ pub(super) struct CallRouter {
     partition: PartitionDetector,
     /// Whether it last reported itself as partitioned.
     was_partitioned: bool,
+    /// Whether it last reported that the call gives way to others.
+    was_curbed: bool,
     admissions: AdmissionQueue,
     /// The call's viewers on each shard of this relay that has any, or standbys.
     shards: BTreeMap<usize, Interest>,
@@ -120,6 +122,7 @@ impl CallRouter {
             absence: Absence::new(now),
             partition: PartitionDetector::default(),
             was_partitioned: false,
+            was_curbed: false,
             admissions: AdmissionQueue::default(),
             shards: BTreeMap::new(),
             fresh: Vec::new(),
@@ -161,7 +164,7 @@ impl CallRouter {
         briefing::send(conn, &self.decisions, self.clock, cx);
         link.send_heartbeat(conn, &self.load(cx), cx);
         if let (Some(homes), Some(cache)) = (&self.homes, &self.cache) {
-            link.update(conn, homes, cache, cx);
+            link.update(conn, (homes, cache), None, cx);
         }
         self.links.add(conn, link);
     }

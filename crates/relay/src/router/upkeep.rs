@@ -8,6 +8,8 @@ use panorelay_proto::cache::Cache;
 use panorelay_proto::call::Homes;
 use panorelay_proto::load::Load;
 use panorelay_proto::member::RelayId;
+use panorelay_proto::sphere::Tile;
+use panorelay_proto::unit::{Level, Track};
 use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_proto::wire::{Message, Want};
 
@@ -21,6 +23,7 @@ use crate::egress::{MaxLevel, Usage};
 use crate::events::{EventKind, RelayEvent};
 use crate::params::peers::params;
 use crate::shard_message::ShardMessage;
+use crate::shares::{is_oversized, uncounted};
 use crate::watched::Watched;
 
 /// How often `Watched` and `Holds` messages go upstream.
@@ -66,6 +69,10 @@ impl CallRouter {
         self.rebalance(cx);
         self.cache.iter_mut().for_each(|cache| cache.tick(cx.now));
         self.count_trunks(usage, cx);
+        let is_curbed = cx.shard.curb(&self.call).is_some_and(|curb| curb.binds);
+        if !std::mem::replace(&mut self.was_curbed, is_curbed) && is_curbed {
+            cx.shard.events.push(RelayEvent::of_call(EventKind::OverShare, &self.call, None));
+        }
     }
 
     fn count_trunks(&self, usage: &mut Usage, cx: &Context<'_>) {
@@ -79,14 +86,27 @@ impl CallRouter {
         let benefit =
             cx.shard.config.member.capacity * (DOUBTFUL_SHARE / with_tiles.count().max(1) as f64);
         usage.work += TRUNK_WORK * u32::from(homes.ingest == cx.shard.id());
+        let of_call = usage.calls.entry(self.call.clone()).or_default();
+        of_call.is_oversized |= is_oversized(cache);
+        if self.is_home(cx) {
+            let is_recorded = |&level: &Level| homes.record.may_record(Track::of(Tile(0), level));
+            let recorded = Level::ALL.into_iter().filter(is_recorded);
+            of_call.recorded = recorded.map(|level| cache.mean_rate(Some(level))).sum();
+        }
         for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
             usage.work += TRUNK_WORK * u32::from(link.pull.want > Want::Base);
             if link.pull.want >= Want::Base {
                 usage.reservations += keyframes + voice_reservation(&self.room.everyone);
                 usage.base_reservations += base_reservation(cache);
+                of_call.trunks.reservations += keyframes;
             }
-            for (sum, max_level) in usage.trunks.iter_mut().zip(MaxLevel::ALL) {
-                *sum += link.selection(homes, max_level).bitrate(cache, benefit);
+            of_call.trunks.count += u32::from(link.selection(homes, MaxLevel::Base).essentials);
+            for (index, max_level) in MaxLevel::ALL.into_iter().enumerate() {
+                let selection = link.selection(homes, max_level);
+                let bitrate = selection.bitrate(cache, benefit);
+                usage.trunks[index] += bitrate;
+                of_call.trunks.counted[index] += bitrate;
+                of_call.trunks.uncounted[index] += uncounted(selection, cache);
             }
         }
     }
@@ -103,8 +123,15 @@ impl CallRouter {
         self.send_loads(cx);
         let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
         let (from_ingest, from_second) = self.wants(homes, cx);
+        let (mut trunks, max_level) = cx
+            .shard
+            .curb(&self.call)
+            .map_or((u32::MAX, MaxLevel::Top), |it| (it.trunks, it.max_level));
+        let max_level = max_level.min(cx.shard.summary.max_level);
         for (&conn, link) in &mut self.links.open {
-            link.update(conn, homes, cache, cx);
+            link.update(conn, (homes, cache), (trunks > 0).then_some(max_level), cx);
+            let pulls = link.is_alive(cx.now) && link.selection(homes, MaxLevel::Base).essentials;
+            trunks = trunks.saturating_sub(pulls.into());
             if link.dialled {
                 let want = match link.relay {
                     relay if relay == homes.ingest => from_ingest,
@@ -172,12 +199,19 @@ impl CallRouter {
     pub(super) fn load(&self, cx: &Context<'_>) -> Load {
         let summary = &cx.shard.summary;
         let viewers = |shard| self.shards.get(&shard).map_or(0, |subscribers| subscribers.viewers);
+        let [committed, firm] = cx.shard.excess_beside(Some(&self.call));
+        let (reserved_for, reserved) = match summary.ordinary_handover {
+            Some((edge, rate)) if !self.cache.as_ref().is_some_and(is_oversized) => {
+                (Some(edge), rate)
+            }
+            _ => (summary.reserved_for, summary.reserved),
+        };
         Load {
             member: cx.shard.config.member.clone(),
-            committed: summary.committed,
-            firm: summary.firm,
-            reserved: summary.reserved,
-            reserved_for: summary.reserved_for,
+            committed: (summary.committed - committed).max(summary.firm - firm),
+            firm: summary.firm - firm,
+            reserved,
+            reserved_for,
             demand: summary.demand,
             strained: summary.strained,
             work: summary.work.clone(),

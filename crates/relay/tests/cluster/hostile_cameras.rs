@@ -29,7 +29,7 @@ use crate::world::{Node, TOKEN, World, take};
 const RELAYS: u32 = 3;
 
 /// The call `hall`, with a viewer by each relay.
-fn cluster(mbps: f64) -> World {
+pub fn cluster(mbps: f64) -> World {
     let mut world = World::with_floor(RELAYS, mbps, Floor::Low, |_| {});
     world.add_camera(0, take(1));
     world.run(200);
@@ -44,7 +44,7 @@ fn dial(world: &mut World, relay: u32, first: Message) -> (usize, ConnId) {
 }
 
 /// A camera of the call `other`, which has declared a recorded take to a relay.
-fn declare(world: &mut World, relay: u32, take: &Take) -> (usize, ConnId) {
+pub fn declare(world: &mut World, relay: u32, take: &Take) -> (usize, ConnId) {
     declare_draining(world, relay, take, false)
 }
 
@@ -68,7 +68,7 @@ fn declare_draining(world: &mut World, relay: u32, take: &Take, draining: bool) 
 }
 
 /// One viewer of the call `other`, on every relay at once.
-fn watch_everywhere(world: &mut World) -> Vec<ConnId> {
+pub fn watch_everywhere(world: &mut World) -> Vec<ConnId> {
     let ticket = Ticket::issue(
         &*world.keys,
         &"other".parse().unwrap(),
@@ -80,7 +80,7 @@ fn watch_everywhere(world: &mut World) -> Vec<ConnId> {
 }
 
 /// So many viewers of the call `other`, on one shard.
-fn crowd(world: &mut World, viewers: u64) -> Vec<(usize, ConnId)> {
+pub fn crowd(world: &mut World, viewers: u64) -> Vec<(usize, ConnId)> {
     let join = |id| {
         let pass = Pass::new(&*world.keys, ViewerId(id), Default::default());
         let ticket = Ticket::issue(&*world.keys, &"other".parse().unwrap(), TOKEN, &pass);
@@ -91,7 +91,7 @@ fn crowd(world: &mut World, viewers: u64) -> Vec<(usize, ConnId)> {
     crowd
 }
 
-fn keep_reporting(world: &mut World, viewers: &[ConnId], ms: i64) {
+pub fn keep_reporting(world: &mut World, viewers: &[ConnId], ms: i64) {
     for _ in 0..ms / 50 {
         for &conn in viewers {
             world.wires.send_datagram(conn, Datagram::Report(report(world)));
@@ -114,11 +114,11 @@ fn assert_hall_is_unharmed(world: &mut World, own_viewers: &[ConnId]) {
     assert_eq!(marks(world), before);
 }
 
-fn unit(track: Track, frame: Frame, parent: Option<Frame>, bytes: usize) -> Unit {
+pub fn unit(track: Track, frame: Frame, parent: Option<Frame>, bytes: usize) -> Unit {
     Unit::seal(TakeId(1), UnitId { track, frame }, parent, Time(0), vec![1; bytes].into())
 }
 
-fn send(world: &mut World, conn: ConnId, unit: &Unit) {
+pub fn send(world: &mut World, conn: ConnId, unit: &Unit) {
     for offset in (0..unit.header.size).step_by(1000) {
         let fragment = Fragment::of(unit, offset, (unit.header.size - offset).min(1000));
         world.wires.send_datagram(conn, Datagram::Media(Media::new(0, [fragment][..].into())));
@@ -195,8 +195,7 @@ fn one_huge_keyframe_does_not_hold_room_for_ever() {
 }
 
 #[test]
-#[should_panic(expected = "one call's camera has taken the room of all")]
-fn known_issue_a_camera_that_really_sends_more_than_the_relays_carry_keeps_newcomers_out() {
+fn a_camera_that_really_sends_more_than_the_relays_carry_keeps_no_newcomer_out() {
     let mut world = cluster(20.0);
     let take = Take { base_rate: Rate::mbps(10.0), ..take(1) };
     let cameras = [0, 1].map(|relay| declare(&mut world, relay, &take).1);

@@ -14,6 +14,7 @@ mod places;
 mod refusals;
 mod returns;
 mod room;
+mod shares;
 mod stale_homes;
 mod status;
 mod tickets;
