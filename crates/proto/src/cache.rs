@@ -1,5 +1,6 @@
 //! The recent units of one take, from which any viewer can be given a chain into any track.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -94,6 +95,7 @@ pub struct Cache {
     /// The mean size of the base's keyframes, and how many have been averaged.
     base_keyframes: (f32, u32),
     inflow: Inflow,
+    walked: Cell<u64>,
 }
 
 impl Cache {
@@ -102,8 +104,18 @@ impl Cache {
         let buffers = (0..take.track_count()).map(|_| TrackBuffer::default()).collect();
         let catalog = Arc::new(Catalog::nominal(&take));
         let reach = ((REACH / take.frame_interval()) as Frame).clamp(2, MAX_CHAIN_FRAMES);
-        let (base_keyframes, inflow) = Default::default();
-        Self { take, catalog, buffers, reach, newest: None, bytes: 0, base_keyframes, inflow }
+        let (base_keyframes, inflow, walked) = Default::default();
+        Self {
+            take,
+            catalog,
+            buffers,
+            reach,
+            newest: None,
+            bytes: 0,
+            base_keyframes,
+            inflow,
+            walked,
+        }
     }
 
     /// The take whose units the cache holds.
@@ -251,11 +263,17 @@ impl Cache {
         let (buffer, mut next) = (self.buffers.get(id.track.index()), Some(id.frame));
         std::iter::from_fn(move || {
             let frame = next?;
+            self.walked.set(self.walked.get() + 1);
             let &CachedUnit { size, back, .. } = buffer?.get(frame)?;
             next = (back > 0).then(|| frame - back);
             Some(Step { id: UnitId { frame, ..id }, parent: next, size })
         })
         .take(self.take.chain_frames() as usize + 1)
+    }
+
+    /// How many steps along chains have ever been taken, as a measure of work.
+    pub fn walked(&self) -> u64 {
+        self.walked.get()
     }
 
     /// A unit and its ancestors, newest first. It ends early, on a unit that has a parent, where

@@ -38,6 +38,7 @@ mod throttle;
 mod timers;
 mod viewers;
 mod watched;
+mod work;
 
 use std::sync::Arc;
 

@@ -24,6 +24,7 @@ use super::shard_message::{AssignRequest, AssignResponse, ShardMessage};
 use super::snapshot::SnapshotSender;
 use super::subscribers::Subscribers;
 use super::timers::Alarm;
+use super::work::ViewerWork;
 use crate::admission::base_reservation;
 use crate::admission::params::params as admission_params;
 use crate::feed::Feed;
@@ -55,6 +56,7 @@ pub(super) struct ViewerSession {
     /// Where the viewer last looked.
     pub gaze: Gaze,
     pub snapshot: Option<Box<SnapshotSender>>,
+    pub work: ViewerWork,
     freshness: Freshness,
     /// When the viewer last sent a report without a start.
     last_plain_report_at: Time,
@@ -91,6 +93,7 @@ impl ViewerSession {
             heard: now,
             gaze: Gaze::default(),
             snapshot: None,
+            work: ViewerWork::new(now),
             freshness: Freshness::default(),
             last_plain_report_at: now,
             last_sent_at: now,
@@ -389,7 +392,8 @@ impl ViewerSession {
 
     /// When the viewer's next burst is due.
     pub fn deadline(&self, now: Time) -> Time {
-        self.active_feed(now).map_or(Time::NEVER, Feed::deadline).max(self.bytes.free_at())
+        let allowed = self.bytes.free_at().max(self.work.resumes);
+        self.active_feed(now).map_or(Time::NEVER, Feed::deadline).max(allowed)
     }
 
     /// Queues the session in the pacer, ahead of all who are further from a freeze. If it is queued
@@ -408,8 +412,8 @@ impl ViewerSession {
     pub fn serve(
         &mut self,
         conn: ConnId,
-        subscribers: &Subscribers,
-        cap: Rate,
+        subscribers: &mut Subscribers,
+        (cap, is_cpu_scarce): (Rate, bool),
         cx: &mut Context<'_>,
     ) -> usize {
         let has_waited = self.turn.take().is_some();
@@ -424,7 +428,11 @@ impl ViewerSession {
             feed.yield_tiles();
         }
         feed.space_bursts(cx.shard.gap);
+        feed.allow_tiles(subscribers.work.allows_tiles(cx.now, &self.work));
         let mut sent = feed.wake(cx.now, cache, cap, conn, cx.net);
+        let steps = feed.take_steps();
+        subscribers.work.charge(cx.now, &mut self.work, steps, is_cpu_scarce);
+        cx.shard.counters.steps += steps;
         if let Some(snapshot) = &mut self.snapshot
             && !is_short
         {

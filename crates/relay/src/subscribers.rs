@@ -19,6 +19,7 @@ use super::limits::RateLimit;
 use super::room::Room;
 use super::shard_message::Interest;
 use super::snapshot::SnapshotQueue;
+use super::work::CallWork;
 use crate::feed::CommonTarget;
 use crate::params::session::params;
 
@@ -46,6 +47,7 @@ pub(super) struct Subscribers {
     /// Limits each viewer's requests to move, however many connections it makes.
     pub moves: BTreeMap<ViewerId, RateLimit>,
     pub snapshots: SnapshotQueue,
+    pub work: CallWork,
     /// What the router was last told, and what is being counted for it now.
     pub told: Interest,
     pub counted: Interest,
@@ -78,6 +80,7 @@ impl Subscribers {
             conns,
             moves: BTreeMap::new(),
             snapshots: SnapshotQueue::new(now),
+            work: CallWork::new(now),
             told,
             counted,
             bases: Rate::ZERO,
@@ -219,6 +222,7 @@ impl Subscribers {
 
     pub fn tick(&mut self, cx: &mut Context<'_>) {
         self.cache.iter_mut().for_each(|cache| cache.tick(cx.now));
+        self.work.tick(cx.now);
         if self.notice == Notice::Live && cx.now - self.advanced > self.camera_timeout() {
             self.announce(Notice::Waiting, cx);
         }

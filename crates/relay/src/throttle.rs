@@ -45,6 +45,11 @@ impl Throttle {
         GAPS[self.pressure.div_ceil(params().narrow_ticks)]
     }
 
+    /// Whether it holds tiles back.
+    pub fn sheds(&self) -> bool {
+        self.budget.is_some()
+    }
+
     /// Whether so little is left for tiles that more bases might not fit.
     pub fn is_strained(&self, usage: &Usage) -> bool {
         self.budget.is_some_and(|budget| budget < (usage.bases * 1.5).min(usage.demand))

@@ -6,7 +6,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{
     Constraints, Datagram, Message, Migration, Reason, Refusal, misbehaved,
 };
@@ -124,7 +124,9 @@ impl Viewers {
         if cx.shard.is_draining() {
             cx.net.send(conn, Message::Leave);
         }
-        self.sessions.insert(conn, ViewerSession::new(cx.now, call, credentials, true));
+        let mut session = ViewerSession::new(cx.now, call, credentials, true);
+        subscribers.work.on_join(session.credentials.viewer, &mut session.work);
+        self.sessions.insert(conn, session);
     }
 
     /// Handles an event, or hands it back if the connection is not a viewer's.
@@ -236,6 +238,7 @@ impl Viewers {
         if let Some(subscribers) = self.by_call.get_mut(&session.call) {
             subscribers.conns.remove(&(session.credentials.viewer, conn));
             subscribers.room.forget(conn);
+            subscribers.work.on_leave(now, session.credentials.viewer, &session.work);
             let is_brief =
                 now >= session.since && now - session.since < room_params().refresh_interval * 3.0;
             if is_brief && subscribers.room.decided.clock.is_some() {
@@ -293,8 +296,10 @@ impl Viewers {
 
     fn serve(&mut self, conn: ConnId, cx: &mut Context<'_>) {
         let Some(session) = self.sessions.get_mut(&conn) else { return };
-        let Some(subscribers) = self.by_call.get(&session.call) else { return };
-        let sent = session.serve(conn, subscribers, self.cap, cx);
+        let is_cpu_scarce =
+            self.throttle.sheds() || (cx.shard.gap > TimeDelta::ZERO && self.by_call.len() > 1);
+        let Some(subscribers) = self.by_call.get_mut(&session.call) else { return };
+        let sent = session.serve(conn, subscribers, (self.cap, is_cpu_scarce), cx);
         cx.shard.pacer.spend(cx.now, sent);
         let due = session.deadline(cx.now);
         self.timers.set(&conn, &mut session.alarm, due);

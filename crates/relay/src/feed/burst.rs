@@ -22,6 +22,10 @@ impl<'c> Burst<'c> {
         self.0.push((run, unit));
     }
 
+    pub fn runs(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn bytes(&self) -> usize {
         self.0.iter().map(|(run, _)| run.len as usize).sum()
     }

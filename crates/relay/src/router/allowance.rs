@@ -22,6 +22,13 @@ const TILE_COST: TimeDelta = TimeDelta(10);
 const BASE_BURST: TimeDelta = TimeDelta::ms(4000);
 const TILE_BURST: TimeDelta = TimeDelta::ms(2000);
 
+/// What a call is charged for each step along the chains with which tiles start on a trunk, and for
+/// each cached unit that a shard is given. Each is over ten times what that takes.
+pub(super) const OPENING_STEP_COST: TimeDelta = TimeDelta(5);
+pub(super) const CACHED_UNIT_COST: TimeDelta = TimeDelta(2);
+/// Enough for 8K to start on 64 trunks at once, after a failover.
+pub(super) const OPENING_BURST: TimeDelta = TimeDelta::ms(5000);
+
 /// Each limit is kept twice: for new frames, and for old ones. So a backlog for the recording takes
 /// nothing from the live picture.
 pub(super) struct Allowance {

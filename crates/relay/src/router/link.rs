@@ -14,9 +14,11 @@ use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Hello, Holds, Message, Want};
 
+use super::allowance::OPENING_STEP_COST;
 use crate::context::Context;
 use crate::credentials::{REVIEW_INTERVAL, denial};
 use crate::egress::MaxLevel;
+use crate::limits::RateLimit;
 use crate::params::peers::params;
 use crate::watched::Watched;
 
@@ -166,13 +168,14 @@ impl Link {
         conn: ConnId,
         (homes, cache): (&Homes, &Cache),
         max_level: Option<MaxLevel>,
+        openings: &mut RateLimit,
         cx: &mut Context<'_>,
     ) {
         if self.knows < Some(homes.stamp()) {
             self.knows = Some(homes.stamp());
             cx.net.send(conn, Message::Homes(Box::new(homes.clone())));
         }
-        let selection = max_level.map(|it| self.selection(homes, it)).unwrap_or_default();
+        let mut selection = max_level.map(|it| self.selection(homes, it)).unwrap_or_default();
         self.records = homes.second == Some(self.relay) && homes.record.is_on();
         if selection.essentials && self.filter.is_none() {
             self.filter = Some(TrunkFilter::new(cx.now, first_rate(homes, cx)));
@@ -181,7 +184,15 @@ impl Link {
             filter.watch(self.watched.tracks);
             filter.trunk.assume(homes.take.base_rate * LEAST_RATE..=Rate::UNLIMITED);
             self.holds.take().into_iter().for_each(|holds| filter.on_holds(holds));
+            if openings.free_at() > cx.now {
+                let flowing = filter.selection().levels;
+                selection.levels = std::array::from_fn(|it| selection.levels[it] && flowing[it]);
+            }
+            let walked = cache.walked();
             filter.select(cx.now, selection, cache);
+            let steps = cache.walked() - walked;
+            openings.spend(cx.now, OPENING_STEP_COST * steps as f64);
+            cx.shard.counters.steps += steps;
         }
         self.send_catalog(conn, cache, cx);
         self.tell_inter_region_delay(conn, cx);

@@ -10,6 +10,7 @@ use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Media, Message, Refusal, Want, misbehaved};
 
 use super::CallRouter;
+use super::allowance::CACHED_UNIT_COST;
 use crate::context::Context;
 use crate::egress::MaxLevel;
 use crate::shard_message::ShardMessage;
@@ -112,7 +113,7 @@ impl CallRouter {
     }
 
     /// Gives a shard that has just gained its first viewer all that it has missed.
-    pub(super) fn catch_up(&self, shard: usize, cx: &mut Context<'_>) {
+    pub(super) fn catch_up(&mut self, shard: usize, cx: &mut Context<'_>) {
         self.brief_shard(shard, cx);
         let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
         cx.shard
@@ -121,7 +122,10 @@ impl CallRouter {
             shard,
             ShardMessage::InterRegionDelay(self.call.clone(), self.inter_region_delay_ms),
         );
-        let units = cache.take().tracks().flat_map(|track| cache.units(track)).cloned().collect();
+        let has_tiles = self.openings.free_at() <= cx.now;
+        let units = cached(cache, |track| has_tiles || track.is_essential());
+        self.openings.spend(cx.now, CACHED_UNIT_COST * units.len() as f64);
+        self.lacking_tiles.extend((!has_tiles).then_some(shard));
         if self.room.everyone.is_in_use() {
             let room = self.room.everyone.clone();
             cx.shard.post(shard, ShardMessage::RoomDown(self.call.clone(), room));
@@ -131,4 +135,19 @@ impl CallRouter {
         cx.shard.post(shard, ShardMessage::Units(self.call.clone(), units));
         cx.shard.post(shard, ShardMessage::Advanced(self.call.clone(), self.advanced));
     }
+
+    /// Gives shards the cached tiles that they have had to wait for, as far as the call may.
+    pub(super) fn give_tiles(&mut self, cx: &mut Context<'_>) {
+        while let Some(cache) = self.cache.as_ref().filter(|_| self.openings.free_at() <= cx.now)
+            && let Some(shard) = self.lacking_tiles.pop_first()
+        {
+            let units = cached(cache, |track| !track.is_essential());
+            self.openings.spend(cx.now, CACHED_UNIT_COST * units.len() as f64);
+            cx.shard.post(shard, ShardMessage::Units(self.call.clone(), units));
+        }
+    }
+}
+
+fn cached(cache: &Cache, is_wanted: impl Fn(&Track) -> bool) -> Arc<[Arc<Unit>]> {
+    cache.take().tracks().filter(is_wanted).flat_map(|track| cache.units(track)).cloned().collect()
 }

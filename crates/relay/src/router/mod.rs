@@ -20,7 +20,7 @@ mod room;
 mod source;
 mod upkeep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use panorelay_proto::access::Right;
@@ -41,7 +41,7 @@ pub(super) use source::candidates;
 
 use self::absence::Absence;
 use self::admission_queue::AdmissionQueue;
-use self::allowance::Allowance;
+use self::allowance::{Allowance, OPENING_BURST};
 use self::finishers::Finisher;
 use self::link::Link;
 use self::links::Links;
@@ -52,6 +52,7 @@ use super::clock::CallClock;
 use super::context::Context;
 use super::credentials::{Credentials, denial};
 use super::events::{EventKind, RelayEvent};
+use super::limits::RateLimit;
 use super::shard_message::{Interest, ShardMessage};
 use super::timers::Alarm;
 use super::watched::Watched;
@@ -102,6 +103,10 @@ pub(super) struct CallRouter {
     /// What the shards were last told of the delay from the ingest.
     inter_region_delay_ms: u16,
     allowance: Allowance,
+    /// Limits the work of starting tiles on trunks and on shards. Beyond it they start later.
+    openings: RateLimit,
+    /// The shards that have yet to be given the cached tiles.
+    lacking_tiles: BTreeSet<usize>,
     room: RoomRouter,
 }
 
@@ -134,6 +139,8 @@ impl CallRouter {
             room: RoomRouter::new(&decisions),
             decisions,
             allowance: Allowance::new(now),
+            openings: RateLimit::new(now, OPENING_BURST),
+            lacking_tiles: BTreeSet::new(),
         }
     }
 
@@ -164,7 +171,7 @@ impl CallRouter {
         briefing::send(conn, &self.decisions, self.clock, cx);
         link.send_heartbeat(conn, &self.load(cx), cx);
         if let (Some(homes), Some(cache)) = (&self.homes, &self.cache) {
-            link.update(conn, (homes, cache), None, cx);
+            link.update(conn, (homes, cache), None, &mut self.openings, cx);
         }
         self.links.add(conn, link);
     }
@@ -178,6 +185,7 @@ impl CallRouter {
     pub fn on_interest(&mut self, shard: usize, interest: Option<Interest>, cx: &mut Context<'_>) {
         let Some(interest) = interest else {
             self.shards.remove(&shard);
+            self.lacking_tiles.remove(&shard);
             return;
         };
         self.flush(cx);

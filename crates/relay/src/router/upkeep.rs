@@ -58,6 +58,7 @@ impl CallRouter {
         }
         self.report_partition(cx);
         self.reconcile(cx);
+        self.give_tiles(cx);
         if cx.now - self.watched_sent >= WATCHED_EVERY {
             self.watched_sent = cx.now;
             self.send_watched(cx);
@@ -129,7 +130,13 @@ impl CallRouter {
             .map_or((u32::MAX, MaxLevel::Top), |it| (it.trunks, it.max_level));
         let max_level = max_level.min(cx.shard.summary.max_level);
         for (&conn, link) in &mut self.links.open {
-            link.update(conn, (homes, cache), (trunks > 0).then_some(max_level), cx);
+            link.update(
+                conn,
+                (homes, cache),
+                (trunks > 0).then_some(max_level),
+                &mut self.openings,
+                cx,
+            );
             let pulls = link.is_alive(cx.now) && link.selection(homes, MaxLevel::Base).essentials;
             trunks = trunks.saturating_sub(pulls.into());
             if link.dialled {

@@ -19,4 +19,5 @@ mod stale_homes;
 mod status;
 mod tickets;
 mod upgrades;
+mod work;
 mod world;

@@ -1,0 +1,92 @@
+//! Long chains of tiny units take a bounded share of a core, however often they are asked for.
+
+use panorelay_proto::access::{Pass, Ticket, ViewerId};
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::placement::router;
+use panorelay_proto::sphere::{Layout, Projection};
+use panorelay_proto::take::{Pictures, Take};
+use panorelay_proto::unit::{TakeId, Track};
+use panorelay_proto::units::{Rate, TimeDelta};
+use panorelay_proto::wire::{Datagram, Due, Hello, Message, Report, Start, View, Want};
+use panorelay_relay::Counters;
+
+use crate::hostile::{hello, report};
+use crate::hostile_cameras::{crowd, declare, send, unit};
+use crate::world::{TOKEN, World, take};
+
+const FRAMES: u32 = 250;
+
+/// One relay with the call `other`, whose 256 tiles have long chains.
+fn chained(mut world: World) -> (World, ConnId) {
+    let pictures = Some(Pictures { codec: String::new(), width: 7680, chain_frames: Some(512) });
+    let take = Take { layout: Layout::grid(Projection::Erp, 16, 16), pictures, ..take(1) };
+    let (_, camera) = declare(&mut world, 0, &take);
+    for frame in 0..FRAMES {
+        take.tracks()
+            .for_each(|it| send(&mut world, camera, &unit(it, frame, frame.checked_sub(1), 1)));
+        world.run(8);
+    }
+    (world, camera)
+}
+
+fn counted(world: &mut World, counter: fn(&Counters) -> u64) -> u64 {
+    let mut sum = 0;
+    world.each_shard(RelayId(0), |_, shard, _| sum += counter(&shard.status().counters));
+    sum
+}
+
+/// Viewers that look at all tiles, and start afresh five times a second.
+fn restart(world: &mut World, camera: ConnId, viewers: &[(usize, ConnId)], ms: u32) {
+    for step in 0..ms / 20 {
+        send(world, camera, &unit(Track::BASE, FRAMES + step / 25, None, 1));
+        let (plain, at) = (report(world), world.now() + TimeDelta::ms(300));
+        let start = Start { count: 1 + step / 10, rate: Rate::mbps(1000.0), ..Start::default() };
+        let report = Report {
+            view: View { fov_deg: [179; 2], ..plain.view },
+            due: Some(Due { take: TakeId(1), frame: FRAMES - 1, at, has_shown: false }),
+            start: Some(start),
+            ..plain
+        };
+        for &(_, conn) in viewers {
+            world.wires.send_datagram(conn, Datagram::Report(report.clone()));
+        }
+        world.run(20);
+    }
+}
+
+#[test]
+fn viewers_that_keep_starting_afresh_leave_a_busy_core_to_other_calls() {
+    let (mut world, camera) = chained(World::new(1, 10_000.0));
+    let viewers = crowd(&mut world, 40);
+    world.each_shard(RelayId(0), |_, shard, _| shard.set_cpu_load(0.85));
+    let pass = Pass::new(&*world.keys, ViewerId(1), Default::default());
+    let ticket = Some(Ticket::issue(&*world.keys, &"hall".parse().unwrap(), TOKEN, &pass));
+    let address = router(&"other".parse().unwrap(), &world.members[0]).address;
+    world.add_puppet(address, Message::Join { hello: hello("hall"), ticket });
+    restart(&mut world, camera, &viewers, 4000);
+    let steps = counted(&mut world, |it| it.steps);
+    assert!((50_000_000..200_000_000).contains(&steps), "{steps} steps");
+}
+
+#[test]
+fn pulls_that_keep_starting_afresh_take_a_bounded_share_of_the_core_and_are_served_in_the_end() {
+    let (mut world, camera) = chained(World::new(1, 10_000.0));
+    let address = router(&"other".parse().unwrap(), &world.members[0]).address;
+    let hello = Hello { token: "peer".into(), ..hello("other") };
+    let (_, link) = world.add_puppet(address, Message::Link { hello, relay: RelayId(7) });
+    for want in [Want::Base, Want::All].repeat(30) {
+        world.wires.send(link, Message::Pull { take: TakeId(1), want });
+        world.run(2);
+    }
+    world.run(20);
+    let steps = counted(&mut world, |it| it.steps);
+    assert!(steps < 1_300_000, "{steps} steps");
+
+    // The last pull has yet to start, and a shard that gains a viewer now lacks the tiles too.
+    let viewers = crowd(&mut world, 1);
+    world.run(500);
+    assert!(counted(&mut world, |it| it.steps) > steps + 50_000);
+    restart(&mut world, camera, &viewers, 2000);
+    assert!(counted(&mut world, |it| it.bytes_to_viewers) > 1000);
+}
