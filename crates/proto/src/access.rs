@@ -7,7 +7,7 @@ use crate::room::{Author, ParticipantId, Role};
 use crate::unit::TakeId;
 
 /// What a token allows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Right {
     /// To publish as a call's camera.

@@ -58,6 +58,10 @@ pub trait Net {
     fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>);
     /// The largest encoded datagram that fits one packet of this connection.
     fn max_datagram(&self, conn: ConnId) -> usize;
+    /// The size of the messages that wait for the peer or the link to take them.
+    fn unsent_bytes(&self, _conn: ConnId) -> usize {
+        0
+    }
     /// A hint to prefetch into the CPU cache the state that sending on `conn` needs.
     fn prefetch(&self, _conn: ConnId) {}
 }

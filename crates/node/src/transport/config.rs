@@ -8,6 +8,7 @@ use quinn_proto::{
     AckFrequencyConfig, ClientConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig,
 };
 
+use super::acquaintances::Acquaintances;
 use super::fastpath::{KeyExporting, SecretLog};
 use super::open_window::OpenWindow;
 use super::params::params;
@@ -120,6 +121,7 @@ impl PacketPath {
             learning: Some(trust),
             server: None,
             server_for_relays: None,
+            acquaintances: None,
             max_packet_bytes: MAX_PACKET_BYTES,
             limits: ORDINARY,
             packet_path: self,
@@ -148,6 +150,7 @@ impl PacketPath {
         let mut config = Config { learning: None, ..self.client(trust) };
         (config.server, config.server_for_relays) = (accepts(Peer::Client), accepts(Peer::Relay));
         config.client.transport_config(Arc::new(self.for_media(Peer::Relay)));
+        config.acquaintances = Some(Acquaintances::new());
         config.max_packet_bytes = Peer::Relay.max_packet_bytes();
         config
     }
@@ -179,6 +182,8 @@ pub struct Config {
     pub(super) learning: Option<Trust>,
     pub(super) server: Option<Arc<ServerConfig>>,
     pub(super) server_for_relays: Option<Arc<ServerConfig>>,
+    /// None for a host that only dials.
+    pub(super) acquaintances: Option<Acquaintances>,
     /// The largest packet that peers are told they may send.
     pub(super) max_packet_bytes: u16,
     pub(super) limits: StreamLimits,

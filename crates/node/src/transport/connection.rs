@@ -12,6 +12,7 @@ use quinn_proto::{
 
 use super::config::PacketPath;
 use super::fastpath::FastPath;
+use super::pace::Budgets;
 use super::path::{Draft, Path};
 use super::stream::Stream;
 use super::webtransport::{self, Session};
@@ -53,6 +54,8 @@ pub(super) struct Connection {
     pub unfinished: bool,
     /// The address that its handshake is held against, if that was proven by a Retry.
     pub source: Option<IpAddr>,
+    /// Whether it was dialled by a peer whose address has yet to count as an acquaintance.
+    pub is_new: bool,
     pub path: Path,
     pub handle: ConnectionHandle,
     pub quic: Box<quinn_proto::Connection>,
@@ -83,6 +86,7 @@ impl Connection {
             established: false,
             unfinished: quic.side().is_server(),
             source: None,
+            is_new: quic.side().is_server(),
             path,
             handle,
             quic: Box::new(quic),
@@ -117,6 +121,9 @@ impl Connection {
     }
 
     pub fn on_timer(&mut self, now: Time) {
+        if self.stream.resumes.take_if(|at| *at <= now).is_some() {
+            (self.readable, self.needs_poll) = (true, true);
+        }
         if self.path.fast.as_ref().is_some_and(FastPath::is_exhausted) && self.phase != Phase::Over
         {
             self.expires = now;
@@ -176,14 +183,18 @@ impl Connection {
     }
 
     /// The next thing to tell the machine, other than a datagram.
-    pub fn poll(&mut self, now: Time) -> Option<Event<'static>> {
+    pub fn poll(&mut self, now: Time, budgets: &mut Budgets) -> Option<Event<'static>> {
         if !self.needs_poll {
             return None;
         }
-        self.try_poll(now).unwrap_or_else(|malformed| self.reject(now, malformed))
+        self.try_poll(now, budgets).unwrap_or_else(|malformed| self.reject(now, malformed))
     }
 
-    fn try_poll(&mut self, now: Time) -> Result<Option<Event<'static>>, Malformed> {
+    fn try_poll(
+        &mut self,
+        now: Time,
+        budgets: &mut Budgets,
+    ) -> Result<Option<Event<'static>>, Malformed> {
         while let Some(event) = self.quic.poll() {
             self.on_quic_event(now, event)?;
         }
@@ -194,12 +205,13 @@ impl Connection {
         }
         if self.phase == Phase::Open
             && self.readable
-            && let Some(message) = self.stream.next(&mut self.quic)?
+            && let Some(message) = self.stream.next(now, &mut self.quic, budgets)?
         {
             return Ok(Some(Event::Message(message)));
         }
         self.readable = false;
-        let ended = self.phase != Phase::Over && (self.stream.ended || self.expires <= now);
+        let is_read = self.stream.ended && !self.stream.is_held;
+        let ended = self.phase != Phase::Over && (is_read || self.expires <= now);
         Ok(if ended { self.abort(now, "") } else { None })
     }
 
@@ -272,6 +284,15 @@ impl Connection {
         Ok(())
     }
 
+    pub fn unsent_bytes(&self) -> usize {
+        self.stream.unsent_bytes()
+    }
+
+    /// Whether the machine has kept it open after its first message, and so has believed that.
+    pub fn is_believed(&self) -> bool {
+        self.phase == Phase::Open && !self.stream.is_from_stranger()
+    }
+
     /// What precedes each datagram.
     pub fn datagram_prefix(&self) -> &'static [u8] {
         if self.is_browser { webtransport::DATAGRAM_PREFIX } else { &[] }
@@ -286,7 +307,7 @@ impl Connection {
 
     pub fn deadline(&self, now: Time) -> Time {
         let fast = self.path.fast.as_ref().map_or(Time::NEVER, |fast| fast.deadline(now));
-        self.timeout.min(self.expires).min(fast)
+        self.timeout.min(self.expires).min(fast).min(self.stream.resumes.unwrap_or(Time::NEVER))
     }
 
     /// Closes it for the machine, which hears no more of it.

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use panorelay_proto::machine::ConnId;
+use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::units::Time;
 use quinn_proto::{
@@ -20,6 +20,7 @@ use super::config::{Config, PacketPath};
 use super::connection::{Connection, Phase};
 use super::handshake_limiter::{Decision, HandshakeLimiter, Load};
 use super::ids::{ID_BYTES, Ids};
+use super::pace::Budgets;
 use super::path::Path;
 use super::stream::{Stream, StreamLimits};
 use super::tunnel::Tunnel;
@@ -50,6 +51,7 @@ pub(super) struct Endpoint {
     server_for_relays: Option<Arc<ServerConfig>>,
     /// None if it accepts no connections.
     limiter: Option<HandshakeLimiter>,
+    budgets: Budgets,
     ids: Ids,
     slots: SmallVec<[Option<Box<Connection>>; VIEWER_SLOTS]>,
     vacant: Vec<usize>,
@@ -89,7 +91,8 @@ impl Endpoint {
             learning: config.learning.clone().map(Box::new),
             relays: FxHashSet::default(),
             server_for_relays: config.server_for_relays.clone(),
-            limiter: config.server.is_some().then(HandshakeLimiter::new),
+            limiter: config.acquaintances.clone().map(HandshakeLimiter::among),
+            budgets: Budgets::default(),
             ids,
             slots: SmallVec::new(),
             vacant: Vec::new(),
@@ -211,6 +214,22 @@ impl Endpoint {
 
     pub fn get(&mut self, slot: usize) -> Option<&mut Connection> {
         self.slots.get_mut(slot)?.as_deref_mut()
+    }
+
+    /// The next thing to tell the machine of the connection in a slot, other than a datagram.
+    pub fn poll(&mut self, now: Time, slot: usize) -> Option<(ConnId, Event<'static>)> {
+        let connection = self.slots.get_mut(slot)?.as_deref_mut()?;
+        if let Some(limiter) = self.limiter.as_ref().filter(|_| connection.is_new)
+            && connection.is_believed()
+        {
+            connection.is_new = false;
+            limiter.acquaintances.add(connection.path.peer.ip());
+        }
+        Some((connection.id, connection.poll(now, &mut self.budgets)?))
+    }
+
+    pub fn unsent_bytes(&self, conn: ConnId) -> usize {
+        self.peek(slot_of(conn)).filter(|it| it.id == conn).map_or(0, Connection::unsent_bytes)
     }
 
     pub fn peek(&self, slot: usize) -> Option<&Connection> {

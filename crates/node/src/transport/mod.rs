@@ -7,6 +7,7 @@
 //! the machine, and all other frames to quinn, whose state `connection` turns into events. Bursts
 //! leave through `path`. With [`PacketPath::Quinn`], quinn handles whole packets instead.
 
+mod acquaintances;
 mod config;
 mod connection;
 mod endpoint;
@@ -14,6 +15,7 @@ mod fastpath;
 mod handshake_limiter;
 mod ids;
 mod open_window;
+mod pace;
 pub mod params;
 mod path;
 mod standing;

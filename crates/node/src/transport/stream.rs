@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes, BytesMut};
-use panorelay_proto::wire::{Malformed, Message};
+use panorelay_proto::units::Time;
+use panorelay_proto::wire::{MAX_MESSAGE_BYTES, Malformed, Message};
 use quinn_proto::{ReadError, Side, StreamId};
 
+use super::pace::{self, Budgets, Pace};
 use super::standing::Standing;
 
 /// Enough for all of a piece but its payload.
@@ -43,6 +45,12 @@ pub(super) struct Stream {
     peer: Standing,
     /// Whether the receive window is still a stranger's.
     has_narrow_window: bool,
+    pace: Option<Box<Pace>>,
+    /// Whether the pace has kept a message waiting since `unread` last ran out. Until it does again,
+    /// nothing is taken from QUIC.
+    pub is_held: bool,
+    /// When the message that is waiting may be read.
+    pub resumes: Option<Time>,
 }
 
 impl Stream {
@@ -92,9 +100,19 @@ impl Stream {
         }
     }
 
+    /// The bytes that QUIC has yet to take.
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent_bytes
+    }
+
+    /// Whether the peer has dialled, and has yet to send a message.
+    pub fn is_from_stranger(&self) -> bool {
+        self.peer == Standing::Stranger
+    }
+
     /// Takes what QUIC has received.
     pub fn read(&mut self, quic: &mut quinn_proto::Connection) {
-        if let Some(id) = self.id {
+        if let Some(id) = self.id.filter(|_| !self.is_held) {
             self.ended |= read(quic, id, |bytes| self.unread.extend_from_slice(bytes));
         }
     }
@@ -102,13 +120,36 @@ impl Stream {
     /// The next message. It is asked for only while the machine keeps the connection open.
     pub fn next(
         &mut self,
+        now: Time,
         quic: &mut quinn_proto::Connection,
+        budgets: &mut Budgets,
     ) -> Result<Option<Message>, Malformed> {
         if self.has_narrow_window && !self.peer.is_short() {
-            quic.set_receive_window(self.limits.window_bytes.into());
+            let most = if self.pace.is_some() { pace::WINDOW_BYTES } else { u32::MAX };
+            quic.set_receive_window(self.limits.window_bytes.min(most).into());
             self.has_narrow_window = false;
         }
-        let Some((message, len)) = self.peer.decode(&self.unread)? else { return Ok(None) };
+        if let (Some(pace), Some(&len)) = (&mut self.pace, self.unread.first_chunk()) {
+            let len = u32::from_be_bytes(len).min(MAX_MESSAGE_BYTES as u32);
+            self.resumes = Some(pace.turn(now, len, budgets)).filter(|&turn| turn > now);
+            if self.resumes.is_some() {
+                self.is_held = true;
+                return Ok(None);
+            }
+        }
+        let is_first = self.is_from_stranger();
+        let Some((message, len)) = self.peer.decode(&self.unread)? else {
+            if !std::mem::take(&mut self.is_held) {
+                return Ok(None);
+            }
+            self.read(quic);
+            return self.next(now, quic, budgets);
+        };
+        match &mut self.pace {
+            Some(pace) => pace.on_read(&message),
+            None if is_first => self.pace = Pace::after(&message).map(Box::new),
+            None => {}
+        }
         self.unread.advance(len);
         if self.unread.is_empty() && !self.limits.keeps_buffer {
             self.unread = BytesMut::new();

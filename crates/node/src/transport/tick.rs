@@ -248,10 +248,7 @@ impl<'a> Tick<'a> {
 
     /// Tells the machine all that quinn has for it on a connection.
     fn deliver(&mut self, slot: usize, machine: &mut impl Machine) {
-        while let Some(connection) = self.endpoint.get(slot)
-            && let Some(event) = connection.poll(self.now)
-        {
-            let conn = connection.id;
+        while let Some((conn, event)) = self.endpoint.poll(self.now, slot) {
             if let (Event::Message(message), Some(trust)) = (&event, &self.endpoint.learning) {
                 trust.learn(message);
             }
@@ -381,6 +378,10 @@ impl Net for Tick<'_> {
 
     fn max_datagram(&self, conn: ConnId) -> usize {
         self.endpoint.max_datagram(conn)
+    }
+
+    fn unsent_bytes(&self, conn: ConnId) -> usize {
+        self.endpoint.unsent_bytes(conn)
     }
 
     fn prefetch(&self, conn: ConnId) {

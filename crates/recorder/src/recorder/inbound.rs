@@ -14,6 +14,7 @@ use panorelay_proto::wire::{Message, Piece, Reason, Refusal, VERSION, misbehaved
 
 use super::access::{self, Grant};
 use super::archiver::Archiver;
+use super::clients::{Clients, Read};
 use super::listings::Listings;
 use super::outbox::{Outbox, Source};
 use super::peers::Peers;
@@ -61,6 +62,7 @@ fn valid(manifest: &Manifest) -> Result<(), Refusal> {
 /// The parts of a recorder that serving its inbound connections needs.
 pub(super) struct Server<'a> {
     pub inbounds: &'a mut BTreeMap<ConnId, Inbound>,
+    pub clients: &'a mut Clients,
     pub authority: &'a dyn Authority,
     pub store: &'a mut Store,
     pub peers: &'a mut Peers,
@@ -85,9 +87,7 @@ impl Server<'_> {
             Event::Message(message) if self.inbounds.contains_key(&conn) => {
                 self.inbound(conn).spoke = true;
                 if let Err(refusal) = self.serve(now, conn, message, net) {
-                    net.send(conn, Message::Refused(refusal));
-                    net.close(conn);
-                    self.forget(conn);
+                    self.refuse(conn, refusal, net);
                 }
             }
             Event::Message(_) | Event::Datagram(_) => {}
@@ -207,9 +207,24 @@ impl Server<'_> {
         }
     }
 
+    /// Begins the reads that have had to wait, and closes connections that leave too much unread.
+    pub fn serve_clients(&mut self, net: &mut dyn Net) {
+        for conn in self.clients.hoarders(net) {
+            self.refuse(conn, misbehaved("answers are piling up"), net);
+        }
+        self.clients.readers().into_iter().for_each(|conn| self.serve_reads(conn, net));
+    }
+
+    fn refuse(&mut self, conn: ConnId, refusal: Refusal, net: &mut dyn Net) {
+        net.send(conn, Message::Refused(refusal));
+        net.close(conn);
+        self.forget(conn);
+    }
+
     fn forget(&mut self, conn: ConnId) {
         self.outbox.forget(conn);
         self.listings.forget(conn);
+        self.clients.forget(conn);
         for key in self.inbounds.remove(&conn).into_iter().flat_map(|inbound| inbound.follows) {
             if let Some(take) = self.store.takes.get_mut(&key) {
                 take.followers.remove(&conn);
@@ -235,14 +250,22 @@ impl Server<'_> {
             Message::OtherVersion { version } => return Err(other_version(version)),
             _ => return Err(misbehaved("this port serves recordings only")),
         };
+        // The transport takes long messages from whoever is still there after the first.
+        if !matches!(message, RecorderMessage::Hello(_)) {
+            self.hello(conn)?;
+        }
         match message {
             RecorderMessage::Hello(hello @ RecorderHello { version: VERSION, right, .. }) => {
                 let call = hello.call.clone().unwrap_or_else(any_call);
                 let restored = hello.restored.filter(|_| right == Right::Peer);
-                self.inbound(conn).hello = Some(hello);
+                self.inbound(conn).hello = Some(hello.clone());
                 self.authorise_afresh(conn, right, &call)?;
                 if let Some(relay) = restored {
                     self.peers.address(now, relay);
+                }
+                if let Some(excess) = self.clients.add(conn, &hello) {
+                    let refusal = Refusal::new(Reason::Full, "this call has too many connections");
+                    self.refuse(excess, refusal, net);
                 }
             }
             RecorderMessage::Hello(hello) => return Err(other_version(hello.version)),
@@ -344,11 +367,15 @@ impl Server<'_> {
         call: &CallName,
     ) -> Result<(), Refusal> {
         let pass = access::check(self.authority, self.hello(conn)?, right, call)?;
-        // Takes are numbered by the time, but a camera's clock may be ahead.
-        let held = self.store.takes.range(Key::of_call(call)).next_back().map(|(key, _)| key.take);
-        let newest_take = TakeId(self.authority.calendar_s() * 1000).max(held.unwrap_or_default());
+        let newest_take = self.newest_take(call);
         self.inbound(conn).granted = Some(Grant { right, call: call.clone(), pass, newest_take });
         Ok(())
+    }
+
+    /// Takes are numbered by the time, but a camera's clock may be ahead.
+    fn newest_take(&self, call: &CallName) -> TakeId {
+        let held = self.store.takes.range(Key::of_call(call)).next_back().map(|(key, _)| key.take);
+        TakeId(self.authority.calendar_s() * 1000).max(held.unwrap_or_default())
     }
 
     fn hello(&self, conn: ConnId) -> Result<&RecorderHello, Refusal> {
@@ -454,12 +481,30 @@ impl Server<'_> {
         digest: bool,
         net: &mut dyn Net,
     ) -> Result<(), Refusal> {
-        if self.authorise(conn, Right::Read, &key.call)?.newest_take < key.take {
+        // Checking a token is dear, and is needed again only if a take may have begun since.
+        let newest = key.take.min(self.newest_take(&key.call));
+        if self.authorise(conn, Right::Read, &key.call)?.newest_take < newest {
             self.authorise_afresh(conn, Right::Read, &key.call)?;
         }
-        if self.outbox.queued_frames(conn) >= MAX_READS {
+        if self.outbox.queued_frames(conn) + self.clients.waiting_reads(conn) >= MAX_READS {
             return Err(misbehaved("too many reads at once"));
         }
+        match self.clients.ask(conn, Read { key, frame, source, digest }) {
+            Some(read) => self.begin_read(conn, read, net),
+            None => self.serve_reads(conn, net),
+        }
+        Ok(())
+    }
+
+    fn serve_reads(&mut self, conn: ConnId, net: &mut dyn Net) {
+        while let Some(read) = self.clients.next_read(conn, self.outbox, net) {
+            self.begin_read(conn, read, net);
+        }
+    }
+
+    fn begin_read(&mut self, conn: ConnId, read: Read, net: &mut dyn Net) {
+        let Read { key, frame, source, digest } = read;
+        self.outbox.note_reader(conn, self.clients.lane(conn));
         let take = self.store.takes.get(&key);
         let is_deleted = take.is_some_and(|take| take.manifest.deleted);
         match (source, take) {
@@ -485,6 +530,5 @@ impl Server<'_> {
                 RecorderMessage::Missing { key, frame, has_more }.send(conn, net)
             }
         }
-        Ok(())
     }
 }

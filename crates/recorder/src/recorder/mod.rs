@@ -9,6 +9,7 @@ mod access;
 mod allowance;
 mod archiver;
 mod claim;
+mod clients;
 mod commit;
 mod contact;
 mod inbound;
@@ -44,6 +45,7 @@ use serde::{Deserialize, Serialize};
 use self::archiver::Archiver;
 use self::claim::Claim;
 pub use self::claim::Need;
+use self::clients::Clients;
 use self::inbound::{Inbound, Server};
 use self::listings::Listings;
 pub use self::outbox::EgressGates;
@@ -90,6 +92,7 @@ pub struct Recorder {
     is_loaded: bool,
     store: Store,
     inbounds: BTreeMap<ConnId, Inbound>,
+    clients: Clients,
     peers: Peers,
     outbox: Outbox,
     claim: Claim,
@@ -110,6 +113,7 @@ impl Recorder {
             is_loaded: false,
             store: Store::new(member.id),
             inbounds: BTreeMap::new(),
+            clients: Clients::default(),
             peers,
             outbox: Outbox::new(member.capacity),
             claim: Claim::default(),
@@ -325,6 +329,7 @@ impl Recorder {
     fn server(&mut self) -> Server<'_> {
         Server {
             inbounds: &mut self.inbounds,
+            clients: &mut self.clients,
             authority: &*self.authority,
             store: &mut self.store,
             peers: &mut self.peers,
@@ -416,6 +421,7 @@ impl Recorder {
         };
         self.listings.tick(&source, &mut self.archiver, net);
         self.server().forget_tombstones(now);
+        self.server().serve_clients(net);
         self.store.end_tick(now);
     }
 
@@ -468,7 +474,8 @@ impl Machine for Recorder {
     }
 
     fn deadline(&self) -> Time {
-        let is_idle = self.store.is_idle() && self.listings.is_empty();
+        let is_idle =
+            self.store.is_idle() && self.listings.is_empty() && !self.clients.has_waiting_reads();
         let tick = self.ticked_at + params().tick;
         self.outbox.deadline().min(if is_idle { self.next_heartbeat.max(tick) } else { tick })
     }

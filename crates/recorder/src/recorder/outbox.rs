@@ -4,7 +4,6 @@
 //! ceiling. What is sent within the claim goes ahead of viewers' tiles, and the rest behind them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Bound;
 
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::recording::{CameraId, Key, RecordedFrame, RecorderMessage};
@@ -25,6 +24,8 @@ const HEADER_SHARE: f64 = 0.045;
 const MESSAGE_OVERHEAD_BYTES: usize = 42;
 /// A digest is paced as this part of its frame, since reading and hashing that must have a limit too.
 const DIGEST_DIVISOR: usize = 4;
+/// A frame of the archive is taken for one of 8K until it has come.
+const ARCHIVED_FRAME_BYTES: usize = 256 << 10;
 
 /// When the relay's egress will next have room for the recorder.
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,6 +69,12 @@ struct Queue {
     /// Frames that have not begun to leave, whether read yet or not.
     frames: usize,
     messages: VecDeque<Message>,
+    /// The size of its messages, and the likely size of its frames that are being read.
+    bytes: usize,
+    /// For a reader, the connection that stands for all readers of its call.
+    lane: Option<ConnId>,
+    /// The number of its last turn.
+    served_at: u64,
     /// The frames being read of which it wants only digests, and those that wait to be hashed.
     wants_digest: BTreeSet<(Key, Frame)>,
     to_hash: VecDeque<(Key, RecordedFrame)>,
@@ -90,7 +97,8 @@ impl Queue {
     }
 }
 
-/// Connections take turns, piece by piece, so that a long copy starves no reader.
+/// Connections take turns, piece by piece, so that a long copy starves no reader. All readers of one
+/// call have one turn.
 #[derive(Debug)]
 pub(super) struct Outbox {
     pub gates: EgressGates,
@@ -105,12 +113,11 @@ pub(super) struct Outbox {
     pub throughput: Rate,
     /// `sent_bytes` when `throughput` was last measured, and when that was.
     measured: (u64, Time),
-    /// Frames being read: whom they are for, and their likely size.
-    reading: BTreeMap<(Source, Key, Frame), (Vec<ConnId>, usize)>,
+    /// Frames being read: whom they are for, and the size that each expects.
+    reading: BTreeMap<(Source, Key, Frame), Vec<(ConnId, usize)>>,
     queues: BTreeMap<ConnId, Queue>,
-    /// The size of all that is being read or is queued.
-    bytes: usize,
     served: ConnId,
+    turns: u64,
     pub sent_bytes: u64,
     /// How many frames have ever been ordered, by which replication jobs take turns.
     pub ordered_frames: usize,
@@ -144,8 +151,8 @@ impl Outbox {
             measured: (0, Time(0)),
             reading: BTreeMap::new(),
             queues: BTreeMap::new(),
-            bytes: 0,
             served: ConnId(0),
+            turns: 0,
             sent_bytes: 0,
             ordered_frames: 0,
         }
@@ -173,9 +180,22 @@ impl Outbox {
         self.throughput = (self.throughput * kept).max(latest.min(self.rate()));
     }
 
-    /// Whether more frames may be ordered. What is ordered keeps its place, so the queue is short.
+    /// Has a connection take its turns as a reader's, with the others of its `lane`.
+    pub fn note_reader(&mut self, conn: ConnId, lane: ConnId) {
+        self.queues.entry(conn).or_default().lane = Some(lane);
+    }
+
+    /// The size of what is being read or is queued for a connection.
+    pub fn bytes_for(&self, conn: ConnId) -> usize {
+        self.queues.get(&conn).map_or(0, |queue| queue.bytes)
+    }
+
+    /// Whether more replicas may be ordered. What is ordered keeps its place, so the queue is short.
+    /// Readers do not count, or one that kept asking would stop all replication.
     pub fn has_room(&self) -> bool {
-        self.bytes <= self.throughput.max(self.claim.rate).bytes_in(params().window_time * 0.25)
+        let replicas = self.queues.values().filter(|queue| queue.lane.is_none());
+        let bytes: usize = replicas.map(|queue| queue.bytes).sum();
+        bytes <= self.throughput.max(self.claim.rate).bytes_in(params().window_time * 0.25)
     }
 
     /// How many frames a connection has asked for that have not begun to leave.
@@ -206,7 +226,7 @@ impl Outbox {
         (key, frame): (&Key, Frame),
         apart: Option<CameraId>,
     ) -> bool {
-        self.begin_read(conn, (Source::Archive(apart), key.clone(), frame), 0)
+        self.begin_read(conn, (Source::Archive(apart), key.clone(), frame), ARCHIVED_FRAME_BYTES)
     }
 
     fn begin_read(
@@ -216,11 +236,11 @@ impl Outbox {
         likely_bytes: usize,
     ) -> bool {
         self.ordered_frames += 1;
-        self.queues.entry(conn).or_default().frames += 1;
-        let (conns, bytes) = self.reading.entry(read).or_default();
-        conns.push(conn);
-        *bytes += likely_bytes;
-        self.bytes += likely_bytes;
+        let queue = self.queues.entry(conn).or_default();
+        queue.frames += 1;
+        queue.bytes += likely_bytes;
+        let conns = self.reading.entry(read).or_default();
+        conns.push((conn, likely_bytes));
         conns.len() == 1
     }
 
@@ -232,7 +252,8 @@ impl Outbox {
     /// Whether a connection waits for the archive, which answers in the end. A disk may never.
     pub fn awaits_archive(&self, conn: ConnId) -> bool {
         let mut archived = self.reading.iter().rev().take_while(|(it, _)| it.0 != Source::Disk);
-        self.queued_frames(conn) > 0 && archived.any(|(_, (conns, _))| conns.contains(&conn))
+        self.queued_frames(conn) > 0
+            && archived.any(|(_, conns)| conns.iter().any(|it| it.0 == conn))
     }
 
     pub fn on_read(&mut self, source: Source, key: &Key, frame: &RecordedFrame) {
@@ -240,10 +261,10 @@ impl Outbox {
         for conn in self.end_read(source, key, frame.frame) {
             let Some(queue) = self.queues.get_mut(&conn) else { continue };
             if queue.wants_digest.remove(&(key.clone(), frame.frame)) {
-                self.bytes += frame.bytes() / DIGEST_DIVISOR;
+                queue.bytes += frame.bytes() / DIGEST_DIVISOR;
                 queue.to_hash.push_back((key.clone(), frame.clone()));
             } else {
-                self.bytes += frame.bytes();
+                queue.bytes += frame.bytes();
                 queue.messages.extend(carry(key, frame, most));
             }
         }
@@ -263,9 +284,7 @@ impl Outbox {
 
     /// Drops all that is for a connection that has closed.
     pub fn forget(&mut self, conn: ConnId) {
-        let Queue { messages, to_hash, .. } = self.queues.remove(&conn).unwrap_or_default();
-        let digests = to_hash.iter().map(|(_, whole)| whole.bytes() / DIGEST_DIVISOR);
-        self.bytes -= messages.iter().map(payload).chain(digests).sum::<usize>();
+        self.queues.remove(&conn);
     }
 
     pub fn send(&mut self, now: Time, net: &mut dyn Net) {
@@ -280,17 +299,18 @@ impl Outbox {
             && let Some((message, bytes)) = queue.pop()
         {
             queue.frames -= usize::from(matches!(message, Message::Recording(_)));
-            self.bytes -= bytes;
+            queue.bytes -= bytes;
+            self.turns += 1;
+            (queue.served_at, self.served) = (self.turns, queue.lane.unwrap_or(conn));
             self.sent_bytes += payload(&message) as u64;
             self.charge(
                 now,
                 bytes + (bytes as f64 * HEADER_SHARE) as usize + MESSAGE_OVERHEAD_BYTES,
             );
-            self.served = conn;
             net.send(conn, message);
         }
         self.queues.retain(|_, queue| queue.frames > 0 || !queue.messages.is_empty());
-        self.was_waiting = self.bytes > 0;
+        self.was_waiting = self.queues.values().any(|queue| queue.bytes > 0);
     }
 
     pub fn deadline(&self) -> Time {
@@ -316,15 +336,21 @@ impl Outbox {
     }
 
     fn next_turn(&self) -> Option<ConnId> {
-        let later = self.queues.range((Bound::Excluded(self.served), Bound::Unbounded));
-        later.chain(&self.queues).find(|(_, queue)| queue.is_ready()).map(|(&conn, _)| conn)
+        let place = |&(&conn, queue): &(&ConnId, &Queue)| {
+            let lane = queue.lane.unwrap_or(conn);
+            (lane <= self.served, lane, queue.served_at)
+        };
+        let waiting = self.queues.iter().filter(|(_, queue)| queue.is_ready());
+        waiting.min_by_key(place).map(|(&conn, _)| conn)
     }
 
     fn end_read(&mut self, source: Source, key: &Key, frame: Frame) -> Vec<ConnId> {
         let read = (source, key.clone(), frame);
-        let (conns, bytes) = self.reading.remove(&read).unwrap_or_default();
-        self.bytes -= bytes;
-        conns
+        let conns = self.reading.remove(&read).unwrap_or_default();
+        for &(conn, likely_bytes) in &conns {
+            self.queues.entry(conn).and_modify(|queue| queue.bytes -= likely_bytes);
+        }
+        conns.into_iter().map(|(conn, _)| conn).collect()
     }
 }
 
