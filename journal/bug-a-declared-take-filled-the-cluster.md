@@ -13,8 +13,7 @@ So a base and a viewer's low level are believed up to twice 8K in any case, and 
 A guessed keyframe is at most 1 s of the base, and a measured one 5 s or 256 KiB. A base above 10 Mbit/s is refused. In the sum of
 room, no relay counts as more than twice full.
 
-A camera that really sends hundreds of Mbit/s still takes what a large honest call would, since no call has a fixed share.
-That is open: `known_issue_a_camera_that_really_sends_more_than_the_relays_carry_keeps_newcomers_out`.
+A camera that really sends that much is [held to a share](bug-one-call-took-the-egress-of-all.md).
 
 **Tests.** `a_take_that_is_declared_and_never_sent_takes_no_room`, `one_huge_keyframe_does_not_hold_room_for_ever`,
 `a_base_that_would_crowd_out_other_calls_is_refused`, `a_camera_that_sends_what_it_declares_is_counted_in_full`.

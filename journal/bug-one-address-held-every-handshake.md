@@ -9,8 +9,7 @@ One source could hold all 4,096.
 
 **Fix.** A closed connection is forgotten after 0.5 s. A peer that missed its end gets a stateless reset instead. Once half the handshakes
 are taken, a proven address may hold 64. Unproven ones are not held against an address, since anyone can forge them.
-Three addresses could also take the whole rate of handshakes, so each address's first 44 a second now go first. It takes about 32 to keep others out,
-which is still open: before a token, nothing tells them from a crowd (`known_issue_many_addresses_can_take_nearly_every_handshake`).
+Three addresses could also take the whole rate of handshakes, so [sources take turns](bug-many-addresses-took-every-handshake.md).
 
 **Tests.** `a_peer_that_seems_far_away_cannot_make_its_closed_connection_last`, `a_few_sources_that_never_finish_leave_room_for_an_office`,
 `a_few_flooding_sources_leave_room_for_others`.

@@ -43,6 +43,8 @@ pub(super) struct ShardState {
     pub moves: RateLimit,
     /// The least time between two bursts to one viewer.
     pub gap: TimeDelta,
+    /// Whether it had viewers or routers of several calls at the last tick.
+    pub is_shared: bool,
     pub random: fastrand::Rng,
     pub counters: Counters,
     pub events: Events,
@@ -79,6 +81,7 @@ impl ShardState {
             moves: RateLimit::new(now, params().move_burst),
             bases: Rate::ZERO,
             gap: TimeDelta::ZERO,
+            is_shared: false,
             random: fastrand::Rng::with_seed(config.seed),
             counters: Counters::default(),
             events: Events::default(),
@@ -133,6 +136,11 @@ impl ShardState {
             sum = [sum[0] + committed, sum[1] + firm];
         }
         sum
+    }
+
+    /// Whether several calls are short of its core.
+    pub fn is_contended(&self) -> bool {
+        self.is_shared && self.gap > TimeDelta::ZERO
     }
 
     pub fn routers(&self, call: &CallName) -> bool {

@@ -24,7 +24,7 @@ pub struct Counters {
     pub bytes_to_relays: u64,
     /// Bytes of new units received from cameras and other relays.
     pub bytes_in: u64,
-    /// The work of choosing units for viewers and for trunks that start, in steps along chains.
+    /// The work of choosing units for viewers and for trunks, in steps along chains.
     #[serde(skip)]
     pub steps: u64,
 }

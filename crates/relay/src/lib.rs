@@ -293,6 +293,8 @@ impl Shard {
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.tick_at = now + TICK;
         self.state.secrets = self.state.config.authority.secrets();
+        let mut calls = self.viewers.by_call.keys().chain(self.calls.routers.keys());
+        self.state.is_shared = calls.next().is_some_and(|first| calls.any(|call| call != first));
         let cx = &mut Context { now, net, shard: &mut self.state };
         let overdue =
             self.unauthenticated.iter().filter(|&(_, &since)| now - since > HELLO_TIMEOUT);

@@ -6,7 +6,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{
     Constraints, Datagram, Message, Migration, Reason, Refusal, misbehaved,
 };
@@ -296,8 +296,7 @@ impl Viewers {
 
     fn serve(&mut self, conn: ConnId, cx: &mut Context<'_>) {
         let Some(session) = self.sessions.get_mut(&conn) else { return };
-        let is_cpu_scarce =
-            self.throttle.sheds() || (cx.shard.gap > TimeDelta::ZERO && self.by_call.len() > 1);
+        let is_cpu_scarce = self.throttle.sheds() || cx.shard.is_contended();
         let Some(subscribers) = self.by_call.get_mut(&session.call) else { return };
         let sent = session.serve(conn, subscribers, (self.cap, is_cpu_scarce), cx);
         cx.shard.pacer.spend(cx.now, sent);

@@ -29,6 +29,40 @@ pub(super) const CACHED_UNIT_COST: TimeDelta = TimeDelta(2);
 /// Enough for 8K to start on 64 trunks at once, after a failover.
 pub(super) const OPENING_BURST: TimeDelta = TimeDelta::ms(5000);
 
+/// The most units a second that a call sends on all its trunks while other calls are short of the
+/// core: 8K to 32 edges. The limit holds for so long after that was last so.
+const SCARCE_TRUNK_UNITS: f64 = 300_000.0;
+const SCARCITY_MEMORY: TimeDelta = TimeDelta::ms(10_000);
+const UNIT_RATE_SPAN: TimeDelta = TimeDelta::ms(1000);
+
+/// How many trunks a call's units can be sent on. Each is work, however small it is.
+#[derive(Default)]
+pub(super) struct Fanout {
+    /// The units of late, fading over [`UNIT_RATE_SPAN`].
+    units: f64,
+    faded_at: Time,
+    scarce_until: Time,
+}
+
+impl Fanout {
+    pub fn add(&mut self, units: usize) {
+        self.units += units as f64;
+    }
+
+    pub fn tick(&mut self, now: Time, is_cpu_scarce: bool) {
+        self.units /= 1.0 + (now - std::mem::replace(&mut self.faded_at, now)) / UNIT_RATE_SPAN;
+        if is_cpu_scarce {
+            self.scarce_until = now + SCARCITY_MEMORY;
+        }
+    }
+
+    /// The most trunks that may carry tiles which are not recorded.
+    pub fn most(&self, now: Time) -> usize {
+        let most = SCARCE_TRUNK_UNITS * UNIT_RATE_SPAN.as_secs() / self.units;
+        if now < self.scarce_until { most as usize } else { usize::MAX }
+    }
+}
+
 /// Each limit is kept twice: for new frames, and for old ones. So a backlog for the recording takes
 /// nothing from the live picture.
 pub(super) struct Allowance {

@@ -90,6 +90,7 @@ impl CallRouter {
             return;
         }
         let units: Arc<[_]> = self.fresh.drain(..).collect();
+        self.fanout.add(units.len());
         for &shard in self.shards.keys() {
             cx.shard.post(shard, ShardMessage::Units(self.call.clone(), units.clone()));
         }
@@ -106,8 +107,11 @@ impl CallRouter {
             {
                 cx.net.send(conn, Message::Holds(held.clone()));
             }
-            if let Some(filter) = &mut link.filter {
-                units.iter().for_each(|unit| filter.offer(cx.now, unit));
+            let Some(filter) = &mut link.filter else { return };
+            let selection = filter.selection();
+            for unit in units.iter().filter(|unit| selection.includes(unit.header.track)) {
+                filter.offer(cx.now, unit);
+                cx.shard.counters.steps += 1;
             }
         });
     }

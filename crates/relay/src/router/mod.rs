@@ -41,7 +41,7 @@ pub(super) use source::candidates;
 
 use self::absence::Absence;
 use self::admission_queue::AdmissionQueue;
-use self::allowance::{Allowance, OPENING_BURST};
+use self::allowance::{Allowance, Fanout, OPENING_BURST};
 use self::finishers::Finisher;
 use self::link::Link;
 use self::links::Links;
@@ -103,6 +103,7 @@ pub(super) struct CallRouter {
     /// What the shards were last told of the delay from the ingest.
     inter_region_delay_ms: u16,
     allowance: Allowance,
+    fanout: Fanout,
     /// Limits the work of starting tiles on trunks and on shards. Beyond it they start later.
     openings: RateLimit,
     /// The shards that have yet to be given the cached tiles.
@@ -139,6 +140,7 @@ impl CallRouter {
             room: RoomRouter::new(&decisions),
             decisions,
             allowance: Allowance::new(now),
+            fanout: Fanout::default(),
             openings: RateLimit::new(now, OPENING_BURST),
             lacking_tiles: BTreeSet::new(),
         }

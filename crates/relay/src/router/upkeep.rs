@@ -57,6 +57,7 @@ impl CallRouter {
             link.review_token(&self.call, conn, cx);
         }
         self.report_partition(cx);
+        self.fanout.tick(cx.now, cx.shard.is_contended());
         self.reconcile(cx);
         self.give_tiles(cx);
         if cx.now - self.watched_sent >= WATCHED_EVERY {
@@ -129,7 +130,12 @@ impl CallRouter {
             .curb(&self.call)
             .map_or((u32::MAX, MaxLevel::Top), |it| (it.trunks, it.max_level));
         let max_level = max_level.min(cx.shard.summary.max_level);
+        let mut with_tiles = self.fanout.most(cx.now);
         for (&conn, link) in &mut self.links.open {
+            let max_level =
+                if with_tiles > 0 { max_level } else { max_level.min(MaxLevel::Recording) };
+            with_tiles -=
+                usize::from(with_tiles > 0 && !link.dialled && link.pull.want == Want::All);
             link.update(
                 conn,
                 (homes, cache),

@@ -36,6 +36,15 @@ fn counted(world: &mut World, counter: fn(&Counters) -> u64) -> u64 {
     sum
 }
 
+/// Makes the shard of the call `other` short of CPU, and gives it a viewer of another call.
+fn contend(world: &mut World) {
+    world.each_shard(RelayId(0), |_, shard, _| shard.set_cpu_load(0.85));
+    let pass = Pass::new(&*world.keys, ViewerId(1), Default::default());
+    let ticket = Some(Ticket::issue(&*world.keys, &"hall".parse().unwrap(), TOKEN, &pass));
+    let address = router(&"other".parse().unwrap(), &world.members[0]).address;
+    world.add_puppet(address, Message::Join { hello: hello("hall"), ticket });
+}
+
 /// Viewers that look at all tiles, and start afresh five times a second.
 fn restart(world: &mut World, camera: ConnId, viewers: &[(usize, ConnId)], ms: u32) {
     for step in 0..ms / 20 {
@@ -59,11 +68,7 @@ fn restart(world: &mut World, camera: ConnId, viewers: &[(usize, ConnId)], ms: u
 fn viewers_that_keep_starting_afresh_leave_a_busy_core_to_other_calls() {
     let (mut world, camera) = chained(World::new(1, 10_000.0));
     let viewers = crowd(&mut world, 40);
-    world.each_shard(RelayId(0), |_, shard, _| shard.set_cpu_load(0.85));
-    let pass = Pass::new(&*world.keys, ViewerId(1), Default::default());
-    let ticket = Some(Ticket::issue(&*world.keys, &"hall".parse().unwrap(), TOKEN, &pass));
-    let address = router(&"other".parse().unwrap(), &world.members[0]).address;
-    world.add_puppet(address, Message::Join { hello: hello("hall"), ticket });
+    contend(&mut world);
     restart(&mut world, camera, &viewers, 4000);
     let steps = counted(&mut world, |it| it.steps);
     assert!((50_000_000..200_000_000).contains(&steps), "{steps} steps");
@@ -89,4 +94,31 @@ fn pulls_that_keep_starting_afresh_take_a_bounded_share_of_the_core_and_are_serv
     assert!(counted(&mut world, |it| it.steps) > steps + 50_000);
     restart(&mut world, camera, &viewers, 2000);
     assert!(counted(&mut world, |it| it.bytes_to_viewers) > 1000);
+}
+
+#[test]
+fn tiny_units_go_to_fewer_relays_only_while_other_calls_are_short_of_the_core() {
+    let offered = [false, true].map(|is_contended| {
+        let (mut world, camera) = chained(World::new(1, 10_000.0));
+        if is_contended {
+            contend(&mut world);
+        }
+        let address = router(&"other".parse().unwrap(), &world.members[0]).address;
+        let hello = Hello { token: "peer".into(), ..hello("other") };
+        let mut before = 0;
+        for frame in FRAMES..FRAMES + 140 {
+            (0..770).for_each(|it| send(&mut world, camera, &unit(Track(it), frame, None, 1)));
+            for relay in (1..=10).map(RelayId).filter(|_| frame == FRAMES + 100) {
+                let (_, link) =
+                    world.add_puppet(address, Message::Link { hello: hello.clone(), relay });
+                world.wires.send(link, Message::Pull { take: TakeId(1), want: Want::All });
+            }
+            if frame == FRAMES + 120 {
+                before = counted(&mut world, |it| it.steps);
+            }
+            world.run(10);
+        }
+        (counted(&mut world, |it| it.steps) - before) / (20 * 770)
+    });
+    assert_eq!(offered, [10, 3]);
 }

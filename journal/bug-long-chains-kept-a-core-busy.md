@@ -1,0 +1,16 @@
+# Long chains kept a core busy
+
+Reports: none; found while attacking the fix of relay-9.
+
+**How it showed.** Each pull and each burst of one-byte units had a limit, but they could be repeated. Thirty pulls in 60 ms walked three million units, and forty viewers that kept starting afresh took half a core.
+
+**Cause.** Every limit over time was on bytes or messages.
+
+**Fix.** The cache counts steps along chains, and a run that is sent counts as 100. A viewer has 1% of a core, or 0.2% while the shard is short of CPU, and its call 10% more on each shard
+([`work.rs`](../crates/relay/src/work.rs)). Beyond both it is sent the base alone, and gains nothing by connecting anew. A router starts tiles on trunks for 200,000 steps a second, after a million, and
+hands its cache to shards from the same allowance. Further tiles start later; the base never waits. While other calls are short of the core, a call sends 300,000 units a second on all its trunks, and further edges get its base alone.
+
+**Cost.** After a failover of a take with 256 tiles and the longest chains, only about eight edges get tiles at once, and then one or two a second.
+
+**Tests.** `viewers_that_keep_starting_afresh_leave_a_busy_core_to_other_calls`, `pulls_that_keep_starting_afresh_take_a_bounded_share_of_the_core_and_are_served_in_the_end`,
+`tiny_units_go_to_fewer_relays_only_while_other_calls_are_short_of_the_core`.
