@@ -38,6 +38,10 @@ const PING_EVERY: Duration = Duration::from_millis(2500);
 const CONTROL_INTERVAL: TimeDelta = TimeDelta::ms(500);
 /// The answers to all our pings may come at once, after an outage.
 const CONTROL_BURST: TimeDelta = TimeDelta::ms(20_000);
+/// Each pong that answers a ping is a system call. So after pings that come faster than
+/// [`CONTROL_INTERVAL`] for longer than this, nothing is read for [`PING_PAUSE`].
+const PING_BURST: TimeDelta = TimeDelta::ms(1000);
+const PING_PAUSE: Duration = Duration::from_millis(100);
 /// How long a peer that is cut off gets to take the reason.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -114,15 +118,21 @@ async fn to_shard(
     conn: ConnId,
 ) -> Option<&'static str> {
     let mut controls = RateLimit::new(clock::now(), CONTROL_BURST);
+    let mut pings = RateLimit::new(clock::now(), PING_BURST);
     let under_way = Arc::new(Semaphore::new(FRAMES_UNDER_WAY));
     loop {
         let frame = match timeout(IDLE_TIMEOUT, stream.next()).await.ok()??.ok()? {
             Message::Binary(frame) => frame,
-            Message::Ping(_) | Message::Pong(_) => {
-                if controls.allows(clock::now(), CONTROL_INTERVAL) {
-                    continue;
+            control @ (Message::Ping(_) | Message::Pong(_)) => {
+                if !controls.allows(clock::now(), CONTROL_INTERVAL) {
+                    return Some("too many pings");
                 }
-                return Some("too many pings");
+                if matches!(control, Message::Ping(_))
+                    && !pings.allows(clock::now(), CONTROL_INTERVAL)
+                {
+                    tokio::time::sleep(PING_PAUSE).await;
+                }
+                continue;
             }
             Message::Text(_) | Message::Close(_) => return None,
         };
@@ -137,7 +147,7 @@ async fn to_shard(
 
 #[cfg(test)]
 mod tests {
-    use futures_util::stream;
+    use futures_util::{FutureExt, stream};
 
     use super::*;
     use crate::runner::tests::idle_runner;
@@ -156,6 +166,15 @@ mod tests {
             assert_eq!(offence, Some("too many pings"));
             assert!(read < 1000, "{read} were read");
         }
+    }
+
+    #[test]
+    fn only_a_few_pings_are_answered_before_other_connections_have_their_turn() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let (_context, runner, mut read) = (runtime.enter(), idle_runner(), 0);
+        let pings = stream::repeat(Message::Ping(Bytes::new())).inspect(|_| read += 1).map(Ok);
+        assert_eq!(to_shard(pings, &runner.handle(), ConnId(0)).now_or_never(), None);
+        assert!(read < 10, "{read} were read");
     }
 
     #[tokio::test]
