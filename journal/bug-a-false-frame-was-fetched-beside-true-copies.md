@@ -9,12 +9,12 @@ A relay now lists a take as `is_doubtful` if any of its frames were found after 
 If no true copy was within reach, the false frame was read in silence. Now recovery claims a frame after damage only where it cannot lie in a payload:
 
 - If only a head is damaged, the record's own body says where it ends: units by their sizes and checksums, or a manifest by its JSON. No payload is looked into, and only that record is lost.
-- If more is damaged, as by a lost sector, the walk may be inside a unit. None is longer than 4 MiB, and each starts with its take's number. So after 4 MiB of intact records in which that number stands only at the start of their own units,
+- If more is damaged, as by a lost sector, the walk may be inside a unit. None is longer than 4 MiB, and each starts with its take's number. So after 4 MiB of intact records in which that number stands only at the start of their own units, and no sector is blank,
   the walk is inside none. A mark that is found there, or in another segment, vouches for all records that bear it. Before, the last head's mark was believed, which a payload could supply.
 
 **Cost:** the frames of up to 4 MiB after a lost sector, and one more, are not claimed: half a second at the top level, and all of a small log. Nothing can tell them from a payload, for the two files can be the same, byte for byte. Other holders send them again.
-If none can, they are *out of reach* and not *lost*, and the file is kept. A log of under 4 MiB that loses its first sector is ignored even if it has marks. The argument rests on checksums: a second damage that a camera had foreseen, and made its CRCs
-blind to, would defeat it.
+If none can, they are *out of reach* and not *lost*, and the file is kept. A log of under 4 MiB that loses its first sector is ignored even if it has marks. The argument rests on checksums: a second damage, in a unit's header, that leaves
+no blank sector and whose very bits a camera has guessed, would defeat it.
 
 Tests: `a_fetch_compares_every_copy_of_a_take_whose_log_may_have_a_frame_from_a_payload`, `a_frame_that_may_be_from_a_payload_is_out_of_reach_and_not_lost`, and
 `a_damaged_log_without_marks_takes_no_frame_from_a_payload` with those around it in `crates/node/src/recording/tests/recovery.rs`.

@@ -10,6 +10,7 @@ Now each holder reads back every object that has frames which it is about to dro
 or over it if that has only one frame. After four damaged copies of a frame the relay keeps it and says so, since a store that spoils everything would otherwise be filled. Frames of another take in an object count as damage.
 
 An intact frame that differs is not replaced, for nothing says which is true. The relay keeps its own, and leaves an empty `FIRST-END.differs` among the take's manifests, which fails reads even when every relay is gone.
+It offers that frame again only every ten minutes, since each try downloads the object, and goes on with the rest meanwhile.
 
 **Cost:** each holder downloads each object once, so three reads of all that is archived where there were none. Each check also gets the take's manifests, usually one or two, and reads the frames from the relay's disk.
 Frames of a running take are dropped by whole stretches, or each object would be read four times, so a disk holds up to 4 s more. Damage that comes after the last holder's check is still the archive's own affair.

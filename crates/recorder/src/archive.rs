@@ -112,6 +112,8 @@ pub enum ArchiveEvent {
     Stored(Key, Result<Archived, String>),
     /// An upload was not made, since the archive has this take of another camera under its number.
     Taken(Box<Manifest>),
+    /// An upload was not made, since the archive has another frame under one of its numbers.
+    Differs(Key, String),
     /// The frames that a reader would find there now, just as the relay has them.
     Checked(Key, Result<FrameSet, String>),
     /// Who has signed in. It comes unasked, every few seconds, and settles the [`ArchiveMode`].
@@ -266,7 +268,7 @@ impl MemoryArchive {
             match disk.frame(&key, frame) {
                 Some(whole) if self.frame(&key, frame).is_some_and(|stored| stored != whole) => {
                     let why = format!("it has another frame {frame} than this relay");
-                    return ArchiveEvent::Stored(key, Err(why));
+                    return ArchiveEvent::Differs(key, why);
                 }
                 Some(whole) => object.push((frame, whole.clone())),
                 None => return ArchiveEvent::Unreadable(key, frame),

@@ -15,6 +15,8 @@ use super::record::{HEAD_BYTES, Head, MAGIC, Mark, Record};
 const SEARCH_BYTES: usize = 256 << 10;
 /// How much that search passes over where the disk cannot read.
 const SECTOR_BYTES: usize = 4096;
+/// The smallest sector of any disk.
+const LEAST_SECTOR_BYTES: usize = 512;
 /// No unit reaches so far from the start of its header.
 const UNIT_REACH: u64 = Header::BYTES as u64 + MAX_UNIT_BYTES as u64;
 /// More than any manifest, which must fit in a message.
@@ -175,7 +177,11 @@ impl<F: FileExt> Scan<'_, F> {
         let number = take.0.to_be_bytes();
         let count = (head.record_bytes() + number.len() as u64 - 1).min(self.len - offset);
         let bytes = self.note(read_bytes(self.file, offset, count as usize));
-        bytes.is_none_or(|it| it.windows(number.len()).filter(|&it| it == number).count() > own)
+        let Some(bytes) = bytes else { return true };
+        // A header may have gone with a sector, and a camera can make a checksum blind to that.
+        let is_blank = |run: &[u8]| run.len() >= LEAST_SECTOR_BYTES && matches!(run[0], 0 | 0xff);
+        bytes.windows(number.len()).filter(|&it| it == number).count() > own
+            || bytes.chunk_by(|one, next| one == next).any(is_blank)
     }
 
     /// The next place from `offset` where a record might start.

@@ -154,6 +154,7 @@ fn log_archive(now: Time, event: &ArchiveEvent, quiet_until: &mut Time) {
             );
         }
         ArchiveEvent::Stored(_, Err(why))
+        | ArchiveEvent::Differs(_, why)
         | ArchiveEvent::Listed(_, Err(why))
         | ArchiveEvent::Checked(_, Err(why))
         | ArchiveEvent::Surveyed(Err(why))

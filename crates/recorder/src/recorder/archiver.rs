@@ -10,7 +10,7 @@ use std::ops::Range;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::recording::{ArchiveReport, Archived, FrameSet, Key, Manifest, Mirrored};
 use panorelay_proto::unit::Frame;
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::reliance::Reliance;
 use super::store::Store;
@@ -20,6 +20,8 @@ use crate::{ArchiveMode, ArchiveRequest, Upload};
 
 /// The most stretches that one check reads back, so that a backlog frees the disk as it goes.
 const STRETCHES_PER_CHECK: Frame = 4;
+/// The wait before frames that the archive has otherwise are offered again. Each try downloads them.
+const CONFLICT_RETRY: TimeDelta = TimeDelta::ms(600_000);
 
 /// The state of a recorder's uploads to the archive.
 #[derive(Debug, Default)]
@@ -57,6 +59,8 @@ struct Progress {
     /// Why the last upload failed, and why the last check did.
     upload_error: Option<String>,
     check_error: Option<String>,
+    /// Frames whose upload has met others of the same numbers, why it failed, and when to try again.
+    conflict: Option<(FrameSet, String, Time)>,
     retry_at: Time,
     trim_at: Time,
 }
@@ -103,7 +107,10 @@ impl Archiver {
 
     /// An error of the archive's that has not passed.
     pub fn trouble(&self, now: Time) -> Option<String> {
-        let error = |it: &Progress| it.upload_error.clone().or_else(|| it.check_error.clone());
+        let error = |it: &Progress| {
+            let conflict = it.conflict.as_ref().map(|(_, why, _)| why);
+            it.upload_error.as_ref().or(it.check_error.as_ref()).or(conflict).cloned()
+        };
         self.pending.values().find_map(error).or_else(|| self.reliance.trouble(now))
     }
 
@@ -155,9 +162,13 @@ impl Archiver {
         if self.uploading.contains_key(&key) {
             return true;
         }
+        progress.conflict.take_if(|(it, _, at)| now >= *at || it.common(&lacks.frames).is_empty());
+        let due = progress.conflict.as_ref().map(|(frames, ..)| lacks.frames.without(frames));
         let frames = match lacks.reopening {
             true => 0..0,
-            false => next_stretch(now, take, &lacks.frames, self.is_flushing),
+            false => {
+                next_stretch(now, take, due.as_ref().unwrap_or(&lacks.frames), self.is_flushing)
+            }
         };
         if frames.is_empty() && !lacks.end && !lacks.reopening && !lacks.tombstone {
             (progress.waiting, progress.has_turn, progress.upload_error) = (None, false, None);
@@ -200,6 +211,16 @@ impl Archiver {
     /// Ends an upload that could not read its frames.
     pub fn on_unreadable(&mut self, key: &Key) {
         self.uploading.remove(key);
+    }
+
+    /// Sets aside the frames of an upload that the archive has otherwise, so that the rest can go on.
+    pub fn on_differs(&mut self, now: Time, key: &Key, why: String) {
+        if let Some((frames, progress)) = self.uploading.remove(key).zip(self.pending.get_mut(key))
+        {
+            let new = || (FrameSet::default(), why, now + CONFLICT_RETRY);
+            progress.conflict.get_or_insert_with(new).0.add(&frames.into());
+            progress.has_turn = false;
+        }
     }
 
     /// Takes in the outcome of an upload.

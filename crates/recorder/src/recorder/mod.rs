@@ -282,6 +282,7 @@ impl Recorder {
                 self.archiver.on_stored(now, &rival.key(), Err(why), &mut self.store);
                 self.store.learn(now, &rival);
             }
+            ArchiveEvent::Differs(key, why) => self.archiver.on_differs(now, &key, why),
             ArchiveEvent::Checked(key, found) => {
                 self.archiver.on_checked(now, &key, found, &mut self.store)
             }

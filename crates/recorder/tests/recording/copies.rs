@@ -91,3 +91,26 @@ fn a_home_keeps_a_frame_that_the_archive_has_otherwise_and_reads_fail_even_once_
     read_archive_alone(site.archive.takes(None), (Task::Fetch, None), read, note).unwrap();
     assert!(matches!(last, Some(Finding::Read(account)) if account.differing.contains(20)));
 }
+
+#[test]
+fn a_frame_that_the_archive_has_otherwise_is_seldom_offered_and_holds_up_no_repair() {
+    let mut site = Site::with_archive(3);
+    site.run(3.0);
+    alter(&mut site, 0, 20);
+    site.run(2.0);
+    (1..3).for_each(|relay| site.wipe(relay));
+    site.archive.damage(&site.key, 60);
+    (1..3).for_each(|relay| site.start(relay));
+    site.run(30.0);
+    assert!(site.archive.frames(&site.key).contains(60));
+
+    site.finish();
+    site.run(20.0);
+    let uploaded = site.uploaded_frames;
+    site.run(100.0);
+    assert_eq!(site.uploaded_frames, uploaded);
+    site.archive.damage(&site.key, 20);
+    site.run(600.0);
+    assert!(site.on_disk(0).is_empty());
+    assert_eq!(site.relays[0].recorder.as_ref().unwrap().status().archive_trouble, None);
+}

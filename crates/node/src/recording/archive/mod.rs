@@ -57,6 +57,8 @@ const DIFFERS: &str = "differs";
 const TOMBSTONE: &str = "deleted.json";
 /// What the error of an upload says, if the take's number is in use.
 const RIVAL: &str = "another camera's take";
+/// What it says if the archive has a different frame of the same number.
+const OTHER_FRAME: &str = "has another frame";
 /// How many takes are looked into at once for a listing.
 const LISTED_AT_ONCE: usize = 32;
 /// No object has more frames, so one that has a frame is found without listing the whole take.

@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
-use super::{Archive, ArchiveReader, MAX_OBJECT_FRAMES, RIVAL};
+use super::{Archive, ArchiveReader, MAX_OBJECT_FRAMES, OTHER_FRAME, RIVAL};
 use crate::recording::Record;
 use crate::recording::index::Index;
 
@@ -227,5 +227,8 @@ async fn upload(archive: &Archive, index: Option<Index>, mut upload: Upload) -> 
     {
         return ArchiveEvent::Taken(rival.into());
     }
-    ArchiveEvent::Stored(upload.key, outcome)
+    match outcome {
+        Err(why) if why.contains(OTHER_FRAME) => ArchiveEvent::Differs(upload.key, why),
+        outcome => ArchiveEvent::Stored(upload.key, outcome),
+    }
 }

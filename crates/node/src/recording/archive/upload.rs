@@ -8,7 +8,9 @@ use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest};
 use panorelay_proto::unit::{Frame, checksum};
 use panorelay_recorder::Upload;
 
-use super::{Archive, MANIFESTS, RIVAL, failure, folder_of, json_of, name_of, path_of};
+use super::{
+    Archive, MANIFESTS, OTHER_FRAME, RIVAL, failure, folder_of, json_of, name_of, path_of,
+};
 use crate::recording::Record;
 
 /// Frames are refused when a folder has less than this free, so that tombstones still fit.
@@ -77,9 +79,7 @@ impl Archive {
                 let stored = Record::Frame(whole).encode(0).to_vec();
                 if stored != records[(frame - frames.start) as usize] {
                     let path = path_of(key, object);
-                    return Err(failure(format!(
-                        "{path} has another frame {frame} than this relay"
-                    )));
+                    return Err(failure(format!("{path} {OTHER_FRAME} {frame} than this relay")));
                 }
                 same.insert(frame);
             }

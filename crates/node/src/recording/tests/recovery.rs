@@ -298,3 +298,13 @@ fn a_mark_in_a_payload_is_not_taken_for_that_of_a_log_whose_first_sector_is_lost
     bytes[..4096].fill(0);
     assert_eq!(claimed(&bytes), FrameSet::default());
 }
+
+#[test]
+fn false_records_that_span_a_second_lost_sector_are_not_believed() {
+    // A camera can make a checksum blind to that, and the sector may have had a true unit's header.
+    let half = vec![1; MAX_UNIT_BYTES as usize / 3];
+    let spanning = |it| unmarked(frame_with(it, [&half[..], &[0; 512], &half].concat()));
+    let front = Record::Manifest(manifest()).encode(0).to_vec();
+    let bytes = [front, vec![0; 100], spanning(5), spanning(6), spanning(7), unmarked(frame(8))];
+    assert_eq!(claimed(&bytes.concat()), FrameSet::default());
+}
