@@ -28,7 +28,7 @@ mod voices;
 pub use codec::{Codec, Decoder};
 pub use encode::{Settings, SphereEncoder, params};
 pub use error::Error;
-pub use export::{Cut, Export, Exported};
+pub use export::{Cut, Export, Exported, WidthCheck};
 pub use format::Format;
 pub use input::{Container, Input, Probe, Push, Sequel};
 pub use live::{LiveEncoder, Notice, Pace, Step};

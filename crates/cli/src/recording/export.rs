@@ -5,7 +5,7 @@ use std::io::{BufReader, Seek};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use panorelay_media::{Cut, Export, Exported};
+use panorelay_media::{Cut, Export, Exported, WidthCheck};
 use panorelay_node::recording::{Record, read_fetched};
 use panorelay_proto::recording::FrameSet;
 use panorelay_proto::take::Take;
@@ -49,7 +49,7 @@ pub fn run(args: Args) -> Outcome {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The recording's takes. Those that declare no width get it from their pictures.
+/// The recording's takes. Those that declare no width, or far too much, get it from their pictures.
 fn takes(mut fetched: &File, accounts: &[Account]) -> anyhow::Result<Vec<Take>> {
     let mut takes: Vec<Take> = accounts.iter().map(|it| it.manifest.take.clone()).collect();
     for record in read_fetched(BufReader::new(fetched)) {
@@ -63,7 +63,18 @@ fn takes(mut fetched: &File, accounts: &[Account]) -> anyhow::Result<Vec<Take>> 
         }
     }
     fetched.rewind()?;
-    Ok(takes)
+    let mut checks: Vec<_> = takes.into_iter().map(WidthCheck::new).collect();
+    for record in read_fetched(BufReader::new(fetched)) {
+        if checks.iter().all(WidthCheck::is_settled) {
+            break;
+        }
+        let Record::Frame(frame) = record? else { continue };
+        for check in &mut checks {
+            frame.units.iter().for_each(|unit| check.see(unit));
+        }
+    }
+    fetched.rewind()?;
+    Ok(checks.into_iter().map(WidthCheck::finish).collect())
 }
 
 fn export(

@@ -4,6 +4,7 @@
 
 mod spherical;
 mod stitcher;
+mod width;
 
 use std::fs::File;
 use std::io::Write;
@@ -16,6 +17,7 @@ use panorelay_proto::unit::{Frame, Level, Track, Unit};
 use tempfile::TempDir;
 
 use self::stitcher::{Stitcher, source_width};
+pub use self::width::WidthCheck;
 use crate::ffmpeg::Ffmpeg;
 use crate::voices::SoundDecoder;
 use crate::{Codec, Decoder, Error, Picture, Size, sound};
@@ -255,22 +257,5 @@ mod tests {
                 assert_eq!(take.pictures.as_ref().unwrap().width, width);
             }
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "an export is as wide as its take declares")]
-    fn known_issue_a_take_of_small_pictures_can_declare_a_huge_width() {
-        let layout = Layout::grid(Projection::Erp, 8, 4);
-        let format = Format { layout, width: 768, fps: 30.0, top_rate: None };
-        let mut take = format.take(TakeId(1), Codec::H264, false);
-        take.pictures.as_mut().unwrap().width = 16_384;
-        let size = format.tile(Tile(3));
-        let mut encoder = Codec::H264.encoder(size, 30.0, Layers(3)).unwrap();
-        let bytes = encoder.encode(&Picture::new(size), 0, 30.0).unwrap().bytes;
-        let id = UnitId { track: Track::of(Tile(3), Level::Top), frame: 0 };
-        let unit = Unit::seal(take.id, id, None, Time(0), bytes.into());
-        Export::infer_width(&mut take, &unit).unwrap();
-        let is_huge = source_width(&take).is_ok_and(|width| width > 4 * 768);
-        assert!(!is_huge, "an export is as wide as its take declares");
     }
 }

@@ -257,3 +257,39 @@ fn an_export_names_saved_frames_that_it_cannot_show_and_fails_unless_it_may_be_p
         assert_eq!([succeeded, folder.path().join("site.mp4").exists()], [is_written; 2]);
     }
 }
+
+#[test]
+fn an_export_is_not_as_huge_as_a_take_of_small_pictures_declares() {
+    let folder = TempDir::new().unwrap();
+    let server = start(folder.path());
+    server.record_a_visit();
+    let run = |words: &str, flags: &[String]| {
+        let mut command = Command::new(PROGRAM);
+        let output =
+            command.args(words.split(' ')).args(flags).current_dir(&folder).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    run("recording fetch site -o fetched", &Vec::from_iter(server.flags()));
+    let fetched = fs::read(folder.path().join("fetched")).unwrap();
+    let mut records = read_fetched(&fetched[..]).map(Result::unwrap);
+    let Some(Record::Manifest(mut manifest)) = records.next() else { panic!("no manifest") };
+    let Some(Record::Frame(first)) = records.next() else { panic!("no frames") };
+    let (start, end, mut object) = (first.frame, first.frame + 1, Vec::new());
+    FetchedWriter::new(&mut object).write(&Record::Frame(first)).unwrap();
+    manifest.take.pictures.as_mut().unwrap().width = 16_384;
+    let json = serde_json::to_vec(&manifest).unwrap();
+    let names = [
+        format!("{end:010}-{:08x}.json", checksum(&json)),
+        format!("{start:010}-{end:010}.panorec"),
+    ];
+    for (kind, name, bytes) in [("manifests", &names[0], json), ("frames", &names[1], object)] {
+        let take = folder.path().join(format!("copy/{kind}/site/{}", manifest.take.id.0));
+        fs::create_dir_all(&take).unwrap();
+        fs::write(take.join(name), bytes).unwrap();
+    }
+
+    let said = run("recording export site --archive copy --partial", &[]);
+    let width = said.split("Wrote site.mp4: ").nth(1).and_then(|rest| rest.split('x').next());
+    assert!(width.unwrap().parse::<u32>().unwrap() <= 4096, "{said}");
+}
