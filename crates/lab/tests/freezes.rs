@@ -278,30 +278,6 @@ fn known_issue_two_full_relays_of_four_bases_can_freeze_a_viewer_when_one_fails(
     assert!(reports.iter().all(|report| report.violations.freeze == 0), "viewers froze");
 }
 
-/// Every seed tried misses the guard.
-#[test]
-#[should_panic(expected = "tiles outside the view outshone the focus")]
-fn known_issue_on_phones_tiles_outside_the_view_outshine_the_focus_in_over_one_frame_of_a_hundred()
-{
-    let scenario = "name = 'phones'
-        duration_s = 40
-        warmup_s = 4
-        cluster = { relays = 2, threads = 1, egress_mbps = 1200 }
-        [[calls]]
-        viewers = 16
-        camera = { projection = 'eac', grid = [6, 4], fps = 24, top_mbps = 30, motion = 'still', uplink = { mbps = 100, rtt_ms = 60 } }
-        [[calls.audience]]
-        fov_deg = [50, 80]
-        gaze_hz = 20
-        head = { model = 'wander' }
-        link = { traces = 'links/lte', mbps = [3, 25], rtt_ms = [40, 150], jitter_ms = 10, loss = 0.005, loss_burst = 2 }";
-    let holds = |report: &Report| !report.guards.failed().contains(&"sacrifice");
-    assert!(
-        run_on(&[1, 2, 3], scenario).iter().all(holds),
-        "tiles outside the view outshone the focus"
-    );
-}
-
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_a_recorded_camera_far_away_on_twice_its_base_freezes_its_viewers() {
@@ -360,3 +336,6 @@ fn known_issue_voices_are_left_out_on_a_jittery_link_that_has_room_for_them() {
     let reports = alone_on("loss = 0.03, jitter_ms = 30");
     assert!(reports.iter().all(|report| report.voices.missed < 0.01), "voices were left out");
 }
+
+#[path = "freezes/sacrifice.rs"]
+mod sacrifice;

@@ -347,6 +347,11 @@ impl<'a> Booker<'a> {
         has_any
     }
 
+    /// For each level, the frames that a tile will have at that level or a higher one.
+    pub fn covered(&mut self, tile: Tile) -> [u64; 3] {
+        self.coverage(tile).frames
+    }
+
     fn coverage(&mut self, tile: Tile) -> &mut Coverage {
         let place = &mut self.places[tile.index()];
         if *place == 0 {

@@ -34,7 +34,7 @@ const JUMP_CHANCE: f32 = 0.2;
 const NARROW: f32 = 0.15;
 /// The rim of a focus is traced with this many points on each side, this many radians outside it.
 const RIM_POINTS: u8 = 8;
-const RIM_MARGIN: f32 = 0.01;
+const RIM_MARGIN: f32 = 0.04;
 /// The most layouts whose points are kept for sharing.
 const MAX_SHARED: usize = 16;
 
@@ -128,8 +128,7 @@ impl TilePoints {
         let later = later.map(|estimate| Lens::new(&estimate, &outline));
         // Where the focus reaches the viewport's edge, its margin is outside the viewport and may not
         // be sharper than the least sliver inside.
-        let is_narrow = outline.half_angles.iter().any(|&half| half < outline.rim + NARROW);
-        let on_rim = match is_narrow && forecast.is_resting() {
+        let on_rim = match is_narrow(fov_deg) && forecast.is_drifting() {
             true => lenses[0].tiles_on_rim(&outline, self.layout),
             false => SmallVec::new(),
         };
@@ -206,6 +205,12 @@ impl TilePoints {
         }
         tiles.min(self.patches.len())
     }
+}
+
+/// Whether a view's focus reaches its edge, or nearly.
+pub fn is_narrow(fov_deg: [u8; 2]) -> bool {
+    let least = FOCUS_RADIUS_DEG.to_radians() + NARROW;
+    fov_deg.iter().any(|&fov| (f32::from(fov) / 2.0).to_radians() < least)
 }
 
 /// Appends samples to `points`, four at a time, and returns where they are.

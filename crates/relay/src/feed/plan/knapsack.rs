@@ -6,14 +6,16 @@
 use panorelay_proto::unit::Level;
 use smallvec::SmallVec;
 
-use super::attention::Attention;
+use super::attention::{Attention, is_narrow};
 use super::link::Bandwidth;
 use super::offers::{Offer, Offers};
 use super::params::params;
 use super::situation::{Situation, Weights};
 
 /// A tile with less than this share of itself in the viewport may be wholly outside it.
-const SURELY_SEEN: f32 = 0.125;
+pub const SURELY_SEEN: f32 = 0.125;
+/// One with less than this is most likely outside.
+const HARDLY_SEEN: f32 = 0.05;
 /// The keyframes and reference frames of a track are about this share of its bits.
 const REFERENCE_SHARE: f32 = 0.7;
 
@@ -194,8 +196,13 @@ pub fn favour_focus(items: &mut [Item], it: &Situation<'_>) {
     let sent = in_focus.map(|item| item.level.min(it.history.flowing(item.attention.tile, recent)));
     // With measured errors a plain tile in the focus rightly has a low level, so the best counts.
     let focus = if it.has_errors() { sent.max() } else { sent.min() }.flatten();
-    for item in items {
-        if item.attention.seen[0] < SURELY_SEEN && !item.attention.touches_focus {
+    // All of a narrow view's tiles are in its focus, so any late one would leave the outside the sharper.
+    // Not so where the best counts.
+    let spares_nothing = is_narrow(it.view.fov_deg) && !it.has_errors();
+    for item in items.iter_mut().filter(|item| !item.attention.touches_focus) {
+        if spares_nothing && item.attention.seen[0] < HARDLY_SEEN {
+            item.level = None;
+        } else if item.attention.seen[0] < SURELY_SEEN {
             // With the lowest level outside, no lost packet in the focus leaves the outside the sharper.
             let most = if it.has_errors() || item.look() >= 0.5 { focus } else { None };
             item.level = item.level.min(most.or(Some(Level::Low)));

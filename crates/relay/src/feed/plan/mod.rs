@@ -10,6 +10,7 @@ mod knapsack;
 mod link;
 mod offers;
 pub mod params;
+mod precedence;
 mod predict;
 mod request;
 mod situation;
@@ -32,6 +33,7 @@ use self::link::{Bandwidth, LinkHistory};
 pub(super) use self::offers::pixel_rate;
 use self::offers::{ErrorModel, Offer, Offers};
 use self::params::params;
+pub(super) use self::precedence::Precedence;
 use self::predict::Forecast;
 pub(super) use self::predict::Predictor;
 pub(super) use self::request::{Purpose, TileRequest};
@@ -51,6 +53,7 @@ const UNIT_HEADER_BYTES: usize = 16;
 pub(super) struct Plan {
     /// In the order of their deadline offsets.
     pub requests: Vec<TileRequest>,
+    pub precedence: Precedence,
     /// About what the viewer would take of a link without limit.
     pub appetite: Rate,
     /// When it was made, and for which forecast and bandwidth.
@@ -71,6 +74,7 @@ impl Plan {
     pub fn new(now: Time, take: &Take) -> Self {
         Self {
             requests: Vec::new(),
+            precedence: Precedence::default(),
             appetite: take.base_rate,
             made: None,
             points: TilePoints::shared(take.layout),
@@ -118,6 +122,7 @@ impl Plan {
         if it.forecast.is_resting() {
             knapsack::favour_focus(&mut items, it);
         }
+        self.precedence = Precedence::new(&items, it);
         self.levels.clear();
         self.levels.extend(items.iter().filter_map(|it| Some((it.attention.tile, it.level?))));
 

@@ -27,6 +27,8 @@ const LATEST_STOP: TimeDelta = TimeDelta::ms(10_000);
 const BRAKING_EXCESS: f32 = 1.2;
 /// The view rests while it is slower than this.
 const RESTING_DEG_S: f32 = 25.0;
+/// Below this speed it may well be at rest by the time that what is sent now is shown.
+const DRIFTING_DEG_S: f32 = 50.0;
 /// The moments that are forecast, as shares of the horizon.
 const MOMENTS: [f32; 3] = [0.0, 0.4, 1.0];
 /// Two estimates are alike if they are within two degrees and this share of their spread.
@@ -68,6 +70,11 @@ impl Forecast {
     /// Whether the view is still enough for a tile's fall to catch the eye.
     pub fn is_resting(&self) -> bool {
         self.speed_deg_s < RESTING_DEG_S
+    }
+
+    /// Whether the view rests, or soon may.
+    pub fn is_drifting(&self) -> bool {
+        self.speed_deg_s < DRIFTING_DEG_S
     }
 
     /// Whether it says nothing new beside an earlier one.

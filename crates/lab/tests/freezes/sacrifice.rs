@@ -1,0 +1,48 @@
+//! The order of sacrifice where it is hardest to keep.
+
+use super::{Report, run_on};
+
+const PHONES: &str = "name = 'phones'
+    duration_s = 40
+    warmup_s = 4
+    cluster = { relays = 2, threads = 1, egress_mbps = 1200 }
+    [[calls]]
+    viewers = 16
+    camera = { projection = 'eac', grid = [6, 4], fps = 24, top_mbps = 30, motion = 'still', uplink = { mbps = 100, rtt_ms = 60 } }
+    [[calls.audience]]
+    fov_deg = [50, 80]
+    gaze_hz = 20
+    head = { model = 'wander' }
+    link = { traces = 'links/lte', mbps = [3, 25], rtt_ms = [40, 150], jitter_ms = 10, loss = 0.005, loss_burst = 2 }";
+
+fn assert_the_focus_is_favoured(seeds: &[u64], scenario: &str) {
+    let holds = |report: &Report| !report.guards.failed().contains(&"sacrifice");
+    assert!(run_on(seeds, scenario).iter().all(holds), "tiles outside the view outshone the focus");
+}
+
+#[test]
+fn on_phones_tiles_outside_the_view_outshine_the_focus_in_under_one_frame_of_a_hundred() {
+    assert_the_focus_is_favoured(&[1, 2, 3], PHONES);
+}
+
+#[test]
+fn tiles_outside_the_view_are_left_out_of_frames_for_which_the_camera_left_out_the_focus() {
+    let scenario = "name = 'swinging-uplink'
+        duration_s = 40
+        warmup_s = 4
+        cluster = { relays = 2, threads = 1, egress_mbps = 1200 }
+        [[calls]]
+        viewers = 12
+        camera = { top_mbps = 30, uplink = { mbps = [4, 40], swing_s = [1, 4], rtt_ms = 60 } }
+        [[calls.audience]]
+        link = { mbps = 25, rtt_ms = [20, 80] }";
+    assert_the_focus_is_favoured(&[1, 2, 3, 4], scenario);
+}
+
+/// What is sent for a frame is chosen a third of a second before it is shown, and the view has moved by then.
+#[test]
+#[should_panic(expected = "tiles outside the view outshone the focus")]
+fn known_issue_far_phones_that_lose_many_packets_still_miss_the_order_of_sacrifice() {
+    let far = PHONES.replace("[40, 150]", "150").replace("loss = 0.005", "loss = 0.02");
+    assert_the_focus_is_favoured(&[1, 2, 3, 4, 5, 6], &far);
+}
