@@ -10,7 +10,7 @@ Reports: none; found while attacking the fix of relay-7.
 The load that a relay reports for any other call leaves out what they would give up, so the protocol is unchanged. There are two kinds:
 
 - An ordinary call whose trunks take over twice as much as all others'. It gives up only unrecorded tiles to other relays, before anyone else does.
-- An *oversized* call: a base above 2 Mbit/s, over 150 Mbit/s in all, or a mean of 1.5 times what was declared. It gives up those, then its recorded tiles, and then its base, trunk by trunk and viewer by viewer.
+- An *oversized* call: a base above 2 Mbit/s, over 150 Mbit/s in all, or a mean of 1.5 times what was declared. For what it hands to the recorder, that is after a backlog of two minutes. It gives up those, then its recorded tiles, and then its base, trunk by trunk and viewer by viewer.
 
 A call that is alone on a relay gives up nothing. The relay logs `over_share`.
 

@@ -9,7 +9,6 @@ use panorelay_proto::call::Homes;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::wire::{Datagram, Media, Message, Reason, Refusal, misbehaved};
 
-use super::media::MAX_RECORDED;
 use super::source::Source;
 use super::{CallRouter, MAX_SOURCES};
 use crate::context::Context;
@@ -86,8 +85,8 @@ impl CallRouter {
             if track.index() >= homes.take.track_count() {
                 return Err(misbehaved("a unit of a track that the take does not have"));
             }
-            if homes.record.may_record(track) && cx.shard.recorded.len() < MAX_RECORDED {
-                cx.shard.recorded.push((self.call.clone(), homes.camera, Arc::new(unit)));
+            if homes.record.may_record(track) {
+                self.tap.record(&self.call, homes, Arc::new(unit), cx);
             }
         }
         Ok(())

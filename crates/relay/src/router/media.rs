@@ -12,7 +12,6 @@ use panorelay_proto::wire::{Media, Message, Refusal, Want, misbehaved};
 use super::CallRouter;
 use super::allowance::CACHED_UNIT_COST;
 use crate::context::Context;
-use crate::egress::MaxLevel;
 use crate::shard_message::ShardMessage;
 
 /// New units are passed on in batches this far apart: waking a shard costs more than a unit does.
@@ -20,8 +19,6 @@ const BATCH: TimeDelta = TimeDelta::ms(2);
 /// A unit of the base that is worth this much time at the base's bitrate is large. The homes are
 /// told when one has come, since a home that is short of egress may still have its copy queued.
 const LARGE_SPAN: TimeDelta = TimeDelta::ms(200);
-/// The most units kept for a recorder that does not collect them.
-pub(super) const MAX_RECORDED: usize = 1 << 14;
 
 impl CallRouter {
     pub(super) fn on_media(
@@ -68,13 +65,8 @@ impl CallRouter {
         if cache.newest() > newest {
             self.advanced = cx.now;
         }
-        // The recorder would replicate the tiles that the trunks have no room for.
-        let has_room = header.track.is_essential()
-            || cx.shard.curb(&self.call).is_none_or(|curb| curb.max_level > MaxLevel::Base);
-        let records =
-            homes.record.may_record(header.track) && homes.include(cx.shard.id()) && has_room;
-        if records && cx.shard.recorded.len() < MAX_RECORDED {
-            cx.shard.recorded.push((self.call.clone(), homes.camera, unit.clone()));
+        if homes.record.may_record(header.track) && homes.include(cx.shard.id()) {
+            self.tap.record(&self.call, homes, unit.clone(), cx);
         }
         if is_new {
             cx.shard.counters.bytes_in += u64::from(header.size);

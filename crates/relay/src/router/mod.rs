@@ -18,6 +18,7 @@ mod migration;
 mod partition;
 mod room;
 mod source;
+mod tap;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,6 +49,7 @@ use self::links::Links;
 use self::partition::PartitionDetector;
 use self::room::{Destinations, RoomRouter};
 use self::source::Source;
+use self::tap::Tap;
 use super::clock::CallClock;
 use super::context::Context;
 use super::credentials::{Credentials, denial};
@@ -104,6 +106,7 @@ pub(super) struct CallRouter {
     inter_region_delay_ms: u16,
     allowance: Allowance,
     fanout: Fanout,
+    tap: Tap,
     /// Limits the work of starting tiles on trunks and on shards. Beyond it they start later.
     openings: RateLimit,
     /// The shards that have yet to be given the cached tiles.
@@ -141,6 +144,7 @@ impl CallRouter {
             decisions,
             allowance: Allowance::new(now),
             fanout: Fanout::default(),
+            tap: Tap::new(now),
             openings: RateLimit::new(now, OPENING_BURST),
             lacking_tiles: BTreeSet::new(),
         }

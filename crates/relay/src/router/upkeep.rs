@@ -8,8 +8,6 @@ use panorelay_proto::cache::Cache;
 use panorelay_proto::call::Homes;
 use panorelay_proto::load::Load;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::sphere::Tile;
-use panorelay_proto::unit::{Level, Track};
 use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_proto::wire::{Message, Want};
 
@@ -57,6 +55,7 @@ impl CallRouter {
             link.review_token(&self.call, conn, cx);
         }
         self.report_partition(cx);
+        self.tap.tick(cx.now);
         self.fanout.tick(cx.now, cx.shard.is_contended());
         self.reconcile(cx);
         self.give_tiles(cx);
@@ -89,12 +88,8 @@ impl CallRouter {
             cx.shard.config.member.capacity * (DOUBTFUL_SHARE / with_tiles.count().max(1) as f64);
         usage.work += TRUNK_WORK * u32::from(homes.ingest == cx.shard.id());
         let of_call = usage.calls.entry(self.call.clone()).or_default();
-        of_call.is_oversized |= is_oversized(cache);
-        if self.is_home(cx) {
-            let is_recorded = |&level: &Level| homes.record.may_record(Track::of(Tile(0), level));
-            let recorded = Level::ALL.into_iter().filter(is_recorded);
-            of_call.recorded = recorded.map(|level| cache.mean_rate(Some(level))).sum();
-        }
+        of_call.is_oversized |= is_oversized(cache) || self.tap.is_excessive(cx.now);
+        of_call.recorded = self.tap.rate();
         for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
             usage.work += TRUNK_WORK * u32::from(link.pull.want > Want::Base);
             if link.pull.want >= Want::Base {

@@ -118,3 +118,28 @@ fn a_call_gives_up_nothing_while_it_is_alone_or_the_others_leave_room() {
         assert!(mbps > 33.0 && !is_curbed, "{mbps} Mbit/s");
     }
 }
+
+/// The share of a backlog of so many seconds of a take that the recorder is given, while it comes at
+/// 20 Mbit/s to a relay that other calls need. The take is declared at 1.5 Mbit/s.
+fn recorded_of_backlog(seconds: u32) -> f64 {
+    let mut world = cluster(20.0);
+    let (_, camera) = declare(&mut world, 0, &take(1));
+    send(&mut world, camera, &unit(Track::BASE, 1_000_000, None, 1));
+    let (units, mut recorded) = (seconds * 15 / 4, 0);
+    for frame in 0..units {
+        // The cache has room for none of them, once it has this tile's newest frame.
+        send(&mut world, camera, &unit(Track(4), 1_000_000, None, 1));
+        send(&mut world, camera, &unit(Track(4), frame, None, 50_000));
+        world.run(20);
+        world.each_shard(RelayId(0), |_, shard, _| {
+            recorded += shard.recorded().filter(|(.., it)| it.header.size > 1).count();
+        });
+    }
+    recorded as f64 / f64::from(units)
+}
+
+#[test]
+fn a_true_backlog_is_all_recorded_and_an_endless_one_gives_way() {
+    assert_eq!(recorded_of_backlog(100), 1.0);
+    assert!(recorded_of_backlog(600) < 0.3);
+}
