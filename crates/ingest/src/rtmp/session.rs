@@ -3,7 +3,7 @@
 //! `rtmp-rs` does the handshake and the chunk stream. Its AMF decoder is never given a client's
 //! objects: it copies what a reference points to, so a few hundred bytes can expand without limit.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use rtmp_rs::amf::AmfValue;
@@ -21,6 +21,8 @@ use rtmp_rs::protocol::{
 const MAX_UNAUTHENTICATED_BYTES: usize = 64 << 10;
 /// The decoder keeps a partial message for each chunk stream. Encoders use a handful.
 const MAX_CHUNK_STREAMS: usize = 16;
+/// It sets memory aside for each as soon as that is announced. This is two of the longest.
+const MAX_ANNOUNCED_BYTES: u64 = 32 << 20;
 /// How many bytes are acknowledged at a time, unless the client asks for another number.
 const WINDOW_BYTES: u32 = 2_500_000;
 /// The one message stream that a client is given.
@@ -48,7 +50,8 @@ pub struct Session {
     encoder: ChunkEncoder,
     input: BytesMut,
     output: BytesMut,
-    chunk_streams: BTreeSet<[u8; 3]>,
+    /// The length of the longest message of each.
+    chunk_streams: BTreeMap<[u8; 3], u64>,
     is_accepted: bool,
     received: u64,
     acknowledged: u64,
@@ -65,7 +68,7 @@ impl Default for Session {
             encoder: ChunkEncoder::new(),
             input: BytesMut::new(),
             output: BytesMut::new(),
-            chunk_streams: BTreeSet::new(),
+            chunk_streams: BTreeMap::new(),
             is_accepted: false,
             received: 0,
             acknowledged: 0,
@@ -138,14 +141,17 @@ impl Session {
             [first, ref rest @ ..] if first & 63 > 1 => ([first & 63, 0, 0], rest),
             _ => return Ok(()),
         };
-        self.chunk_streams.insert(id);
         let has_length = self.input[0] >> 6 < 2;
         let length = rest.get(3..6).filter(|_| has_length).map_or(0, |mut it| it.get_uint(3));
+        let last = self.chunk_streams.entry(id).or_default();
+        *last = length.max(*last);
         let parsed = self.received - self.input.len() as u64;
         if self.chunk_streams.len() > MAX_CHUNK_STREAMS {
             Err("too many chunk streams")
         } else if !self.is_accepted && parsed + length > MAX_UNAUTHENTICATED_BYTES as u64 {
             Err("too much data before the stream key")
+        } else if self.chunk_streams.values().sum::<u64>() > MAX_ANNOUNCED_BYTES {
+            Err("too many long messages at once")
         } else {
             Ok(())
         }
@@ -254,5 +260,19 @@ mod tests {
         );
         let many: Vec<_> = (2..40).flat_map(|id| video(id, [0, 0, 1])).collect();
         assert_eq!(after_handshake(&many), Err("too many chunk streams"));
+    }
+
+    #[test]
+    fn a_camera_may_begin_the_longest_message_on_two_chunk_streams_and_no_more() {
+        let mut session = Session::default();
+        session.accept();
+        session.receive(&[3; 1 + 2 * 1536]);
+        let outcomes = [4, 5, 6].map(|id| {
+            session.receive(
+                &[&[id, 0, 0, 0, 255, 255, 255, MSG_VIDEO, 1, 0, 0, 0], &[0; 128][..]].concat(),
+            );
+            session.poll()
+        });
+        assert_eq!(outcomes, [Ok(None), Ok(None), Err("too many long messages at once")]);
     }
 }
