@@ -151,7 +151,9 @@ fn id(stream: u8) -> StreamId {
     StreamId::new(Side::Client, direction, index)
 }
 
-libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| {
+libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| panorelay_fuzz::bounded(16, || run(input)));
+
+fn run(input: (bool, Vec<Step>)) {
     let mut pair = Pair::new(if input.0 { b"h3" } else { NATIVE_PROTOCOL });
     let (tunnel, _frames) = Tunnel::new();
     let conn = tunnel.conn();
@@ -181,4 +183,4 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| {
         }
         pair.exchange(forgery);
     }
-});
+}

@@ -15,7 +15,9 @@ fn command(name: &str, rest: &[u8]) -> Vec<u8> {
     message(20, &[&[2, 0, name.len() as u8], name.as_bytes(), &[0; 9], &[5], rest].concat())
 }
 
-libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Splice>)| {
+libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Splice>)| panorelay_fuzz::bounded(64, || run(input)));
+
+fn run(input: (u8, Vec<Splice>)) {
     let (piece, splices) = input;
     let mut bytes = [
         command("connect", &[]),
@@ -49,4 +51,4 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Splice>)| {
             }
         }
     }
-});
+}

@@ -22,3 +22,14 @@ pub fn take() -> Take {
         sound: true,
     }
 }
+
+/// Runs one input, and fails if it holds more than so many MiB at once, or allocates four times that
+/// in all, which stands for its work.
+pub fn bounded(most_mib: u64, run: impl FnOnce()) {
+    if !cfg!(debug_assertions) {
+        panic!("without overflow checks, overflows would go unseen: add --debug-assertions");
+    }
+    let heap = allocation_counter::measure(run);
+    assert!(heap.bytes_max <= most_mib << 20, "it held {} bytes", heap.bytes_max);
+    assert!(heap.bytes_total <= (4 * most_mib) << 20, "it allocated {} bytes", heap.bytes_total);
+}

@@ -30,8 +30,7 @@ const READ_STEP: u32 = 90;
 /// One altered packet must not set off this many.
 const MAX_UNDER_WAY: usize = 50_000;
 /// The most memory that one call may hold, and all that it may allocate, which stands for its work.
-const MAX_HELD_BYTES: u64 = 16 << 20;
-const MAX_ALLOCATED_BYTES: u64 = 64 << 20;
+const MAX_HELD_MIB: u64 = 16;
 
 /// Nodes are numbered: relays listen on the port of their number.
 const SHARDS: [usize; 2] = [0, 2];
@@ -153,13 +152,8 @@ pub fn shard(member: Member) -> Shard {
 /// Plays the call through, and returns how many pictures the viewer showed. Panics if that takes
 /// too much memory or work.
 pub fn play(hostile: Hostile, plot: Plot) -> usize {
-    if !cfg!(debug_assertions) {
-        panic!("without overflow checks, overflows would go unseen: add --debug-assertions");
-    }
     let mut pictures = 0;
-    let heap = allocation_counter::measure(|| pictures = run(hostile, plot));
-    assert!(heap.bytes_max <= MAX_HELD_BYTES, "it held {} bytes", heap.bytes_max);
-    assert!(heap.bytes_total <= MAX_ALLOCATED_BYTES, "it allocated {} bytes", heap.bytes_total);
+    crate::bounded(MAX_HELD_MIB, || pictures = run(hostile, plot));
     pictures
 }
 

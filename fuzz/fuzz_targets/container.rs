@@ -1,0 +1,84 @@
+//! A camera's FLV or MPEG-TS with any timestamps, altered and cut into pieces, as the ingest takes it
+//! apart and puts it together again.
+#![no_main]
+#![allow(dead_code, reason = "what starts ffmpeg is not fuzzed")]
+
+#[path = "../../crates/media/src/input/push/clock.rs"]
+mod clock;
+#[path = "../../crates/media/src/input/push/flv.rs"]
+mod flv;
+#[path = "../../crates/media/src/input/push/mpegts.rs"]
+mod mpegts;
+#[path = "../../crates/media/src/input/push/nudge.rs"]
+mod nudge;
+#[path = "../../crates/media/src/input/push/piece.rs"]
+mod piece;
+#[path = "../../crates/media/src/input/push/skew.rs"]
+mod skew;
+#[path = "../../crates/media/src/input/push/window.rs"]
+mod window;
+
+use std::io::{Cursor, Read};
+
+use arbitrary::Arbitrary;
+use panorelay_fuzz::{Splice, bounded};
+use piece::{Codec, Container, Demuxer, Kind};
+use window::Window;
+
+/// Some packets of one track, at even steps.
+#[derive(Arbitrary, Debug)]
+struct Run {
+    is_sound: bool,
+    /// The first bytes of each, which say what it is.
+    head: [u8; 5],
+    jump: Option<(i8, u8)>,
+    step_ms: i8,
+    count: u8,
+}
+
+fn flv_tag(run: &Run, ms: i64) -> Vec<u8> {
+    let head = [if run.is_sound { 8 } else { 9 }, 0, 0, run.head.len() as u8];
+    [&head[..], &(ms as u32).rotate_left(8).to_be_bytes(), &[0; 3], &run.head, &[0; 4]].concat()
+}
+
+fn ts_packet(run: &Run, ms: i64) -> Vec<u8> {
+    let ticks = ms * 90;
+    let stamp = [ticks >> 29 | 1, ticks >> 22, ticks >> 14 | 1, ticks >> 7, ticks << 1 | 1];
+    let head = [0x47, 0x41, run.is_sound.into(), 0x10, 0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5];
+    let mut packet = [&head[..], &stamp.map(|it| it as u8), &[0, 0, 1], &run.head].concat();
+    packet.resize(188, 0xff);
+    packet
+}
+
+libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<Splice>, Vec<Run>)| {
+    let (is_flv, cut, splices, runs) = input;
+    let codec = |id| Codec { id, setup: Vec::new() };
+    let (container, mut bytes) = match is_flv {
+        true => (Container::Flv, flv::Flv::default().header(&codec(7), None)),
+        false => {
+            (Container::MpegTs, mpegts::MpegTs::default().header(&codec(27), Some(&codec(15))))
+        }
+    };
+    let mut clocks = [0; 2];
+    for run in runs.iter().take(64) {
+        let ms = &mut clocks[usize::from(run.is_sound)];
+        *ms += run.jump.map_or(0, |(by, shift)| i64::from(by) << (shift % 32));
+        for _ in 0..=run.count % 32 {
+            *ms += i64::from(run.step_ms);
+            bytes.extend(if is_flv { flv_tag(run, *ms) } else { ts_packet(run, *ms) });
+        }
+    }
+    splices.iter().for_each(|splice| splice.apply(&mut bytes));
+    let rest = bytes.split_off(bytes.len().min(cut.into()));
+    bounded(8, || {
+        let mut window =
+            Window::new(container, Box::new(Cursor::new(bytes).chain(Cursor::new(rest))));
+        while window.next().is_some() {}
+        window.span_s();
+        let last = window.times(Kind::Picture).next_back();
+        if let Some(last) = last {
+            window.replay().inspect(|(start, _)| _ = mpegts::has_whole_frames(start));
+            window.forget_before(last);
+        }
+    });
+});
