@@ -54,7 +54,7 @@ impl Listener {
         let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.connect(self.address).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        Caller { socket, key: self.key.clone() }
+        Caller { socket, key: self.key.clone(), latency_ms: 120 }
     }
 
     /// All that the newest connection passes on, until it ends.
@@ -76,6 +76,7 @@ impl Drop for Listener {
 struct Caller {
     socket: std::net::UdpSocket,
     key: String,
+    latency_ms: u32,
 }
 
 impl Caller {
@@ -108,7 +109,8 @@ impl Caller {
         let mut name = self.key.clone().into_bytes();
         name.resize(name.len().next_multiple_of(4), 0);
         let name: Vec<_> = name.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it)).collect();
-        let extensions = [1 << 16 | 3, 0x10501, 0x3F, 120 << 16 | 120, 5 << 16 | name.len() as u32];
+        let latencies = self.latency_ms << 16 | self.latency_ms;
+        let extensions = [1 << 16 | 3, 0x10501, 0x3F, latencies, 5 << 16 | name.len() as u32];
         [Self::shake(id, [5, 5, u32::MAX], cookie), packet(extensions), packet(name)].concat()
     }
 
@@ -175,6 +177,24 @@ fn strangers_who_read_no_answer_take_no_place() {
     caller.say(caller.connect(7), b"here");
     assert_eq!(listener.stream(), b"here");
     assert_eq!(listener.registry.status().connections["srt"], 1);
+}
+
+#[test]
+fn a_clean_link_has_room_for_any_number_of_packets_within_its_latency() {
+    const PACKETS: u32 = 10_000;
+    let listener = Listener::start();
+    let caller = Caller { latency_ms: 65_000, ..listener.caller() };
+    let to = caller.connect(7);
+    // Few enough at a time for any socket's buffer.
+    for end in (100..=PACKETS).step_by(100) {
+        (end - 100..end).for_each(|nth| caller.send(&data(FIRST + nth, 0, to, nth)));
+        let mut acks = std::iter::repeat_with(|| caller.next(ACK));
+        let ack = acks.find(|ack| word(ack, 4) == Some(FIRST + end)).unwrap();
+        // A light ACK does not say.
+        assert!(word(&ack, 7).is_none_or(|room| room >= 4096), "the sender is held back at {end}");
+    }
+    caller.send(&packet([SHUTDOWN, 0, 0, to, 0]));
+    assert!(listener.stream() == packet(0..PACKETS));
 }
 
 /// Sends `per_ms` packets each millisecond over a link of 20 ms each way, on which the `nth` packet is
