@@ -8,4 +8,4 @@ Reports: ingest-18.
 
 **Fix.** The [new receiver](bug-one-srt-packet-stopped-every-call.md) holds only packets behind a gap, up to 65,536, and passes those on too when the connection ends.
 
-**Test.** `a_long_latency_at_a_high_bitrate_loses_nothing` and `what_waits_behind_a_gap_is_passed_on_when_the_connection_ends`, in `crates/ingest/src/srt/tests.rs`.
+**Test.** `a_clean_link_has_room_for_any_number_of_packets_within_its_latency`, `a_long_latency_at_a_high_bitrate_loses_nothing` and `what_waits_behind_a_gap_is_passed_on_when_the_connection_ends`, in `crates/ingest/src/srt/tests.rs`.

@@ -8,4 +8,4 @@ Reports: ingest-21.
 
 **Fix.** Inductions are answered without state, with a keyed cookie and no more bytes than came. Only a conclusion with a good cookie takes a place, and only while its key is checked.
 
-**Test.** `strangers_who_read_no_answer_take_no_place`, in `crates/ingest/src/srt/tests.rs`.
+**Test.** `strangers_who_read_no_answer_take_no_place`, in `crates/ingest/src/srt/tests.rs`. At first it passed without the fix, since its caller came before the strangers.

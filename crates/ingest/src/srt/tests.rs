@@ -167,13 +167,14 @@ fn a_conclusion_is_answered_again_and_a_new_one_from_that_port_wins() {
 fn strangers_who_read_no_answer_take_no_place() {
     let listener = Listener::start();
     let caller = listener.caller();
-    let cookie = caller.induction(7);
-    for _ in 0..8 {
-        let stranger = listener.caller();
+    let strangers = [(); 8].map(|()| listener.caller());
+    // They come first, or the caller would have the one place already.
+    for stranger in &strangers {
         stranger.send(&[0x80, 0]);
         stranger.send(&Caller::shake(7, [4, 2, 1], 0));
-        stranger.send(&stranger.conclusion(7, cookie));
     }
+    let cookie = caller.induction(7);
+    strangers.iter().for_each(|stranger| stranger.send(&stranger.conclusion(7, cookie)));
     caller.say(caller.connect(7), b"here");
     assert_eq!(listener.stream(), b"here");
     assert_eq!(listener.registry.status().connections["srt"], 1);
