@@ -291,6 +291,19 @@ fn the_status_says_when_sound_comes_too_late_for_its_picture() {
 }
 
 #[test]
+fn the_status_says_when_a_camera_becomes_faster_than_there_are_cores_for() {
+    let cluster = Cluster::start(2);
+    let ingest = cluster.ingest("--cores 1 --set ingest.tiled_pixel_rate=3000000");
+    let picture = "color=gray:s=768x384:r=30,select=gt(t\\,3)+not(mod(n\\,6))";
+    let _camera = camera(picture, &ingest.url("rtmp", &cluster.key("hall")));
+    eventually("the new rate is found", || {
+        call(&ingest, "hall")["input"].to_string().contains("at 30")
+    });
+    publishes_more(&ingest, "hall");
+    ingest.finds_problem("hall", "some pictures came too fast");
+}
+
+#[test]
 fn the_status_counts_the_pictures_that_a_decoder_has_no_memory_for() {
     let part = |size: &str, seconds: u32| {
         let encoding = "-c:v libx264 -preset ultrafast -threads 1 -refs 16 -g 100";

@@ -133,14 +133,18 @@ fn known_issue_a_jump_in_one_track_of_a_sorted_stream_puts_sound_out_of_step() {
 fn a_tiny_loss_is_not_taken_for_a_jump() {
     let clip = repeated(&tags(30, AAC), 2);
     // How late a track is sent, by the time in each cycle of 3 s, whose last 0.1 s are lost.
-    let delays: [fn(u32) -> u32; 4] = [|_| 0, |_| 200, |ms| ms / 30, |ms| ms.min(1000) / 10];
-    each(delays.into_iter().flat_map(|it| [(SOUND, it), (PICTURE, it)]), |(kind, delay_ms)| {
+    let delays: [fn(u32) -> u32; 4] =
+        [|_| 0, |_| 200, |ms| ms / 30, |ms| 100 * u32::from(ms > 1200)];
+    // Which track that is, and how late the other is sent.
+    let tracks = [(SOUND, 0), (PICTURE, 0), (SOUND, 250), (PICTURE, 250)];
+    let cases = delays.into_iter().flat_map(|delay| tracks.map(|track| (track, delay)));
+    each(cases, |((kind, other_ms), delay_ms)| {
         let mut sent = clip.clone();
         sent.retain(|tag| tag.kind != kind || !(2800..2900).contains(&(tag.ms % 3000)));
         sent.sort_by_key(|tag| match tag.kind == kind {
             _ if tag.is_header() => 0,
             true => tag.ms + delay_ms((tag.ms + 100) % 3000) * u32::from(tag.ms > 0),
-            false => tag.ms,
+            false => tag.ms + other_ms,
         });
         let played = play(sent);
         let in_step = played.beeps.iter().filter(|(beep, lag_ms)| *beep > 0 && lag_ms.abs() <= 40);
