@@ -155,9 +155,11 @@ fn a_tiny_loss_is_not_taken_for_a_jump() {
 #[test]
 fn no_sound_is_lost_however_suddenly_it_falls_behind() {
     let clip = repeated(&tags(30, AAC), 3);
-    let delays: [fn(u32) -> u32; 6] = [
+    let delays: [fn(u32) -> u32; 7] = [
         |ms| if ms > 1300 { 1200 } else { 0 },
         |ms| if ms > 1300 { 12_000 } else { 0 },
+        // It comes in lumps.
+        |ms| if ms > 1300 { 8600 - ms % 600 } else { 0 },
         // It comes only after the last picture.
         |ms| if ms > 14_300 { 9000 } else { 0 },
         // It is held up, and then comes all at once.
@@ -172,7 +174,7 @@ fn no_sound_is_lost_however_suddenly_it_falls_behind() {
         let in_step = played.beeps.iter().filter(|(beep, lag_ms)| *beep > 0 && lag_ms.abs() <= 40);
         let heard: Vec<_> = in_step.map(|&(beep, _)| beep).collect();
         assert_eq!(heard, Vec::from_iter(1..12).repeat(3), "{played:?}");
-        assert!(played.losses.is_empty(), "{played:?}");
+        assert!(played.losses.is_empty() && played.rates.len() <= 5, "{played:?}");
     });
 }
 

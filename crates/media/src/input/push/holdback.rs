@@ -13,7 +13,7 @@ const TIMELINE_WAIT: i64 = SECOND * 95 / 100;
 const MAX_STEP: i64 = SECOND / 4;
 /// The longest that pictures are held.
 pub const MAX_LAG: i64 = 30 * SECOND;
-/// A longer lag is forgotten once it is over, or the picture would stand still that long when sound stops.
+/// A lag is forgotten once sound has gained more than this, or the picture would stand still that long when sound stops.
 const REMEMBERED_LAG: i64 = 7 * SECOND;
 const MAX_BYTES: usize = 64 << 20;
 /// More pictures than the timeline's wait holds.
@@ -49,8 +49,9 @@ impl Holdback {
     /// Notes a piece, and says whether it has kept it.
     pub fn keeps(&mut self, piece: &Piece) -> bool {
         if let Some(time) = piece.time_of(Kind::Sound) {
-            let lag = Some(self.picture - time).filter(|&lag| lag <= MAX_LAG).unwrap_or(0);
-            (self.sound, self.lag) = (time, lag.max(self.lag.min(REMEMBERED_LAG)));
+            let lag =
+                Some(self.picture - time).filter(|lag| (0..=MAX_LAG).contains(lag)).unwrap_or(0);
+            (self.sound, self.lag) = (time, self.lag.clamp(lag, lag + REMEMBERED_LAG));
         }
         self.picture = piece.time_of(Kind::Picture).unwrap_or(self.picture);
         let is_kept = piece.kind == Kind::Picture && self.lag > SHORT_LAG;
