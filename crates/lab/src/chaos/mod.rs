@@ -2,6 +2,7 @@
 //!
 //! A seed stands for a whole trial, so one that fails can be replayed exactly.
 
+mod ailments;
 mod archives;
 mod crowds;
 mod draw;
@@ -35,6 +36,8 @@ pub const FIRST_ROUGH_SEED: u64 = 7_000_000_000;
 pub const FIRST_LOSSLESS_SEED: u64 = 8_000_000_000;
 /// Seeds from this one on have an archive, which has faults of its own.
 pub const FIRST_ARCHIVE_SEED: u64 = 9_000_000_000;
+/// Seeds from this one on have relays that fail in part, and reads from either side of a cut.
+pub const FIRST_AILING_SEED: u64 = 10_000_000_000;
 
 /// One seed's scenario, with all its faults.
 pub struct Trial {
@@ -52,7 +55,8 @@ impl Trial {
             FIRST_CROWD_SEED..FIRST_ROUGH_SEED => crowds::draw(seed),
             FIRST_ROUGH_SEED..FIRST_LOSSLESS_SEED => networks::rough(seed),
             FIRST_LOSSLESS_SEED..FIRST_ARCHIVE_SEED => networks::lossless(seed),
-            FIRST_ARCHIVE_SEED.. => archives::draw(seed),
+            FIRST_ARCHIVE_SEED..FIRST_AILING_SEED => archives::draw(seed),
+            FIRST_AILING_SEED.. => ailments::draw(seed),
         };
         Self { population, options: Options { sabotage, ..options } }
     }
@@ -83,15 +87,20 @@ impl Trial {
         let limit = is_crowd.then_some(crowds::LONGEST_PAUSE);
         let pauses =
             limit.map(|limit| ("paused", stalls::pauses(&self.population, &history, limit)));
+        let short_reads = ailments::short_reads(&history);
+        let sure_reads = history.early_reads.iter().filter(|read| read.is_sure).count();
+        let reads = [sure_reads, history.early_reads.len() - sure_reads];
         let ArchiveAudit { dropped, dropped_early, unarchived } = history.archive;
         let report = crate::judge::judge(&self.population, history.run, &history.viewers, folder)?;
         let counts = report.violations.counts().into_iter().chain(stalls).chain(pauses);
         let counts = counts.chain([("dropped_early", dropped_early), ("unarchived", unarchived)]);
+        let counts = counts.chain([("short_read", short_reads)]);
         let wrong = counts.filter(|&(_, count)| count > 0);
         Ok(TrialResult {
             wrong: wrong.map(|(name, count)| format!("{name} {count}")).collect(),
             report,
             dropped,
+            reads,
         })
     }
 }
@@ -104,6 +113,8 @@ pub struct TrialResult {
     pub wrong: Vec<String>,
     /// Frames that relays dropped because the archive had them.
     pub dropped: u64,
+    /// Reads in mid-run that passed for whole, and those that failed aloud.
+    pub reads: [usize; 2],
 }
 
 /// The results of many trials.
@@ -121,6 +132,8 @@ pub struct Sweep {
     pub faults: usize,
     /// Frames that relays dropped because the archive had them.
     pub dropped: u64,
+    /// Reads in mid-run that passed for whole, and those that failed aloud.
+    pub reads: [usize; 2],
 }
 
 impl Sweep {
@@ -150,12 +163,13 @@ impl Sweep {
     }
 
     fn add(&mut self, seed: u64, result: Option<TrialResult>) {
-        let Some(TrialResult { report, wrong, dropped }) = result else {
+        let Some(TrialResult { report, wrong, dropped, reads }) = result else {
             return self.failures.push((seed, "panic".into()));
         };
         self.admitted += report.viewers.admitted;
         self.refused += report.viewers.refused;
         self.dropped += dropped;
+        self.reads = [0, 1].map(|kind| self.reads[kind] + reads[kind]);
         self.faults += report.faults.len();
         if report.long_gaps > 0 {
             self.long_gaps.push((seed, report.long_gaps));

@@ -1,6 +1,6 @@
 //! Faults that a scenario file cannot describe, for random trials and tests to inject.
 
-use panorelay_proto::units::TimeDelta;
+use panorelay_proto::units::{Rate, TimeDelta};
 
 use crate::scenario::Target;
 
@@ -15,6 +15,22 @@ pub enum InjectedFault {
         cut: Cut,
         /// For how long; for good if none.
         span: Option<TimeDelta>,
+    },
+    /// A relay fails in part. The judge is told that it was isolated.
+    Ail {
+        /// The relay.
+        relay: Target,
+        /// How.
+        ailment: Ailment,
+        /// For how long.
+        span: TimeDelta,
+    },
+    /// Somebody reads a call's recording while it is being made.
+    Read {
+        /// The call.
+        call: usize,
+        /// Whether the reader reaches the relay that was struck last and no other, whatever cuts that off.
+        is_beside_fault: bool,
     },
     /// A relay that was not there before starts, and joins the member list.
     Arrive {
@@ -35,6 +51,32 @@ pub enum InjectedFault {
         /// How much later.
         span: TimeDelta,
     },
+}
+
+/// A way in which a relay fails in part.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ailment {
+    /// Packets to its recorder are lost.
+    RecorderDeaf,
+    /// Packets to and from its recorder are lost.
+    RecorderCut,
+    /// What each of its threads sends beyond this rate is lost.
+    ThrottledOut(Rate),
+    /// What each of its threads is sent beyond this rate is lost.
+    ThrottledIn(Rate),
+    /// Its network is down and up in turn.
+    Flapping {
+        /// For how long it is down.
+        down: TimeDelta,
+        /// For how long it is then up.
+        up: TimeDelta,
+    },
+    /// Its disk refuses frames.
+    DiskFull,
+    /// Its disk answers nothing.
+    DiskHung,
+    /// Every read of a frame from its disk fails.
+    ReadsFail,
 }
 
 /// What is wrong with the archive for a while.

@@ -3,6 +3,7 @@
 //! It uses every thread of the current `rayon` pool, and one seed gives one history however many
 //! those are. `docs/dev/testing.md` says what is modelled and what is not.
 
+mod ailing;
 mod archive;
 mod client;
 mod endpoint;
@@ -26,8 +27,9 @@ mod world;
 use panorelay_proto::units::Time;
 
 pub use self::archive::ArchiveAudit;
-pub use self::faults::{ArchiveFault, Cut, InjectedFault, Peers};
+pub use self::faults::{Ailment, ArchiveFault, Cut, InjectedFault, Peers};
 pub use self::options::{ArchiveOptions, Options, Sabotage};
+pub use self::reader::EarlyRead;
 use self::script::Script;
 pub use self::world::History;
 use self::world::World;

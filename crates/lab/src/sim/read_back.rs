@@ -1,10 +1,11 @@
 //! After the run: every recording is read back through the cluster, as an operator would.
 
+use panorelay_proto::member::Member;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_recorder::AdminClient;
 
 use super::client::Client;
-use super::reader::Reader;
+use super::reader::{EarlyRead, Reader};
 use super::script::Script;
 use super::world::World;
 use crate::actor::read_request;
@@ -29,12 +30,13 @@ impl World<'_> {
             recorded.iter().all(|&call| world.cameras[call].host.machine.is_done())
         });
         let mut logs: Vec<_> = self.cameras.drain(..).map(|it| it.host.machine.log).collect();
+        for Reader { call, read, has_doubt, .. } in self.finish_reads(script) {
+            self.early_reads.push(EarlyRead { call, read, is_sure: !has_doubt });
+        }
         self.let_archive_catch_up(script);
-        self.readers = recorded.into_iter().map(|call| self.reader(call)).collect();
-        self.go_on(script, LONGEST_READ, |world| {
-            world.readers.iter().all(|reader| reader.host.machine.operator.is_done())
-        });
-        for Reader { call, read, .. } in self.readers.drain(..).map(|it| it.host.machine) {
+        let reader = |call| self.reader(call, call, &self.members());
+        self.readers = recorded.into_iter().map(reader).collect();
+        for Reader { call, read, .. } in self.finish_reads(script) {
             logs[call].read_back = Some(read);
         }
         let calls = crate::actor::calls_by_name(population);
@@ -45,6 +47,27 @@ impl World<'_> {
             }
         }
         logs
+    }
+
+    /// Begins a read in mid-run.
+    pub(super) fn read_now(&mut self, call: usize, is_beside_fault: bool) {
+        let (number, mut entries) =
+            (self.population.calls.len() + self.readers.len(), self.members());
+        if let Some(struck) = self.faults.last().filter(|_| is_beside_fault).map(|it| it.relay) {
+            let host = self.reader_host(number) as u32;
+            for (index, relay) in self.relays.iter_mut().enumerate() {
+                relay.place_reader(host, index == struck);
+            }
+            entries = [self.relays[struck].member.clone()].into();
+        }
+        self.readers.push(self.reader(call, number, &entries));
+    }
+
+    fn finish_reads(&mut self, script: &mut Script) -> Vec<Reader> {
+        self.go_on(script, LONGEST_READ, |world| {
+            world.readers.iter().all(|reader| reader.host.machine.operator.is_done())
+        });
+        self.readers.drain(..).map(|it| it.host.machine).collect()
     }
 
     /// Waits until the archive has no fault and holds all that is on running relays.
@@ -78,14 +101,18 @@ impl World<'_> {
         }
     }
 
-    /// The reader of a call's recording. Readers' hosts follow the viewers', in the order of the
-    /// calls.
-    fn reader(&self, call: usize) -> Client<Reader> {
-        let request = read_request(call, &self.members(), String::new());
+    /// Readers' hosts follow the viewers': one for each call, and then those of reads in mid-run.
+    fn reader_host(&self, number: usize) -> usize {
+        self.relays.len() + self.population.calls.len() + self.viewers.len() + number
+    }
+
+    fn reader(&self, call: usize, number: usize, entries: &[Member]) -> Client<Reader> {
+        let request = read_request(call, entries, String::new());
         let read = ReadBack { at: self.now, ..ReadBack::default() };
-        let reader = Reader { call, operator: AdminClient::new(self.now, request), read };
+        let reader =
+            Reader { call, operator: AdminClient::new(self.now, request), read, has_doubt: false };
         let link = Link { rtt: self.window, ..Link::default() };
-        let host = self.relays.len() + self.population.calls.len() + self.viewers.len() + call;
+        let host = self.reader_host(number);
         Client::new(host, reader, [link.backward(), link.backward()], Time(0)..Time(0))
     }
 }

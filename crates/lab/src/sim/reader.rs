@@ -2,7 +2,7 @@
 
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::units::Time;
-use panorelay_recorder::AdminClient;
+use panorelay_recorder::{AdminClient, Finding};
 
 use super::client::Witness;
 use crate::history::ReadBack;
@@ -12,13 +12,33 @@ pub struct Reader {
     pub call: usize,
     pub operator: AdminClient,
     pub read: ReadBack,
+    /// Whether a command would have failed.
+    pub has_doubt: bool,
+}
+
+/// A read that began while the run went on.
+#[derive(Debug)]
+pub struct EarlyRead {
+    /// The call.
+    pub call: usize,
+    /// What it gave.
+    pub read: ReadBack,
+    /// Whether it passed that for all that had been saved.
+    pub is_sure: bool,
 }
 
 impl Witness for Reader {}
 
 impl Reader {
     fn collect(&mut self, now: Time, net: &mut dyn Net) {
-        while let Some(Ok(finding)) = self.operator.poll(now, net) {
+        while let Some(finding) = self.operator.poll(now, net) {
+            self.has_doubt |= match &finding {
+                Ok(Finding::Listed(listing)) => listing.may_hide_takes(),
+                Ok(Finding::Read(account)) => !account.is_whole(),
+                Ok(_) => false,
+                Err(_) => true,
+            };
+            let Ok(finding) = finding else { return };
             self.read.add(&finding);
         }
     }

@@ -26,6 +26,8 @@ pub struct Drive {
     pub dropped: Vec<(Key, FrameSet)>,
     /// Sabotage: it says that it has synced, and has not.
     pub lies: bool,
+    /// While set, it finishes no request.
+    pub is_hung: bool,
 }
 
 /// A recorder at work. All its times are by the relay's clock.
@@ -74,10 +76,10 @@ impl Recording {
 
     /// See [`Machine::wake`]. `truth` is the same moment by the run's clock.
     pub fn wake(&mut self, now: Time, truth: Time, net: &mut dyn Net) {
-        let Drive { disk, synced, lies, .. } = &mut self.drive;
+        let Drive { disk, synced, lies, is_hung, .. } = &mut self.drive;
         let boot = (!std::mem::replace(&mut self.booted, true)).then(|| disk.boot());
         let mut events: Vec<DiskEvent> = boot.into_iter().collect();
-        for queue in &mut self.queues {
+        for queue in self.queues.iter_mut().filter(|_| !*is_hung) {
             while let Some((_, request)) = queue.pop_front_if(|(done, _)| *done <= now) {
                 if matches!(request, DiskRequest::Sync) {
                     if *lies {
@@ -100,6 +102,7 @@ impl Recording {
     /// See [`Machine::deadline`].
     pub fn deadline(&self) -> Time {
         let disk = self.queues.iter().filter_map(|queue| Some(queue.front()?.0));
+        let disk = disk.filter(|_| !self.drive.is_hung);
         if self.booted { disk.fold(self.recorder.deadline(), Time::min) } else { Time(0) }
     }
 }

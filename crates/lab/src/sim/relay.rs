@@ -13,8 +13,8 @@ use panorelay_relay::feed::Strategy;
 use panorelay_relay::{Config, EgressBucket, Shard};
 use rayon::prelude::*;
 
-use super::faults::Cut;
-use super::faults::Peers;
+use super::ailing::Ailing;
+use super::faults::{Ailment, Cut, Peers};
 use super::host::Host;
 use super::mailboxes::Mailboxes;
 use super::options::{Options, STEP, Sabotage};
@@ -58,6 +58,7 @@ struct Thread {
     inputs: Vec<Input>,
     outputs: Vec<(usize, Input)>,
     unread: Vec<Packet>,
+    ailing: Ailing,
     last_departure: Time,
     /// All that it sent in this step, and the part of that which was for other relays.
     sent_bytes: usize,
@@ -68,7 +69,9 @@ impl Thread {
     fn step(&mut self, conditions: Conditions, post: &Mailboxes) {
         let Conditions { now, state, cut, .. } = conditions;
         let arrivals = post.arrivals(self.address).into_iter();
-        let arrivals = arrivals.filter(|packet| !cut.inbound.include(packet.from.host, post));
+        let arrivals = arrivals.filter(|packet| {
+            !self.ailing.loses(now, packet, true, cut.inbound.include(packet.from.host, post))
+        });
         (self.sent_bytes, self.relayed_bytes) = (0, 0);
         match state {
             State::Dead => {}
@@ -92,12 +95,13 @@ impl Thread {
         }
     }
 
-    fn send(&mut self, Conditions { cut, wait, .. }: Conditions, post: &Mailboxes) {
+    fn send(&mut self, Conditions { now, cut, wait, .. }: Conditions, post: &Mailboxes) {
         for burst in self.host.endpoint.sent.chunk_by_mut(|a, b| a.conn == b.conn) {
             burst[0].estimate = self.host.machine.estimate(burst[0].senders_conn());
         }
         post.send(self.host.endpoint.sent.drain(..).filter_map(|packet| {
-            if wait >= EGRESS_BUFFER || cut.outbound.include(packet.to.host, post) {
+            let is_cut = cut.outbound.include(packet.to.host, post);
+            if wait >= EGRESS_BUFFER || self.ailing.loses(now, &packet, false, is_cut) {
                 return None;
             }
             let to_relay = post.is_relay(packet.to.host);
@@ -169,6 +173,7 @@ impl Relay {
             inputs: Vec::new(),
             outputs: Vec::new(),
             unread: Vec::new(),
+            ailing: Ailing::default(),
             last_departure: Time(0),
             sent_bytes: 0,
             relayed_bytes: 0,
@@ -270,6 +275,23 @@ impl Relay {
     pub fn wipe(&mut self) {
         self.kill();
         self.drive().disk = MemoryDisk::default();
+    }
+
+    /// Has it fail in part, or no longer. A disk that hung goes on at the recorder's next tick.
+    pub fn ail(&mut self, ailment: Option<Ailment>) {
+        let recorder_port = self.member.ports.len();
+        for (port, Thread { ailing, .. }) in self.threads.iter_mut().enumerate() {
+            (ailing.ailment, ailing.is_recorder) = (ailment, port == recorder_port);
+        }
+        let drive = self.drive();
+        drive.disk.full = ailment == Some(Ailment::DiskFull);
+        drive.disk.failing = ailment == Some(Ailment::ReadsFail);
+        drive.is_hung = ailment == Some(Ailment::DiskHung);
+    }
+
+    /// From now on it exchanges every packet with a reader's host, or none.
+    pub fn place_reader(&mut self, host: u32, is_beside: bool) {
+        self.threads.iter_mut().for_each(|thread| thread.ailing.readers.push((host, is_beside)));
     }
 
     /// Stops its process where it is.

@@ -16,6 +16,8 @@ enum Action {
     InjectedFault(InjectedFault),
     /// The end of a fault of this kind on this relay.
     Recover(FaultKind, usize),
+    /// The end of a relay's ailment.
+    Heal(usize),
     /// A relay's lease has run out.
     Expire(usize),
 }
@@ -62,6 +64,7 @@ impl Script {
                     }
                     Action::InjectedFault(fault) => self.befall(fault, world),
                     Action::Recover(kind, relay) => recover(kind, relay, world),
+                    Action::Heal(relay) => world.relays[relay].ail(None),
                     Action::Expire(relay) => world.list(relay, false),
                 }
             }
@@ -107,6 +110,13 @@ impl Script {
                 let relay = self.strike(FaultKind::Isolate, relay, span, world);
                 world.relays[relay].cut = cut;
             }
+            InjectedFault::Ail { relay, ailment, span } => {
+                let relay = self.strike(FaultKind::Isolate, relay, Some(span), world);
+                world.relays[relay].cut = Cut::default();
+                world.relays[relay].ail(Some(ailment));
+                self.add(world.now + span, Action::Heal(relay));
+            }
+            InjectedFault::Read { call, is_beside_fault } => world.read_now(call, is_beside_fault),
             InjectedFault::Arrive { relay } => recover(FaultKind::Kill, relay, world),
             InjectedFault::Disk { relay, full } => world.relays[relay].drive().disk.full = full,
             InjectedFault::CameraRestart { call, span } => {

@@ -9,9 +9,10 @@ use rayon::prelude::*;
 
 use super::archive::{Archive, ArchiveAudit};
 use super::client::{Client, SharedLink};
+use super::faults::InjectedFault;
 use super::mailboxes::Mailboxes;
 use super::options::{Options, STEP, Sabotage};
-use super::reader::Reader;
+use super::reader::{EarlyRead, Reader};
 use super::regions::Regions;
 use super::relay::Relay;
 use crate::actor::{CameraActor, ViewerActor};
@@ -34,6 +35,7 @@ pub struct World<'a> {
     pub(super) cameras: Vec<Client<CameraActor>>,
     pub(super) viewers: Vec<Client<ViewerActor>>,
     pub(super) readers: Vec<Client<Reader>>,
+    pub(super) early_reads: Vec<EarlyRead>,
     pub(super) faults: Vec<Struck>,
     shared_links: Vec<SharedLink>,
     pub(super) archive: Option<Archive>,
@@ -58,7 +60,9 @@ impl<'a> World<'a> {
             (0..population.viewers.len()).into_par_iter().map(viewer).unzip();
         let window = uplinks.into_iter().chain(links).fold(MAX_WINDOW, TimeDelta::min);
         // Each call may be read back.
-        let clients = 2 * cameras.len() + viewers.len();
+        let faults = options.injected_faults.iter();
+        let early_reads = faults.filter(|it| matches!(it.1, InjectedFault::Read { .. })).count();
+        let clients = 2 * cameras.len() + viewers.len() + early_reads;
         let post = Mailboxes::new(cluster, clients);
         let (now, readers, faults) = (Time(0), Vec::new(), Vec::new());
         let shared_link = |(index, viewers): (usize, &Vec<usize>)| SharedLink {
@@ -83,6 +87,7 @@ impl<'a> World<'a> {
             cameras,
             viewers,
             readers,
+            early_reads: Vec::new(),
             faults,
             shared_links,
             post,
@@ -139,6 +144,7 @@ impl<'a> World<'a> {
         let (warm, end) = (run.scenario.warm(), run.scenario.end());
         History {
             run,
+            early_reads: self.early_reads,
             archive: self.archive.map(|archive| archive.audit).unwrap_or_default(),
             viewers: self.viewers.into_par_iter().map(|viewer| viewer.host.machine.log).collect(),
             egress: self.relays.iter().map(|relay| relay.egress.rate(warm, end - warm)).collect(),
@@ -216,6 +222,8 @@ pub struct History {
     pub run: Run,
     /// Every viewer.
     pub viewers: Vec<ViewerLog>,
+    /// The reads that began in mid-run.
+    pub early_reads: Vec<EarlyRead>,
     /// What became of the archive.
     pub archive: ArchiveAudit,
     /// Each relay's mean egress after the warm-up, headers included.

@@ -1,0 +1,47 @@
+//! Which packets a relay that fails in part loses.
+
+use panorelay_proto::units::{Rate, Time, TimeDelta};
+
+use super::faults::Ailment;
+use super::packet::Packet;
+
+/// The burst that a throttle lets through.
+const BURST: TimeDelta = TimeDelta::ms(50);
+
+/// One thread's share of an ailment.
+#[derive(Default)]
+pub(super) struct Ailing {
+    pub ailment: Option<Ailment>,
+    pub is_recorder: bool,
+    /// The hosts of readers on one side of a cut, and whether that is this relay's.
+    pub readers: Vec<(u32, bool)>,
+    /// When the throttle will have passed all that it has let through.
+    free_at: Time,
+}
+
+impl Ailing {
+    /// Whether a packet is lost, given whether the relay is cut off from hosts of its peer's kind.
+    pub fn loses(&mut self, now: Time, packet: &Packet, is_inbound: bool, is_cut: bool) -> bool {
+        let peer = if is_inbound { packet.from.host } else { packet.to.host };
+        if let Some(&(_, is_beside)) = self.readers.iter().find(|(host, _)| *host == peer) {
+            return !is_beside;
+        }
+        match self.ailment {
+            _ if is_cut => true,
+            Some(Ailment::RecorderDeaf) => self.is_recorder && is_inbound,
+            Some(Ailment::RecorderCut) => self.is_recorder,
+            Some(Ailment::ThrottledIn(rate)) if is_inbound => self.exceeds(now, packet, rate),
+            Some(Ailment::ThrottledOut(rate)) if !is_inbound => self.exceeds(now, packet, rate),
+            Some(Ailment::Flapping { down, up }) => now.0 % (down + up).0 < down.0,
+            _ => false,
+        }
+    }
+
+    fn exceeds(&mut self, now: Time, packet: &Packet, rate: Rate) -> bool {
+        let exceeds = self.free_at > now + BURST;
+        if !exceeds {
+            self.free_at = self.free_at.max(now) + rate.time_for(packet.bytes as usize);
+        }
+        exceeds
+    }
+}
