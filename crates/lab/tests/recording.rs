@@ -6,8 +6,8 @@ use std::ops::Range;
 use panorelay_lab::history::{CameraLog, Kept};
 use panorelay_lab::judge::judge;
 use panorelay_lab::population::Population;
-use panorelay_lab::scenario::{Scenario, moment};
-use panorelay_lab::sim::{self, InjectedFault, Options};
+use panorelay_lab::scenario::{Scenario, Target, moment};
+use panorelay_lab::sim::{self, Ailment, InjectedFault, Options};
 use panorelay_proto::unit::Level;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
@@ -126,8 +126,7 @@ fn a_recording_leaves_either_home_when_its_disk_is_full() {
 
 /// To a camera, a path that is thin at its ingest's end looks the same as this one.
 #[test]
-#[should_panic(expected = "it stays with its ingest")]
-fn known_issue_a_camera_that_records_a_lower_level_tries_no_other_ingest() {
+fn a_camera_that_records_a_lower_level_tries_another_ingest() {
     let text = "name = 'recording'
         duration_s = 36
         cluster = { relays = 4, threads = 1, egress_mbps = 1000 }
@@ -142,4 +141,81 @@ fn known_issue_a_camera_that_records_a_lower_level_tries_no_other_ingest() {
     assert_ne!(camera.saved.last().unwrap().level, Some(Level::Top));
     let ingests: BTreeSet<_> = camera.homes.iter().filter_map(|(_, homes)| homes.first()).collect();
     assert!(ingests.len() > 1, "it stays with its ingest");
+}
+
+/// A small recorded call on three relays, one of which may fail in part for a while.
+fn ailing(
+    (record, duration_s): (&str, u32),
+    uplink: &str,
+    fault: Option<(Target, Ailment, f64)>,
+) -> CameraLog {
+    let text = format!(
+        "name = 'recording'
+        duration_s = {duration_s}
+        cluster = {{ relays = 3, threads = 1, egress_mbps = 200 }}
+        [[calls]]
+        record = {record}
+        viewers = 1
+        audience = [{{ head = {{ model = 'snap' }}, link = {{ mbps = 3 }} }}]
+        camera = {{ grid = [4, 2], top_mbps = 4, uplink = {{ {uplink} }} }}"
+    );
+    let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+    let ail = |(relay, ailment, for_s)| {
+        (moment(5.0), InjectedFault::Ail { relay, ailment, span: TimeDelta::secs(for_s) })
+    };
+    let options = Options { injected_faults: Vec::from_iter(fault.map(ail)), ..Options::default() };
+    sim::run(&population, &options, |_| {}).run.cameras.remove(0)
+}
+
+fn assert_saves_within_two_seconds(ailments: &[Ailment]) {
+    for &ailment in ailments {
+        for relay in [Target::Ingest(0), Target::Recorder(0)] {
+            for record in ["true", "'fit'"] {
+                let fault = Some((relay, ailment, 6.0));
+                let camera = ailing((record, 12), "mbps = 20, rtt_ms = 120", fault);
+                let pause = longest_pause(&camera);
+                assert!(
+                    pause <= TimeDelta::ms(2000),
+                    "{pause:?} with {fault:?}, record = {record}"
+                );
+                assert_all_saved(&camera);
+            }
+        }
+    }
+}
+
+#[test]
+fn saving_pauses_for_under_two_seconds_when_a_homes_recorder_or_disk_fails() {
+    use Ailment::{DiskFull, DiskHung, RecorderCut, RecorderDeaf};
+    assert_saves_within_two_seconds(&[RecorderCut, RecorderDeaf, DiskFull, DiskHung]);
+}
+
+#[test]
+fn saving_pauses_for_under_two_seconds_when_a_home_is_throttled() {
+    let rate = Rate::mbps(0.7);
+    assert_saves_within_two_seconds(&[Ailment::ThrottledIn(rate), Ailment::ThrottledOut(rate)]);
+}
+
+#[test]
+fn saving_pauses_for_under_two_seconds_when_a_homes_network_comes_and_goes() {
+    let flapping =
+        |(down, up)| Ailment::Flapping { down: TimeDelta::ms(down), up: TimeDelta::ms(up) };
+    assert_saves_within_two_seconds(&[(250, 50), (380, 150)].map(flapping));
+}
+
+#[test]
+fn a_recording_that_a_slow_ingest_holds_to_a_lower_level_gets_the_top_one_back() {
+    let fault = (Target::Ingest(0), Ailment::ThrottledIn(Rate::mbps(3.0)), 60.0);
+    let camera = ailing(("'fit'", 36), "mbps = 20", Some(fault));
+    let level_at = |at_s| camera.saved.iter().find(|it| it.at > moment(at_s)).unwrap().level;
+    assert!(level_at(15.0) < Some(Level::Top) && level_at(35.0) == Some(Level::Top));
+}
+
+#[test]
+fn an_uplink_that_is_itself_too_thin_has_its_ingest_changed_once_at_most() {
+    for (mbps, most) in [(0.5, 0), (3.0, 1)] {
+        let camera = ailing(("'fit'", 120), &format!("mbps = {mbps}"), None);
+        let changes = camera.homes.iter().filter(|(at, _)| *at > moment(5.0)).count();
+        assert!(changes <= most, "{:?} on {mbps} Mbit/s", camera.homes);
+    }
 }

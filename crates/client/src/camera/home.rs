@@ -35,6 +35,8 @@ pub(super) struct Home {
     pub partitioned: bool,
     /// A home that was told to leave still keeps its place until then.
     pub kept_until: Time,
+    /// Until then it lets any healthy home be the ingest in its place.
+    pub steps_aside_until: Time,
     /// When it was last sent any of a unit.
     pub sent_at: Time,
     adopted: Time,
@@ -57,6 +59,7 @@ impl Home {
             catalog_sent: CatalogSender::default(),
             partitioned: false,
             kept_until: now,
+            steps_aside_until: now,
             sent_at: now,
             adopted: now,
             unanswered_since: None,
@@ -164,7 +167,8 @@ impl Home {
         // An ingest that was the only relay alive is alone until this one has linked with it.
         let is_early =
             ingest.health(now) == Health::Partitioned && now - self.adopted < params().link_timeout;
-        let is_quicker = self.health(now) == Health::Good && ingest.is_overtaken(now, self);
+        let is_quicker = self.health(now) == Health::Good
+            && (ingest.is_overtaken(now, self) || now < ingest.steps_aside_until);
         (self.health(now) > ingest.health(now) && !is_early) || is_quicker
     }
 
@@ -183,7 +187,9 @@ impl Home {
             Health::Silent => SwitchCause::Silent,
             Health::Partitioned => SwitchCause::Partitioned,
             Health::Leaving => SwitchCause::Leaving,
-            Health::Good if self.leaving_since.is_some() => SwitchCause::Leaving,
+            Health::Good if self.leaving_since.is_some() || now < self.steps_aside_until => {
+                SwitchCause::Leaving
+            }
             Health::Good => SwitchCause::Silent,
         };
         (self.endpoint.relay, cause)

@@ -6,6 +6,8 @@
 //! (`search`). A recorded frame is kept until both homes have it on disk (`uploader`).
 
 mod allocator;
+mod audition;
+mod backoff;
 mod catalog;
 mod home;
 mod interface;
@@ -303,7 +305,8 @@ impl Camera {
         }
         recording.decide_levels(now, ingest.map(|home| &home.filter.trunk), &self.tracks);
         recording.uploader.wake(now, net);
-        if let Some(relay) = recording.uploader.stuck_home(now)
+        let choked = recording.audition(now, &mut self.homes, self.cache.take());
+        if let Some(relay) = recording.uploader.stuck_home(now).or(choked)
             && let Some(home) = self.homes.iter_mut().find(|home| home.endpoint.relay == relay)
             && self.search.has_choice()
         {

@@ -108,6 +108,14 @@ panorelay_proto::params! {
         /// A recorder is stuck if it syncs nothing for this long, although the other has frames for
         /// it.
         stuck_timeout: TimeDelta = TimeDelta::ms(2000),
+        /// A home is replaced once nothing has been saved for this long for want of it alone. With
+        /// the move, a pause then stays under 2 s.
+        holdup_timeout: TimeDelta = TimeDelta::ms(900),
+        /// The backoff of those replacements starts afresh after this long without the need for one.
+        holdup_memory: TimeDelta = TimeDelta::ms(4000),
+        /// A recording whose level is lower than it might be for this long tries the other home as
+        /// its ingest.
+        audition_after: TimeDelta = TimeDelta::ms(15_000),
         /// A home is slow if saving lags by this much, and has fallen further behind in each half of
         /// as long a time, with no failure to explain it.
         slow_after: TimeDelta = TimeDelta::ms(8000),

@@ -1,11 +1,13 @@
 //! How a recording shares the camera's uplink: the level of each frame, and what is sent again.
 
 use panorelay_cc::trunk::{Priority, TrunkSender};
+use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Level, Track, Tracks};
 use panorelay_proto::units::{Rate, Time};
 
+use super::audition::Audition;
 use super::home::Home;
 use super::params::params;
 use super::selector::{Backpressure, TrackSelector};
@@ -18,11 +20,21 @@ pub(super) struct Recording {
     backlog_since: Option<Time>,
     /// Whether tiles are making way for saved frames that are short of replicas.
     is_rescuing: bool,
+    audition: Audition,
+    /// When a home was last late with its feedback, or missing.
+    unanswered_at: Time,
 }
 
 impl Recording {
     pub fn new(uploader: Uploader, mode: RecordMode) -> Self {
-        Self { uploader, mode, backlog_since: None, is_rescuing: false }
+        Self {
+            uploader,
+            mode,
+            backlog_since: None,
+            is_rescuing: false,
+            audition: Audition::new(),
+            unanswered_at: Time(0),
+        }
     }
 
     /// Gives each frame the best level that the uplink has carried whole. That is decided only once
@@ -46,6 +58,7 @@ impl Recording {
             });
             if is_delivered {
                 self.uploader.decide(best);
+                self.audition.on_level(now, best);
             } else if now - pushed >= params().decide_within {
                 // The frame will have to be sent again, in what the live tracks leave.
                 let affordable = tracks.idle_bandwidth() * params().catch_up_ratio;
@@ -58,6 +71,33 @@ impl Recording {
                 return;
             }
         }
+    }
+
+    /// Has the homes change places, if the second might take in more of the recording. Returns
+    /// an ingest that would hold saving up as the second home too.
+    pub fn audition(&mut self, now: Time, homes: &mut [Home], take: &Take) -> Option<RelayId> {
+        if homes.len() < 2 || !homes.iter().all(|home| home.is_answering(now)) {
+            self.unanswered_at = now;
+        }
+        let span = params().holdup_timeout;
+        // What an outage or a rescue has held up says nothing of the ingest.
+        let [ingest, _] = homes else { return None };
+        if now - self.unanswered_at < span * 2.0 || self.is_rescuing {
+            return None;
+        }
+        self.audition.on_pace(now, self.uploader.lag(now) < span * 0.75);
+        // On a thin uplink a change of ingest could hold up the base.
+        let is_thin = ingest.is_thin(take);
+        let is_due = match self.mode {
+            RecordMode::Fit => !is_thin && self.audition.is_due_for_level(now),
+            _ => {
+                self.uploader.is_starved(now, span) && self.audition.is_due_for_stall(now, is_thin)
+            }
+        };
+        if is_due {
+            ingest.steps_aside_until = now + params().review_interval * 2.0;
+        }
+        (is_due && self.mode == RecordMode::Top).then_some(ingest.endpoint.relay)
     }
 
     /// Queues what the recorders lack, behind all that is live. `homes` has the ingest first.

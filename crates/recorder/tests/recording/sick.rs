@@ -81,8 +81,7 @@ fn a_running_take_leaves_a_sick_home_once_and_never_a_healthy_one() {
 }
 
 #[test]
-#[should_panic(expected = "saving pauses for over 2 s")]
-fn known_issue_saving_pauses_for_over_two_seconds_when_a_home_fails_only_in_part() {
+fn saving_pauses_for_under_two_seconds_when_a_home_fails_only_in_part() {
     let mut site = begin([0, 2], &[]);
     site.run(3.0);
     site.cuts = vec![[0, 2], [1, 2], [CAMERA, 2]];

@@ -3,6 +3,7 @@
 
 mod backlog;
 mod confirm;
+mod holdup;
 mod replica;
 mod spool;
 mod trend;
@@ -23,6 +24,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use self::confirm::Confirmations;
+use self::holdup::Holdup;
 use self::replica::Replica;
 use self::spool::Spool;
 use self::trend::LagTrend;
@@ -59,6 +61,7 @@ pub struct Uploader {
     replaced_at: Time,
     backoff: TimeDelta,
     trend: LagTrend,
+    holdup: Holdup,
     /// The reasons for not saving that have been reported since a frame was last saved.
     reported_refusals: Vec<String>,
     outputs: Vec<Output>,
@@ -82,6 +85,7 @@ impl Uploader {
             replaced_at: now - params().max_move_backoff,
             backoff: TimeDelta::ZERO,
             trend: LagTrend::default(),
+            holdup: Holdup::default(),
             reported_refusals: Vec::new(),
             outputs: Vec::new(),
         }
@@ -161,6 +165,9 @@ impl Uploader {
     /// full, failing or out of the camera's reach, or it takes frames in too slowly. Only another
     /// home can show whether it is the uplink that is slow.
     pub fn stuck_home(&mut self, now: Time) -> Option<RelayId> {
+        if let Some(relay) = self.holding_up(now) {
+            return Some(relay);
+        }
         let is_slow = self.is_falling_behind(now);
         let [ingest, second] = &mut self.replicas[..] else { return None };
         let from = self.spool.oldest_needed();
@@ -245,6 +252,7 @@ impl Uploader {
         if !saved.is_empty() {
             let receipt = [one, other].iter().find_map(|it| it.status.as_ref()?.receipt.clone());
             self.hello.receipt = receipt.or(self.hello.receipt.take());
+            self.holdup.on_saved(holders);
             for frame in saved.iter() {
                 let level = self.spool.level_of(frame);
                 self.manifest.add_saved(frame, level);

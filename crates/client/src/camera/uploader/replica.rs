@@ -45,6 +45,11 @@ impl Replica {
         synced
     }
 
+    /// Whether it has synced all these frames.
+    pub fn has_all(&self, frames: &FrameSet) -> bool {
+        frames.without(&self.synced()).is_empty()
+    }
+
     /// Three relays know of the take, so the frames that were waiting for that count.
     pub fn count_withheld(&mut self) {
         if let Some(status) = &mut self.status {

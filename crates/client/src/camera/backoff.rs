@@ -1,0 +1,23 @@
+//! Exponential backoff for changes of home, which cost viewers sharpness and may not help.
+
+use panorelay_proto::units::{Time, TimeDelta};
+
+use super::params::params;
+
+/// When the last change was, and how long the next must wait.
+#[derive(Debug, Default)]
+pub(super) struct Backoff(Option<(Time, TimeDelta)>);
+
+impl Backoff {
+    /// Whether there may be a change now, which is then counted. The wait is `first` again if none
+    /// was needed for `memory` after it had passed.
+    pub fn allows(&mut self, now: Time, first: TimeDelta, memory: TimeDelta) -> bool {
+        let wait = match self.0 {
+            Some((at, wait)) if now - at < wait => return false,
+            Some((at, wait)) if now - at < wait + memory => wait * 2.0,
+            _ => first,
+        };
+        self.0 = Some((now, wait.min(params().max_move_backoff)));
+        true
+    }
+}

@@ -1,0 +1,73 @@
+//! Whether saving waits for one home alone.
+//!
+//! A home that fails in part may still sync a frame now and then, or go on reporting. What counts is
+//! that nothing is saved although the other home has done its part, which also clears the uplink.
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::FrameSet;
+use panorelay_proto::units::{Time, TimeDelta};
+
+use super::Uploader;
+use super::replica::Replica;
+use crate::camera::backoff::Backoff;
+use crate::camera::params::params;
+
+#[derive(Debug, Default)]
+pub(super) struct Holdup {
+    /// The holders of the latest saved frame. Any other home has yet to be sent its chains.
+    holders: Option<[RelayId; 2]>,
+    /// The home that saving waits for, and since when.
+    waiting: Option<(RelayId, Time)>,
+    backoff: Backoff,
+}
+
+impl Holdup {
+    pub fn on_saved(&mut self, holders: [RelayId; 2]) {
+        (self.holders, self.waiting) = (Some(holders), None);
+    }
+}
+
+impl Uploader {
+    /// A home that has kept the next frame from being saved for too long.
+    pub(super) fn holding_up(&mut self, now: Time) -> Option<RelayId> {
+        let awaited = self.awaited_home(now);
+        let timeout = params().holdup_timeout + self.confirmations.interval * 2.0;
+        let Holdup { holders, waiting, backoff } = &mut self.holdup;
+        let awaited = awaited.filter(|relay| holders.is_some_and(|it| it.contains(relay)));
+        waiting.take_if(|(relay, _)| awaited != Some(*relay));
+        let &mut (relay, since) = waiting.get_or_insert((awaited?, now));
+        let is_due = now - since > timeout
+            && backoff.allows(now, params().min_move_backoff, params().holdup_memory);
+        is_due.then_some(relay)
+    }
+
+    /// Whether the oldest unsaved frame has been at neither home for so long, with no rescue first.
+    pub fn is_starved(&self, now: Time, span: TimeDelta) -> bool {
+        let lacks = |replica: &Replica| self.next_to_save().is_some_and(|it| !replica.has_all(&it));
+        self.lag(now) > span && self.is_unhindered() && self.replicas.iter().all(lacks)
+    }
+
+    fn awaited_home(&self, now: Time) -> Option<RelayId> {
+        let ([one, other], next) =
+            (<&[_; 2]>::try_from(&self.replicas[..]).ok()?, self.next_to_save()?);
+        let confirmed = |replica: &Replica| replica.status.as_ref().map(|status| status.confirmed);
+        let waits_for = |(slow, quick): &(&Replica, &Replica)| {
+            let is_behind = !slow.has_all(&next) || confirmed(slow) < confirmed(quick);
+            is_behind && quick.has_all(&next) && now - quick.heard < params().holdup_timeout * 0.5
+        };
+        let (slow, _) = [(one, other), (other, one)].into_iter().find(waits_for)?;
+        self.is_unhindered().then_some(slow.relay)
+    }
+
+    /// The oldest unsaved frame, and those that its chains may need.
+    fn next_to_save(&self) -> Option<FrameSet> {
+        let needed = self.spool.oldest_needed()..self.spool.oldest_unsaved()? + 1;
+        Some(self.spool.among(&needed.into()))
+    }
+
+    /// Whether no rescue goes first, and no lease runs.
+    fn is_unhindered(&self) -> bool {
+        let mut statuses = self.replicas.iter().filter_map(Replica::accepting);
+        statuses.all(|it| it.wanted.is_empty() && !it.late && it.withheld.is_empty())
+    }
+}
