@@ -145,7 +145,7 @@ fn a_camera_that_records_a_lower_level_tries_another_ingest() {
 
 /// A small recorded call on three relays, one of which may fail in part for a while.
 fn ailing(
-    (record, duration_s): (&str, u32),
+    (record, top_mbps, duration_s): (&str, u32, u32),
     uplink: &str,
     fault: Option<(Target, Ailment, f64)>,
 ) -> CameraLog {
@@ -157,7 +157,7 @@ fn ailing(
         record = {record}
         viewers = 1
         audience = [{{ head = {{ model = 'snap' }}, link = {{ mbps = 3 }} }}]
-        camera = {{ grid = [4, 2], top_mbps = 4, uplink = {{ {uplink} }} }}"
+        camera = {{ grid = [4, 2], top_mbps = {top_mbps}, uplink = {{ {uplink} }} }}"
     );
     let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
     let ail = |(relay, ailment, for_s)| {
@@ -172,7 +172,7 @@ fn assert_saves_within_two_seconds(ailments: &[Ailment]) {
         for relay in [Target::Ingest(0), Target::Recorder(0)] {
             for record in ["true", "'fit'"] {
                 let fault = Some((relay, ailment, 6.0));
-                let camera = ailing((record, 12), "mbps = 20, rtt_ms = 120", fault);
+                let camera = ailing((record, 4, 12), "mbps = 20, rtt_ms = 120", fault);
                 let pause = longest_pause(&camera);
                 assert!(
                     pause <= TimeDelta::ms(2000),
@@ -206,16 +206,28 @@ fn saving_pauses_for_under_two_seconds_when_a_homes_network_comes_and_goes() {
 #[test]
 fn a_recording_that_a_slow_ingest_holds_to_a_lower_level_gets_the_top_one_back() {
     let fault = (Target::Ingest(0), Ailment::ThrottledIn(Rate::mbps(3.0)), 60.0);
-    let camera = ailing(("'fit'", 36), "mbps = 20", Some(fault));
+    let camera = ailing(("'fit'", 4, 36), "mbps = 20", Some(fault));
     let level_at = |at_s| camera.saved.iter().find(|it| it.at > moment(at_s)).unwrap().level;
     assert!(level_at(15.0) < Some(Level::Top) && level_at(35.0) == Some(Level::Top));
 }
 
 #[test]
 fn an_uplink_that_is_itself_too_thin_has_its_ingest_changed_once_at_most() {
-    for (mbps, most) in [(0.5, 0), (3.0, 1)] {
-        let camera = ailing(("'fit'", 120), &format!("mbps = {mbps}"), None);
+    for (mbps, most) in [(0.9, 0), (6.0, 1)] {
+        let camera = ailing(("'fit'", 12, 120), &format!("mbps = {mbps}"), None);
         let changes = camera.homes.iter().filter(|(at, _)| *at > moment(5.0)).count();
         assert!(changes <= most, "{:?} on {mbps} Mbit/s", camera.homes);
+    }
+}
+
+#[test]
+fn an_uplink_that_swings_below_the_recording_does_not_have_its_homes_changed_at_each_fall() {
+    for record in ["true", "'fit'"] {
+        let camera =
+            ailing((record, 4, 180), "mbps = [1, 14], swing_s = [2, 5], rtt_ms = 60", None);
+        let falls = camera.uplink.windows(2).filter(|it| it[1].1 < it[0].1.min(Rate::mbps(4.0)));
+        assert!(falls.count() > 5, "{:?}", camera.uplink);
+        let changes = camera.homes.iter().filter(|(at, _)| *at > moment(5.0)).count();
+        assert!(changes <= 12, "{:?}", camera.homes);
     }
 }

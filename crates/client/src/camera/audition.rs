@@ -59,7 +59,7 @@ impl Audition {
     pub fn is_due_for_stall(&mut self, now: Time, is_thin: bool) -> bool {
         let proof = if is_thin { params().holdup_timeout * 2.0 } else { TimeDelta::ZERO };
         let is_due = self.kept_up_for >= Some(proof)
-            && self.backoff.allows(now, params().holdup_memory, params().holdup_memory);
+            && self.backoff.allows(now, params().slow_after, params().max_move_backoff);
         self.kept_up_for.take_if(|_| is_due);
         is_due
     }
