@@ -8,7 +8,8 @@ The camera left a home only when that had synced nothing for 2 s. The move then 
 
 It now judges by the result. If nothing has been saved for 0.9 s, and all that time one home has had and confirmed the next frame's chains while the other has not, it leaves the other. A fault of the uplink holds both up, and so blames neither.
 Nor is a home blamed during a rescue, or before it has held a saved frame, since it may have long chains to take in. Under `--record=top`, an ingest is also left when frames that used to get through reach neither home for as long,
-though both answer. Each rule backs off by itself, and the second is not used again until saving has caught up.
+though both answer. That may be the uplink's fault, so it shares the backoff of [slow homes](bug-the-camera-stayed-with-a-slow-home.md), from 8 s to five minutes: an ingest that is throttled soon after
+such a move is not left at once. With a backoff of its own, an uplink that swung about the recording's bitrate changed homes eleven times in three minutes.
 
 In the simulator, over thirteen kinds of fault on either home, the longest pause fell from 6.2 s to 1.7 s, at RTTs of up to 120 ms. It costs a change of home, and a fourth copy, where a disk stalls for one to two seconds.
 

@@ -54,13 +54,10 @@ impl Audition {
         is_due
     }
 
-    /// Whether to try now, for frames that no longer get through. An uplink that seems thin must
-    /// have shown that it was not.
-    pub fn is_due_for_stall(&mut self, now: Time, is_thin: bool) -> bool {
+    /// Whether to try now, for frames that no longer get through, if the backoff `allows` it. An
+    /// uplink that seems thin must have shown that it was not.
+    pub fn is_due_for_stall(&mut self, is_thin: bool, allows: impl FnOnce() -> bool) -> bool {
         let proof = if is_thin { params().holdup_timeout * 2.0 } else { TimeDelta::ZERO };
-        let is_due = self.kept_up_for >= Some(proof)
-            && self.backoff.allows(now, params().slow_after, params().max_move_backoff);
-        self.kept_up_for.take_if(|_| is_due);
-        is_due
+        self.kept_up_for.take_if(|span| *span >= proof && allows()).is_some()
     }
 }

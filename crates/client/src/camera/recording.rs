@@ -91,7 +91,8 @@ impl Recording {
         let is_due = match self.mode {
             RecordMode::Fit => !is_thin && self.audition.is_due_for_level(now),
             _ => {
-                self.uploader.is_starved(now, span) && self.audition.is_due_for_stall(now, is_thin)
+                self.uploader.is_starved(now, span)
+                    && self.audition.is_due_for_stall(is_thin, || self.uploader.may_guess(now))
             }
         };
         if is_due {

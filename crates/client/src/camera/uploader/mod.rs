@@ -28,6 +28,7 @@ use self::holdup::Holdup;
 use self::replica::Replica;
 use self::spool::Spool;
 use self::trend::LagTrend;
+use crate::camera::backoff::Backoff;
 use crate::camera::interface::Output;
 use crate::camera::params::params;
 
@@ -62,6 +63,8 @@ pub struct Uploader {
     backoff: TimeDelta,
     trend: LagTrend,
     holdup: Holdup,
+    /// Spaces the replacements that help only if it is not the uplink that is slow.
+    guesses: Backoff,
     /// The reasons for not saving that have been reported since a frame was last saved.
     reported_refusals: Vec<String>,
     outputs: Vec<Output>,
@@ -86,6 +89,7 @@ impl Uploader {
             backoff: TimeDelta::ZERO,
             trend: LagTrend::default(),
             holdup: Holdup::default(),
+            guesses: Backoff::default(),
             reported_refusals: Vec::new(),
             outputs: Vec::new(),
         }
@@ -175,9 +179,11 @@ impl Uploader {
         let stuck = [ingest.is_stuck(now, &at_second), second.is_stuck(now, &at_ingest)];
         let (since, backoff) = (now - self.replaced_at, self.backoff);
         let waiting = (self.spool.end() - self.spool.oldest_unsaved()?) as usize;
+        let mut may_guess =
+            || self.guesses.allows(now, params().slow_after, params().max_move_backoff);
         let culprit = match stuck {
             _ if since < backoff => return None,
-            [false, false] if !is_slow => return None,
+            [false, false] if !is_slow || !may_guess() => return None,
             // The second is to blame if the ingest has had most of what is waiting.
             [false, false] if 2 * at_ingest.without(&at_second).len() > waiting => second,
             [false, false] => ingest,
@@ -193,6 +199,11 @@ impl Uploader {
             (now, backoff.clamp(params().min_move_backoff, params().max_move_backoff));
         self.trend = LagTrend::default();
         Some(culprit.relay)
+    }
+
+    /// Whether a home may now be replaced although the uplink may be to blame. It is then counted.
+    pub fn may_guess(&mut self, now: Time) -> bool {
+        self.guesses.allows(now, params().slow_after, params().max_move_backoff)
     }
 
     /// Whether the lag keeps growing, although both homes answer, no rescue goes first and no lease runs.
