@@ -11,6 +11,6 @@ If several shards overshoot together, they stop the feeds of the last 500 ms. Su
 A call that takes less than a tenth of a shard's share is never held back. A short first ticket would not have helped, since one idle connection turns it into a long one.
 
 **Cost.** When more relays are lost than admission allows for, the last viewers to fail over get no picture, where all used to freeze.
-The bearer of a shared link can still fill a relay's bases, and then a large call's viewers cannot fail over to it.
+The bearer of a shared link can still fill a relay's bases, [but not keep its standbys out](bug-hoarded-tickets-took-the-room-for-a-failover.md).
 
 **Test.** `tickets_that_were_collected_one_by_one_start_no_more_feeds_than_a_relay_can_carry`, in `relay/tests/cluster/tickets.rs`.

@@ -1,6 +1,6 @@
 //! The state and the network that every part of a shard may use.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use panorelay_proto::access::Secret;
@@ -39,6 +39,12 @@ pub(super) struct ShardState {
     pub pacer: Pacer,
     /// The bitrate of its viewers' bases at the last tick, and of those that have started since.
     pub bases: Rate,
+    /// When the relay last had no room for a failure of some other.
+    pub crowded_at: Time,
+    /// Until when feeds that have borrowed their room make way for one that has just claimed it.
+    pub reclaims_until: Time,
+    /// When each relay was asked whether it lives, the last time that it answered.
+    pub answered: BTreeMap<RelayId, Time>,
     /// Limits how fast the shard's viewers are found new standbys.
     pub moves: RateLimit,
     /// The least time between two bursts to one viewer.
@@ -80,6 +86,9 @@ impl ShardState {
             pacer: Pacer::new(now, config.member.capacity, shards),
             moves: RateLimit::new(now, params().move_burst),
             bases: Rate::ZERO,
+            crowded_at: now,
+            reclaims_until: now,
+            answered: BTreeMap::new(),
             gap: TimeDelta::ZERO,
             is_shared: false,
             random: fastrand::Rng::with_seed(config.seed),

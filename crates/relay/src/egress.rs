@@ -54,6 +54,9 @@ pub(super) struct Usage {
     /// Its viewers and its trunks, counted in viewers.
     pub work: u32,
     pub bases: Rate,
+    /// The part of those that has no [claim](super::claim), and whether a viewer with one needs it.
+    pub borrowed: Rate,
+    pub is_reclaiming: bool,
     /// The room that the bases to viewers and relays need, which is more if their keyframes are huge.
     pub base_reservations: Rate,
     /// All that admission keeps for its viewers: their floors, and the voices that they listen to.
@@ -100,6 +103,9 @@ pub(super) struct Summary {
     pub work: Vec<u32>,
     /// By shard, the bitrate of its viewers' bases.
     pub bases: Vec<Rate>,
+    /// As in [`Usage`], for all shards.
+    pub borrowed: Rate,
+    pub is_reclaiming: bool,
     pub max_level: MaxLevel,
     /// By shard, the mean bitrate for its viewers.
     pub budgets: Vec<Rate>,
@@ -173,6 +179,8 @@ impl Accounts {
             partitioned: self.partitioned,
             work: self.shards.iter().map(|shard| shard.work).collect(),
             bases: self.shards.iter().map(|shard| shard.bases).collect(),
+            borrowed: self.sum(|shard| shard.borrowed),
+            is_reclaiming: self.shards.iter().any(|shard| shard.is_reclaiming),
             max_level: self.max_level,
             budgets: divide(&self.shards, for_viewers),
             for_recorder: Some(

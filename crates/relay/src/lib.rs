@@ -7,6 +7,7 @@
 
 pub mod admission;
 mod bucket;
+mod claim;
 mod clock;
 mod config;
 mod context;
@@ -390,6 +391,12 @@ impl Shard {
                     let attendance = |conn| Some(self.viewers.sessions.get(&conn)?.attendance(now));
                     subscribers.room.broadcast(&signal, attendance, cx);
                 }
+            }
+            ShardMessage::Inquire(call, relay) => {
+                self.calls.with(now, &call, |router| router.inquire(relay, cx));
+            }
+            ShardMessage::Answered(relay, asked_at) => {
+                _ = cx.shard.answered.insert(relay, asked_at)
             }
             ShardMessage::Migrate(call, migration) => self.viewers.migrate(&call, migration, cx),
             ShardMessage::Units(call, units) => {

@@ -12,6 +12,7 @@ use panorelay_proto::wire::{
     Constraints, Datagram, Message, Reason, Refusal, RelayHeartbeat, Report, misbehaved,
 };
 
+use super::claim::{Claim, Use};
 use super::context::Context;
 use super::credentials::{Credentials, for_now, removal};
 use super::events::{EventKind, RelayEvent};
@@ -46,6 +47,7 @@ pub(super) struct ViewerSession {
     pub started: Option<Time>,
     /// The viewer's edge, if this relay is its standby.
     pub beside: Option<RelayId>,
+    pub claim: Claim,
     pub alarm: Alarm,
     /// The session's key in the pacer's queue, while it waits there.
     pub turn: Option<Time>,
@@ -87,6 +89,7 @@ impl ViewerSession {
             feed: None,
             started: None,
             beside: None,
+            claim: Claim::new(now),
             alarm: Alarm::OFF,
             turn: None,
             since: now,
@@ -113,6 +116,15 @@ impl ViewerSession {
     pub fn active_feed(&self, now: Time) -> Option<&Feed> {
         let may_send = self.started.is_some() && self.is_heard(now);
         self.feed.as_deref().filter(|feed| feed.is_active() && may_send)
+    }
+
+    /// What it counts as in the relay's load.
+    pub fn usage(&self, now: Time) -> Use {
+        match self.beside.filter(|_| self.is_present(now)) {
+            _ if self.active_feed(now).is_some() => Use::Feed,
+            Some(edge) => Use::Standby(edge),
+            None => Use::Idle,
+        }
     }
 
     /// Whether the viewer's reports are arriving.
@@ -198,7 +210,12 @@ impl ViewerSession {
         if report.active && !had_room && self.is_heard(cx.now) {
             let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.base_rate());
             let has_room = subscribers.feeds < cx.shard.most_viewers(&self.call)
-                && headroom::start(base, &mut subscribers.bases, cx.shard);
+                && headroom::start(
+                    (cx.now, self.claim.holds()),
+                    base,
+                    &mut subscribers.bases,
+                    cx.shard,
+                );
             subscribers.feeds += u32::from(has_room);
             self.started = has_room.then_some(cx.now);
             if self.started.is_none() {

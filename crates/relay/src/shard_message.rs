@@ -6,7 +6,7 @@ use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::member::Endpoint;
+use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::room::{ParticipantId, RoomState};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
@@ -44,6 +44,10 @@ pub(super) enum ShardMessage {
     InterRegionDelay(CallName, u16),
     /// From a router to each shard with subscribers: whether no other relay answers the router.
     Partitioned(CallName, bool),
+    /// To a call's router: viewers say that this relay has failed them, and their room depends on that.
+    Inquire(CallName, RelayId),
+    /// From a router to every shard: a relay that was asked at this time has answered.
+    Answered(RelayId, Time),
     /// From a router to one shard with subscribers: one of its viewers should migrate.
     Migrate(CallName, Migration),
     /// To a call's router: decisions that a guide has made at a shard, or that a ticket has brought.

@@ -14,6 +14,7 @@ use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
+use super::claim::Bequests;
 use super::context::Context;
 use super::limits::RateLimit;
 use super::room::Room;
@@ -46,6 +47,7 @@ pub(super) struct Subscribers {
     pub conns: BTreeSet<(ViewerId, ConnId)>,
     /// Limits each viewer's requests to move, however many connections it makes.
     pub moves: BTreeMap<ViewerId, RateLimit>,
+    pub bequests: Bequests,
     pub snapshots: SnapshotQueue,
     pub work: CallWork,
     /// What the router was last told, and what is being counted for it now.
@@ -79,6 +81,7 @@ impl Subscribers {
             common_target: CommonTarget::default(),
             conns,
             moves: BTreeMap::new(),
+            bequests: Bequests::default(),
             snapshots: SnapshotQueue::new(now),
             work: CallWork::new(now),
             told,
@@ -226,6 +229,7 @@ impl Subscribers {
         if self.notice == Notice::Live && cx.now - self.advanced > self.camera_timeout() {
             self.announce(Notice::Waiting, cx);
         }
+        self.bequests.expire(cx.now, cx.shard);
         self.send_uplink_summary(cx);
     }
 

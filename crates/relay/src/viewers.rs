@@ -238,6 +238,7 @@ impl Viewers {
         if let Some(subscribers) = self.by_call.get_mut(&session.call) {
             subscribers.conns.remove(&(session.credentials.viewer, conn));
             subscribers.room.forget(conn);
+            subscribers.bequests.leave(now, session.credentials.viewer, &session.claim);
             subscribers.work.on_leave(now, session.credentials.viewer, &session.work);
             let is_brief =
                 now >= session.since && now - session.since < room_params().refresh_interval * 3.0;
@@ -365,7 +366,8 @@ impl Viewers {
 
     fn count(&mut self, cx: &mut Context<'_>) -> (Usage, Vec<Rate>) {
         let (mut usage, mut demands) = (Usage::default(), Vec::new());
-        let floor = cx.shard.config.floor;
+        headroom::review(cx.now, cx.shard);
+        let (floor, mut doubted) = (cx.shard.config.floor, FxHashMap::default());
         for (call, subscribers) in &self.by_call {
             usage.calls.entry(call.clone()).or_default().is_oversized =
                 subscribers.cache.as_ref().is_some_and(is_oversized);
@@ -398,9 +400,19 @@ impl Viewers {
                 .map(|cache| (cache.base_rate(), floor.reservation(cache)));
             let (base, reservation) = rates.unwrap_or_default();
             let reservation = reservation + subscribers.room.reservation(cx.now, conn);
+            subscribers.bequests.inherit(session.credentials.viewer, &mut session.claim);
+            if let Some(edge) = session.claim.note(cx.now, session.usage(cx.now), cx.shard) {
+                doubted.entry(edge).or_insert_with(|| session.call.clone());
+            }
+            let has_claim = session.claim.holds();
             if let Some(started) = session.active_feed(cx.now).and(session.started) {
                 if subscribers.counted.viewers >= cx.shard.most_viewers(&session.call)
-                    || headroom::stop((cx.now, started), base, &mut subscribers.bases, cx.shard)
+                    || headroom::stop(
+                        (cx.now, started, has_claim),
+                        base,
+                        &mut subscribers.bases,
+                        cx.shard,
+                    )
                 {
                     session.started = None;
                 } else if subscribers.cache.is_none() {
@@ -418,6 +430,7 @@ impl Viewers {
                 demands.push(demand);
                 usage.viewers += 1;
                 usage.bases += base;
+                usage.borrowed += if has_claim { Rate::ZERO } else { base };
                 usage.reservations += reservation;
                 usage.base_reservations +=
                     subscribers.cache.as_ref().map_or(Rate::ZERO, base_reservation);
@@ -431,6 +444,10 @@ impl Viewers {
                 }
             }
         }
+        for (edge, call) in doubted {
+            cx.shard.post_to_router(&call, ShardMessage::Inquire(call.clone(), edge));
+        }
+        usage.is_reclaiming = cx.now < cx.shard.reclaims_until;
         usage.work = usage.viewers;
         cx.shard.bases = usage.bases;
         (usage, demands)

@@ -11,6 +11,7 @@ mod allowance;
 mod briefing;
 mod catalog;
 mod finishers;
+mod inquiry;
 mod link;
 mod links;
 mod media;
@@ -44,6 +45,7 @@ use self::absence::Absence;
 use self::admission_queue::AdmissionQueue;
 use self::allowance::{Allowance, Fanout, OPENING_BURST};
 use self::finishers::Finisher;
+use self::inquiry::Inquiries;
 use self::link::Link;
 use self::links::Links;
 use self::partition::PartitionDetector;
@@ -86,6 +88,7 @@ pub(super) struct CallRouter {
     finishers: BTreeMap<ConnId, Finisher>,
     links: Links,
     absence: Absence,
+    inquiries: Inquiries,
     partition: PartitionDetector,
     /// Whether it last reported itself as partitioned.
     was_partitioned: bool,
@@ -129,6 +132,7 @@ impl CallRouter {
             finishers: BTreeMap::new(),
             links: Links::default(),
             absence: Absence::new(now),
+            inquiries: Inquiries::default(),
             partition: PartitionDetector::default(),
             was_partitioned: false,
             was_curbed: false,
@@ -377,7 +381,11 @@ impl CallRouter {
                 link.token = Some((hello.token, cx.now));
             }
             Message::Ping => cx.net.send(conn, Message::Pong),
-            Message::Pong => self.set_reachable(PartitionDetector::Answered, cx),
+            Message::Pong => {
+                let relay = link.relay;
+                self.on_pong(relay, cx);
+                self.set_reachable(PartitionDetector::Answered, cx);
+            }
             Message::Homes(homes)
                 if self.homes.as_ref().is_some_and(|it| it.is_rival_of(&homes)) =>
             {

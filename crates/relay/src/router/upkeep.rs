@@ -182,6 +182,7 @@ impl CallRouter {
                 wanted.extend(self.links.best_in(cx.now, &self.call, region, width));
             }
         }
+        wanted.extend(self.inquiries.relays(cx.now));
         // Hanging up on a silent relay and dialling it again would begin the wait for its briefing anew.
         if self.clock.is_none() {
             wanted.extend(self.links.listed().filter(|&relay| self.links.is_sought(relay)));

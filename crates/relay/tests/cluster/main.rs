@@ -7,6 +7,7 @@ mod assignments;
 mod browsers;
 mod calls;
 mod decisions;
+mod hoards;
 mod hostile;
 mod hostile_cameras;
 mod outages;

@@ -192,27 +192,3 @@ fn known_issue_a_large_call_does_not_show_who_keeps_a_spare_ticket_good() {
     spare.watch(&mut world, 1000);
     assert!(!spare.was_fed(&world), "the spare ticket got in unseen");
 }
-
-#[test]
-#[should_panic(expected = "the viewer found no room")]
-fn known_issue_tickets_collected_with_a_shared_link_can_take_the_room_for_a_failover() {
-    // A relay of 5 Mbit/s carries 50 bases.
-    let mut world = running(2, 5.0, 1);
-    let tickets: Vec<_> = (0..60).map(|_| admitted(&mut world, LINK)).collect();
-    let edge = world.viewers().next().unwrap().edge.unwrap();
-    let mut others = shards(&world);
-    others.retain(|it| it.ip() != door(&world, edge.0).ip());
-    let places = tickets.into_iter().zip(others.into_iter().cycle());
-    let hoard: Vec<_> =
-        places.map(|(it, shard)| Puppet::join(&mut world, shard, LINK, it)).collect();
-    for round in 0..90 {
-        if round == 70 {
-            world.kill(edge);
-        }
-        hoard.iter().take(round).for_each(|puppet| puppet.report(&mut world));
-        world.run(100);
-    }
-    let viewer = world.viewers().next().unwrap();
-    let gap = viewer.longest_gap.max(world.now() - viewer.last_picture.unwrap().0);
-    assert!(gap.as_ms() <= 500.0, "the viewer found no room");
-}

@@ -76,10 +76,15 @@ impl Puppet {
 
     /// Asks for video.
     pub fn report(self, world: &mut World) {
+        self.report_as(world, true);
+    }
+
+    /// Reports as an edge's viewer if `active`, and else as a standby's.
+    pub fn report_as(self, world: &mut World, active: bool) {
         let at = world.now();
         let arrivals = TransportFeedback { sent: at, ..TransportFeedback::default() };
         let view = View { at, fov_deg: [90, 90], ..View::default() };
-        let report = Report { arrivals, active: true, view, due: None, start: None };
+        let report = Report { arrivals, active, view, due: None, start: None };
         world.wires.send_datagram(self.conn, Datagram::Report(report));
     }
 

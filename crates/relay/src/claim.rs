@@ -1,0 +1,105 @@
+//! Which viewers a relay has room set aside for.
+//!
+//! A feed or a standby has a claim once it has been counted while all still fitted, with any one edge
+//! lost. Any other feed only borrows its room, and gives way to a standby with a claim that takes over.
+//! The standbys of different edges share their room, so a claim holds only if its edge is really gone.
+
+use std::collections::BTreeMap;
+
+use panorelay_proto::access::ViewerId;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::units::{Time, TimeDelta};
+
+use super::context::ShardState;
+use super::headroom::PROBATION;
+
+/// For this long after a takeover at a relay that is short of room, the former edge is asked if it lives.
+pub(super) const INQUIRY: TimeDelta = TimeDelta::ms(2000);
+/// A standby that took over from a living edge has its claim again after resting for this long.
+const REST: TimeDelta = TimeDelta::ms(1000);
+
+/// The claim of a connection that has closed waits this long for its viewer's next.
+const BEQUEST_TIME: TimeDelta = TimeDelta::ms(5000);
+
+/// What a connection is counted as.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Use {
+    Idle,
+    /// A standby beside this edge.
+    Standby(RelayId),
+    Feed,
+}
+
+pub(super) struct Claim {
+    /// What the connection has room set aside for.
+    held: Use,
+    current: Use,
+    since: Time,
+    /// Whether it has taken over from an edge that then answered.
+    is_refuted: bool,
+}
+
+impl Claim {
+    pub fn new(now: Time) -> Self {
+        Self { held: Use::Idle, current: Use::Idle, since: now, is_refuted: false }
+    }
+
+    /// Whether there is room set aside for it to be fed.
+    pub fn holds(&self) -> bool {
+        self.held != Use::Idle && !self.is_refuted
+    }
+
+    /// Notes what the connection is counted as. Returns an edge that should be asked whether it lives.
+    pub fn note(&mut self, now: Time, current: Use, shard: &ShardState) -> Option<RelayId> {
+        if std::mem::replace(&mut self.current, current) != current {
+            self.since = now;
+        }
+        let age = now - self.since;
+        if current == self.held {
+            self.is_refuted &= age < REST;
+            return None;
+        }
+        // No claim is given while not all fits, so none need be given up: a false alarm then costs none.
+        if age >= PROBATION && now - shard.crowded_at >= PROBATION {
+            let held = if is_real(current, shard) { current } else { Use::Idle };
+            (self.held, self.is_refuted) = (held, false);
+        }
+        let (Use::Standby(edge), Use::Feed) = (self.held, current) else { return None };
+        self.is_refuted |= shard.answered.get(&edge).is_some_and(|&at| at >= self.since);
+        (shard.crowded_at >= self.since && !self.is_refuted && age < INQUIRY).then_some(edge)
+    }
+}
+
+/// The claims of a call's closed connections on a shard. A viewer that changes its edge dials the old one
+/// anew, as its standby.
+#[derive(Default)]
+pub(super) struct Bequests(BTreeMap<ViewerId, Claim>);
+
+impl Bequests {
+    pub fn leave(&mut self, now: Time, viewer: ViewerId, claim: &Claim) {
+        if claim.held != Use::Idle {
+            self.0.insert(viewer, Claim { current: Use::Idle, since: now, ..*claim });
+        }
+    }
+
+    /// Gives a connection that has no claim the one that its viewer has left.
+    pub fn inherit(&mut self, viewer: ViewerId, claim: &mut Claim) {
+        if claim.held == Use::Idle
+            && let Some(left) = self.0.remove(&viewer)
+        {
+            *claim = left;
+        }
+    }
+
+    pub fn expire(&mut self, now: Time, shard: &ShardState) {
+        self.0.retain(|_, claim| {
+            claim.note(now, Use::Idle, shard);
+            claim.held != Use::Idle && now - claim.since < BEQUEST_TIME
+        });
+    }
+}
+
+fn is_real(counted: Use, shard: &ShardState) -> bool {
+    let Use::Standby(edge) = counted else { return true };
+    edge != shard.id() && shard.members.iter().any(|member| member.id == edge)
+}

@@ -1,0 +1,107 @@
+//! Tickets that were collected with a shared link, and are then used to fill relays.
+
+use panorelay_proto::machine::Net;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::wire::Message;
+
+use crate::calls::running;
+use crate::tickets::{LINK, Puppet, admitted, door, shards};
+use crate::world::SHARDS;
+
+#[test]
+fn tickets_collected_with_a_shared_link_leave_the_room_for_a_failover() {
+    // A relay of 5 Mbit/s carries 50 bases.
+    let mut world = running(2, 5.0, 1);
+    let tickets: Vec<_> = (0..60).map(|_| admitted(&mut world, LINK)).collect();
+    let edge = world.viewers().next().unwrap().edge.unwrap();
+    let mut others = shards(&world);
+    others.retain(|it| it.ip() != door(&world, edge.0).ip());
+    let places = tickets.into_iter().zip(others.into_iter().cycle());
+    let hoard: Vec<_> =
+        places.map(|(it, shard)| Puppet::join(&mut world, shard, LINK, it)).collect();
+    for round in 0..90 {
+        if round == 70 {
+            world.kill(edge);
+        }
+        hoard.iter().take(round).for_each(|puppet| puppet.report(&mut world));
+        world.run(100);
+    }
+    let viewer = world.viewers().next().unwrap();
+    let gap = viewer.longest_gap.max(world.now() - viewer.last_picture.unwrap().0);
+    assert!(gap.as_ms() <= 500.0, "the viewer found no room");
+}
+
+#[test]
+fn collected_tickets_that_pose_as_standbys_of_other_edges_leave_the_room_for_a_failover() {
+    for (lead_ms, period_ms) in
+        [-1000, 0, 200, 500, 3000].into_iter().flat_map(|it| [(it, 0), (it, 1500)])
+    {
+        let mut world = running(4, 5.0, 1);
+        let tickets: Vec<_> = (0..90).map(|_| admitted(&mut world, LINK)).collect();
+        let edge = world.viewers().next().unwrap().edge.unwrap();
+        // Each other relay gets 30 beside each relay but itself, of which any one group fits.
+        let mut hoard = Vec::new();
+        for (place, shard) in shards(&world).into_iter().enumerate() {
+            let relay = (place / SHARDS) as u32;
+            let own = tickets.iter().skip(place % SHARDS).step_by(SHARDS);
+            for (ticket, step) in own.zip((1..4).cycle()).filter(|_| relay != edge.0) {
+                let puppet = Puppet::join(&mut world, shard, LINK, ticket.clone());
+                let beside = RelayId((relay + step) % 4);
+                world.wires.send(puppet.conn, Message::Standby { beside });
+                hoard.push((puppet, beside));
+            }
+        }
+        for at_ms in (0..9000).step_by(50) {
+            if at_ms == 6000 {
+                world.kill(edge);
+            }
+            for (place, (puppet, beside)) in (0..).zip(&hoard) {
+                // With a period they take turns, each resting for long enough to claim its room again.
+                let rests =
+                    period_ms > 0 && at_ms < 8000 && (at_ms + place / 3 * 100) % period_ms >= 400;
+                puppet.report_as(&mut world, *beside != edge && at_ms >= 6000 - lead_ms && !rests);
+            }
+            world.run(50);
+        }
+        let fed = world.hall().into_iter().map(|(_, call)| call.viewers);
+        assert!((120..=147).contains(&fed.sum::<usize>()), "the relays are full");
+        let viewer = world.viewers().next().unwrap();
+        let gap = viewer.longest_gap.max(world.now() - viewer.last_picture.unwrap().0);
+        assert!(gap.as_ms() <= 500.0, "{gap:?} if they start {lead_ms} ms before the failure");
+    }
+}
+
+/// The longest freeze of a viewer whose edges die at these times, while collected tickets fill all
+/// three relays at once.
+fn freeze_ms(failures_ms: &[i64]) -> f64 {
+    let mut world = running(3, 5.0, 1);
+    let tickets: Vec<_> = (0..30).map(|_| admitted(&mut world, LINK)).collect();
+    let mut hoard = Vec::new();
+    for shard in shards(&world) {
+        hoard.extend(tickets.iter().map(|it| Puppet::join(&mut world, shard, LINK, it.clone())));
+    }
+    for at_ms in (0..15_000).step_by(100) {
+        if failures_ms.contains(&at_ms) {
+            let edge = world.viewers().next().unwrap().edge;
+            world.kill(edge.unwrap());
+        }
+        hoard.iter().for_each(|puppet| puppet.report(&mut world));
+        world.run(100);
+    }
+    let viewer = world.viewers().next().unwrap();
+    viewer.longest_gap.max(world.now() - viewer.last_picture.unwrap().0).as_ms()
+}
+
+#[test]
+fn the_false_alarm_that_a_burst_of_collected_tickets_causes_costs_a_viewer_no_room() {
+    for failures_ms in [&[][..], &[4000]] {
+        let freeze_ms = freeze_ms(failures_ms);
+        assert!(freeze_ms <= 500.0, "{freeze_ms} ms with failures at {failures_ms:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the viewer found no room")]
+fn known_issue_collected_tickets_can_take_the_room_for_a_second_failover() {
+    assert!(freeze_ms(&[4000, 12_000]) <= 500.0, "the viewer found no room");
+}
