@@ -8,7 +8,7 @@ A relay now lists a take as `is_doubtful` if any of its frames were found after 
 
 If no true copy was within reach, the false frame was read in silence. Now recovery claims a frame after damage only where it cannot lie in a payload:
 
-- If only a head is damaged, the record's own body says where it ends: units by their sizes and checksums, or a manifest by its JSON. No payload is looked into, and only that record is lost.
+- If only a head is damaged, the record's own body says where it ends: units by their sizes and checksums, or a manifest by its JSON. A checksum must fit at just one length, in case a size is damaged too. Only that record is lost.
 - If more is damaged, as by a lost sector, the walk may be inside a unit. None is longer than 4 MiB, and each starts with its take's number. So after 4 MiB of intact records in which that number stands only at the start of their own units, and no sector is blank,
   the walk is inside none. A mark that is found there, or in another segment, vouches for all records that bear it. Before, the last head's mark was believed, which a payload could supply.
 

@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use panorelay_proto::recording::{Key, Manifest};
 use panorelay_proto::unit::{Header, MAX_UNIT_BYTES, TakeId, checksum};
 
+use super::crc;
 use super::record::{HEAD_BYTES, Head, MAGIC, Mark, Record};
 
 /// How much is read at a time in the search for the next record after damage.
@@ -149,13 +150,32 @@ impl<F: FileExt> Scan<'_, F> {
         Some(end)
     }
 
-    /// Where the unit at `offset` ends, if it is intact and of this take.
+    /// Where the unit at `offset` ends, if it is intact and of this take. Its size has no checksum, and a
+    /// camera can make a payload's fit at two lengths, so it must fit at just that one.
     fn end_of_unit(&mut self, take: TakeId, offset: u64) -> Option<u64> {
         let header = self.note(read_bytes(self.file, offset, Header::BYTES))?;
         let header = Header::decode(&mut &header[..]).ok().filter(|it| it.take == take)?;
         let start = offset + Header::BYTES as u64;
-        let payload = self.note(read_bytes(self.file, start, header.size as usize))?;
-        (checksum(&payload) == header.checksum).then_some(start + u64::from(header.size))
+        let count = (self.len - start).min(UNIT_REACH) as usize;
+        let (bytes, size) = (self.note(read_bytes(self.file, start, count))?, header.size as usize);
+        let may_end = |&at: &usize| {
+            let rest = &bytes[at..];
+            at == size
+                || rest.is_empty()
+                || rest.starts_with(&MAGIC)
+                || rest.starts_with(&take.0.to_be_bytes())
+        };
+        let (mut sum, mut summed, mut fits) = (checksum(&[]), 0, false);
+        for end in (1..=bytes.len()).filter(may_end) {
+            sum = crc::combine(sum, checksum(&bytes[summed..end]), (end - summed) as u32);
+            summed = end;
+            if (sum == header.checksum) != (end == size) {
+                return None;
+            }
+            fits |= end == size;
+        }
+        // Damage that blanks a checksum is as easy to foresee.
+        (fits && !matches!(header.checksum, 0 | u32::MAX)).then_some(start + size as u64)
     }
 
     fn end_of_manifest(&mut self, key: &Key, offset: u64) -> Option<u64> {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use panorelay_proto::unit::{Header, MAX_UNIT_BYTES};
+use panorelay_proto::unit::{Header, MAX_UNIT_BYTES, checksum};
 
 use super::*;
 use crate::recording::record::{HEAD_BYTES, Mark};
@@ -307,4 +307,20 @@ fn false_records_that_span_a_second_lost_sector_are_not_believed() {
     let front = Record::Manifest(manifest()).encode(0).to_vec();
     let bytes = [front, vec![0; 100], spanning(5), spanning(6), spanning(7), unmarked(frame(8))];
     assert_eq!(claimed(&bytes.concat()), FrameSet::default());
+}
+
+#[test]
+fn a_unit_whose_size_is_damaged_too_does_not_lead_into_its_payload() {
+    // Any bytes that end with their own CRC have the same CRC, so this payload has it at two lengths.
+    let sealed = |mut bytes: Vec<u8>, length: usize| {
+        bytes.resize(length - 4, 1);
+        bytes.extend(checksum(&bytes).to_le_bytes());
+        bytes
+    };
+    let payload = sealed([sealed(Vec::new(), 64), unmarked(frame(7))].concat(), 64 + 256);
+    let mut hostile = unmarked(frame_with(1, payload));
+    hostile[0] ^= 1;
+    hostile[HEAD_BYTES + Header::BYTES - 6] ^= 1;
+    let front = Record::Manifest(manifest()).encode(0).to_vec();
+    assert!(!claimed(&[front, hostile, unmarked(frame(2))].concat()).contains(7));
 }
