@@ -5,8 +5,8 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Key, Manifest, RecorderMessage};
 use panorelay_proto::wire::Message;
 use panorelay_recorder::{
-    Account, AdminError, ArchiveMode, Finding, MemoryArchive, RecorderStatus, Survey, Task,
-    read_archive_alone,
+    Account, AdminError, ArchiveMode, ArchiveRequest, DiskRequest, Finding, MemoryArchive,
+    MemoryDisk, RecorderStatus, Survey, Task, Upload, read_archive_alone,
 };
 
 use crate::site::{FPS, Site, take};
@@ -208,6 +208,25 @@ fn the_archive_alone_does_not_pass_a_reopened_take_for_whole() {
 #[test]
 fn an_archive_that_was_down_when_a_take_was_reopened_does_not_vouch_for_its_old_end() {
     assert!(!is_whole_in_archive_alone(&reopened(true)), "the archive passes the take for whole");
+}
+
+#[test]
+#[should_panic(expected = "an unmarked end is believed")]
+fn known_issue_an_end_that_an_earlier_release_presumed_passes_for_the_cameras() {
+    let mut site = reopened(true);
+    let mut manifest = site.archive.takes(None).manifests.remove(0);
+    manifest.presumed_end = None;
+    let frames = 0..manifest.settled;
+    let mut disk = MemoryDisk::default();
+    for frame in frames.clone() {
+        let whole = site.archive.frame(&site.key, frame).unwrap().clone();
+        disk.serve(DiskRequest::Write(site.key.clone(), whole));
+    }
+    disk.serve(DiskRequest::Sync);
+    site.archive = MemoryArchive::default();
+    let upload = Upload { key: site.key.clone(), manifest: Some(manifest.into()), frames };
+    site.archive.serve(ArchiveRequest::Upload(upload), &disk);
+    assert!(!is_whole_in_archive_alone(&site), "an unmarked end is believed");
 }
 
 #[test]
