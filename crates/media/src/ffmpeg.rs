@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::{BufRead, BufReader, ErrorKind};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, Command};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 use std::thread::{self, JoinHandle};
 
@@ -16,6 +17,7 @@ const KEPT_LINES: usize = 3;
 pub(crate) struct Ffmpeg {
     child: Child,
     complaints: Arc<Mutex<VecDeque<String>>>,
+    lacks_memory: Arc<AtomicBool>,
     listener: Option<JoinHandle<()>>,
 }
 
@@ -54,10 +56,12 @@ impl Ffmpeg {
         })?;
         let stderr = BufReader::new(child.stderr.take().expect("piped by `command`"));
         let complaints = Arc::<Mutex<VecDeque<_>>>::default();
-        let kept = complaints.clone();
+        let lacks_memory = Arc::<AtomicBool>::default();
+        let (kept, has_lacked) = (complaints.clone(), lacks_memory.clone());
         let listener = thread::spawn(move || {
             for line in stderr.split(b'\n').map_while(Result::ok) {
                 let line = String::from_utf8_lossy(&line);
+                has_lacked.fetch_or(line.contains("get_buffer() failed"), Ordering::Relaxed);
                 // A line may start with the name and address of the part that wrote it.
                 let text = line.strip_prefix('[').and_then(|rest| rest.split_once("] "));
                 let last = &mut *kept.lock().expect("nothing panics with it");
@@ -65,7 +69,12 @@ impl Ffmpeg {
                 last.drain(..last.len().saturating_sub(KEPT_LINES));
             }
         });
-        Ok(Self { child, complaints, listener: Some(listener) })
+        Ok(Self { child, complaints, lacks_memory, listener: Some(listener) })
+    }
+
+    /// Whether a decoder has had no room for a picture. Its last lines then blame the stream.
+    pub fn lacks_memory(&self) -> bool {
+        self.lacks_memory.load(Ordering::Relaxed)
     }
 
     /// The last lines that it has written.

@@ -332,7 +332,10 @@ fn the_status_counts_the_pictures_that_a_decoder_has_no_memory_for() {
     let limit = Some(used.parse::<u64>().unwrap() * 1024 + (40 << 20));
     prlimit(Some(decoder), Resource::Data, Rlimit { current: limit, maximum: limit }).unwrap();
     stream.write_all(&[part("2048x1024", 3), small.repeat(3)].concat()).unwrap();
-    ingest.finds_problem("hall", "some pictures could not be decoded (");
+    ingest.finds_problem(
+        "hall",
+        "some pictures could not be decoded (the decoder has too little memory",
+    );
     assert!(call(&ingest, "hall")["dropped"].as_u64() > Some(0));
 }
 

@@ -255,9 +255,13 @@ impl Input {
         self.has_caught_up
     }
 
-    /// The last things that its decoder has complained of.
+    /// Why its decoder may have lost pictures, going by what that has complained of.
     pub fn complaints(&self) -> String {
-        conceal(&self.name, &self.ffmpeg.complaints())
+        match self.ffmpeg.lacks_memory() {
+            true => "the decoder has too little memory: send smaller pictures or fewer references"
+                .into(),
+            false => conceal(&self.name, &self.ffmpeg.complaints()),
+        }
     }
 
     /// Looks out for dual fisheye, which is stitched if the lenses' field of view is given, and
