@@ -287,6 +287,7 @@ fn the_status_says_when_sound_comes_too_late_for_its_picture() {
     let url = ingest.url("rtmp", &cluster.key("hall"));
     // As data, so that ffmpeg does not put the tags in order.
     ffmpeg(&format!("-f data -i {} -map 0 -c copy -f data {url}", path.display()));
+    eventually("half has played", || call(&ingest, "hall")["frames"].as_u64() > Some(180));
     ingest.finds_problem("hall", "sound came too long after its picture");
 }
 
