@@ -2,7 +2,7 @@
 
 Reports: none; found while reading the limits on a first message. The fixes of access-13 and of strangers' long messages caused it together.
 
-**How it would show.** In a call with about 80 rulings, the guide and the camera could not change relay: every new connection was closed as malformed.
+**How it showed.** After 100 rulings the guide could not change relay: each new connection was closed as malformed. About 80 are enough, and the camera's ticket holds the same.
 
 **Cause.** Their tickets carry the rulings, which were JSON arrays. A first message may have only 320 commas and brackets, those inside strings included. The cluster in memory has no such limit.
 
