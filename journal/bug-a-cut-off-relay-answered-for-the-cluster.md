@@ -10,7 +10,7 @@ Now two silent members make a listing partial, and the end of an open take unkno
 unless two relays answer and, where the listing is partial, most do. `expire` refuses a partial listing.
 
 Silence alone cannot tell two dead relays from two that are recording beyond a cut, so a relay probes the port of a peer [on its own host](bug-a-firewall-made-relays-seem-stopped.md) that falls quiet. If the peer had
-sent all its manifests, and its port has been closed ever since, with no gap of 4 s, it is *stopped* and hides nothing. This is believed only for whether whole
+sent all its manifests, and its port has been closed ever since, with no gap of 1.5 s, it is *stopped* and hides nothing. This is believed only for whether whole
 takes are missing: never to end a take, to erase one, or for the end of an open take whose camera is not in sight.
 
 It costs availability. With any other two relays silent, a read needs `--take` and an ended take, or `--partial`.

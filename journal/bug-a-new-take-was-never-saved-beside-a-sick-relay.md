@@ -13,7 +13,7 @@ all that matters is that three relays know of the take, the camera counts withhe
 
 They are sent only once a take has gone unsaved for half a second, so a healthy start is as it was. When they were always sent, that was one of the small variations on which seed 2029 of `thin.toml` still freezes a viewer.
 
-A third relay that hears nobody must still be waited for: 5.5 s from when the later of the two homes had the take.
+A third relay that hears nobody must still be waited for, [now for 1.5 s](bug-a-new-take-waited-for-a-stopped-relay.md).
 
 Tests, in `sick.rs`: `a_new_take_is_saved_within_a_second_if_either_home_reaches_the_third_relay`, `a_new_take_leaves_a_sick_home_in_two_seconds_and_does_not_wait_for_it_after_that`,
 `a_home_that_waits_for_the_third_relay_is_not_left_for_it` and `the_wait_for_the_third_relay_does_not_begin_again_when_the_camera_dials_anew`.

@@ -13,4 +13,4 @@ a small cluster forgets nothing.
 **Cost.** Once its tombstones are forgotten, a take can return with a disk from a backup.
 
 **Tests.** `a_cluster_that_has_deleted_more_takes_than_it_may_keep_still_records_and_forgets_the_oldest`,
-`a_forgotten_tombstone_leaves_its_followers_served_and_is_learned_again_with_its_take`.
+`a_tombstone_that_one_relay_has_forgotten_still_erases_a_take_that_returns_there`.

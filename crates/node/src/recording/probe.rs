@@ -24,6 +24,12 @@ pub(super) struct Probes(BTreeMap<RelayId, (UdpSocket, Time)>);
 impl Probes {
     /// Sends the recorder's probes, and tells it of the ports that are closed. It never waits.
     pub fn serve(&mut self, now: Time, recorder: &mut Recorder) {
+        for (relay, address) in recorder.probes() {
+            if self.0.len() < MAX_PROBED && !self.0.contains_key(&relay) {
+                self.0.extend(send(address).ok().map(|socket| (relay, (socket, now))));
+            }
+        }
+        // Within one host the answer is there at once.
         self.0.retain(|&relay, (socket, sent)| {
             let error = socket.take_error().ok().flatten();
             let is_refused = error.is_some_and(|it| it.kind() == io::ErrorKind::ConnectionRefused);
@@ -32,11 +38,6 @@ impl Probes {
             }
             !is_refused && now - *sent < TIMEOUT
         });
-        for (relay, address) in recorder.probes() {
-            if self.0.len() < MAX_PROBED && !self.0.contains_key(&relay) {
-                self.0.extend(send(address).ok().map(|socket| (relay, (socket, now))));
-            }
-        }
     }
 }
 

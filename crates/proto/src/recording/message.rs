@@ -12,6 +12,7 @@ use crate::access::{Right, Ticket};
 use crate::call::CallName;
 use crate::member::{Member, RelayId};
 use crate::unit::Frame;
+use crate::units::Time;
 use crate::wire::VERSION;
 
 /// One message about recordings.
@@ -127,6 +128,10 @@ pub enum RecorderMessage {
         /// other hangs up if it has restarted since it was last told all.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         visitor: Option<RelayId>,
+        /// From the recorder that was dialled: the time by its own clock. With `told_all`: the latest
+        /// such time that has come back, which shows how old those words are at most.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        stamp: Option<Time>,
     },
     /// One take that a recorder knows of.
     Found {

@@ -4,9 +4,9 @@
 //! any answer from the network, which a firewall can give too. Only a relay on the same host can
 //! tell, if it sees that the other's port is closed, and has been ever since the other last spoke.
 //!
-//! That allows for a gap of a few seconds, in which a relay could begin a take unheard. So its last
-//! words to such a neighbour are a lease: until a third relay knows of a take, or the lease has run
-//! out, nothing is saved.
+//! That allows for a short gap, in which a relay could begin a take unheard. So its last words to such
+//! a neighbour are a lease: until a third relay knows of a take, or the lease has run out, nothing is
+//! saved. The words echo the neighbour's own clock, so no pause or queue can make them seem newer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -23,8 +23,8 @@ const MAX_REMEMBERED: usize = 10_000;
 pub(super) struct Contacts {
     /// The relays that have sent it all their manifests since it started.
     pub caught_up_with: BTreeSet<RelayId>,
-    /// Those of them that it has not lost track of: when each last spoke, or was found stopped, and
-    /// whether it was stopped.
+    /// Those of them that it has not lost track of: up to when each had told all, or was found
+    /// stopped, and whether it was stopped.
     tracked: BTreeMap<RelayId, (Time, bool)>,
     /// The ports that are to be probed.
     pub probes: Vec<(RelayId, SocketAddr)>,
@@ -33,23 +33,30 @@ pub(super) struct Contacts {
     resumed_at: Option<Time>,
 }
 
-/// How long after a relay has spoken another may take that for its last words. They may have waited
-/// in the other's socket during a pause that was too short to be noticed.
+/// For how long after its own stamp a relay may take an echo of it for a neighbour's last words.
 pub(super) fn lease() -> TimeDelta {
-    params().ack_timeout + params().peer_timeout
+    params().peer_timeout
 }
 
 impl Contacts {
     /// A relay says that it has sent every manifest. Returns false if that may be long ago, because
     /// the connection was `opened` before this relay stood still.
-    pub fn on_told_all(&mut self, now: Time, relay: RelayId, opened: Time) -> bool {
+    pub fn on_told_all(
+        &mut self,
+        now: Time,
+        (relay, stamp): (RelayId, Option<Time>),
+        opened: Time,
+    ) -> bool {
         self.notice_pause(now);
         if self.resumed_at.is_some_and(|resumed_at| opened <= resumed_at) {
             return false;
         }
         if self.caught_up_with.len() < MAX_REMEMBERED || self.caught_up_with.contains(&relay) {
             self.caught_up_with.insert(relay);
-            self.tracked.insert(relay, (now, false));
+            match stamp {
+                Some(stamp) => self.tracked.insert(relay, (stamp.min(now), false)),
+                None => self.tracked.remove(&relay),
+            };
         }
         true
     }
@@ -66,14 +73,16 @@ impl Contacts {
         }
     }
 
-    /// Call it at each heartbeat. It has the neighbours probed that have missed two of their own.
+    /// Call it at each heartbeat. It has the neighbours probed whose last words are getting old.
     pub fn tend(&mut self, now: Time, neighbours: &[Member]) {
         self.notice_pause(now);
         self.tended_at = Some(now);
         self.tracked.retain(|_, &mut (at, _)| is_recent(now, at));
         let is_quiet = |member: &&Member| {
             let tracked = self.tracked.get(&member.id);
-            tracked.is_some_and(|&(at, _)| now - at > params().heartbeat_interval * 2.0)
+            tracked.is_some_and(|&(at, is_stopped)| {
+                is_stopped || now - at > params().heartbeat_interval * 2.0
+            })
         };
         self.probes = neighbours.iter().filter(is_quiet).map(|it| (it.id, it.recorder())).collect();
     }
@@ -91,5 +100,5 @@ impl Contacts {
 }
 
 fn is_recent(now: Time, at: Time) -> bool {
-    now - at <= params().ack_timeout
+    now - at <= lease()
 }

@@ -36,6 +36,8 @@ pub(super) struct Inbound {
     since: Time,
     /// Whether it has said anything since the last heartbeat.
     spoke: bool,
+    /// Whether it is a relay of this host, whose heartbeats are then dated.
+    is_neighbour: bool,
     hello: Option<RecorderHello>,
     /// The latest right that it proved.
     granted: Option<Grant>,
@@ -122,7 +124,9 @@ impl Server<'_> {
             };
             if listens {
                 let refusal = self.store.commit.refusal();
-                RecorderMessage::Alive { refusal, told_all: None, visitor: None }.send(conn, net);
+                let stamp = inbound.is_neighbour.then_some(now);
+                RecorderMessage::Alive { refusal, told_all: None, visitor: None, stamp }
+                    .send(conn, net);
             } else if inbound.granted.is_none() && now - inbound.since > params().hello_timeout {
                 unauthenticated.push(conn);
             }
@@ -313,9 +317,12 @@ impl Server<'_> {
                     self.store.takes.get(&key).ok_or(misbehaved("a frame before its manifest"))?;
                 self.inbound(conn).arrival = Some((key, Arrival::new(&take.manifest.take, units)));
             }
-            RecorderMessage::Alive { told_all: Some(relay), .. } => {
+            RecorderMessage::Alive { told_all: Some(relay), stamp, .. } => {
                 self.authorise(conn, Right::Peer, &any_call())?;
-                if !self.peers.contacts.on_told_all(now, relay, self.inbounds[&conn].since) {
+                self.inbound(conn).is_neighbour =
+                    self.peers.neighbours.iter().any(|it| it.id == relay);
+                if !self.peers.contacts.on_told_all(now, (relay, stamp), self.inbounds[&conn].since)
+                {
                     net.close(conn);
                     self.forget(conn);
                 }

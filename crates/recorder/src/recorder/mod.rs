@@ -401,10 +401,17 @@ impl Recorder {
         sync::revisit_changed_peers(&mut self.store, &mut self.peers);
 
         let mut queue = ReplicationQueue::default();
+        let mut has_told_all = true;
         for key in self.store.begin_tick() {
             self.tick_take(now, &key, &mut queue, net);
+            let has_camera = self.store.takes.get(&key).is_some_and(|take| take.session.is_some());
+            has_told_all &= !has_camera || self.store.may_announce(&key);
         }
-        if self.is_loaded && self.store.stale.is_empty() && !self.store.unread.hides_takes {
+        if has_told_all
+            && self.is_loaded
+            && self.store.stale.is_empty()
+            && !self.store.unread.hides_takes
+        {
             self.peers.send_told_all(self.store.me, net);
             // The ends of takes that are still unread must be doubted after a restart too.
             if self.peers.catch_up(now) && self.store.unread.is_empty() {

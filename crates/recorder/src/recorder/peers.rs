@@ -28,8 +28,9 @@ pub(super) struct Peer {
     pub conn: Option<ConnId>,
     dialled: Time,
     heard: Time,
-    /// When it last said anything, if it ever has.
-    answered_at: Option<Time>,
+    /// When its last heartbeat came, and that one's stamp while its connection lasts.
+    leased_at: Option<Time>,
+    stamp: Option<Time>,
     /// When it last had a frame or a change to hear of.
     used: Time,
     /// Whether its connection was closed for being idle.
@@ -110,15 +111,22 @@ impl Peers {
         self.grace_until = now + params().peer_timeout * 2.0;
     }
 
-    /// Whether a relay outside `pair` might say, were this one to die now, that it had told all.
-    pub fn is_answered_for(&self, now: Time, pair: &[RelayId]) -> bool {
-        // Heartbeats go on until the peer has timed out.
-        let is_recent = |at| now - at <= params().peer_timeout + contact::lease();
+    /// Whether a relay outside `pair` might say, were this one to die now, that it had told all. Words
+    /// that follow a take's manifest do no harm, and `told_at` says when that left for each relay.
+    pub fn is_answered_for(
+        &self,
+        now: Time,
+        pair: &[RelayId],
+        told_at: impl Fn(RelayId) -> Option<Time>,
+    ) -> bool {
         let mut outside = self.neighbours.iter().map(|it| it.id).filter(|it| !pair.contains(it));
         outside.any(|relay| {
-            let last = self.get(relay).and_then(|peer| peer.answered_at);
-            last.is_some_and(|at| is_recent(at) && !self.contacts.has_stopped_since(relay, at))
-                || now < self.old_lease_until && self.members.len() > 2
+            let holds_lease = |at: Time| {
+                now - at.min(told_at(relay).unwrap_or(at)) <= contact::lease()
+                    && !self.contacts.has_stopped_since(relay, at)
+            };
+            self.get(relay).and_then(|peer| peer.leased_at).is_some_and(holds_lease)
+                || now <= self.old_lease_until && self.members.len() > 2
         })
     }
 
@@ -175,7 +183,10 @@ impl Peers {
         if peer.down || matches!(message, RecorderMessage::Alive { .. }) {
             peer.heard = now;
         }
-        (peer.answered_at, self.in_touch) = (Some(now), true);
+        if let RecorderMessage::Alive { stamp, .. } = *message {
+            (peer.leased_at, peer.stamp) = (Some(now), stamp);
+        }
+        self.in_touch = true;
         if std::mem::take(&mut peer.down) {
             self.changed.insert(relay);
         }
@@ -185,8 +196,10 @@ impl Peers {
     /// Gives every peer something to answer with its heartbeat.
     pub fn send_heartbeats(&self, me: RelayId, net: &mut dyn Net) {
         for (&conn, relay) in &self.by_conn {
-            let told_all = self.get(*relay).filter(|it| it.told_all == Some(conn)).map(|_| me);
-            RecorderMessage::Alive { refusal: None, told_all, visitor: None }.send(conn, net);
+            let told = self.get(*relay).filter(|it| it.told_all == Some(conn));
+            let (told_all, stamp) = (told.map(|_| me), told.and_then(|it| it.stamp));
+            RecorderMessage::Alive { refusal: None, told_all, visitor: None, stamp }
+                .send(conn, net);
         }
     }
 
@@ -197,8 +210,13 @@ impl Peers {
             if let Some(peer) = self.all.get_mut(relay)
                 && peer.told_all.replace(conn) != Some(conn)
             {
-                RecorderMessage::Alive { refusal: None, told_all: Some(me), visitor: None }
-                    .send(conn, net);
+                RecorderMessage::Alive {
+                    refusal: None,
+                    told_all: Some(me),
+                    visitor: None,
+                    stamp: None,
+                }
+                .send(conn, net);
             }
         }
     }
@@ -280,7 +298,7 @@ impl Peers {
                     let hello = RecorderHello::new(keys.peer_token(), Right::Peer, None);
                     RecorderMessage::Hello(RecorderHello { restored: self.restored, ..hello })
                         .send(conn, net);
-                    (peer.conn, peer.dialled) = (Some(conn), now);
+                    (peer.conn, peer.dialled, peer.stamp) = (Some(conn), now, None);
                     self.by_conn.insert(conn, relay);
                     self.changed.insert(relay);
                 }

@@ -8,7 +8,6 @@ use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
-use super::contact;
 use super::peers::Peers;
 use super::store::Store;
 use super::take::{ManifestSync, TakeState};
@@ -119,16 +118,16 @@ pub(super) fn send_manifest(
         let earlier = take.syncs.remove(&relay);
         let Some(conn) = peers.address(now, relay) else { continue };
         RecorderMessage::Manifest { manifest: take.manifest.clone() }.send(conn, net);
-        let answer = earlier.filter(|sync| sync.conn == conn).and_then(|sync| sync.answer);
-        take.syncs.insert(relay, ManifestSync { conn, version: take.version, answer });
+        let earlier = earlier.filter(|sync| sync.conn == conn);
+        let (since, answer) = earlier.map_or((now, None), |sync| (sync.since, sync.answer));
+        take.syncs.insert(relay, ManifestSync { conn, since, version: take.version, answer });
     }
 }
 
 /// How far a relay has got with making a new take known.
 #[derive(Debug, Default)]
 pub(super) struct Announcement {
-    /// Since when it has told of the take before it says that it has told all. A camera that dials
-    /// anew does not renew the lease.
+    /// Since when it has told of the take.
     since: Option<Time>,
     /// Whether two other relays have answered for it.
     pub is_witnessed: bool,
@@ -149,9 +148,12 @@ pub(super) fn review_announcement(now: Time, take: &mut TakeState, me: RelayId, 
     announcement.is_overdue = age > params().heartbeat_interval * 2.0;
     announcement.is_witnessed |= is_witnessed;
     if take.session.is_some() && !announcement.is_over {
+        let told_at = |relay| {
+            let sync = take.syncs.get(&relay)?;
+            (peers.get(relay)?.conn == Some(sync.conn)).then_some(sync.since)
+        };
         announcement.is_over = announcement.is_witnessed
-            || age > contact::lease()
-            || !peers.is_answered_for(now, &take.manifest.pair.relays);
+            || !peers.is_answered_for(now, &take.manifest.pair.relays, told_at);
     }
 }
 

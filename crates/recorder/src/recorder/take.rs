@@ -38,6 +38,8 @@ pub(super) struct Session {
 #[derive(Debug)]
 pub(super) struct ManifestSync {
     pub conn: ConnId,
+    /// When the peer was first sent the manifest on that connection.
+    pub since: Time,
     /// The version of the manifest that the peer was last sent.
     pub version: u64,
     pub answer: Option<ReplicaStatus>,

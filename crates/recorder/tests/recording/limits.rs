@@ -141,7 +141,7 @@ fn a_manifest_with_more_gaps_than_are_allowed_lags_and_calls_no_saved_frame_unsa
 }
 
 #[test]
-fn a_forgotten_tombstone_leaves_its_followers_served_and_is_learned_again_with_its_take() {
+fn a_tombstone_that_one_relay_has_forgotten_still_erases_a_take_that_returns_there() {
     let deleted = |id| Manifest {
         deleted: true,
         heard_ms: Some(id as u64),

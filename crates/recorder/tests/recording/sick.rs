@@ -89,3 +89,22 @@ fn saving_pauses_for_under_two_seconds_when_a_home_fails_only_in_part() {
     assert!(seconds < 3.0 && left == [2], "saved after {seconds} s, left {left:?}");
     assert!(seconds <= 2.0, "saving pauses for over 2 s");
 }
+
+#[test]
+fn a_new_take_pauses_under_two_seconds_for_a_third_relay_that_hears_nothing() {
+    for tenths in 0..20 {
+        let mut site = after_one_call_on_all_three();
+        site.relays[2].deaf = true;
+        site.run(f64::from(tenths) / 10.0);
+        site.begin_call("yard".parse().unwrap(), &[0, 1]);
+        let (seconds, left) = until_saved(&mut site, [0, 1]);
+        assert!(seconds < 2.0 && left.is_empty(), "saved after {seconds} s, left {left:?}");
+    }
+}
+
+#[test]
+fn a_new_take_that_chose_the_silent_relay_for_a_home_waits_for_it_only_once() {
+    let mut site = begin([0, 2], &[[0, 2], [1, 2], [CAMERA, 2]]);
+    let (seconds, left) = until_saved(&mut site, [0, 2]);
+    assert!(seconds < 2.0 && left == [2], "saved after {seconds} s, left {left:?}");
+}

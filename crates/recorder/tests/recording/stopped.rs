@@ -1,7 +1,9 @@
 //! Reads without relays that have stopped, by relays that may not have heard their last words.
 
+use panorelay_proto::access::Right;
 use panorelay_proto::machine::Event;
-use panorelay_proto::recording::Manifest;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{Manifest, RecorderHello, RecorderMessage};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::wire::Message;
@@ -185,8 +187,7 @@ fn a_new_take_does_not_wait_for_a_third_relay_that_is_known_to_have_stopped() {
 }
 
 #[test]
-#[should_panic(expected = "saving pauses for over 2 s")]
-fn known_issue_a_new_take_waits_for_the_only_third_relay_if_that_has_just_fallen_silent() {
+fn a_new_take_waits_under_two_seconds_for_the_only_third_relay_if_that_has_just_fallen_silent() {
     assert!(saves_promptly_without_the_third(false), "saving pauses for over 2 s");
 }
 
@@ -202,5 +203,47 @@ fn a_third_relay_that_had_stopped_is_waited_for_again_once_it_is_back() {
         record_and_die(&mut site, 1.5);
         site.apart.clear();
         assert!(!misses_a_saved_take_in_silence(&mut site), "{tenths}");
+    }
+}
+
+#[test]
+fn heartbeats_that_were_long_on_their_way_do_not_pass_for_last_words() {
+    for tenths in (2..40).step_by(3) {
+        let mut site = after_one_call_on_all_three();
+        let stamp = Some(site.now);
+        site.cuts = vec![[0, 2], [1, 2]];
+        record_and_die(&mut site, f64::from(tenths) / 10.0);
+        site.cuts.clear();
+        // Only now does a heartbeat of each arrive, and never the manifest that was behind it.
+        for told_all in [0, 1].map(|relay| Some(RelayId(relay))) {
+            let hello = RecorderHello::new(String::new(), Right::Peer, None);
+            let late = RecorderMessage::Alive { refusal: None, told_all, visitor: None, stamp };
+            site.pester(2, 1, &[RecorderMessage::Hello(hello), late]);
+        }
+        site.run(1.0);
+        assert!(!misses_a_saved_take_in_silence(&mut site), "{tenths}");
+        assert!(tenths < 20 || !site.saved().is_empty(), "saving pauses for over 2 s");
+    }
+}
+
+#[test]
+fn a_neighbour_that_is_no_witness_does_not_answer_for_homes_whose_witnesses_are_cut_off() {
+    for (hearing, tenths) in (2..6).flat_map(|it| (2..40).step_by(2).map(move |at| (it, at))) {
+        let mut site = after_one_call(6);
+        // Every relay has been dialled by both homes.
+        for other in 2..6 {
+            for home in 0..2 {
+                site.begin_call(format!("c{home}{other}").parse().unwrap(), &[home, other]);
+                site.run(0.4);
+                site.finish();
+            }
+        }
+        site.outputs.clear();
+        let deaf = (2..6).filter(|&relay| relay != hearing);
+        site.cuts = deaf.flat_map(|relay| [[0, relay], [1, relay]]).collect();
+        record_and_die(&mut site, f64::from(tenths) / 10.0);
+        site.cuts.clear();
+        assert!(!misses_a_saved_take_in_silence(&mut site), "relay {hearing}, {tenths}");
+        assert!(tenths < 20 || !site.saved().is_empty(), "relay {hearing}: no save in {tenths}");
     }
 }

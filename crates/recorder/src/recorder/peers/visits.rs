@@ -61,8 +61,13 @@ impl Peers {
             let conn = net.dial(member.recorder());
             let hello = RecorderHello::new(keys.peer_token(), Right::Peer, None);
             RecorderMessage::Hello(hello).send(conn, net);
-            RecorderMessage::Alive { refusal: None, told_all: None, visitor: Some(me) }
-                .send(conn, net);
+            RecorderMessage::Alive {
+                refusal: None,
+                told_all: None,
+                visitor: Some(me),
+                stamp: None,
+            }
+            .send(conn, net);
             self.visits.open.insert(conn, (relay, now));
         }
     }
