@@ -295,7 +295,14 @@ impl Listing {
             is_holder && !held.contains_key(relay)
                 || first_hand.get(relay).is_none_or(|&end| end < manifest.saved.end())
         };
+        // A camera can name any relay. One that is no member and never held a frame has saved none.
+        let is_made_up = |relay| {
+            !self.answered.contains(relay)
+                && !self.silent.contains(relay)
+                && !manifest.holders.contains(relay)
+        };
+        let is_accounted_for = |relay| has_answered(relay) || is_made_up(relay);
         pair.iter().any(|relay| has_answered(relay) && with_tail.contains(relay))
-            || (pair.iter().all(has_answered) && !pair.iter().all(was_wiped))
+            || (pair.iter().all(is_accounted_for) && !pair.iter().all(was_wiped))
     }
 }

@@ -1,14 +1,16 @@
 //! A camera's word alone does not make a frame lost, and its receipts do.
 
+use std::sync::Arc;
+
 use panorelay_proto::access::{Open, Right};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::*;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::unit::{Header, TakeId, Unit};
 use panorelay_recorder::{Finding, Task};
 
 use crate::owners::{manifest_on, record};
-use crate::site::{Site, take};
+use crate::site::{Site, take, unit};
 
 /// Whether a read of the whole call would succeed.
 pub fn is_call_whole(site: &mut Site) -> bool {
@@ -48,7 +50,7 @@ fn a_camera_that_claims_more_than_it_has_saved_fails_no_read() {
 
 #[test]
 fn a_camera_that_names_homes_which_it_never_spoke_to_fails_no_read() {
-    for homes in [&[][..], &[1, 2], &[8, 9]] {
+    for homes in [&[][..], &[1, 2], &[8, 9], &[0, 9]] {
         let mut site = Site::new(3);
         record(&mut site, 3.0);
         let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
@@ -56,6 +58,8 @@ fn a_camera_that_names_homes_which_it_never_spoke_to_fails_no_read() {
         manifest.saved = (0..100).into();
         say(&mut site, 0, manifest, None);
         assert!(is_call_whole(&mut site), "{homes:?}");
+        (0..3).for_each(|relay| site.start(relay));
+        assert!(is_call_whole(&mut site), "{homes:?}, after a restart");
     }
 }
 
@@ -86,4 +90,28 @@ fn a_camera_without_receipts_is_believed_while_its_earlier_homes_are_out_of_reac
     (2..4).for_each(|relay| site.start(relay));
     say(&mut site, 2, manifest, None);
     assert_eq!(site.verify().unreachable, saved);
+}
+
+#[test]
+#[should_panic(expected = "a broken take fails the read of its call")]
+fn known_issue_a_camera_that_really_saves_broken_frames_fails_reads_of_its_whole_call() {
+    let mut site = Site::new(3);
+    record(&mut site, 3.0);
+    let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
+    say(&mut site, 0, manifest.clone(), None);
+    // Frame 5 is predicted from one that is never sent.
+    for track in take().tracks() {
+        let unit = Arc::new(Unit::hollow(Header { take: TakeId(8), ..unit(track, 5).header }));
+        site.relays[0].recorder.as_mut().unwrap().record(
+            site.now,
+            site.key.call.clone(),
+            None,
+            unit,
+        );
+    }
+    site.run(1.0);
+    manifest.saved.insert(5);
+    manifest.close(6);
+    say(&mut site, 0, manifest, None);
+    assert!(is_call_whole(&mut site), "a broken take fails the read of its call");
 }
