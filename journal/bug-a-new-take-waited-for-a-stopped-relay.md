@@ -8,7 +8,7 @@ A process that has ended remembers no last words. So a home no longer waits for 
 
 A relay that is merely silent must still be waited for, if it is [on the same host](bug-a-firewall-made-relays-seem-stopped.md). That took 5.5 s from the take's start, and up to 7.9 s with a change of home: 4 s for probes across a network, and 1.5 s
 for words that may have waited in a socket. Now a relay dates its heartbeats to its neighbours, and believes their last words for only 1.5 s from the date that they echo. No pause or queue can stretch that. So a home waits 1.5 s from the last date that it got, or from when it sent
-that relay the manifest if that is earlier, and a home that joins later does not wait again.
+that relay the manifest if that is earlier, and a home that joins later does not wait again. If the silent relay was chosen as a home, the camera leaves it as quickly as it would in mid-take.
 
 So short a wait cannot go by the take's age alone: heartbeats go on to neighbours that are no witnesses, and are told of the take only once those have timed out. Each neighbour's lease counts by itself.
 
@@ -16,4 +16,4 @@ It costs some availability. A relay that stands still for over a second loses tr
 
 Tests: `a_new_take_does_not_wait_for_a_third_relay_that_is_known_to_have_stopped`, `a_third_relay_that_had_stopped_is_waited_for_again_once_it_is_back`,
 `a_new_take_waits_under_two_seconds_for_the_only_third_relay_if_that_has_just_fallen_silent`, `a_new_take_pauses_under_two_seconds_for_a_third_relay_that_hears_nothing`,
-`heartbeats_that_were_long_on_their_way_do_not_pass_for_last_words`, `a_neighbour_that_is_no_witness_does_not_answer_for_homes_whose_witnesses_are_cut_off`.
+`a_new_take_that_chose_the_silent_relay_for_a_home_waits_for_it_only_once`, `heartbeats_that_were_long_on_their_way_do_not_pass_for_last_words`, `a_neighbour_that_is_no_witness_does_not_answer_for_homes_whose_witnesses_are_cut_off`.

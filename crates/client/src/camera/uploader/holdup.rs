@@ -19,6 +19,8 @@ pub(super) struct Holdup {
     /// The home that saving waits for, and since when.
     waiting: Option<(RelayId, Time)>,
     backoff: Backoff,
+    /// Whether a home has been left for holding up the take's first frame.
+    has_left_one: bool,
 }
 
 impl Holdup {
@@ -32,12 +34,21 @@ impl Uploader {
     pub(super) fn holding_up(&mut self, now: Time) -> Option<RelayId> {
         let awaited = self.awaited_home(now);
         let timeout = params().holdup_timeout + self.confirmations.interval * 2.0;
-        let Holdup { holders, waiting, backoff } = &mut self.holdup;
-        let awaited = awaited.filter(|relay| holders.is_some_and(|it| it.contains(relay)));
+        let Holdup { holders, waiting, backoff, has_left_one } = &mut self.holdup;
+        // A take's first homes have been sent every frame, and should have one by now.
+        let has_nothing = |relay: &RelayId| {
+            let home = self.replicas.iter().find(|replica| replica.relay == *relay);
+            home.and_then(|it| it.status.as_ref()).is_none_or(|status| status.has().is_empty())
+        };
+        let awaited = awaited.filter(|relay| match holders {
+            Some(holders) => holders.contains(relay),
+            None => !*has_left_one && has_nothing(relay),
+        });
         waiting.take_if(|(relay, _)| awaited != Some(*relay));
         let &mut (relay, since) = waiting.get_or_insert((awaited?, now));
         let is_due = now - since > timeout
             && backoff.allows(now, params().min_move_backoff, params().holdup_memory);
+        *has_left_one |= is_due;
         is_due.then_some(relay)
     }
 
@@ -56,7 +67,8 @@ impl Uploader {
             is_behind && quick.has_all(&next) && now - quick.heard < params().holdup_timeout * 0.5
         };
         let (slow, _) = [(one, other), (other, one)].into_iter().find(waits_for)?;
-        self.is_unhindered().then_some(slow.relay)
+        // Frames that are withheld count as had, so a lease is no excuse.
+        (!self.is_rescue_first()).then_some(slow.relay)
     }
 
     /// The oldest unsaved frame, and those that its chains may need.
@@ -68,6 +80,11 @@ impl Uploader {
     /// Whether no rescue goes first, and no lease runs.
     fn is_unhindered(&self) -> bool {
         let mut statuses = self.replicas.iter().filter_map(Replica::accepting);
-        statuses.all(|it| it.wanted.is_empty() && !it.late && it.withheld.is_empty())
+        !self.is_rescue_first() && statuses.all(|it| it.withheld.is_empty())
+    }
+
+    fn is_rescue_first(&self) -> bool {
+        let mut statuses = self.replicas.iter().filter_map(Replica::accepting);
+        statuses.any(|it| !it.wanted.is_empty() || it.late)
     }
 }
