@@ -407,7 +407,8 @@ impl Recorder {
             let has_camera = self.store.takes.get(&key).is_some_and(|take| take.session.is_some());
             has_told_all &= !has_camera || self.store.may_announce(&key);
         }
-        if has_told_all
+        // Only a neighbour could take those words for its last.
+        if (has_told_all || self.peers.neighbours.is_empty())
             && self.is_loaded
             && self.store.stale.is_empty()
             && !self.store.unread.hides_takes
