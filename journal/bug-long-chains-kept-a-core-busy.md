@@ -10,6 +10,8 @@ Reports: none; found while attacking the fix of relay-9.
 ([`work.rs`](../crates/relay/src/work.rs)). Beyond both it is sent the base alone, and gains nothing by connecting anew. A router starts tiles on trunks for 200,000 steps a second, after a million, and
 hands its cache to shards from the same allowance. Further tiles start later; the base never waits. While other calls are short of the core, a call sends 300,000 units a second on all its trunks, and further edges get its base alone.
 
+Planning is not counted, so real work is up to about 1.4 times what is. With real processes, 24 such viewers still take 20 to 50% of a core that nobody else needs, and another call's longest silence was about 200 ms. With 150 it was 315 ms.
+
 **Cost.** After a failover of a take with 256 tiles and the longest chains, only about eight edges get tiles at once, and then one or two a second.
 
 **Tests.** `viewers_that_keep_starting_afresh_leave_a_busy_core_to_other_calls`, `pulls_that_keep_starting_afresh_take_a_bounded_share_of_the_core_and_are_served_in_the_end`,

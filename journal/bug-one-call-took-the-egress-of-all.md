@@ -14,6 +14,8 @@ The load that a relay reports for any other call leaves out what they would give
 
 A call that is alone on a relay gives up nothing. The relay logs `over_share`.
 
+On three real relays of 200 Mbit/s, beside a camera that recorded 170, another call had been sharp in 19% of frames and full. Now it was sharp in 99%, and took newcomers.
+
 **Not done.** An equal share for every call would take the base from a tour's admitted viewers, or stop an 8K recording for another call's tiles. So a call of ordinary size keeps its bases and
 its recording, and one with many viewers can fill a cluster as any tour can.
 

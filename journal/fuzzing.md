@@ -63,6 +63,15 @@ At commit c653eb6, with the catalog, parity, the room, RTMP and stream keys adde
 The targets had a workspace and a lock file of their own, and nothing compiled them. Now they are in the main
 workspace, so `make lint` does, with the stable compiler.
 
+**With limits on memory,** which `datagram`, `message`, `connection` and `rtmp` now have too, and with `container` (FLV and MPEG-TS) and `srt` new. One to five minutes each on a busy machine, with no finding.
+Only the targets' own crate was instrumented, which holds all the code of the two new ones; the others ran nearly blind.
+
+| Target | Runs | Edges | Target | Runs | Target | Runs |
+|---|---|---|---|---|---|---|
+| `container` | 506,000 | 763 | `datagram` | 21 million | `connection` | 14,000 |
+| `srt` | 245,000 | 678 | `message` | 2.7 million | `hostile_clients` | 22,000 |
+| | | | `rtmp` | 2.5 million | `hostile_relays` | 21,000 |
+
 **What did not work at first.** With libFuzzer's usual slow growth of inputs, and datagrams altered
 only by splicing bytes, the hostile targets found nothing in 150 s. With long inputs from the start,
 and whole integers set to near powers of two, the finding came within two minutes.
