@@ -16,4 +16,5 @@ Holding such takes back until they had a proof lost: with two members down for a
 a read of the archive alone needs `--camera`, since its rival may never have been uploaded.
 
 **Tests.** `another_camera_does_not_get_into_the_archive_first_while_the_witnesses_are_slow`, `a_later_camera_that_is_cut_off_from_the_witnesses_does_not_get_the_numbers_place_in_the_archive`, `rivals::` in the recorder's tests,
+`a_read_of_one_place_is_not_answered_with_a_frame_from_another`,
 and on the store `takes_of_one_number_are_all_kept_and_read_apart_until_the_number_is_deleted`.

@@ -387,4 +387,16 @@ mod tests {
         }
         assert_eq!(whole, Some(unit));
     }
+
+    #[test]
+    fn a_read_of_one_place_is_not_answered_with_a_frame_from_another() {
+        let mut outbox = Outbox::new(Rate::mbps(100.0));
+        let key = Key { call: "hall".parse().unwrap(), take: TakeId(1) };
+        assert!(outbox.order(ConnId(1), (&key, 0), 0).is_some());
+        for (conn, apart) in [(2, None), (3, Some(CameraId::default()))] {
+            assert!(outbox.order_archived(ConnId(conn), (&key, 0), apart), "it is not read");
+        }
+        outbox.on_read(Source::Archive(None), &key, &RecordedFrame { frame: 0, units: [].into() });
+        assert_eq!([1, 2, 3].map(|conn| outbox.is_pacing(ConnId(conn))), [false, true, false]);
+    }
 }
