@@ -1,6 +1,8 @@
 //! How wide a take really is. An export's memory grows with that, and a camera can declare anything.
 
-use panorelay_proto::sphere::Projection;
+use std::collections::BTreeMap;
+
+use panorelay_proto::sphere::{Projection, Tile};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Track, Unit};
 
@@ -10,6 +12,9 @@ use crate::{Codec, Decoder};
 const ALWAYS_BELIEVED: u16 = 4096;
 /// A wider one is believed up to this many times the resolution of its finest picture, as a base has.
 const MOST_ENLARGED: f64 = 4.0;
+/// Nor beyond this many pixels for each one that is coded, since a thin picture or a tiny tile is
+/// fine at no cost. One tile of the finest layout bears out a take's full resolution.
+const MOST_PIXELS_PER_CODED: f64 = 256.0;
 /// No take is narrowed to less, so that every tile keeps some pixels.
 const LEAST: u16 = 2048;
 
@@ -18,20 +23,27 @@ pub struct WidthCheck {
     take: Take,
     /// The pixels around the horizon at the finest resolution so far, on either axis.
     finest: f64,
+    /// The pixels of each tile's largest picture, and of the base's.
+    areas: BTreeMap<Option<Tile>, usize>,
 }
 
 impl WidthCheck {
     /// Before any of its pictures.
     pub fn new(take: Take) -> Self {
-        Self { take, finest: 0.0 }
+        Self { take, finest: 0.0, areas: BTreeMap::new() }
     }
 
     /// Whether the declared width is believed, so that no more units need be seen.
     pub fn is_settled(&self) -> bool {
         self.take.pictures.as_ref().is_none_or(|pictures| {
-            pictures.width <= ALWAYS_BELIEVED
-                || f64::from(pictures.width) <= self.finest * MOST_ENLARGED
+            pictures.width <= ALWAYS_BELIEVED || f64::from(pictures.width) <= self.borne_out()
         })
+    }
+
+    /// The most pixels around the horizon that its pictures so far bear out.
+    fn borne_out(&self) -> f64 {
+        let area = self.areas.values().sum::<usize>() as f64 * MOST_PIXELS_PER_CODED;
+        (self.finest * MOST_ENLARGED).min((area * 2.0).sqrt())
     }
 
     /// Looks at a unit of any take. One that cannot be decoded shows nothing.
@@ -48,6 +60,8 @@ impl WidthCheck {
         let decoded =
             Codec::of(&self.take).and_then(Decoder::new).and_then(|mut it| it.decode(bytes));
         let Ok(size) = decoded.map(|picture| picture.size()) else { return };
+        let area = self.areas.entry(header.track.tile().map(|(tile, _)| tile)).or_default();
+        *area = size.area().max(*area);
         // A cube's picture is three faces wide, and its horizon four.
         let around = if layout.projection == Projection::Eac { 4.0 / 3.0 } else { 1.0 };
         let by_width = size.width as f64 / (right - left) * around;
@@ -55,12 +69,13 @@ impl WidthCheck {
         self.finest = self.finest.max(by_width.max(by_height).round());
     }
 
-    /// The take, no wider than its pictures bear out. None of them loses a pixel by that.
+    /// The take, no wider than its pictures bear out.
     pub fn finish(mut self) -> Take {
+        let width = (self.borne_out() as u16).max(LEAST);
         if !self.is_settled()
             && let Some(pictures) = &mut self.take.pictures
         {
-            pictures.width = ((self.finest * MOST_ENLARGED) as u16).max(LEAST);
+            pictures.width = width;
         }
         self.take
     }
@@ -68,7 +83,7 @@ impl WidthCheck {
 
 #[cfg(test)]
 mod tests {
-    use panorelay_proto::sphere::{Layout, Tile};
+    use panorelay_proto::sphere::Layout;
     use panorelay_proto::unit::{Level, TakeId, UnitId};
     use panorelay_proto::units::Time;
 
@@ -100,9 +115,18 @@ mod tests {
     }
 
     #[test]
+    fn a_thin_picture_does_not_bear_out_a_huge_width() {
+        for size in [[512, 16], [16, 512]] {
+            assert!(believed(16_384, &[(Track::of(Tile(3), Level::Top), size)]) <= 4 * 768);
+        }
+    }
+
+    #[test]
     fn a_wide_take_keeps_its_width_if_any_picture_bears_it_out() {
         let tile = Track::of(Tile(3), Level::Low);
-        assert_eq!(believed(7680, &[(tile, [64, 64]), (tile, [64, 240]), (tile, [64, 64])]), 7680);
+        let frame = (0..32).map(|it| (Track::of(Tile(it), Level::Low), [64, 64]));
+        let keyframes = Vec::from_iter(frame.chain([(tile, [64, 240]), (tile, [64, 64])]));
+        assert_eq!(believed(7680, &keyframes), 7680);
         assert_eq!(believed(7680, &[(Track::BASE, [1920, 480])]), 7680);
         assert_eq!(believed(3840, &[(tile, [32, 32])]), 3840);
     }
