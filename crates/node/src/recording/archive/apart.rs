@@ -89,7 +89,7 @@ impl Archive {
         Ok(())
     }
 
-    async fn parts(&self, key: &Key) -> Result<Vec<Self>> {
+    pub(super) async fn parts(&self, key: &Key) -> Result<Vec<Self>> {
         let folders = self.folders(folder_of(APART, key)).await?;
         let cameras = folders.iter().filter_map(|folder| folder.filename()?.parse().ok());
         Ok(cameras.map(|camera| self.at(key, Some(camera))).collect())

@@ -8,7 +8,7 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::*;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::Manifest;
+use panorelay_proto::recording::{CameraId, Manifest};
 use panorelay_proto::unit::TakeId;
 use tempfile::TempDir;
 
@@ -37,8 +37,9 @@ impl std::fmt::Display for Faulty {
 #[async_trait::async_trait]
 impl ObjectStore for Faulty {
     async fn put_opts(&self, path: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
-        if matches!(self.1, Fault::Small) && self.list(Some(&FRAMES.into())).next().await.is_some()
-        {
+        let is_frames =
+            async |it: Result<ObjectMeta>| it.unwrap().location.as_ref().contains(FRAMES);
+        if matches!(self.1, Fault::Small) && self.list(None).any(is_frames).await {
             let source = io::Error::from(io::ErrorKind::StorageFull).into();
             return Err(Error::Generic { store: "small", source });
         }
@@ -94,6 +95,14 @@ fn a_relay_starts_with_an_archive_too_full_for_an_identity_and_a_deletion_makes_
     assert!(threads.block_on(archive.list(None)).unwrap().manifests[0].deleted);
     assert!(threads.block_on(archive.paths(&FRAMES.into())).unwrap().is_empty());
     archive.probe().unwrap();
+}
+
+#[tokio::test]
+async fn a_take_that_is_kept_apart_can_be_deleted_from_a_full_archive() {
+    let (sound, full) = twins(Fault::Small);
+    upload(&sound.at(&key(), Some(CameraId::of(None, "camera"))), 0..6).await;
+    full.erase(&Manifest { deleted: true, ..*manifest() }).await.unwrap();
+    assert_eq!(sound.paths(&Path::default()).await.unwrap().len(), 1);
 }
 
 /// An archive, and the same with a fault.

@@ -96,7 +96,9 @@ impl Archive {
         let path = folder_of(MANIFESTS, &key).join(TOMBSTONE);
         match self.create(&path, json.clone().into()).await {
             Err(error) if requests::is_full(&error) => {
-                self.remove_all(folder_of(FRAMES, &key)).await?;
+                for place in self.parts(&key).await?.iter().chain([self]) {
+                    place.remove_all(folder_of(FRAMES, &key)).await?;
+                }
                 self.create(&path, json.into()).await?
             }
             outcome => outcome?,
