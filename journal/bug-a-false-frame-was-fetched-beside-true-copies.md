@@ -13,8 +13,11 @@ If no true copy was within reach, the false frame was read in silence. Now recov
   the walk is inside none. A mark that is found there, or in another segment, vouches for all records that bear it. Before, the last head's mark was believed, which a payload could supply.
 
 **Cost:** the frames of up to 4 MiB after a lost sector, and one more, are not claimed: half a second at the top level, and all of a small log. Nothing can tell them from a payload, for the two files can be the same, byte for byte. Other holders send them again.
-If none can, they are *out of reach* and not *lost*, and the file is kept. A log of under 4 MiB that loses its first sector is ignored even if it has marks. The argument rests on checksums: a second damage, in a unit's header, that leaves
-no blank sector and whose very bits a camera has guessed, would defeat it.
+If none can, they are *out of reach* and not *lost*, and the file is kept. Logs that are begun now [do not pay this](bug-a-lost-first-sector-hid-a-log.md).
+
+**Still open.** The argument rests on checksums: a second damage, in a unit's header, that leaves
+no blank sector and whose very bits a camera has guessed, defeats it (`known_issue_a_camera_that_foresees_two_damages_to_a_log_without_marks_can_forge_a_frame`). The file is then, byte for byte, that of an honest camera
+with one lost sector. Only disowning everything after a lost sector would catch it, and so put up to 32 MiB of intact frames out of reach for each. A read still compares the frame with every other copy.
 
 Tests: `a_fetch_compares_every_copy_of_a_take_whose_log_may_have_a_frame_from_a_payload`, `a_frame_that_may_be_from_a_payload_is_out_of_reach_and_not_lost`, and
 `a_damaged_log_without_marks_takes_no_frame_from_a_payload` with those around it in `crates/node/src/recording/tests/recovery.rs`.

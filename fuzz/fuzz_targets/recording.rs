@@ -75,7 +75,8 @@ libfuzzer_sys::fuzz_target!(|pieces: Vec<Piece>| {
 
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, bytes).unwrap();
-    let recover = || log::recover(file.path(), &manifest().key(), &mut None, log::LIVE_TAIL_BYTES);
+    let key = manifest().key();
+    let recover = || log::recover(file.path(), &key, None, &mut None, log::LIVE_TAIL_BYTES);
     let (found, again) = (recover().unwrap(), recover().unwrap());
     assert_eq!((&found.frames, found.bytes), (&again.frames, again.bytes));
     let file = File::open(&file).unwrap();

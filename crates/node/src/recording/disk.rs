@@ -142,6 +142,7 @@ fn write(
     watch: &Watch,
     tell: impl Fn(DiskEvent),
 ) {
+    store.keep_marks();
     let takes = store.load();
     let (origin, is_copy) = store.origin();
     if is_copy {

@@ -63,15 +63,16 @@ pub(super) fn segment_of(path: &Path) -> Option<(Key, u32)> {
 /// process alone, some of it may be only in the kernel's memory.
 ///
 /// Its intact manifests are merged into `manifest`. Unless that has then ended, the segment's last
-/// `tail_bytes` are checked even though they had been synced.
+/// `tail_bytes` are checked even though they had been synced. `likely` is the mark that it may have.
 pub(super) fn recover(
     path: &Path,
     key: &Key,
+    likely: Option<Mark>,
     manifest: &mut Option<Manifest>,
     tail_bytes: u64,
 ) -> io::Result<Recovered> {
     let file = File::options().read(true).write(true).open(path)?;
-    recover_through(&file, &file, key, manifest, tail_bytes)
+    recover_through(&file, &file, key, likely, manifest, tail_bytes)
 }
 
 /// As [`recover`], with every read of `file` made through `reads`.
@@ -79,11 +80,12 @@ pub(super) fn recover_through(
     file: &File,
     reads: &impl FileExt,
     key: &Key,
+    likely: Option<Mark>,
     manifest: &mut Option<Manifest>,
     tail_bytes: u64,
 ) -> io::Result<Recovered> {
     let mut scan = Scan { file: reads, len: file.metadata()?.len(), error: None };
-    let Walk { sure, doubtful, unproven, mark } = scan.walk(key);
+    let Walk { sure, doubtful, unproven, mark } = scan.walk(key, likely);
     for &(offset, head) in &sure {
         // A tombstone is only ever written as the whole of a file.
         let found = scan.manifest(key, offset, head).filter(|it| offset == 0 || !it.deleted);

@@ -78,7 +78,8 @@ impl<F: FileExt> Scan<'_, F> {
         }
     }
 
-    pub fn walk(&mut self, key: &Key) -> Walk {
+    /// `likely` is a secret mark, which is the segment's if any of its heads bears it.
+    pub fn walk(&mut self, key: &Key, likely: Option<Mark>) -> Walk {
         let (mut walk, mut offset, mut is_unbroken) = (Walk::default(), 0, true);
         // While the walk may be in a payload, from where it has passed intact records that hide no unit.
         // A unit around this place would have begun within its reach, and so among those.
@@ -88,7 +89,7 @@ impl<F: FileExt> Scan<'_, F> {
         while offset + HEAD_BYTES as u64 <= self.len {
             let head = self.note(read_head(self.file, offset));
             if offset == 0 {
-                walk.mark = head.and_then(|head| head.mark);
+                walk.mark = head.map_or_else(|| likely.filter(|&it| self.bears(it)), |it| it.mark);
             }
             let is_sure = is_unbroken || walk.mark.is_some();
             adrift.take_if(|from| head.is_some() && !is_ambiguous && offset - *from >= UNIT_REACH);
@@ -134,6 +135,17 @@ impl<F: FileExt> Scan<'_, F> {
             walk.doubtful.sort_by_key(|&(offset, _)| offset);
         }
         walk
+    }
+
+    fn bears(&mut self, mark: Mark) -> bool {
+        let mut offset = 0;
+        while offset + HEAD_BYTES as u64 <= self.len {
+            if self.note(read_head(self.file, offset)).is_some_and(|head| head.mark == Some(mark)) {
+                return true;
+            }
+            offset = self.search(offset + 1);
+        }
+        false
     }
 
     /// Where the record ends whose head at `offset` is damaged, if its body says so and another follows.

@@ -1,6 +1,7 @@
 //! A relay's recordings on its disk: a directory with one log for each take.
 
 mod load;
+mod marks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -94,6 +95,7 @@ pub struct Store {
     segments: BTreeMap<Key, BTreeMap<u32, u64>>,
     /// The segment of each take that may be added to, if one may, and its mark.
     marks: BTreeMap<Key, (u32, Mark)>,
+    secret: Option<marks::Secret>,
     /// What could not be read. Nothing but a tombstone changes or removes it.
     unread: BTreeMap<Key, UnreadTake>,
     /// The takes of which manifests were found that cannot be believed.
@@ -130,6 +132,7 @@ impl Store {
             free_bytes: None,
             segments: BTreeMap::new(),
             marks: BTreeMap::new(),
+            secret: None,
             unread: BTreeMap::new(),
             doubtful: BTreeSet::new(),
             unproven: BTreeMap::new(),
@@ -321,8 +324,7 @@ impl Store {
         loop {
             let file = options.open(self.path(key, segment))?;
             if file.metadata()?.len() == 0 {
-                let mark = self.marks.get(key).map_or_else(new_mark, |&(_, mark)| Ok(mark))?;
-                return Ok((segment, file, mark, 0));
+                return Ok((segment, file, self.mark_for(key)?, 0));
             }
             segment += 1;
         }
@@ -332,7 +334,7 @@ impl Store {
     fn replace(&mut self, manifest: Box<Manifest>) -> io::Result<()> {
         let (key, fresh) = (manifest.key(), self.index.directory.join("manifest.new"));
         // Should the other segments outlast it, they must still fit its mark.
-        let mark = self.marks.get(&key).map_or_else(new_mark, |&(_, mark)| Ok(mark))?;
+        let mark = self.mark_for(&key)?;
         let file = File::create(&fresh)?;
         let record = Record::Manifest(manifest).encode_marked(Some(mark), 0);
         let bytes = record.size();

@@ -87,7 +87,8 @@ impl Store {
         let mut marks = BTreeMap::new();
         for &segment in segments.iter().rev() {
             let path = self.path(&key, segment);
-            let found = log::recover(&path, &key, &mut manifest, tail_bytes);
+            let found =
+                log::recover(&path, &key, self.derived_mark(&key), &mut manifest, tail_bytes);
             let found = found.unwrap_or_else(|error| log::Recovered {
                 bytes: fs::metadata(&path).map_or(0, |it| it.len()),
                 error: Some(error),
@@ -134,6 +135,9 @@ impl Store {
                 self.marks.remove(&key);
             }
             self.unread.insert(key.clone(), UnreadTake { segments, manifest: manifest.clone() });
+        } else if manifest.is_none() && !offsets.is_empty() {
+            // Should a peer tell of the take, these must not pass for lost.
+            self.unproven.entry(key.clone()).or_default().add(&offsets.keys().copied().collect());
         }
         let manifest = manifest?;
         if manifest.deleted && !offsets.is_empty() {

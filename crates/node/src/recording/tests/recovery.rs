@@ -7,8 +7,10 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use panorelay_proto::unit::{Header, MAX_UNIT_BYTES, checksum};
+use panorelay_recorder::DiskRequest;
 
 use super::*;
+use crate::recording::disk::Disk;
 use crate::recording::record::{HEAD_BYTES, Mark};
 use crate::recording::store::new_mark;
 
@@ -44,7 +46,7 @@ fn a_log_is_never_cut_for_a_read_that_failed() {
     for bad in (0..len).step_by(13).flat_map(|at| [at..at + 1, at..len, 0..at + 1]) {
         let file = File::options().read(true).write(true).open(&path).unwrap();
         let reads = BadSectors(File::open(&path).unwrap(), bad.clone());
-        let found = log::recover_through(&file, &reads, &key(), &mut None, u64::MAX).unwrap();
+        let found = log::recover_through(&file, &reads, &key(), None, &mut None, u64::MAX).unwrap();
         assert_eq!(fs::read(&path).unwrap(), bytes, "{bad:?}");
         assert!(found.error.is_some() && found.mark.is_none(), "{bad:?}");
         let before = frames_where(&extents, |[_, end]| end as u64 <= bad.start);
@@ -191,7 +193,7 @@ fn a_log_without_marks_keeps_the_frames_after_damage_and_says_that_its_manifest_
     let key = Key { take: UNMARKED_TAKE, ..key() };
     let path = log::path_of(folder.path(), &key, 0);
     fs::write(&path, UNMARKED).unwrap();
-    let (_, offset) = log::recover(&path, &key, &mut None, 0).unwrap().frames[2];
+    let (_, offset) = log::recover(&path, &key, None, &mut None, 0).unwrap().frames[2];
     File::options().write(true).open(&path).unwrap().write_all_at(b"?", offset).unwrap();
     let mut store = Store::open(&config(&folder)).unwrap();
     assert_eq!(store.load()[0].1.len(), 8);
@@ -323,4 +325,78 @@ fn a_unit_whose_size_is_damaged_too_does_not_lead_into_its_payload() {
     hostile[HEAD_BYTES + Header::BYTES - 6] ^= 1;
     let front = Record::Manifest(manifest()).encode(0).to_vec();
     assert!(!claimed(&[front, hostile, unmarked(frame(2))].concat()).contains(7));
+}
+
+/// Starts a relay's disk, has it do these, and returns what it had found at the start.
+fn run_disk(folder: &TempDir, requests: Vec<DiskRequest>) -> Vec<(Manifest, FrameSet)> {
+    let (tell, events) = std::sync::mpsc::channel();
+    let store = Store::open(&config(folder)).unwrap();
+    let mut disk = Disk::start(Some(store), move |event| drop(tell.send(event))).unwrap();
+    requests.into_iter().chain([DiskRequest::Sync]).for_each(|request| disk.ask(request));
+    drop(disk);
+    let loaded = |event| if let DiskEvent::Loaded(takes) = event { Some(takes) } else { None };
+    events.iter().find_map(loaded).unwrap()
+}
+
+#[test]
+fn a_small_log_that_loses_its_first_sector_keeps_its_other_frames_and_its_end() {
+    let folder = TempDir::new().unwrap();
+    let mut ended = Manifest { saved: (0..4).into(), ..*manifest() };
+    ended.close(4);
+    let frames = [frame_with(0, vec![1; 4096]), hostile_frame(&[0, 7])];
+    let frames = frames.into_iter().chain((1..4).map(frame));
+    let mut requests = vec![DiskRequest::WriteManifest(manifest())];
+    requests.extend(frames.map(|whole| DiskRequest::Write(key(), whole)));
+    requests.extend([DiskRequest::Sync, DiskRequest::WriteManifest(ended.clone().into())]);
+    run_disk(&folder, requests);
+    let mut bytes = fs::read(first_segment(&folder)).unwrap();
+    bytes[..4096].fill(0);
+    let hostile = bytes.windows(4).position(|it| it == b"Pan1").unwrap();
+    for (lost, held) in [(hostile, vec![1, 2, 3, 50]), (hostile + 100, vec![1, 2, 3])] {
+        bytes[..lost].fill(0);
+        fs::write(first_segment(&folder), &bytes).unwrap();
+        assert_eq!(run_disk(&folder, Vec::new()), [(ended.clone(), held.into_iter().collect())]);
+    }
+}
+
+#[test]
+fn a_log_that_was_not_begun_under_the_directorys_secret_is_not_cut_by_it() {
+    let folder = TempDir::new().unwrap();
+    let (mut bytes, _) = written(&folder);
+    bytes[0] ^= 1;
+    fs::write(first_segment(&folder), &bytes).unwrap();
+    assert_eq!(run_disk(&folder, Vec::new())[0].1, (0..FRAMES).into());
+    assert_eq!(fs::read(first_segment(&folder)).unwrap(), bytes);
+}
+
+#[test]
+fn intact_frames_whose_only_manifest_is_damaged_do_not_pass_for_lost() {
+    let folder = TempDir::new().unwrap();
+    let (mut store, _) = reopen(&config(&folder));
+    store.write_manifest(manifest());
+    store.write(&key(), frame(0)).unwrap();
+    store.sync().unwrap();
+    drop(store);
+    let file = File::options().write(true).open(first_segment(&folder)).unwrap();
+    file.write_all_at(b"?", HEAD_BYTES as u64).unwrap();
+    let (store, _) = reopen(&config(&folder));
+    assert_eq!(store.unread().unproven, [(key(), (0..1).into())].into());
+}
+
+#[test]
+#[should_panic(expected = "a frame from a payload is claimed")]
+fn known_issue_a_camera_that_foresees_two_damages_to_a_log_without_marks_can_forge_a_frame() {
+    let (most, unit_at) = (MAX_UNIT_BYTES as usize, HEAD_BYTES + Header::BYTES);
+    // A false record begins in the first true frame, and ends in the second, before a false frame.
+    let mut second = unmarked(frame_with(2, [vec![1; most / 2], unmarked(frame(7))].concat()));
+    // One bit of its unit's header is damaged, which the false record allows for.
+    second[HEAD_BYTES] ^= 1;
+    let spanned = &second[..unit_at + most / 2];
+    let filling = vec![1; most - spanned.len()];
+    let spanning = unmarked(frame_with(6, [&filling, spanned].concat()));
+    let mut first = unmarked(frame_with(1, spanning[..unit_at + filling.len()].into()));
+    first[..unit_at].fill(0);
+    let front = Record::Manifest(manifest()).encode(0).to_vec();
+    let held = claimed(&[front, first, second].concat());
+    assert!(!held.contains(7), "a frame from a payload is claimed");
 }
