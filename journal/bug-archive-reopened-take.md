@@ -12,7 +12,8 @@ The archive is then the same, byte for byte, as if the camera had never come bac
 From the archive alone, or through relays that have replaced both homes, the read fails and says that more may have been saved. An end that the camera gave is not marked.
 
 **Cost:** a take whose camera died for good needs `--partial` once its homes are gone, although it is whole. Ends that earlier releases presumed carry no mark, and are believed as before: their manifests are just those of a camera's own end, so only
-failing every old take would catch them (`known_issue_an_end_that_an_earlier_release_presumed_passes_for_the_cameras`). The other ways were worse. Relays that refuse to save until the archive knows
+failing every old take would catch them (`known_issue_an_end_that_an_earlier_release_presumed_passes_for_the_cameras`). The closed manifest of a presumed end is stored two minutes after the last frames, but that shows nothing once the archive has been down or copied.
+The other ways were worse. Relays that refuse to save until the archive knows
 would lose a live call's frames whenever it is down. If the camera began a new take, the archive would lack that one just as silently.
 
 Tests: `the_archive_alone_does_not_pass_a_reopened_take_for_whole`, `an_archive_that_was_down_when_a_take_was_reopened_does_not_vouch_for_its_old_end` and

@@ -263,13 +263,19 @@ impl Listing {
         }
     }
 
-    /// Whether relays ended a take for its camera, and those that would know of its return are gone.
-    /// The archive cannot say: it is not asked before a frame is saved.
+    /// Whether relays ended a take for its camera, and those that would know of its return cannot say.
+    /// Nor can the archive: it is not asked before a frame is saved.
     fn may_have_gone_on(&self, Copies { manifest, first_hand, is_on_relays, .. }: &Copies) -> bool {
-        let has_answered = |&relay: &RelayId| self.has_heard(relay, &manifest.key());
+        // Homes that have both left the cluster have passed on what they knew.
+        let is_member = |relay| self.answered.contains(relay) || self.silent.contains(relay);
+        let has_no_home = || !is_on_relays || manifest.pair.relays.iter().any(is_member);
+        // It takes two relays to save a frame.
+        let has_other_pair = || {
+            self.unheard().len() > 1 || self.answered.iter().any(|it| !first_hand.contains_key(it))
+        };
         manifest.is_end_presumed()
-            && first_hand.is_empty()
-            && (!is_on_relays || manifest.pair.relays.iter().all(has_answered))
+            && (first_hand.is_empty() && has_no_home()
+                || self.may_hide_tail(&manifest.key()) && has_other_pair())
     }
 
     /// The frames that only the camera calls saved, if every relay that could know better has answered.

@@ -75,7 +75,8 @@ impl Store {
             self.remembers.extend(manifest.holders.iter().chain(&manifest.pair.relays));
             let mut found = TakeState::found(now, manifest, held);
             found.manifest = stamped(found.manifest, self.calendar_ms(now));
-            if self.was_restored && !found.manifest.is_closed() && !found.erased {
+            let may_go_on = !found.manifest.is_closed() || found.manifest.is_end_presumed();
+            if self.was_restored && may_go_on && !found.erased {
                 found.set_second_hand(true);
             }
             // The power may have failed between a first frame and the manifest that says so.
