@@ -25,6 +25,7 @@ mod overload;
 mod overrun;
 pub mod params;
 mod policer;
+mod random_loss;
 mod receive_queue;
 mod receiver;
 mod sender;

@@ -230,6 +230,11 @@ impl Room {
         }
     }
 
+    /// The bitrate of the signals for one listener with room for them all.
+    pub fn signal_rate(&self, now: Time) -> Rate {
+        self.streams.bitrate(now)
+    }
+
     /// The bitrate of the signals for all the listeners here, and how many those are.
     pub fn demand(
         &self,

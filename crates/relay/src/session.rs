@@ -255,9 +255,11 @@ impl ViewerSession {
         let partitioned = subscribers.is_partitioned(cx);
         let timeout = params().heartbeat_interval.max(cx.shard.gap * 1.5);
         let is_news = std::mem::replace(&mut self.told_partitioned, partitioned) != partitioned;
+        let crowded = self.active_feed(cx.now).is_some_and(|feed| feed.is_crowded(cx.now));
+        let is_reminder_due = cx.now - self.last_heartbeat_at >= params().partitioned_interval;
         let is_due = is_news
             || cx.now - self.last_sent_at >= timeout
-            || (partitioned && cx.now - self.last_heartbeat_at >= params().partitioned_interval);
+            || ((partitioned || crowded) && is_reminder_due);
         if is_due || !report.active || report.start.is_some() {
             (self.last_sent_at, self.last_heartbeat_at) = (cx.now, cx.now);
             let (live, no_camera) = (subscribers.is_live(), subscribers.has_no_camera());
@@ -268,6 +270,7 @@ impl ViewerSession {
                 queued: self.turn.is_some(),
                 partitioned,
                 upstream_late: subscribers.is_upstream_late(cx.now),
+                crowded,
             };
             cx.net.send_datagram(conn, Datagram::Heartbeat(heartbeat));
         }
@@ -445,6 +448,7 @@ impl ViewerSession {
             feed.yield_tiles();
         }
         feed.space_bursts(cx.shard.gap);
+        feed.expect_signals(subscribers.room.signal_rate(cx.now));
         feed.allow_tiles(subscribers.work.allows_tiles(cx.now, &self.work));
         let mut sent = feed.wake(cx.now, cache, cap, conn, cx.net);
         let steps = feed.take_steps();

@@ -36,6 +36,8 @@ pub struct Ours {
     pub receive_queue: usize,
     /// The packets that the sender has declared lost.
     pub declared_lost: usize,
+    /// The bitrate of its essential data, which is all that it sends in an overload.
+    base: Option<Rate>,
 }
 
 impl Ours {
@@ -55,12 +57,21 @@ impl Ours {
             waiting_bytes: 0,
             receive_queue: usize::MAX,
             declared_lost: 0,
+            base: None,
         }
     }
 
     /// A video encoder that uses this share of the sender's rate, with a keyframe each second.
     pub fn video(mbps: f64, usage: f64) -> Self {
         Self { usage: Some(usage), ..Self::new(mbps) }
+    }
+
+    /// A greedy sender that has a base of this bitrate, as a relay's feed does.
+    pub fn feed(base_mbps: f64) -> Self {
+        let base = Rate::mbps(base_mbps);
+        let mut feed = Self { base: Some(base), ..Self::new(base_mbps * 4.0) };
+        feed.sender.set_min_rate(base * 2.0);
+        feed
     }
 
     fn send(&mut self, now: Time, path: &mut Path<'_>) {
@@ -72,6 +83,9 @@ impl Ours {
             let weight = if self.frames.is_multiple_of(30) { 3.9 } else { 0.9 };
             self.waiting_bytes =
                 (self.waiting_bytes + (frame as f64 * weight) as usize).min(8 * frame);
+            if let Some(base) = self.base.filter(|_| self.sender.is_overloaded()) {
+                self.waiting_bytes = base.bytes_in(FRAME_INTERVAL);
+            }
         }
         let wire = &mut Wire { now, path, media: &mut self.media };
         if now >= self.send_at {

@@ -81,6 +81,45 @@ fn a_download_neither_starves_us_nor_is_starved() {
 }
 
 #[test]
+fn a_feed_that_gives_way_for_its_base_still_holds_its_own_beside_a_download() {
+    for (mbps, base, buffer_ms) in
+        [(3.0, 0.13, 200), (5.0, 1.0, 200), (20.0, 1.0, 200), (20.0, 1.0, 50), (20.0, 1.0, 1000)]
+    {
+        let link = Link { buffer: TimeDelta::ms(buffer_ms), ..link(&[(0, mbps)]) };
+        for (we_start, it_starts) in [(0, 5000), (5000, 0)] {
+            let (mut ours, mut download) = (Ours::feed(base), Cubic::new());
+            let traces =
+                run(&link, vec![(&mut ours, we_start..70_000), (&mut download, it_starts..60_000)]);
+            let [ours, theirs] = [0, 1].map(|it| traces[it].mbps(10_000..60_000) / mbps);
+            let after = traces[0].mbps(63_000..70_000) / mbps;
+            println!(
+                "a feed on {mbps} Mbit/s, {buffer_ms} ms, from {we_start} ms: ours {ours:.2}, \
+                 CUBIC {theirs:.2}, ours afterwards {after:.2}"
+            );
+            let least = if we_start < it_starts { 0.25 } else { 0.12 };
+            // In a shallow buffer a download looks like a crowd of viewers, and only the base is sure.
+            let least = if buffer_ms < 100 { 1.2 * base / mbps } else { least };
+            assert!(ours > least && theirs > 0.25 && after > 0.9);
+        }
+    }
+}
+
+#[test]
+fn eight_feeds_that_competed_with_a_download_empty_the_buffer_once_it_has_ended() {
+    for seed in 0..4 {
+        let (mut feeds, mut download) = ([(); 8].map(|()| Ours::feed(0.13)), Cubic::new());
+        let mut flows: Vec<(&mut dyn Flow, _)> = vec![(&mut download, 10_000..25_000)];
+        for (index, feed) in feeds.iter_mut().enumerate() {
+            flows.push((feed, index * 250..50_000));
+        }
+        let traces = run(&Link { seed, ..link(&[(0, 3.7)]) }, flows);
+        let [during, after] = [20_000..25_000, 35_000..50_000].map(|ms| traces[1].queue_p95_ms(ms));
+        println!("p95 queue of eight feeds: {during:.0} ms beside a download, then {after:.0}");
+        assert!(during > 150.0 && after < 100.0);
+    }
+}
+
+#[test]
 fn beside_eight_downloads_we_take_about_a_ninth() {
     for we_start in [0, 10_000] {
         let (mut ours, mut downloads) = (Ours::new(4.0), [(); 8].map(|()| Cubic::new()));

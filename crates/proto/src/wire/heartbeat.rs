@@ -21,19 +21,22 @@ pub struct RelayHeartbeat {
     pub partitioned: bool,
     /// Whether the relay's own next frame of the base is overdue from upstream.
     pub upstream_late: bool,
+    /// Whether others use most of the viewer's link, and leave it only a few times the base.
+    pub crowded: bool,
 }
 
 impl RelayHeartbeat {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         put(out, zigzag(self.answers.0));
-        let flags = [self.live, self.no_camera, self.queued, self.partitioned, self.upstream_late];
+        let Self { live, no_camera, queued, partitioned, upstream_late, crowded, .. } = *self;
+        let flags = [live, no_camera, queued, partitioned, upstream_late, crowded];
         out.push(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
     }
 
     pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (answers, bits) = (Time(reader.signed()?), reader.byte()?);
-        let [live, no_camera, queued, partitioned, upstream_late] =
-            [0, 1, 2, 3, 4].map(|bit| bits >> bit & 1 == 1);
-        Ok(Self { answers, live, no_camera, queued, partitioned, upstream_late })
+        let [live, no_camera, queued, partitioned, upstream_late, crowded] =
+            [0, 1, 2, 3, 4, 5].map(|bit| bits >> bit & 1 == 1);
+        Ok(Self { answers, live, no_camera, queued, partitioned, upstream_late, crowded })
     }
 }

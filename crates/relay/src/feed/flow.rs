@@ -33,8 +33,13 @@ pub(super) struct Flow {
     /// The link's rate as the viewer had seen it when the flow began; 0 if unknown.
     pub seen_rate: Rate,
     pub began: Time,
+    pub base_rate: Rate,
     /// The part of the link that voices and pointers leave to the base.
     pub base_room: Rate,
+    /// Until when a few voices go whatever the link's estimate.
+    pub roomy_until: Time,
+    /// Since when the link has been crowded, if it is.
+    pub crowded_since: Option<Time>,
     /// When the last burst left, and when the gap after it ends.
     pub sent_at: Time,
     pub resumes: Time,
@@ -62,7 +67,10 @@ impl Flow {
             demand: take.base_rate,
             seen_rate: Rate::ZERO,
             began: now,
+            base_rate: take.base_rate,
             base_room: take.base_rate * params().min_rate,
+            roomy_until: now,
+            crowded_since: None,
             sent_at: now,
             resumes: now,
             settled: None,
