@@ -163,6 +163,15 @@ fn the_delay_covers_an_rtt_and_the_largest_frame_on_a_thin_link_and_no_frame_is_
     assert_eq!([20, 200, 900].map(delay), [260, 390, 450]);
 }
 
+#[test]
+fn on_twice_the_base_the_delay_is_long_enough_for_large_units_from_the_first_picture_on() {
+    let mut playout = playout();
+    playout.set_path(TimeDelta::ms(140), TimeDelta::ZERO);
+    playout.set_capacity(sample::take().base_rate * 2.0);
+    let shown = play(&mut playout, &punctual(150));
+    assert!([0, 100].into_iter().all(|frame| (720..740).contains(&delay_of(&shown, frame))));
+}
+
 /// How long after its capture a frame was shown, in milliseconds.
 fn delay_of(shown: &[(i64, Picture)], frame: Frame) -> i64 {
     let (ms, _) = shown.iter().find(|(_, picture)| picture.frame == frame).expect("it was shown");

@@ -41,6 +41,8 @@ pub(super) struct Link {
     gap: WindowedMin<Reverse<TimeDelta>>,
     /// When a relay other than the edge last said that it lacks the next frame too.
     upstream_late_at: Time,
+    /// Until when others are taken to use most of the link.
+    crowded_until: Time,
     is_browser: bool,
 }
 
@@ -52,12 +54,21 @@ impl Link {
             rtt: WindowedMin::new(params().window),
             gap: WindowedMin::new(params().window),
             upstream_late_at: now,
+            crowded_until: now,
             is_browser,
         }
     }
 
     pub fn rtt(&self) -> TimeDelta {
         self.rtt.get().unwrap_or(params().initial_rtt)
+    }
+
+    /// The rate that this viewer can count on; 0 if unknown. The meter sees only the whole link's.
+    pub fn rate(&self, now: Time, take: Option<&Take>) -> Rate {
+        match take.filter(|_| now < self.crowded_until) {
+            Some(take) => self.meter.rate().min(take.base_rate * params().crowded_rate),
+            None => self.meter.rate(),
+        }
     }
 
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
@@ -75,6 +86,9 @@ impl Link {
 
     pub fn on_heartbeat(&mut self, now: Time, heartbeat: &RelayHeartbeat, is_from_edge: bool) {
         self.rtt.push(now, now - heartbeat.answers);
+        if heartbeat.crowded {
+            self.crowded_until = now + params().window;
+        }
         if heartbeat.upstream_late && !is_from_edge {
             self.upstream_late_at = now;
         }
@@ -101,7 +115,7 @@ impl Link {
             blameless_until: self.upstream_late_at,
             is_busy: is_busy && !is_shared,
             is_thin: take.is_some_and(|it| {
-                (Rate(1)..it.base_rate * params.thin_rate).contains(&self.meter.rate())
+                (Rate(1)..it.base_rate * params.thin_rate).contains(&self.rate(now, take))
             }),
         }
     }

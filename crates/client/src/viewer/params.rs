@@ -13,7 +13,9 @@ panorelay_proto::params! {
         silence_margin: TimeDelta = TimeDelta::ms(20),
         /// A link that carries less than this multiple of the base has no room for two relays at once.
         thin_rate: f64 = 6.0,
-        /// On such a link an edge is told to stop once it has been silent for this much longer than the
+        /// What a viewer counts on of a link that its relay says is crowded, in multiples of the base.
+        crowded_rate: f64 = 2.5,
+        /// On a thin link an edge is told to stop once it has been silent for this much longer than the
         /// timeout, if another relay has been asked. Most false alarms are over by then.
         stop_after: TimeDelta = TimeDelta::ms(30),
         /// The answer to a report is overdue this long after one RTT.
