@@ -1,10 +1,13 @@
-# Voices are left out on a jittery link that has room for them
+# Voices were left out on a jittery link that had room for them
 
-Reports: none; found while varying the links of promises-5, whose fix caused it. **Open.**
+Reports: none; found while varying the links of promises-5, whose fix caused it.
 
-**How it shows.** Two people talk to viewers on links of their own, of 3 to 12 Mbit/s, under a base of 1 Mbit/s. With 30 ms of jitter 2% of the voices' packets are missed, and 12% if the link also loses 3%.
-On commit caaae12 it was none and 0.1%, and nobody froze.
+**How it showed.** Two people talk to viewers on links of their own, of 3 to 12 Mbit/s, under a base of 1 Mbit/s. With 30 ms of jitter 2% of the voices' packets were missed, and 12% if the link also lost 3%.
 
-**Likely cause.** Voices get what the feed's share of the link leaves beyond twice the base. Jitter and false overloads lower that share, though the link has room. Without overloads by loss, 2% are missed on both links.
+**Cause.** Voices got what the feed's share of the link left beyond twice the base, from moment to moment. Under such jitter the estimate of the capacity swings between a quarter and twice the truth.
 
-**Test.** `known_issue_voices_are_left_out_on_a_jittery_link_that_has_room_for_them`, in `crates/lab/tests/freezes.rs`.
+**Fix.** Signals of up to a quarter of the base's bitrate go on for 5 s after the link last seemed to have room for them (`crates/relay/src/feed/spare.rs`). Now none and 0.1% are missed, as on commit caaae12.
+
+**Cost.** On a link that really falls to twice the base, voices take an eighth of it for those 5 s.
+
+**Test.** `voices_are_heard_on_a_jittery_link_that_has_room_for_them`, in `crates/lab/tests/freezes.rs`.

@@ -232,20 +232,34 @@ fn freezes_on(seeds: std::ops::RangeInclusive<u64>, scenario: &str) -> u64 {
     reports.iter().map(|report| report.violations.freeze).sum()
 }
 
-/// Every seed tried has a freeze.
 #[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_eight_viewers_freeze_on_a_shallow_link_of_little_over_twice_their_bases() {
+fn eight_viewers_do_not_freeze_on_a_shallow_link_of_little_over_twice_their_bases() {
     assert!(freezes_on(1..=4, &SHALLOW.replace("mbps = 3.7", "mbps = 2.4")) == 0, "viewers froze");
 }
 
-/// Six seeds in seven have a freeze.
 #[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_far_viewers_on_twice_the_base_freeze_when_their_edge_pauses() {
+fn far_viewers_on_twice_the_base_come_through_pauses_of_their_edge() {
     let scenario =
         far_and_thin("pause").replace("[0.4, 0.55]", "[0.27, 0.28]").replace("0.002", "0.005");
     assert!(freezes_on(1..=6, &scenario) == 0, "viewers froze");
+}
+
+/// Four links of exactly twice their viewers' bases. Two seeds in three have a freeze.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_viewers_who_join_a_thin_link_together_now_and_then_freeze() {
+    let scenario = SHALLOW.replace("mbps = 3.7", "mbps = 2.15");
+    let scenario = scenario.replace("= 16", "= 32").replace("join_over_s = 2", "join_over_s = 1");
+    assert!(freezes_on(1..=10, &scenario) == 0, "viewers froze");
+}
+
+/// On the farthest and thinnest link, which also loses 2%, every second seed has a freeze.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_a_far_viewer_on_twice_the_base_now_and_then_freezes_under_a_keyframe() {
+    let scenario = far_and_thin("pause").replace("[0.4, 0.55]", "0.268");
+    let scenario = scenario.replace("[100, 150]", "150").replace("0.002", "0.02");
+    assert!(freezes_on(1..=12, &scenario) == 0, "viewers froze");
 }
 
 const FULL_AND_SMALL: &str = "name = 'full-and-small'
@@ -270,11 +284,11 @@ fn full_relays_of_a_few_megabits_admit_only_those_whom_they_carry_through_failur
     assert!(freezes_on(1..=10, FULL_AND_SMALL) == 0, "viewers froze");
 }
 
-/// One seed in thirty has a freeze.
+/// One seed in a hundred has a freeze.
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_two_full_relays_of_four_bases_can_freeze_a_viewer_when_one_fails() {
-    let reports = run_on(&[103, 144], &FULL_AND_SMALL.replace("relays = 4", "relays = 2"));
+    let reports = run_on(&[324, 365, 408], &FULL_AND_SMALL.replace("relays = 4", "relays = 2"));
     assert!(reports.iter().all(|report| report.violations.freeze == 0), "viewers froze");
 }
 
@@ -285,10 +299,9 @@ fn known_issue_a_recorded_camera_far_away_on_twice_its_base_freezes_its_viewers(
     assert!(freezes_on(1..=14, &scenario) == 0, "viewers froze");
 }
 
-/// The feeds take one another for downloads, and then none heeds an overload. Every seed tried has freezes.
+/// Their feeds must not take one another for downloads, and fill the buffer.
 #[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_eight_viewers_who_hear_voices_on_one_link_freeze_without_any_failure() {
+fn eight_viewers_who_hear_voices_on_one_link_do_not_freeze() {
     let scenario = "name = 'talk-shared'
         duration_s = 14
         warmup_s = 3
@@ -323,16 +336,14 @@ fn alone_on(flaws: &str) -> Vec<Report> {
 
 /// Without overloads the viewport is bare for about a quarter of the time.
 #[test]
-#[should_panic(expected = "the viewport was mostly bare")]
-fn known_issue_random_loss_of_one_packet_in_twenty_is_taken_for_an_overload() {
+fn random_loss_of_one_packet_in_twenty_is_not_taken_for_an_overload() {
     let reports = alone_on("loss = 0.05, jitter_ms = 3");
     assert!(reports.iter().all(|report| report.eye.bare < 0.4), "the viewport was mostly bare");
 }
 
 /// The link itself costs the voices one packet in a thousand.
 #[test]
-#[should_panic(expected = "voices were left out")]
-fn known_issue_voices_are_left_out_on_a_jittery_link_that_has_room_for_them() {
+fn voices_are_heard_on_a_jittery_link_that_has_room_for_them() {
     let reports = alone_on("loss = 0.03, jitter_ms = 30");
     assert!(reports.iter().all(|report| report.voices.missed < 0.01), "voices were left out");
 }
