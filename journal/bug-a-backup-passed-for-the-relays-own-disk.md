@@ -13,8 +13,9 @@ missing. Both outlast restarts.
 It costs availability. A directory that was moved to another file system, or whose files were given another owner or mode, is taken for a backup too. If that happens to both homes of a take that has not ended, it needs `--partial` for good.
 `hello` and `standing` have one new optional field each.
 
-What is left has no fix. A snapshot of a whole file system or machine has every bit that a power cut at that moment would have left, and relays that were down or cut off meanwhile have the same disks in both histories. After the
-power cut the read must succeed, so it does after the rollback. Likewise an empty disk is just what a new relay has. Only the operator knows, and can say so by removing or emptying `origin`.
+What is left has no complete fix. A snapshot of a whole file system or machine has every bit that a power cut at that moment would have left, and relays that were down or cut off meanwhile have the same disks in both histories. After the
+power cut the read must succeed, so it does after the rollback. Likewise an empty disk is just what a new relay has. Where another relay knows of some frame that the disk has lost, that could be taken as a sign, which is not done yet.
+Otherwise only the operator knows, and can say so by removing or emptying `origin`.
 
 Tests: `two_old_disks_do_not_answer_for_a_relay_that_is_down`, `a_relay_that_caught_up_before_a_cut_does_not_make_up_for_a_restored_disk`, `homes_that_both_come_back_from_backups_do_not_end_a_take_there`,
 `a_take_whose_homes_are_both_put_back_from_backups_is_fetched_only_as_a_part`, `a_copy_shows_however_it_is_put_back_until_the_relay_has_caught_up`; for what is left,
