@@ -143,11 +143,11 @@ fn a_camera_that_records_a_lower_level_tries_another_ingest() {
     assert!(ingests.len() > 1, "it stays with its ingest");
 }
 
-/// A small recorded call on three relays, one of which may fail in part for a while.
+/// A small recorded call on three relays, which may fail in part for a while, every 11 s.
 fn ailing(
     (record, top_mbps, duration_s): (&str, u32, u32),
     uplink: &str,
-    fault: Option<(Target, Ailment, f64)>,
+    faults: impl IntoIterator<Item = (Target, Ailment, f64)>,
 ) -> CameraLog {
     let text = format!(
         "name = 'recording'
@@ -160,10 +160,14 @@ fn ailing(
         camera = {{ grid = [4, 2], top_mbps = {top_mbps}, uplink = {{ {uplink} }} }}"
     );
     let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
-    let ail = |(relay, ailment, for_s)| {
-        (moment(5.0), InjectedFault::Ail { relay, ailment, span: TimeDelta::secs(for_s) })
+    let ail = |((relay, ailment, for_s), at_s)| {
+        (
+            moment(f64::from(at_s)),
+            InjectedFault::Ail { relay, ailment, span: TimeDelta::secs(for_s) },
+        )
     };
-    let options = Options { injected_faults: Vec::from_iter(fault.map(ail)), ..Options::default() };
+    let injected_faults = faults.into_iter().zip((5..).step_by(11)).map(ail).collect();
+    let options = Options { injected_faults, ..Options::default() };
     sim::run(&population, &options, |_| {}).run.cameras.remove(0)
 }
 
@@ -228,6 +232,22 @@ fn an_uplink_that_swings_below_the_recording_does_not_have_its_homes_changed_at_
         let falls = camera.uplink.windows(2).filter(|it| it[1].1 < it[0].1.min(Rate::mbps(4.0)));
         assert!(falls.count() > 5, "{:?}", camera.uplink);
         let changes = camera.homes.iter().filter(|(at, _)| *at > moment(5.0)).count();
-        assert!(changes <= 12, "{:?}", camera.homes);
+        assert!(changes <= 16, "{:?}", camera.homes);
     }
+}
+
+#[test]
+fn saving_pauses_for_under_two_seconds_when_one_ingest_after_another_is_throttled() {
+    let fault = (Target::Ingest(0), Ailment::ThrottledIn(Rate::mbps(0.7)), 6.0);
+    let pause = longest_pause(&ailing(("true", 4, 58), "mbps = 20, rtt_ms = 30", [fault; 5]));
+    assert!(pause <= TimeDelta::ms(2000), "{pause:?}");
+}
+
+/// To the camera this is an uplink that swings, for which it must not keep changing homes.
+#[test]
+#[should_panic(expected = "saving pauses for over 2 s")]
+fn known_issue_saving_pauses_when_ingests_are_throttled_in_turn_and_it_is_slow_to_catch_up() {
+    let fault = (Target::Ingest(0), Ailment::ThrottledIn(Rate::mbps(0.4)), 6.0);
+    let camera = ailing(("true", 4, 58), "mbps = 6, rtt_ms = 120", [fault; 5]);
+    assert!(longest_pause(&camera) <= TimeDelta::ms(2000), "saving pauses for over 2 s");
 }

@@ -20,4 +20,14 @@ impl Backoff {
         self.0 = Some((now, wait.min(params().max_move_backoff)));
         true
     }
+
+    /// The last change has helped, so it does not lengthen the next wait.
+    pub fn relent(&mut self) {
+        self.0.iter_mut().for_each(|(_, wait)| *wait = *wait * 0.5);
+    }
+
+    /// When the last change was.
+    pub fn last(&self) -> Option<Time> {
+        self.0.map(|(at, _)| at)
+    }
 }

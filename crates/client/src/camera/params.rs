@@ -113,6 +113,8 @@ panorelay_proto::params! {
         holdup_timeout: TimeDelta = TimeDelta::ms(900),
         /// The backoff of those replacements starts afresh after this long without the need for one.
         holdup_memory: TimeDelta = TimeDelta::ms(4000),
+        /// A change of ingest has helped if saving has caught up this soon after it.
+        helped_within: TimeDelta = TimeDelta::ms(3000),
         /// A recording whose level is lower than it might be for this long tries the other home as
         /// its ingest.
         audition_after: TimeDelta = TimeDelta::ms(15_000),

@@ -65,6 +65,8 @@ pub struct Uploader {
     holdup: Holdup,
     /// Spaces the replacements that help only if it is not the uplink that is slow.
     guesses: Backoff,
+    /// Whether the last of those has yet to show that it helped.
+    is_guess_open: bool,
     /// The reasons for not saving that have been reported since a frame was last saved.
     reported_refusals: Vec<String>,
     outputs: Vec<Output>,
@@ -90,6 +92,7 @@ impl Uploader {
             trend: LagTrend::default(),
             holdup: Holdup::default(),
             guesses: Backoff::default(),
+            is_guess_open: false,
             reported_refusals: Vec::new(),
             outputs: Vec::new(),
         }
@@ -203,7 +206,9 @@ impl Uploader {
 
     /// Whether a home may now be replaced although the uplink may be to blame. It is then counted.
     pub fn may_guess(&mut self, now: Time) -> bool {
-        self.guesses.allows(now, params().slow_after, params().max_move_backoff)
+        let may = self.guesses.allows(now, params().slow_after, params().max_move_backoff);
+        self.is_guess_open |= may;
+        may
     }
 
     /// Whether the lag keeps growing, although both homes answer, no rescue goes first and no lease runs.
@@ -264,6 +269,13 @@ impl Uploader {
             let receipt = [one, other].iter().find_map(|it| it.status.as_ref()?.receipt.clone());
             self.hello.receipt = receipt.or(self.hello.receipt.take());
             self.holdup.on_saved(holders);
+            let is_soon = self.guesses.last().is_some_and(|at| now - at < params().helped_within);
+            if is_soon
+                && self.lag(now) < params().holdup_timeout
+                && std::mem::take(&mut self.is_guess_open)
+            {
+                self.guesses.relent();
+            }
             for frame in saved.iter() {
                 let level = self.spool.level_of(frame);
                 self.manifest.add_saved(frame, level);
