@@ -88,10 +88,13 @@ impl Recording {
         self.audition.on_pace(now, self.uploader.lag(now) < span * 0.75);
         // On a thin uplink a change of ingest could hold up the base.
         let is_thin = ingest.is_thin(take);
+        // A path that carries most of the recording is only behind, and a move would add a rescue.
+        let is_choked = ingest.filter.trunk.rate() < take.level_rates[Level::Top.index()] * 0.5;
         let is_due = match self.mode {
             RecordMode::Fit => !is_thin && self.audition.is_due_for_level(now),
             _ => {
-                self.uploader.is_starved(now, span)
+                is_choked
+                    && self.uploader.is_starved(now, span)
                     && self.audition.is_due_for_stall(is_thin, || self.uploader.may_guess(now))
             }
         };
