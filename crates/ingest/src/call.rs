@@ -68,9 +68,11 @@ fn publish_streams(
         let record = if stream.is_recorded() { RecordMode::Fit } else { RecordMode::Off };
         let format =
             Format { layout: Layout::DEFAULT, width: grant.width, fps: grant.fps, top_rate: None };
+        let is_rest = registry.stop_of(call) == Some(Stop::HandOver)
+            || (stream.is_sequel && registry.is_draining());
         let id = match last_id {
             // The camera may be live elsewhere by now, and a later take would put it out.
-            Some(TakeId(id)) if registry.stop_of(call) == Some(Stop::HandOver) => TakeId(id + 1),
+            Some(TakeId(id)) if is_rest => TakeId(id + 1),
             _ => new_take_id(),
         };
         last_id = Some(id);

@@ -8,6 +8,7 @@ use panorelay_media::Container;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use crate::key::Admission;
+use crate::registry::Refusal;
 
 /// What may wait for the decoder: seconds of the fastest camera. Beyond it the camera is held up.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -71,6 +72,11 @@ impl Writer {
         };
         // If the decoder has gone, the call is about to close the connection.
         let _ = self.pieces.send((bytes, permit));
+    }
+
+    /// Whether a drain has closed the connection. The call then plays whatever is still written.
+    pub fn is_drained(&self) -> bool {
+        *self.closer.0.borrow() == Some(Refusal::Draining.to_string())
     }
 
     /// Waits until the call closes the connection, and returns why.

@@ -50,6 +50,8 @@ pub struct Stream {
     pub grant: Grant,
     /// Whether it has become faster than there are cores for.
     is_starved: bool,
+    /// Whether it goes on with the connection of an earlier one.
+    pub is_sequel: bool,
 }
 
 impl Stream {
@@ -78,6 +80,9 @@ impl Stream {
     /// Goes on with the same connection, if its input has ended only because the stream has changed.
     fn sequel(&mut self, registry: &Registry, call: &CallName) -> Option<Self> {
         let sequel = self.input.sequel()?;
+        if let repeated_s @ 1.0.. = sequel.repeated_s() {
+            tracing::warn!(%call, "sound came late: {repeated_s:.0} s are shown and recorded again");
+        }
         let (closer, gauge) = (self.closer.clone(), self.gauge.clone());
         let mut is_starved = false;
         let stream = Self::start(registry, call, closer, gauge, self.admission.clone(), || {
@@ -90,7 +95,7 @@ impl Stream {
         if stream.is_none() {
             registry.note_loss(call, "its stream changed, and could not be decoded any further");
         }
-        stream.map(|stream| Self { is_starved, ..stream })
+        stream.map(|stream| Self { is_starved, is_sequel: true, ..stream })
     }
 
     fn start(
@@ -125,7 +130,15 @@ impl Stream {
         match opened {
             Ok((input, grant)) => {
                 registry.update(call, |status| status.problem = None);
-                Some(Self { input, closer, gauge, admission, grant, is_starved: false })
+                Some(Self {
+                    input,
+                    closer,
+                    gauge,
+                    admission,
+                    grant,
+                    is_starved: false,
+                    is_sequel: false,
+                })
             }
             Err((cause, why)) => {
                 registry.give_up(call, &closer, cause, &why);
@@ -263,8 +276,12 @@ impl Feed {
             tracing::warn!(call = %self.call, "{problem}");
         }
         self.registry.update(&self.call, |status| {
-            (status.dropped, status.problem) = (status.dropped + dropped, Some(problem));
+            (status.dropped, status.problem) = (status.dropped + dropped, Some(problem.clone()));
         });
+        if new.undecoded > 0 && self.stream.input.lacks_memory() {
+            // It would go on losing them. The next connection's decoder is sized for its first pictures.
+            self.give_up("stream", &problem);
+        }
         self.registry.note_loss(&self.call, &new.to_string());
     }
 
@@ -339,8 +356,11 @@ impl Source for Feed {
                     }
                 }
                 Err(error) => {
-                    self.registry.note_loss(&self.call, &error.to_string());
-                    self.give_up("stream", &error.to_string());
+                    let input = &self.stream.input;
+                    let why =
+                        if input.lacks_memory() { input.complaints() } else { error.to_string() };
+                    self.registry.note_loss(&self.call, &why);
+                    self.give_up("stream", &why);
                 }
             }
         }

@@ -21,6 +21,8 @@ mod registry;
 pub mod rtmp;
 mod srt;
 mod status;
+#[cfg(test)]
+mod testing;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};

@@ -237,6 +237,11 @@ impl Registry {
         }
     }
 
+    /// Notes that the drain has cut a camera off without reading all that had come from it.
+    pub fn note_unread(&self, peer: SocketAddr) {
+        self.state.lock().losses.push(format!("not all that {peer} had sent was read"));
+    }
+
     /// What has been lost during the drain.
     pub fn losses(&self) -> Vec<String> {
         self.state.lock().losses.clone()

@@ -103,23 +103,34 @@ fn a_drain_records_all_that_had_arrived() {
 
 #[test]
 fn a_drain_saves_all_of_a_camera_that_is_ahead_and_moves_to_another_ingest() {
-    move_a_camera(&ahead_by(8), Duration::ZERO);
+    move_a_camera(&ahead_by(8), Duration::ZERO, true);
 }
 
 #[test]
 fn a_drain_keeps_a_camera_that_is_minutes_ahead_until_it_has_caught_up() {
-    move_a_camera(&ahead_by(240), Duration::from_secs(240));
+    move_a_camera(&ahead_by(240), Duration::from_secs(240), true);
 }
 
 #[test]
 fn a_drain_saves_the_rest_of_a_camera_that_outruns_it_and_moves() {
-    move_a_camera("color=gray:s=384x192:r=2,noise=alls=40:allf=t", Duration::from_secs(300));
+    let picture = "color=gray:s=384x192:r=2,noise=alls=40:allf=t";
+    move_a_camera(picture, Duration::from_secs(300), false);
 }
 
 #[test]
 fn a_drain_records_the_rest_of_a_camera_that_is_already_live_elsewhere() {
+    record_the_rest(0.1);
+}
+
+#[test]
+fn a_drain_that_has_yet_to_cut_cameras_off_does_not_put_out_one_that_has_moved() {
+    record_the_rest(40.0);
+}
+
+fn record_the_rest(drain_s: f64) {
     let cluster = Cluster::start(3);
-    let [mut drained, mut next] = [(); 2].map(|()| cluster.ingest("--cores 2 --drain-s 0.1"));
+    let [mut drained, mut next] =
+        [drain_s, 0.1].map(|it| cluster.ingest(&format!("--cores 2 --drain-s {it}")));
     let key = cluster.key("hall");
     // The shade rises with each frame. Sound begins near the end, and with it another take.
     let inputs = format!("-f lavfi -i {} -itsoffset 36 -f lavfi -i sine -t 40", shaded("80+N*0.3"));
@@ -129,6 +140,7 @@ fn a_drain_records_the_rest_of_a_camera_that_is_already_live_elsewhere() {
     drained.process.signal(Signal::TERM);
     eventually("it drains", || drained.status()["draining"] == true);
     let mut moved = camera(&shaded("30"), &next.url("rtmp", &key));
+    thread::sleep(Duration::from_secs_f64(drain_s));
     assert_eq!(exit_code(&mut drained), Some(0));
     next.saves_more("hall");
     assert!(moved.is_running() && call(&next, "hall")["problem"].is_null());
@@ -147,7 +159,7 @@ fn ahead_by(seconds: u32) -> String {
 }
 
 /// Drains a camera's ingest, which may take `catching_up` longer than usual to cut it off.
-fn move_a_camera(picture: &str, catching_up: Duration) {
+fn move_a_camera(picture: &str, catching_up: Duration, is_caught: bool) {
     let cluster = Cluster::start(2);
     let [mut drained, next] = [(); 2].map(|()| cluster.ingest("--cores 2 --drain-s 0.1"));
     let key = cluster.key("hall");
@@ -165,7 +177,10 @@ fn move_a_camera(picture: &str, catching_up: Duration) {
     }
     complaint(pushing);
     let _camera = camera(&shaded("200"), &next.url("rtmp", &key));
-    while drained.process.child.try_wait().unwrap().is_none() && signalled.elapsed() < catching_up {
+    // The rest would be saved even if the camera were cut off sooner, but viewers would not see it.
+    assert!(!is_caught || signalled.elapsed() >= catching_up / 4, "it is kept until it is caught");
+    let rest = if is_caught { Duration::ZERO } else { catching_up };
+    while drained.process.child.try_wait().unwrap().is_none() && signalled.elapsed() < rest {
         thread::sleep(Duration::from_millis(5));
     }
     assert_eq!(exit_code(&mut drained), Some(0), "the drain saves all");
@@ -332,12 +347,14 @@ fn the_status_counts_the_pictures_that_a_decoder_has_no_memory_for() {
     let used = status.split_whitespace().skip_while(|&word| word != "VmData:").nth(1).unwrap();
     let limit = Some(used.parse::<u64>().unwrap() * 1024 + (40 << 20));
     prlimit(Some(decoder), Resource::Data, Rlimit { current: limit, maximum: limit }).unwrap();
-    stream.write_all(&[part("2048x1024", 3), small.repeat(3)].concat()).unwrap();
+    // The camera may be cut off before it has sent all.
+    let _ = stream.write_all(&[part("2048x1024", 3), small.repeat(3)].concat());
     ingest.finds_problem(
         "hall",
         "some pictures could not be decoded (the decoder has too little memory",
     );
     assert!(call(&ingest, "hall")["dropped"].as_u64() > Some(0));
+    eventually("the stream is refused", || ingest.status()["refusals"]["stream"] == 1);
 }
 
 #[test]

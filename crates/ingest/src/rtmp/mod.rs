@@ -1,14 +1,17 @@
 //! RTMP and RTMPS: a task for each connection, around a [`Session`].
 
 mod session;
+#[cfg(test)]
+mod tests;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use panorelay_node::http::{Permit, Room};
 use panorelay_node::tls::Identity;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::unconstrained;
@@ -16,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 
 pub use self::session::{Event, Session};
+use crate::connection::Writer;
 use crate::registry::{Protocol, Registry};
 
 /// How long a client may take over TLS, over showing its stream key, or over reading an answer.
@@ -26,6 +30,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
 /// How long what a socket has buffered is waited for, when its camera is cut off.
 const LAST_READ: Duration = Duration::from_millis(20);
+/// How long a camera is given to read why it is cut off, and to hang up.
+const LINGER: Duration = Duration::from_secs(2);
 
 /// Unlike the relays, it allows TLS 1.2, which is the newest that many cameras have.
 pub(crate) fn tls_acceptor(identity: Identity) -> TlsAcceptor {
@@ -71,15 +77,17 @@ impl Client {
         stream.set_nodelay(true)?;
         match tls {
             Some(tls) => {
-                self.receive(timeout(TIMEOUT, tls.accept(stream)).await??, Protocol::Rtmps).await
+                let stream = timeout(TIMEOUT, tls.accept(stream)).await??;
+                self.receive(stream, |it| it.get_ref().0, Protocol::Rtmps).await
             }
-            None => self.receive(stream, Protocol::Rtmp).await,
+            None => self.receive(stream, |it| it, Protocol::Rtmp).await,
         }
     }
 
-    async fn receive(
+    async fn receive<S: AsyncRead + AsyncWrite + Unpin>(
         self,
-        stream: impl AsyncRead + AsyncWrite + Unpin,
+        stream: S,
+        socket: fn(&S) -> &TcpStream,
         protocol: Protocol,
     ) -> io::Result<()> {
         let mut wire = Wire { stream, session: Session::default(), buffer: vec![0; 64 << 10] };
@@ -100,14 +108,19 @@ impl Client {
                 },
             }
         };
-        // The camera will not send again what the socket has already taken in.
-        let (deadline, mut bytes) = (Instant::now() + LAST_READ, 0);
-        while bytes < MAX_BUFFERED_BYTES
-            && let Ok(Ok(Event::Flv(tag))) = timeout_at(deadline, unconstrained(wire.next())).await
-        {
-            bytes += tag.len();
-            writer.write(tag).await;
+        // The camera will not send again what the socket has taken in, nor what it sends until it knows.
+        if writer.is_drained() {
+            let _ = timeout(LINGER, wire.dismiss(&reason)).await;
+            if !wire.pass_on(&writer, LINGER).await {
+                // From now on the system refuses what comes, so the rest has an end.
+                let _ = SockRef::from(socket(&wire.stream)).shutdown(Shutdown::Both);
+                if !wire.pass_on(&writer, TIMEOUT).await {
+                    self.registry.note_unread(self.peer);
+                }
+            }
+            return Ok(());
         }
+        wire.pass_on(&writer, LAST_READ).await;
         drop(writer);
         wire.refuse(&reason).await
     }
@@ -126,7 +139,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
             if let Some(event) = self.session.poll().map_err(io::Error::other)? {
                 return Ok(event);
             }
-            self.flush().await?;
+            if self.flush().await.is_err() {
+                // What a camera sent before it hung up can still be read.
+                self.session.output().clear();
+            }
             match self.stream.read(&mut self.buffer).await? {
                 0 => return Ok(Event::End),
                 len => self.session.receive(&self.buffer[..len]),
@@ -139,15 +155,33 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
         self.stream.flush().await
     }
 
-    async fn refuse(mut self, reason: &str) -> io::Result<()> {
+    /// Passes on what comes within `time`, or more than a socket buffers. Returns whether that was all.
+    async fn pass_on(&mut self, writer: &Writer, time: Duration) -> bool {
+        let (deadline, mut bytes) = (Instant::now() + time, 0);
+        while bytes < MAX_BUFFERED_BYTES
+            && let Ok(event) = timeout_at(deadline, unconstrained(self.next())).await
+        {
+            let Ok(Event::Flv(tag)) = event else { return true };
+            bytes += tag.len();
+            writer.write(tag).await;
+        }
+        false
+    }
+
+    /// Says why the camera may not go on, which is the last that it is sent.
+    async fn dismiss(&mut self, reason: &str) -> io::Result<()> {
         self.session.refuse(reason);
+        self.flush().await?;
+        self.stream.shutdown().await
+    }
+
+    async fn refuse(mut self, reason: &str) -> io::Result<()> {
         let say = async {
-            self.flush().await?;
-            self.stream.shutdown().await?;
+            self.dismiss(reason).await?;
             // Closing with unread bytes would reset the connection before the reason is read.
             while self.stream.read(&mut self.buffer).await? > 0 {}
             Ok(())
         };
-        timeout(TIMEOUT / 5, say).await?
+        timeout(LINGER, say).await?
     }
 }

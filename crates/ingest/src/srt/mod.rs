@@ -15,7 +15,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use panorelay_node::clock;
@@ -42,6 +42,8 @@ use crate::registry::{Protocol, Refusal, Registry};
 const MAX_QUEUED_PACKETS: usize = 2048;
 /// Cameras send each keyframe in one burst.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
+/// How long packets are still taken from a camera that a drain has cut off: it sends until it knows.
+const LINGER: Duration = Duration::from_secs(1);
 
 /// Makes a bound socket fit for [`listen`].
 pub fn prepare(socket: std::net::UdpSocket) -> io::Result<UdpSocket> {
@@ -162,7 +164,15 @@ impl Peer {
     }
 
     async fn receive(&mut self, answer: &[u8], mut receiver: Receiver, writer: Writer) {
+        let mut last_call = None;
         loop {
+            if last_call.is_some_and(|at| Instant::now() >= at) {
+                self.packets.close();
+                while let Ok(packet) = self.packets.try_recv() {
+                    receiver.on_packet(Instant::now(), packet);
+                }
+                receiver.close(Instant::now());
+            }
             let due = receiver.tick(Instant::now());
             while let Some(packet) = receiver.packet() {
                 self.send(&packet).await;
@@ -176,12 +186,13 @@ impl Peer {
             // Packets go before the timer: while the decoder held us up, the caller was not silent.
             tokio::select! {
                 biased;
-                _ = writer.closed() => {
-                    self.packets.close();
-                    while let Ok(packet) = self.packets.try_recv() {
-                        receiver.on_packet(Instant::now(), packet);
+                _ = writer.closed(), if last_call.is_none() => {
+                    let now = Instant::now();
+                    last_call = Some(now);
+                    if writer.is_drained() {
+                        receiver.dismiss(now);
+                        last_call = Some(now + LINGER);
                     }
-                    receiver.close(Instant::now());
                 }
                 Some(packet) = self.packets.recv() => {
                     if wire::word(&packet, 0) == Some(wire::HANDSHAKE) {
@@ -190,7 +201,7 @@ impl Peer {
                     }
                     receiver.on_packet(Instant::now(), packet);
                 }
-                () = sleep_until(due.into()) => {}
+                () = sleep_until(due.min(last_call.unwrap_or(due)).into()) => {}
             }
         }
     }

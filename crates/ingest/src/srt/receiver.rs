@@ -126,9 +126,14 @@ impl Receiver {
         self.next_ack
     }
 
+    /// Tells the caller to stop. What is on its way is still taken.
+    pub fn dismiss(&mut self, now: Instant) {
+        self.send(now, SHUTDOWN, 0, [0]);
+    }
+
     /// Ends the connection, and tells the caller so.
     pub fn close(&mut self, now: Instant) {
-        self.send(now, SHUTDOWN, 0, [0]);
+        self.dismiss(now);
         self.end();
     }
 

@@ -1,17 +1,13 @@
 //! The listener on a real socket, and the receiver in virtual time.
 
 use std::io::Read;
-use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use panorelay_node::keys::Keys;
-use panorelay_node::tls::{Identity, Trust};
-use panorelay_proto::access::Authority;
 use srt_protocol::packet::SeqNumber;
 
 use super::wire::{ACK, ACK_ACK, FLAG, HANDSHAKE, NAK, SHUTDOWN, packet, word};
 use super::*;
-use crate::{Config, Ports, StreamKey, Tiling};
+use crate::testing::registry;
 
 /// Only a test that fails waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -27,20 +23,7 @@ struct Listener {
 impl Listener {
     /// With one thread, and one place for a caller that has shown no key.
     fn start() -> Self {
-        let keys = Arc::new(Keys::parse(&Keys::generate()).unwrap());
-        let expiry = Duration::from_secs(keys.calendar_s() + 3600);
-        let key = StreamKey::new("site".parse().unwrap(), false, expiry).sign(&*keys);
-        let config = Config {
-            listen: Ipv4Addr::LOCALHOST.into(),
-            ports: Ports { rtmp: 0, rtmps: 0, srt: 0, http: None },
-            identity: Identity::self_signed(),
-            keys,
-            is_revoked: Box::new(|_| false),
-            entries: Vec::new(),
-            trust: Trust::loopback(),
-            tiling: Tiling { cores: 1.0, max_width: 768, keep_size: true, fisheye_fov_deg: None },
-        };
-        let registry = Arc::new(Registry::new(config, |_, _| Ok(())));
+        let (registry, key) = registry();
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).enable_all().build().unwrap();
         let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -146,6 +129,17 @@ fn packets_that_only_a_sender_should_get_cost_nothing() {
     }
     caller.say(to, b"here");
     assert_eq!(listener.stream(), b"here");
+}
+
+#[test]
+fn a_drain_takes_what_a_camera_sends_until_it_knows() {
+    let listener = Listener::start();
+    let caller = listener.caller();
+    let to = caller.connect(7);
+    listener.registry.hand_over();
+    caller.next(SHUTDOWN);
+    caller.send(&data(FIRST, 0, to, u32::from_be_bytes(*b"last")));
+    assert_eq!(listener.stream(), b"last");
 }
 
 #[test]

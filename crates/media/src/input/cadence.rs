@@ -46,6 +46,11 @@ impl Cadence {
         }
     }
 
+    /// Whether the step before the newest `steps` left no frame without a picture.
+    pub fn was_prompt(&self, steps: usize) -> bool {
+        self.shortfalls.get(steps).is_some_and(|&it| it > -self.interval_s / 2.0)
+    }
+
     /// How long before its timestamp a picture may be shown, and how long after.
     pub fn tolerances_s(&self) -> (f64, f64) {
         let jitter_s = self.shortfalls.iter().copied().fold(0.0, f64::max).min(MAX_JITTER_S);

@@ -255,6 +255,11 @@ impl Input {
         self.has_caught_up
     }
 
+    /// Whether its decoder has had no room for a picture.
+    pub fn lacks_memory(&self) -> bool {
+        self.ffmpeg.lacks_memory()
+    }
+
     /// Why its decoder may have lost pictures, going by what that has complained of.
     pub fn complaints(&self) -> String {
         match self.ffmpeg.lacks_memory() {

@@ -26,6 +26,8 @@ const MAX_STEP_S: f64 = 0.25;
 const MAX_GAP_S: f64 = 1.0;
 /// How many later pictures may show that a picture's timestamp is late.
 const LOOKAHEAD: usize = 3;
+/// A picture that is no later than this leaves those after it in step with their sound.
+const HARMLESS_DELAY_S: f64 = 0.04;
 
 /// One picture with the sound that lasts until the next.
 pub struct Frame {
@@ -127,7 +129,7 @@ impl Timeline {
         }
         let picture_s = self.pictures.front().map(|&(at_s, _)| at_s);
         // A picture is due whatever its own timestamp says, if those after it need the next frames.
-        let mut upcoming = self.pictures.iter().take(LOOKAHEAD + 1).zip(0..);
+        let mut upcoming = self.pictures.iter().take(self.burst().max(LOOKAHEAD) + 1).zip(0..);
         let is_due = upcoming.any(|((at_s, _), nth)| {
             let is_counted = nth == 0 || !self.cadence.is_thinned;
             self.frames == 0
@@ -137,7 +139,8 @@ impl Timeline {
         let slew_s = offset_s.map_or(0.0, |it| self.cadence.slew_s(it, self.has_sound));
         let slew = (slew_s * f64::from(SAMPLE_RATE)) as isize;
         let slew_s = slew as f64 / f64::from(SAMPLE_RATE);
-        if !self.is_complete(time_s + interval_s + slew_s) {
+        if !self.is_complete(time_s + interval_s + slew_s) || (!is_due && self.may_be_late(time_s))
+        {
             return None;
         }
 
@@ -164,6 +167,27 @@ impl Timeline {
         self.played_s.get_or_insert(time_s..time_s).end = time_s;
         let sound = sound.unwrap_or_else(|| vec![[0.0; 2]; len]);
         Some(Frame { picture, sound, is_filler })
+    }
+
+    /// How many of the next pictures are stamped at nearly one time: they were held up, or follow a
+    /// late one, whose timestamp ffmpeg gives them.
+    fn burst(&self) -> usize {
+        let steps = self.pictures.iter().zip(self.pictures.iter().skip(1));
+        1 + steps.take_while(|(one, next)| next.0 - one.0 < 0.5 / self.fps).count()
+    }
+
+    /// Whether pictures that are yet to come may show that the next belongs in the frame at `time_s`.
+    fn may_be_late(&self, time_s: f64) -> bool {
+        let (len, Some((at_s, _))) = (self.pictures.len(), self.pictures.front()) else {
+            return false;
+        };
+        let may_wait = self.is_live
+            && !self.has_ended
+            && len <= self.max_pictures
+            && self.sound.held_s() <= self.wait_for_picture_s;
+        // Where pictures are always few, each would wait for the next.
+        let is_sudden = self.cadence.was_prompt(len);
+        may_wait && is_sudden && self.burst() == len && at_s - time_s > HARMLESS_DELAY_S
     }
 
     fn drop_missed(&mut self) {

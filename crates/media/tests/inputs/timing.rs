@@ -63,8 +63,36 @@ fn a_camera_that_is_a_little_faster_than_its_frame_rate_loses_no_picture() {
 }
 
 #[test]
+fn a_rate_that_rises_evenly_is_followed_without_the_loss_of_a_picture() {
+    each([(1.033, 31.0), (1.1, 33.0), (1.3, 39.0)], |(ratio, fps)| {
+        let mut played = quickened(ratio, 2);
+        assert!(played.rates == [30.0, fps] && played.losses.is_empty(), "{played:?}");
+        played.pictures.dedup();
+        assert_eq!(played.pictures, Vec::from_iter(0..180).repeat(2));
+    });
+    let slow = "-vf select=gt(t\\,2)+not(mod(n\\,6)) -fps_mode passthrough -enc_time_base:v 1:1000";
+    let played = play(tags(30, &format!("{AAC} {slow}")));
+    assert!(played.rates == [5.0, 30.0] && played.losses.is_empty(), "{played:?}");
+    played.shows(60..180);
+    played.hears(5..12);
+}
+
+/// One whose pictures come a tenth faster after the first second, with a jitter of 10 ms.
+fn quickened_unevenly() -> Played {
+    let later = |ms: u32| (f64::from(ms) / 1.1) as u32 + ms * ms % 11;
+    let stamp = |tag: &Tag| tag.ms.min(1000) + later(tag.ms.saturating_sub(1000));
+    play(restamped(&repeated(&tags(30, "-an"), 4), stamp))
+}
+
+#[test]
+#[should_panic(expected = "every picture is shown")]
+fn known_issue_a_rate_that_rises_unevenly_loses_pictures_until_it_is_followed() {
+    assert!(quickened_unevenly().losses.misfits == 0, "every picture is shown");
+}
+
+#[test]
 fn a_rate_that_rises_by_a_tenth_is_followed_and_what_it_cost_is_told() {
-    let played = quickened(1.1, 4);
+    let played = quickened_unevenly();
     assert_eq!(played.rates, [30.0, 33.0]);
     assert!(played.pictures.ends_with(&Vec::from_iter(0..180)), "{played:?}");
     let mut shown = played.pictures.clone();
@@ -199,4 +227,53 @@ fn sound_that_is_far_behind_is_kept_when_its_codec_changes() {
     sent.extend(after.into_iter().filter(|tag| tag.kind == SOUND && tag.ms >= 3250));
     sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 300 { 3500 } else { 0 });
     Played::pushed(Container::Flv, flv(sent), 30).hears(1..12);
+}
+
+#[test]
+fn one_picture_that_is_stamped_late_leaves_the_next_with_their_sound() {
+    let clip = tags(30, AAC);
+    let cases = [65, 80, 100, 125].into_iter().flat_map(|ms| [(ms, 0), (ms, 300)]);
+    each(cases, |(late_ms, sound_lead_ms)| {
+        let mut sent = clip.clone();
+        let is_led = |tag: &Tag| tag.kind == PICTURE && !tag.is_header();
+        sent.sort_by_key(|tag| tag.ms + if is_led(tag) { sound_lead_ms } else { 0 });
+        sent.iter_mut().find(|tag| tag.kind == PICTURE && tag.ms >= 3300).unwrap().ms += late_ms;
+        let played = play(sent);
+        played.hears(1..12);
+        played.shows(0..180);
+    });
+}
+
+#[test]
+fn pictures_that_are_stamped_in_a_burst_are_shown_in_their_own_frames() {
+    let clips = [tags(30, AAC), tags(30, "-an")];
+    let cases = [100, 200, 300].into_iter().flat_map(|ms| [(ms, 0), (ms, 1)]);
+    each(cases, |(held_ms, nth)| {
+        let stamp = |tag: &Tag| match (tag.kind, (2100 + held_ms as u32).checked_sub(tag.ms)) {
+            (PICTURE, Some(early_ms)) if tag.ms >= 2100 => tag.ms + early_ms - early_ms / 20,
+            _ => tag.ms,
+        };
+        let mut sent = restamped(&clips[nth], stamp);
+        sent.sort_by_key(|tag| tag.ms);
+        let played = play(sent);
+        assert_eq!(played.pictures, Vec::from_iter(0..180), "{held_ms} {nth}");
+        played.hears((1..12).filter(|_| nth == 0));
+    });
+}
+
+#[test]
+#[should_panic(expected = "no picture is shown again")]
+fn known_issue_sound_that_suddenly_comes_seconds_late_has_its_pictures_shown_twice() {
+    let mut sent = tags(30, AAC);
+    sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 1300 { 3000 } else { 0 });
+    assert!(play(sent).pictures.is_sorted(), "no picture is shown again");
+}
+
+#[test]
+#[should_panic(expected = "beep 4:")]
+fn known_issue_sound_that_is_over_half_a_minute_behind_is_dropped() {
+    let mut sent = repeated(&tags(10, AAC), 6);
+    sent.retain(|tag| tag.kind != SOUND || tag.ms < 3000);
+    sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 1300 { 32_000 } else { 0 });
+    Played::pushed(Container::Flv, flv(sent), 10).hears([4]);
 }

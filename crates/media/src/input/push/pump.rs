@@ -11,7 +11,7 @@ use std::time::Instant;
 use super::clock::{MAX_SKEW, SECOND};
 use super::holdback::{Holdback, MAX_LAG};
 use super::piece::{Kind, Piece};
-use super::rate::RateMeter;
+use super::rate::{RateMeter, Spurt};
 use super::tally::Tally;
 use super::window::Window;
 use crate::input::nut::Packet;
@@ -28,6 +28,15 @@ pub struct Sequel {
     pub(super) fps: f64,
     /// The time up to which the last decoder had everything.
     pub(super) from: i64,
+    /// How much later than that its last picture was.
+    repeated: i64,
+}
+
+impl Sequel {
+    /// How many seconds of pictures it begins with that have been shown already.
+    pub fn repeated_s(&self) -> f64 {
+        self.repeated as f64 / SECOND as f64
+    }
 }
 
 /// What a pump's thread shares with its input.
@@ -134,7 +143,7 @@ fn pass_on(
     let mut heard = decoded[1].and(window.times(Kind::Sound).next_back());
     let (mut first_key, mut tidied) = (window.first_key(), 0);
     // The time of the first sound that has come after its picture had left.
-    let mut missed = None;
+    let (mut missed, mut spurt) = (None, Spurt::default());
     loop {
         let has_changed =
             codecs(&window).iter().zip(decoded).any(|(now, old)| now.is_some() && *now != old);
@@ -146,13 +155,19 @@ fn pass_on(
         let can_rewind = |time: &i64| is_decoded && first_key.is_some_and(|key| key <= *time);
         missed = missed.or(sound_time.filter(|time| can_rewind(time) && held.has_missed(*time)));
         // The decoder is left between two pictures, so that its last is whole.
-        let faster = picture_time.and_then(|time| meter.note(time, fps));
+        let faster = picture_time.and_then(|time| {
+            // A decoder that is left before its first keyframe would be taken to have failed.
+            let is_tight = spurt.note(time, fps) && first_key.is_some();
+            let ahead = is_tight.then(|| Spurt::rate(time, fps, window.ahead()));
+            meter.note(time, fps).or(ahead.flatten())
+        });
         if faster.is_some()
             || (picture_time.is_some() && (has_changed || missed.is_some()))
             || sound_time.zip(missed).is_some_and(|(time, first)| time - first > MAX_UNFED)
         {
             return Some(sequel(window, faster.unwrap_or(fps), held, heard));
         }
+        let piece = window.kept().next_back()?;
         if is_decoded && (piece.kind == Kind::Picture || missed.is_none()) {
             // Even an empty write shows that the camera has not stalled.
             feed(Some(piece).filter(|piece| !held.keeps(piece)))?;
@@ -180,5 +195,5 @@ fn sequel(mut window: Window, fps: f64, held: &Holdback, heard: Option<i64>) -> 
     window.lag = held.lag.max(resumed.map_or(0, |time| newest - time));
     window.forget_before(from - SECOND / 2);
     window.unread_pictures_after(from + SECOND / 2);
-    Sequel { window, fps, from }
+    Sequel { window, fps, from, repeated: picture - from }
 }

@@ -1,6 +1,7 @@
 //! A stream's frame rate, from its pictures' timestamps.
 
 use super::clock::SECOND;
+use super::piece::Kind;
 
 /// No frame rate is taken to be higher.
 const MAX_FPS: f64 = 240.0;
@@ -16,6 +17,68 @@ const MAX_EVEN: i64 = SECOND / 200;
 /// The rate of pictures that jitter is not known exactly, and is taken to be one of these if it is this near.
 const USUAL_RATES: [f64; 9] = [10.0, 12.0, 15.0, 20.0, 24.0, 25.0, 30.0, 50.0, 60.0];
 const MAX_DOUBT: f64 = 0.06;
+/// The timeline makes room for pictures that come up to this much faster.
+const MAX_FITTED_RISE: f64 = 1.02;
+/// For how long even steps must follow a spurt's start to be a new rate.
+const SPURT_PROOF: i64 = SECOND / 2;
+
+/// A run of steps that are all too short, which the timeline cannot take for long.
+#[derive(Default)]
+pub struct Spurt {
+    /// The first and the newest time, and the steps between them.
+    run: Option<(i64, i64, usize)>,
+    is_judged: bool,
+}
+
+impl Spurt {
+    /// Notes a picture. True, once in a run, if it or the next may find no frame at `fps`.
+    pub fn note(&mut self, time: i64, fps: f64) -> bool {
+        let interval = SECOND as f64 / fps;
+        match &mut self.run {
+            Some((_, last, _)) if *last == time => false,
+            Some((first, last, steps)) if time > *last && ((time - *last) as f64) < interval => {
+                (*last, *steps) = (time, *steps + 1);
+                let (length, needed) = ((time - *first) as f64, *steps as f64 * interval);
+                let is_tight =
+                    needed - length > interval / 2.0 && needed > MAX_FITTED_RISE * length;
+                is_tight && !std::mem::replace(&mut self.is_judged, true)
+            }
+            _ => {
+                *self = Self { run: Some((time, time, 0)), is_judged: false };
+                false
+            }
+        }
+    }
+
+    /// The rate of the pictures `ahead` of that at `first`, if it is even and above `fps`. It reads no
+    /// further than the first step that says otherwise, since the call waits meanwhile.
+    pub fn rate(first: i64, fps: f64, ahead: impl Iterator<Item = (Kind, i64)>) -> Option<f64> {
+        let (mut last, mut steps, mut shortest, mut longest) = (first, 0, i64::MAX, 0);
+        // Pictures may have stopped, while sound goes on.
+        let (mut heard, patience) = (None, SPURT_PROOF + (SECOND as f64 / fps) as i64);
+        for (kind, time) in ahead {
+            if kind == Kind::Sound && time - *heard.get_or_insert(time) > 2 * patience {
+                return None;
+            }
+            if kind == Kind::Sound || time == last {
+                continue;
+            }
+            (shortest, longest) = (shortest.min(time - last), longest.max(time - last));
+            (last, steps) = (time, steps + 1);
+            if shortest < 0
+                || longest - shortest > MAX_EVEN
+                || longest as f64 * fps >= SECOND as f64
+            {
+                return None;
+            }
+            if last - first >= SPURT_PROOF {
+                let found = rounded((last - first) as f64 / f64::from(steps));
+                return Some(found).filter(|&it| it > MAX_FITTED_RISE * fps);
+            }
+        }
+        None
+    }
+}
 
 /// Looks out for pictures that come faster than was found.
 #[derive(Default)]

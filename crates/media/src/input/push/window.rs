@@ -69,6 +69,24 @@ impl Window {
         self.kept.back()
     }
 
+    /// The kinds and times of the packets that `next` will give, waiting for each as it is asked for.
+    pub fn ahead(&mut self) -> impl Iterator<Item = (Kind, i64)> {
+        let (mut place, mut bytes) = (0, 0);
+        std::iter::from_fn(move || {
+            while bytes < MAX_BYTES {
+                while self.unread.len() <= place {
+                    self.read()?;
+                }
+                let piece = &self.unread[place];
+                (place, bytes) = (place + 1, bytes + piece.weight());
+                if let Some(time) = piece.time {
+                    return Some((piece.kind, time));
+                }
+            }
+            None
+        })
+    }
+
     fn read(&mut self) -> Option<()> {
         let mut buffer = [0; READ_BYTES];
         match self.stream.read(&mut buffer) {
@@ -118,7 +136,7 @@ impl Window {
     }
 
     /// The pieces that are kept, oldest first.
-    pub fn kept(&self) -> impl Iterator<Item = &Piece> {
+    pub fn kept(&self) -> impl DoubleEndedIterator<Item = &Piece> {
         self.kept.iter()
     }
 
