@@ -8,13 +8,15 @@ use std::collections::BTreeMap;
 
 use panorelay_proto::access::ViewerId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::context::ShardState;
 use super::headroom::PROBATION;
 
 /// For this long after a takeover at a relay that is short of room, the former edge is asked if it lives.
 pub(super) const INQUIRY: TimeDelta = TimeDelta::ms(2000);
+/// An edge that is asked at every tick, and has not answered for this long, is taken to be gone.
+const SILENCE: TimeDelta = TimeDelta::ms(150);
 /// A standby that took over from a living edge has its claim again after resting for this long.
 const REST: TimeDelta = TimeDelta::ms(1000);
 
@@ -28,6 +30,13 @@ pub(super) enum Use {
     /// A standby beside this edge.
     Standby(RelayId),
     Feed,
+}
+
+/// A relay's last answer to the question whether it lives.
+#[derive(Clone, Copy)]
+pub(super) struct Answer {
+    pub asked: Time,
+    pub heard: Time,
 }
 
 pub(super) struct Claim {
@@ -49,6 +58,18 @@ impl Claim {
         self.held != Use::Idle && !self.is_refuted
     }
 
+    /// Whether it is not being fed, but could have its room back at any time.
+    pub fn is_dormant(&self) -> bool {
+        self.held == Use::Feed && self.current != Use::Feed
+    }
+
+    /// Whether it may start in room that others have borrowed. They are watching, so its word that
+    /// its edge has failed is not enough.
+    pub fn may_displace(&self, now: Time, shard: &ShardState) -> bool {
+        let Use::Standby(edge) = self.held else { return self.holds() };
+        self.holds() && shard.answered.get(&edge).is_none_or(|it| now - it.heard >= SILENCE)
+    }
+
     /// Notes what the connection is counted as. Returns an edge that should be asked whether it lives.
     pub fn note(&mut self, now: Time, current: Use, shard: &ShardState) -> Option<RelayId> {
         if std::mem::replace(&mut self.current, current) != current {
@@ -57,16 +78,24 @@ impl Claim {
         let age = now - self.since;
         if current == self.held {
             self.is_refuted &= age < REST;
-            return None;
         }
         // No claim is given while not all fits, so none need be given up: a false alarm then costs none.
-        if age >= PROBATION && now - shard.crowded_at >= PROBATION {
+        if current != self.held && age >= PROBATION && now - shard.crowded_at >= PROBATION {
             let held = if is_real(current, shard) { current } else { Use::Idle };
             (self.held, self.is_refuted) = (held, false);
         }
-        let (Use::Standby(edge), Use::Feed) = (self.held, current) else { return None };
-        self.is_refuted |= shard.answered.get(&edge).is_some_and(|&at| at >= self.since);
-        (shard.crowded_at >= self.since && !self.is_refuted && age < INQUIRY).then_some(edge)
+        let Use::Standby(edge) = self.held else { return None };
+        if current != Use::Feed {
+            // The answer must be there when the viewer takes over.
+            let could_displace =
+                now - shard.crowded_at < PROBATION && shard.summary.borrowed > Rate::ZERO;
+            return could_displace.then_some(edge);
+        }
+        // An edge that comes back later was gone all the same.
+        let is_open = age < INQUIRY && !self.is_refuted;
+        self.is_refuted |=
+            is_open && shard.answered.get(&edge).is_some_and(|it| it.asked >= self.since);
+        (is_open && shard.crowded_at >= self.since).then_some(edge)
     }
 }
 
@@ -89,6 +118,11 @@ impl Bequests {
         {
             *claim = left;
         }
+    }
+
+    /// How many of them are for feeds.
+    pub fn dormant(&self) -> usize {
+        self.0.values().filter(|claim| claim.is_dormant()).count()
     }
 
     pub fn expire(&mut self, now: Time, shard: &ShardState) {

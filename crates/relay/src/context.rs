@@ -14,6 +14,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, Refusal};
 
 use super::Counters;
+use super::claim::Answer;
 use super::config::Config;
 use super::egress::Summary;
 use super::events::{EventKind, Events, RelayEvent};
@@ -43,8 +44,8 @@ pub(super) struct ShardState {
     pub crowded_at: Time,
     /// Until when feeds that have borrowed their room make way for one that has just claimed it.
     pub reclaims_until: Time,
-    /// When each relay was asked whether it lives, the last time that it answered.
-    pub answered: BTreeMap<RelayId, Time>,
+    /// The relays that have been asked whether they live, and have answered.
+    pub answered: BTreeMap<RelayId, Answer>,
     /// Limits how fast the shard's viewers are found new standbys.
     pub moves: RateLimit,
     /// The least time between two bursts to one viewer.

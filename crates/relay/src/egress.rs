@@ -57,6 +57,8 @@ pub(super) struct Usage {
     /// The part of those that has no [claim](super::claim), and whether a viewer with one needs it.
     pub borrowed: Rate,
     pub is_reclaiming: bool,
+    /// The bases of feeds that have stopped and still have their claims. No newcomer is given that room.
+    pub dormant: Rate,
     /// The room that the bases to viewers and relays need, which is more if their keyframes are huge.
     pub base_reservations: Rate,
     /// All that admission keeps for its viewers: their floors, and the voices that they listen to.
@@ -168,7 +170,7 @@ impl Accounts {
         let firm = reservations + firm_trunks + self.need.steady;
         let handover = self.worst_handover(true);
         Summary {
-            committed: firm.max(reservations + trunks),
+            committed: firm.max(reservations + trunks) + self.sum(|shard| shard.dormant),
             firm,
             reserved: handover.map_or(Rate::ZERO, |(_, rate)| rate),
             reserved_for: handover.map(|(edge, _)| edge),

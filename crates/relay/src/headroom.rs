@@ -39,17 +39,17 @@ pub(super) fn review(now: Time, shard: &mut ShardState) {
     }
 }
 
-/// Counts one more `base` for the shard and for its call, unless there is no room. With a claim, what
-/// others have borrowed is room too.
+/// Counts one more `base` for the shard and for its call, unless there is no room. If it `may_displace`
+/// them, what others have borrowed is room too.
 pub(super) fn start(
-    (now, has_claim): (Time, bool),
+    (now, may_displace): (Time, bool),
     base: Rate,
     of_call: &mut Rate,
     shard: &mut ShardState,
 ) -> bool {
     let excess = bases(shard) + base - limit(shard);
     if excess > Rate::ZERO && !is_small(*of_call, shard) {
-        if !has_claim || excess > shard.summary.borrowed {
+        if !may_displace || excess > shard.summary.borrowed {
             return false;
         }
         shard.reclaims_until = now + PROBATION;

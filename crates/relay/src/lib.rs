@@ -395,8 +395,8 @@ impl Shard {
             ShardMessage::Inquire(call, relay) => {
                 self.calls.with(now, &call, |router| router.inquire(relay, cx));
             }
-            ShardMessage::Answered(relay, asked_at) => {
-                _ = cx.shard.answered.insert(relay, asked_at)
+            ShardMessage::Answered(relay, asked) => {
+                _ = cx.shard.answered.insert(relay, claim::Answer { asked, heard: now })
             }
             ShardMessage::Migrate(call, migration) => self.viewers.migrate(&call, migration, cx),
             ShardMessage::Units(call, units) => {

@@ -369,8 +369,13 @@ impl Viewers {
         headroom::review(cx.now, cx.shard);
         let (floor, mut doubted) = (cx.shard.config.floor, FxHashMap::default());
         for (call, subscribers) in &self.by_call {
+            let cache = subscribers.cache.as_ref();
             usage.calls.entry(call.clone()).or_default().is_oversized =
-                subscribers.cache.as_ref().is_some_and(is_oversized);
+                cache.is_some_and(is_oversized);
+            // An oversized call gives way to others, so it keeps no room from them.
+            if let Some(cache) = cache.filter(|it| !is_oversized(it)) {
+                usage.dormant += cache.base_rate() * subscribers.bequests.dormant() as f64;
+            }
         }
         for (&conn, session) in &mut self.sessions {
             if session.is_gone(cx.now) {
@@ -421,6 +426,9 @@ impl Viewers {
                 }
             }
             let of_call = usage.calls.get_mut(&session.call).expect("it has subscribers");
+            if session.claim.is_dormant() && !of_call.is_oversized {
+                usage.dormant += base;
+            }
             if let Some(feed) = session.active_feed(cx.now) {
                 let demand = feed.demand().max(base);
                 of_call.viewers.add(base, reservation, demand);

@@ -256,6 +256,8 @@ pub struct World {
     pub is_cut: Box<dyn Fn(RelayId, RelayId) -> bool>,
     /// A relay that loses all packets, to and from clients too.
     pub isolated: Option<RelayId>,
+    /// A relay that loses all packets to and from viewers.
+    pub deserted: Option<RelayId>,
     /// Relays that hear only each other.
     pub island: Vec<RelayId>,
     /// The decisions that each relay has saved and when, if relays have disks.
@@ -290,10 +292,10 @@ impl World {
             change(&mut member);
             member
         };
-        let (nodes, keys, wires, isolated, island, disks) = Default::default();
+        let (nodes, keys, wires, isolated, deserted, island, disks) = Default::default();
         let (members, is_cut) = ((0..relays).map(member).collect(), Box::new(|_, _| false));
         let mut world =
-            Self { members, floor, keys, nodes, wires, is_cut, isolated, island, disks };
+            Self { members, floor, keys, nodes, wires, is_cut, isolated, deserted, island, disks };
         let list = world.members.clone().into();
         (0..relays).for_each(|id| world.start(RelayId(id), &list));
         world
@@ -457,6 +459,12 @@ impl World {
         let is_isolated =
             |it: &Node| matches!(it, Node::Shard(id, _) if Some(*id) == self.isolated);
         if sender.is_some_and(is_isolated) || is_isolated(&self.nodes[owner]) {
+            return;
+        }
+        let is_deserted =
+            |it: &Node| matches!(it, Node::Shard(id, _) if Some(*id) == self.deserted);
+        let ends = || sender.into_iter().chain([&self.nodes[owner]]);
+        if ends().any(is_deserted) && ends().any(|it| matches!(it, Node::Viewer(..))) {
             return;
         }
         let is_on_island = |it: &Node| matches!(it, Node::Shard(id, _) if self.island.contains(id));
