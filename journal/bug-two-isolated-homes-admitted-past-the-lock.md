@@ -13,5 +13,8 @@ wherever that lock is heard (`relay/src/place.rs`). So is an absent ticket that 
 **Cost.** Newcomers wait during a camera's outage if a relay is down, or the cluster has more relays than the home is linked with.
 If all relays restart and lose a lock, and a ticket then brings it back, those who came in meanwhile are put out.
 
+**What is left.** An admission within that margin stands. No message has passed between it and the lock, so only the clocks order them, and the other choice would put out viewers who came in time
+(`known_issue_whoever_gets_in_beyond_a_cut_just_after_the_lock_stays`).
+
 **Tests.** In `relay/tests/cluster/`: `two_homes_that_were_isolated_together_admit_nobody_on_their_return`, `whoever_homes_admitted_beyond_a_cut_after_the_lock_is_out_once_they_hear_of_it`
 and `a_spare_that_came_back_beyond_a_cut_after_a_removal_is_out_once_that_is_heard`.

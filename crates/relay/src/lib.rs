@@ -100,6 +100,11 @@ struct Calls {
 }
 
 impl Calls {
+    fn new() -> Self {
+        let (routers, calls, remembered) = Default::default();
+        Self { routers, calls, timers: Timers::new(), remembered }
+    }
+
     /// Acts on a call's router, making one if need be.
     fn with(&mut self, now: Time, call: &CallName, act: impl FnOnce(&mut CallRouter)) {
         let router = self.routers.entry(call.clone()).or_insert_with(|| {
@@ -132,10 +137,9 @@ impl Calls {
 impl Shard {
     /// A shard that knows of no other relay.
     pub fn new(now: Time, config: Config) -> Self {
-        let (routers, calls, remembered) = Default::default();
         Self {
             viewers: Viewers::new(config.member.capacity),
-            calls: Calls { routers, calls, timers: Timers::new(), remembered },
+            calls: Calls::new(),
             unauthenticated: FxHashMap::default(),
             accounts: (config.shard == 0).then(|| Accounts::new(now, config.member.ports.len())),
             tick_at: now,
@@ -173,6 +177,7 @@ impl Shard {
 
     /// Handles a message from another shard of this relay.
     pub fn deliver(&mut self, now: Time, envelope: ShardEnvelope, net: &mut dyn Net) {
+        self.forget_if_paused(now, net);
         self.state.inbox.push_back(envelope.0);
         self.settle(now, net);
     }
@@ -288,6 +293,17 @@ impl Shard {
                 self.calls.calls.insert(conn, call);
             }
             Identity::Relay(..) => cx.refuse(conn, misbehaved("the member list is out of date")),
+        }
+    }
+
+    /// Lets go of all calls after a pause so long that they may have ended and been forgotten. Their
+    /// locks would otherwise pass into later calls of the same names. No peer has waited that long.
+    fn forget_if_paused(&mut self, now: Time, net: &mut dyn Net) {
+        if now - self.tick_at >= params::room::params().memory {
+            let conns = self.viewers.sessions.keys().chain(self.calls.calls.keys());
+            conns.for_each(|&conn| net.close(conn));
+            self.viewers = Viewers::new(self.state.config.member.capacity);
+            (self.calls, self.tick_at) = (Calls::new(), now);
         }
     }
 
@@ -411,6 +427,7 @@ impl Shard {
 
 impl Machine for Shard {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        self.forget_if_paused(now, net);
         let cx = &mut Context { now, net, shard: &mut self.state };
         if let Some(event) = self.viewers.handle(conn, event, cx) {
             match (self.calls.calls.get(&conn).cloned(), event) {
@@ -435,6 +452,7 @@ impl Machine for Shard {
     }
 
     fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        self.forget_if_paused(now, net);
         if now >= self.tick_at {
             self.tick(now, net);
             self.settle(now, net);

@@ -1,5 +1,7 @@
 //! Who keeps a place in a locked call through an absence, and what a cut's end takes back.
 
+use std::sync::atomic::Ordering;
+
 use panorelay_proto::access::{Ticket, ViewerId};
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
@@ -10,7 +12,7 @@ use crate::calls::{ingest, running};
 use crate::decisions::{assert_guarded, guarded, leave, restart, stop_camera};
 use crate::returns::guide_at;
 use crate::tickets::{LINK, Puppet, admitted, door, knock, revoke};
-use crate::world::{World, take};
+use crate::world::{Node, World, take};
 
 const GUS: &str = "good guide for gus";
 const EVE: &str = "good guide for eve";
@@ -242,4 +244,92 @@ fn the_camera_carries_a_removal_across_a_cut_between_its_homes() {
 fn known_issue_a_removed_viewer_watches_for_as_long_as_a_cut_keeps_the_guide_from_both_homes() {
     let (world, far) = homes_and_others();
     assert!(is_removed_across_a_cut(world, far), "the removed viewer still watches");
+}
+
+#[test]
+#[should_panic(expected = "the newcomer stays")]
+fn known_issue_whoever_gets_in_beyond_a_cut_just_after_the_lock_stays() {
+    let (mut world, far) = homes_and_others();
+    let (home, guide) = (ingest(&world).0, guide_at(&mut world, far[0].0, GUS));
+    let peer = guide_at(&mut world, far[1].0, EVE);
+    stay(&mut world, &[guide, peer], 2000);
+    cut_off(&mut world, far);
+    stay(&mut world, &[guide, peer], 5000);
+    lock(&mut world, guide);
+    stay(&mut world, &[guide, peer], 500);
+    let newcomer = knock(&mut world, home, LINK);
+    stay(&mut world, &[guide, peer], 500);
+    let ticket = newcomer.ticket(&world);
+    let late = show(&mut world, home, ticket);
+    stay(&mut world, &[guide, peer, late], 2000);
+    world.is_cut = Box::new(|_, _| false);
+    stay(&mut world, &[guide, peer, late], 2000);
+    assert_eq!(knock(&mut world, home, LINK).refusal(&world), Some(Reason::Locked));
+    assert_eq!(late.refusal(&world), Some(Reason::Locked), "the newcomer stays");
+}
+
+#[test]
+#[should_panic(expected = "the call is open again")]
+fn known_issue_relays_without_a_folder_lose_the_lock_when_they_restart_with_the_camera() {
+    let (mut world, guide) = guarded(2);
+    leave(&mut world, guide);
+    stop_camera(&mut world);
+    restart(&mut world, &[0, 1]);
+    world.add_camera(0, take(2));
+    world.run(2000);
+    assert!(!knock(&mut world, 0, LINK).is_assigned(&world), "the call is open again");
+}
+
+/// Stops a relay's shards, which lose their packets, until they are put back.
+fn pause(world: &mut World, relay: RelayId) -> Vec<(usize, Node)> {
+    let is_its = |it: &(_, &mut Node)| matches!(*it.1, Node::Shard(id, _) if id == relay);
+    let shards = world.nodes.iter_mut().enumerate().filter(is_its);
+    shards.map(|(index, node)| (index, std::mem::replace(node, Node::Dead))).collect()
+}
+
+#[test]
+fn a_relay_that_was_paused_for_long_brings_no_lock_into_a_later_call_of_that_name() {
+    for relay in (0..3).map(RelayId) {
+        let (mut world, guide) = guarded(3);
+        let shards = pause(&mut world, relay);
+        leave(&mut world, guide);
+        stop_camera(&mut world);
+        world.run(700_000);
+        world.keys.calendar_s.store(710, Ordering::Relaxed);
+        let other = (relay.0 + 1) % 3;
+        world.add_camera(other as usize, take(2));
+        world.run(3000);
+        let ticket = knock(&mut world, other, LINK).ticket(&world);
+        let viewer = show(&mut world, other, ticket);
+        stay(&mut world, &[viewer], 3000);
+        assert!(viewer.was_fed(&world));
+        shards.into_iter().for_each(|(index, node)| world.nodes[index] = node);
+        stay(&mut world, &[viewer], 10_000);
+        assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
+        assert!(knock(&mut world, relay.0, LINK).is_assigned(&world));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the old lock put the viewer out")]
+fn known_issue_a_relay_whose_clocks_stood_still_brings_a_lock_into_a_later_call_of_that_name() {
+    let (mut world, guide) = guarded(2);
+    world.disks = Some(Default::default());
+    leave(&mut world, guide);
+    world.kill(RelayId(0));
+    stop_camera(&mut world);
+    world.run(700_000);
+    world.keys.calendar_s.store(710, Ordering::Relaxed);
+    world.add_camera(1, take(2));
+    world.run(3000);
+    let ticket = knock(&mut world, 1, LINK).ticket(&world);
+    let viewer = show(&mut world, 1, ticket);
+    stay(&mut world, &[viewer], 3000);
+    assert!(viewer.was_fed(&world));
+    let (now, list) = (world.now(), world.members.clone().into());
+    let disk = world.disks.as_mut().and_then(|it| it.get_mut(&RelayId(0))).unwrap();
+    disk.values_mut().for_each(|(_, saved_at)| *saved_at = now);
+    world.start(RelayId(0), &list);
+    stay(&mut world, &[viewer], 10_000);
+    assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
 }
