@@ -174,7 +174,9 @@ fn pass_on(
             std::iter::from_fn(|| held.release()).try_for_each(|piece| feed(Some(&piece)))?;
             heard = sound_time.or(heard);
         }
-        if let Some(time) = picture_time.filter(|&time| time >= tidied + SECOND) {
+        if let Some(time) =
+            picture_time.filter(|&time| time >= tidied + SECOND && window.is_untidy())
+        {
             let awaited = heard.unwrap_or(time - MAX_SKEW);
             window.forget_before(awaited.clamp(time - MAX_LAG, time) - MAX_REWIND);
             (first_key, tidied) = (window.first_key(), time);

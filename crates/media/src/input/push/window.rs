@@ -17,6 +17,8 @@ const FIRST_SOUNDS: usize = 2;
 /// How many packets of sound go before all pictures. ffmpeg holds every decoded picture until it has
 /// decoded some sound.
 const LEADING_SOUNDS: usize = 4;
+/// The most pieces that tidying looks at for each that comes. Once a second is less, for any camera.
+const MAX_SWEEPS: usize = 100;
 
 /// The stream, and the pieces that have lately been read from it.
 pub struct Window {
@@ -30,6 +32,12 @@ pub struct Window {
     unread: VecDeque<Piece>,
     kept: VecDeque<Piece>,
     kept_bytes: usize,
+    /// For each kind, among how many of the newest pieces all that are kept of it lie.
+    depths: [usize; 2],
+    /// How many pieces have come since old ones were last forgotten.
+    arrivals: usize,
+    /// How many pieces have been looked at in order to forget some.
+    swept: usize,
     /// The codec of each kind's newest packet, and how many packets have come with it.
     codecs: [Option<(u8, usize)>; 2],
 }
@@ -40,8 +48,22 @@ impl Window {
             Container::Flv => Box::<Flv>::default(),
             Container::MpegTs => Box::<MpegTs>::default(),
         };
-        let (partial, unread, kept, codecs) = Default::default();
-        Self { container, lag: 0, stream, partial, demuxer, unread, kept, kept_bytes: 0, codecs }
+        let (partial, unread, kept, kept_bytes, depths, arrivals, swept, codecs) =
+            Default::default();
+        Self {
+            container,
+            lag: 0,
+            stream,
+            partial,
+            demuxer,
+            unread,
+            kept,
+            kept_bytes,
+            depths,
+            arrivals,
+            swept,
+            codecs,
+        }
     }
 
     /// Waits for the next piece, and keeps it. None at the end of the stream.
@@ -55,7 +77,7 @@ impl Window {
                 Some((id, count)) if *id == piece.codec.id => *count += 1,
                 codec => {
                     *codec = Some((piece.codec.id, 1));
-                    self.retain(|_, old| old.kind != piece.kind || old.codec.id == piece.codec.id);
+                    self.forget_other_codecs(&piece);
                 }
             }
         }
@@ -65,6 +87,10 @@ impl Window {
         {
             self.kept_bytes -= oldest.weight();
         }
+        for (kind, depth) in self.depths.iter_mut().enumerate() {
+            *depth += usize::from(*depth > 0 || kind == piece.kind as usize);
+        }
+        self.arrivals += 1;
         self.kept.push_back(piece);
         self.kept.back()
     }
@@ -101,10 +127,30 @@ impl Window {
         Some(())
     }
 
-    fn retain(&mut self, keep: impl Fn(usize, &Piece) -> bool) {
-        let mut places = 0..;
-        self.kept.retain(|piece| places.next().is_some_and(|place| keep(place, piece)));
-        self.kept_bytes = self.kept.iter().map(Piece::weight).sum();
+    /// Looks only at the newest pieces, since a camera can change a codec with every packet.
+    fn forget_other_codecs(&mut self, new: &Piece) {
+        let kind = new.kind as usize;
+        let from = self.kept.len().saturating_sub(self.depths[kind]);
+        self.retain(from, |_, old| old.kind != new.kind || old.codec.id == new.codec.id);
+        let first = self.kept.range(from..).position(|old| old.kind == new.kind);
+        self.depths[kind] = first.map_or(0, |first| self.kept.len() - from - first);
+    }
+
+    /// Forgets some of the pieces `from` a place on.
+    fn retain(&mut self, from: usize, keep: impl Fn(usize, &Piece) -> bool) {
+        self.swept += self.kept.len() - from;
+        for (place, piece) in (from..).zip(self.kept.split_off(from)) {
+            if keep(place, &piece) {
+                self.kept.push_back(piece);
+            } else {
+                self.kept_bytes -= piece.weight();
+            }
+        }
+    }
+
+    /// Whether enough has come to pay for [`Self::forget_before`], which looks at all that is kept.
+    pub fn is_untidy(&self) -> bool {
+        self.arrivals * MAX_SWEEPS >= self.kept.len()
     }
 
     /// Forgets what is not needed to decode from `time` on.
@@ -117,7 +163,8 @@ impl Window {
         let recent = latest.filter(|(_, it)| it.time.is_some_and(|it| it >= time - MAX_SKEW));
         let sound = recent.take(LEADING_SOUNDS).last().map_or(sound, |(at, _)| sound.min(Some(at)));
         let firsts = [picture, sound].map(Option::unwrap_or_default);
-        self.retain(|place, piece| place >= firsts[piece.kind as usize]);
+        self.retain(0, |place, piece| place >= firsts[piece.kind as usize]);
+        self.arrivals = 0;
     }
 
     /// Has `next` give the pictures after `time` again, as if they had yet to come.
@@ -219,6 +266,40 @@ mod tests {
         }
         assert_eq!(pieces, 100);
         assert!(window.replay().is_some_and(|(start, _)| start.len() <= MAX_BYTES));
+    }
+
+    /// 20,000 tiny pictures, and then `tags`, each with its type, its time in ms and its body.
+    fn crowded(tags: impl Iterator<Item = (u8, u32, [u8; 6])>) -> Window {
+        let pictures = std::iter::repeat_n((9, 0, [0x27, 1, 0, 0, 0, 0]), 20_000);
+        let mut bytes = vec![0; 13];
+        for (kind, ms, body) in pictures.chain(tags) {
+            let head = [kind, 0, 0, 6];
+            bytes.extend([&head, &ms.to_be_bytes()[1..], &[0; 4], &body, &[0; 4]].concat());
+        }
+        Window::new(Container::Flv, Box::new(Cursor::new(bytes)))
+    }
+
+    #[test]
+    fn a_codec_that_changes_with_every_packet_takes_bounded_work() {
+        let sounds = [0x72, 0x82].map(|codec| (8, 0, [codec; 6]));
+        let mut window = crowded(sounds.into_iter().cycle().take(1000));
+        while window.next().is_some() {}
+        assert_eq!([Kind::Picture, Kind::Sound].map(|it| window.times(it).count()), [20_000, 1]);
+        assert_eq!(window.kept_bytes, window.kept().map(Piece::weight).sum::<usize>());
+        assert!(window.swept < 2000, "{} pieces", window.swept);
+    }
+
+    #[test]
+    fn pictures_that_can_never_be_forgotten_take_bounded_work() {
+        let mut window = crowded((1..=1000).map(|it| (9, it * 1000, [0x27, 1, 0, 0, 0, 0])));
+        let mut tidied = 0;
+        while let Some(time) = window.next().and_then(|piece| piece.time) {
+            if time > tidied && window.is_untidy() {
+                window.forget_before(time);
+                tidied = time;
+            }
+        }
+        assert!((20_000..200_000).contains(&window.swept), "{} pieces", window.swept);
     }
 
     #[test]
