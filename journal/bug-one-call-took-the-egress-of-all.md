@@ -10,7 +10,7 @@ Reports: none; found while attacking the fix of relay-7.
 The load that a relay reports for any other call leaves out what they would give up, so the protocol is unchanged. There are two kinds:
 
 - An ordinary call whose trunks take over twice as much as all others'. It gives up only unrecorded tiles to other relays, before anyone else does.
-- An *oversized* call: a base above 2 Mbit/s, over 150 Mbit/s in all, or a mean of 1.5 times what was declared. For what it hands to the recorder, that is after a backlog of two minutes. It gives up those, then its recorded tiles, and then its base, trunk by trunk and viewer by viewer.
+- A call *in excess*: one that sends 1.5 times what it declared, or that is too large for every relay and [was not refused](bug-an-honest-take-lost-its-base-to-other-calls.md). For what it hands to the recorder, that is after a backlog of two minutes. It gives up those, then its recorded tiles, and then, if that is in excess too, its base, trunk by trunk and viewer by viewer.
 
 A call that is alone on a relay gives up nothing. The relay logs `over_share`.
 
@@ -19,7 +19,8 @@ On three real relays of 200 Mbit/s, beside a camera that recorded 170, another c
 **Not done.** An equal share for every call would take the base from a tour's admitted viewers, or stop an 8K recording for another call's tiles. So a call of ordinary size keeps its bases and
 its recording, and one with many viewers can fill a cluster as any tour can.
 
-**Cost.** An honest oversized call on relays that others need can lose viewers' bases, and its saving can pause; the camera says what it then gives up. A camera that sends more than it declared is noticed
-only after one to a few seconds, in which others can lose tiles.
+**Cost.** A camera that sends more than it declared is noticed
+only after one to a few seconds, in which others can lose tiles. They do not freeze
+(`a_base_that_suddenly_grows_or_races_freezes_no_other_call_before_it_is_noticed`).
 
 **Tests.** `a_camera_that_really_sends_more_than_the_relays_carry_keeps_no_newcomer_out`, and all of `crates/relay/tests/cluster/shares.rs`.

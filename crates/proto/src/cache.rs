@@ -172,7 +172,7 @@ impl Cache {
             return false;
         }
         self.bytes += size as usize;
-        self.inflow.add(track, size);
+        self.inflow.add(&self.take, track, size);
         if track == Track::BASE {
             self.weigh_keyframes(frame, parent, size as f32);
         }
@@ -220,6 +220,7 @@ impl Cache {
     }
 
     /// The bitrate at which a level, or else the base with the sound, has come for some seconds.
+    /// Frames that a camera is catching up on count at their own pace.
     pub fn mean_rate(&self, level: Option<Level>) -> Rate {
         self.inflow.mean_rate(level)
     }

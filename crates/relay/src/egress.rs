@@ -95,7 +95,7 @@ pub(super) struct Summary {
     pub firm: Rate,
     pub reserved: Rate,
     pub reserved_for: Option<RelayId>,
-    /// The worst handover without the standbys of oversized calls, which take only what is left.
+    /// The worst handover without the standbys of calls whose base is at stake, which take only what is left.
     pub ordinary_handover: Option<(RelayId, Rate)>,
     pub greedy: BTreeMap<CallName, Greedy>,
     pub demand: Rate,
@@ -209,13 +209,13 @@ impl Accounts {
     }
 
     /// The edge whose death would hand this relay the most, and the reservations of those viewers.
-    fn worst_handover(&self, with_oversized: bool) -> Option<(RelayId, Rate)> {
+    fn worst_handover(&self, with_all: bool) -> Option<(RelayId, Rate)> {
         let mut handovers = BTreeMap::<RelayId, Rate>::new();
         for (&edge, &rate) in self.shards.iter().flat_map(|shard| &shard.handovers) {
             *handovers.entry(edge).or_default() += rate;
         }
         let calls = self.shards.iter().flat_map(|shard| shard.calls.values());
-        for (&edge, &rate) in calls.filter(|_| !with_oversized).flat_map(|call| &call.handovers) {
+        for (&edge, &rate) in calls.filter(|_| !with_all).flat_map(|call| &call.handovers) {
             *handovers.entry(edge).or_default() -= rate;
         }
         handovers.into_iter().max_by_key(|&(_, rate)| rate)

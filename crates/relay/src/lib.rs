@@ -15,6 +15,7 @@ mod counters;
 mod credentials;
 mod egress;
 mod events;
+mod excess;
 mod fair_share;
 pub mod feed;
 mod frames;

@@ -2,63 +2,33 @@
 //!
 //! A camera chooses what its call costs. So a call that takes more than its share has only what the
 //! other calls leave, and their admission does not count what it would give up. An ordinary call
-//! gives up only the tiles that it sends to other relays and does not record. An
-//! [oversized](is_oversized) one then gives up its recording, and last its base. A call that has a
-//! relay to itself gives up nothing.
+//! gives up only the tiles that it sends to other relays and does not record. One that is
+//! [in excess](super::excess) has more at stake. A call that has a relay to itself gives up nothing.
 
 use std::collections::BTreeMap;
 
-use panorelay_cc::filter::Selection;
-use panorelay_proto::cache::{Cache, USUAL_BASE_RATE};
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::unit::Level;
 use panorelay_proto::units::{Rate, Time};
 
-use crate::admission::base_reservation;
 use crate::admission::params::params as admission_params;
 use crate::egress::{MaxLevel, Usage};
+use crate::excess::Stake;
 use crate::params::egress::params;
 
-/// The most that all tracks of an ordinary take add up to: half as much again as 8K.
-const USUAL_TAKE_RATE: Rate = Rate::mbps(150.0);
-/// What sound may add to the base.
-const SOUND_RATE: Rate = Rate::mbps(0.2);
-/// A camera that keeps up this many times what was counted for it has misled admission.
-const TOLERANCE: f64 = 1.5;
 /// The part of what a relay may commit that greedy calls keep, all together.
 const GREEDY_SHARE: f64 = 0.5;
-
-/// How much more than is counted for it really flows of a selection, where that is far more.
-pub(super) fn uncounted(selection: Selection, cache: &Cache) -> Rate {
-    let excess = |level, counted: Rate| match cache.mean_rate(level) {
-        // The mean takes seconds to rise, and the recent rate swings with each keyframe.
-        mean if mean > counted * TOLERANCE => cache.recent_rate(level) - counted,
-        _ => Rate::ZERO,
-    };
-    let sound = if cache.take().sound { SOUND_RATE } else { Rate::ZERO };
-    let base = selection.essentials.then(|| excess(None, base_reservation(cache) + sound));
-    let levels = Level::ALL.into_iter().filter(|level| selection.levels[level.index()]);
-    levels.map(|it| excess(Some(it), cache.take().level_rates[it.index()])).chain(base).sum()
-}
-
-/// Whether a take is far larger than 8K, or than its camera has declared.
-pub(super) fn is_oversized(cache: &Cache) -> bool {
-    cache.take().base_rate > USUAL_BASE_RATE
-        || cache.take().full_rate() > USUAL_TAKE_RATE
-        || uncounted(Selection::ALL, cache) > Rate::ZERO
-}
 
 /// One call's part of a shard's [`Usage`].
 #[derive(Clone, Debug, Default)]
 pub(super) struct CallUsage {
-    pub is_oversized: bool,
+    pub stake: Stake,
     pub viewers: Viewing,
     /// The trunks on which other relays pull it, whether or not it has room for them.
     pub trunks: Trunks,
     /// What the shard hands to the recorder, which may have to send it on.
     pub recorded: Rate,
-    /// The reservations of its standbys by their edges, if it is oversized.
+    /// The reservations of its standbys by their edges, if its base is at stake.
     pub handovers: BTreeMap<RelayId, Rate>,
 }
 
@@ -117,10 +87,11 @@ pub(super) struct Curb {
 pub(super) struct Greedy {
     /// None while it has the relay to itself.
     pub curb: Option<Curb>,
-    pub is_oversized: bool,
     /// What it adds to the relay's committed egress, and to the part of that which is firm.
     committed: Rate,
     firm: Rate,
+    /// The part of that which is not at stake.
+    safe: Rate,
 }
 
 impl Greedy {
@@ -128,7 +99,7 @@ impl Greedy {
     /// many greedy calls a relay may commit `most`.
     pub fn excess(&self, most: Rate, among: usize) -> [Rate; 2] {
         let share = most * (GREEDY_SHARE / among as f64);
-        let kept = if self.is_oversized { share } else { share.max(self.firm) };
+        let kept = share.max(self.safe);
         [self.committed, self.firm].map(|it| (it - kept).max(Rate::ZERO))
     }
 }
@@ -136,7 +107,7 @@ impl Greedy {
 /// One call's usage of a whole relay.
 #[derive(Default)]
 struct Total {
-    is_oversized: bool,
+    stake: Stake,
     /// The shard of its router, and by shard its viewers.
     router: usize,
     viewers: BTreeMap<usize, Viewing>,
@@ -145,6 +116,10 @@ struct Total {
 }
 
 impl Total {
+    fn is_ordinary(&self) -> bool {
+        self.stake == Stake::Tiles
+    }
+
     fn sum(&self, part: impl Fn(&Viewing) -> Rate) -> Rate {
         self.viewers.values().map(part).sum()
     }
@@ -173,7 +148,7 @@ fn totals(shards: &[Usage]) -> BTreeMap<CallName, Total> {
     for (shard, usage) in shards.iter().enumerate() {
         for (call, part) in &usage.calls {
             let total = totals.entry(call.clone()).or_default();
-            total.is_oversized |= part.is_oversized;
+            total.stake = total.stake.max(part.stake);
             total.recorded += part.recorded;
             total.viewers.insert(shard, part.viewers);
             if part.trunks.count > 0 {
@@ -194,17 +169,17 @@ pub(super) fn settle(
     let totals = totals(shards);
     let share = limit * (admission_params().committed_share * GREEDY_SHARE);
     let top = |it: &Total| it.trunks.real(MaxLevel::Top);
-    let all_trunks: Rate = totals.values().filter(|it| !it.is_oversized).map(top).sum();
-    let is_greedy = |it: &Total| match it.is_oversized {
-        true => it.is_used() || it.recorded > Rate::ZERO,
-        false => top(it) > share * GREEDY_SHARE && top(it) > (all_trunks - top(it)) * 2.0,
+    let all_trunks: Rate = totals.values().filter(|it| it.is_ordinary()).map(top).sum();
+    let is_greedy = |it: &Total| match it.stake {
+        Stake::Tiles => top(it) > share * GREEDY_SHARE && top(it) > (all_trunks - top(it)) * 2.0,
+        _ => it.is_used() || it.recorded > Rate::ZERO,
     };
     let (greedy, modest): (Vec<_>, Vec<_>) = totals.iter().partition(|(_, it)| is_greedy(it));
     let is_shared = totals.values().filter(|it| it.is_used() || is_greedy(it)).count() > 1;
     let mut room = Room::beside(limit, steady, modest.into_iter().map(|(_, it)| it));
     let (mut settled, mut greedy) = (BTreeMap::new(), greedy);
     // An ordinary call keeps its bases whatever is left, and the smaller leave more to the larger.
-    greedy.sort_by_key(|(_, it)| (it.is_oversized, top(it) + it.spent()));
+    greedy.sort_by_key(|(_, it)| (it.stake, top(it) + it.spent()));
     let share = share * (1.0 / greedy.len().max(1) as f64);
     for (done, &(call, total)) in greedy.iter().enumerate() {
         let earlier = before.get(call).and_then(|it| it.curb.as_ref());
@@ -217,8 +192,12 @@ pub(super) fn settle(
         let trunks = |level: MaxLevel| kept.trunks.counted[level as usize];
         let firm = reserved + trunks(MaxLevel::Recording) + total.replicas(steady);
         let committed = firm.max(reserved + trunks(MaxLevel::Top));
-        let is_oversized = total.is_oversized;
-        settled.insert(call.clone(), Greedy { curb, is_oversized, committed, firm });
+        let safe = match total.stake {
+            Stake::Tiles => firm,
+            Stake::Recording => reserved + trunks(MaxLevel::Base),
+            Stake::Base => Rate::ZERO,
+        };
+        settled.insert(call.clone(), Greedy { curb, committed, firm, safe });
     }
     settled
 }
@@ -267,7 +246,7 @@ impl Room {
     ) -> Curb {
         let (mut trunks, mut viewers) = (u32::MAX, vec![u32::MAX; shards]);
         let mut bases = Rate::ZERO;
-        if call.is_oversized {
+        if call.stake == Stake::Base {
             let mut left = self.spare.min(self.for_bases).max(share);
             let mut afford = |count: u32, cost: Rate| {
                 let each = Rate((cost.0 / i64::from(count.max(1))).max(1));
@@ -286,7 +265,7 @@ impl Room {
         let highest = |slack: f64| {
             let fits =
                 |&level: &MaxLevel| !lacks_bases && self.fits(call, level, share - bases, slack);
-            let least = if call.is_oversized { MaxLevel::Base } else { MaxLevel::Recording };
+            let least = if call.is_ordinary() { MaxLevel::Recording } else { MaxLevel::Base };
             MaxLevel::ALL.into_iter().rfind(fits).unwrap_or(least).max(least)
         };
         // As with the relay's own level cap, rising costs a chain for every tile.
@@ -306,13 +285,13 @@ impl Room {
         let [base, recording, trunks] =
             [MaxLevel::Base, MaxLevel::Recording, level].map(|it| call.trunks.real(it));
         // Its replicas may be as large as its recording, even while none are being sent.
-        let replicas = if call.is_oversized { call.recorded } else { Rate::ZERO };
+        let replicas = if call.is_ordinary() { Rate::ZERO } else { call.recorded };
         let for_tiles = self.for_tiles - call.sum(|it| it.bases) - recording;
         let is_fair =
             trunks - recording + self.trunk_tiles <= for_tiles * params().trunk_share * slack;
         trunks - base + replicas <= share * slack
             || call.spent() + trunks + replicas <= self.spare * slack
-            || (is_fair && !call.is_oversized)
+            || (is_fair && call.is_ordinary())
     }
 }
 

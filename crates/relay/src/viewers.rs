@@ -17,12 +17,12 @@ use super::context::Context;
 use super::credentials::{Credentials, removal};
 use super::egress::Usage;
 use super::events::{EventKind, RelayEvent, Resource};
+use super::excess::{Stake, base_stake, uncounted};
 use super::fair_share::water_level;
 use super::headroom;
 use super::room_decisions::Decided;
 use super::session::ViewerSession;
 use super::shard_message::{AssignResponse, ShardMessage};
-use super::shares::{is_oversized, uncounted};
 use super::subscribers::Subscribers;
 use super::throttle::Throttle;
 use super::timers::{Batch, Timers};
@@ -370,10 +370,10 @@ impl Viewers {
         let (floor, mut doubted) = (cx.shard.config.floor, FxHashMap::default());
         for (call, subscribers) in &self.by_call {
             let cache = subscribers.cache.as_ref();
-            usage.calls.entry(call.clone()).or_default().is_oversized =
-                cache.is_some_and(is_oversized);
-            // An oversized call gives way to others, so it keeps no room from them.
-            if let Some(cache) = cache.filter(|it| !is_oversized(it)) {
+            let stake = cache.map_or(Stake::Tiles, |it| base_stake(it, &cx.shard.members));
+            usage.calls.entry(call.clone()).or_default().stake = stake;
+            // A call whose base is at stake gives way to others, so it keeps no room from them.
+            if let Some(cache) = cache.filter(|_| stake < Stake::Base) {
                 usage.dormant += cache.base_rate() * subscribers.bequests.dormant() as f64;
             }
         }
@@ -426,13 +426,15 @@ impl Viewers {
                 }
             }
             let of_call = usage.calls.get_mut(&session.call).expect("it has subscribers");
-            if session.claim.is_dormant() && !of_call.is_oversized {
+            if session.claim.is_dormant() && of_call.stake < Stake::Base {
                 usage.dormant += base;
             }
             if let Some(feed) = session.active_feed(cx.now) {
                 let demand = feed.demand().max(base);
                 of_call.viewers.add(base, reservation, demand);
-                if let Some(cache) = subscribers.cache.as_ref().filter(|_| of_call.is_oversized) {
+                if let Some(cache) =
+                    subscribers.cache.as_ref().filter(|_| of_call.stake == Stake::Base)
+                {
                     of_call.viewers.uncounted += uncounted(Selection::BASE, cache);
                 }
                 demands.push(demand);
@@ -447,7 +449,7 @@ impl Viewers {
                 subscribers.counted.watched.add_viewer(feed.watched());
             } else if let Some(edge) = session.beside.filter(|_| session.is_present(cx.now)) {
                 *usage.handovers.entry(edge).or_default() += reservation;
-                if of_call.is_oversized {
+                if of_call.stake == Stake::Base {
                     *of_call.handovers.entry(edge).or_default() += reservation;
                 }
             }

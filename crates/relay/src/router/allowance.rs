@@ -22,6 +22,10 @@ const TILE_COST: TimeDelta = TimeDelta(10);
 const BASE_BURST: TimeDelta = TimeDelta::ms(4000);
 const TILE_BURST: TimeDelta = TimeDelta::ms(2000);
 
+/// A camera may also make up for this long of what it has not sent, at so many times the base's rate.
+const MAX_ARREARS: TimeDelta = TimeDelta::ms(80_000);
+const ARREARS_EXCESS: f64 = 1.5;
+
 /// What a call is charged for each step along the chains with which tiles start on a trunk, and for
 /// each cached unit that a shard is given. Each is over ten times what that takes.
 pub(super) const OPENING_STEP_COST: TimeDelta = TimeDelta(5);
@@ -68,12 +72,14 @@ impl Fanout {
 pub(super) struct Allowance {
     essentials: [RateLimit; 2],
     tiles: [RateLimit; 2],
+    /// Up to when the base and the sound have been sent, at the rate of [`ARREARS_EXCESS`].
+    sent_until: Time,
 }
 
 impl Allowance {
     pub fn new(now: Time) -> Self {
         let [essentials, tiles] = [BASE_BURST, TILE_BURST].map(|it| [RateLimit::new(now, it); 2]);
-        Self { essentials, tiles }
+        Self { essentials, tiles, sent_until: now }
     }
 
     /// Caches a unit if it is within its limit, and says whether it did. One that is not may still
@@ -96,9 +102,16 @@ impl Allowance {
             (&mut self.tiles, TILE_COST)
         };
         let mut limit = limits[usize::from(is_old)];
-        let is_allowed = limit.allows(now, cost);
-        if !is_allowed && !is_old && track.is_essential() {
-            return Err(misbehaved("the base is far above its declared rate"));
+        let mut is_allowed = limit.allows(now, cost);
+        if !is_old && track.is_essential() {
+            let rate = cache.take().base_rate * ARREARS_EXCESS + MAX_SOUND_RATE;
+            let span = rate.time_for(size as usize).max(LEAST_ESSENTIAL_COST);
+            let until = self.sent_until.max(now - MAX_ARREARS) + span;
+            self.sent_until = until.min(now);
+            is_allowed |= until <= now;
+            if !is_allowed {
+                return Err(misbehaved("the base is far above its declared rate"));
+            }
         }
         // Most of a backlog is too old for the cache, and must not use up the room for a late chain.
         let is_new = is_allowed && cache.insert(unit.clone());

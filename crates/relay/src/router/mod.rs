@@ -33,6 +33,7 @@ use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::CameraId;
 use panorelay_proto::room::RoomState;
+use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{
@@ -56,6 +57,7 @@ use super::clock::CallClock;
 use super::context::Context;
 use super::credentials::{Credentials, denial};
 use super::events::{EventKind, RelayEvent};
+use super::excess::afford;
 use super::limits::RateLimit;
 use super::shard_message::{Interest, ShardMessage};
 use super::timers::Alarm;
@@ -342,6 +344,8 @@ impl CallRouter {
         if *source.take.get_or_insert(homes.take.id) != homes.take.id {
             return Err(misbehaved("a new take needs a new connection"));
         }
+        check_take(&homes.take)?;
+        afford(&homes, &cx.shard.members)?;
         source.homes = Some(homes.clone());
         self.learn(homes, cx).inspect_err(|_| {
             self.sources.entry(conn).and_modify(|source| source.homes = None);
@@ -431,12 +435,7 @@ impl CallRouter {
 
     /// Adopts homes that are newer than those it has.
     fn learn(&mut self, mut homes: Homes, cx: &mut Context<'_>) -> Result<(), Refusal> {
-        if !homes.take.is_valid() || homes.take.full_rate() > MAX_TAKE_RATE {
-            return Err(misbehaved("the take's grid, frame rate or bit rates are out of range"));
-        }
-        if homes.take.base_rate > MAX_BASE_RATE {
-            return Err(misbehaved("the take's base is above 10 Mbit/s"));
-        }
+        check_take(&homes.take)?;
         if self.homes.as_ref().is_some_and(|known| known.stamp() >= homes.stamp()) {
             return Ok(());
         }
@@ -468,4 +467,14 @@ impl CallRouter {
         self.nudge_admissions(cx.now);
         Ok(())
     }
+}
+
+fn check_take(take: &Take) -> Result<(), Refusal> {
+    if !take.is_valid() || take.full_rate() > MAX_TAKE_RATE {
+        return Err(misbehaved("the take's grid, frame rate or bit rates are out of range"));
+    }
+    if take.base_rate > MAX_BASE_RATE {
+        return Err(misbehaved("the take's base is above 10 Mbit/s"));
+    }
+    Ok(())
 }

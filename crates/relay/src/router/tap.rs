@@ -18,7 +18,7 @@ const MAX_RECORDED: usize = 1 << 14;
 /// the backlog that it keeps.
 const EXCESS: f64 = 1.5;
 const BURST: TimeDelta = TimeDelta::ms(80_000);
-/// How long a camera that has gone beyond that counts as oversized.
+/// How long a camera that has gone beyond that has its recording at stake.
 const PENALTY: TimeDelta = TimeDelta::ms(10_000);
 const RATE_SPAN: TimeDelta = TimeDelta::ms(2000);
 

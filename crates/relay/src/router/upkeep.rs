@@ -19,9 +19,9 @@ use crate::admission::{base_reservation, voice_reservation};
 use crate::context::Context;
 use crate::egress::{MaxLevel, Usage};
 use crate::events::{EventKind, RelayEvent};
+use crate::excess::{Stake, base_stake, recording_stake, uncounted};
 use crate::params::peers::params;
 use crate::shard_message::ShardMessage;
-use crate::shares::{is_oversized, uncounted};
 use crate::watched::Watched;
 
 /// How often `Watched` and `Holds` messages go upstream.
@@ -88,7 +88,10 @@ impl CallRouter {
             cx.shard.config.member.capacity * (DOUBTFUL_SHARE / with_tiles.count().max(1) as f64);
         usage.work += TRUNK_WORK * u32::from(homes.ingest == cx.shard.id());
         let of_call = usage.calls.entry(self.call.clone()).or_default();
-        of_call.is_oversized |= is_oversized(cache) || self.tap.is_excessive(cx.now);
+        let members = &cx.shard.members;
+        let of_tap = if self.tap.is_excessive(cx.now) { Stake::Recording } else { Stake::Tiles };
+        of_call.stake =
+            base_stake(cache, members).max(recording_stake(homes, cache, members)).max(of_tap);
         of_call.recorded = self.tap.rate();
         for link in self.links.open.values().filter(|link| link.is_alive(cx.now)) {
             usage.work += TRUNK_WORK * u32::from(link.pull.want > Want::Base);
@@ -209,10 +212,9 @@ impl CallRouter {
         let summary = &cx.shard.summary;
         let viewers = |shard| self.shards.get(&shard).map_or(0, |subscribers| subscribers.viewers);
         let [committed, firm] = cx.shard.excess_beside(Some(&self.call));
+        let is_safe = |cache| base_stake(cache, &cx.shard.members) < Stake::Base;
         let (reserved_for, reserved) = match summary.ordinary_handover {
-            Some((edge, rate)) if !self.cache.as_ref().is_some_and(is_oversized) => {
-                (Some(edge), rate)
-            }
+            Some((edge, rate)) if self.cache.as_ref().is_none_or(is_safe) => (Some(edge), rate),
             _ => (summary.reserved_for, summary.reserved),
         };
         Load {

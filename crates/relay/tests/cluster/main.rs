@@ -8,6 +8,7 @@ mod browsers;
 mod calls;
 mod decisions;
 mod hoards;
+mod honest_takes;
 mod hostile;
 mod hostile_cameras;
 mod outages;

@@ -13,25 +13,27 @@ use crate::world::{World, take};
 const FRAME: TimeDelta = TimeDelta::ms(50);
 
 /// The call `other`, whose camera really sends a base and levels at these rates.
-struct Hog {
+pub struct Hog {
     cameras: [ConnId; 2],
     viewers: Vec<ConnId>,
-    real: Take,
+    pub real: Take,
+    /// How many frames it sends in the time of one.
+    pub pace: u32,
     frame: u32,
 }
 
-fn rates(base: f64, levels: [f64; 3]) -> Take {
+pub fn rates(base: f64, levels: [f64; 3]) -> Take {
     Take { fps: 20.0, base_rate: Rate::mbps(base), level_rates: levels.map(Rate::mbps), ..take(1) }
 }
 
 impl Hog {
-    fn new(world: &mut World, declared: &Take, real: Take) -> Self {
+    pub fn new(world: &mut World, declared: &Take, real: Take) -> Self {
         let cameras = [0, 1].map(|relay| declare(world, relay, declared).1);
-        Self { cameras, viewers: watch_everywhere(world), real, frame: 0 }
+        Self { cameras, viewers: watch_everywhere(world), real, pace: 1, frame: 0 }
     }
 
-    fn run(&mut self, world: &mut World, ms: i64) {
-        for _ in 0..ms / 50 {
+    pub fn run(&mut self, world: &mut World, ms: i64) {
+        for step in 1..=ms / 50 * i64::from(self.pace) {
             for track in self.real.tracks() {
                 let rate =
                     track.tile().map_or(self.real.base_rate, |(_, it)| self.real.tile_rate(it));
@@ -41,7 +43,9 @@ impl Hog {
                 self.cameras[..homes].iter().for_each(|&conn| send(world, conn, &unit));
             }
             self.frame += 1;
-            keep_reporting(world, &self.viewers, 50);
+            if step % i64::from(self.pace) == 0 {
+                keep_reporting(world, &self.viewers, 50);
+            }
         }
     }
 }

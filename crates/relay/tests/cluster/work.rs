@@ -122,3 +122,35 @@ fn tiny_units_go_to_fewer_relays_only_while_other_calls_are_short_of_the_core() 
     });
     assert_eq!(offered, [10, 3]);
 }
+
+#[test]
+fn a_shard_is_given_the_cached_tiles_only_once_the_call_can_afford_that() {
+    let (mut world, _) = chained(World::new(1, 10_000.0));
+    let address = router(&"other".parse().unwrap(), &world.members[0]).address;
+    let hello = Hello { token: "peer".into(), ..hello("other") };
+    let (_, link) = world.add_puppet(address, Message::Link { hello, relay: RelayId(7) });
+    for want in [Want::Base, Want::All].repeat(30) {
+        world.wires.send(link, Message::Pull { take: TakeId(1), want });
+        world.run(2);
+    }
+    // The last pull starts at the next tick, and overdraws the call's allowance by half a second.
+    world.run(150);
+    let pass = Pass::new(&*world.keys, ViewerId(1), Default::default());
+    let ticket = Some(Ticket::issue(&*world.keys, &"other".parse().unwrap(), TOKEN, &pass));
+    world.add_puppet(address, Message::Join { hello: crate::hostile::hello("other"), ticket });
+    // The shard's copy of 190,000 units shows in what is allocated.
+    let [at_once, later] =
+        [20, 1000].map(|ms| allocation_counter::measure(|| world.run(ms)).bytes_total >> 20);
+    assert!(at_once == 0 && later >= 5, "{at_once} MiB, and then {later}");
+}
+
+#[test]
+fn planning_counts_as_work_even_if_no_tile_is_sent() {
+    let mut world = World::new(1, 10_000.0);
+    let take = Take { layout: Layout::grid(Projection::Erp, 16, 16), ..take(1) };
+    let (_, camera) = declare(&mut world, 0, &take);
+    let viewers = crowd(&mut world, 1);
+    restart(&mut world, camera, &viewers, 2000);
+    let steps = counted(&mut world, |it| it.steps);
+    assert!(steps > 100_000, "{steps} steps");
+}

@@ -366,14 +366,24 @@ impl World {
     }
 
     pub fn add_camera(&mut self, entry: usize, take: Take) -> usize {
-        let (entries, call, token) = (self.entries(entry), "hall".parse().unwrap(), TOKEN.into());
+        self.add_camera_of("hall", entry, take, RecordMode::Off)
+    }
+
+    pub fn add_camera_of(
+        &mut self,
+        call: &str,
+        entry: usize,
+        take: Take,
+        record: RecordMode,
+    ) -> usize {
+        let (entries, call, token) = (self.entries(entry), call.parse().unwrap(), TOKEN.into());
         let config = camera::Config {
             entries,
             call,
             token,
             take: take.clone(),
             secret: Default::default(),
-            record: RecordMode::Off,
+            record,
         };
         self.add(Node::Camera(Box::new(Camera::new(self.now(), config)), take, 0, Vec::new()))
     }

@@ -47,6 +47,8 @@ const LONGEST_KEPT: TimeDelta = TimeDelta::ms(150);
 const SURROUND: f32 = 1.0 / 3.0;
 /// About what a small unit takes on the wire beside its own bytes.
 const UNIT_HEADER_BYTES: usize = 16;
+/// Weighing and ranking a tile takes as long as so many steps along a chain.
+const ITEM_STEPS: u64 = 60;
 
 /// The present choice, and what is remembered from one plan to the next.
 #[derive(Debug)]
@@ -56,6 +58,8 @@ pub(super) struct Plan {
     pub precedence: Precedence,
     /// About what the viewer would take of a link without limit.
     pub appetite: Rate,
+    /// The work of planning that has yet to be counted.
+    pub steps: u64,
     /// When it was made, and for which forecast and bandwidth.
     made: Option<(Time, Forecast, Rate)>,
     points: Arc<TilePoints>,
@@ -76,6 +80,7 @@ impl Plan {
             requests: Vec::new(),
             precedence: Precedence::default(),
             appetite: take.base_rate,
+            steps: 0,
             made: None,
             points: TilePoints::shared(take.layout),
             widest_focus: None,
@@ -116,6 +121,7 @@ impl Plan {
         link.present = it.bandwidth.min(it.cap * f64::from(params().share_keep)).0 as f32;
         let decodable = slow_decoder::highest_level(it.view, &self.points, it.cache);
         let mut items = self.items(it, decodable);
+        self.steps += ITEM_STEPS * items.len() as u64;
         let budget = budget(it, link);
         let is_tight = self.choose_focus_level(it, &budget, decodable);
         knapsack::fill(&mut items, self.focus, budget);
