@@ -22,7 +22,7 @@ A take from before may have been forged already, so `fetch` and `export` compare
 Two other ways lost. Refusing numbers far from the relay's clock would keep a camera with a wrong date from recording. Putting the hash
 in the take's key would have renamed every file and object, and kept relays from being upgraded one at a time.
 
-What a camera says of a take of its own [needs a receipt](bug-a-made-up-take-failed-its-calls-reads.md).
+What a camera says of a take of its own [has to be believed](bug-a-made-up-take-failed-its-calls-reads.md).
 
 **Cost.** About 150 bytes in each manifest. A camera from before has no secret, and is known by its token. While a relay from before
 is in the cluster, its copies pass for anybody's.

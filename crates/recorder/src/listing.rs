@@ -228,8 +228,7 @@ impl Listing {
     pub(super) fn account(&self, copies: &Copies, present: FrameSet, twice: &FrameSet) -> Account {
         let manifest = copies.manifest.clone();
         let is_silent = |&relay: &RelayId| !self.has_heard(relay, &manifest.key());
-        let made_up = self.made_up(copies).without(&present);
-        let missing = manifest.saved.without(&present).without(&made_up);
+        let missing = manifest.saved.without(&present);
         let mut holders = manifest.holders.clone();
         // A manifest that a relay has from the camera alone names none of the other holders.
         if !missing.is_empty() {
@@ -247,7 +246,7 @@ impl Listing {
         Account {
             single: present.common(&manifest.saved).without(twice),
             never_saved: FrameSet::from(0..manifest.settled)
-                .without(&manifest.saved.without(&made_up))
+                .without(&manifest.saved)
                 .without(&present),
             tail_unknown: !manifest.is_closed()
                 && (self.may_hide_tail(&manifest.key()) || !self.knows_tail(copies))
@@ -276,19 +275,6 @@ impl Listing {
         manifest.is_end_presumed()
             && (first_hand.is_empty() && has_no_home()
                 || self.may_hide_tail(&manifest.key()) && has_other_pair())
-    }
-
-    /// The frames that only the camera calls saved, if every relay that could know better has answered.
-    fn made_up(&self, copies: &Copies) -> FrameSet {
-        let (manifest, unheard) = (&copies.manifest, self.unheard());
-        let has_heard_all = manifest.holders.iter().all(|&it| self.has_heard(it, &manifest.key()))
-            && !manifest.pair.relays.iter().any(|relay| unheard.contains(relay))
-            && !self.may_be_partial()
-            && self.archive != ArchiveAnswer::Silent;
-        match has_heard_all && !manifest.unproven.is_empty() {
-            true => manifest.unproven.without(&copies.once_and_twice().0),
-            false => FrameSet::default(),
-        }
     }
 
     /// Either relay of the last pair was given all that was saved after the manifest's latest news.

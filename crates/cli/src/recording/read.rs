@@ -137,6 +137,12 @@ pub fn gaps(account: &Account) -> Vec<String> {
             "saved frames {archived} are out of reach: the archive did not supply them"
         ));
     }
+    let (claimed, lost) = (lost.common(&manifest.unproven), lost.without(&manifest.unproven));
+    if !claimed.is_empty() {
+        gaps.push(format!(
+            "frames {claimed} are lost, if the camera is right that they were saved: no relay has them"
+        ));
+    }
     if !lost.is_empty() {
         gaps.push(format!("saved frames {lost} are lost: no relay has them and their chains"));
     }

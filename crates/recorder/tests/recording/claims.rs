@@ -1,4 +1,4 @@
-//! A camera's word alone does not make a frame lost, and its receipts do.
+//! A read fails for any frame that its camera calls saved. Receipts show whether a relay agreed.
 
 use std::sync::Arc;
 
@@ -30,7 +30,7 @@ fn say(site: &mut Site, relay: usize, manifest: Manifest, receipt: Option<Receip
 }
 
 #[test]
-fn a_camera_that_claims_more_than_it_has_saved_fails_no_read() {
+fn what_a_camera_claims_beyond_its_receipts_is_unproven() {
     for mut site in [Site::new(2), Site::new(5), Site::with_archive(3)] {
         let saved = record(&mut site, 3.0);
         let mut manifest = manifest_on(&site, 0).unwrap();
@@ -43,8 +43,8 @@ fn a_camera_that_claims_more_than_it_has_saved_fails_no_read() {
         }
         (0..site.relays.len()).for_each(|relay| site.start(relay));
         let account = site.verify();
-        assert!(account.is_whole(), "{account:?}");
-        assert_eq!(account.never_saved, (saved.end()..1000).into());
+        assert_eq!(account.present, saved);
+        assert_eq!(account.manifest.unproven, (saved.end()..1000).into());
     }
 }
 
@@ -55,7 +55,6 @@ fn a_camera_that_names_homes_which_it_never_spoke_to_fails_no_read() {
         record(&mut site, 3.0);
         let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
         manifest.pair = Pair { turn: 1, relays: homes.iter().map(|&it| RelayId(it)).collect() };
-        manifest.saved = (0..100).into();
         say(&mut site, 0, manifest, None);
         assert!(is_call_whole(&mut site), "{homes:?}");
         (0..3).for_each(|relay| site.start(relay));
@@ -75,7 +74,26 @@ fn frames_are_lost_aloud_when_only_the_camera_remembers_that_they_were_saved() {
         site.set_homes(&homes);
         site.run(5.0);
         assert!(!site.saved().is_empty());
-        assert_eq!(site.verify().lost, site.saved());
+        let account = site.verify();
+        assert_eq!(account.lost, site.saved());
+        assert!(account.manifest.unproven.is_empty());
+    }
+}
+
+/// A camera or a home of an earlier release has none, and a key may have been removed since.
+#[test]
+fn frames_are_lost_aloud_when_their_camera_has_no_receipt_that_can_be_checked() {
+    for (relays, has_receipt) in [(2, false), (3, false), (5, false), (3, true)] {
+        let mut site = Site::new(relays);
+        let saved = record(&mut site, 3.0);
+        let manifest = manifest_on(&site, 0).unwrap();
+        // Its seal is as unknown as one by another key.
+        let other = Manifest { take: Take { id: TakeId(8), ..take() }, ..manifest.clone() };
+        let receipt = has_receipt.then(|| Receipt::issue(&Open, &other, &saved));
+        (0..relays).for_each(|relay| site.wipe(relay));
+        (0..relays).for_each(|relay| site.start(relay));
+        say(&mut site, 0, manifest, receipt);
+        assert_eq!(site.verify().lost, saved, "saved frames are called never saved");
     }
 }
 
