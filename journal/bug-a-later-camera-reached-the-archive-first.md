@@ -12,7 +12,7 @@ Any other goes under its camera's name, in `apart/CALL/TAKE/CAMERA/`, where it i
 
 Holding such takes back until they had a proof lost: with two members down for a day, nothing new would have been archived.
 
-**Cost.** A take's first upload may wait 3 s. A listing makes one more request, and several for each take that is kept apart. Earlier releases do not see those takes in the archive. If one had no proof when its last manifest was stored,
+**Cost.** A take's first upload may wait 3 s. A listing makes one more request, and several for each take that is kept apart. Earlier releases do not see those takes in the archive. Until [its proof gets there](bug-a-take-that-was-set-apart-was-never-proven.md),
 a read of the archive alone needs `--camera`, since its rival may never have been uploaded.
 
 **Tests.** `another_camera_does_not_get_into_the_archive_first_while_the_witnesses_are_slow`, `a_later_camera_that_is_cut_off_from_the_witnesses_does_not_get_the_numbers_place_in_the_archive`, `rivals::` in the recorder's tests,

@@ -14,8 +14,7 @@ Deriving the number from the camera's secret lost. A number has 53 bits and must
 
 **Cost.** With over five relays, one more message to each other member for each take. A take that begins while two members are away has no proof until one is back, and meanwhile `--take` needs `--camera` too.
 
-**What is left.** Asking a thousand relays about every take would keep them all dialling each other, so beyond 32 only the call's first eight are asked. A take made out of reach of those is missed. So such a proof does not count
-while two members are silent, nor against a rival that was cut off. It does in a read of the archive alone, which would otherwise need `--camera` for every take:
-`known_issue_the_archive_of_a_large_cluster_alone_can_give_a_later_take_for_one_that_it_never_got`.
+**Large clusters.** Asking a thousand relays at once about every take would keep them all dialling each other, so beyond 32 only the call's first eight are. A take made out of reach of those is missed. So such a proof does not count
+while two members are silent, nor against a rival that was cut off, nor [in the archive alone](bug-a-large-clusters-archive-gave-a-later-take.md).
 
 **Tests.** `two_slow_clocks_do_not_put_a_later_camera_first_while_no_witness_answers`, `rivals_that_only_clocks_could_order_fail_the_read`, and `rivals::` in the recorder's tests.

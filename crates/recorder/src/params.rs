@@ -39,7 +39,7 @@ panorelay_proto::params! {
         /// failures at once to hide a take.
         witnesses: usize = 2,
         /// In a cluster of up to so many relays, all are asked whether a new take has a rival. In a
-        /// larger one, only the call's first candidates are.
+        /// larger one, only the call's first candidates are at once.
         max_asked: usize = 32,
         /// A camera or a peer that is silent for this long counts as down, and its frames are replicated anew.
         /// A mistake costs only spare replicas.

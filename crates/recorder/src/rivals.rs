@@ -105,8 +105,9 @@ impl Listing {
         let is_partial =
             manifest.owner.claim().is_some_and(|it| it.proof == Some(Proof::Candidates));
         // The archive alone does not know of a take that has yet to be uploaded.
-        let may_hide_rival = is_open && (manifest.rival.is_some() || self.answered.is_empty())
-            || (is_open || is_partial) && self.relays_may_hide_takes();
+        let may_hide_rival = is_open && manifest.rival.is_some()
+            || (is_open || is_partial)
+                && (self.answered.is_empty() || self.relays_may_hide_takes());
         if *is_chosen || !may_hide_rival && copies.contenders().next().is_none() {
             return Vec::new();
         }

@@ -63,6 +63,9 @@ pub struct Archived {
     /// The frames of which a relay has found that its own copy is not the archive's.
     #[serde(default, skip_serializing_if = "FrameSet::is_empty")]
     pub differing: FrameSet,
+    /// Whether the archive has the proof of a take that it got without.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_late_proof: bool,
     /// Whether the archive has the take's tombstone, and no frames.
     pub erased: bool,
     /// What has been done in an archive that relays do not rely on. The other fields say nothing of that.
@@ -116,6 +119,7 @@ impl Archived {
         self.differing = std::mem::take(&mut self.differing).within_limit();
         self.ended = self.ended.max(other.ended);
         self.reopened = self.reopened.max(other.reopened);
+        self.has_late_proof |= other.has_late_proof;
         self.erased |= other.erased;
         self.mirror = self.mirror.max(other.mirror);
     }
@@ -362,7 +366,8 @@ impl Manifest {
     pub fn once_stored(&self, frames: FrameSet) -> Archived {
         let ended = self.ended.filter(|_| self.is_closed());
         let reopened = self.ended.filter(|_| !self.is_closed());
-        Archived { frames, ended, reopened, erased: self.deleted, ..Archived::default() }
+        let (has_late_proof, erased) = (self.owner.is_proven_late(), self.deleted);
+        Archived { frames, ended, reopened, has_late_proof, erased, ..Archived::default() }
     }
 
     /// Counts a frame as saved, with its tiles at `level`.

@@ -312,6 +312,9 @@ pub struct ReplicaStatus {
     /// Whether it has the take only from other relays, and so cannot say where that ends.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub second_hand: bool,
+    /// Whether a power cut would make it forget the take, so that it is no witness yet.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unsynced: bool,
     /// To an operator: whether it has yet to erase the take from an archive that it does not rely on.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub owes_archive: bool,

@@ -106,6 +106,9 @@ pub struct Claim {
     /// Whether the archive keeps the take under its camera's name, because it had no proof in time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_set_apart: bool,
+    /// Whether the archive may have got the take when only the call's candidates had been asked.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_provisional: bool,
 }
 
 /// All but one of these relays knew of no rival. It takes two to save a frame, so none of them had saved any.
@@ -122,6 +125,11 @@ impl Claim {
     /// Whether it comes before others for a reason that no clock bears on.
     pub fn is_established(&self) -> bool {
         self.proof.is_some() || self.is_archived
+    }
+
+    /// Whether it may have gone to the archive before all members had been asked.
+    pub fn went_early(&self) -> bool {
+        self.is_set_apart || self.is_provisional
     }
 }
 
@@ -230,6 +238,7 @@ impl Owner {
                 claim.proof = claim.proof.max(other.proof);
                 claim.is_archived |= other.is_archived;
                 claim.is_set_apart |= other.is_set_apart;
+                claim.is_provisional |= other.is_provisional;
             }
         }
     }
@@ -242,6 +251,11 @@ impl Owner {
             (claim.is_cleared, claim.is_archived) = (true, true);
         }
         self
+    }
+
+    /// Whether it went to the archive early, and has since been proven by all members.
+    pub fn is_proven_late(&self) -> bool {
+        self.claim().is_some_and(|claim| claim.went_early() && claim.proof == Some(Proof::All))
     }
 
     /// The camera under whose name the archive keeps the take, unless it does under the number alone.

@@ -68,7 +68,7 @@ struct Progress {
 /// What the archive lacks of a take.
 struct Lacks {
     frames: FrameSet,
-    /// A manifest with the take's end, or one that shows that it did not end there after all.
+    /// A manifest with the take's end or its proof, or one that shows that it did not end there after all.
     end: bool,
     reopening: bool,
     tombstone: bool,
@@ -142,9 +142,13 @@ impl Archiver {
         archived.frames = archived.frames.without(&refuted);
         let is_holder = !manifest.deleted
             && if is_mirror { !take.held.is_empty() } else { manifest.holders.contains(&me) };
+        let lacks_end = manifest.is_closed() && archived.ended != manifest.ended;
+        let lacks_proof = manifest.owner.is_proven_late()
+            && !archived.has_late_proof
+            && !archived.frames.is_empty();
         Lacks {
             frames: take.held.without(&archived.frames),
-            end: is_holder && manifest.is_closed() && archived.ended != manifest.ended,
+            end: is_holder && (lacks_end || lacks_proof),
             reopening: is_holder && !manifest.is_closed() && archived.reopened < manifest.ended,
             tombstone: manifest.deleted && (!archived.erased || take.owes_tombstone),
             opening: archived.frames.is_empty() || !refuted.is_empty(),

@@ -164,6 +164,9 @@ impl Server<'_> {
     pub fn report(&mut self, now: Time, key: &Key, net: &mut dyn Net) {
         let Some(take) = self.store.takes.get_mut(key) else { return };
         let reports = self.outbox.capacity * params().least_share;
+        // Only a home with a neighbour waits for witnesses, and saying so takes a second status.
+        let homes = &take.manifest.pair.relays;
+        let unsynced = !take.is_synced && homes.iter().any(|&it| self.peers.has_neighbour(it));
         let mut followers = std::mem::take(&mut take.followers);
         for (&conn, follower) in &mut followers {
             if std::mem::replace(&mut follower.version, take.version) != take.version {
@@ -174,6 +177,7 @@ impl Server<'_> {
                 continue;
             }
             let mut status = take.status(self.store.me, conn, follower.confirmed, self.is_late);
+            status.unsynced = unsynced;
             if self.store.commit.is_hung {
                 status.coming = FrameSet::default();
             }

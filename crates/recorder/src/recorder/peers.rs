@@ -96,6 +96,8 @@ pub(super) struct Peers {
     old_lease_until: Time,
     /// When a parked peer was last given a connection.
     woken: Time,
+    /// When another relay that nothing urgent is wanted of may become a peer.
+    next_new_at: Time,
     /// Whether any other relay has been heard from since this relay started.
     pub in_touch: bool,
     /// Peers whose takes must be looked at again.
@@ -128,6 +130,24 @@ impl Peers {
             self.get(relay).and_then(|peer| peer.leased_at).is_some_and(holds_lease)
                 || now <= self.old_lease_until && self.members.len() > 2
         })
+    }
+
+    /// Whether a relay shares its host with another member, or may.
+    pub fn has_neighbour(&self, relay: RelayId) -> bool {
+        let Some(member) = self.members.iter().find(|it| it.id == relay) else { return true };
+        self.members.iter().any(|other| other.id != relay && other.shares_host_with(member))
+    }
+
+    /// A peer's connection, if it is its turn to have one. A new peer's comes once few are open.
+    pub fn in_its_turn(&mut self, now: Time, relay: RelayId) -> Option<ConnId> {
+        if let Some(peer) = self.all.get(&relay) {
+            return peer.conn.filter(|_| !peer.parked);
+        }
+        if self.by_conn.len() < 2 * params().max_idle_peers && now >= self.next_new_at {
+            self.next_new_at = now + params().tick;
+            self.entry(now, relay);
+        }
+        None
     }
 
     /// Has a restored relay dial each member that has yet to tell it all. Returns true once, when

@@ -18,6 +18,21 @@ use crate::params::params;
 pub(super) struct Inquiry {
     conn: Option<ConnId>,
     pub is_answered: bool,
+    /// Until when the take waits for the answer. A relay that cannot read its disk runs, and gives none.
+    awaited_until: Option<Time>,
+}
+
+impl Inquiry {
+    pub fn is_awaited(&self) -> bool {
+        self.awaited_until.is_some() && !self.is_answered
+    }
+
+    fn send(&mut self, conn: ConnId, manifest: &Manifest, net: &mut dyn Net) {
+        if self.conn.replace(conn) != Some(conn) {
+            let manifest = Manifest { is_inquiry: true, ..manifest.clone() };
+            RecorderMessage::Manifest { manifest }.send(conn, net);
+        }
+    }
 }
 
 /// Takes a claim as far as the answers of the take's other `relays`, and of the rest, allow.
@@ -31,15 +46,23 @@ pub(super) fn review(
     if !take.manifest.archived.frames.is_empty() {
         take.manifest.owner = take.manifest.owner.clone().archived();
     }
-    let is_open = take.manifest.owner.claim().is_some_and(|claim| claim.proof.is_none());
+    for inquiry in take.inquiries.values_mut() {
+        inquiry.awaited_until.take_if(|until| now >= *until);
+    }
+    let claim = take.manifest.owner.claim();
     let mut is_waiting = false;
-    if is_open && !take.manifest.deleted && take.has_something(me) {
-        is_waiting = seek_proof(now, (take, relays), me, peers, net);
-    } else {
-        take.inquiries.clear();
+    match claim.filter(|_| !take.manifest.deleted && take.has_something(me)).map(|it| it.proof) {
+        Some(None) => is_waiting = seek_proof(now, (take, relays), me, peers, net),
+        Some(Some(Proof::Candidates)) if has_archive => {
+            ask_the_rest(now, (take, relays), me, peers, net)
+        }
+        _ => take.inquiries.clear(),
     }
     let is_outranked = take.manifest.is_outranked();
     let Manifest { owner, holders, .. } = &mut take.manifest;
+    if let Owner::Camera(claim) = owner {
+        claim.is_provisional |= has_archive && claim.proof == Some(Proof::Candidates);
+    }
     if let Owner::Camera(claim) = owner
         && has_archive
         && holders.contains(&me)
@@ -75,25 +98,58 @@ fn seek_proof(
     unheard.retain(|it| *it != me && !has_answered(it) && !has_denied(it));
     // One relay is not worth asking, and one that has been asked is worth waiting for.
     let is_needless = unheard.len() <= 1 && take.inquiries.is_empty();
-    let is_waiting =
-        !is_needless && unheard.iter().any(|it| !is_down(it) && !take.rivals.contains(it));
+    let may_answer = |relay: &RelayId| take.inquiries.get(relay).is_none_or(Inquiry::is_awaited);
+    let is_waiting = !is_needless
+        && unheard.iter().any(|it| !is_down(it) && !take.rivals.contains(it) && may_answer(it));
     let is_unopposed = take.rivals.is_empty() && take.manifest.rival.is_none();
     if let Owner::Camera(claim) = &mut take.manifest.owner {
         claim.is_cleared = true;
         if peers.has_members && is_unopposed && !is_waiting && unheard.len() <= 1 {
             claim.proof = Some(proof);
-            take.inquiries.clear();
+            take.inquiries.values_mut().for_each(|inquiry| inquiry.awaited_until = None);
             return false;
         }
     }
     for relay in unheard.into_iter().filter(|relay| !relays.contains(relay)) {
-        let inquiry = take.inquiries.entry(relay).or_default();
-        if let Some(conn) = peers.address(now, relay)
-            && inquiry.conn.replace(conn) != Some(conn)
-        {
-            let manifest = Manifest { is_inquiry: true, ..take.manifest.clone() };
-            RecorderMessage::Manifest { manifest }.send(conn, net);
+        let awaited_until = Some(now + params().peer_timeout * 2.0);
+        let new = Inquiry { awaited_until, ..Inquiry::default() };
+        let inquiry = take.inquiries.entry(relay).or_insert(new);
+        if let Some(conn) = peers.address(now, relay) {
+            inquiry.send(conn, &take.manifest, net);
         }
     }
     is_waiting
+}
+
+/// Asks every member of a large cluster, each when it next has a connection. A reader of the archive
+/// alone has nothing else to show that no relay has an earlier take.
+fn ask_the_rest(
+    now: Time,
+    (take, relays): (&mut TakeState, &[RelayId]),
+    me: RelayId,
+    peers: &mut Peers,
+    net: &mut dyn Net,
+) {
+    if !take.rivals.is_empty() || take.manifest.rival.is_some() || !peers.has_members {
+        return;
+    }
+    let mut unheard = 0;
+    for relay in peers.members.clone().iter().map(|member| member.id) {
+        if relay == me || status_at(take, relay, peers).is_some() {
+            continue;
+        }
+        let inquiry = take.inquiries.entry(relay).or_default();
+        unheard += usize::from(!inquiry.is_answered);
+        if !inquiry.is_answered
+            && !relays.contains(&relay)
+            && let Some(conn) = peers.in_its_turn(now, relay)
+        {
+            inquiry.send(conn, &take.manifest, net);
+        }
+    }
+    if let Owner::Camera(claim) = &mut take.manifest.owner
+        && unheard <= 1
+    {
+        claim.proof = Some(Proof::All);
+    }
 }

@@ -227,6 +227,7 @@ impl Store {
             if has_succeeded {
                 self.erased_takes += usize::from(is_tombstone && !take.erased);
                 take.erased |= is_tombstone;
+                take.is_synced = true;
             } else {
                 take.forget_written_manifest(now);
             }

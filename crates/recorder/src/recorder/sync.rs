@@ -129,7 +129,7 @@ pub(super) fn send_manifest(
 pub(super) struct Announcement {
     /// Since when it has told of the take.
     since: Option<Time>,
-    /// Whether two other relays have answered for it.
+    /// Whether two other relays have synced its manifest.
     pub is_witnessed: bool,
     /// Whether the take could not be missed in silence, were both of its homes to die now.
     pub is_over: bool,
@@ -140,8 +140,9 @@ pub(super) struct Announcement {
 
 /// Call it after [`send_manifest`].
 pub(super) fn review_announcement(now: Time, take: &mut TakeState, me: RelayId, peers: &Peers) {
-    let answers = take.syncs.keys().filter(|&&relay| status_at(take, relay, peers).is_some());
-    let (is_witnessed, is_telling) = (answers.count() >= 2, take.has_something(me));
+    let answers = take.syncs.keys().filter_map(|&relay| status_at(take, relay, peers));
+    let is_witnessed = answers.filter(|status| !status.unsynced).count() >= 2;
+    let is_telling = take.has_something(me);
     let announcement = &mut take.announcement;
     announcement.since = is_telling.then(|| announcement.since.unwrap_or(now));
     let age = announcement.since.map_or(TimeDelta::ZERO, |since| now - since);

@@ -69,6 +69,8 @@ pub(super) struct TakeState {
     /// The manifest as it was last sent to the disk, when, and how many have been.
     written: Option<(Manifest, Time)>,
     pub version: u64,
+    /// Whether the disk has synced any.
+    pub is_synced: bool,
     /// When to try again, after the disk has failed to keep it.
     retry_at: Time,
     /// The frames that the disk has synced.
@@ -125,6 +127,7 @@ impl TakeState {
             changed: now,
             written: None,
             version: 1,
+            is_synced: false,
             retry_at: now,
             held: FrameSet::default(),
             coming: FrameSet::default(),
@@ -157,7 +160,8 @@ impl TakeState {
         let (erased, written) = (manifest.deleted, Some((manifest.clone(), now)));
         let held = if erased { FrameSet::default() } else { held };
         let owes_tombstone = erased && !manifest.archived.erased;
-        Self { held, erased, owes_tombstone, written, provenance, ..Self::new(now, manifest) }
+        let synced = Self { is_synced: true, written, ..Self::new(now, manifest) };
+        Self { held, erased, owes_tombstone, provenance, ..synced }
     }
 
     /// A take that this relay has only just heard of.
@@ -268,11 +272,16 @@ impl TakeState {
         self.held.contains(frame) || self.coming.contains(frame)
     }
 
-    /// Whether it has anything to look after: frames, their camera, the tombstone, or the end of a
-    /// take whose last home it was.
+    /// Whether it has anything to look after: frames, their camera, the tombstone, the end of a
+    /// take whose last home it was, or the proof that the archive lacks of one that it has held.
     pub fn has_something(&self, me: RelayId) -> bool {
         let is_home = !self.manifest.is_closed() && self.manifest.pair.relays.contains(&me);
-        !self.held.is_empty() || self.session.is_some() || self.manifest.deleted || is_home
+        let Manifest { owner, rival, holders, archived, deleted, .. } = &self.manifest;
+        let owes_proof = owner.claim().is_some_and(|claim| claim.went_early())
+            && !archived.has_late_proof
+            && rival.is_none()
+            && holders.contains(&me);
+        !self.held.is_empty() || self.session.is_some() || *deleted || is_home || owes_proof
     }
 
     /// Whether it takes this frame. One next to a frame that it holds makes no new run.
@@ -346,7 +355,12 @@ impl TakeState {
         let is_unwritten = self.written.as_ref().is_none_or(|(old, _)| self.manifest != *old);
         let writing = is_unwritten || !self.coming.is_empty() || !self.recent.is_empty();
         let has_news = self.followers.values().any(|follower| follower.has_news);
-        writing || has_news || self.session.is_some() || self.is_replicating || self.could_close(me)
+        let is_waiting = has_news || self.inquiries.values().any(Inquiry::is_awaited);
+        writing
+            || is_waiting
+            || self.session.is_some()
+            || self.is_replicating
+            || self.could_close(me)
     }
 
     /// A frame, if it came so lately that it need not be read from the disk.
@@ -398,6 +412,7 @@ impl TakeState {
             confirmed,
             erased: self.erased,
             second_hand: self.provenance.is_second_hand(),
+            unsynced: false,
             owes_archive: false,
             awaits_archive: false,
         }

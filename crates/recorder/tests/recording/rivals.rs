@@ -161,9 +161,54 @@ fn a_later_take_does_not_pass_for_one_on_relays_that_a_large_cluster_did_not_ask
 }
 
 #[test]
-#[should_panic(expected = "the later take passes for the first")]
-fn known_issue_the_archive_of_a_large_cluster_alone_can_give_a_later_take_for_one_that_it_never_got()
- {
+fn the_archive_of_a_large_cluster_alone_gives_no_later_take_for_one_that_it_never_got() {
     let (account, made_by) = from_archive(&mut in_a_large_cluster(), None);
     assert!(made_by == 0 || !account.is_whole(), "the later take passes for the first");
+}
+
+#[test]
+fn a_large_cluster_proves_a_take_to_its_archive_without_dialling_everyone_at_once() {
+    for (relays, seconds) in [(40, 1.0), (40, 20.0), (150, 1.0)] {
+        let mut site = Site::with_archive(relays);
+        site.kill(relays - 1);
+        site.begin_call("yard".parse().unwrap(), &[0, 1]);
+        let saved = record(&mut site, seconds);
+        for _ in 0..60 {
+            site.run(1.0);
+            assert!(site.connections(0) < 80, "{} connections", site.connections(0));
+        }
+        let (account, _) = from_archive(&mut site, None);
+        assert!(account.is_whole() && account.present == saved, "{account:?}");
+        // Nor does it then matter that two relays are away.
+        site.kill(relays - 2);
+        assert!(from_relays(&mut site, None).0.is_whole());
+    }
+}
+
+#[test]
+fn a_take_that_was_archived_and_dropped_while_two_relays_were_down_is_proven_when_they_return() {
+    for (relays, restarts) in [(4, false), (5, false), (5, true), (8, true)] {
+        let mut site = Site::with_archive(relays);
+        (relays - 2..relays).for_each(|relay| site.kill(relay));
+        let saved = record(&mut site, 10.0);
+        site.run(30.0);
+        assert!((0..relays).all(|relay| site.on_disk(relay).is_empty()));
+        assert!(!from_archive(&mut site, None).0.is_whole());
+        (if restarts { 0 } else { relays - 2 }..relays).for_each(|relay| site.start(relay));
+        site.run(30.0);
+        let (account, _) = from_archive(&mut site, None);
+        assert!(account.is_whole() && account.present == saved, "{relays} relays: {account:?}");
+    }
+}
+
+#[test]
+fn a_relay_that_cannot_read_its_disk_keeps_no_take_of_others_from_the_archive() {
+    for (sick, seconds) in (2..8).flat_map(|sick| [(sick, 0.5), (sick, 5.0)]) {
+        let mut site = Site::with_archive(8);
+        site.hide_takes(sick);
+        site.begin_call("yard".parse().unwrap(), &[0, 1]);
+        let saved = record(&mut site, seconds);
+        site.run(15.0);
+        assert_eq!(site.archive.frames(&site.key), saved, "relay {sick}");
+    }
 }

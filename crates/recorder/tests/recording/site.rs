@@ -305,6 +305,13 @@ impl Site {
         recorder.on_archive(self.now, ArchiveEvent::Surveyed(Ok(survey)), self.wires.of(relay));
     }
 
+    /// Tells a recorder that its disk may have takes which it cannot read.
+    pub fn hide_takes(&mut self, relay: usize) {
+        let unread = Unread { hides_takes: true, ..Unread::default() };
+        let recorder = self.relays[relay].recorder.as_mut().unwrap();
+        recorder.on_disk(self.now, DiskEvent::Reloaded(Vec::new(), unread), self.wires.of(relay));
+    }
+
     /// The camera loses its connections and stands still for a while, and then goes on.
     pub fn without_camera(&mut self, meanwhile: impl FnOnce(&mut Self)) {
         let ends = self.wires.ends.iter().filter(|(_, node)| **node == CAMERA);

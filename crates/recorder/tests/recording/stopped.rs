@@ -247,3 +247,20 @@ fn a_neighbour_that_is_no_witness_does_not_answer_for_homes_whose_witnesses_are_
         assert!(tenths < 20 || !site.saved().is_empty(), "relay {hearing}: no save in {tenths}");
     }
 }
+
+#[test]
+fn a_witness_that_has_not_synced_a_take_does_not_let_it_be_saved_unknown_to_the_rest() {
+    for (witness, tenths) in (2..4).flat_map(|it| (2..30).step_by(3).map(move |at| (it, at))) {
+        let (mut site, unaware) = (after_one_call(4), 5 - witness);
+        site.outputs.clear();
+        site.relays[witness].disk_stuck = true;
+        site.cuts = vec![[0, unaware], [1, unaware]];
+        record_and_die(&mut site, f64::from(tenths) / 10.0);
+        site.cuts.clear();
+        // The power fails before its disk has got to the manifest.
+        site.start(witness);
+        site.relays[witness].disk_stuck = false;
+        assert!(!misses_a_saved_take_in_silence(&mut site), "relay {witness}, {tenths}");
+        assert!(tenths < 20 || !site.saved().is_empty(), "saving pauses for over 2 s");
+    }
+}

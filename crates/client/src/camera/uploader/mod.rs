@@ -377,7 +377,7 @@ impl Machine for Uploader {
             }
             RecorderMessage::Status(status) if status.relay == relay => {
                 self.reporters.take_if(|reporters| {
-                    reporters.insert(relay);
+                    reporters.extend((!status.unsynced).then_some(relay));
                     status.witnessed || reporters.len() > 2
                 });
                 replica.on_status(now, status);

@@ -1,6 +1,6 @@
 //! Takes of one number in a folder, each under its camera's name.
 
-use panorelay_proto::recording::{Claim, Owner, RecordedFrame};
+use panorelay_proto::recording::{Claim, Owner, Proof, RecordedFrame};
 use panorelay_proto::unit::{Track, Unit, UnitId};
 use panorelay_proto::units::Time;
 use panorelay_recorder::{ArchiveEvent, ArchiveRequest, Finding, Task};
@@ -70,4 +70,21 @@ fn takes_of_one_number_are_all_kept_and_read_apart_until_the_number_is_deleted()
     assert_eq!(threads.block_on(archive.paths(&Path::default())).unwrap().len(), 1);
     assert_eq!(upload(cameras[0], places[0]), Archived::erased());
     assert_eq!(threads.block_on(archive.paths(&Path::default())).unwrap().len(), 1);
+}
+
+#[test]
+fn a_late_proof_of_an_open_take_is_stored() {
+    let (folder, threads) = (TempDir::new().unwrap(), Threads::start().unwrap());
+    let archive = Archive::open(folder.path().to_str().unwrap()).unwrap();
+    let camera = CameraId::of(None, "one");
+    let part = archive.at(&key(), Some(camera));
+    for (proof, frames) in [(None, 0..6), (Some(Proof::All), 0..0)] {
+        let claim = Claim { camera, proof, is_set_apart: true, ..<_>::default() };
+        let manifest =
+            Manifest { owner: Owner::Camera(claim), saved: (0..6).into(), ..*manifest() };
+        let stored = upload_as(&part, manifest, frames, |it| frame_by(camera, it));
+        assert_eq!(threads.block_on(stored).unwrap().has_late_proof, proof.is_some());
+        let listed = threads.block_on(archive.list(None)).unwrap().manifests;
+        assert_eq!(listed[0].owner.claim().unwrap().proof, proof);
+    }
 }

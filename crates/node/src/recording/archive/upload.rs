@@ -123,7 +123,9 @@ impl Archive {
             return Err(failure(format!("it has {RIVAL} as {}", manifest.key())));
         }
         let is_as_open = |it: &Manifest| !it.is_closed() && it.ended >= manifest.ended;
-        Ok(manifest.is_closed() || !stored.iter().any(is_as_open))
+        let lacks_proof =
+            manifest.owner.is_proven_late() && !stored.iter().any(|it| it.owner.is_proven_late());
+        Ok(manifest.is_closed() || lacks_proof || !stored.iter().any(is_as_open))
     }
 
     /// What the archive has under a take's number, if that is a take of another camera's.
