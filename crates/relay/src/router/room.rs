@@ -163,7 +163,8 @@ impl RoomRouter {
         to.links.each_flowing(|conn, link| {
             // What comes from a home has been to both already.
             let is_onward = !link.dialled || from.is_none();
-            if carries_room(cx.now, link) && is_onward && Some(conn) != from {
+            // A relay that is not heard may still hear, and its viewers have no reason to leave it.
+            if link.pull.want > Want::Nothing && is_onward && Some(conn) != from {
                 cx.net.send_datagram(conn, Datagram::Signal(signal.clone()));
             }
         });

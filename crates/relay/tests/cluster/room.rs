@@ -397,8 +397,7 @@ fn without_a_camera_voices_are_back_within_half_a_second_when_a_relay_is_cut_off
 }
 
 #[test]
-#[should_panic(expected = "a voice had a gap")]
-fn known_issue_a_relay_whose_packets_to_its_peers_stutter_interrupts_voices_in_a_small_cluster() {
+fn a_relay_whose_packets_to_its_peers_stutter_interrupts_no_voice() {
     for (sick, period) in [8, 7, 9].into_iter().flat_map(|it| [2, 0, 1, 3, 4].map(|id| (id, it))) {
         let mut world = running(5, 8.0, 0);
         let people: Vec<_> = (0..10).map(|n| join(&mut world, "speaker", &n.to_string())).collect();
