@@ -10,4 +10,7 @@ Reports: none; found while attacking [the fix for refilled homes](bug-refilled-h
 
 **Cost.** Witnesses hear of a take one sync later, which its first frames wait for anyway. Such a take that an earlier release left must still be removed with `recording delete --take`.
 
+**What is left.** If only one home ever had the take, and loses its disk, a witness is left with what it would have had both homes saved frames beyond a cut and then lost theirs. That read must fail, so this one does:
+`known_issue_an_empty_take_fails_reads_if_the_only_home_that_had_it_loses_its_disk`. Telling witnesses only once both homes have the take would narrow that, and is not tried.
+
 **Test.** `a_power_cut_before_the_homes_have_synced_a_new_take_fails_no_read`.

@@ -133,3 +133,18 @@ fn known_issue_a_camera_that_really_saves_broken_frames_fails_reads_of_its_whole
     say(&mut site, 0, manifest, None);
     assert!(is_call_whole(&mut site), "a broken take fails the read of its call");
 }
+
+/// The witness would know no more had both homes saved frames beyond a cut, and then lost their disks.
+#[test]
+#[should_panic(expected = "an empty take fails the read")]
+fn known_issue_an_empty_take_fails_reads_if_the_only_home_that_had_it_loses_its_disk() {
+    let mut site = Site::new(3);
+    site.kill(1);
+    site.run(1.0);
+    site.kill_camera();
+    site.wipe(0);
+    (0..2).for_each(|home| site.start(home));
+    site.run(130.0);
+    assert!(site.saved().is_empty());
+    assert!(is_call_whole(&mut site), "an empty take fails the read");
+}
