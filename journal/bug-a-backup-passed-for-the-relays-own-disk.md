@@ -10,11 +10,11 @@ The file system has it: a copy has another inode, birth time and time of last ch
 release, has its open takes second-hand, so that it neither ends them nor vouches for their ends unless the other home does. It asks every member to tell it all, and while a member that has not done so is silent, a read warns that whole takes may be
 missing. Both outlast restarts.
 
-It costs availability. A directory that was moved to another file system, or whose files were given another owner or mode, is taken for a backup too. If that happens to both homes of a take that has not ended, it needs `--partial` for good.
+It costs availability. A directory that was moved to another file system, or whose files were given another owner or mode, is taken for a backup too. So is one whose files were given the owner that they had: a `chown` leaves what `cp -a` over them does. If that happens to both homes of a take that has not ended, it needs `--partial` for good.
 `hello` and `standing` have one new optional field each.
 
 What is left has no complete fix. A snapshot of a whole file system or machine has every bit that a power cut at that moment would have left, and relays that were down or cut off meanwhile have the same disks in both histories. After the
-power cut the read must succeed, so it does after the rollback. Likewise an empty disk is just what a new relay has. Where another relay knows of some frame that the disk has lost, that could be taken as a sign, which is not done yet.
+power cut the read must succeed, so it does after the rollback. A read says that the camera never ended the take, and a snapshot [is found out](bug-an-empty-disk-answered-for-a-relay-that-was-down.md) where another relay knows of a take that it has lost.
 Otherwise only the operator knows, and can say so by removing or emptying `origin`.
 
 Tests: `two_old_disks_do_not_answer_for_a_relay_that_is_down`, `a_relay_that_caught_up_before_a_cut_does_not_make_up_for_a_restored_disk`, `homes_that_both_come_back_from_backups_do_not_end_a_take_there`,

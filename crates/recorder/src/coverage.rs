@@ -62,7 +62,7 @@ impl Listing {
             && !self.standings.get(&relay).is_some_and(|standing| standing.hides_takes)
     }
 
-    /// The relays whose disks are from backups, and may have had takes that only `unheard` has now.
+    /// The relays whose disks are new or from the past, and may have had takes that only `unheard` has now.
     pub fn restored_without(&self, unheard: RelayId) -> impl Iterator<Item = RelayId> {
         let is_behind =
             move |it: &Standing| it.is_restored && !it.caught_up_with.contains(&unheard);
@@ -71,7 +71,7 @@ impl Listing {
     }
 
     /// Whether the others know of all that one relay has, although a disk cannot tell that it has
-    /// been emptied, or rolled back to a snapshot.
+    /// been rolled back to a snapshot.
     fn can_answer_for(&self, unheard: RelayId) -> bool {
         let others = || self.answered.iter().filter(move |&&relay| relay != unheard);
         let standings = || others().filter_map(|relay| self.standings.get(relay));

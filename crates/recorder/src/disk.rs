@@ -20,7 +20,9 @@ pub enum DiskRequest {
     /// Makes every earlier write survive a loss of power. Answered by
     /// [`DiskEvent::Synced`]. Only one is under way at a time.
     Sync,
-    /// Once every earlier write is synced, it is to stop saying [`DiskEvent::Restored`].
+    /// From now on it is to say [`DiskEvent::Behind`] at each start.
+    FellBehind,
+    /// Once every earlier write is synced, it is to stop saying that, and [`DiskEvent::Restored`].
     CaughtUp,
     /// Answered by [`DiskEvent::Read`], [`DiskEvent::Damaged`] or [`DiskEvent::Unreadable`].
     Read(Key, Frame),
@@ -31,6 +33,9 @@ pub enum DiskRequest {
 pub enum DiskEvent {
     /// Comes before [`Self::Loaded`] if the disk's files are copies, as from a backup.
     Restored,
+    /// Comes before [`Self::Loaded`] if the relay may have had takes that this disk lacks: it is new,
+    /// or was found to have lost one.
+    Behind,
     /// Comes before any answer: every take found on the disk, with the frames that are safely there.
     Loaded(Vec<(Manifest, FrameSet)>),
     /// More takes and frames, which could not be read before, and what still cannot. If anything
@@ -80,6 +85,8 @@ pub struct MemoryDisk {
     pub failing: bool,
     /// Whether it is to say [`DiskEvent::Restored`].
     pub is_restored: bool,
+    /// Whether it is to say [`DiskEvent::Behind`].
+    pub is_behind: bool,
 }
 
 /// A clone is a backup of the files, and shows that as a real one does.
@@ -134,6 +141,11 @@ impl MemoryDisk {
             DiskRequest::Write(key, frame) if self.full => {
                 Some(DiskEvent::Refused(key, frame.frame, "the disk is full".into()))
             }
+            DiskRequest::FellBehind => {
+                self.unsynced.retain(|it| !matches!(it, DiskRequest::CaughtUp));
+                self.is_behind = true;
+                None
+            }
             DiskRequest::CaughtUp if self.unsynced.is_empty() => {
                 self.keep(request);
                 None
@@ -179,8 +191,11 @@ impl MemoryDisk {
                 frames.retain(|&frame, _| !trimmed.contains(frame));
                 self.manifests.insert(manifest.key(), *manifest);
             }
-            DiskRequest::CaughtUp => self.is_restored = false,
-            DiskRequest::Forget(_) | DiskRequest::Sync | DiskRequest::Read(..) => {}
+            DiskRequest::CaughtUp => (self.is_restored, self.is_behind) = (false, false),
+            DiskRequest::Forget(_)
+            | DiskRequest::FellBehind
+            | DiskRequest::Sync
+            | DiskRequest::Read(..) => {}
         }
     }
 }

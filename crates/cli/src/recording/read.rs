@@ -99,7 +99,9 @@ pub fn hidden_takes(listing: &Listing) -> Option<String> {
     let unread = listing.unheard().into_iter().filter(|relay| !listing.silent.contains(relay));
     let unread = unread.map(|relay| format!("relay {relay} cannot read its disk"));
     let restored = listing.silent.first().into_iter().flat_map(|&it| listing.restored_without(it));
-    let restored = restored.map(|relay| format!("the disk of relay {relay} is from a backup"));
+    let restored = restored.map(|relay| {
+        format!("the disk of relay {relay} is new or from a backup, and has not heard every member")
+    });
     let refusals = unread
         .chain(restored)
         .chain(refusals(listing))
@@ -172,7 +174,10 @@ pub fn gaps(account: &Account) -> Vec<String> {
 }
 
 /// Warnings about a take that do not mean that a saved frame is missing.
-pub fn remarks(Account { never_saved, single, silent, rivals, .. }: &Account) -> Vec<String> {
+pub fn remarks(account: &Account) -> Vec<String> {
+    let Account { never_saved, single, silent, rivals, manifest, .. } = account;
+    let presumed = "its camera never ended it: this is as far as the relays' disks go";
+    let presumed = manifest.is_end_presumed().then(|| presumed.to_owned());
     let never = (!never_saved.is_empty()).then(|| format!("frames {never_saved} were never saved"));
     let single = (!single.is_empty()).then(|| format!("frames {single} lack a second copy"));
     let silent =
@@ -183,7 +188,7 @@ pub fn remarks(Account { never_saved, single, silent, rivals, .. }: &Account) ->
             relays(rivals)
         )
     });
-    never.into_iter().chain(single).chain(silent).chain(rivals).collect()
+    never.into_iter().chain(single).chain(silent).chain(rivals).chain(presumed).collect()
 }
 
 /// The levels that a take was saved at, as `top` or `low 12%, middle 88%`.

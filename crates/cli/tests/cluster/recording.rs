@@ -215,6 +215,25 @@ fn a_take_whose_homes_are_both_put_back_from_backups_is_fetched_only_as_a_part()
 }
 
 #[test]
+fn a_new_disk_answers_for_no_relay_that_it_has_never_heard() {
+    let (mut recorded, frames, [wiped, down]) = RecordedCall::recorded(3);
+    let third = 3 - wiped - down;
+    recorded.cluster.kill(down).unwrap();
+    for relay in [wiped, third] {
+        recorded.cluster.wipe(relay).unwrap();
+    }
+    for _ in 0..2 {
+        for relay in [wiped, third] {
+            recorded.cluster.restart(relay).unwrap();
+        }
+        assert!(recorded.fails("list").contains("is new or from a backup"));
+    }
+    recorded.cluster.restart(down).unwrap();
+    eventually("it lists", || recorded.run("list").status.success());
+    recorded.fetches(frames);
+}
+
+#[test]
 fn a_full_disk_is_refused_aloud_and_the_call_goes_on() {
     let mut recorded = RecordedCall::new(2, &["--recordings-gb", "0.002"]);
     eventually("the relay says why", || recorded.cluster.log(0).contains("the disk is full"));

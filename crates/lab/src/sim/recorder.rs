@@ -53,9 +53,10 @@ impl Recording {
         for request in self.recorder.disk_requests() {
             let (queue, takes) = match &request {
                 DiskRequest::Read(..) => (0, TimeDelta(250)),
-                DiskRequest::WriteManifest(_) | DiskRequest::Forget(_) | DiskRequest::CaughtUp => {
-                    (1, TimeDelta::ZERO)
-                }
+                DiskRequest::WriteManifest(_)
+                | DiskRequest::Forget(_)
+                | DiskRequest::FellBehind
+                | DiskRequest::CaughtUp => (1, TimeDelta::ZERO),
                 DiskRequest::Trim(manifest, frames) => {
                     self.drive.dropped.push((manifest.key(), frames.clone()));
                     (1, TimeDelta::ZERO)

@@ -142,11 +142,14 @@ fn write(
     watch: &Watch,
     tell: impl Fn(DiskEvent),
 ) {
+    store.review_origin();
     store.keep_marks();
     let takes = store.load();
     let (origin, is_copy) = store.origin();
     if is_copy {
         tell(DiskEvent::Restored);
+    } else if origin.is_behind() {
+        tell(DiskEvent::Behind);
     }
     if store.unread() != Unread::default() {
         tell(DiskEvent::Reloaded(Vec::new(), store.unread()));
@@ -163,6 +166,7 @@ fn write(
             Err(RecvTimeoutError::Disconnected) => return,
         }
         if has_unread && reloaded.elapsed() >= wait {
+            writer.origin.before_change();
             let (takes, unread) = (writer.store.reload(), writer.store.unread());
             has_unread = !unread.is_empty();
             tell(DiskEvent::Reloaded(takes, unread));
@@ -181,6 +185,9 @@ struct Writer {
 impl Writer {
     fn serve(&mut self, request: DiskRequest, tell: impl Fn(DiskEvent)) {
         let store = &mut self.store;
+        if !matches!(request, DiskRequest::Read(..)) {
+            self.origin.before_change();
+        }
         match request {
             DiskRequest::WriteManifest(manifest) => store.write_manifest(manifest),
             DiskRequest::Forget(key) => store.forget(&key),
@@ -195,13 +202,16 @@ impl Writer {
                 let outcome = store.sync();
                 self.is_caught_up &= outcome.is_ok();
                 tell(DiskEvent::Synced(outcome.map_err(|e| e.to_string())));
-                self.origin.on_synced();
+            }
+            DiskRequest::FellBehind => {
+                self.is_caught_up = false;
+                self.origin.fall_behind();
             }
             DiskRequest::CaughtUp => self.is_caught_up = true,
             DiskRequest::Read(key, frame) => tell(store.index().read(key, frame)),
         }
         if store.is_synced() && std::mem::take(&mut self.is_caught_up) {
-            self.origin.vouch();
+            self.origin.catch_up();
         }
     }
 }
@@ -260,7 +270,10 @@ mod tests {
                 StoreConfig { directory: folder.path().into(), limit_bytes: None, sync_log: None };
             // Each event keeps its thread until it has been taken twice.
             let (events, taken) = crossbeam_channel::bounded(0);
-            let tell = move |_| (0..2).for_each(|_| _ = events.send(()));
+            let tell = move |event| match event {
+                DiskEvent::Behind => {}
+                _ => (0..2).for_each(|_| _ = events.send(())),
+            };
             let mut disk = Disk::start(Some(Store::open(&config).unwrap()), tell).unwrap();
             let (asked, take) = (clock::now(), |count| taken.iter().take(count).count());
             take(2);

@@ -189,7 +189,7 @@ pub struct Standing {
     pub remembers: BTreeSet<RelayId>,
     /// Whether its disk may have takes that it cannot read at present.
     pub hides_takes: bool,
-    /// Whether its disk is a copy, as from a backup, and it has yet to catch up with some member.
+    /// Whether its disk is new or from the past, and it has yet to catch up with some member.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_restored: bool,
 }
@@ -243,7 +243,7 @@ pub struct RecorderHello {
     /// A camera's proof that its take is its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub secret: Option<TakeSecret>,
-    /// A recorder whose disk is a copy names itself here, to be dialled and told all.
+    /// A recorder whose disk is new or from the past names itself here, to be dialled and told all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored: Option<RelayId>,
     /// A camera's proof that the frames which it has counted as saved were synced.

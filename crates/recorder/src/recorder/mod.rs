@@ -134,6 +134,11 @@ impl Recorder {
                 members.iter().partition(|member| member.id == self.store.me);
             let is_near = |other: &&Member| this.iter().all(|it| it.shares_host_with(other));
             self.peers.neighbours = others.into_iter().filter(is_near).cloned().collect();
+            // The list that it started with may be as old as its disk.
+            let is_new = |it: &Member| self.peers.members.iter().all(|known| known.id != it.id);
+            if self.store.was_restored && members.iter().any(is_new) {
+                self.store.fall_behind();
+            }
             self.peers.members = members;
             for (key, take) in &mut self.store.takes {
                 take.candidates.clear();
@@ -232,8 +237,9 @@ impl Recorder {
     /// Takes in what the disk has to say.
     pub fn on_disk(&mut self, now: Time, event: DiskEvent, net: &mut dyn Net) {
         match event {
-            DiskEvent::Restored => {
-                (self.store.was_restored, self.peers.restored) = (true, Some(self.store.me));
+            DiskEvent::Restored | DiskEvent::Behind => {
+                self.store.was_restored |= matches!(event, DiskEvent::Restored);
+                (self.store.was_behind, self.peers.restored) = (true, Some(self.store.me));
             }
             DiskEvent::Loaded(takes) => {
                 self.is_loaded = true;
@@ -381,6 +387,9 @@ impl Recorder {
 
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.ticked_at = now;
+        if std::mem::take(&mut self.store.must_catch_up) {
+            self.peers.restored = Some(self.store.me);
+        }
         if self.store.commit.check_hung(now) {
             self.refuse_frames(now, "the disk does not answer".into(), net);
         }

@@ -20,6 +20,9 @@ impl Store {
     /// the place of this relay's only if it is senior and no frame would go with that.
     pub fn learn(&mut self, now: Time, manifest: &Manifest) -> &mut TakeState {
         let (key, me, calendar_ms) = (manifest.key(), self.me, self.calendar_ms(now));
+        if !self.was_behind && self.shows_lost_take(manifest) {
+            self.fall_behind();
+        }
         self.active.insert(key.clone());
         let first = || {
             let mut first = stamped(manifest.clone(), calendar_ms);

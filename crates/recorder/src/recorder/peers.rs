@@ -86,7 +86,7 @@ pub(super) struct Peers {
     /// Whether it has been given that list. Until then it knows only of itself.
     pub has_members: bool,
     pub contacts: Contacts,
-    /// This relay, while its disk is a copy and some member has yet to tell it all.
+    /// This relay, while its disk may lack whole takes and some member has yet to tell it all.
     pub restored: Option<RelayId>,
     all: BTreeMap<RelayId, Peer>,
     by_conn: BTreeMap<ConnId, RelayId>,

@@ -35,6 +35,10 @@ pub(super) struct Store {
     pub remembers: BTreeSet<RelayId>,
     /// Whether the disk was a copy at the start, and so may lack the ends of its takes.
     pub was_restored: bool,
+    /// Whether it has been known, at any time since the start, that the disk may lack whole takes.
+    pub was_behind: bool,
+    /// Whether the members have yet to be asked for those.
+    pub must_catch_up: bool,
     pub allowances: Allowances,
     pub max_takes: usize,
     /// How many of the takes are synced tombstones.
@@ -60,6 +64,8 @@ impl Store {
             unread: Unread::default(),
             remembers: BTreeSet::new(),
             was_restored: false,
+            was_behind: false,
+            must_catch_up: false,
             allowances: Allowances::default(),
             max_takes: MAX_TAKES,
             erased_takes: 0,
@@ -101,6 +107,22 @@ impl Store {
                 }
             }
         }
+    }
+
+    /// Has the relay answer for no member that has yet to tell it all, even after a restart.
+    pub fn fall_behind(&mut self) {
+        (self.was_behind, self.must_catch_up) = (true, true);
+        self.requests.push(DiskRequest::FellBehind);
+    }
+
+    /// Whether a manifest shows that the disk has lost a whole take, and so perhaps others. A relay
+    /// is named as a holder only once it has synced a frame, and the manifest with it.
+    pub fn shows_lost_take(&self, manifest: &Manifest) -> bool {
+        manifest.holders.contains(&self.me)
+            && !manifest.deleted
+            && !manifest.may_name_empty_holders()
+            && !self.takes.contains_key(&manifest.key())
+            && !self.unread.takes.contains(&manifest.key())
     }
 
     /// Whether the disk may have more of a take than it can read, or believe, at present.

@@ -3,7 +3,7 @@
 use panorelay_recorder::{Finding, MemoryDisk, Task};
 
 use crate::reading::is_deleted;
-use crate::site::Site;
+use crate::site::{CAMERA, Site};
 
 fn backup(site: &Site) -> Vec<MemoryDisk> {
     site.relays.iter().map(|relay| relay.disk.clone()).collect()
@@ -85,4 +85,81 @@ fn an_empty_disk_that_has_heard_only_the_camera_does_not_call_the_other_homes_fr
     site.run(4.0);
     let account = site.verify();
     assert_eq!((account.lost, account.unreachable), (Default::default(), site.saved()));
+}
+
+/// After a first call, the first and the last relay record two more. Only the third is unknown to
+/// the others, and the last relay then dies. Returns the first relay's disk from before those two.
+fn with_a_take_that_only_its_homes_know(relays: usize) -> (Site, MemoryDisk) {
+    let (mut site, last) = (Site::new(relays), relays - 1);
+    site.spread();
+    record(&mut site);
+    let disk = site.relays[0].disk.clone();
+    for (call, apart) in [("lane", vec![]), ("yard", vec![0, last, CAMERA])] {
+        site.apart = apart;
+        site.begin_call(call.parse().unwrap(), &[0, last]);
+        record(&mut site);
+    }
+    site.kill(last);
+    site.kill(0);
+    site.apart.clear();
+    (site, disk)
+}
+
+#[track_caller]
+fn assert_missed_aloud_until_the_last_is_back(site: &mut Site) {
+    let last = site.relays.len() - 1;
+    for _ in 0..2 {
+        site.run(10.0);
+        assert!(is_listed_or_missed_aloud(site), "a take is missed in silence");
+        (0..last).for_each(|relay| site.start(relay));
+    }
+    site.start(last);
+    site.run(20.0);
+    site.kill(last);
+    (0..last).for_each(|relay| site.start(relay));
+    let findings = site.operate(Task::List, "").unwrap();
+    assert!(matches!(&findings[0], Finding::Listed(it) if !it.may_hide_takes()));
+    assert_eq!(site.verify().present, (0..site.frames).into());
+}
+
+#[test]
+fn an_empty_disk_does_not_answer_for_a_relay_that_is_down() {
+    for relays in [3, 5] {
+        let (mut site, _) = with_a_take_that_only_its_homes_know(relays);
+        site.wipe(0);
+        site.start(0);
+        assert_missed_aloud_until_the_last_is_back(&mut site);
+    }
+}
+
+#[test]
+fn an_empty_disk_of_which_no_peer_knows_any_take_does_not_answer_either() {
+    let mut site = Site::new(3);
+    site.kill_camera();
+    site.kill(1);
+    site.begin_call("yard".parse().unwrap(), &[0, 2]);
+    record(&mut site);
+    site.kill(2);
+    site.wipe(0);
+    (0..2).for_each(|relay| site.start(relay));
+    assert_missed_aloud_until_the_last_is_back(&mut site);
+}
+
+#[test]
+fn a_snapshot_is_found_out_by_a_peer_that_names_it_as_holder_of_a_later_take() {
+    for relays in [3, 5] {
+        let (mut site, snapshot) = with_a_take_that_only_its_homes_know(relays);
+        site.relays[0].disk = snapshot;
+        site.relays[0].disk.is_restored = false;
+        site.start(0);
+        assert_missed_aloud_until_the_last_is_back(&mut site);
+    }
+}
+
+#[test]
+fn a_restored_relay_has_not_caught_up_by_a_member_list_that_is_as_old_as_its_disk() {
+    let (mut site, backup) = with_a_take_that_only_its_homes_know(3);
+    site.relays[0].disk = backup;
+    site.start_with_old_list(0);
+    assert_missed_aloud_until_the_last_is_back(&mut site);
 }

@@ -349,6 +349,7 @@ impl Site {
     pub fn wipe(&mut self, relay: usize) {
         self.kill(relay);
         self.relays[relay].disk = MemoryDisk::default();
+        self.relays[relay].disk.is_behind = true;
     }
 
     /// Gives each relay a host of its own. They begin on one.
@@ -357,6 +358,15 @@ impl Site {
         self.members = self.members.iter().map(moved).collect();
         let recorders = self.relays.iter_mut().flat_map(|relay| &mut relay.recorder);
         recorders.for_each(|recorder| recorder.set_members(self.members.clone()));
+    }
+
+    /// Starts a relay with a list from before the last relay joined, and later gives it the present one.
+    pub fn start_with_old_list(&mut self, relay: usize) {
+        self.start_unlisted(relay);
+        let (old, present) = (self.members[..self.members.len() - 1].into(), self.members.clone());
+        self.relays[relay].recorder.as_mut().unwrap().set_members(old);
+        self.run(2.0);
+        self.relays[relay].recorder.as_mut().unwrap().set_members(present);
     }
 
     /// Takes the last relay off the member list.
@@ -380,6 +390,9 @@ impl Site {
         recorder.set_archive(self.archive_mode);
         if self.relays[relay].disk.is_restored {
             recorder.on_disk(self.now, DiskEvent::Restored, self.wires.of(relay));
+        }
+        if self.relays[relay].disk.is_behind {
+            recorder.on_disk(self.now, DiskEvent::Behind, self.wires.of(relay));
         }
         recorder.on_disk(self.now, self.relays[relay].disk.boot(), self.wires.of(relay));
         self.relays[relay].recorder = Some(recorder);

@@ -41,6 +41,11 @@ impl Store {
         unread.into_iter().filter_map(|(key, take)| self.load_take(key, take)).collect()
     }
 
+    /// Call it before [`Self::load`], which may change logs.
+    pub(in crate::recording) fn review_origin(&self) {
+        Origin::review(&self.index.directory);
+    }
+
     /// Call it after [`Self::load`]. Logs with marks were written beside an [`Origin`].
     pub(in crate::recording) fn origin(&self) -> (Origin, bool) {
         Origin::open(&self.index.directory, !self.marks.is_empty())
