@@ -232,7 +232,7 @@ fn an_uplink_that_swings_below_the_recording_does_not_have_its_homes_changed_at_
         let falls = camera.uplink.windows(2).filter(|it| it[1].1 < it[0].1.min(Rate::mbps(4.0)));
         assert!(falls.count() > 5, "{:?}", camera.uplink);
         let changes = camera.homes.iter().filter(|(at, _)| *at > moment(5.0)).count();
-        assert!(changes <= 16, "{:?}", camera.homes);
+        assert!(changes <= 12, "{:?}", camera.homes);
     }
 }
 
