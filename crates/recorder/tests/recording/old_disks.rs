@@ -142,6 +142,10 @@ fn an_empty_disk_of_which_no_peer_knows_any_take_does_not_answer_either() {
     site.kill(2);
     site.wipe(0);
     (0..2).for_each(|relay| site.start(relay));
+    let missed = site.key.clone();
+    site.begin_call("lane".parse().unwrap(), &[0, 1]);
+    record(&mut site);
+    site.key = missed;
     assert_missed_aloud_until_the_last_is_back(&mut site);
 }
 
