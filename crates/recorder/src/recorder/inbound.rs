@@ -269,7 +269,10 @@ impl Server<'_> {
                 self.inbound(conn).hello = Some(hello.clone());
                 self.authorise_afresh(conn, right, &call)?;
                 if let Some(relay) = restored {
-                    self.peers.address(now, relay);
+                    match self.peers.get(relay).is_some_and(|peer| peer.parked) {
+                        true => _ = self.peers.address(now, relay),
+                        false => self.peers.meet(now, relay),
+                    }
                 }
                 if let Some(excess) = self.clients.add(conn, &hello) {
                     let refusal = Refusal::new(Reason::Full, "this call has too many connections");

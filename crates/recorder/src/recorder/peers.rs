@@ -46,6 +46,9 @@ pub(super) struct Peer {
     progress: Time,
     /// The last connection on which it was told that it has been sent every manifest.
     told_all: Option<ConnId>,
+    /// Whether it shares no take, and was dialled only so that one of the two can catch up. It is
+    /// given no lease, and forgotten afterwards.
+    is_passing: bool,
 }
 
 impl Peer {
@@ -156,7 +159,7 @@ impl Peers {
         let Some(me) = self.restored.filter(|_| self.has_members) else { return false };
         let others = self.members.iter().map(|member| member.id).filter(|&relay| relay != me);
         let left = Vec::from_iter(others.filter(|it| !self.contacts.caught_up_with.contains(it)));
-        left.iter().for_each(|&relay| _ = self.entry(now, relay));
+        left.iter().for_each(|&relay| self.meet(now, relay));
         self.restored.take_if(|_| left.is_empty()).is_some()
     }
 
@@ -182,7 +185,38 @@ impl Peers {
             dialled: now - params().redial_interval,
             ..Peer::default()
         };
-        self.all.entry(relay).or_insert_with(new)
+        let peer = self.all.entry(relay).or_insert_with(new);
+        peer.is_passing = false;
+        peer
+    }
+
+    /// Has a relay dialled, if only until both have caught up.
+    pub fn meet(&mut self, now: Time, relay: RelayId) {
+        if !self.all.contains_key(&relay) {
+            self.entry(now, relay).is_passing = true;
+        }
+    }
+
+    /// Forgets the passing peers that have had time to hear all, and are no longer waited for.
+    fn part(&mut self, now: Time, net: &mut dyn Net) {
+        let mut done = Vec::new();
+        for (&relay, peer) in self.all.iter_mut().filter(|(_, peer)| peer.is_passing) {
+            let is_told = peer.conn.is_some() && peer.told_all == peer.conn && !peer.down;
+            let is_awaited =
+                self.restored.is_some() && !self.contacts.caught_up_with.contains(&relay);
+            if (!is_told || is_awaited) && self.members.iter().any(|it| it.id == relay) {
+                peer.used = now;
+            } else if now - peer.used > params().ack_timeout {
+                done.push((relay, peer.conn));
+            }
+        }
+        for (relay, conn) in done {
+            if let Some(conn) = conn {
+                net.close(conn);
+                self.hang_up(conn);
+            }
+            self.all.remove(&relay);
+        }
     }
 
     /// The connection on which to tell a peer something. A parked one is woken first.
@@ -216,7 +250,7 @@ impl Peers {
     /// Gives every peer something to answer with its heartbeat.
     pub fn send_heartbeats(&self, me: RelayId, net: &mut dyn Net) {
         for (&conn, relay) in &self.by_conn {
-            let told = self.get(*relay).filter(|it| it.told_all == Some(conn));
+            let told = self.get(*relay).filter(|it| it.told_all == Some(conn) && !it.is_passing);
             let (told_all, stamp) = (told.map(|_| me), told.and_then(|it| it.stamp));
             RecorderMessage::Alive { refusal: None, told_all, visitor: None, stamp }
                 .send(conn, net);
@@ -242,7 +276,8 @@ impl Peers {
     }
 
     pub fn set_refusing(&mut self, now: Time, relay: RelayId, refusing: bool) {
-        let peer = self.entry(now, relay);
+        self.meet(now, relay);
+        let Some(peer) = self.all.get_mut(&relay) else { return };
         if refusing {
             peer.clear_in_flight();
         }
@@ -329,6 +364,7 @@ impl Peers {
             net.close(conn);
             self.hang_up(conn);
         }
+        self.part(now, net);
         self.take_turns(now, net);
     }
 

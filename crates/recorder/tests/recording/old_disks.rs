@@ -167,3 +167,17 @@ fn a_restored_relay_has_not_caught_up_by_a_member_list_that_is_as_old_as_its_dis
     site.start_with_old_list(0);
     assert_missed_aloud_until_the_last_is_back(&mut site);
 }
+
+#[test]
+fn new_relays_that_share_no_take_part_again_once_they_have_caught_up() {
+    let mut site = Site::new(40);
+    site.kill_camera();
+    site.run(1.0);
+    (0..40).for_each(|relay| site.wipe(relay));
+    (0..40).for_each(|relay| site.start(relay));
+    site.run(10.0);
+    assert!(site.relays.iter().all(|relay| !relay.disk.is_behind));
+    let before = site.received_by_first;
+    site.run(10.0);
+    assert_eq!(site.received_by_first, before);
+}
