@@ -209,6 +209,17 @@ mod tests {
         assert!(open(new.path()).is_behind());
     }
 
+    /// It leaves just what `cp -a` of a backup over the files does.
+    #[test]
+    #[should_panic(expected = "it is taken for a backup")]
+    fn known_issue_a_directory_whose_permissions_were_set_again_is_taken_for_a_backup() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = Origin::open(folder.path(), false).0.path;
+        std::thread::sleep(TOLERANCE * 2);
+        fs::set_permissions(&path, fs::metadata(&path).unwrap().permissions()).unwrap();
+        assert!(!is_copy(folder.path()), "it is taken for a backup");
+    }
+
     #[test]
     fn a_log_that_is_put_back_alone_shows() {
         let folder = tempfile::tempdir().unwrap();
