@@ -28,8 +28,8 @@ All figures are simulated, on seeds that nothing was tuned on: 28 before, and 10
 | The same on 3 to 4 bases (100 seeds before too) | 1% | 2% | 10, 4, 2 (were 38, 8, 1) | 760 to 690 | 456 to 472 |
 
 **Cost.** On seeds 501 and 502, turns in time are 97.83% on `swing.toml`, 93.41% on `mobile.toml` and 97.05% on `failover.toml`, where they were 97.83, 93.42 and 96.90. Stall and age are unchanged there.
-Viewers on a crowded link that did not freeze before see a picture 30 to 60 ms older, and two behind one policer 85 ms older. Lone viewers under 30 ms of jitter or batching are now and then taken for
-crowded, which adds up to 20 ms to their mean age. With four on a link, voices miss 49% of their packets, where they missed 36%; with eight, 18% where they missed 32%.
+Viewers on a crowded link that did not freeze before see a picture 30 to 60 ms older, and two behind one policer 85 ms older. Lone viewers under jitter or batching
+[were taken for crowded](bug-jitter-made-a-newcomer-cut-its-share.md) at first. With four on a link, voices miss 49% of their packets, where they missed 36%; with eight, 18% where they missed 32%.
 Beside a download a feed keeps 19 to 42% of the link, where it kept 23 to 42%. But in a buffer of 50 ms it keeps 7 to 14%, where it kept 18 to 38%: there a download looks like a crowd.
 
 **Tried, and no gain:** backing off three times as fast; a lower limit for overloads in slow start; ending slow start at the share that passes; a longer silence timeout; no copies of repairs in an overload.

@@ -64,7 +64,9 @@ impl OverloadDetector {
         if behind_others > params().newcomer_wait
             && !std::mem::replace(&mut self.has_made_way, true)
         {
-            self.begin(packet.sent, packet.queue, share).is_held = true;
+            let is_first = self.current.is_none();
+            let overload = self.begin(packet.sent, packet.queue, share);
+            (overload.is_held, overload.may_be_jitter) = (true, is_first);
         }
     }
 
@@ -133,6 +135,8 @@ pub(crate) struct Overload {
     has_overflowed: bool,
     /// Whether it lasts for a while however short the queue.
     is_held: bool,
+    /// Whether only a newcomer's short wait has shown it so far.
+    may_be_jitter: bool,
     /// Whether heavy loss showed it to a sender that was competing.
     is_flood: bool,
     /// What the bottleneck has passed of ours, and in what time.
@@ -151,6 +155,7 @@ impl Overload {
             has_grown: false,
             has_overflowed: false,
             is_held: false,
+            may_be_jitter: false,
             is_flood: false,
             bytes: 0,
             occupied: TimeDelta::ZERO,
@@ -172,8 +177,33 @@ impl Overload {
         self.shortest_queue = self.shortest_queue.min(packet.queue);
         self.bytes += packet.bytes;
         self.occupied += packet.occupied;
-        let is_known = (self.has_grown || self.has_overflowed)
+        self.may_be_jitter &= packet.queue < params().newcomer_queue;
+        let is_known = ((self.has_grown && !self.may_be_jitter) || self.has_overflowed)
             && self.occupied >= params().overload_queue * 0.5;
         is_known.then(|| Rate::of(self.bytes, self.occupied))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a newcomer cuts its share if every second packet is held up for so long.
+    fn cuts_share(wait_ms: i64) -> bool {
+        let standing = Standing { share: 1.0, is_crowded: false, is_competing: false };
+        let (mut detector, service) = (OverloadDetector::default(), TimeDelta::ms(1));
+        (0..20).any(|index| {
+            let queue = TimeDelta::ms(wait_ms * (index % 2));
+            let (sent, occupied) = (Time(index * 10_000), queue + service);
+            let packet = Passage { sent, bytes: 1400, queue, occupied, service };
+            detector.make_way(packet, 1.0);
+            detector.on_delivered(packet, standing);
+            detector.current.as_mut().and_then(|it| it.on_delivered(packet)).is_some()
+        })
+    }
+
+    #[test]
+    fn a_newcomer_cuts_its_share_for_a_queue_and_not_for_jitter() {
+        assert_eq!([15, 45].map(cuts_share), [false, true]);
     }
 }
