@@ -12,7 +12,7 @@ Reports: none; what the fixes of freeze-2 and freeze-3 left.
 - A newcomer showed an old picture after 1.8 s, which then stood while the rest of the chain came.
 
 **Fix.** On a thin link, media from a relay that was told to stop excuses the silence of the one that was asked, and a partitioned standby keeps the edge stopped. Where a unit takes over 260 ms,
-twice the excess is added to the delay, up to 950 ms in all. Under 2.4 times the base a viewer expects such a unit from the start, begins with that delay, and waits up to 4 s for a current first picture.
+twice the excess is added to the delay, up to 950 ms in all. Under 2.4 times the base a viewer expects such a unit from the start, [if its camera makes any](bug-thin-links-waited-for-frames-that-never-came.md), begins with that delay, and waits up to 4 s for a current first picture.
 
 **Cost.** Such viewers see a picture that is 830 ms old, where it was 550, and their first picture can come later. Their stall fell from 3,500 to 1,800 ms a minute.
 

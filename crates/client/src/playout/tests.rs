@@ -165,11 +165,25 @@ fn the_delay_covers_an_rtt_and_the_largest_frame_on_a_thin_link_and_no_frame_is_
 
 #[test]
 fn on_twice_the_base_the_delay_is_long_enough_for_large_units_from_the_first_picture_on() {
+    let shown = on_twice_the_base(40_000);
+    assert!([0, 100].into_iter().all(|frame| (720..740).contains(&delay_of(&shown, frame))));
+}
+
+#[test]
+fn on_twice_the_base_the_delay_stays_short_for_a_camera_that_makes_no_large_units() {
+    assert!(delay_of(&on_twice_the_base(2000), 100) <= 260);
+}
+
+/// What a far viewer shows who has seen the beginning of a predicted frame of this `size`.
+fn on_twice_the_base(size: u32) -> Vec<(i64, Picture)> {
     let mut playout = playout();
     playout.set_path(TimeDelta::ms(140), TimeDelta::ZERO);
     playout.set_capacity(sample::take().base_rate * 2.0);
-    let shown = play(&mut playout, &punctual(150));
-    assert!([0, 100].into_iter().all(|frame| (720..740).contains(&delay_of(&shown, frame))));
+    let mut unit = sample::unit(Track::BASE, 1);
+    (unit.header.size, unit.header.captured) = (size, Time(0));
+    playout.on_fragment(Time(0), &Fragment::of(&unit, 0, 1)).unwrap();
+    let others: Vec<_> = punctual(150).into_iter().filter(|unit| unit.2 != 1).collect();
+    play(&mut playout, &others)
 }
 
 /// How long after its capture a frame was shown, in milliseconds.
