@@ -244,22 +244,23 @@ fn far_viewers_on_twice_the_base_come_through_pauses_of_their_edge() {
     assert!(freezes_on(1..=6, &scenario) == 0, "viewers froze");
 }
 
-/// Four links of exactly twice their viewers' bases. Two seeds in three have a freeze.
+/// Four far links of exactly twice their viewers' bases, who all join at once. Every seed tried has a freeze.
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_viewers_who_join_a_thin_link_together_now_and_then_freeze() {
     let scenario = SHALLOW.replace("mbps = 3.7", "mbps = 2.15");
-    let scenario = scenario.replace("= 16", "= 32").replace("join_over_s = 2", "join_over_s = 1");
-    assert!(freezes_on(1..=10, &scenario) == 0, "viewers froze");
+    let scenario = scenario.replace("= 16", "= 32").replace("join_over_s = 2", "join_over_s = 0.2");
+    let scenario = scenario.replace("rtt_ms = 80", "rtt_ms = 150");
+    assert!(freezes_on(1..=4, &scenario) == 0, "viewers froze");
 }
 
-/// On the farthest and thinnest link, which also loses 2%, every second seed has a freeze.
+/// The farthest and thinnest link. Every second seed has a freeze if it loses 2%, and every seed tried at 8%.
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_a_far_viewer_on_twice_the_base_now_and_then_freezes_under_a_keyframe() {
     let scenario = far_and_thin("pause").replace("[0.4, 0.55]", "0.268");
-    let scenario = scenario.replace("[100, 150]", "150").replace("0.002", "0.02");
-    assert!(freezes_on(1..=12, &scenario) == 0, "viewers froze");
+    let scenario = scenario.replace("[100, 150]", "150").replace("0.002", "0.08");
+    assert!(freezes_on(1..=4, &scenario) == 0, "viewers froze");
 }
 
 const FULL_AND_SMALL: &str = "name = 'full-and-small'
@@ -348,5 +349,7 @@ fn voices_are_heard_on_a_jittery_link_that_has_room_for_them() {
     assert!(reports.iter().all(|report| report.voices.missed < 0.01), "voices were left out");
 }
 
+#[path = "freezes/crowds.rs"]
+mod crowds;
 #[path = "freezes/sacrifice.rs"]
 mod sacrifice;

@@ -54,7 +54,7 @@ impl Link {
             rtt: WindowedMin::new(params().window),
             gap: WindowedMin::new(params().window),
             upstream_late_at: now,
-            crowded_until: now,
+            crowded_until: Time(i64::MIN),
             is_browser,
         }
     }
@@ -63,11 +63,14 @@ impl Link {
         self.rtt.get().unwrap_or(params().initial_rtt)
     }
 
-    /// The rate that this viewer can count on; 0 if unknown. The meter sees only the whole link's.
-    pub fn rate(&self, now: Time, take: Option<&Take>) -> Rate {
-        match take.filter(|_| now < self.crowded_until) {
-            Some(take) => self.meter.rate().min(take.base_rate * params().crowded_rate),
-            None => self.meter.rate(),
+    /// The rate that this viewer can count on; 0 if unknown. The meter sees only the whole link's,
+    /// and on a crowded link's short bursts it may see nothing. Silence does not make a crowd go away.
+    pub fn rate(&self, take: Option<&Take>) -> Rate {
+        let crowded = take.filter(|_| self.last_media_at < self.crowded_until);
+        match (crowded.map(|take| take.base_rate * params().crowded_rate), self.meter.rate()) {
+            (None, measured) => measured,
+            (Some(share), Rate::ZERO) => share,
+            (Some(share), measured) => share.min(measured),
         }
     }
 
@@ -115,8 +118,28 @@ impl Link {
             blameless_until: self.upstream_late_at,
             is_busy: is_busy && !is_shared,
             is_thin: take.is_some_and(|it| {
-                (Rate(1)..it.base_rate * params.thin_rate).contains(&self.rate(now, take))
+                (Rate(1)..it.base_rate * params.thin_rate).contains(&self.rate(take))
             }),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::sample;
+
+    use super::*;
+
+    #[test]
+    fn word_of_a_crowd_holds_on_a_link_that_was_never_measured_and_while_the_camera_is_away() {
+        let (mut link, take) = (Link::new(Time(0), false), sample::take());
+        assert_eq!(link.rate(Some(&take)), Rate::ZERO);
+        let word = RelayHeartbeat { crowded: true, ..RelayHeartbeat::default() };
+        link.on_heartbeat(Time(0), &word, true);
+        let later = Time(1) + params().window;
+        link.on_heartbeat(later, &RelayHeartbeat::default(), true);
+        assert_eq!(link.rate(Some(&take)), take.base_rate * params().crowded_rate);
+        link.on_media(later, &Media::empty(0));
+        assert_eq!(link.rate(Some(&take)), Rate::ZERO);
     }
 }

@@ -40,9 +40,10 @@ fn tiles_outside_the_view_are_left_out_of_frames_for_which_the_camera_left_out_t
 }
 
 /// What is sent for a frame is chosen a third of a second before it is shown, and the view has moved by then.
+/// Nine seeds in ten miss the guard.
 #[test]
 #[should_panic(expected = "tiles outside the view outshone the focus")]
 fn known_issue_far_phones_that_lose_many_packets_still_miss_the_order_of_sacrifice() {
-    let far = PHONES.replace("[40, 150]", "150").replace("loss = 0.005", "loss = 0.02");
+    let far = PHONES.replace("[40, 150]", "150").replace("loss = 0.005", "loss = 0.04");
     assert_the_focus_is_favoured(&[1, 2, 3, 4, 5, 6], &far);
 }

@@ -1,0 +1,58 @@
+//! What is done for crowded and very thin links is done where it is needed, and only there.
+
+use panorelay_lab::population::ClientId;
+use panorelay_proto::units::Time;
+
+use super::*;
+
+/// The mean age of the picture over these seeds, for eight viewers who each have such a `link`.
+fn mean_age(seeds: &[u64], motion: &str, link: &str) -> f64 {
+    let scenario = format!(
+        "name = 'alone'
+        duration_s = 14
+        warmup_s = 4
+        cluster = {{ relays = 3, threads = 1, egress_mbps = 2000 }}
+        [[calls]]
+        viewers = 8
+        join_over_s = 2
+        camera = {{ top_mbps = 12, grid = [4, 2], motion = '{motion}' }}
+        audience = [{{ link = {{ {link} }} }}]"
+    );
+    let reports = assert_no_violation_on(seeds, &scenario);
+    reports.iter().map(|report| report.eye.mean_age_ms).sum::<f64>() / seeds.len() as f64
+}
+
+#[test]
+fn viewers_on_twice_the_base_of_a_camera_without_large_frames_keep_a_short_delay() {
+    assert!(mean_age(&[1, 2], "busy", "mbps = [0.41, 0.47], rtt_ms = [20, 60]") < 400.0);
+}
+
+/// The camera is away, and their edge fails meanwhile. All then need a whole chain from a new one.
+/// They lose about 130 packets on each seed, and 220 if the new relay hurries past what they say they can take.
+#[test]
+fn viewers_on_one_link_lose_few_packets_when_the_camera_returns() {
+    let text = "name = 'returns'
+        duration_s = 20
+        cluster = { relays = 2, threads = 1, egress_mbps = 250 }
+        events = [{ at_s = 15, fault = { kind = 'kill', relay = 'busiest' } }]
+        [[calls]]
+        viewers = 8
+        count = 2
+        join_over_s = 2
+        camera = { top_mbps = 8, grid = [3, 2], fps = 15, uplink = { mbps = 10, rtt_ms = 130 } }
+        [[calls.audience]]
+        gaze_hz = 30
+        head = { model = 'wander' }
+        link = { shared = 8, mbps = 4, rtt_ms = 115, buffer_ms = 60, jitter_ms = 3 }";
+    let (away, back) = (Time(6_000_000), Time(17_500_000));
+    let overflowed = |seed: u64| {
+        let scenario = Scenario::parse(&format!("seed = {seed}\n{text}")).unwrap();
+        let mut population = Population::new(scenario, None).unwrap();
+        population.outages.extend([0, 1].map(|call| (ClientId::Camera(call), away..back)));
+        let history = sim::run(&population, &Options::default(), |_| {});
+        let strains = history.viewers.iter().flat_map(|it| it.unpack(&population).strains);
+        strains.filter(|it| it.at > back).map(|it| u64::from(it.overflowed)).sum::<u64>()
+    };
+    let packets: Vec<_> = (1..=6).map(overflowed).collect();
+    assert!(packets.iter().sum::<u64>() < 1100, "{packets:?}");
+}
