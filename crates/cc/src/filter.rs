@@ -171,6 +171,13 @@ impl TrunkFilter {
 
     /// Starts afresh from the newest frame, after an outage. What was missed is too old to show.
     pub fn resume(&mut self, now: Time, cache: &Cache) {
+        // The far end has what it acknowledged of the base's chain, which is mostly the keyframe.
+        let unsure = self.trunk.oldest_undelivered(|track| track == Track::BASE);
+        if self.holds.take != cache.take().id || self.holds.frames.is_empty() {
+            self.holds = Holds { take: cache.take().id, frames: vec![None] };
+        }
+        let held = &mut self.holds.frames[Track::BASE.index()];
+        *held = unsure.and_then(|frame| frame.checked_sub(1)).max(*held);
         self.trunk.restart(now);
         cache.take().tracks().for_each(|track| self.open(now, track, cache));
     }
@@ -242,7 +249,13 @@ impl TrunkFilter {
             return;
         }
         if track == Track::BASE && unit.header.parent.is_none() {
-            self.trunk.retain(|old| !is_superseded(&old.header, &unit.header));
+            // What is left of an old chain may bring a picture sooner than this keyframe. If not, all
+            // that was built on it goes with it.
+            let old_bytes = self.trunk.essential_bytes(|old| is_superseded(old, &unit.header));
+            if old_bytes > unit.header.size as usize {
+                let Header { frame, .. } = unit.header;
+                self.trunk.retain(|old| old.header.track != track || old.header.frame > frame);
+            }
         }
         let priority = match (track.is_essential(), self.watched.contains(track)) {
             (true, _) => Priority::Essential,
@@ -367,5 +380,31 @@ mod tests {
         filter.watch([track].into_iter().collect());
         let waiting = [Priority::Watched, Priority::Ancestors].map(|it| filter.trunk.waiting(it));
         assert_eq!(waiting, [bytes(track, [38, 39]), bytes(track, [32, 36])]);
+    }
+
+    #[test]
+    fn a_keyframe_replaces_all_of_an_old_chain_or_none_of_it() {
+        let waiting = |old: &[Frame]| {
+            let mut filter = TrunkFilter::new(Time(0), Rate::mbps(1.0));
+            filter.select(Time(0), Selection::BASE, &Cache::new(sample::take()));
+            for &frame in old.iter().chain(&[28, 32]) {
+                filter.offer(Time(0), &Arc::new(sample::unit(Track::BASE, frame)));
+            }
+            filter.trunk.waiting(Priority::Essential)
+        };
+        assert_eq!(waiting(&[4, 8]), bytes(Track::BASE, [4, 8, 28, 32]));
+        assert_eq!(waiting(&[0, 4, 8]), bytes(Track::BASE, [32]));
+    }
+
+    #[test]
+    fn after_an_outage_the_part_of_the_chain_that_had_arrived_is_not_sent_again() {
+        let mut filter = TrunkFilter::new(Time(0), Rate::mbps(1.0));
+        filter.select(Time(0), Selection::BASE, &Cache::new(sample::take()));
+        for frame in 43..=53 {
+            filter.offer(Time(0), &Arc::new(sample::unit(Track::BASE, frame)));
+        }
+        filter.resume(Time(0), &sample::cache(53));
+        let of_base = filter.trunk.essential_bytes(|header| header.track == Track::BASE);
+        assert_eq!(of_base, bytes(Track::BASE, [44, 48, 52, 53]));
     }
 }

@@ -19,6 +19,7 @@ mod controller;
 mod delay;
 mod fec;
 pub mod filter;
+mod first_trains;
 mod history;
 mod meter;
 mod overload;

@@ -285,19 +285,46 @@ fn full_relays_of_a_few_megabits_admit_only_those_whom_they_carry_through_failur
     assert!(freezes_on(1..=10, FULL_AND_SMALL) == 0, "viewers froze");
 }
 
-/// One seed in a hundred has a freeze.
 #[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_two_full_relays_of_four_bases_can_freeze_a_viewer_when_one_fails() {
-    let reports = run_on(&[324, 365, 408], &FULL_AND_SMALL.replace("relays = 4", "relays = 2"));
+fn two_full_relays_of_four_bases_freeze_nobody_when_one_fails() {
+    let reports =
+        run_on(&[103, 144, 324, 365, 408], &FULL_AND_SMALL.replace("relays = 4", "relays = 2"));
     assert!(reports.iter().all(|report| report.violations.freeze == 0), "viewers froze");
 }
 
 #[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_a_recorded_camera_far_away_on_twice_its_base_freezes_its_viewers() {
+fn a_recorded_camera_far_away_on_twice_its_base_freezes_nobody() {
     let scenario = recorded_on("mbps = 0.41, rtt_ms = 140, loss = 0.005");
     assert!(freezes_on(1..=14, &scenario) == 0, "viewers froze");
+}
+
+/// A frame that takes a third of a second on this uplink has to cross it twice. Most seeds have a freeze.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_a_far_fixed_camera_on_twice_its_base_freezes_viewers_if_the_ingest_dies_under_a_keyframe()
+ {
+    let kill = |turn: u8| {
+        let at_s = 5.0 + 5.3 * f64::from(turn);
+        format!("{{ at_s = {at_s}, fault = {{ kind = 'kill', relay = 'ingest:0', for_s = 1 }} }}")
+    };
+    let scenario = format!(
+        "name = 'thin-and-still'
+        duration_s = 56
+        cluster = {{ relays = 3, threads = 1 }}
+        events = [{}]
+        [[calls]]
+        viewers = 2
+        record = 'fit'
+        audience = [{{ head = {{ model = 'still' }}, link = {{ mbps = 3, rtt_ms = 40 }} }}]
+        [calls.camera]
+        top_mbps = 8
+        grid = [4, 2]
+        fps = 15
+        motion = 'still'
+        uplink = {{ mbps = 0.28, rtt_ms = 140, loss = 0.005 }}",
+        (0..10).map(kill).collect::<Vec<_>>().join(", ")
+    );
+    assert!(freezes_on(1..=8, &scenario) == 0, "viewers froze");
 }
 
 /// Their feeds must not take one another for downloads, and fill the buffer.

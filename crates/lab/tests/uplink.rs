@@ -7,6 +7,7 @@ use panorelay_lab::report::Report;
 use panorelay_lab::scenario::Scenario;
 use panorelay_lab::sim::{self, Options};
 use panorelay_proto::unit::Level;
+use panorelay_proto::units::{Time, TimeDelta};
 
 /// Runs one call in which no promise may be broken. Up to each level, its tracks take 2.1, 6.6 and
 /// 18.6 Mbit/s.
@@ -72,4 +73,16 @@ fn the_top_level_is_saved_late_on_an_uplink_too_thin_for_it_and_viewers_keep_the
     assert!(report.guards.failed().contains(&"saving"));
     assert!(levels.len() > 300 && levels.iter().all(|&it| it == Some(Level::Top)), "{levels:?}");
     assert!(report.turns.all.within_150ms > 0.8, "{}", report.summary());
+}
+
+/// The first guess is over a hundred times the base, and these uplinks carry three to ten times it.
+#[test]
+fn a_camera_does_not_flood_a_thin_uplink_before_it_has_measured_it() {
+    for mbps in [0.6, 1.2, 2.0] {
+        let (camera, _) = run(&format!("mbps = {mbps}, rtt_ms = 90, buffer_ms = 400"), "false", "");
+        let span = TimeDelta::ms(500);
+        let offered =
+            (0..30).map(|step| camera.sent.rate(Time(step * 100_000), span)).max().unwrap();
+        assert!(offered.as_mbps() < mbps * 1.5, "{offered:?} on {mbps} Mbit/s");
+    }
 }

@@ -39,7 +39,9 @@ pub(super) struct Home {
     pub steps_aside_until: Time,
     /// When it was last sent any of a unit.
     pub sent_at: Time,
-    adopted: Time,
+    pub adopted: Time,
+    /// When its trunk last began afresh.
+    pub started: Time,
     /// When it was given the first unit since its last answer.
     unanswered_since: Option<Time>,
     /// Its silence is counted from no earlier than this.
@@ -62,6 +64,7 @@ impl Home {
             steps_aside_until: now,
             sent_at: now,
             adopted: now,
+            started: now,
             unanswered_since: None,
             silence_reset: now,
             leaving_since: None,
@@ -81,15 +84,17 @@ impl Home {
         self.jitter.push(now, Reverse(self.lateness(now)));
         if self.overdue(now) > params().long_outage {
             self.filter.resume(now, cache);
+            self.started = now;
         }
         self.unanswered_since = None;
         self.last_feedback_at = now;
         self.filter.on_feedback(now, feedback);
     }
 
-    /// Whether its trunk has found the uplink to have little room for two copies of the base.
+    /// Whether its trunk has found the uplink to have little room for two copies of the base, or may yet.
     pub fn is_thin(&self, take: &Take) -> bool {
-        self.filter.trunk.capacity() < take.base_rate * params().thin_bases
+        let trunk = &self.filter.trunk;
+        trunk.is_testing() || trunk.capacity() < take.base_rate * params().thin_bases
     }
 
     /// Whether, as the ingest, it has part of the base waiting for an uplink too thin to carry two
@@ -97,8 +102,18 @@ impl Home {
     pub fn needs_uplink(&self, now: Time, take: &Take) -> bool {
         self.is_thin(take)
             && self.filter.trunk.waiting(Priority::Essential) > 0
-            && self.is_answering(now)
-            && self.health(now) == Health::Good
+            && self.is_serving(now)
+    }
+
+    /// Whether much of the base has yet to be sent to it, as far as the camera knows.
+    pub fn is_behind(&self, take: &Take) -> bool {
+        self.filter.trunk.waiting(Priority::Essential) > take.base_rate.bytes_in(params().thin_lag)
+    }
+
+    /// Whether it answers, and can pass the base on.
+    pub fn is_serving(&self, now: Time) -> bool {
+        let is_back = self.started > self.adopted && self.filter.trunk.rtt().is_none();
+        (self.is_answering(now) || is_back) && self.health(now) >= Health::Leaving
     }
 
     /// How many bytes it may be sent while it gives way to the ingest.
@@ -113,6 +128,13 @@ impl Home {
 
     pub fn told_to_leave(&mut self, now: Time) {
         self.leaving_since.get_or_insert(now);
+    }
+
+    /// Keeps a leaving ingest a little longer. It still passes the base on.
+    pub fn keep_for_now(&mut self, now: Time) {
+        if self.leaving_since.is_some_and(|at| now - at < params().thin_drain_notice) {
+            self.kept_until = self.kept_until.max(now + params().review_interval * 2.0);
+        }
     }
 
     fn is_leaving(&self, now: Time) -> bool {
@@ -163,12 +185,27 @@ impl Home {
     }
 
     /// Whether it should be the ingest in place of `ingest`.
-    pub fn outranks(&self, now: Time, ingest: &Self) -> bool {
+    pub fn outranks(&self, now: Time, ingest: &Self, take: &Take) -> bool {
+        if ingest.is_thin(take) && ingest.filter.trunk.rtt().is_some() {
+            let (own, others) = (&self.filter.trunk, &ingest.filter.trunk);
+            // One handshake or burst holds up the feedback for longer than a timeout there, so only
+            // later packets that have arrived by this path show that the other has failed.
+            if own.lead_over(others) > Some(params().thin_lead) {
+                return self.health(now) >= ingest.health(now).min(Health::Leaving)
+                    && !self.is_silent(now);
+            } else if ingest.is_silent(now) || others.lead_over(own) > Some(params().thin_lead) {
+                return false;
+            }
+        }
         // An ingest that was the only relay alive is alone until this one has linked with it.
         let is_early =
             ingest.health(now) == Health::Partitioned && now - self.adopted < params().link_timeout;
         let is_quicker = self.health(now) == Health::Good
-            && (ingest.is_overtaken(now, self) || now < ingest.steps_aside_until);
+            && if ingest.is_thin(take) {
+                now < ingest.steps_aside_until && !self.is_behind(take)
+            } else {
+                now < ingest.steps_aside_until || ingest.is_overtaken(now, self)
+            };
         (self.health(now) > ingest.health(now) && !is_early) || is_quicker
     }
 

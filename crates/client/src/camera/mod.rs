@@ -15,13 +15,13 @@ pub mod params;
 mod recording;
 mod search;
 mod selector;
+mod sharing;
 mod uplink;
 mod uploader;
 
 use std::sync::Arc;
 
 use panorelay_cc::filter::Selection;
-use panorelay_cc::trunk::{Limits, Priority};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::Homes;
 use panorelay_proto::catalog::{Budget, Catalog};
@@ -38,6 +38,7 @@ use self::params::params;
 use self::recording::Recording;
 use self::search::{Found, Search};
 use self::selector::TrackSelector;
+use self::sharing::Precedence;
 pub use self::uploader::Uploader;
 
 /// One take's publisher.
@@ -51,6 +52,7 @@ pub struct Camera {
     search: Search,
     /// The ingest, then the second.
     homes: Vec<Home>,
+    precedence: Precedence,
     /// The connections that were last told that they are the homes.
     announced: Vec<ConnId>,
     /// The home that has failed since they were last announced, and how.
@@ -87,6 +89,7 @@ impl Camera {
             search: Search::new(now, &config),
             cache: Cache::new(config.take),
             homes: Vec::new(),
+            precedence: Precedence::default(),
             announced: Vec::new(),
             failed: None,
             epoch: 0,
@@ -201,10 +204,12 @@ impl Camera {
         let measured = self.homes.first().map(|home| home.filter.trunk.rate());
         let guess = self.cache.take().full_rate() * params().first_guess;
         let mut home = Home::new(now, conn, endpoint, measured.unwrap_or(guess));
-        if measured.is_none() {
-            home.filter.trunk.hold_tiles_until_feedback();
+        let base = self.cache.take().base_rate;
+        if self.homes.first().is_none_or(|first| first.filter.trunk.is_testing()) {
+            let (safe, ample) = (base * params().min_rate_bases, base * params().ample_bases);
+            home.filter.trunk.test_guess(now, safe, ample);
         }
-        home.filter.trunk.set_min_rate(self.cache.take().base_rate * params().min_rate_bases);
+        home.filter.trunk.set_min_rate(base * params().min_rate_bases);
         home.filter.watch(self.watched);
         home.filter.leave_out(now, self.tracks.left_out, &self.cache);
         home.partitioned = partitioned;
@@ -221,22 +226,27 @@ impl Camera {
     fn review(&mut self, now: Time, net: &mut dyn Net) {
         self.review_at = now + params().review_interval;
         let mut undelivered = None;
+        if let [ingest, rest @ ..] = &mut self.homes[..] {
+            sharing::divide(now, ingest, rest.first_mut(), self.cache.take());
+        }
+        self.precedence.reveal_queue(
+            now,
+            &mut self.homes,
+            self.search.first_handshake,
+            self.cache.take(),
+        );
         if let [ingest, second] = &mut self.homes[..] {
-            // Two floors that add up to more than the uplink would keep its buffer full.
-            let (take, uplink) = (self.cache.take(), ingest.filter.trunk.rate());
-            let bases = if ingest.is_thin(take) {
-                [params().thin_min_rate_bases, params().thin_second_rate_bases]
-            } else {
-                [params().min_rate_bases; 2]
-            };
-            ingest.filter.trunk.set_min_rate(take.base_rate * bases[0]);
-            second.filter.trunk.set_min_rate(take.base_rate * bases[1]);
-            second.filter.trunk.assume(uplink * params().second_share..=uplink);
-            if second.outranks(now, ingest) {
+            if second.outranks(now, ingest, self.cache.take()) {
+                let (is_thin, trunk) = (ingest.is_thin(self.cache.take()), &ingest.filter.trunk);
+                let uplink = if is_thin { trunk.capacity() } else { trunk.rate() };
                 second.filter.trunk.assume(uplink..=uplink);
                 self.failed = Some(ingest.failure(now));
                 undelivered = ingest.first_unforwarded(self.cache.newest().unwrap_or_default());
+                if let Some(frame) = undelivered.filter(|_| is_thin) {
+                    second.filter.trunk.postpone_base(frame);
+                }
                 std::mem::swap(ingest, second);
+                sharing::divide(now, ingest, Some(second), self.cache.take());
             }
             if !ingest.is_silent(now) && second.is_expired(now) {
                 self.failed = Some(second.failure(now));
@@ -244,6 +254,10 @@ impl Camera {
                 self.homes.pop();
             }
         }
+        let ingest = self.homes.first().filter(|_| self.finish_by.is_none());
+        self.precedence.update(now, ingest, self.cache.take());
+        let yields = self.precedence.holds();
+        self.uploader().into_iter().for_each(|uploader| uploader.give_way(yields));
         let have_homes_changed =
             !self.homes.iter().map(|home| home.conn).eq(self.announced.iter().copied());
         if have_homes_changed {
@@ -258,8 +272,11 @@ impl Camera {
         if self.draining && !self.has_told_draining {
             self.announce(false, net);
         }
-        self.send_catalog(net);
-        self.search.seek(now, &self.homes, self.epoch > 0, net);
+        if !yields {
+            self.send_catalog(net);
+        }
+        let spare = self.precedence.spare_for_dials(now, self.homes.first());
+        self.search.seek(now, &self.homes, self.epoch > 0, spare, net);
     }
 
     fn uploader(&mut self) -> Option<&mut Uploader> {
@@ -280,6 +297,7 @@ impl Camera {
     /// Versions that were sent during an outage would pile up, and all arrive at once.
     fn publish_catalog(&mut self, now: Time, net: &mut dyn Net) {
         if self.homes.first().is_some_and(|home| !home.is_silent(now))
+            && !self.precedence.holds()
             && self.tracks.catalog.publish(now)
         {
             self.send_catalog(net);
@@ -353,7 +371,7 @@ impl Camera {
                 }
                 self.homes[index].on_feedback(now, &feedback, &self.cache);
                 if let [ingest, second] = &self.homes[..]
-                    && second.outranks(now, ingest)
+                    && second.outranks(now, ingest, self.cache.take())
                 {
                     self.review(now, net);
                 }
@@ -385,27 +403,6 @@ impl Camera {
                 self.review(now, net);
             }
             Event::Opened | Event::Message(_) | Event::Datagram(_) => {}
-        }
-    }
-
-    /// Lets the trunks send. They share the uplink, and each would take the other's packets for
-    /// congestion, so a recording's backlog goes to the second home only while the ingest's is idle.
-    fn send(&mut self, now: Time, net: &mut dyn Net) {
-        let is_ingest_busy = self.homes.first().is_some_and(|it| !it.filter.trunk.is_empty());
-        let is_base_waiting =
-            self.homes.first().is_some_and(|it| it.needs_uplink(now, self.cache.take()));
-        // The second home goes first, so that its base does not queue behind the tiles.
-        for (index, home) in self.homes.iter_mut().enumerate().rev() {
-            let bytes = if index > 0 && is_base_waiting { home.trickle(now) } else { usize::MAX };
-            let trunk = &mut home.filter.trunk;
-            let must_wait = index > 0 && is_ingest_busy && trunk.waiting(Priority::Backlog) > 0;
-            let bytes_with_tiles = if must_wait { 0 } else { usize::MAX };
-            if trunk.deadline() <= now {
-                let limits = Limits { bytes, bytes_with_tiles: bytes_with_tiles.min(bytes) };
-                if trunk.wake_within(now, limits, home.conn, net) > 0 {
-                    home.sent_at = now;
-                }
-            }
         }
     }
 
@@ -487,7 +484,7 @@ impl Machine for Camera {
             self.publish_catalog(now, net);
             self.review_recording(now, net);
         }
-        self.send(now, net);
+        sharing::send(now, &mut self.homes, self.precedence.is_draining(), self.cache.take(), net);
         let delivered = self.homes.first().is_some_and(Home::is_drained);
         let settled = self.uploader().is_none_or(|uploader| uploader.is_done());
         if settled && self.finish_by.is_some_and(|by| delivered || now >= by) {

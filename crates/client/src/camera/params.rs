@@ -22,14 +22,38 @@ panorelay_proto::params! {
         encoder_load: f64 = 0.85,
         /// The uplink is taken to be this many times the take's nominal bitrate until it is measured.
         first_guess: f64 = 1.25,
+        /// That guess stands unless the first packets show less than this many times the base's bitrate.
+        ample_bases: f64 = 16.0,
         /// A trunk does not back off for other flows below this many times the base's bitrate.
         min_rate_bases: f64 = 2.0,
         /// On an uplink of less than this many times the base, the second home's copy waits for the ingest's.
-        thin_bases: f64 = 5.0,
+        thin_bases: f64 = 8.0,
         /// What takes the place of `min_rate_bases` on such an uplink, for the ingest's trunk.
-        thin_min_rate_bases: f64 = 1.2,
+        thin_min_rate_bases: f64 = 1.1,
         /// The same for the second home's trunk.
         thin_second_rate_bases: f64 = 0.3,
+        /// On such an uplink, all but the ingest's base waits while the other trunk has queued this much.
+        thin_queue: TimeDelta = TimeDelta::ms(5),
+        /// The longest burst of anything but the ingest's base on such an uplink, if that is over a packet.
+        thin_burst: TimeDelta = TimeDelta::ms(22),
+        /// Handshakes and messages wait on such an uplink while its queue is longer than this.
+        yield_queue: TimeDelta = TimeDelta::ms(40),
+        /// For this long a new trunk on such an uplink goes by an RTT that was measured before it.
+        reveal_for: TimeDelta = TimeDelta::ms(3000),
+        /// How much longer its own RTT may be.
+        reveal_margin: TimeDelta = TimeDelta::ms(10),
+        /// On such an uplink the ingest has failed once the second home has had packets this much newer.
+        thin_lead: TimeDelta = TimeDelta::ms(90),
+        /// An ingest that is leaving such an uplink is kept while the second home is this far behind it.
+        thin_lag: TimeDelta = TimeDelta::ms(300),
+        /// The longest that it is kept for that.
+        thin_drain_notice: TimeDelta = TimeDelta::ms(3000),
+        /// The share of such an uplink that handshakes with candidates may take.
+        dial_share: f64 = 0.4,
+        /// The longest that handshakes and messages wait for the base on such an uplink.
+        max_yield: TimeDelta = TimeDelta::ms(1000),
+        /// No tiles are sent on an uplink of less than this many times the base's bitrate.
+        tileless_bases: f64 = 4.0,
         /// How often the second home is sent a few bytes meanwhile, which show that it is alive.
         trickle_interval: TimeDelta = TimeDelta::ms(60),
         /// The share of the uplink that messages to the recorders may take.

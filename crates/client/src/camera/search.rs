@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use panorelay_proto::access::Ticket;
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
-use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Hello, Message, Refusal};
 
 use super::home::Home;
 use super::interface::Config;
 use super::params::params;
-use crate::dialer::Dialer;
+use crate::dialer::{DIAL_BYTES, Dialer};
 
 /// The most candidates kept.
 const MAX_CANDIDATES: usize = 16;
@@ -20,11 +20,15 @@ pub(super) struct Search {
     pub ticket: Option<Ticket>,
     /// A connection that only shows a home the other home's ticket.
     showing: Option<ConnId>,
+    /// How long its first handshake took, which no media was in the way of.
+    pub first_handshake: Option<TimeDelta>,
     hello: Hello,
     dialer: Dialer,
     candidates: Vec<Endpoint>,
     attempts: Vec<Attempt>,
     tried: BTreeMap<RelayId, Time>,
+    /// The earliest that another candidate may be dialled.
+    dial_at: Time,
 }
 
 /// A connection to a candidate that has not yet agreed to be a home.
@@ -61,11 +65,13 @@ impl Search {
         Self {
             ticket: None,
             showing: None,
+            first_handshake: None,
             hello: Hello { secret: Some(config.secret), ..Hello::new(&config.call, &config.token) },
             dialer,
             candidates: Vec::new(),
             attempts: Vec::new(),
             tried: BTreeMap::new(),
+            dial_at: now,
         }
     }
 
@@ -120,8 +126,15 @@ impl Search {
     }
 
     /// Tries candidates until, with those of `homes` that are healthy, there may be two. A take that
-    /// is `running` goes even to a busy relay.
-    pub fn seek(&mut self, now: Time, homes: &[Home], running: bool, net: &mut dyn Net) {
+    /// is `running` goes even to a busy relay. Handshakes take no more of the uplink than is `spare`.
+    pub fn seek(
+        &mut self,
+        now: Time,
+        homes: &[Home],
+        running: bool,
+        spare: Rate,
+        net: &mut dyn Net,
+    ) {
         let healthy = homes.iter().filter(|home| home.is_healthy(now)).count();
         let is_over =
             |attempt: &mut Attempt| healthy >= 2 || now - attempt.since > params().attempt_timeout;
@@ -140,8 +153,11 @@ impl Search {
             now - attempt.since < timeout && (attempt.is_open || !is_doubtful(&attempt.endpoint))
         };
         while healthy + self.attempts.iter().filter(is_pending).count() < 2
+            && spare > Rate::ZERO
+            && now >= self.dial_at
             && let Some(endpoint) = self.next(now, homes, is_cut_off)
         {
+            self.dial_at = now + spare.time_for(DIAL_BYTES);
             let insist = self.tried.insert(endpoint.relay, now).is_some() || running;
             self.attempts.push(Attempt {
                 insist,
@@ -149,7 +165,9 @@ impl Search {
             });
         }
         if is_cut_off {
-            self.dialer.dial(now + params().candidates_timeout);
+            // Candidates that it knows come first, so most of what is spare is theirs.
+            let spare = if spare < Rate::UNLIMITED { spare.max(Rate(2)) * 0.5 } else { spare };
+            self.dialer.dial_urgently(now + params().candidates_timeout, spare);
         } else {
             self.dialer.shut(net);
         }
@@ -188,6 +206,8 @@ impl Search {
             }
             // Asking twice does no harm, so the dialer goes on dialling until there is an answer.
             (Event::Opened, None) if self.dialer.owns(conn) => {
+                let took = self.dialer.dialled_at(conn).map(|at| now - at);
+                self.first_handshake = self.first_handshake.or(took);
                 net.send(conn, self.publish_message(false))
             }
             (Event::Closed, None) if self.dialer.owns(conn) => self.dialer.give_up(now, conn, net),

@@ -89,9 +89,12 @@ impl TrackSelector {
         self.popularity.update(now);
         let Some(bandwidth) = self.bandwidth.get() else { return };
         self.catalog.current.uplink = bandwidth * (trunk.rate() / trunk.payload_rate());
+        // A base whose mean is low still needs the whole of a thin uplink for its keyframes.
+        let has_room = trunk.capacity() >= cache.take().base_rate * params().tileless_bases;
+        let encoded = if has_room { self.encoded } else { Tracks::default() };
         let allocator = Allocator {
             catalog: &self.catalog.current,
-            available: self.encoded.without(&self.backpressure.paused),
+            available: encoded.without(&self.backpressure.paused),
             popularity: &self.popularity.by_tile,
             add_limit: bandwidth * params().add_load,
             keep_limit: self.keep_limit(),

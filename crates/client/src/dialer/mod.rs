@@ -19,7 +19,7 @@ use self::refusals::Refusals;
 pub(crate) use self::refusals::{Peer, is_brief};
 
 /// What one dial costs each way, as QUIC retransmits its first flight.
-const DIAL_BYTES: usize = 3 * 1200;
+pub(crate) const DIAL_BYTES: usize = 3 * 1200;
 /// The most attempts under way at once. Each gets nearly a second or more, for a very long path.
 const MAX_ATTEMPTS: usize = 12;
 /// How many addresses are remembered besides those given.
@@ -30,6 +30,9 @@ const MAX_LEARNED: usize = 2;
 pub(crate) struct Dialer {
     entries: Vec<SocketAddr>,
     learned: Vec<SocketAddr>,
+    /// The hosts that are passed over, and until which turn.
+    useless: Vec<SocketAddr>,
+    useless_until: usize,
     /// The dials since it last started.
     turn: usize,
     /// The dials since it was made, which choose the next address.
@@ -59,6 +62,8 @@ impl Dialer {
         Self {
             entries,
             learned: Vec::new(),
+            useless: Vec::new(),
+            useless_until: 0,
             turn: 0,
             dials: 0,
             opened: 0,
@@ -168,15 +173,31 @@ impl Dialer {
     pub fn dial(&mut self, at: Time) {
         if self.next_at == Time::NEVER {
             (self.next_at, self.turn, self.opened) = (at, 0, 0);
+            self.useless.clear();
         }
     }
 
     /// As [`Self::dial`] when a picture waits for it, on a link that can `spare` so much for dials.
     pub fn dial_urgently(&mut self, at: Time, spare: Rate) {
         let interval = spare.time_for(DIAL_BYTES);
-        self.urgent_interval =
-            Some(interval.min(params().answer_timeout).max(params().urgent_interval));
+        let interval = interval.min(params().answer_timeout).max(params().urgent_interval);
+        // A link that has just come back lost the last dial, and need not be spared the next.
+        let was_sparing = self.urgent_interval.replace(interval) > Some(interval);
+        if was_sparing
+            && spare == Rate::UNLIMITED
+            && self.next_at != Time::NEVER
+            && !self.is_probing()
+        {
+            self.next_at = self.next_at.min(at);
+        }
         self.dial(at);
+    }
+
+    /// Has the next round of dials pass over these hosts, which have just been found to be of no use.
+    pub fn pass_over(&mut self, useless: Vec<SocketAddr>) {
+        if self.useless != useless {
+            (self.useless, self.useless_until) = (useless, self.turn + self.entries.len());
+        }
     }
 
     /// Stops dialling, and closes its attempts.
@@ -195,10 +216,12 @@ impl Dialer {
         self.stop();
     }
 
-    /// Lets go of an attempt that has shaken hands, and closes any others to the same address.
+    /// Lets go of an attempt that has shaken hands, and closes any others to the same host.
     pub fn take(&mut self, conn: ConnId, net: &mut dyn Net) {
         let address = self.address(conn);
-        let same = self.attempts.extract_if(.., |attempt| Some(attempt.peer.address) == address);
+        let is_same =
+            |it: &mut Attempt| address.is_some_and(|to| is_same_host(it.peer.address, to));
+        let same = self.attempts.extract_if(.., is_same);
         same.filter(|attempt| attempt.conn != conn).for_each(|attempt| net.close(attempt.conn));
     }
 
@@ -210,6 +233,11 @@ impl Dialer {
     /// The address that an attempt was dialled to.
     pub fn address(&self, conn: ConnId) -> Option<SocketAddr> {
         Some(self.peer(conn)?.address)
+    }
+
+    /// When an attempt was dialled.
+    pub fn dialled_at(&self, conn: ConnId) -> Option<Time> {
+        Some(self.attempts.iter().find(|attempt| attempt.conn == conn)?.dialled)
     }
 
     /// Where an attempt was dialled to.
@@ -268,8 +296,11 @@ impl Dialer {
         let given = self.entries.len() * (self.entries.len() + 1);
         let addresses = self.entries.iter().cycle().take(given).chain(&self.learned);
         let count = given + self.learned.len();
-        let mut turns = addresses.cycle().skip(self.dials % count.max(1)).take(count).enumerate();
-        let next = turns.find(|&(_, &address)| !self.refusals.shuns(now, address.into()));
+        let turns = addresses.cycle().skip(self.dials % count.max(1)).take(count).enumerate();
+        let allowed = turns.filter(|&(_, &address)| !self.refusals.shuns(now, address.into()));
+        let is_useless = |to| self.useless.iter().any(|&other| is_same_host(to, other));
+        let next = allowed
+            .min_by_key(|&(_, &address)| self.turn < self.useless_until && is_useless(address));
         if let Some((skipped, &address)) = next {
             self.attempts.push(Attempt {
                 conn: net.dial(address),
@@ -309,6 +340,11 @@ impl Dialer {
     }
 }
 
+/// Whether two addresses are most likely one relay's. Only on loopback do many relays share a host.
+pub(crate) fn is_same_host(one: SocketAddr, other: SocketAddr) -> bool {
+    one == other || (one.ip() == other.ip() && !one.ip().is_loopback())
+}
+
 #[cfg(test)]
 mod tests {
     use panorelay_proto::sample::Wire;
@@ -345,5 +381,21 @@ mod tests {
         dialer.opened(now, dialer.attempts.last().unwrap().conn, wire);
         dialer.be_patient(now);
         assert!(dialer.deadline() <= now);
+    }
+
+    fn address(host: u8, port: u16) -> SocketAddr {
+        ([10, 0, 0, host], port).into()
+    }
+
+    #[test]
+    fn once_the_link_is_back_a_relay_that_has_not_been_tried_is_dialled_at_once() {
+        let mut dialer = Dialer::new(Time(0), (1..=4).map(|host| address(host, 1)).collect());
+        dialer.dial_urgently(Time(0), Rate::mbps(0.1));
+        dialer.wake(Time(0), &mut Wire(0));
+        dialer.dial_urgently(Time(1000), Rate::UNLIMITED);
+        dialer.pass_over(vec![address(2, 7), address(3, 7)]);
+        dialer.wake(Time(1000), &mut Wire(0));
+        let dialled: Vec<_> = dialer.attempts.iter().map(|it| it.peer.address).collect();
+        assert_eq!(dialled, [address(1, 1), address(4, 1)]);
     }
 }

@@ -241,3 +241,29 @@ fn after_an_underrun_the_first_new_frame_is_shown_at_once_and_the_buffer_refills
     let after: Vec<_> = shown.iter().filter(|(_, it)| (96..150).contains(&it.frame)).collect();
     assert!(after.len() == 54 && after.windows(2).all(|pair| pair[1].0 - pair[0].0 <= 48));
 }
+
+#[test]
+fn the_delay_covers_the_largest_frame_on_the_cameras_uplink_too() {
+    let delay = |uplink| {
+        let mut playout = Playout::new(Settings::default());
+        playout.begin(Take { base_rate: Rate::mbps(0.1), ..sample::take() });
+        playout.set_path(TimeDelta::ms(100), TimeDelta::ZERO);
+        playout.set_capacity(Rate::mbps(50.0));
+        playout.set_uplink(uplink);
+        delay_of(&play(&mut playout, &punctual(150)), 140)
+    };
+    assert!(delay(Rate::mbps(20.0)) <= 260 && (390..=410).contains(&delay(Rate::mbps(0.32))));
+}
+
+#[test]
+fn an_old_first_frame_is_shown_at_once_to_a_viewer_whose_link_was_out_as_it_joined() {
+    let first_shown = |came_ms: i64| {
+        let (mut playout, now) = (playout(), Time(came_ms * 1000));
+        playout.poll(Time(0));
+        let [newest, keyframe] = [24, 0].map(|frame| sample::unit(Track::BASE, frame));
+        playout.on_fragment(now, &Fragment::of(&newest, 0, 1)).unwrap();
+        playout.on_fragment(now, &Fragment::of(&keyframe, 0, keyframe.header.size)).unwrap();
+        playout.poll(now).map(|picture| picture.frame)
+    };
+    assert_eq!([300, 2000].map(first_shown), [None, Some(0)]);
+}

@@ -92,7 +92,7 @@ impl Link {
         if heartbeat.crowded {
             self.crowded_until = now + params().window;
         }
-        if heartbeat.upstream_late && !is_from_edge {
+        if heartbeat.upstream_late && !heartbeat.partitioned && !is_from_edge {
             self.upstream_late_at = now;
         }
     }

@@ -14,7 +14,7 @@ use super::config::{Config, Discovery};
 use super::params::params;
 use super::pool::Pool;
 use super::select::{Role, State};
-use crate::dialer::Dialer;
+use crate::dialer::{Dialer, is_same_host};
 
 pub(super) struct Signaling {
     pub dialer: Dialer,
@@ -180,6 +180,10 @@ impl Signaling {
             self.dialer.rest(now, net);
         } else if self.ticket.is_some() {
             self.dialer.dial_urgently(self.dial_at.max(now), dial_rate(pool, take));
+            // If any relay answers, the link is not to blame for the others.
+            let is_up = pool.candidates.iter().any(|it| it.state.is_answering());
+            let tried = pool.candidates.iter().filter(|_| is_up).filter_map(|it| it.peer);
+            self.dialer.pass_over(tried.map(|peer| peer.address).collect());
         }
         self.dialer.wake(now, net);
         if self.needs_standby(pool) {
@@ -191,8 +195,17 @@ impl Signaling {
 
     /// Whether no candidate is of any use, so that any relay is worth dialling.
     fn is_lost(&self, now: Time, pool: &Pool) -> bool {
+        // Another port of a relay that has nothing to give has nothing either.
+        let is_stranded = |found: &Candidate| {
+            let stranded = pool
+                .candidates
+                .iter()
+                .filter(|it| it.state.is_answering() && !it.state.is_viable());
+            let mut pairs = stranded.filter_map(|it| it.peer.zip(found.peer));
+            pairs.any(|(one, other)| is_same_host(one.address, other.address))
+        };
         let is_of_use = |it: &Candidate| match it.role {
-            Role::Found => it.state.is_usable(),
+            Role::Found => it.state.is_usable() && !is_stranded(it),
             _ => it.state.is_viable(),
         };
         if pool.candidates.iter().any(is_of_use) {
@@ -201,7 +214,9 @@ impl Signaling {
         let [edge, standby] = [pool.edge(), pool.standby()];
         let Some(edge) = edge else { return true };
         let unanswered = edge.reporter.unanswered_for(now);
-        let is_on_its_way = now - pool.link.last_media_at < params().max_silence
+        // Media may have lain in the link all through an outage, and then the edge's word is newer.
+        let has_media = now - pool.link.last_media_at < params().max_silence;
+        let is_on_its_way = (has_media && !edge.state.is_answering())
             || (edge.has_started()
                 && !edge.state.is_answering()
                 && unanswered < pool.link.rtt() + params().answer_margin);

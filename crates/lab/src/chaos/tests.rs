@@ -137,10 +137,9 @@ fn nobody_freezes_on_coming_back_to_a_cluster_that_has_changed() {
     }
 }
 
-/// In each, a viewer's or a camera's own link has been out. That is outside the promise.
+/// In each, a viewer's or a camera's own link has been out.
 #[test]
-#[should_panic(expected = "a viewer froze")]
-fn known_issue_the_picture_can_take_over_half_a_second_to_return_after_an_outage() {
+fn the_picture_returns_within_half_a_second_of_these_outages() {
     let passes = |seed| Trial::new(seed, None).run(None).unwrap().report.violations.freeze == 0;
     let seeds = [8_002_235, 5_000_820_020, 5_088_000_236, 5_000_002_125];
     assert!(seeds.into_iter().all(passes), "a viewer froze");
@@ -231,4 +230,20 @@ fn one_seed_gives_one_report_on_any_number_of_threads() {
         let alone = report(seed, 1);
         assert!(alone == report(seed, 3) && alone == report(seed, 8), "seed {seed}");
     }
+}
+
+/// The connections have ended. A handshake, a request and a keyframe on this link take over 500 ms.
+#[test]
+#[should_panic(expected = "a viewer froze")]
+fn known_issue_a_far_viewer_on_a_thin_link_takes_over_half_a_second_to_return_from_a_long_outage() {
+    let text = "name = 'x'\nduration_s = 40\n[[calls]]\nviewers = 4
+        camera = { top_mbps = 8, grid = [2, 2], fps = 15, motion = 'still' }
+        audience = [{ head = { model = 'still' }, link = { mbps = 0.3, rtt_ms = 150 } }]";
+    let mut population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
+    for viewer in 0..4 {
+        let until = moment(37.0 + 0.2 * viewer as f64);
+        population.outages.insert(ClientId::Viewer(viewer), moment(5.0)..until);
+    }
+    let report = Trial { population, options: Options::default() }.run(None).unwrap().report;
+    assert!(report.violations.freeze == 0, "a viewer froze");
 }

@@ -189,9 +189,25 @@ impl Candidate {
         let trunks = if homes.include(self.id()) { trunks } else { 0 };
         let unshown = (reservation * trunks as f64 - self.load.committed).max(Rate::ZERO);
         let capacity = self.load.member.capacity;
-        let chains = reservation * params().failure_chains - capacity * params().allowed_chains;
-        self.committed(reservation) + reservation + unshown + chains.max(Rate::ZERO)
+        self.committed(reservation) + reservation + unshown + self.chains(reservation)
             <= capacity * threshold
+    }
+
+    /// What it keeps for the whole chains that a failure has it send.
+    fn chains(&self, reservation: Rate) -> Rate {
+        let allowed = self.load.member.capacity * params().allowed_chains;
+        (reservation * params().failure_chains - allowed).max(Rate::ZERO)
+    }
+
+    /// Whether it could carry one more viewer, and those of the other relay too, if it were the last of two.
+    pub fn could_carry_all<'a>(
+        &self,
+        context: AdmissionContext<'_>,
+        both: impl Iterator<Item = &'a Self>,
+    ) -> bool {
+        let viewers = 1 + both.map(|it| it.viewers).sum::<u32>();
+        context.reservation * f64::from(viewers) + self.chains(context.reservation)
+            <= self.load.member.capacity * params().overfull_share
     }
 
     /// The shards for so many of a call's viewers. Each must be sent every unit, so they are few.

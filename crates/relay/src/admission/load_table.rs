@@ -130,10 +130,18 @@ impl LoadTable {
         let allowed = self.allowed(context, &applicant.constraints, None);
         let trunks =
             self.relays.values().filter(|it| it.carries(context)).count().saturating_sub(1);
-        // The last of two relays has no other to feed. And a call's first viewer is let in even so.
-        let is_exempt = self.relays.len() <= 2 || self.relays.values().all(|it| it.viewers == 0);
+        // A call's first viewer is let in even so. The last of two relays has no other to feed.
+        let is_first = self.relays.values().all(|it| it.viewers == 0);
         let has_room = |it: &Candidate| {
-            it.has_room(context) && (is_exempt || it.has_room_for_a_failure(context, trunks))
+            let outlives_a_failure = match self.relays.len() {
+                ..=1 => true,
+                2 => self
+                    .relays
+                    .values()
+                    .all(|last| last.could_carry_all(context, self.relays.values())),
+                _ => it.has_room_for_a_failure(context, trunks),
+            };
+            it.has_room(context) && (is_first || outlives_a_failure)
         };
         let allowed = allowed.filter(|relay| !applicant.newcomer || has_room(relay));
         let remoteness = |it: &&Candidate| (!it.is_in(&applicant.region), !it.is_edge(context));

@@ -298,3 +298,9 @@ fn small_homes_keep_room_for_trunks_that_their_loads_do_not_show_yet_and_for_a_c
 fn relays_that_have_no_room_for_a_failure_admit_only_the_first_viewer() {
     assert_eq!(Home::new(4, 4.0).admit(9).iter().filter(|it| !it.is_empty()).count(), 1);
 }
+
+#[test]
+fn two_relays_admit_only_as_many_as_the_last_of_them_carries() {
+    let admitted = |mbps| Home::new(2, mbps).admit(9).iter().filter(|it| !it.is_empty()).count();
+    assert_eq!([4.0, 6.0].map(admitted), [1, 2]);
+}

@@ -5,12 +5,14 @@ use panorelay_proto::cache::{Cache, Step};
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Frame, Level, MAX_CHAIN_FRAMES, Track, UnitId};
-use panorelay_proto::wire::Partial;
+use panorelay_proto::wire::{Due, Partial};
 
 use crate::frames::RecentFrames;
 
 /// The most unsent or lost runs remembered. Beyond it, the oldest one's track starts over.
 const MAX_PENDING_RUNS: usize = 512;
+/// What is left of a unit that one more burst would finish.
+const LAST_BURST_BYTES: u32 = 2800;
 
 /// A unit counts as sent from its first byte on. The rest of it, and what was lost, is *pending*.
 #[derive(Debug)]
@@ -175,11 +177,27 @@ impl SendHistory {
         Some(self.pending.remove(index))
     }
 
-    /// Drops the pending runs that no frame from `first` on can need.
-    pub fn expire(&mut self, first: Frame, cache: &Cache) {
+    /// A keyframe of the base that has been begun, and is worth finishing even if another has come
+    /// since: the viewer will show it, and sooner than it could have the other.
+    pub fn nearly_sent(&self, due: Option<Due>, cache: &Cache) -> Option<UnitId> {
+        let id = self.pending(Track::BASE).map(|run| run.unit).min()?;
+        let header = cache.get(id)?.header;
+        let rest: u32 =
+            self.pending(Track::BASE).filter(|run| run.unit == id).map(|run| run.len).sum();
+        // A newcomer mostly waits for the present, so it is spared only what costs next to nothing.
+        let most = match due.filter(|due| due.has_shown) {
+            Some(due) if due.frame > id.frame => 0,
+            Some(_) => header.size / 3 * 2,
+            None => LAST_BURST_BYTES.min(header.size / 2),
+        };
+        (header.parent.is_none() && rest <= most).then_some(id)
+    }
+
+    /// Drops the pending runs that no frame from `first` on can need, but for those of the `spared` unit.
+    pub fn expire(&mut self, first: Frame, spared: Option<UnitId>, cache: &Cache) {
         let sent = &mut self.sent;
         self.pending.retain(|&Run { unit: id, .. }| {
-            let keep = is_needed(id, first, cache);
+            let keep = is_needed(id, first, cache) || Some(id) == spared;
             if !keep {
                 sent[id.track.index()].remove(id.frame);
             }
@@ -195,4 +213,27 @@ pub(super) fn is_needed(id: UnitId, first: Frame, cache: &Cache) -> bool {
     let is_needed = id.frame >= first
         || chain.find(|step| step.parent < Some(id.frame)).is_none_or(|step| step.id == id);
     is_needed && cache.get(id).is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::sample;
+    use panorelay_proto::units::Time;
+
+    use super::*;
+
+    #[test]
+    fn a_keyframe_that_is_nearly_sent_is_finished_although_another_has_come() {
+        let (cache, unit) = (sample::cache(64), UnitId { track: Track::BASE, frame: 32 });
+        let is_finished = |len: u32, frame, has_shown| {
+            let mut history = SendHistory::new(1);
+            history.enqueue(Run { unit, offset: 10_000 - len, len });
+            let due = Some(Due { take: cache.take().id, frame, at: Time(0), has_shown });
+            history.expire(64, history.nearly_sent(due, &cache), &cache);
+            history.pending(Track::BASE).next().is_some()
+        };
+        assert!(is_finished(5000, 3, true) && is_finished(2000, 64, false));
+        assert!(!is_finished(8000, 3, true) && !is_finished(5000, 64, false));
+        assert!(!is_finished(2000, 40, true), "the viewer is past it");
+    }
 }

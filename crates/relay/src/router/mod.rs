@@ -251,9 +251,11 @@ impl CallRouter {
         let keyframe = self.cache.as_ref().map_or(0, Cache::base_keyframe_bytes);
         let is_small = cx.shard.config.member.capacity.time_for(keyframe)
             > egress_params().small_keyframe_time;
+        let is_uplink_thin = self.is_uplink_thin();
         self.links.each_flowing(|conn, link| {
             let is_home = self.homes.as_ref().is_some_and(|homes| homes.include(link.relay));
-            let can_wait = is_small && link.pull.want == Want::Base && !is_home;
+            // The other home has the base from the camera, unless that has no room for two copies.
+            let can_wait = is_small && link.pull.want == Want::Base && !(is_home && is_uplink_thin);
             if link.wake(conn, is_spare || can_wait, cx) > 0 {
                 self.partition.on_sent(cx.now);
             }

@@ -27,7 +27,7 @@ use crate::watched::Watched;
 /// How often `Watched` and `Holds` messages go upstream.
 const WATCHED_EVERY: TimeDelta = TimeDelta::ms(200);
 /// On an uplink of less than this many times the base, the ingest's copy may overtake the camera's.
-const THIN_UPLINK: f64 = 6.0;
+const THIN_UPLINK: f64 = 9.0;
 /// Sending or receiving all of a call's tiles takes about as much CPU as this many viewers.
 const TRUNK_WORK: u32 = 8;
 /// The room for keyframes on a trunk is at most this many times the base that is being sent, or
@@ -251,16 +251,21 @@ impl CallRouter {
         }
     }
 
+    /// Whether the camera's uplink is so thin that the second home has the base from the ingest first.
+    pub(super) fn is_uplink_thin(&self) -> bool {
+        let is_thin =
+            |it: &Cache| (Rate(1)..it.base_rate() * THIN_UPLINK).contains(&it.catalog().uplink);
+        self.cache.as_ref().is_some_and(is_thin)
+    }
+
     /// Tells the camera how little it would have to send again, were this relay made the ingest.
     fn send_holds(&self, cx: &mut Context<'_>) {
-        let is_uplink_thin =
-            |it: &Cache| (Rate(1)..it.base_rate() * THIN_UPLINK).contains(&it.catalog().uplink);
         let is_second = self.homes.as_ref().is_some_and(|it| it.second == Some(cx.shard.id()));
         let has_tiles =
             self.links.open.values().any(|link| link.dialled && link.pull.want > Want::Base);
         // While the camera's link is out they would pile up, and then all go at once.
         let is_news = is_second
-            && (has_tiles || self.cache.as_ref().is_some_and(is_uplink_thin))
+            && (has_tiles || self.is_uplink_thin())
             && cx.now - self.advanced <= WATCHED_EVERY;
         if let Some(holds) = self.cache.as_ref().filter(|_| is_news).map(holds) {
             self.sources.keys().for_each(|&conn| cx.net.send(conn, Message::Holds(holds.clone())));

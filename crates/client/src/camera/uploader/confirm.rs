@@ -28,6 +28,8 @@ pub(super) struct Confirmations {
     /// The least time between two rounds, and whether one is waiting for that to pass.
     pub interval: TimeDelta,
     pub is_put_off: bool,
+    /// Whether no round may begin for now.
+    pub gives_way: bool,
     /// Each unanswered round, with the frames that both recorders had acknowledged when it began.
     rounds: VecDeque<(u32, FrameSet)>,
 }
@@ -44,7 +46,8 @@ impl Confirmations {
         let mut conns = holders.map(|replica| replica.conn);
         conns.sort();
         if conns != self.conns {
-            *self = Self { conns, serial: self.serial, interval: self.interval, ..Self::default() };
+            let Self { serial, interval, gives_way, .. } = *self;
+            *self = Self { conns, serial, interval, gives_way, ..Self::default() };
         }
         let (one, other) = (holders[0].status.as_ref()?, holders[1].status.as_ref()?);
         let both = one.held.common(&other.held);
@@ -54,8 +57,8 @@ impl Confirmations {
             confirmed = Some(frames.common(&both));
         }
         self.asked = self.asked.common(&both);
-        self.is_put_off =
-            both != self.asked && self.asked_at.is_some_and(|at| now - at < self.interval);
+        let is_early = self.gives_way || self.asked_at.is_some_and(|at| now - at < self.interval);
+        self.is_put_off = both != self.asked && is_early;
         if both != self.asked && self.rounds.len() < MAX_ROUNDS && !self.is_put_off {
             self.asked_at = Some(now);
             self.serial += 1;

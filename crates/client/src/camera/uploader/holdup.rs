@@ -18,6 +18,8 @@ pub(super) struct Holdup {
     holders: Option<[RelayId; 2]>,
     /// The home that saving waits for, and since when.
     waiting: Option<(RelayId, Time)>,
+    /// When saving was last seen to wait for one home.
+    awaited_at: Time,
     backoff: Backoff,
     /// Whether a home has been left for holding up the take's first frame.
     has_left_one: bool,
@@ -34,7 +36,7 @@ impl Uploader {
     pub(super) fn holding_up(&mut self, now: Time) -> Option<RelayId> {
         let awaited = self.awaited_home(now);
         let timeout = params().holdup_timeout + self.confirmations.interval * 2.0;
-        let Holdup { holders, waiting, backoff, has_left_one } = &mut self.holdup;
+        let Holdup { holders, waiting, awaited_at, backoff, has_left_one } = &mut self.holdup;
         // A take's first homes have been sent every frame, and should have one by now.
         let has_nothing = |relay: &RelayId| {
             let home = self.replicas.iter().find(|replica| replica.relay == *relay);
@@ -44,7 +46,10 @@ impl Uploader {
             Some(holders) => holders.contains(relay),
             None => !*has_left_one && has_nothing(relay),
         });
-        waiting.take_if(|(relay, _)| awaited != Some(*relay));
+        // For an RTT after it has caught up, neither home has answered the next confirmation.
+        let is_over = now - *awaited_at > params().holdup_timeout * 0.5;
+        waiting.take_if(|(relay, _)| is_over || awaited.is_some_and(|other| other != *relay));
+        *awaited_at = awaited.map_or(*awaited_at, |_| now);
         let &mut (relay, since) = waiting.get_or_insert((awaited?, now));
         let is_due = now - since > timeout
             && backoff.allows(now, params().min_move_backoff, params().holdup_memory);

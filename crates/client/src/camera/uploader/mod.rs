@@ -54,6 +54,9 @@ pub struct Uploader {
     manifest_sent_at: Time,
     /// When the recorders were last sent the levels, and up to which frame those were decided.
     levels_sent: (Time, Frame),
+    /// Whether its messages wait for the base, and whether a new pair of holders is among them.
+    gives_way: bool,
+    is_pair_untold: bool,
     /// Once the take has ended, until when it will stay for a rescue.
     stays_until: Option<Time>,
     /// Whether nothing more of this take can ever be saved.
@@ -85,6 +88,8 @@ impl Uploader {
             backlog_turns: [0; 2],
             manifest_sent_at: now,
             levels_sent: (now, 0),
+            gives_way: false,
+            is_pair_untold: false,
             stays_until: None,
             abandoned: false,
             replaced_at: now - params().max_move_backoff,
@@ -117,6 +122,11 @@ impl Uploader {
             if is_short { TimeDelta::ZERO } else { interval.min(params().manifest_interval) };
     }
 
+    /// Has it send nothing for now, or again as usual.
+    pub fn give_way(&mut self, gives_way: bool) {
+        (self.gives_way, self.confirmations.gives_way) = (gives_way, gives_way);
+    }
+
     /// The camera's latest ticket.
     pub fn set_ticket(&mut self, ticket: Ticket) {
         self.hello.ticket = Some(ticket);
@@ -139,7 +149,10 @@ impl Uploader {
         let relays: Vec<_> = self.replicas.iter().map(|replica| replica.relay).collect();
         if relays != self.manifest.pair.relays && !self.is_done() {
             self.manifest.pair = Pair { turn: self.manifest.pair.turn + 1, relays };
-            self.send_manifest(now, net);
+            self.is_pair_untold = true;
+            if !self.gives_way {
+                self.send_manifest(now, net);
+            }
         }
     }
 
@@ -299,7 +312,7 @@ impl Uploader {
     }
 
     fn send_manifest(&mut self, now: Time, net: &mut dyn Net) {
-        self.manifest_sent_at = now;
+        (self.manifest_sent_at, self.is_pair_untold) = (now, false);
         self.manifest.settled = self.spool.oldest_unsaved().unwrap_or(self.spool.end());
         let may_go = self.stays_until.is_some_and(|until| now >= until || self.rescue_bytes() == 0);
         if may_go && self.spool.oldest_unsaved().is_none() && self.oldest_undecided().is_none() {
@@ -400,7 +413,10 @@ impl Machine for Uploader {
     }
 
     fn wake(&mut self, now: Time, net: &mut dyn Net) {
-        if now >= self.deadline() {
+        if self.gives_way {
+            return;
+        }
+        if now >= self.deadline() || self.is_pair_untold {
             self.enforce_limit(now);
             self.send_manifest(now, net);
         }
