@@ -11,6 +11,7 @@ Reports: none; trials 8002235, 5000820020, 5088000236 and 5000002125, and scenar
 - A viewer whose edge answered that it had nothing went on waiting, because the link had delivered some old media. It then dialled slowly, and that same relay first.
   It now dials at once, passes over the hosts that it has just tried, and ends other handshakes with a host that has answered.
 - A viewer kept to a relay that it had asked first, although that was cut off and had only old frames, and its standby was ready or even sending.
+- On a thin link, handshakes with other relays pushed the first keyframe out of the buffer (trial 5000000021). They now end once a relay that is asked for media has welcomed the viewer.
 - A camera sent the base's whole chain again, keyframe included, although its home had acknowledged that. It now starts from the first frame that is in doubt.
 - A camera's handshakes took more than a thin uplink carries. They now get two fifths of it.
 
@@ -19,6 +20,9 @@ Reports: none; trials 8002235, 5000820020, 5088000236 and 5000002125, and scenar
 **What is left.** No system returns within 500 ms on every link that the promise covers. After 30 s the connections have ended. A handshake and a request take two RTTs, 300 ms at the most that is covered,
 and a fixed camera's keyframe 370 ms more on twice the base. On links of 2.5 to 10 times the base, with relays failing meanwhile, 8 of 1,200 viewers take over 500 ms after an outage of up to 4 s, and 46 of 480 after
 half a minute. After a camera's outage of up to 4 s, a fifth of viewers do if its uplink has three to six times the base, and none on twenty times. The longest return seen was 1.4 s.
+
+Trial 5000002125 is not mended. Its picture returns after 440 to 550 ms, as small changes of timing have it: a keyframe takes 300 ms of the link, and the new feed takes the queue that the handshake left for
+the path's length, keeps the buffer full, and loses packets. Telling it the RTT from before the outage has not been tried. Trial 5088000236 passes, but on only three of five such changes.
 
 **Tests.** `the_picture_returns_within_half_a_second_of_these_outages` in `crates/lab/src/chaos/tests.rs`, `a_keyframe_that_is_nearly_sent_is_finished_although_another_has_come`,
 `an_old_first_frame_is_shown_at_once_to_a_viewer_whose_link_was_out_as_it_joined`, `once_the_link_is_back_a_relay_that_has_not_been_tried_is_dialled_at_once`,

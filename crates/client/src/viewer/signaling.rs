@@ -174,7 +174,14 @@ impl Signaling {
     pub fn update(&mut self, now: Time, pool: &mut Pool, take: Option<&Take>, net: &mut dyn Net) {
         let is_sound = |it: &Candidate| it.welcomed_at.is_some() && it.state.is_viable();
         self.has_had_standby |= pool.standby().is_some();
-        if pool.edge().is_some_and(is_sound) && pool.standby().is_some_and(is_sound) {
+        // On a thin link other handshakes would push a new relay's first picture out of the buffer.
+        let is_about_to_send = |it: &Candidate| {
+            let is_new = it.welcomed_at.is_some_and(|at| now - at < params().max_silence);
+            is_new && it.reporter.is_asking() && it.state.is_usable()
+        };
+        if (pool.is_thin && pool.candidates.iter().any(is_about_to_send))
+            || (pool.edge().is_some_and(is_sound) && pool.standby().is_some_and(is_sound))
+        {
             self.dialer.shut(net);
         } else if !self.is_lost(now, pool) {
             self.dialer.rest(now, net);
