@@ -174,16 +174,31 @@ fn on_twice_the_base_the_delay_stays_short_for_a_camera_that_makes_no_large_unit
     assert!(delay_of(&on_twice_the_base(2000), 100) <= 260);
 }
 
-/// What a far viewer shows who has seen the beginning of a predicted frame of this `size`.
-fn on_twice_the_base(size: u32) -> Vec<(i64, Picture)> {
+#[test]
+fn on_twice_the_base_the_first_picture_waits_until_there_are_frames_behind_it() {
+    let mut playout = expecting(40_000);
+    let late = [(700, Track::BASE, 0)].into_iter();
+    let rest =
+        (4..=60).step_by(4).map(|frame| ((i64::from(frame) * 40).max(1500), Track::BASE, frame));
+    let shown = play(&mut playout, &late.chain(rest).collect::<Vec<_>>());
+    assert!(shown[0].0 >= 1500, "{:?}", times_and_frames(&shown));
+}
+
+/// A far viewer on twice the base, who has seen the beginning of a predicted frame of this `size`.
+fn expecting(size: u32) -> Playout {
     let mut playout = playout();
     playout.set_path(TimeDelta::ms(140), TimeDelta::ZERO);
     playout.set_capacity(sample::take().base_rate * 2.0);
     let mut unit = sample::unit(Track::BASE, 1);
     (unit.header.size, unit.header.captured) = (size, Time(0));
     playout.on_fragment(Time(0), &Fragment::of(&unit, 0, 1)).unwrap();
+    playout
+}
+
+/// What that viewer shows if all other frames are punctual.
+fn on_twice_the_base(size: u32) -> Vec<(i64, Picture)> {
     let others: Vec<_> = punctual(150).into_iter().filter(|unit| unit.2 != 1).collect();
-    play(&mut playout, &others)
+    play(&mut expecting(size), &others)
 }
 
 /// How long after its capture a frame was shown, in milliseconds.
