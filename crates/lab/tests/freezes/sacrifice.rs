@@ -39,6 +39,19 @@ fn tiles_outside_the_view_are_left_out_of_frames_for_which_the_camera_left_out_t
     assert_the_focus_is_favoured(&[1, 2, 3, 4], scenario);
 }
 
+/// Without care, a quarter of the frames have a tile outside the view beside a focus that lacks one.
+#[test]
+fn a_device_with_too_few_decoders_for_its_focus_gets_no_tiles_outside_the_view() {
+    let scenario = "name = 'few-decoders'
+        duration_s = 16
+        warmup_s = 4
+        [[calls]]
+        viewers = 8
+        camera = { top_mbps = 20 }
+        audience = [{ decoders = 4, head = { model = 'still' }, link = { mbps = 20, rtt_ms = 40 } }]";
+    assert_the_focus_is_favoured(&[1, 2], scenario);
+}
+
 /// What is sent for a frame is chosen a third of a second before it is shown, and the view has moved by then.
 /// Nine seeds in ten miss the guard.
 #[test]

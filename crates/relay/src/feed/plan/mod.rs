@@ -33,6 +33,7 @@ use self::link::{Bandwidth, LinkHistory};
 pub(super) use self::offers::pixel_rate;
 use self::offers::{ErrorModel, Offer, Offers};
 use self::params::params;
+use self::precedence::GRAZED;
 pub(super) use self::precedence::Precedence;
 use self::predict::Forecast;
 pub(super) use self::predict::Predictor;
@@ -171,9 +172,16 @@ impl Plan {
         }
         if items.len() > limits.tiles() {
             items.sort_unstable_by(|a, b| b.claim().total_cmp(&a.claim()));
-            // A tile that is out of view is only prefetched, which takes no decoder.
+            // A tile that is out of view is only prefetched, which takes no decoder. But it would
+            // outshine a resting focus that lacks one.
+            let is_focus_short = it.forecast.is_resting()
+                && !it.has_errors()
+                && items[limits.tiles()..]
+                    .iter()
+                    .any(|it| it.attention.look[0] >= GRAZED && it.is_in_view());
+            let prefetches = limits.tiles() > 0 && !is_focus_short;
             let mut places = 0..limits.tiles();
-            items.retain(|it| places.next().is_some() || (!it.is_in_view() && limits.tiles() > 0));
+            items.retain(|it| places.next().is_some() || (!it.is_in_view() && prefetches));
         }
         items
     }

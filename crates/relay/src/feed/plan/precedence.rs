@@ -13,7 +13,7 @@ use super::situation::Situation;
 /// A narrow view is never far from losing a tile, so one counts as outside until this much of it is seen.
 const SURELY_SEEN_IF_NARROW: f32 = 0.5;
 /// From this chance of being looked at, a tile may well touch the focus.
-const GRAZED: f32 = 0.04;
+pub const GRAZED: f32 = 0.04;
 
 /// Which tiles give way to which. Both lists are empty while the view turns.
 #[derive(Debug, Default)]
