@@ -380,3 +380,5 @@ fn voices_are_heard_on_a_jittery_link_that_has_room_for_them() {
 mod crowds;
 #[path = "freezes/sacrifice.rs"]
 mod sacrifice;
+#[path = "freezes/voices.rs"]
+mod voices;

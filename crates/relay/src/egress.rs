@@ -194,13 +194,15 @@ impl Accounts {
 
     /// What voices and pointers take in all, and the cap for each listener if they would take more.
     /// They leave the bases so much that a keyframe goes to everyone as soon as in a full cluster,
-    /// since microphones may be turned on after everyone has been admitted.
+    /// since microphones may be turned on after everyone has been admitted. But a failover fills a
+    /// relay beyond that, and tiles must not go on there while every voice is silent.
     fn settle_signals(&self, limit: Rate) -> (Rate, Option<Rate>) {
         let bases = self.sum(|shard| shard.base_reservations);
         let left = limit - bases * admission_params().committed_share.recip();
         let recordings =
             self.trunks(MaxLevel::Recording) - self.trunks(MaxLevel::Base) + self.need.steady;
         let room = (left * params().usable_share)
+            .max(limit * params().least_signal_share)
             .min(limit * params().usable_share - bases - recordings)
             .max(Rate::ZERO);
         let calls = || self.shards.iter().flat_map(|shard| shard.signals.iter().copied());
@@ -314,7 +316,7 @@ mod tests {
             let summary = accounts(vec![shard]).settle(Time(0), Rate::mbps(100.0));
             (summary.signal_cap.map(|cap| cap.0 / 10_000), summary.budgets[0].as_mbps().round())
         };
-        assert_eq!([40, 58, 64].map(settle), [(None, 80.0), (Some(12), 83.0), (Some(0), 90.0)]);
+        assert_eq!([40, 58, 64].map(settle), [(None, 80.0), (Some(12), 83.0), (Some(6), 86.0)]);
     }
 
     #[test]

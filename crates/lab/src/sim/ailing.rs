@@ -17,6 +17,8 @@ pub(super) struct Ailing {
     pub readers: Vec<(u32, bool)>,
     /// When the throttle will have passed all that it has let through.
     free_at: Time,
+    /// The state of a linear congruential generator.
+    random: u64,
 }
 
 impl Ailing {
@@ -32,6 +34,10 @@ impl Ailing {
             Some(Ailment::RecorderCut) => self.is_recorder,
             Some(Ailment::ThrottledIn(rate)) if is_inbound => self.exceeds(now, packet, rate),
             Some(Ailment::ThrottledOut(rate)) if !is_inbound => self.exceeds(now, packet, rate),
+            Some(Ailment::Lossy) if !is_inbound => {
+                self.random = self.random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+                self.random >> 63 == 1
+            }
             Some(Ailment::Flapping { down, up }) => now.0 % (down + up).0 < down.0,
             _ => false,
         }

@@ -64,6 +64,8 @@ pub enum Ailment {
     ThrottledOut(Rate),
     /// What each of its threads is sent beyond this rate is lost.
     ThrottledIn(Rate),
+    /// Half of what it sends is lost, at random.
+    Lossy,
     /// Its network is down and up in turn.
     Flapping {
         /// For how long it is down.

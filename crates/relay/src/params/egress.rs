@@ -8,6 +8,8 @@ panorelay_proto::params! {
         /// The share of the egress limit that is planned for. The rest is for headers,
         /// retransmissions and newcomers.
         usable_share: f64 = 0.9,
+        /// Voices and pointers may always take this share of it, which hardly delays a keyframe.
+        least_signal_share: f64 = 0.04,
         /// The share of the egress limit at which the relay's token bucket drains. The rest allows for
         /// threads that have yet to see what the others sent.
         paced_share: f64 = 0.97,

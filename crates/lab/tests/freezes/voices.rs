@@ -1,0 +1,63 @@
+//! Voices through a relay's failure.
+
+use panorelay_lab::judge::judge;
+use panorelay_lab::population::Population;
+use panorelay_lab::scenario::{Scenario, Target, moment};
+use panorelay_lab::sim::{self, Ailment, InjectedFault, Options};
+use panorelay_proto::units::TimeDelta;
+
+use super::assert_no_violation_on;
+
+const TALK: &str = "
+    [[calls]]
+    viewers = 12
+    voices = 2
+    record = true
+    camera = { grid = [4, 2], top_mbps = 4, uplink = { mbps = 20, rtt_ms = 120, loss = 0.001 } }
+    audience = [{ gaze_hz = 30, link = { mbps = 3, rtt_ms = [20, 150], jitter_ms = 2, loss = 0.002 } }]";
+
+#[test]
+fn voices_go_on_at_a_relay_that_a_failover_has_filled() {
+    let scenario = format!(
+        "name = 'full-talk'
+        duration_s = 34
+        warmup_s = 5
+        cluster = {{ relays = 5, threads = 1, egress_mbps = 30, floor = 'base' }}
+        events = [
+            {{ at_s = 16, fault = {{ kind = 'kill', relay = 'busiest', for_s = 3 }} }},
+            {{ at_s = 27, fault = {{ kind = 'kill', relay = 'ingest:0', for_s = 3 }} }},
+        ]
+        {TALK}
+        [[calls]]
+        viewers = 220
+        start_s = 2
+        join_over_s = 8
+        camera = {{ grid = [2, 2], top_mbps = 18, uplink = {{ mbps = 60, rtt_ms = 30 }} }}
+        audience = [{{ gaze_hz = 20, link = {{ mbps = 3, rtt_ms = [20, 120], loss = 0.002 }} }}]"
+    );
+    for report in assert_no_violation_on(&[1, 4, 5, 12], &scenario) {
+        assert!(report.voices.longest_gap_ms <= 500, "{}", report.summary());
+    }
+}
+
+/// Repairs keep the picture going, so the listener stays, while its link seems to have no room for voices.
+#[test]
+#[should_panic(expected = "a voice had a gap")]
+fn known_issue_voices_stop_at_a_relay_that_loses_half_of_what_it_sends() {
+    for seed in 1..=4 {
+        let text = format!(
+            "name = 'lossy-talk'
+            seed = {seed}
+            duration_s = 16
+            cluster = {{ relays = 4, threads = 1, egress_mbps = 200 }}
+            {TALK}"
+        );
+        let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+        let (relay, span) = (Target::Busiest, TimeDelta::secs(6.0));
+        let fault = InjectedFault::Ail { relay, ailment: Ailment::Lossy, span };
+        let options = Options { injected_faults: vec![(moment(8.0), fault)], ..Options::default() };
+        let history = sim::run(&population, &options, |_| {});
+        let report = judge(&population, history.run, &history.viewers, None).unwrap();
+        assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
+    }
+}
