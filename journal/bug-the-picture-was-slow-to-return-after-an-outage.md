@@ -27,4 +27,5 @@ the path's length, keeps the buffer full, and loses packets. Telling it the RTT 
 **Tests.** `the_picture_returns_within_half_a_second_of_these_outages` in `crates/lab/src/chaos/tests.rs`, `a_keyframe_that_is_nearly_sent_is_finished_although_another_has_come`,
 `an_old_first_frame_is_shown_at_once_to_a_viewer_whose_link_was_out_as_it_joined`, `once_the_link_is_back_a_relay_that_has_not_been_tried_is_dialled_at_once`,
 `a_ready_standby_is_asked_in_place_of_a_relay_that_was_asked_first_and_has_less_to_give` and `after_an_outage_the_part_of_the_chain_that_had_arrived_is_not_sent_again`.
-What is left: `known_issue_a_far_viewer_on_a_thin_link_takes_over_half_a_second_to_return_from_a_long_outage`.
+What is left: `known_issue_a_far_viewer_on_a_thin_link_takes_over_half_a_second_to_return_from_a_long_outage`, and for that trial
+`known_issue_a_viewer_that_returns_behind_its_own_handshake_is_slow_to_get_a_picture`.

@@ -247,3 +247,19 @@ fn known_issue_a_far_viewer_on_a_thin_link_takes_over_half_a_second_to_return_fr
     let report = Trial { population, options: Options::default() }.run(None).unwrap().report;
     assert!(report.violations.freeze == 0, "a viewer froze");
 }
+
+/// The new feed takes the queue that a handshake left for the length of the path.
+#[test]
+#[should_panic(expected = "a viewer froze")]
+fn known_issue_a_viewer_that_returns_behind_its_own_handshake_is_slow_to_get_a_picture() {
+    let report = Trial::new(5_000_002_125, None).run(None).unwrap().report;
+    assert!(report.violations.freeze == 0, "a viewer froze");
+}
+
+#[test]
+#[should_panic(expected = "saving paused")]
+fn known_issue_saving_pauses_for_over_four_seconds_in_a_crowded_cluster_whose_ingests_fail() {
+    let wrong = Trial::new(6_074_000_002, None).run(None).unwrap().wrong;
+    assert!(wrong.iter().all(|it| it == "paused 1"), "{wrong:?}");
+    assert!(wrong.is_empty(), "saving paused");
+}
