@@ -687,3 +687,53 @@ Both are now known issues, and neither has a test yet.
 The table gives only breaches of the list's promises. The judge's own guards of age, sharpness, saving and the like failed in most of these runs, and were not looked into.
 
 Not covered: what the twelfth round left out, browsers, the three audits, and the other scripts that reproduce the bugs.
+
+## The fourteenth round
+
+**Commit 302f15b0**, after the fixes for most of the known issues. Some runs were of 77899af, a little earlier, and some of 8e341730, which added changes to cameras' uplinks and to thin links. The checker again wrote none of the code.
+Most runs had four cores. **No saved frame was lost, and no read or picture was wrong. On 302f15b0 no viewer froze at one relay's failure; on 8e341730 ten did.**
+
+| Runs | Commit | Seed | Breaches |
+|---|---|---|---|
+| The driver | 302f15b0 | 527797568; 527797571 and 527797573 (full) | **1** |
+| | | 527797569, 527797570, 527797572, 527797574 | none. Saving paused for at most 1.8 s |
+| | 8e341730 | 527797570 | none |
+| | | 527797573 (full) | **4** |
+| Four throttled relays in turn, in a full cluster, judged only by `bench` | 302f15b0, 8e341730 | 527797601, 527797602 | No freeze. A voice stopped for 1.2 s once, on 302f15b0 |
+| Twelve scenarios for `bench`, and six of them again | 302f15b0, 8e341730 | 58644174 | **2**, both times |
+| Failing disks, wrong clocks, partitions of one relay in three and of two in five, the room, hostile peers | 302f15b0 | 58644174 | none |
+| The same with fewer viewers | 77899af | 501 | none. Wrong clocks gave **no result** |
+| New: a firewall that rejects; homes from backups, put back in three ways; every archive object damaged once; a take reopened while the archive is down; rival cameras beyond a cut; 45 and 100 s away from a locked call; a camera that sends more than a relay's egress; eight random mixes of cuts, deaths and backups under reads | 77899af, 302f15b0 | 501 to 503, 5110 to 5131, 58644174 | none |
+| A lock while one home is cut off, or both | 77899af, 302f15b0 | | none |
+| Browsers, through failures of relays and of ingests | 302f15b0 | 58644174 | none |
+| The three audits | 77899af | | none in 52 cases |
+| The 68 scripts of access, archive, recording, promises and freeze | 77899af | | freeze-5, in 1 run of 48: a known issue |
+| Those of freeze | 8e341730 | | freeze-2, in 1 run of 26, for 511 ms: a known issue. freeze-5 passed |
+| `swing` | 302f15b0 | 58644174 | **3** |
+| `tour-light`, with 6,000 viewers on real processes and 20,000 in `sim` | 302f15b0 | 58644174 | none. Gaze lag was 4.5 ms at p99. The relay that died had 1,521 and 5,050 viewers |
+
+Four runs on 77899af were spoilt when the checker started all three audits, over 50 clusters, on five busy cores. `audit_commands.py` had 14 cases wrong and `audit_calls.py` one, by freezes and by commands that failed aloud, and both then crashed.
+Wrong clocks and one restore from backups stopped at "no relay answered". The two audits passed when run again a few cases at a time, and the others are in the table.
+The first run with damaged objects failed by the script's fault: it spoilt the repairs too, so after four copies the relays stopped uploading, said so, and kept every frame, as the guide says.
+
+### What the fourteenth round broke
+
+1. **Voices stopped for 0.7 to 0.9 s** for 4 of 132 listeners. One stayed with a relay that lost half of what it sent. Three were in full clusters, on a relay with few other listeners, and probably lost a speaker who had changed relay.
+2. **On links of 2.5 times the base, all 40 viewers missed some voice for 6 to 26 s,** as in earlier rounds. Voices give way to the base.
+3. **97.7% of turns were sharp in time** on links that swing, for a promise of 98%. One run before the fixes had the same.
+4. **All ten viewers of a call froze for 2.3 to 2.8 s** when what its ingest sent was throttled, in a full cluster of five. The camera left that ingest only after 3 s, and saving paused for 4.9 s. It had changed homes four times in the fault before.
+   On 302f15b0 the same seed held, but its faults fell on other relays. The cause was not found.
+
+### The judge's guards
+
+They failed in 16 of the 19 runs, most of which overload links or egress on purpose. Those of sharpness and saving are old. `age` fails much more often than it did.
+
+| | caaae12 | Now |
+|---|---|---|
+| The driver, seed 527797569: focus sharp; saved within 1 s | 7%; 84% | 5%; 94% |
+| `brief`, on real processes | Every guard holds | `age` fails, at 316 ms for a limit of 300 |
+| Of the twelve scenarios in `sim`, how many fail `sharp`; `age` | 7; 3 | 6; 9, on 77899af |
+
+The delay is probably the price of the deeper buffers that keep thin links from freezing. No row of the list limits it.
+
+Not covered: `tour` at its full rates, and the scripts of cluster, relay, ingest and player.
