@@ -251,3 +251,29 @@ fn known_issue_saving_pauses_when_ingests_are_throttled_in_turn_and_it_is_slow_t
     let camera = ailing(("true", 4, 58), "mbps = 6, rtt_ms = 120", [fault; 5]);
     assert!(longest_pause(&camera) <= TimeDelta::ms(2000), "saving pauses for over 2 s");
 }
+
+/// The camera takes the throttle for its own uplink, and sends single packets, which measure nothing.
+#[test]
+fn a_camera_finds_its_wide_uplink_again_after_its_ingest_was_throttled() {
+    for (seed, rtt_ms) in [(1, 60), (4, 60), (5, 120), (10, 60), (11, 120)] {
+        let text = format!(
+            "name = 'recording'
+            seed = {seed}
+            duration_s = 22
+            cluster = {{ relays = 5, threads = 1, egress_mbps = 100 }}
+            [[calls]]
+            viewers = 6
+            record = true
+            camera = {{ grid = [4, 2], top_mbps = 4, uplink = {{ mbps = 20, rtt_ms = {rtt_ms}, loss = 0.001 }} }}
+            audience = [{{ gaze_hz = 30, link = {{ mbps = 3, rtt_ms = [20, 150] }} }}]"
+        );
+        let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+        let (ailment, span) = (Ailment::ThrottledIn(Rate::mbps(0.3)), TimeDelta::secs(2.1));
+        let fault = InjectedFault::Ail { relay: Target::Ingest(0), ailment, span };
+        let options = Options { injected_faults: vec![(moment(8.0), fault)], ..Options::default() };
+        let camera = &sim::run(&population, &options, |_| {}).run.cameras[0];
+        let saved = camera.saved.iter().filter(|it| it.at < moment(18.0));
+        let frames = saved.map(|it| it.frames.end).max().unwrap();
+        assert!(frames > 17 * 30, "seed {seed} had saved {frames} frames after 18 s");
+    }
+}

@@ -65,6 +65,10 @@ pub(super) fn send(
         // A new second home is getting the base's chain from the ingest, and will soon say so.
         let is_pulling = is_served && now - home.adopted < params().link_timeout;
         let gives_way = index > 0 && (is_base_waiting || is_taken || is_pulling);
+        // Single packets never correct an estimate. One that came sooner than it allows calls for a pair.
+        let trunk = &home.filter.trunk;
+        let is_underrated = trunk.last_queue() < trunk.capacity().time_for(PACKET_BYTES) * -0.5;
+        let burst = if index == 0 && is_underrated { usize::MAX } else { burst };
         let bytes = match index {
             // Only a link that is idle gets a pair of packets, which measures it.
             0 if home.filter.trunk.is_testing()
