@@ -61,3 +61,20 @@ fn known_issue_voices_stop_at_a_relay_that_loses_half_of_what_it_sends() {
         assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
     }
 }
+
+/// The base keeps twice its rate to catch up in, which leaves room for two voices at most.
+#[test]
+#[should_panic(expected = "a voice had a gap")]
+fn known_issue_four_voices_do_not_fit_beside_a_thin_base_on_a_thin_link() {
+    let scenario = "name = 'thin-talk'
+        duration_s = 14
+        cluster = { relays = 3, threads = 1, egress_mbps = 1000 }
+        [[calls]]
+        viewers = 8
+        voices = 4
+        camera = { grid = [4, 2], top_mbps = 13.2, uplink = { mbps = 40, rtt_ms = 20 } }
+        audience = [{ link = { mbps = 0.55, rtt_ms = [20, 100] } }]";
+    for report in assert_no_violation_on(&[1, 2], scenario) {
+        assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
+    }
+}
