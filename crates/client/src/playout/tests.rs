@@ -177,6 +177,8 @@ fn on_twice_the_base_the_delay_stays_short_for_a_camera_that_makes_no_large_unit
 #[test]
 fn on_twice_the_base_the_first_picture_waits_until_there_are_frames_behind_it() {
     let mut playout = expecting(40_000);
+    // It chooses its long delay when first polled. Before that, the frame would simply be stale.
+    assert_eq!(playout.poll(Time(0)), None);
     let late = [(700, Track::BASE, 0)].into_iter();
     let rest =
         (4..=60).step_by(4).map(|frame| ((i64::from(frame) * 40).max(1500), Track::BASE, frame));
