@@ -86,3 +86,30 @@ fn a_camera_does_not_flood_a_thin_uplink_before_it_has_measured_it() {
         assert!(offered.as_mbps() < mbps * 1.5, "{offered:?} on {mbps} Mbit/s");
     }
 }
+
+/// One seed in twenty sends only the base, and these are such seeds. The others send 7 Mbit/s.
+#[test]
+#[should_panic(expected = "the camera sent no tiles")]
+fn known_issue_a_camera_with_a_small_base_can_take_a_wide_uplink_for_a_thin_one_and_send_no_tiles()
+{
+    for seed in [3, 18, 38, 42, 53] {
+        let text = format!(
+            "name = 'batched'
+            seed = {seed}
+            duration_s = 20
+            cluster = {{ relays = 4, threads = 1 }}
+            [[calls]]
+            viewers = 2
+            record = 'fit'
+            audience = [{{ gaze_hz = 20, link = {{ mbps = 5, rtt_ms = 40 }} }}]
+            [calls.camera]
+            grid = [4, 2]
+            top_mbps = 4
+            uplink = {{ mbps = 20, rtt_ms = 20, jitter_ms = 10, batch_ms = 20, loss = 0.01 }}"
+        );
+        let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+        let camera = &sim::run(&population, &Options::default(), |_| {}).run.cameras[0];
+        let sent = camera.sent.rate(Time(10_000_000), TimeDelta::secs(9.0));
+        assert!(sent.as_mbps() > 1.0, "the camera sent no tiles: {sent:?} with seed {seed}");
+    }
+}
