@@ -737,3 +737,35 @@ They failed in 16 of the 19 runs, most of which overload links or egress on purp
 The delay is probably the price of the deeper buffers that keep thin links from freezing. No row of the list limits it.
 
 Not covered: `tour` at its full rates, and the scripts of cluster, relay, ingest and player.
+
+## The fifteenth round
+
+**Commit a0c4ff1f**, a short round after the last fixes. The checker again wrote none of the code. Each run had four cores of a busy machine, and none was repeated.
+**No saved frame was lost, and no read or picture was wrong. Ten viewers again froze at a throttled ingest.**
+
+| Runs | Seed | Breaches |
+|---|---|---|
+| The driver | 567100892, 567100898 | **3** |
+| | 567100893 to 567100897 | none |
+| The driver's cases of the fourteenth round | 527797568, 527797571 | none |
+| | 527797573 (full) | **2**. Nobody froze, but the throttling fell on another relay than before |
+| Ten throttled relays in turn, in a full cluster of five | 567100910 | **1**, **2** |
+| Twelve scenarios for `bench` | 63011210 | **4** |
+| Failing disks, and partitions of one relay in three and of two in five, with readers on both sides | 63011210 | none |
+| 37 scripts: cluster-1 to -4, relay-1 to -9 and -11, ingest-1 to -12, player-1 to -9, promises-4 and -5 | | none |
+| promises-9 | | **No result:** its run was void |
+| relay-10 | | **No result:** it was stopped when time ran out |
+
+### What the fifteenth round broke
+
+The first two were in no known issue when they were found.
+
+1. **All ten viewers of a call froze for 2.5 to 3.2 s** when what its ingest received was throttled to 150 kB/s, at the run's first fault. The camera had never changed homes, and left that ingest only after 4 s.
+   At the later faults nobody froze. The run's longest pause in saving was 7.4 s. The cause was not found.
+2. **Voices stopped for 0.6 to 1.0 s in full clusters:** for 8 of 12 listeners in that run, and for 5 of 12 in another. Those five were all on one relay, to which four had just moved at a plain kill and restart. A history does not say when a gap was.
+3. Voices stopped for 0.9 to 1.0 s for three listeners, who had all stayed a while with a relay that lost half of what it sent. That is a known issue.
+4. On links of 2.5 times the base, all 40 viewers missed some voice for 4 to 25 s. That is a known issue too.
+
+The judge's guards failed in 15 of the 19 runs of the driver's new seeds and of `bench`, and `age` in 11 of them. They all held in `brief`.
+
+Not covered: wrong clocks, the room, hostile peers under load, browsers' audits, the three other audits, `swing`, `tour`, and the remaining scripts.
