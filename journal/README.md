@@ -252,6 +252,7 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 
 - [A backup passed for the relay's own disk](bug-a-backup-passed-for-the-relays-own-disk.md)
 - [A camera stayed slow for good after its ingest had been throttled](bug-a-camera-stayed-slow-after-a-throttled-ingest.md)
+- [A camera takes a wide uplink for a thin one, and sends no tiles](bug-a-camera-takes-a-wide-uplink-for-a-thin-one.md)
 - [A camera that caught up was thrown out](bug-a-camera-that-caught-up-was-thrown-out.md)
 - [A camera whose token was revoked said only that no relay answers](bug-a-revoked-camera-blamed-the-network.md)
 - [A deleted take stayed in an archive](bug-deleted-take-stayed-in-an-archive.md)
@@ -286,6 +287,7 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A relay that was cut off made a lapsed ticket pass the lock](bug-a-cut-off-relay-renewed-a-lapsed-ticket.md)
 - [A relay that was cut off obeyed a removed guide](bug-a-cut-off-relay-obeyed-a-removed-guide.md)
 - [A relay with a stopped thread said that it was ready](bug-ready-with-a-stopped-thread.md)
+- [A restarted local relay found its port taken](bug-a-restarted-local-relay-found-its-port-taken.md)
 - [A restored relay caught up with an old member list](bug-a-restored-relay-caught-up-with-an-old-member-list.md)
 - [A ruling was lost if the guide's connections both failed just after it](bug-ruling-died-with-its-relays.md)
 - [A second camera made a running take seem over](bug-a-second-camera-made-a-running-take-over.md)
@@ -298,6 +300,7 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A take whose manifests were missing from the archive was left out in silence](bug-archived-take-without-manifests.md)
 - [A take with damaged manifests could not be deleted](bug-a-take-with-damaged-manifests-could-not-be-deleted.md)
 - [A throttled home restarted the camera's patience](bug-a-throttled-home-restarted-the-cameras-patience.md)
+- [A throttled ingest freezes its viewers](bug-a-throttled-ingest-freezes-its-viewers.md)
 - [A viewer that had followed a lower take froze when the first camera came back](bug-returning-camera-was-ignored.md)
 - [A witness answered before it had synced](bug-a-witness-answered-before-it-had-synced.md)
 - [After a long sleep, a page said that its connection was lost when only the camera was](bug-lost-after-sleep-without-a-camera.md)

@@ -113,3 +113,32 @@ fn known_issue_a_camera_with_a_small_base_can_take_a_wide_uplink_for_a_thin_one_
         assert!(sent.as_mbps() > 1.0, "the camera sent no tiles: {sent:?} with seed {seed}");
     }
 }
+
+/// It seems that the camera takes this for a thin uplink, on which the second home's copy gives way.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_viewers_freeze_when_few_large_packets_reach_the_ingest() {
+    use panorelay_lab::scenario::{Target, moment};
+    use panorelay_lab::sim::{Ailment, InjectedFault};
+
+    for seed in 1..=24 {
+        let text = format!(
+            "name = 'starved'
+            seed = {seed}
+            duration_s = 13
+            cluster = {{ relays = 5, threads = 1, egress_mbps = 30 }}
+            [[calls]]
+            viewers = 10
+            record = true
+            camera = {{ grid = [4, 2], top_mbps = 4, uplink = {{ mbps = 20, rtt_ms = 30, loss = 0.001 }} }}
+            audience = [{{ gaze_hz = 30, link = {{ mbps = 3, rtt_ms = [20, 150] }} }}]"
+        );
+        let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+        let (relay, span) = (Target::Ingest(0), TimeDelta::secs(5.0));
+        let fault = InjectedFault::Ail { relay, ailment: Ailment::Starved, span };
+        let options = Options { injected_faults: vec![(moment(7.0), fault)], ..Options::default() };
+        let history = sim::run(&population, &options, |_| {});
+        let report = judge(&population, history.run, &history.viewers, None).unwrap();
+        assert!(report.violations.freeze == 0, "viewers froze");
+    }
+}

@@ -14,6 +14,7 @@ use panorelay_proto::access::Right;
 use panorelay_proto::member::Member;
 use panorelay_proto::units::Rate;
 use rustix::process::{Pid, Signal, kill_process};
+use tokio::net::TcpSocket;
 
 use crate::http::Client;
 use crate::keys::Keys;
@@ -113,6 +114,8 @@ pub struct LocalCluster {
     plan: Plan,
     members: Vec<Member>,
     processes: Vec<Process>,
+    /// Each relay's TCP port, bound but not listening, so that no connection takes it while the relay is down.
+    http_ports: Vec<TcpSocket>,
 }
 
 /// A child that is killed when this is dropped.
@@ -144,7 +147,8 @@ impl LocalCluster {
         if let Some(path) = plan.keys_file() {
             write_secret(&path, &(Keys::generate() + "\n"))?;
         }
-        let mut cluster = Self { plan, members: Vec::new(), processes: Vec::new() };
+        let mut cluster =
+            Self { plan, members: Vec::new(), processes: Vec::new(), http_ports: Vec::new() };
         cluster.list()?;
         cluster.add(cluster.plan.relays)?;
         Ok(cluster)
@@ -154,6 +158,13 @@ impl LocalCluster {
     pub fn add(&mut self, count: usize) -> io::Result<()> {
         let mut added = self.members.len()..self.members.len() + count;
         for relay in added.clone() {
+            // Elsewhere the relay could not bind a port that is held.
+            if cfg!(target_os = "linux") && self.http_ports.len() == relay {
+                let socket = TcpSocket::new_v4()?;
+                socket.set_reuseaddr(true)?;
+                socket.bind(([127, 0, 0, 1], 0).into())?;
+                self.http_ports.push(socket);
+            }
             let (process, member) = self.launch(relay)?;
             self.processes.push(process);
             self.members.push(member);
@@ -172,9 +183,11 @@ impl LocalCluster {
     fn launch(&self, relay: usize) -> io::Result<(Process, Member)> {
         let plan = &self.plan;
         let log = File::options().create(true).append(true).open(plan.log_file(relay))?;
+        let held = self.http_ports.get(relay).map(TcpSocket::local_addr).transpose()?;
+        let http_port = held.map_or(0, |address| address.port()).to_string();
         let mut command = Command::new(&plan.program);
         command
-            .args(["relay", "--supervised", "--port", "0", "--http-port", "0"])
+            .args(["relay", "--supervised", "--port", "0", "--http-port", &http_port])
             .args(["--id", &relay.to_string(), "--threads", &plan.threads.to_string()])
             .args(["--egress-mbps", &plan.egress.as_mbps().to_string()])
             .args(["--members".into(), plan.members_file(relay)])

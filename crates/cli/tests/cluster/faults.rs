@@ -60,3 +60,19 @@ fn a_viewer_keeps_its_connection_when_its_address_changes() {
     let counters = &live.cluster.status(0).unwrap().shards[0].shard.counters;
     assert_eq!((counters.admitted, live.viewers()), (1, 1));
 }
+
+/// A port that is bound is given to no connection. Nor can it be bound by a socket that will not share it.
+#[test]
+#[cfg(target_os = "linux")]
+fn the_port_of_a_relay_that_is_down_is_kept_for_it() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let program = env!("CARGO_BIN_EXE_panorelay").into();
+    let plan = panorelay_node::local::Plan::new(program, folder.path().into(), 1);
+    let mut cluster = LocalCluster::start(plan).unwrap();
+    let address = cluster.http(0);
+    cluster.kill(0).unwrap();
+    let bind = |address| tokio::net::TcpSocket::new_v4().unwrap().bind(address);
+    assert!(bind(address).is_err() && std::net::TcpStream::connect(address).is_err());
+    cluster.restart(0).unwrap();
+    assert_eq!(cluster.http(0), address);
+}

@@ -34,13 +34,18 @@ impl Ailing {
             Some(Ailment::RecorderCut) => self.is_recorder,
             Some(Ailment::ThrottledIn(rate)) if is_inbound => self.exceeds(now, packet, rate),
             Some(Ailment::ThrottledOut(rate)) if !is_inbound => self.exceeds(now, packet, rate),
-            Some(Ailment::Lossy) if !is_inbound => {
-                self.random = self.random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-                self.random >> 63 == 1
+            Some(Ailment::Lossy) if !is_inbound => self.happens(0.5),
+            Some(Ailment::Starved) if is_inbound => {
+                self.happens(if packet.bytes > 500 { 0.9 } else { 0.1 })
             }
             Some(Ailment::Flapping { down, up }) => now.0 % (down + up).0 < down.0,
             _ => false,
         }
+    }
+
+    fn happens(&mut self, chance: f64) -> bool {
+        self.random = self.random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        self.random as f64 >= (1.0 - chance) * u64::MAX as f64
     }
 
     fn exceeds(&mut self, now: Time, packet: &Packet, rate: Rate) -> bool {

@@ -66,6 +66,8 @@ pub enum Ailment {
     ThrottledIn(Rate),
     /// Half of what it sends is lost, at random.
     Lossy,
+    /// Of what it is sent, nine in ten large packets are lost and one in ten small ones, as behind a throttle that others fill.
+    Starved,
     /// Its network is down and up in turn.
     Flapping {
         /// For how long it is down.

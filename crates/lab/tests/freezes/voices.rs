@@ -78,3 +78,24 @@ fn known_issue_four_voices_do_not_fit_beside_a_thin_base_on_a_thin_link() {
         assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
     }
 }
+
+#[test]
+#[should_panic(expected = "a voice had a gap")]
+fn known_issue_voices_stop_at_failures_in_a_full_cluster_where_everyone_listens() {
+    let scenario = "name = 'all-listen'
+        duration_s = 22
+        cluster = { relays = 3, threads = 1, egress_mbps = 14, floor = 'base' }
+        events = [
+            { at_s = 8.2, fault = { kind = 'kill', relay = 'ingest:0', for_s = 2 } },
+            { at_s = 16.5, fault = { kind = 'kill', relay = 'busiest', for_s = 2 } },
+        ]
+        [[calls]]
+        viewers = 120
+        voices = 1
+        join_over_s = 5
+        camera = { grid = [4, 2], top_mbps = 12, uplink = { mbps = 150, rtt_ms = 100, loss = 0.005 } }
+        audience = [{ head = { model = 'still' }, link = { mbps = [3, 25], swing_s = [2, 5], rtt_ms = [20, 120], jitter_ms = 2, loss = 0.005 } }]";
+    for report in super::run_on(&[1, 2, 3, 4], scenario) {
+        assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
+    }
+}
