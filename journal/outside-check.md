@@ -690,17 +690,17 @@ Not covered: what the twelfth round left out, browsers, the three audits, and th
 
 ## The fourteenth round
 
-**Commit 302f15b0**, after the fixes for most of the known issues. Some runs were of 77899af, a little earlier, and some of 8e341730, which added changes to cameras' uplinks and to thin links. The checker again wrote none of the code.
-Most runs had four cores. **No saved frame was lost, and no read or picture was wrong. On 302f15b0 no viewer froze at one relay's failure; on 8e341730 ten did.**
+**Commit 302f15b0**, after the fixes for most of the known issues. Some runs were of 77899af, a little earlier, and some of e3b874c3, which added changes to cameras' uplinks and to thin links. The checker again wrote none of the code.
+Most runs had four cores. **No saved frame was lost, and no read or picture was wrong. On 302f15b0 no viewer froze at one relay's failure; on e3b874c3 ten did.**
 
 | Runs | Commit | Seed | Breaches |
 |---|---|---|---|
 | The driver | 302f15b0 | 527797568; 527797571 and 527797573 (full) | **1** |
 | | | 527797569, 527797570, 527797572, 527797574 | none. Saving paused for at most 1.8 s |
-| | 8e341730 | 527797570 | none |
+| | e3b874c3 | 527797570 | none |
 | | | 527797573 (full) | **4** |
-| Four throttled relays in turn, in a full cluster, judged only by `bench` | 302f15b0, 8e341730 | 527797601, 527797602 | No freeze. A voice stopped for 1.2 s once, on 302f15b0 |
-| Twelve scenarios for `bench`, and six of them again | 302f15b0, 8e341730 | 58644174 | **2**, both times |
+| Four throttled relays in turn, in a full cluster, judged only by `bench` | 302f15b0, e3b874c3 | 527797601, 527797602 | No freeze. A voice stopped for 1.2 s once, on 302f15b0 |
+| Twelve scenarios for `bench`, and six of them again | 302f15b0, e3b874c3 | 58644174 | **2**, both times |
 | Failing disks, wrong clocks, partitions of one relay in three and of two in five, the room, hostile peers | 302f15b0 | 58644174 | none |
 | The same with fewer viewers | 77899af | 501 | none. Wrong clocks gave **no result** |
 | New: a firewall that rejects; homes from backups, put back in three ways; every archive object damaged once; a take reopened while the archive is down; rival cameras beyond a cut; 45 and 100 s away from a locked call; a camera that sends more than a relay's egress; eight random mixes of cuts, deaths and backups under reads | 77899af, 302f15b0 | 501 to 503, 5110 to 5131, 58644174 | none |
@@ -708,7 +708,7 @@ Most runs had four cores. **No saved frame was lost, and no read or picture was 
 | Browsers, through failures of relays and of ingests | 302f15b0 | 58644174 | none |
 | The three audits | 77899af | | none in 52 cases |
 | The 68 scripts of access, archive, recording, promises and freeze | 77899af | | freeze-5, in 1 run of 48: a known issue |
-| Those of freeze | 8e341730 | | freeze-2, in 1 run of 26, for 511 ms: a known issue. freeze-5 passed |
+| Those of freeze | e3b874c3 | | freeze-2, in 1 run of 26, for 511 ms: a known issue. freeze-5 passed |
 | `swing` | 302f15b0 | 58644174 | **3** |
 | `tour-light`, with 6,000 viewers on real processes and 20,000 in `sim` | 302f15b0 | 58644174 | none. Gaze lag was 4.5 ms at p99. The relay that died had 1,521 and 5,050 viewers |
 
@@ -740,7 +740,7 @@ Not covered: `tour` at its full rates, and the scripts of cluster, relay, ingest
 
 ## The fifteenth round
 
-**Commit a0c4ff1f**, a short round after the last fixes. The checker again wrote none of the code. Each run had four cores of a busy machine, and none was repeated.
+**Commit 49dcefba**, a short round after the last fixes. The checker again wrote none of the code. Each run had four cores of a busy machine, and none was repeated.
 **No saved frame was lost, and no read or picture was wrong. Ten viewers again froze at a throttled ingest.**
 
 | Runs | Seed | Breaches |
