@@ -8,12 +8,20 @@ import { expect, test } from "vitest";
 
 const DIST = new URL("../dist/", import.meta.url);
 
-test("the player is at most 230 kB gzipped", () => {
+function gzippedBytes(): number {
   const files = readdirSync(DIST).filter((name) => /^panorelay.*\.(js|wasm)$/.test(name));
   expect(files).toEqual(expect.arrayContaining(["panorelay.js", "panorelay.wasm"]));
   expect(readFileSync(new URL("panorelay.js", DIST), "utf8")).not.toMatch(/^import/);
   const sizes = files.map((name) => gzipSync(readFileSync(new URL(name, DIST))).length);
-  expect(sizes.reduce((sum, size) => sum + size)).toBeLessThanOrEqual(230_000);
+  return sizes.reduce((sum, size) => sum + size);
+}
+
+test("the player is at most 230 kB gzipped", () => {
+  expect(gzippedBytes()).toBeLessThanOrEqual(230_000);
+});
+
+test.fails("known issue: the player is at most 200 kB gzipped", () => {
+  expect(gzippedBytes()).toBeLessThanOrEqual(200_000);
 });
 
 test("a strict TypeScript project that imports the player gets its types", () => {

@@ -75,7 +75,7 @@ fn export(path: &Path, takes: &[(Take, Vec<Vec<Unit>>)]) -> Exported {
     for (take, frames) in takes {
         export.begin(take).unwrap();
         for units in frames {
-            export.push(units).unwrap();
+            assert!(export.push(units).unwrap(), "a frame could not be decoded");
         }
     }
     export.finish().unwrap()
