@@ -163,10 +163,14 @@ pub struct Terms {
     #[serde(skip_serializing_if = "is_default")]
     pub entered_ms: u64,
     /// Above the version of the [last removal](crate::decisions::Decisions::last_removal) after which
-    /// the guide has had time to see the bearer. Until the next, the ticket passes a lock after
-    /// `inside_ms` too.
+    /// the guide has had time to see the bearer. Until the next, the ticket passes a lock from
+    /// before `inside_ms` after that time too.
     #[serde(skip_serializing_if = "is_default")]
     pub seen: u32,
+    /// As `inside_ms`, but only of a stay of half a minute without a break. If it is after the lock,
+    /// the bearer keeps its place through others' removals, unless its token is withdrawn.
+    #[serde(skip_serializing_if = "is_default")]
+    pub settled_ms: u64,
     /// Whether the bearer was also seen after its token was withdrawn.
     #[serde(skip_serializing_if = "is_default")]
     pub seen_withdrawn: bool,

@@ -136,7 +136,7 @@ impl Credentials {
     ) -> Result<(), Refusal> {
         self.check_entry(decisions, clock, cx)?;
         if clock.ms(self.since) < self.terms.inside_ms
-            || place::is_kept(&self.terms, self.withdrawal.is_some(), decisions)
+            || place::is_kept(&self.terms, self.withdrawal.is_some(), decisions, clock.ms(cx.now))
         {
             Ok(())
         } else {
@@ -240,14 +240,14 @@ impl Credentials {
             if !std::mem::replace(&mut self.has_arrived, true) {
                 place::note_arrival(&mut self.terms, is_withdrawn, decisions, clock.ms(self.since));
             }
-            self.stay.credit(cx.now, &mut self.terms, is_withdrawn);
+            self.stay.credit(cx.now, &mut self.terms, is_withdrawn, clock.ms(cx.now));
             let most = clock.ms(cx.now + params().inside_time);
             // Whoever could not get in anew earns its time away by staying, and is listed meanwhile.
             // So looking in for a moment keeps no spare ticket good.
             let earned = self.terms.inside_ms.max(clock.ms(self.renewed_at))
                 + (cx.now - self.renewed_at).as_ms() as u64 * 2;
             let is_barred = self.is_barred(decisions.is_locked())
-                && !place::is_kept(&self.terms, is_withdrawn, decisions);
+                && !place::is_kept(&self.terms, is_withdrawn, decisions, clock.ms(cx.now));
             self.terms.inside_ms = if is_barred { earned.min(most) } else { most };
             self.renew_at =
                 cx.now + (cx.now - self.since).max(QUICK_RENEWAL).min(params().ticket_interval);

@@ -1,9 +1,11 @@
 //! Who has a place in a call that would keep a newcomer with the same token out.
 //!
 //! No relay has a list of them, so each one's ticket says so. Whoever has been heard from within half
-//! a minute has a place. So has whoever stayed long enough for the guide to see, until somebody is
-//! removed: any absent ticket of a shared link may be a spare of that one. And a place that a relay
-//! gave for want of a decision is lost when the decision is heard.
+//! a minute has a place. A lock closes the call around those who have one then, and they keep it through
+//! an absence if the guide has had time to see them. Any absent ticket of a shared link may be a spare
+//! of someone who is removed, so a removal ends the places of those who were only glimpsed, and all
+//! that are not in use once the link is withdrawn too. And a place that a relay gave for want of a
+//! decision is lost when the decision is heard.
 
 use panorelay_proto::access::Terms;
 use panorelay_proto::decisions::Decisions;
@@ -27,11 +29,30 @@ pub(super) fn enter(terms: &mut Terms, now_ms: u64) {
     terms.entered_ms = if passes_lock(terms) { 0 } else { now_ms };
 }
 
-/// Whether the bearer keeps its place however long it is away. One that is named has no spares.
-pub(super) fn is_kept(terms: &Terms, is_withdrawn: bool, decisions: &Decisions) -> bool {
+/// Whether the bearer keeps its place however long it is away.
+pub(super) fn is_kept(
+    terms: &Terms,
+    is_withdrawn: bool,
+    decisions: &Decisions,
+    now_ms: u64,
+) -> bool {
+    (passes_lock(terms) || is_since_lock(terms.inside_ms, decisions, now_ms))
+        && !may_be_spare(terms, is_withdrawn, decisions, now_ms)
+        && if is_withdrawn { terms.seen_withdrawn } else { terms.seen > 0 || terms.settled_ms > 0 }
+}
+
+/// Whether a place that lasted until `ms` was there when the call was locked, if it is. A lock whose
+/// clock has been lost with its relays has no time to judge by.
+fn is_since_lock(ms: u64, decisions: &Decisions, now_ms: u64) -> bool {
+    let lock = decisions.lock_author().filter(|_| decisions.is_locked());
+    lock.is_none_or(|by| by.at_ms < ms || by.at_ms > now_ms + MARGIN_MS)
+}
+
+/// Whether a removal has ended the bearer's right to be away. One that is named has no spares.
+fn may_be_spare(terms: &Terms, is_withdrawn: bool, decisions: &Decisions, now_ms: u64) -> bool {
     let (removal, _) = decisions.last_removal();
-    (terms.named || terms.seen > removal)
-        && if is_withdrawn { terms.seen_withdrawn } else { terms.seen > 0 }
+    let is_settled = terms.settled_ms > 0 && is_since_lock(terms.settled_ms, decisions, now_ms);
+    !terms.named && terms.seen <= removal && (is_withdrawn || !is_settled)
 }
 
 /// Forgets the times that were read from a clock which was ahead, and has been lost with its relays.
@@ -50,10 +71,15 @@ pub(super) fn note_arrival(
     decisions: &Decisions,
     since_ms: u64,
 ) {
-    match (since_ms >= terms.inside_ms).then(|| is_kept(terms, is_withdrawn, decisions)) {
-        Some(true) => terms.returned_ms = since_ms,
-        Some(false) => enter(terms, since_ms),
-        None => {}
+    if since_ms < terms.inside_ms {
+        return;
+    }
+    let is_kept = is_kept(terms, is_withdrawn, decisions, since_ms);
+    if is_kept {
+        terms.returned_ms = since_ms;
+    }
+    if !is_kept || !decisions.is_locked() {
+        enter(terms, since_ms);
     }
 }
 
@@ -63,37 +89,46 @@ pub(super) fn is_mistaken(terms: &Terms, decisions: &Decisions, now_ms: u64) -> 
         by.is_some_and(|by| by.at_ms.saturating_add(MARGIN_MS) < ms) && ms <= now_ms + MARGIN_MS
     };
     let was_locked = |ms| decisions.is_locked() && is_before(decisions.lock_author(), ms);
-    let (removal, remover) = decisions.last_removal();
-    let was_suspect =
-        !terms.named && terms.seen <= removal && is_before(remover, terms.returned_ms);
+    let (_, remover) = decisions.last_removal();
+    let was_suspect = is_before(remover, terms.returned_ms)
+        && may_be_spare(terms, terms.seen_withdrawn, decisions, now_ms);
     was_locked(terms.entered_ms)
         || (was_suspect && (terms.seen_withdrawn || was_locked(terms.returned_ms)))
 }
 
-/// Since when a connection's viewer has been there without a break, and without a removal in the call.
+/// How long a connection's viewer has been there without a break.
 pub(super) struct Stay {
     since: Time,
-    removal: u32,
+    /// The version of the call's last removal, and when it was heard.
+    removal: (u32, Time),
 }
 
 impl Stay {
     pub fn new(now: Time) -> Self {
-        Self { since: now, removal: 0 }
+        Self { since: now, removal: (0, now) }
     }
 
     pub fn note(&mut self, now: Time, is_present: bool, decisions: &Decisions) {
         let (removal, _) = decisions.last_removal();
-        if !is_present || removal != self.removal {
-            *self = Self { since: now, removal };
+        if removal != self.removal.0 {
+            self.removal = (removal, now);
+        }
+        if !is_present {
+            self.since = now;
         }
     }
 
     /// Writes into a ticket that its bearer has been seen, if so. After a removal a glimpse will not do,
     /// or a removed viewer would show each spare for a moment and put it away again.
-    pub fn credit(&self, now: Time, terms: &mut Terms, is_withdrawn: bool) {
-        let least = if self.removal == 0 || terms.named { GLIMPSE } else { params().inside_time };
-        if now - self.since >= least && (is_withdrawn || !passes_lock(terms)) {
-            (terms.seen, terms.seen_withdrawn) = (self.removal.saturating_add(1), is_withdrawn);
+    pub fn credit(&self, now: Time, terms: &mut Terms, is_withdrawn: bool, now_ms: u64) {
+        let ((removal, removed_at), long) = (self.removal, params().inside_time);
+        let least = if removal == 0 || terms.named { GLIMPSE } else { long };
+        let since = if removal == 0 { self.since } else { self.since.max(removed_at) };
+        if now - since >= least && (is_withdrawn || !passes_lock(terms)) {
+            (terms.seen, terms.seen_withdrawn) = (removal.saturating_add(1), is_withdrawn);
+        }
+        if now - self.since >= long && !passes_lock(terms) {
+            terms.settled_ms = now_ms + long.as_ms() as u64;
         }
     }
 }

@@ -201,11 +201,84 @@ fn saved_decisions_outlast_a_restart_of_everything_but_not_the_call() {
 }
 
 #[test]
-#[should_panic(expected = "the viewer is locked out")]
-fn known_issue_a_removal_puts_out_whoever_is_away_from_a_locked_call_for_half_a_minute() {
+fn a_removal_puts_out_nobody_else_who_is_away_from_a_locked_call() {
     let mut world = running(2, 1000.0, 0);
     let (guide, ticket) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
     let ticket = visit(&mut world, guide, ticket, 60_000);
+    lock(&mut world, guide);
+    remove(&mut world, guide, ParticipantId(1));
+    assert_eq!(after_long(&mut world, guide, ticket), None, "the viewer is locked out");
+}
+
+#[test]
+fn a_lock_keeps_out_whoever_had_left_the_call_though_it_has_kept_its_ticket() {
+    for (left_ms, refusal) in [(15_000, None), (35_000, Some(Reason::Locked))] {
+        let mut world = running(2, 1000.0, 0);
+        let (guide, ticket) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
+        let ticket = visit(&mut world, guide, ticket, 60_000);
+        stay(&mut world, &[guide], left_ms);
+        lock(&mut world, guide);
+        assert_eq!(after_long(&mut world, guide, ticket), refusal, "{left_ms} ms after it left");
+    }
+}
+
+#[test]
+fn whoever_had_left_and_came_back_beyond_a_cut_after_the_lock_is_out_once_that_is_heard() {
+    let (mut world, far) = homes_and_others();
+    let (home, guide) = (ingest(&world).0, guide_at(&mut world, far[0].0, GUS));
+    let (peer, ticket) = (guide_at(&mut world, far[1].0, EVE), admitted(&mut world, LINK));
+    let ticket = visit(&mut world, guide, ticket, 3000);
+    stay(&mut world, &[peer, guide], 40_000);
+    cut_off(&mut world, far);
+    stay(&mut world, &[guide, peer], 5000);
+    lock(&mut world, guide);
+    stay(&mut world, &[guide, peer], 2000);
+    let back = show(&mut world, home, ticket);
+    stay(&mut world, &[guide, peer, back], 5000);
+    assert!(back.was_fed(&world), "the homes had not heard of the lock");
+    world.is_cut = Box::new(|_, _| false);
+    stay(&mut world, &[guide, peer, back], 2000);
+    assert_eq!(back.refusal(&world), Some(Reason::Locked));
+}
+
+#[test]
+fn a_spare_that_only_looked_in_before_the_lock_does_not_outlast_a_removal_for_an_earlier_stay() {
+    let mut world = running(2, 1000.0, 0);
+    let (guide, spare) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
+    let spare = visit(&mut world, guide, spare, 60_000);
+    stay(&mut world, &[guide], 60_000);
+    let spare = visit(&mut world, guide, spare, 3000);
+    lock(&mut world, guide);
+    remove(&mut world, guide, ParticipantId(1));
+    assert_eq!(after_long(&mut world, guide, spare), Some(Reason::Locked));
+}
+
+/// What a viewer who has long been in a locked call is told on its return, if somebody was removed while
+/// it was away, and its link was replaced before it left or after.
+fn after_a_removal_and_a_new_link(is_replaced_before: bool) -> Option<Reason> {
+    let mut world = running(2, 1000.0, 0);
+    let (guide, ticket) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
+    if is_replaced_before {
+        revoke(&world, LINK);
+    }
+    let ticket = visit(&mut world, guide, ticket, 60_000);
+    lock(&mut world, guide);
+    remove(&mut world, guide, ParticipantId(1));
+    revoke(&world, LINK);
+    after_long(&mut world, guide, ticket)
+}
+
+#[test]
+fn a_removal_is_final_once_the_link_is_replaced_however_long_a_spare_was_in_the_call() {
+    assert_eq!([true, false].map(after_a_removal_and_a_new_link), [Some(Reason::Denied); 2]);
+}
+
+#[test]
+#[should_panic(expected = "the viewer is locked out")]
+fn known_issue_a_removal_puts_out_whoever_has_only_just_come_and_is_then_away_for_half_a_minute() {
+    let mut world = running(2, 1000.0, 0);
+    let (guide, ticket) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
+    let ticket = visit(&mut world, guide, ticket, 20_000);
     lock(&mut world, guide);
     remove(&mut world, guide, ParticipantId(1));
     assert_eq!(after_long(&mut world, guide, ticket), None, "the viewer is locked out");

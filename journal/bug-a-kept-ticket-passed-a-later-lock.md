@@ -1,0 +1,14 @@
+# A ticket that was kept from an earlier visit passed the lock for ten minutes
+
+Reports: none; [the fix for absent viewers](bug-an-absence-cost-a-place-in-a-locked-call.md) caused it.
+
+**How it showed.** A viewer left, and minutes later the guide looked at the list and locked the call. The viewer came back with its ticket, or whoever it had given that to.
+
+**Cause.** A ticket whose bearer had once been seen passed any lock until someone was removed.
+
+**Fix.** It passes only a lock that was made while its bearer counted as being in the call: the lock's time is before the ticket's `inside_ms` (`relay/src/place.rs`). So a lock can add nobody to those whom the guide had on the list
+in the half minute before it. A return to a call that seems open counts as a new entry, which a lock from beyond a cut undoes.
+
+**Cost.** A viewer who has been in a tunnel for over 20 to 30 s when the call is locked is locked out. Nothing tells it from one who has left, and it is not on the list that the guide locks.
+
+**Tests.** In `relay/tests/cluster/places.rs`: `a_lock_keeps_out_whoever_had_left_the_call_though_it_has_kept_its_ticket` and `whoever_had_left_and_came_back_beyond_a_cut_after_the_lock_is_out_once_that_is_heard`.
