@@ -12,9 +12,13 @@ Frames shrink by up to 2% rather than drop a picture, and two periods of 4 s tha
 A take's rate is constant, so a rise of over 2% cannot wait for that. Once steps that are all too short add up to half a frame, `Spurt` reads ahead before the decoder gets the picture. If half a second of steps is even and as short,
 the new take begins with that picture, and none is lost. The first step that says otherwise ends the wait. The cost is a still of half a second, and a rate that rises in stages makes a take of each.
 
-**What is left.** Uneven steps do not tell a rate in so short a time, so the excess of such a rise is dropped until the periods have passed. It is counted and told, as is a rise for which there are no cores.
-To decode those pictures again would show viewers up to 12 s twice, to read ahead would freeze them as long, and to begin a take at the first doubt would do so for every burst of timestamps.
+**Uneven steps** do not tell a rate in so short a time, and the excess of such a rise was dropped for 2 to 12 s. To decode those pictures again would show viewers up to 12 s twice, and to read ahead would freeze them as long.
+Now a picture that follows a filled frame is never too late: its frame shrinks as far as it must, with its sound stretched to fit, until the new take begins (`input/cadence.rs`). That is sooner too: after two periods of 2 s for a rise of 5%,
+and at once if half a second of steps are all 15% too short. The cost: those seconds play slower and lower by the size of the rise, and the call is later by as much. For a few frames at their start, sound can lead by 60 ms, as it did before.
+Frames shrink so by at most 3 s, and then by 5% of the time, or timestamps that stand still would make a call later without end. No rise takes that much. Beyond it pictures are dropped, and counted.
 
-**Test.** `a_stray_timestamp_at_the_start_costs_no_picture`, in `crates/media/tests/inputs/pushed.rs`. `a_stray_timestamp_anywhere_at_the_start_leaves_the_frame_rate`,
-`a_rate_that_rises_evenly_is_followed_without_the_loss_of_a_picture`, `known_issue_a_rate_that_rises_unevenly_loses_pictures_until_it_is_followed`,
-`a_camera_that_is_a_little_faster_than_its_frame_rate_loses_no_picture` and `a_rate_that_rises_by_a_tenth_is_followed_and_what_it_cost_is_told`, in `timing.rs` beside it.
+**Without cores** for the new rate, the excess was dropped for good. The new take is now narrowed to the cores that the call can have, down to 384 pixels, and stays so.
+
+**Test.** `a_stray_timestamp_at_the_start_costs_no_picture`, in `crates/media/tests/inputs/pushed.rs`. `a_stray_timestamp_anywhere_at_the_start_leaves_the_frame_rate`, `a_camera_that_is_a_little_faster_than_its_frame_rate_loses_no_picture`,
+`pictures_that_go_on_crowding_in_without_a_rate_are_dropped_and_counted` and the five `a_rate_that_rises_…`, in `timing.rs` beside it.
+`a_camera_that_becomes_faster_than_there_are_cores_for_is_narrowed_and_loses_no_picture`, in `crates/cli/tests/cluster/cameras.rs`.

@@ -12,7 +12,7 @@ use panorelay_node::clock;
 use panorelay_proto::call::CallName;
 use panorelay_proto::sphere::Tile;
 
-use crate::capacity::{self, Grant};
+use crate::capacity::Grant;
 use crate::catch_up::CatchUp;
 use crate::connection::{Closer, Connection, Gauge};
 use crate::key::Admission;
@@ -48,8 +48,6 @@ pub struct Stream {
     admission: Admission,
     /// What it may be tiled at.
     pub grant: Grant,
-    /// Whether it has become faster than there are cores for.
-    is_starved: bool,
     /// Whether it goes on with the connection of an earlier one.
     pub is_sequel: bool,
 }
@@ -66,7 +64,8 @@ impl Stream {
         let Connection { container, admission, reader, closer, gauge } = connection;
         Self::start(registry, call, closer, gauge, admission, || {
             let mut push = Push::probe(container, reader).map_err(unusable)?;
-            let mut grant = registry.reserve(call, push.found()).map_err(|why| ("busy", why))?;
+            let mut grant =
+                registry.reserve(call, push.found(), false).map_err(|why| ("busy", why))?;
             if let Some(fps) = fps.filter(|fps| (fps / grant.fps - 1.0).abs() < FPS_TOLERANCE) {
                 grant.fps = fps;
             }
@@ -84,18 +83,15 @@ impl Stream {
             tracing::warn!(%call, "sound came late: {repeated_s:.0} s are shown and recorded again");
         }
         let (closer, gauge) = (self.closer.clone(), self.gauge.clone());
-        let mut is_starved = false;
         let stream = Self::start(registry, call, closer, gauge, self.admission.clone(), || {
             let push = Push::resume(sequel).map_err(unusable)?;
-            // A call that is running keeps what it has, if there are no cores for more.
-            let grant = registry.reserve(call, push.found()).unwrap_or(self.grant);
-            is_starved = grant.fps < capacity::frame_rate(push.found().fps) * (1.0 - FPS_TOLERANCE);
+            let grant = registry.reserve(call, push.found(), true).map_err(|why| ("busy", why))?;
             Ok((push, grant))
         });
         if stream.is_none() {
             registry.note_loss(call, "its stream changed, and could not be decoded any further");
         }
-        stream.map(|stream| Self { is_starved, is_sequel: true, ..stream })
+        stream.map(|stream| Self { is_sequel: true, ..stream })
     }
 
     fn start(
@@ -130,15 +126,7 @@ impl Stream {
         match opened {
             Ok((input, grant)) => {
                 registry.update(call, |status| status.problem = None);
-                Some(Self {
-                    input,
-                    closer,
-                    gauge,
-                    admission,
-                    grant,
-                    is_starved: false,
-                    is_sequel: false,
-                })
+                Some(Self { input, closer, gauge, admission, grant, is_sequel: false })
             }
             Err((cause, why)) => {
                 registry.give_up(call, &closer, cause, &why);
@@ -253,9 +241,8 @@ impl Feed {
 
     /// Tells of pictures and sound that are dropped, until none have been for a while.
     fn review_losses(&mut self) {
-        let mut new = self.stream.input.take_losses();
+        let new = self.stream.input.take_losses();
         let dropped = new.misfits + new.undecoded;
-        new.misfits += u64::from(self.stream.is_starved);
         if new.is_empty() {
             if let Some((_, old)) = self.losses.take_if(|(at, _)| at.elapsed() > LOSS_NOTICE) {
                 self.registry.update(&self.call, |status| {

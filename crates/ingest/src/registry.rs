@@ -196,13 +196,23 @@ impl Registry {
     }
 
     /// Sets cores aside for a call's stream, in place of any that it had.
-    pub fn reserve(&self, call: &CallName, probe: &Probe) -> Result<Grant, String> {
+    pub fn reserve(
+        &self,
+        call: &CallName,
+        probe: &Probe,
+        is_running: bool,
+    ) -> Result<Grant, String> {
         let status = &mut self.state.lock().status;
         let free = status.cores - status.busy_cores();
         let own = status.calls.entry(call.clone()).or_default();
         own.input = Some(format!("{} at {:.0} frames/s", probe.size, probe.fps));
-        let grant =
-            capacity::grant(probe.size, probe.fps, self.config.tiling.max_width, free + own.cores)?;
+        let grant = capacity::grant(
+            probe.size,
+            probe.fps,
+            self.config.tiling.max_width,
+            free + own.cores,
+            is_running,
+        )?;
         (own.cores, own.width) = (grant.cores, grant.width);
         Ok(grant)
     }

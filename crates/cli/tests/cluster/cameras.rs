@@ -307,16 +307,27 @@ fn the_status_says_when_sound_comes_too_late_for_its_picture() {
 }
 
 #[test]
-fn the_status_says_when_a_camera_becomes_faster_than_there_are_cores_for() {
+fn a_camera_that_becomes_faster_than_there_are_cores_for_is_narrowed_and_loses_no_picture() {
     let cluster = Cluster::start(2);
-    let ingest = cluster.ingest("--cores 1 --set ingest.tiled_pixel_rate=3000000");
-    let picture = "color=gray:s=768x384:r=30,select=gt(t\\,3)+not(mod(n\\,6))";
-    let _camera = camera(picture, &ingest.url("rtmp", &cluster.key("hall")));
+    let mut ingest =
+        cluster.ingest("--cores 1 --drain-s 0.1 --set ingest.tiled_pixel_rate=3000000");
+    // From 5 frames/s to 30. The shade then changes with each picture, in a cycle of five.
+    let shades = "color=s=2x2:r=30,geq=lum=50+30*mod(N\\,5):cb=128:cr=128";
+    let picture = format!("{shades},select=gte(t\\,5)+not(mod(n\\,6)),scale=768x384");
+    let encoding = "-fps_mode passthrough -c:v libx264 -preset ultrafast -qp 0 -g 10";
+    let url = ingest.url("rtmp", &cluster.key("hall"));
+    ffmpeg(&format!("-f lavfi -i {picture} -t 9 {encoding} -f flv {url}"));
     eventually("the new rate is found", || {
         call(&ingest, "hall")["input"].to_string().contains("at 30")
     });
-    publishes_more(&ingest, "hall");
-    ingest.finds_problem("hall", "some pictures came too fast");
+    let status = call(&ingest, "hall");
+    assert!(status["width"] == 384 && status["cores"].as_f64() <= Some(1.0), "{status}");
+    ingest.process.signal(Signal::TERM);
+    assert_eq!(exit_code(&mut ingest), Some(0));
+    let mut steps: Vec<_> =
+        recorded_shades(&cluster, "hall").iter().map(|it| (it - 35) / 30).collect();
+    steps.dedup();
+    assert!(steps.ends_with(&[0, 1, 2, 3, 4].repeat(24)), "{steps:?}");
 }
 
 #[test]

@@ -53,6 +53,8 @@ pub struct Timeline {
     cadence: Cadence,
     /// The newest picture that came too late for its frame, and has not been shown.
     missed: Option<Picture>,
+    /// Whether the last frame had a picture of its own. The next is then not late, but crowded.
+    was_filled: bool,
     sound: Soundtrack,
     /// The times that frames have covered so far.
     played_s: Option<Range<f64>>,
@@ -78,6 +80,7 @@ impl Timeline {
             max_pictures: affordable.clamp(MIN_WAIT_S * fps, 2.0 * MAX_WAIT_S * fps) as usize,
             cadence: Cadence::new(fps, is_thinned),
             missed: None,
+            was_filled: false,
             sound: Soundtrack::default(),
             played_s: None,
             losses: Losses::default(),
@@ -123,7 +126,9 @@ impl Timeline {
         let origin_s = self.origin_s.or_else(|| self.first_origin_s())?;
         let samples = sound::samples_of(self.frames, self.fps);
         let time_s = origin_s + samples.start as f64 / f64::from(SAMPLE_RATE);
-        while let Some((_, picture)) = self.pictures.pop_front_if(|it| it.0 < time_s - late_s) {
+        let makes_room = self.is_live && self.was_filled && self.cadence.has_room();
+        let is_missed = |(at_s, _): &mut (f64, _)| !makes_room && *at_s < time_s - late_s;
+        while let Some((_, picture)) = self.pictures.pop_front_if(is_missed) {
             self.drop_missed();
             self.missed = Some(picture);
         }
@@ -141,6 +146,9 @@ impl Timeline {
         let slew_s = slew as f64 / f64::from(SAMPLE_RATE);
         if !self.is_complete(time_s + interval_s + slew_s) || (!is_due && self.may_be_late(time_s))
         {
+            if self.has_ended {
+                self.drop_missed();
+            }
             return None;
         }
 
@@ -152,6 +160,7 @@ impl Timeline {
         }
         self.origin_s = Some(origin_s + slew_s);
         let own = if is_due { self.pictures.pop_front() } else { None };
+        self.was_filled = own.is_some();
         if own.is_some() {
             self.drop_missed();
         }

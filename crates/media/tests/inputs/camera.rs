@@ -77,6 +77,8 @@ pub struct Played {
     pub pictures: Vec<usize>,
     /// Each beep's number, and how many milliseconds after its own picture it was heard.
     pub beeps: Vec<(usize, i64)>,
+    /// When each beep began, whatever its pitch, in the milliseconds of its picture's number.
+    pub starts_ms: Vec<i64>,
     /// The frame rate of each decoder.
     pub rates: Vec<f64>,
     pub losses: Losses,
@@ -116,6 +118,7 @@ impl Played {
             let shown_ms =
                 picture as f64 * 1e3 / f64::from(fps) + (start - frame_start) as f64 / 48.0;
             if end - start > 4000 {
+                self.starts_ms.push(shown_ms as i64);
                 self.beeps.push((number, shown_ms as i64 - 500 * number as i64));
             }
         }

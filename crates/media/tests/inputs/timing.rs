@@ -85,21 +85,71 @@ fn quickened_unevenly() -> Played {
 }
 
 #[test]
-#[should_panic(expected = "every picture is shown")]
-fn known_issue_a_rate_that_rises_unevenly_loses_pictures_until_it_is_followed() {
+fn a_rate_that_rises_unevenly_loses_no_picture_until_it_is_followed() {
     assert!(quickened_unevenly().losses.misfits == 0, "every picture is shown");
 }
 
 #[test]
-fn a_rate_that_rises_by_a_tenth_is_followed_and_what_it_cost_is_told() {
+fn a_rate_that_rises_by_a_tenth_is_followed_and_costs_no_picture() {
     let played = quickened_unevenly();
     assert_eq!(played.rates, [30.0, 33.0]);
     assert!(played.pictures.ends_with(&Vec::from_iter(0..180)), "{played:?}");
     let mut shown = played.pictures.clone();
     shown.dedup();
+    assert_eq!(shown, Vec::from_iter(0..180).repeat(4));
+}
+
+#[test]
+fn a_rate_that_rises_by_any_amount_with_jitter_costs_no_picture_and_leaves_sound_in_step() {
+    // The pictures of a camera of 30 frames/s that are sent in its first 2.2 s, and the jitter.
+    let cases = [("mod(n\\,20)", 10), ("mod(n\\,10)", 20), ("mod(n\\,5)", 20), ("mod(n\\,2)", 30)];
+    each(cases.into_iter().chain([("not(mod(n\\,6))", 30)]), |(kept, jitter_ms)| {
+        let sent = tags(
+            30,
+            &format!(
+                "{AAC} -vf select=gt(t\\,2.19)+{kept}+not(n) -fps_mode passthrough -enc_time_base:v 1:1000"
+            ),
+        );
+        let (mut sent, mut random) = (sent, fastrand::Rng::with_seed(1));
+        let is_early = |tag: &Tag| tag.kind == PICTURE && !tag.is_header() && tag.ms < 2200;
+        let count = sent.iter().filter(|tag| is_early(tag)).count() as u32;
+        let first_ms = sent.iter().find(|tag| is_early(tag)).unwrap().ms;
+        for (tag, nth) in sent.iter_mut().filter(|tag| is_early(tag)).zip(0..) {
+            tag.ms = first_ms + nth * 2200 / count;
+        }
+        for tag in sent.iter_mut().filter(|tag| tag.kind == PICTURE && tag.ms > 2250) {
+            tag.ms = tag.ms + random.u32(0..=jitter_ms) - jitter_ms / 2;
+        }
+        let played = play(sent);
+        played.shows(66..180);
+        assert_eq!(played.losses.misfits, 0, "{played:?}");
+        // A beep that is stretched is known by its place alone. The fifth is where crowding begins.
+        for (at_ms, nth) in played.starts_ms.iter().zip(0..).skip(5) {
+            assert!((at_ms - 500 * nth).abs() <= if nth == 5 { 70 } else { 40 }, "{played:?}");
+        }
+        assert_eq!(played.starts_ms.len(), 12, "{played:?}");
+    });
+}
+
+#[test]
+fn a_rate_that_rises_before_a_keyframe_is_recognised_costs_no_picture() {
+    let mut sent = tags(30, "-an");
+    // Keyframes that are not marked as such.
+    let pictures = sent.iter_mut().filter(|tag| tag.kind == PICTURE && !tag.is_header());
+    pictures.filter(|tag| tag.ms < 3000).for_each(|tag| tag.body[0] = 0x27);
+    let stamp = |tag: &Tag| tag.ms.min(2400) + (tag.ms.saturating_sub(2400) as f64 / 1.25) as u32;
+    let played = play(restamped(&sent, stamp));
+    played.shows(0..180);
+}
+
+#[test]
+fn pictures_that_go_on_crowding_in_without_a_rate_are_dropped_and_counted() {
+    // No time passes, so that they would make the call later without end.
+    let mut shown = play(restamped(&repeated(&tags(30, "-an"), 2), |tag| tag.ms.min(1000)));
+    shown.pictures.dedup();
     assert!(
-        played.losses.misfits > 0 && shown.len() as u64 + played.losses.misfits == 720,
-        "{played:?}"
+        shown.losses.misfits > 0 && shown.pictures.len() as u64 + shown.losses.misfits == 360,
+        "{shown:?}"
     );
 }
 

@@ -5,9 +5,9 @@ use super::piece::Kind;
 
 /// No frame rate is taken to be higher.
 const MAX_FPS: f64 = 240.0;
-/// Pictures have a new frame rate if they come so much faster, for two periods so long. The timeline
-/// makes room for less than the second, and a jitter of 40 ms cannot feign it.
-const RISES: [(f64, i64); 2] = [(1.15, SECOND), (1.01, 4 * SECOND)];
+/// Pictures have a new frame rate if they come so much faster, for two periods so long. A jitter of 40 ms
+/// cannot feign that. Until then the timeline makes room for them.
+const RISES: [(f64, i64); 3] = [(1.15, SECOND), (1.05, 2 * SECOND), (1.01, 4 * SECOND)];
 /// Two periods whose rates are further apart are not of one rate.
 const ALIKE: f64 = 1.15;
 /// A longer step may be a gap in the timestamps.
@@ -17,10 +17,11 @@ const MAX_EVEN: i64 = SECOND / 200;
 /// The rate of pictures that jitter is not known exactly, and is taken to be one of these if it is this near.
 const USUAL_RATES: [f64; 9] = [10.0, 12.0, 15.0, 20.0, 24.0, 25.0, 30.0, 50.0, 60.0];
 const MAX_DOUBT: f64 = 0.06;
-/// The timeline makes room for pictures that come up to this much faster.
+/// The timeline makes room for pictures that come up to this much faster, and nobody hears it.
 const MAX_FITTED_RISE: f64 = 1.02;
-/// For how long even steps must follow a spurt's start to be a new rate.
+/// For how long steps must follow a spurt's start to be a new rate. Uneven ones must all be this much faster.
 const SPURT_PROOF: i64 = SECOND / 2;
+const CLEAR_RISE: f64 = 1.15;
 
 /// A run of steps that are all too short, which the timeline cannot take for long.
 #[derive(Default)]
@@ -50,10 +51,10 @@ impl Spurt {
         }
     }
 
-    /// The rate of the pictures `ahead` of that at `first`, if it is even and above `fps`. It reads no
+    /// The rate of the pictures `ahead` of that at `first`, if it is surely above `fps`. It reads no
     /// further than the first step that says otherwise, since the call waits meanwhile.
     pub fn rate(first: i64, fps: f64, ahead: impl Iterator<Item = (Kind, i64)>) -> Option<f64> {
-        let (mut last, mut steps, mut shortest, mut longest) = (first, 0, i64::MAX, 0);
+        let (mut last, mut times, mut shortest, mut longest) = (first, vec![first], i64::MAX, 0);
         // Pictures may have stopped, while sound goes on.
         let (mut heard, patience) = (None, SPURT_PROOF + (SECOND as f64 / fps) as i64);
         for (kind, time) in ahead {
@@ -64,15 +65,16 @@ impl Spurt {
                 continue;
             }
             (shortest, longest) = (shortest.min(time - last), longest.max(time - last));
-            (last, steps) = (time, steps + 1);
-            if shortest < 0
-                || longest - shortest > MAX_EVEN
-                || longest as f64 * fps >= SECOND as f64
-            {
+            last = time;
+            times.push(time);
+            let is_even = longest - shortest <= MAX_EVEN;
+            let least_fps = if is_even { fps } else { CLEAR_RISE * fps };
+            if shortest < 0 || longest as f64 * least_fps >= SECOND as f64 {
                 return None;
             }
             if last - first >= SPURT_PROOF {
-                let found = rounded((last - first) as f64 / f64::from(steps));
+                let mean = rounded((last - first) as f64 / (times.len() - 1) as f64);
+                let found = if is_even { mean } else { frame_rate(0.0, &times) };
                 return Some(found).filter(|&it| it > MAX_FITTED_RISE * fps);
             }
         }
@@ -82,7 +84,7 @@ impl Spurt {
 
 /// Looks out for pictures that come faster than was found.
 #[derive(Default)]
-pub struct RateMeter([Period; 2]);
+pub struct RateMeter([Period; 3]);
 
 #[derive(Default)]
 struct Period {
