@@ -1,5 +1,7 @@
 //! Which packets a relay that fails in part loses.
 
+use std::collections::VecDeque;
+
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::faults::Ailment;
@@ -17,6 +19,8 @@ pub(super) struct Ailing {
     pub readers: Vec<(u32, bool)>,
     /// When the throttle will have passed all that it has let through.
     free_at: Time,
+    /// The packets that a shaper holds, each with the time at which it leaves.
+    shaped: VecDeque<Packet>,
     /// The state of a linear congruential generator.
     random: u64,
 }
@@ -41,6 +45,25 @@ impl Ailing {
             Some(Ailment::Flapping { down, up }) => now.0 % (down + up).0 < down.0,
             _ => false,
         }
+    }
+
+    /// The packets that reach the relay before `end`, given those that reach its shaper by then.
+    pub fn shape(&mut self, mut arrivals: Vec<Packet>, end: Time) -> Vec<Packet> {
+        if let Some(Ailment::ShapedIn { rate, buffer }) = self.ailment {
+            for packet in arrivals.drain(..) {
+                if self.free_at - packet.at <= buffer {
+                    let service = rate.time_for(packet.bytes as usize);
+                    self.free_at = self.free_at.max(packet.at) + service;
+                    self.shaped.push_back(Packet { at: self.free_at, ..packet });
+                }
+            }
+        }
+        let due = self.shaped.partition_point(|packet| packet.at < end);
+        if due > 0 {
+            arrivals.extend(self.shaped.drain(..due));
+            arrivals.sort_by_key(|packet| packet.at);
+        }
+        arrivals
     }
 
     fn happens(&mut self, chance: f64) -> bool {

@@ -64,6 +64,13 @@ pub enum Ailment {
     ThrottledOut(Rate),
     /// What each of its threads is sent beyond this rate is lost.
     ThrottledIn(Rate),
+    /// What each of its threads is sent queues for a link of this rate.
+    ShapedIn {
+        /// The link's rate.
+        rate: Rate,
+        /// A packet that finds this much queue is lost.
+        buffer: TimeDelta,
+    },
     /// Half of what it sends is lost, at random.
     Lossy,
     /// Of what it is sent, nine in ten large packets are lost and one in ten small ones, as behind a throttle that others fill.

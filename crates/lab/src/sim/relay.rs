@@ -68,7 +68,7 @@ struct Thread {
 impl Thread {
     fn step(&mut self, conditions: Conditions, post: &Mailboxes) {
         let Conditions { now, state, cut, .. } = conditions;
-        let arrivals = post.arrivals(self.address).into_iter();
+        let arrivals = self.ailing.shape(post.arrivals(self.address), now + STEP).into_iter();
         let arrivals = arrivals.filter(|packet| {
             !self.ailing.loses(now, packet, true, cut.inbound.include(packet.from.host, post))
         });
