@@ -10,8 +10,8 @@ A recording's backlog kept it from ever being idle.
 
 **Fix.** When a packet arrives much sooner than the estimate allows, the ingest's trunk may send a whole burst, of anything. The camera was then back within 3 s in all of 120 runs.
 
-That does not mend [a freeze while an ingest is throttled](bug-a-throttled-ingest-freezes-its-viewers.md).
+That did not mend [a freeze while an ingest is throttled](bug-a-throttled-ingest-freezes-its-viewers.md).
 
-**Cost.** None on an uplink that is as thin as it seems. A camera with no backlog finds its rate no faster than before: tiles mostly return within 12 s of such a throttle, and now and then in 30. [That is still open](bug-a-camera-takes-a-wide-uplink-for-a-thin-one.md).
+**Cost.** None on an uplink that is as thin as it seems. A camera with no backlog found its rate no faster than before, and [now sends padding for that](bug-a-camera-takes-a-wide-uplink-for-a-thin-one.md).
 
 **Test.** `a_camera_finds_its_wide_uplink_again_after_its_ingest_was_throttled`, in `crates/lab/tests/recording.rs`.

@@ -1,13 +1,27 @@
-# A throttled ingest freezes its viewers
+# A throttled ingest froze its viewers
 
-Reports: none; found by [the outside check](outside-check.md#the-fifteenth-round).
-
-**This is still open, and no fix has been tried.** It probably came with [the fix for thin uplinks](bug-a-thin-uplink-froze-every-viewer.md), without which those freeze for up to 12 s.
+Reports: none; found by [the outside check](outside-check.md#the-fifteenth-round). It came with [the fix for thin uplinks](bug-a-thin-uplink-froze-every-viewer.md).
 
 **How it showed.** What an ingest received was held to 150 kB/s, in a full cluster. All ten viewers of a call froze for 2.5 to 3.2 s. The camera sent 0.5 Mbit/s on an uplink of 20, and left that ingest only after 4 s.
 
-**Cause, by reading.** Small packets get through, so the ingest answers, and the camera takes the loss for a thin uplink. There the second home's copy of the base gives way to the ingest's, which does not arrive.
+**Cause.** Small packets get through, so the ingest answers, and its trunk takes the loss for a thin uplink. There the second home's copy of the base gives way to the ingest's, which did not arrive.
 
-**A lead.** Both homes share the uplink, so heavy loss on the way to one and none to the other shows that it is not the uplink.
+**Fix.** Both homes share the uplink. So a home is *starved* if it loses two fifths of its bytes, the other under half as much, and neither has just met a queue. Nothing gives way to a starved ingest, and its estimate no longer caps the other trunk's.
+Once a second home that loses next to nothing is 150 ms of the base ahead, it becomes the ingest, and the starved one is replaced if there is a third relay.
 
-**Test.** `known_issue_viewers_freeze_when_few_large_packets_reach_the_ingest`, in `crates/lab/tests/uplink.rs`, is expected to fail.
+| 400 random scenarios each, on seeds that nothing was tuned on. A home ails for 4 s | Runs with a freeze | With saving paused for over 2 s |
+|---|---|---|
+| Nine in ten large packets are lost, on 20 to 300 times the base | 149 to 0 | 114 to 4 |
+| The same on 2.5 to 8 times the base | 195 to 40 | 57 to 13 |
+| A policer of 0.3 to 12 times the base | 6 to 0 | 58 to 8 |
+| A shaper of those rates | 2 to 0 | 67 to 15 |
+| No home ails: a policed uplink, and a relay fails | 4 to 5 | 5 to 7 |
+| No home ails: an uplink that swings down to twice the base | 48 to 48 | 33 to 22 |
+
+The figures include [the trains that test a thin uplink](bug-a-camera-takes-a-wide-uplink-for-a-thin-one.md).
+
+**Tried first.** Without the conditions on the queue and on the second home's losses, an uplink's own overflow passed for a starved ingest. Changes of home rose by half on policed and on swinging uplinks.
+
+**Cost.** On a policed uplink the homes change 4% more often.
+
+**Test.** `nobody_freezes_when_few_large_packets_reach_the_ingest`, in `crates/lab/tests/uplink.rs`.

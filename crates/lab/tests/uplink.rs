@@ -4,8 +4,8 @@ use panorelay_lab::history::CameraLog;
 use panorelay_lab::judge::judge;
 use panorelay_lab::population::Population;
 use panorelay_lab::report::Report;
-use panorelay_lab::scenario::Scenario;
-use panorelay_lab::sim::{self, Options};
+use panorelay_lab::scenario::{Scenario, Target, moment};
+use panorelay_lab::sim::{self, Ailment, InjectedFault, Options};
 use panorelay_proto::unit::Level;
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -87,11 +87,9 @@ fn a_camera_does_not_flood_a_thin_uplink_before_it_has_measured_it() {
     }
 }
 
-/// One seed in twenty sends only the base, and these are such seeds. The others send 7 Mbit/s.
+/// On one seed in twenty, such as these, the first packets make the uplink seem thin.
 #[test]
-#[should_panic(expected = "the camera sent no tiles")]
-fn known_issue_a_camera_with_a_small_base_can_take_a_wide_uplink_for_a_thin_one_and_send_no_tiles()
-{
+fn a_camera_with_a_small_base_that_takes_a_wide_uplink_for_a_thin_one_soon_sends_tiles() {
     for seed in [3, 18, 38, 42, 53] {
         let text = format!(
             "name = 'batched'
@@ -114,13 +112,9 @@ fn known_issue_a_camera_with_a_small_base_can_take_a_wide_uplink_for_a_thin_one_
     }
 }
 
-/// It seems that the camera takes this for a thin uplink, on which the second home's copy gives way.
+/// The ingest's trunk takes this for a thin uplink, on which the second home's copy would give way.
 #[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_viewers_freeze_when_few_large_packets_reach_the_ingest() {
-    use panorelay_lab::scenario::{Target, moment};
-    use panorelay_lab::sim::{Ailment, InjectedFault};
-
+fn nobody_freezes_when_few_large_packets_reach_the_ingest() {
     for seed in 1..=24 {
         let text = format!(
             "name = 'starved'

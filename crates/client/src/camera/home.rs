@@ -10,12 +10,13 @@ use panorelay_proto::catalog::CatalogSender;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Unit};
+use panorelay_proto::unit::{Frame, Track, Unit};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 use panorelay_proto::wire::{SwitchCause, TransportFeedback};
 
 use super::params::params;
+use super::probe::Prober;
 
 /// How fit a home is to be the ingest, the least fit first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +43,11 @@ pub(super) struct Home {
     pub adopted: Time,
     /// When its trunk last began afresh.
     pub started: Time,
+    /// Whether it loses much of what it is sent while the other home does not, which clears the uplink.
+    pub is_starved: bool,
+    pub prober: Prober,
+    /// When it last reported a packet that had met a long queue.
+    queued_at: Time,
     /// When it was given the first unit since its last answer.
     unanswered_since: Option<Time>,
     /// Its silence is counted from no earlier than this.
@@ -65,6 +71,9 @@ impl Home {
             sent_at: now,
             adopted: now,
             started: now,
+            is_starved: false,
+            prober: Prober::default(),
+            queued_at: now,
             unanswered_since: None,
             silence_reset: now,
             leaving_since: None,
@@ -89,6 +98,12 @@ impl Home {
         self.unanswered_since = None;
         self.last_feedback_at = now;
         self.filter.on_feedback(now, feedback);
+        if self.filter.trunk.last_queue() > params().yield_queue {
+            self.queued_at = now;
+        }
+        if let Some(shown) = self.prober.on_feedback(now, feedback) {
+            self.filter.trunk.assume(shown..=Rate::UNLIMITED);
+        }
     }
 
     /// Whether its trunk has found the uplink to have little room for two copies of the base, or may yet.
@@ -113,7 +128,38 @@ impl Home {
     /// Whether it answers, and can pass the base on.
     pub fn is_serving(&self, now: Time) -> bool {
         let is_back = self.started > self.adopted && self.filter.trunk.rtt().is_none();
-        (self.is_answering(now) || is_back) && self.health(now) >= Health::Leaving
+        (self.is_answering(now) || is_back)
+            && self.health(now) >= Health::Leaving
+            && !self.is_starved
+    }
+
+    /// Whether it has lately lost next to nothing.
+    pub fn is_sound(&self) -> bool {
+        self.filter.trunk.recent_loss() < params().sound_loss
+    }
+
+    /// Compares its losses with those of the `other` home, if that answers.
+    pub fn compare_loss(&mut self, now: Time, other: Option<&Self>) {
+        let loss = self.filter.trunk.recent_loss();
+        // An uplink that overflows has a queue, and may spare the other home's few packets by luck.
+        let is_clear = |it: &Self| self.is_starved || now - it.queued_at > params().overflow_memory;
+        self.is_starved = loss > params().starved_loss
+            && is_clear(self)
+            && other.is_some_and(|it| {
+                it.is_answering(now) && is_clear(it) && it.filter.trunk.recent_loss() < loss * 0.5
+            });
+    }
+
+    /// Whether it is starved, and the `other` home has been given much of the base that it lacks.
+    fn is_outrun(&self, other: &Self, cache: &Cache) -> bool {
+        let lacks = |home: &Self| home.filter.trunk.oldest_undelivered(|it| it == Track::BASE);
+        // A policer on the uplink spares the second home for a while too, and a change would gain nothing.
+        let is_plain = self.is_starved
+            && self.filter.trunk.recent_loss() > params().starved_loss * 1.5
+            && other.is_sound();
+        let Some(own) = is_plain.then(|| lacks(self)).flatten() else { return false };
+        let others = lacks(other).unwrap_or(cache.newest().unwrap_or_default() + 1);
+        cache.take().frame_interval() * f64::from(others.saturating_sub(own)) > params().starved_lag
     }
 
     /// How many bytes it may be sent while it gives way to the ingest.
@@ -185,7 +231,13 @@ impl Home {
     }
 
     /// Whether it should be the ingest in place of `ingest`.
-    pub fn outranks(&self, now: Time, ingest: &Self, take: &Take) -> bool {
+    pub fn outranks(&self, now: Time, ingest: &Self, cache: &Cache) -> bool {
+        let take = cache.take();
+        if ingest.is_outrun(self, cache) && self.health(now) >= Health::Leaving {
+            return true;
+        } else if self.is_starved && !ingest.is_silent(now) && !ingest.partitioned {
+            return false;
+        }
         if ingest.is_thin(take) && ingest.filter.trunk.rtt().is_some() {
             let (own, others) = (&self.filter.trunk, &ingest.filter.trunk);
             // One handshake or burst holds up the feedback for longer than a timeout there, so only

@@ -12,6 +12,7 @@ mod catalog;
 mod home;
 mod interface;
 pub mod params;
+mod probe;
 mod recording;
 mod search;
 mod selector;
@@ -236,10 +237,16 @@ impl Camera {
             self.cache.take(),
         );
         if let [ingest, second] = &mut self.homes[..] {
-            if second.outranks(now, ingest, self.cache.take()) {
+            if second.outranks(now, ingest, &self.cache) {
                 let (is_thin, trunk) = (ingest.is_thin(self.cache.take()), &ingest.filter.trunk);
                 let uplink = if is_thin { trunk.capacity() } else { trunk.rate() };
-                second.filter.trunk.assume(uplink..=uplink);
+                if !ingest.is_starved {
+                    second.filter.trunk.assume(uplink..=uplink);
+                } else if self.search.has_choice() {
+                    // It would be of no use as the second home either.
+                    ingest.told_to_leave(now);
+                    self.search.pass_over(now, ingest.endpoint.relay);
+                }
                 self.failed = Some(ingest.failure(now));
                 undelivered = ingest.first_unforwarded(self.cache.newest().unwrap_or_default());
                 if let Some(frame) = undelivered.filter(|_| is_thin) {
@@ -371,7 +378,7 @@ impl Camera {
                 }
                 self.homes[index].on_feedback(now, &feedback, &self.cache);
                 if let [ingest, second] = &self.homes[..]
-                    && second.outranks(now, ingest, self.cache.take())
+                    && second.outranks(now, ingest, &self.cache)
                 {
                     self.review(now, net);
                 }
@@ -485,6 +492,7 @@ impl Machine for Camera {
             self.review_recording(now, net);
         }
         sharing::send(now, &mut self.homes, self.precedence.is_draining(), self.cache.take(), net);
+        sharing::probe(now, &mut self.homes, self.cache.take(), net);
         let delivered = self.homes.first().is_some_and(Home::is_drained);
         let settled = self.uploader().is_none_or(|uploader| uploader.is_done());
         if settled && self.finish_by.is_some_and(|by| delivered || now >= by) {

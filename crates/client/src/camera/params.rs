@@ -48,6 +48,22 @@ panorelay_proto::params! {
         thin_lag: TimeDelta = TimeDelta::ms(300),
         /// The longest that it is kept for that.
         thin_drain_notice: TimeDelta = TimeDelta::ms(3000),
+        /// A home is starved if it has lately lost this share of its bytes, and the other under half as much.
+        starved_loss: f64 = 0.4,
+        /// Losses are the uplink's own if they begin this soon after a queue of `yield_queue`.
+        overflow_memory: TimeDelta = TimeDelta::ms(200),
+        /// A path that has lately lost under this share of its bytes is sound.
+        sound_loss: f64 = 0.05,
+        /// A starved ingest is left once a sound second home has this much more of the base.
+        starved_lag: TimeDelta = TimeDelta::ms(150),
+        /// How long a train of padding takes on an uplink that is as thin as it seems.
+        probe_span: TimeDelta = TimeDelta::ms(60),
+        /// How much jitter, or a radio's batches, may have squeezed such a train.
+        probe_jitter: TimeDelta = TimeDelta::ms(30),
+        /// The first wait after a train that showed nothing new. It doubles each time.
+        min_probe_interval: TimeDelta = TimeDelta::ms(500),
+        /// The longest wait between two trains.
+        max_probe_interval: TimeDelta = TimeDelta::ms(4000),
         /// The share of such an uplink that handshakes with candidates may take.
         dial_share: f64 = 0.4,
         /// The longest that handshakes and messages wait for the base on such an uplink.

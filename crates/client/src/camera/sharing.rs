@@ -1,7 +1,8 @@
 //! How the two homes' trunks, and all else that a camera sends, share one uplink.
 //!
 //! On a thin uplink the base goes to the ingest first. The second home then has it sooner from there
-//! than from the camera, whose own copy takes only what is left.
+//! than from the camera, whose own copy takes only what is left. That holds only while the ingest gets what
+//! it is sent: one that is starved has no such right.
 
 use panorelay_cc::trunk::{Limits, Priority};
 use panorelay_proto::machine::Net;
@@ -10,6 +11,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::home::Home;
 use super::params::params;
+use super::probe::Prober;
 
 /// About what one packet holds.
 const PACKET_BYTES: usize = 1300;
@@ -25,11 +27,20 @@ pub(super) fn divide(now: Time, ingest: &mut Home, second: Option<&mut Home>, ta
         [params().min_rate_bases; 2]
     };
     ingest.filter.trunk.set_min_rate(take.base_rate * bases[0]);
+    ingest.compare_loss(now, second.as_deref());
     let Some(second) = second else { return };
+    second.compare_loss(now, Some(ingest));
     let (uplink, trunk) = (ingest.filter.trunk.rate(), &mut second.filter.trunk);
     trunk.hurries = false;
-    trunk.set_min_rate(take.base_rate * bases[1]);
-    trunk.assume(uplink * params().second_share..=uplink);
+    if ingest.is_starved {
+        // That trunk's estimate is not the uplink's, and this one has the only copy of the base.
+        let least = take.base_rate * params().min_rate_bases;
+        trunk.set_min_rate(least);
+        trunk.assume(least..=Rate::UNLIMITED);
+    } else {
+        trunk.set_min_rate(take.base_rate * bases[1]);
+        trunk.assume(uplink * params().second_share..=uplink);
+    }
     // Whatever the second home lacks when it takes over has to cross the uplink again.
     let is_new = now - second.adopted < params().link_timeout;
     if is_thin && (is_new || second.is_behind(take) || ingest.is_behind(take)) {
@@ -48,6 +59,7 @@ pub(super) fn send(
 ) {
     let Some(ingest) = homes.first() else { return };
     let is_ingest_busy = !ingest.filter.trunk.is_empty();
+    let is_starved = ingest.is_starved;
     let (is_thin, is_base_waiting) = (ingest.is_thin(take), ingest.needs_uplink(now, take));
     let is_base_waiting =
         is_base_waiting || (ingest.filter.trunk.is_testing() && !ingest.is_silent(now));
@@ -64,7 +76,7 @@ pub(super) fn send(
         let home = &mut homes[index];
         // A new second home is getting the base's chain from the ingest, and will soon say so.
         let is_pulling = is_served && now - home.adopted < params().link_timeout;
-        let gives_way = index > 0 && (is_base_waiting || is_taken || is_pulling);
+        let gives_way = index > 0 && !is_starved && (is_base_waiting || is_taken || is_pulling);
         // Single packets never correct an estimate. One that came sooner than it allows calls for a pair.
         let trunk = &home.filter.trunk;
         let is_underrated = trunk.last_queue() < trunk.capacity().time_for(PACKET_BYTES) * -0.5;
@@ -78,6 +90,7 @@ pub(super) fn send(
             }
             0 => burst,
             _ if gives_way => home.trickle(now),
+            _ if is_starved => usize::MAX,
             _ => burst,
         };
         let trunk = &mut home.filter.trunk;
@@ -87,6 +100,26 @@ pub(super) fn send(
             && trunk.wake_within(now, Limits { bytes, bytes_with_tiles }, home.conn, net) > 0
         {
             home.sent_at = now;
+        }
+    }
+}
+
+/// Tests an uplink that seems thin, at a moment when the base has no need of it.
+pub(super) fn probe(now: Time, homes: &mut [Home], take: &Take, net: &mut dyn Net) {
+    let is_idle = homes.iter().all(|it| it.filter.trunk.backlog(now) <= params().thin_queue);
+    let Some(ingest) = homes.first_mut() else { return };
+    if !ingest.is_thin(take) {
+        ingest.prober = Prober::default();
+    } else if is_idle
+        && ingest.is_serving(now)
+        && ingest.is_sound()
+        && !ingest.needs_uplink(now, take)
+    {
+        let trunk = &mut ingest.filter.trunk;
+        // A policer lets a train pass, and other flows need the room.
+        let is_held_back = trunk.rate() <= trunk.capacity() * 0.8;
+        if !trunk.is_testing() && !is_held_back && trunk.last_queue() <= params().yield_queue {
+            ingest.prober.send(now, trunk.capacity(), trunk, ingest.conn, net);
         }
     }
 }
