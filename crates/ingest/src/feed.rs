@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use panorelay_media::sound::Sample;
-use panorelay_media::{Advance, Error, Format, Input, Losses, Picture, Push, Source};
+use panorelay_media::{Advance, Error, Format, Input, Losses, Origin, Picture, Push, Source};
 use panorelay_node::clock;
 use panorelay_proto::call::CallName;
 use panorelay_proto::sphere::Tile;
@@ -80,7 +80,7 @@ impl Stream {
     fn sequel(&mut self, registry: &Registry, call: &CallName) -> Option<Self> {
         let sequel = self.input.sequel()?;
         if let repeated_s @ 1.0.. = sequel.repeated_s() {
-            tracing::warn!(%call, "sound came late: {repeated_s:.0} s are shown and recorded again");
+            tracing::warn!(%call, "sound came late: {repeated_s:.0} s are shown again");
         }
         let (closer, gauge) = (self.closer.clone(), self.gauge.clone());
         let stream = Self::start(registry, call, closer, gauge, self.admission.clone(), || {
@@ -269,7 +269,9 @@ impl Feed {
             // It would go on losing them. The next connection's decoder is sized for its first pictures.
             self.give_up("stream", &problem);
         }
-        self.registry.note_loss(&self.call, &new.to_string());
+        if dropped > 0 || !self.stream.is_recorded() {
+            self.registry.note_loss(&self.call, &new.to_string());
+        }
     }
 
     fn set_live(&mut self, is_live: bool) {
@@ -362,5 +364,9 @@ impl Source for Feed {
 
     fn sound(&self) -> &[Sample] {
         self.stream.input.sound()
+    }
+
+    fn origin(&self) -> Option<&Origin> {
+        self.stream.input.origin()
     }
 }

@@ -3,14 +3,15 @@
 //! A unit is the number of its first packet (four bytes), then none or more packets, each after
 //! its length (two bytes); integers are in network order. Packet `n` starts `n` times 20 ms after
 //! the take's first frame, so any unit alone says where its sound belongs. In a recorded
-//! take, the participants' voices follow: see [`crate::VoiceQueue`].
+//! take, the participants' voices follow: see [`crate::VoiceQueue`]. So does the frame's [`crate::Origin`].
 
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::{Buf, BufMut, Bytes};
-use opus_rs::{Application, OpusEncoder};
+use opus_rs::{Application, OpusDecoder, OpusEncoder};
 use panorelay_proto::units::Rate;
 
 use crate::Error;
@@ -22,12 +23,17 @@ pub type Sample = [f32; 2];
 pub const SAMPLE_RATE: u32 = 48_000;
 /// Samples in a packet: 20 ms.
 pub(crate) const PACKET_SAMPLES: usize = 960;
+pub(crate) const PACKET_S: f64 = PACKET_SAMPLES as f64 / SAMPLE_RATE as f64;
+/// How much later sound comes out of Opus than it went in: 6.5 ms (RFC 7845, section 4.2).
+pub(crate) const DELAY_SAMPLES: usize = 312;
 /// Clear speech and fair music. Sound is never sacrificed, so it must stay small beside the base.
 pub(crate) const BITRATE: Rate = Rate(64_000);
 /// The most that Opus makes of 20 ms.
 const MAX_PACKET_BYTES: usize = 1276;
-/// Set in the length of an entry that is a participant's voice, and not the camera's own sound.
+/// Set in the length of an entry that viewers do not play, such as a participant's voice.
 pub(crate) const VOICE_FLAG: u16 = 0x8000;
+/// Set as well for the camera's own sound that belongs to an earlier frame.
+pub(crate) const LATE_FLAG: u16 = 0x4000;
 /// A unit without packets.
 pub(crate) const SILENT_UNIT: [u8; 4] = [0; 4];
 
@@ -52,6 +58,41 @@ pub(crate) fn delayed(mut unit: &[u8], seconds: u32) -> Bytes {
     [&first.to_be_bytes(), unit].concat().into()
 }
 
+/// A unit's entries, each after the flags of its length. The last is none if the unit is cut short.
+pub(crate) fn entries(unit: &[u8]) -> impl Iterator<Item = Option<(u16, &[u8])>> {
+    let mut rest = unit.get(SILENT_UNIT.len()..).unwrap_or_default();
+    std::iter::from_fn(move || {
+        let word = rest.try_get_u16().ok()?;
+        let flags = word & (VOICE_FLAG | LATE_FLAG);
+        let entry = rest.split_off(..usize::from(word - flags));
+        rest = if entry.is_some() { rest } else { &[] };
+        Some(entry.map(|entry| (flags, entry)))
+    })
+}
+
+/// Decodes the packets of an [`Encoder`], or of any camera.
+pub(crate) struct Decoder(OpusDecoder);
+
+impl Default for Decoder {
+    fn default() -> Self {
+        Self(OpusDecoder::new(SAMPLE_RATE as i32, 2).expect("Opus has 48 kHz stereo"))
+    }
+}
+
+impl Decoder {
+    /// A packet's interleaved samples, unless it is broken.
+    pub fn decode(&mut self, packet: &[u8]) -> Option<[f32; 2 * PACKET_SAMPLES]> {
+        let mut samples = [0.0; 2 * PACKET_SAMPLES];
+        let decode = || self.0.decode(packet, PACKET_SAMPLES, &mut samples);
+        let is_decoded = matches!(catch_unwind(AssertUnwindSafe(decode)), Ok(Ok(_)));
+        if !is_decoded || !samples.iter().all(|sample| sample.is_finite()) {
+            *self = Self::default();
+            return None;
+        }
+        Some(samples)
+    }
+}
+
 /// Encodes one take's sound.
 pub(crate) struct Encoder {
     opus: OpusEncoder,
@@ -66,6 +107,11 @@ impl Encoder {
         let mut opus = opus.expect("Opus has 48 kHz stereo");
         opus.bitrate_bps = BITRATE.0 as i32;
         Self { opus, waiting: Vec::new(), packets: 0 }
+    }
+
+    /// How many samples wait for the rest of their packet.
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
     }
 
     /// The unit for a frame with this sound: every packet that it completes.

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use panorelay_proto::sphere::Tile;
 
-use crate::{Error, Format, Picture};
+use crate::{Error, Format, Origin, Picture};
 
 /// What came of waiting for a source's next frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +26,7 @@ pub struct Losses {
     pub misfits: u64,
     /// Pictures that did not come out of the decoder.
     pub undecoded: u64,
-    /// Whether any sound came after its frame had left.
+    /// Whether any sound came after its frame had left. Only a recording has it: see [`Origin`].
     pub has_late_sound: bool,
 }
 
@@ -49,7 +49,10 @@ impl AddAssign for Losses {
 impl fmt::Display for Losses {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let kinds = [
-            (self.has_late_sound, "some sound came too long after its picture, and was dropped"),
+            (
+                self.has_late_sound,
+                "some sound came too long after its picture for viewers to hear it",
+            ),
             (self.misfits > 0, "some pictures came too fast or too late, and were dropped"),
             (self.undecoded > 0, "some pictures could not be decoded"),
         ];
@@ -95,4 +98,9 @@ pub trait Source: Send + Sync {
 
     /// The sound from the present frame until the next: see [`crate::sound::Sample`].
     fn sound(&self) -> &[crate::sound::Sample];
+
+    /// Where the present frame is from, if that is an input.
+    fn origin(&self) -> Option<&Origin> {
+        None
+    }
 }

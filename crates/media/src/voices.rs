@@ -18,11 +18,10 @@ use panorelay_proto::unit::{Track, Unit, UnitId};
 use panorelay_proto::units::Time;
 
 use crate::Error;
-use crate::sound::{self, PACKET_SAMPLES, SAMPLE_RATE, VOICE_FLAG};
+use crate::sound::{self, LATE_FLAG, PACKET_S, PACKET_SAMPLES, SAMPLE_RATE, VOICE_FLAG};
 
 /// The bytes of an entry that come before its Opus packet.
 const HEADER_BYTES: usize = 10;
-const PACKET_S: f64 = PACKET_SAMPLES as f64 / SAMPLE_RATE as f64;
 /// While the source makes no frames, only this many packets are kept: two seconds of four voices.
 const MAX_WAITING: usize = 400;
 /// A packet that arrived longer than this before a frame's capture came while the source made no frames.
@@ -74,14 +73,15 @@ impl VoiceQueue {
 
 /// Decodes one take's sound, with the voices in it.
 pub(crate) struct SoundDecoder {
-    opus: OpusDecoder,
+    opus: sound::Decoder,
     voices: Mixer,
+    /// The camera's own sound is left out before this place in the file, which has it already.
+    pub from_s: f64,
 }
 
 impl SoundDecoder {
     pub fn new() -> Self {
-        let opus = OpusDecoder::new(SAMPLE_RATE as i32, 2).expect("Opus has 48 kHz stereo");
-        Self { opus, voices: Mixer::default() }
+        Self { opus: sound::Decoder::default(), voices: Mixer::default(), from_s: 0.0 }
     }
 
     /// Puts a unit's sound in its place in a file of raw samples, in which the take starts at
@@ -89,32 +89,31 @@ impl SoundDecoder {
     /// formed; if not, the rest of it is silence.
     pub fn write(
         &mut self,
-        mut unit: &[u8],
+        unit: &[u8],
         origin_s: f64,
         into_take_s: f64,
         file: &File,
     ) -> Result<bool, Error> {
-        let Ok(mut number) = unit.try_get_u32().map(u64::from) else { return Ok(false) };
-        while let Ok(len) = unit.try_get_u16() {
-            let Some(entry) = unit.split_off(..usize::from(len & !VOICE_FLAG)) else {
-                return Ok(false);
-            };
-            if len & VOICE_FLAG != 0 {
-                self.voices.mix(entry, origin_s + into_take_s, file)?;
-                continue;
+        let Ok(mut number) = { unit }.try_get_u32().map(u64::from) else { return Ok(false) };
+        for entry in sound::entries(unit) {
+            match entry {
+                None | Some((LATE_FLAG, _)) => return Ok(false),
+                Some((VOICE_FLAG, voice)) => {
+                    self.voices.mix(voice, origin_s + into_take_s, file)?
+                }
+                Some((0, packet)) => {
+                    let start_s = (number * PACKET_SAMPLES as u64) as f64 / f64::from(SAMPLE_RATE);
+                    let is_near = |_: &_| (start_s - into_take_s).abs() <= MAX_APART_S;
+                    let Some(mut samples) = self.opus.decode(packet).filter(is_near) else {
+                        return Ok(false);
+                    };
+                    let early = (self.from_s - origin_s - start_s) * f64::from(SAMPLE_RATE);
+                    samples[..2 * PACKET_SAMPLES.min(early as usize)].fill(0.0);
+                    sound::mix_into(file, origin_s + start_s, &samples)?;
+                    number += 1;
+                }
+                Some(_) => {}
             }
-            let mut samples = [0.0; 2 * PACKET_SAMPLES];
-            let start_s = (number * PACKET_SAMPLES as u64) as f64 / f64::from(SAMPLE_RATE);
-            let decode = || self.opus.decode(entry, PACKET_SAMPLES, &mut samples);
-            if (start_s - into_take_s).abs() > MAX_APART_S
-                || !matches!(catch_unwind(AssertUnwindSafe(decode)), Ok(Ok(_)))
-                || !samples.iter().all(|sample| sample.is_finite())
-            {
-                self.opus = Self::new().opus;
-                return Ok(false);
-            }
-            sound::mix_into(file, origin_s + start_s, &samples)?;
-            number += 1;
         }
         Ok(true)
     }

@@ -90,6 +90,9 @@ impl Publisher {
     /// Publishes what `live` makes, until its source ends or the publisher is to stop.
     pub fn run(&mut self, live: &mut LiveEncoder) -> anyhow::Result<()> {
         let mut last_notice = None;
+        if self.voices.is_some() {
+            live.encoder().record_origins();
+        }
         while self.wait_until(clock::now())? {
             match live.step()? {
                 Step::Frame(units) => {

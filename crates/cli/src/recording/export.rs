@@ -36,10 +36,20 @@ pub fn run(args: Args) -> Outcome {
     let mut fetched = fetch::scratch_beside(&out)?.into_file();
     let reading = fetch::fetch(&args.target, args.partial, &fetched, &out)?;
     fetched.rewind()?;
-    let Exported { size, fps, frames, missing, cuts, sound } =
+    let Exported { size, fps, frames, missing, cuts, sound, repeats, unplaced_s } =
         export(fetched, &reading.accounts, args.partial, &out)?;
     let (seconds, sound) = (frames as f64 / fps, if sound { "with" } else { "without" });
     println!("Wrote {}: {size}, {seconds:.1} s, {sound} sound", out.display());
+    if repeats > 0 {
+        println!(
+            "{repeats} frames repeat earlier ones, which have got their sound, and are left out"
+        );
+    }
+    if unplaced_s > 0.0 {
+        eprintln!(
+            "WARNING: {unplaced_s:.2} s of late sound are left out: their pictures are not in this file"
+        );
+    }
     if missing > 0 {
         eprintln!("WARNING: the picture stands still where the recording lacks {missing} frames");
     }

@@ -28,14 +28,23 @@ fn shaded(luma: &str) -> String {
     format!("color=s=2x2:r=10,geq=lum={luma}:cb=128:cr=128,scale=384x192")
 }
 
-/// The shade of each frame of a call's recording.
-fn recorded_shades(cluster: &Cluster, call: &str) -> Vec<u8> {
+/// The MP4 of a call's recording, after the folder that it is in.
+fn exported(cluster: &Cluster, call: &str) -> (TempDir, String) {
     let folder = TempDir::new().unwrap();
     let path = folder.path().join("call.mp4").display().to_string();
     let export = cluster.command().args(["recording", "export", call, "--out", &path]).status();
     assert!(export.unwrap().success());
+    (folder, path)
+}
+
+fn shades_of(path: &str) -> Vec<u8> {
     let pixels = ffmpeg(&format!("-i {path} -vf scale=2x2 -pix_fmt yuv420p -f rawvideo -"));
     pixels.into_iter().step_by(6).collect()
+}
+
+/// The shade of each frame of a call's recording.
+fn recorded_shades(cluster: &Cluster, call: &str) -> Vec<u8> {
+    shades_of(&exported(cluster, call).1)
 }
 
 fn call(ingest: &Ingest, name: &str) -> Value {
@@ -284,24 +293,64 @@ fn the_status_says_when_no_relay_has_a_call_and_when_one_has_again() {
     eventually("the problem is over", || call(&ingest, "hall")["problem"].is_null());
 }
 
-#[test]
-fn the_status_says_when_sound_comes_too_late_for_its_picture() {
-    let inputs = format!("-f lavfi -i {PATTERN} -f lavfi -i sine -t 36");
+/// Sends a clip at once, with its sound after the first second so much later.
+fn send_with_late_sound(inputs: &str, lag_ms: usize, url: &str) {
     let clip = ffmpeg(&format!("{inputs} -c:v libx264 -preset ultrafast -g 10 -c:a aac -f flv -"));
     let (header, mut rest) = clip.split_at(13);
     let number = |bytes: &[u8]| u32::from_be_bytes([0, bytes[0], bytes[1], bytes[2]]) as usize;
     let next_tag = || rest.split_off(..15 + number(rest.get(1..4)?));
     let mut tags: Vec<_> = std::iter::from_fn(next_tag).collect();
     tags.sort_by_key(|tag| match (tag[0], number(&tag[4..])) {
-        (8, ms @ 1000..) => ms + 32_000,
+        (8, ms @ 1000..) => ms + lag_ms,
         (_, ms) => ms,
     });
-    let (cluster, folder) = (Cluster::start(2), TempDir::new().unwrap());
-    let (ingest, path) = (cluster.ingest("--cores 2"), folder.path().join("late.flv"));
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().join("late.flv");
     fs::write(&path, [header, &tags.concat()].concat()).unwrap();
-    let url = ingest.url("rtmp", &cluster.key("hall"));
     // As data, so that ffmpeg does not put the tags in order.
     ffmpeg(&format!("-f data -i {} -map 0 -c copy -f data {url}", path.display()));
+}
+
+#[test]
+fn an_export_has_each_picture_once_with_its_sound_however_late_that_came() {
+    // The shade rises with each frame. In the first half of each second from the tenth, there is a tone.
+    let tone = "aevalsrc=gte(t\\,10)*lt(mod(t\\,1)\\,0.5)*sin(4000*t)/2";
+    let inputs = format!("-f lavfi -i {} -f lavfi -i {tone} -t 46", shaded("20+N*0.45"));
+    let cluster = Cluster::start(2);
+    let mut ingest = cluster.ingest("--cores 2 --drain-s 0.1");
+    let calls = [("near", 12_000), ("far", 32_000)];
+    for (name, lag_ms) in calls {
+        send_with_late_sound(&inputs, lag_ms, &ingest.url("rtmp", &cluster.key(name)));
+        ingest.saves_more(name);
+    }
+    ingest.process.signal(Signal::TERM);
+    assert_eq!(exit_code(&mut ingest), Some(0));
+    for (name, _) in calls {
+        let (_folder, path) = exported(&cluster, name);
+        let shades = shades_of(&path);
+        assert!(shades.windows(2).all(|two| two[1] + 4 >= two[0]), "{name} {shades:?}");
+        let samples = ffmpeg(&format!("-i {path} -ac 1 -ar 8000 -f s8 -"));
+        let loud = (0..samples.len()).filter(|&at| (samples[at] as i8).unsigned_abs() > 20);
+        let loud = Vec::from_iter(loud);
+        let tones = Vec::from_iter(loud.chunk_by(|a, b| b - a < 800));
+        assert_eq!(tones.len(), 36, "{name}");
+        for (tone, second) in tones.iter().zip(10..) {
+            let shade = f64::from(shades[(tone[0] + 400) / 800]);
+            let is_in_step = (tone[0] + 320) % 800 <= 640
+                && (shade - 20.0 - 4.5 * f64::from(second)).abs() < 4.0;
+            let is_whole = (tone[tone.len() - 1] - tone[0]).abs_diff(4000) < 160;
+            let is_even = (tone[0] - tones[0][0]).abs_diff(8000 * (second as usize - 10)) < 160;
+            assert!(is_in_step && is_whole && is_even, "{name}: {second} s at {} {shade}", tone[0]);
+        }
+    }
+}
+
+#[test]
+fn the_status_says_when_sound_comes_too_late_for_its_picture() {
+    let cluster = Cluster::start(2);
+    let ingest = cluster.ingest("--cores 2");
+    let inputs = format!("-f lavfi -i {PATTERN} -f lavfi -i sine -t 36");
+    send_with_late_sound(&inputs, 32_000, &ingest.url("rtmp", &cluster.key("hall")));
     eventually("half has played", || call(&ingest, "hall")["frames"].as_u64() > Some(180));
     ingest.finds_problem("hall", "sound came too long after its picture");
 }

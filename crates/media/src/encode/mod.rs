@@ -30,7 +30,7 @@ use self::ladder::Ladder;
 use self::rate::{Mean, RateController};
 use self::track::Order;
 use self::worker::{Context, Done, Job, RawFrame, Worker};
-use crate::{Codec, Error, Format, Picture, Source, sound};
+use crate::{Codec, Error, Format, Picture, Source, origin, sound};
 
 /// Multiples of this spread evenly from 0 to 1, and so do those of any few neighbouring tiles.
 const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
@@ -88,6 +88,8 @@ pub struct SphereEncoder {
     ladder: Ladder,
     controllers: [RateController; 4],
     sound: Option<sound::Encoder>,
+    /// None unless the take is recorded.
+    origins: Option<origin::Writer>,
     catalog: Catalog,
     base_mse: Vec<Mean>,
     pending: VecDeque<Pending>,
@@ -152,6 +154,7 @@ impl SphereEncoder {
             ladder: nominal(&take),
             controllers: std::array::from_fn(|rung| RateController::new(guess(rung))),
             sound: take.sound.then(sound::Encoder::new),
+            origins: None,
             catalog: Catalog::nominal(&take),
             base_mse: vec![Mean::default(); take.layout.tile_count()],
             pending: VecDeque::new(),
@@ -179,6 +182,12 @@ impl SphereEncoder {
         for slot in &mut self.slots {
             slot.is_allowed = slot.track == Track::BASE || allowed(slot.track);
         }
+    }
+
+    /// From the next frame on, adds the source's [`Origin`](crate::Origin) to each unit of sound, as a
+    /// recording needs. A frame without that unit is given one, so the take must be declared with sound.
+    pub fn record_origins(&mut self) {
+        self.origins = Some(origin::Writer::new(self.take.fps));
     }
 
     /// From the next frame on, has the source painted at another width. Each track follows at its
@@ -221,7 +230,12 @@ impl SphereEncoder {
             }
         }
         let id = UnitId { track: Track::SOUND, frame };
-        let sound = self.sound.as_mut().map(|sound| sound.encode(source.sound())).transpose()?;
+        let mut sound = self.sound.as_mut().map(|it| it.encode(source.sound())).transpose()?;
+        if let Some((writer, origin)) = self.origins.as_mut().zip(source.origin()) {
+            let mut unit = sound.map_or(sound::SILENT_UNIT.to_vec(), Vec::from);
+            writer.write(origin, &mut unit)?;
+            sound = Some(unit.into());
+        }
         let sound = sound.map(|bytes| Unit::seal(self.take.id, id, None, captured, bytes));
         self.pending.push_back(Pending { raw, results, done: Vec::new(), sound });
         self.next += 1;

@@ -2,6 +2,7 @@
 //!
 //! No ordinary player joins tiles, so they are decoded, stitched and encoded again by ffmpeg.
 
+mod places;
 mod spherical;
 mod stitcher;
 mod width;
@@ -16,9 +17,11 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, Track, Unit};
 use tempfile::TempDir;
 
+use self::places::Places;
 use self::stitcher::{Stitcher, source_width};
 pub use self::width::WidthCheck;
 use crate::ffmpeg::Ffmpeg;
+use crate::origin::Mark;
 use crate::voices::SoundDecoder;
 use crate::{Codec, Decoder, Error, Picture, Size, sound};
 
@@ -56,6 +59,10 @@ pub struct Exported {
     pub cuts: Vec<Cut>,
     /// Whether it has sound: the camera's, or anyone's voice.
     pub sound: bool,
+    /// How many frames were left out because they repeat earlier ones, which have got their sound.
+    pub repeats: u64,
+    /// How much sound was left out because it came late for frames that the file does not have.
+    pub unplaced_s: f64,
 }
 
 /// The take being written.
@@ -83,6 +90,7 @@ pub struct Export {
     scratch: TempDir,
     picture: Picture,
     part: Option<Part>,
+    places: Places,
     /// For how long the picture has stood still through gaps.
     still_s: f64,
     written: Exported,
@@ -142,8 +150,18 @@ impl Export {
             scratch,
             picture: Picture::new(size),
             part: None,
+            places: Places::default(),
             still_s: 0.0,
-            written: Exported { size, fps, frames: 0, missing: 0, cuts: Vec::new(), sound: false },
+            written: Exported {
+                size,
+                fps,
+                frames: 0,
+                missing: 0,
+                cuts: Vec::new(),
+                sound: false,
+                repeats: 0,
+                unplaced_s: 0.0,
+            },
         })
     }
 
@@ -179,15 +197,33 @@ impl Export {
                 self.written.cuts.push(Cut { at_s, removed_s: gap_s - CUT_GAP_S });
             }
         }
-        part.shown = Some((frame, anchor));
-        let mut is_whole = true;
-        if let Some(unit) = units.iter().find(|unit| unit.header.track == Track::SOUND) {
-            let origin_s = anchor.place as f64 / file_fps - f64::from(anchor.frame) / fps;
-            is_whole =
-                part.sound.write(&unit.bytes, origin_s, f64::from(frame) / fps, &self.sound)?;
-        }
-        let since = f64::from(frame - anchor.frame);
+        let since = f64::from(frame.saturating_sub(anchor.frame));
         let place = |frames: f64| anchor.place + (frames * (file_fps / fps)).round() as u64;
+        let unit = units.iter().find(|it| it.header.track == Track::SOUND).map(|it| &it.bytes);
+        let (mark, into_take_s) = (unit.and_then(|it| Mark::of(it)), f64::from(frame) / fps);
+        if let Some((unit, first_s)) = unit.zip(mark.and_then(|it| self.places.first_copy(it))) {
+            // What was said meanwhile goes with the picture that was seen. The next frame takes this one's place.
+            part.sound.from_s = f64::MAX;
+            let is_whole =
+                part.sound.write(unit, first_s - into_take_s, into_take_s, &self.sound)?
+                    & self.places.write(unit, &self.sound)?;
+            let next = Anchor { frame: frame.saturating_add(1), place: place(since).max(written) };
+            let delay_s = sound::DELAY_SAMPLES as f64 / f64::from(sound::SAMPLE_RATE);
+            (part.shown, part.sound.from_s) =
+                (Some((frame, next)), next.place as f64 / file_fps + delay_s);
+            self.written.repeats += 1;
+            return Ok(is_whole);
+        }
+        part.shown = Some((frame, anchor));
+        let origin_s = anchor.place as f64 / file_fps - f64::from(anchor.frame) / fps;
+        let mut is_whole = true;
+        if let Some(unit) = unit {
+            is_whole = part.sound.write(unit, origin_s, into_take_s, &self.sound)?;
+            if let Some(mark) = mark {
+                self.places.add(mark, origin_s + into_take_s, 1.0 / fps, frame == 0);
+                is_whole &= self.places.write(unit, &self.sound)?;
+            }
+        }
         self.show_until(place(since))?;
         self.picture = picture;
         self.show_until(place(since + 1.0).max(self.written.frames + 1))?;
@@ -212,6 +248,7 @@ impl Export {
             return Err(Error::NothingSaved);
         }
         self.ffmpeg.wait()?;
+        self.written.unplaced_s = self.places.unplaced_s;
         let scratch = self.scratch.path();
         let mut whole = scratch.join("picture.mp4");
         self.written.sound = self.sound.metadata()?.len() > 0;

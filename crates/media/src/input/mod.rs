@@ -3,6 +3,7 @@
 mod cadence;
 mod fisheye;
 mod jitter_buffer;
+mod ledger;
 mod nut;
 mod probe;
 mod push;
@@ -24,6 +25,7 @@ use rayon::prelude::*;
 
 use self::fisheye::Stitcher;
 use self::jitter_buffer::JitterBuffer;
+use self::ledger::Ledger;
 use self::nut::Streams;
 pub use self::probe::Probe;
 use self::probe::USUAL_FPS;
@@ -34,7 +36,7 @@ use self::timeline::Timeline;
 use crate::ffmpeg::Ffmpeg;
 use crate::remap::Remap;
 use crate::sound::Sample;
-use crate::{Advance, Error, Format, Losses, Picture, Size, Source};
+use crate::{Advance, Error, Format, Losses, Origin, Picture, Size, Source};
 
 /// Streams whose scheme starts so, and devices whose path does, have a pace of their own.
 const LIVE_SCHEMES: [&str; 7] = ["rtsp", "rtmp", "srt", "rtp", "rist", "udp", "tcp"];
@@ -55,7 +57,7 @@ const SHAPE_TOLERANCE: f64 = 0.01;
 const COLOURS_BY_TAGS: &str = "scale=out_color_matrix=bt709:out_range=tv";
 
 /// How an input's frames are timed.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Timing {
     /// The rate to make, if not the input's own.
     fps: Option<f64>,
@@ -65,6 +67,8 @@ struct Timing {
     live_since: Option<Instant>,
     /// The timestamp at which it takes over from another input, without skipping anything.
     from_s: Option<f64>,
+    /// What that one has put in frames.
+    ledger: Ledger,
 }
 
 /// An equirectangular picture from a file, a stream or a device, and its sound.
@@ -86,6 +90,7 @@ pub struct Input {
     /// Whether `picture` is as it was decoded, and has yet to be stitched if need be.
     is_raw: bool,
     sound: Vec<Sample>,
+    origin: Origin,
     losses: Arc<Mutex<Losses>>,
     /// How long the decoder has had something to do since its last frame.
     unanswered: Duration,
@@ -160,7 +165,7 @@ impl Input {
         let colours = probe.as_ref().map_or(COLOURS_BY_TAGS, |probe| &probe.colour_filter);
         output_options(command.args(options).args(["-i", name]), colours);
         let live_since = is_live(name).then(Instant::now);
-        let timing = Timing { fps, is_thinned: fps.is_some(), live_since, from_s: None };
+        let timing = Timing { fps, is_thinned: fps.is_some(), live_since, ..Timing::default() };
         Self::start(name, command, |_| (), None, timing, timeout)
     }
 
@@ -170,7 +175,7 @@ impl Input {
         mut command: Command,
         feed: impl FnOnce(&mut Ffmpeg),
         pump: Option<Arc<Pump>>,
-        Timing { fps, is_thinned, live_since, from_s }: Timing,
+        Timing { fps, is_thinned, live_since, from_s, ledger }: Timing,
         timeout: Duration,
     ) -> Result<Self, Error> {
         // A socket has a larger buffer than a pipe, and can time out.
@@ -189,7 +194,8 @@ impl Input {
         let fps = fps.or(streams.fps).unwrap_or(USUAL_FPS);
         check_shape(streams.size, fps)?;
         let first_s = from_s.map_or(0.0, |from_s| from_s + TIME_OFFSET_S);
-        let timeline = Timeline::new(streams, fps, is_thinned, live_since.is_some(), first_s);
+        let mut timeline = Timeline::new(streams, fps, is_thinned, live_since.is_some(), first_s);
+        timeline.ledger = ledger;
         let (spares, used) = mpsc::channel();
         let losses = Arc::<Mutex<Losses>>::default();
         let mut reader =
@@ -217,6 +223,7 @@ impl Input {
             picture: frame.picture.expect("the first frame has a picture"),
             is_raw: true,
             sound: frame.sound,
+            origin: frame.origin,
             losses,
             unanswered: Duration::ZERO,
             arrived: live_since.unwrap_or_else(Instant::now),
@@ -320,13 +327,13 @@ impl Input {
             };
             let skip = self.is_live() && self.is_overdue(&decoded, asked.elapsed());
             (self.arrived, self.unanswered) = (decoded.arrived, Duration::ZERO);
-            self.sound = decoded.frame.sound;
+            (self.sound, self.origin) = (decoded.frame.sound, decoded.frame.origin);
             if let Some(picture) = decoded.frame.picture {
                 // The reader may have ended already.
                 let _ = self.spares.send(std::mem::replace(&mut self.picture, picture));
                 self.is_raw = true;
             }
-            if !skip {
+            if !skip || !self.origin.late_sound.is_empty() {
                 return Ok(Advance::Frame);
             }
             if let Some(buffer) = &mut self.jitter_buffer {
@@ -462,6 +469,10 @@ impl Source for Input {
 
     fn sound(&self) -> &[Sample] {
         &self.sound
+    }
+
+    fn origin(&self) -> Option<&Origin> {
+        Some(&self.origin)
     }
 }
 

@@ -65,6 +65,9 @@ impl Reader {
                 return Ok(Some(Decoded { frame, arrived: Instant::now(), silence }));
             }
             if self.timeline.has_ended() {
+                if let Some(pump) = &self.pump {
+                    pump.leave(std::mem::take(&mut self.timeline.ledger));
+                }
                 return Ok(None);
             }
             let asked = Instant::now();
@@ -72,6 +75,7 @@ impl Reader {
             let packet = self.packets.next(spare)?;
             if let Some(pump) = &self.pump {
                 self.timeline.losses.undecoded += pump.see(packet.as_ref());
+                self.timeline.has_sequel = packet.is_none() && pump.has_sequel();
             }
             self.timeline.push(packet);
             silence = silence.max(asked.elapsed());

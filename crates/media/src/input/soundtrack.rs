@@ -93,6 +93,17 @@ impl Soundtrack {
         self.held as f64 / RATE
     }
 
+    /// The pieces that are held between two times, each after its own.
+    pub fn between(&self, from_s: f64, to_s: f64) -> impl Iterator<Item = (f64, &[Sample])> {
+        let (from, to) = (place(from_s), place(to_s));
+        let packets = self.packets.iter().take_while(move |&&(start, _)| start < to);
+        packets.filter_map(move |(start, samples)| {
+            let (first, end) = (from.max(*start), to.min(start + samples.len() as i64));
+            let piece = || &samples[(first - start) as usize..(end - start) as usize];
+            (first < end).then(|| (first as f64 / RATE, piece()))
+        })
+    }
+
     /// Gives up `len` samples from `time_s` on, and all before. None if that is wholly a gap.
     pub fn take(&mut self, time_s: f64, len: usize) -> Option<Vec<Sample>> {
         let (from, mut taken) = (place(time_s), None);

@@ -4,13 +4,13 @@
 //! of the two comes first waits for the other, but only for so long: either may have stopped.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use super::cadence::Cadence;
+use super::ledger::Ledger;
 use super::nut::{Packet, Streams};
 use super::soundtrack::{Soundtrack, resample};
 use crate::sound::{self, SAMPLE_RATE, Sample};
-use crate::{Losses, Picture};
+use crate::{Losses, Origin, Picture};
 
 /// How far pictures or sound may at first run ahead of the other. It grows to what has been
 /// needed, with a margin, up to a limit.
@@ -28,6 +28,8 @@ const MAX_GAP_S: f64 = 1.0;
 const LOOKAHEAD: usize = 3;
 /// A picture that is no later than this leaves those after it in step with their sound.
 const HARMLESS_DELAY_S: f64 = 0.04;
+/// How much sound ffmpeg may hold until more comes, or until its end. That alone is not worth telling of.
+const FLUSHED_S: f64 = 0.02;
 
 /// One picture with the sound that lasts until the next.
 pub struct Frame {
@@ -36,6 +38,7 @@ pub struct Frame {
     pub sound: Vec<Sample>,
     /// Whether it has neither a picture nor sound of its own, and only fills a gap.
     pub is_filler: bool,
+    pub origin: Origin,
 }
 
 /// The pictures and the sound that are not yet in frames.
@@ -52,12 +55,16 @@ pub struct Timeline {
     max_pictures: usize,
     cadence: Cadence,
     /// The newest picture that came too late for its frame, and has not been shown.
-    missed: Option<Picture>,
+    missed: Option<(f64, Picture)>,
     /// Whether the last frame had a picture of its own. The next is then not late, but crowded.
     was_filled: bool,
     sound: Soundtrack,
-    /// The times that frames have covered so far.
-    played_s: Option<Range<f64>>,
+    /// Where the last frame ended, and how much sound has come after its frame.
+    end_s: Option<f64>,
+    late_s: f64,
+    pub ledger: Ledger,
+    /// Whether another decoder will go on with the ledger.
+    pub has_sequel: bool,
     /// What has been dropped, until it is taken.
     pub losses: Losses,
     wait_for_sound_s: f64,
@@ -82,7 +89,10 @@ impl Timeline {
             missed: None,
             was_filled: false,
             sound: Soundtrack::default(),
-            played_s: None,
+            late_s: 0.0,
+            has_sequel: false,
+            end_s: None,
+            ledger: Ledger::default(),
             losses: Losses::default(),
             wait_for_sound_s: MIN_WAIT_S,
             wait_for_picture_s: MIN_WAIT_S,
@@ -107,8 +117,13 @@ impl Timeline {
                 let lag_s = self.pictures.back().map_or(0.0, |(newest_s, _)| newest_s - time_s);
                 grow(&mut self.wait_for_sound_s, lag_s);
                 self.sound.push(time_s, samples);
-                let late = self.played_s.as_ref().zip(self.sound.end_s());
-                self.losses.has_late_sound |= late.is_some_and(|(it, end_s)| it.contains(&end_s));
+                // Until a first frame, nothing could carry more away.
+                if self.end_s.is_some() || !self.ledger.needs_frame(false) {
+                    let late_s =
+                        self.ledger.collect(self.end_s.unwrap_or(self.from_s), &self.sound);
+                    self.late_s += late_s;
+                    self.losses.has_late_sound |= late_s > 0.0 && self.late_s > FLUSHED_S;
+                }
             }
             None => self.has_ended = true,
         }
@@ -121,6 +136,22 @@ impl Timeline {
 
     /// The next frame, if nothing more is to be awaited for it.
     pub fn pop(&mut self) -> Option<Frame> {
+        self.next_frame().or_else(|| self.frame_for_late_sound())
+    }
+
+    /// A still and silent frame that takes none of the input's time, if late sound needs one to carry it.
+    fn frame_for_late_sound(&mut self) -> Option<Frame> {
+        let is_needed =
+            self.frames > 0 && self.ledger.needs_frame(self.has_ended && !self.has_sequel);
+        let origin_s = self.origin_s.as_mut().filter(|_| is_needed)?;
+        let sound = vec![[0.0; 2]; sound::samples_of(self.frames, self.fps).count()];
+        *origin_s -= sound.len() as f64 / f64::from(SAMPLE_RATE);
+        self.frames += 1;
+        let origin = self.ledger.origin(1.0 / self.fps);
+        Some(Frame { picture: None, sound, is_filler: false, origin })
+    }
+
+    fn next_frame(&mut self) -> Option<Frame> {
         let interval_s = 1.0 / self.fps;
         let (early_s, late_s) = self.cadence.tolerances_s();
         let origin_s = self.origin_s.or_else(|| self.first_origin_s())?;
@@ -128,7 +159,7 @@ impl Timeline {
         let time_s = origin_s + samples.start as f64 / f64::from(SAMPLE_RATE);
         let makes_room = self.is_live && self.was_filled && self.cadence.has_room();
         let is_missed = |(at_s, _): &mut (f64, _)| !makes_room && *at_s < time_s - late_s;
-        while let Some((_, picture)) = self.pictures.pop_front_if(is_missed) {
+        while let Some(picture) = self.pictures.pop_front_if(is_missed) {
             self.drop_missed();
             self.missed = Some(picture);
         }
@@ -156,7 +187,7 @@ impl Timeline {
         if self.is_live && next_s - time_s > MAX_GAP_S.max(2.0 * interval_s) {
             let in_phase_s = picture_s.map_or(0.0, |at_s| (next_s - at_s).rem_euclid(interval_s));
             self.origin_s = Some(origin_s + next_s - in_phase_s - time_s);
-            return self.pop();
+            return self.next_frame();
         }
         self.origin_s = Some(origin_s + slew_s);
         let own = if is_due { self.pictures.pop_front() } else { None };
@@ -167,15 +198,17 @@ impl Timeline {
         if let Some(offset_s) = offset_s {
             self.cadence.show(offset_s, slew_s);
         }
-        let picture = own.map(|(_, picture)| picture).or(self.missed.take());
         let len = samples.count();
+        let end_s = time_s + len as f64 / f64::from(SAMPLE_RATE) + slew_s;
+        let (shown_s, picture) = own.or(self.missed.take()).unzip();
+        self.ledger.note(time_s, end_s, shown_s, &self.sound);
+        self.end_s = Some(end_s);
         let sound = self.sound.take(time_s, len.saturating_add_signed(slew));
         let sound = sound.map(|sound| if slew == 0 { sound } else { resample(&sound, len) });
         self.frames += 1;
         let is_filler = picture.is_none() && sound.is_none();
-        self.played_s.get_or_insert(time_s..time_s).end = time_s;
         let sound = sound.unwrap_or_else(|| vec![[0.0; 2]; len]);
-        Some(Frame { picture, sound, is_filler })
+        Some(Frame { picture, sound, is_filler, origin: self.ledger.origin(interval_s) })
     }
 
     /// How many of the next pictures are stamped at nearly one time: they were held up, or follow a

@@ -3,9 +3,16 @@
 use std::io::Cursor;
 
 use panorelay_media::sound::Sample;
-use panorelay_media::{Container, Input, Losses, Push, Source};
+use panorelay_media::{
+    Advance, Container, Export, Exported, Format, Input, Losses, Push, Settings, Source,
+    SphereEncoder,
+};
+use panorelay_proto::sphere::{Layout, Projection};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Level, TakeId, Unit};
+use panorelay_proto::units::Time;
 
-use crate::{SIZE, ffmpeg, next_picture};
+use crate::{SIZE, TIMEOUT, ffmpeg, next_picture};
 
 pub const SOUND: u8 = 8;
 pub const PICTURE: u8 = 9;
@@ -70,6 +77,45 @@ pub fn packets(clip: &[u8]) -> impl Iterator<Item = (usize, u16, &[u8])> {
     })
 }
 
+/// Takes, each with the units that are saved of its frames.
+pub type Recording = Vec<(Take, Vec<Vec<Unit>>)>;
+
+/// Records a pushed stream as an ingest does: a take lasts while its rate and its tracks stay.
+pub fn record(container: Container, stream: Vec<u8>) -> Recording {
+    let mut push = Push::probe(container, Cursor::new(stream)).unwrap();
+    push.skip_nothing();
+    let (mut takes, mut last) = (Recording::new(), None::<SphereEncoder>);
+    loop {
+        let (layout, fps) = (Layout::grid(Projection::Erp, 2, 1), push.found().fps);
+        let format = Format { layout, width: SIZE.width, fps, top_rate: None };
+        let mut input = push.decode(fps).unwrap();
+        input.prepare(&format);
+        last.take_if(|it| (it.take().fps, it.take().sound) != (fps, input.has_sound()));
+        let encoder = last.get_or_insert_with(|| {
+            let id = TakeId(takes.len() as u64);
+            // So that any frame can be left out.
+            let settings = Settings { keyframe_interval: Some(1), ..Settings::default() };
+            let mut new = SphereEncoder::new(id, &format, &mut input, settings).unwrap();
+            new.record_origins();
+            takes.push((new.take().clone(), Vec::new()));
+            new
+        });
+        loop {
+            input.hurry(240.0);
+            match input.advance().unwrap() {
+                Advance::Frame => {}
+                Advance::Stalled => continue,
+                Advance::Ended => break,
+            }
+            let mut units = encoder.encode(&input, Time(0)).unwrap();
+            units.retain(|it| it.header.track.tile().is_none_or(|(_, level)| level == Level::Top));
+            takes.last_mut().unwrap().1.push(units);
+        }
+        let Some(sequel) = input.sequel() else { return takes };
+        push = Push::resume(sequel).unwrap();
+    }
+}
+
 /// What came out of an input.
 #[derive(Debug, Default)]
 pub struct Played {
@@ -79,6 +125,10 @@ pub struct Played {
     pub beeps: Vec<(usize, i64)>,
     /// When each beep began, whatever its pitch, in the milliseconds of its picture's number.
     pub starts_ms: Vec<i64>,
+    /// The mean square of each frame's sound.
+    pub powers: Vec<f32>,
+    /// How many frames were repeats, or carried the sound of earlier ones.
+    pub belated: usize,
     /// The frame rate of each decoder.
     pub rates: Vec<f64>,
     pub losses: Losses,
@@ -99,6 +149,21 @@ impl Played {
         }
     }
 
+    /// Plays the MP4 of a recording.
+    pub fn exported(takes: &Recording, fps: u32) -> (Self, Exported) {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("export.mp4");
+        let declared = Vec::from_iter(takes.iter().map(|(take, _)| take.clone()));
+        let mut export = Export::create(&path, &declared).unwrap();
+        for (take, frames) in takes {
+            export.begin(take).unwrap();
+            assert!(frames.iter().all(|units| export.push(units).unwrap()));
+        }
+        let (written, mut played) = (export.finish().unwrap(), Self::default());
+        played.add(&mut Input::open(path.to_str().unwrap(), &[], None, TIMEOUT).unwrap(), fps);
+        (played, written)
+    }
+
     pub fn add(&mut self, input: &mut Input, fps: u32) {
         let (mut starts, mut sound) = (Vec::new(), Vec::<Sample>::new());
         while let Some(picture) = next_picture(input) {
@@ -107,6 +172,10 @@ impl Played {
             self.pictures.push(number);
             starts.push((sound.len(), number));
             sound.extend(input.sound());
+            let origin = input.origin().unwrap();
+            self.belated += usize::from(origin.is_repeat || !origin.late_sound.is_empty());
+            let squares = input.sound().iter().map(|it| it[0] * it[0]);
+            self.powers.push(squares.sum::<f32>() / input.sound().len().max(1) as f32);
         }
         let loud: Vec<_> = (0..sound.len()).filter(|&at| sound[at][0].abs() > 0.15).collect();
         for beep in loud.chunk_by(|a, b| b - a < 4800) {

@@ -6,7 +6,7 @@ use crate::camera::{AAC, PICTURE, Played, SOUND, SOUND_PID, Tag, clip, flv, pack
 use crate::pushed::{each, jumped, play, restamped};
 
 /// The six seconds of a clip, so many times in a row.
-fn repeated(clip: &[Tag], times: u32) -> Vec<Tag> {
+pub fn repeated(clip: &[Tag], times: u32) -> Vec<Tag> {
     let again = |nth: u32| {
         let packets = clip.iter().filter(|tag| !tag.is_header() && tag.ms < 6000);
         packets.map(move |tag| Tag { ms: tag.ms + 6000 * nth, ..tag.clone() })
@@ -185,7 +185,7 @@ fn no_loss_is_told_of_a_stream_that_has_none() {
         let stream = clip(fps, &format!("{AAC} {options} -f {format}"));
         let played = Played::pushed(container, stream, fps);
         assert!(
-            played.losses.is_empty() && played.rates.len() == 1,
+            played.losses.is_empty() && played.rates.len() == 1 && played.belated == 0,
             "{format} {options} {played:?}"
         );
     });
@@ -309,21 +309,4 @@ fn pictures_that_are_stamped_in_a_burst_are_shown_in_their_own_frames() {
         assert_eq!(played.pictures, Vec::from_iter(0..180), "{held_ms} {nth}");
         played.hears((1..12).filter(|_| nth == 0));
     });
-}
-
-#[test]
-#[should_panic(expected = "no picture is shown again")]
-fn known_issue_sound_that_suddenly_comes_seconds_late_has_its_pictures_shown_twice() {
-    let mut sent = tags(30, AAC);
-    sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 1300 { 3000 } else { 0 });
-    assert!(play(sent).pictures.is_sorted(), "no picture is shown again");
-}
-
-#[test]
-#[should_panic(expected = "beep 4:")]
-fn known_issue_sound_that_is_over_half_a_minute_behind_is_dropped() {
-    let mut sent = repeated(&tags(10, AAC), 6);
-    sent.retain(|tag| tag.kind != SOUND || tag.ms < 3000);
-    sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 1300 { 32_000 } else { 0 });
-    Played::pushed(Container::Flv, flv(sent), 10).hears([4]);
 }

@@ -18,6 +18,8 @@ const REMEMBERED_LAG: i64 = 7 * SECOND;
 const MAX_BYTES: usize = 64 << 20;
 /// More pictures than the timeline's wait holds.
 const MAX_PASSED: usize = 256;
+/// How long after a picture others may come that are shown before it.
+const MAX_REORDERING: i64 = SECOND;
 
 /// Pieces of pictures that wait for their sound, for as long as sound has been seen to need.
 #[derive(Default)]
@@ -27,6 +29,8 @@ pub struct Holdback {
     bytes: usize,
     /// The times of the latest pictures that have gone on, newest first.
     passed: VecDeque<i64>,
+    /// The time of the last picture that has gone on and is shown after all others, and when that is.
+    anchor: (i64, i64),
     /// The newest time of each kind.
     picture: i64,
     sound: i64,
@@ -69,7 +73,25 @@ impl Holdback {
     pub fn release(&mut self) -> Option<Piece> {
         let due = self.sound.max(self.picture - self.lag) + SHORT_LAG;
         let is_full = self.bytes > MAX_BYTES;
-        let (_, piece) = self.pieces.pop_front_if(|(time, _)| is_full || *time <= due)?;
+        self.pieces.front().filter(|(time, _)| is_full || *time <= due)?;
+        self.pop()
+    }
+
+    /// The next piece that a decoder needs before it is left, so that it skips no picture.
+    pub fn release_reordered(&mut self) -> Option<Piece> {
+        self.pieces.front().filter(|(_, it)| it.time.is_none() || self.is_reordered(it))?;
+        self.pop()
+    }
+
+    /// Whether a piece begins a picture that is shown before one that has gone on.
+    pub fn is_reordered(&self, piece: &Piece) -> bool {
+        let (decoded, shown) = self.anchor;
+        let is_before = |time| time + piece.shown_after < shown && time - decoded < MAX_REORDERING;
+        piece.time_of(Kind::Picture).is_some_and(is_before)
+    }
+
+    fn pop(&mut self) -> Option<Piece> {
+        let (_, piece) = self.pieces.pop_front()?;
         self.bytes -= piece.weight();
         self.pass(&piece);
         Some(piece)
@@ -77,6 +99,9 @@ impl Holdback {
 
     fn pass(&mut self, piece: &Piece) {
         if let Some(time) = piece.time_of(Kind::Picture) {
+            if !self.is_reordered(piece) {
+                self.anchor = (time, time + piece.shown_after);
+            }
             self.passed.push_front(time);
             self.passed.truncate(MAX_PASSED);
         }

@@ -27,6 +27,7 @@ pub(super) use self::pump::Pump;
 pub use self::pump::Sequel;
 use self::rate::{MAX_USUAL_STEP, frame_rate};
 use self::window::Window;
+use super::ledger::Ledger;
 use super::probe::Prober;
 use super::{Input, Probe, Timing, check_shape, output_options};
 use crate::Error;
@@ -82,6 +83,7 @@ pub struct Push {
     from: Option<i64>,
     /// Whether its frame rate is what an earlier decoder has counted.
     is_sequel: bool,
+    ledger: Ledger,
 }
 
 impl Push {
@@ -97,7 +99,7 @@ impl Push {
     /// Probes the rest of a stream whose input has ended. Nothing of it is skipped.
     pub fn resume(sequel: Sequel) -> Result<Self, Error> {
         let mut push = Self::study(sequel.window, Some(sequel.from))?;
-        push.probe.fps = sequel.fps;
+        (push.probe.fps, push.ledger) = (sequel.fps, sequel.ledger);
         check_shape(push.probe.size, push.probe.fps)?;
         Ok(push)
     }
@@ -117,7 +119,17 @@ impl Push {
             if let Some((start, has_sound)) = window.replay()
                 && let Some(probe) = prober.study(&start)?
             {
-                return Ok(Self { window, start, has_sound, probe, began, from, is_sequel });
+                let ledger = Ledger::default();
+                return Ok(Self {
+                    window,
+                    start,
+                    has_sound,
+                    probe,
+                    began,
+                    from,
+                    is_sequel,
+                    ledger,
+                });
             }
             if has_ended {
                 break;
@@ -143,7 +155,7 @@ impl Push {
     /// Starts decoding at `fps`, and waits for the first picture. The input ends when the stream does,
     /// or where that has a [`Input::sequel`].
     pub fn decode(self, fps: f64) -> Result<Input, Error> {
-        let Self { window, start, has_sound, probe, began, from, is_sequel } = self;
+        let Self { window, start, has_sound, probe, began, from, is_sequel, ledger } = self;
         let threads = (probe.size.area() as f64 * probe.fps / PIXELS_A_THREAD).ceil() as usize;
         let mut command = Ffmpeg::command();
         command.args(["-filter_threads", &(2 * threads).to_string(), "-copyts"]);
@@ -174,7 +186,7 @@ impl Push {
         };
         let from_s = from.map(|time| time as f64 / SECOND as f64);
         let is_thinned = spacing_s.is_some();
-        let timing = Timing { fps: Some(fps), is_thinned, live_since: Some(began), from_s };
+        let timing = Timing { fps: Some(fps), is_thinned, live_since: Some(began), from_s, ledger };
         let pump = Some(pump.clone());
         let mut input = Input::start("pipe:0", command, feed, pump, timing, START_TIMEOUT)?;
         input.timeout = Duration::MAX;

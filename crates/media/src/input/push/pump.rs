@@ -14,6 +14,7 @@ use super::piece::{Kind, Piece};
 use super::rate::{RateMeter, Spurt};
 use super::tally::Tally;
 use super::window::Window;
+use crate::input::ledger::Ledger;
 use crate::input::nut::Packet;
 use crate::input::reader::{STALL, TIME_OFFSET_S};
 
@@ -30,6 +31,7 @@ pub struct Sequel {
     pub(super) from: i64,
     /// How much later than that its last picture was.
     repeated: i64,
+    pub(super) ledger: Ledger,
 }
 
 impl Sequel {
@@ -48,6 +50,7 @@ pub struct Pump {
     was_silent: AtomicBool,
     tally: Mutex<Tally>,
     sequel: Mutex<Option<Sequel>>,
+    ledger: Mutex<Ledger>,
 }
 
 impl Pump {
@@ -72,9 +75,20 @@ impl Pump {
         self.was_silent.swap(false, Ordering::Relaxed)
     }
 
+    /// Whether the decoder has been left before the stream's end.
+    pub fn has_sequel(&self) -> bool {
+        self.sequel.lock().is_ok_and(|sequel| sequel.is_some())
+    }
+
     /// What is left of the stream, once the decoder has ended.
     pub fn take_sequel(&self) -> Option<Sequel> {
-        self.sequel.lock().ok()?.take()
+        let ledger = std::mem::take(&mut *self.ledger.lock().ok()?).resumed();
+        Some(Sequel { ledger, ..self.sequel.lock().ok()?.take()? })
+    }
+
+    /// Keeps for a sequel what has been put in frames, once the decoder has ended.
+    pub fn leave(&self, ledger: Ledger) {
+        *self.ledger.lock().expect("nothing panics with it") = ledger;
     }
 
     /// Notes what has come out of the decoder, or its end. Returns how many pictures that shows it to have lost.
@@ -142,29 +156,35 @@ fn pass_on(
     let (decoded, mut meter) = (codecs(&window), RateMeter::default());
     let mut heard = decoded[1].and(window.times(Kind::Sound).next_back());
     let (mut first_key, mut tidied) = (window.first_key(), 0);
+    window.owed = None;
     // The time of the first sound that has come after its picture had left.
-    let (mut missed, mut spurt) = (None, Spurt::default());
+    let (mut missed, mut spurt, mut faster) = (None, Spurt::default(), None);
     loop {
         let has_changed =
             codecs(&window).iter().zip(decoded).any(|(now, old)| now.is_some() && *now != old);
         let Some(piece) = window.next() else {
-            return missed.map(|_| sequel(window, fps, held, heard));
+            missed?;
+            std::iter::from_fn(|| held.release_reordered()).try_for_each(|it| feed(Some(&it)))?;
+            return Some(sequel(window, fps, held, heard));
         };
         let (picture_time, sound_time) = (piece.time_of(Kind::Picture), piece.time_of(Kind::Sound));
         let is_decoded = decoded[piece.kind as usize] == Some(piece.codec.id);
         let can_rewind = |time: &i64| is_decoded && first_key.is_some_and(|key| key <= *time);
         missed = missed.or(sound_time.filter(|time| can_rewind(time) && held.has_missed(*time)));
-        // The decoder is left between two pictures, so that its last is whole.
-        let faster = picture_time.and_then(|time| {
+        let is_reordered = is_decoded && held.is_reordered(piece);
+        faster = faster.or_else(|| {
+            let time = picture_time?;
             // A decoder that is left before its first keyframe would be taken to have failed.
             let is_tight = spurt.note(time, fps) && first_key.is_some();
             let ahead = is_tight.then(|| Spurt::rate(time, fps, window.ahead()));
             meter.note(time, fps).or(ahead.flatten())
         });
-        if faster.is_some()
-            || (picture_time.is_some() && (has_changed || missed.is_some()))
+        // The decoder is left between two pictures, so that its last is whole and has all before it.
+        let is_between = picture_time.is_some() && !is_reordered;
+        if (is_between && (faster.is_some() || has_changed || missed.is_some()))
             || sound_time.zip(missed).is_some_and(|(time, first)| time - first > MAX_UNFED)
         {
+            std::iter::from_fn(|| held.release_reordered()).try_for_each(|it| feed(Some(&it)))?;
             return Some(sequel(window, faster.unwrap_or(fps), held, heard));
         }
         let piece = window.kept().next_back()?;
@@ -195,7 +215,8 @@ fn sequel(mut window: Window, fps: f64, held: &Holdback, heard: Option<i64>) -> 
     let shown = |sound| window.times(Kind::Picture).rfind(|&it| it <= sound).unwrap_or(sound);
     let from = sound.filter(|&it| it < picture).map_or(picture, shown);
     window.lag = held.lag.max(resumed.map_or(0, |time| newest - time));
+    window.owed = unheard.filter(|_| resumed.is_none());
     window.forget_before(from - SECOND / 2);
     window.unread_pictures_after(from + SECOND / 2);
-    Sequel { window, fps, from, repeated: picture - from }
+    Sequel { window, fps, from, repeated: picture - from, ledger: Ledger::default() }
 }

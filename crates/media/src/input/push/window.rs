@@ -25,6 +25,8 @@ pub struct Window {
     pub container: Container,
     /// How far behind its pictures sound was known to be when the last decoder was left.
     pub lag: i64,
+    /// From when sound is kept however far behind it is, since no decoder has had it.
+    pub owed: Option<i64>,
     stream: Box<dyn Read + Send>,
     /// What has been read of a tag or packet that is not yet whole.
     partial: Vec<u8>,
@@ -53,6 +55,7 @@ impl Window {
         Self {
             container,
             lag: 0,
+            owed: None,
             stream,
             partial,
             demuxer,
@@ -155,9 +158,12 @@ impl Window {
 
     /// Forgets what is not needed to decode from `time` on.
     pub fn forget_before(&mut self, time: i64) {
-        let is_by = |piece: &Piece, kind| piece.time_of(kind).is_some_and(|it| it <= time);
-        let picture = self.kept.iter().rposition(|it| it.is_key && is_by(it, Kind::Picture));
-        let sound = self.kept.iter().rposition(|it| is_by(it, Kind::Sound));
+        let is_by = |piece: &Piece, kind, time| piece.time_of(kind).is_some_and(|it| it <= time);
+        let picture = self.kept.iter().rposition(|it| it.is_key && is_by(it, Kind::Picture, time));
+        let sound = self
+            .kept
+            .iter()
+            .rposition(|it| is_by(it, Kind::Sound, self.owed.unwrap_or(time).min(time)));
         // Sound that lags may all be earlier, and a decoder needs some to start with.
         let latest = self.kept.iter().enumerate().rev().filter(|(_, it)| it.kind == Kind::Sound);
         let recent = latest.filter(|(_, it)| it.time.is_some_and(|it| it >= time - MAX_SKEW));

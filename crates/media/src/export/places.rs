@@ -1,0 +1,98 @@
+//! Where in the file each moment of an input's stream is, so that sound which was saved late joins its picture.
+
+use std::fs::File;
+use std::ops::Range;
+
+use crate::Error;
+use crate::origin::{self, Mark};
+use crate::sound::{self, PACKET_S};
+
+/// How much a mark's time may have been rounded, or its frame have grown.
+const SLACK_S: f64 = 0.005;
+/// Late sound that belongs this near to the end of its last packet goes on from there, without a click.
+const JOIN_S: f64 = 0.015;
+
+/// A frame that the file has.
+struct Place {
+    time_s: f64,
+    at_s: f64,
+    interval_s: f64,
+}
+
+/// The frames that the file has of the latest stream, through all its takes.
+#[derive(Default)]
+pub struct Places {
+    stream: Option<u32>,
+    /// In the order of their times.
+    frames: Vec<Place>,
+    /// Whether they begin with a take's first frame.
+    has_start: bool,
+    /// The times of the latest repeats that the file has, each with its own sound.
+    copied_s: Range<f64>,
+    opus: sound::Decoder,
+    /// Where the last packet of late sound ended.
+    end_s: f64,
+    /// How much late sound belongs to frames that the file does not have.
+    pub unplaced_s: f64,
+}
+
+impl Places {
+    /// Where in the file a frame belongs, if it is a repeat that is to be left out: the file has its first
+    /// copy, or the input had skipped that. If that was never saved, the repeat is the only copy.
+    pub fn first_copy(&self, mark: Mark) -> Option<f64> {
+        let first =
+            self.frames.first().filter(|_| mark.is_repeat && self.stream == Some(mark.stream))?;
+        let Some((frame, next)) = self.around(mark.time_s) else {
+            return self.has_start.then_some(first.at_s);
+        };
+        let since_s = mark.time_s - frame.time_s;
+        if since_s < frame.interval_s - SLACK_S {
+            return Some(frame.at_s + since_s);
+        }
+        next.map(|it| it.at_s).filter(|at_s| at_s - frame.at_s < 1.5 * frame.interval_s)
+    }
+
+    /// Notes a frame that the file has at `at_s`, and whether it is the first of its take.
+    pub fn add(&mut self, mark: Mark, at_s: f64, interval_s: f64, is_first: bool) {
+        if self.stream.replace(mark.stream) != Some(mark.stream) {
+            (self.frames, self.has_start, self.copied_s) = (Vec::new(), is_first, 0.0..0.0);
+        }
+        if mark.is_repeat {
+            let is_next = self.copied_s.contains(&mark.time_s);
+            let start_s = if is_next { self.copied_s.start } else { mark.time_s - SLACK_S };
+            self.copied_s = start_s..mark.time_s + interval_s + PACKET_S;
+        } else if self.frames.last().is_none_or(|it| it.time_s < mark.time_s) {
+            self.frames.push(Place { time_s: mark.time_s, at_s, interval_s });
+        }
+    }
+
+    /// Puts the late sound of the last frame's unit in a file of raw samples. Returns whether it was well formed.
+    pub fn write(&mut self, unit: &[u8], file: &File) -> Result<bool, Error> {
+        for packet in origin::late_packets(unit) {
+            let decoded = packet.and_then(|(time_s, it)| Some((time_s, self.opus.decode(it)?)));
+            let Some((time_s, samples)) = decoded else { return Ok(false) };
+            let Some(at_s) = self.find(time_s) else {
+                self.unplaced_s += if self.copied_s.contains(&time_s) { 0.0 } else { PACKET_S };
+                continue;
+            };
+            let at_s = if (at_s - self.end_s).abs() < JOIN_S { self.end_s } else { at_s };
+            sound::mix_into(file, at_s, &samples)?;
+            self.end_s = at_s + PACKET_S;
+        }
+        Ok(true)
+    }
+
+    /// Where a moment is: in a frame, or in the still picture of frames that were never saved.
+    fn find(&self, time_s: f64) -> Option<f64> {
+        let (frame, next) = self.around(time_s)?;
+        let at_s = frame.at_s + time_s - frame.time_s;
+        let end_s = next.map_or(frame.at_s + frame.interval_s, |it| it.at_s);
+        (at_s < end_s + PACKET_S).then_some(at_s)
+    }
+
+    /// The last frame that begins by a time, and the next.
+    fn around(&self, time_s: f64) -> Option<(&Place, Option<&Place>)> {
+        let next = self.frames.partition_point(|it| it.time_s <= time_s + SLACK_S);
+        Some((&self.frames[next.checked_sub(1)?], self.frames.get(next)))
+    }
+}

@@ -1,0 +1,112 @@
+//! What of one stream has been put in frames, by all the decoders that it has had.
+//!
+//! A later decoder may begin with pictures that have been shown, and sound may come after its frame has
+//! left. Each frame says so in its [`Origin`], so that a recording has each picture and sample once.
+
+use std::collections::VecDeque;
+use std::hash::{BuildHasher, RandomState};
+
+use super::soundtrack::Soundtrack;
+use crate::Origin;
+use crate::sound::{SAMPLE_RATE, Sample};
+
+const RATE: f64 = SAMPLE_RATE as f64;
+/// How much a time may have been rounded on its way.
+const ROUNDING_S: f64 = 0.002;
+/// A decoder may have been left before pictures that are shown among this many of its last.
+const REORDERED: usize = 32;
+/// How many frames' worth of late sound one frame carries. Relays limit the bitrate of sound.
+const LATE_SPEED: f64 = 3.0;
+/// While more late sound than this waits, frames are made for it alone.
+const MAX_LATE_S: f64 = 60.0;
+
+/// The frames so far, and the sound that they lack.
+pub struct Ledger {
+    stream: u32,
+    /// The times of the last pictures that were shown, oldest first, and where their frames ended.
+    pictures_s: VecDeque<f64>,
+    end_s: f64,
+    /// The time of the last frame, and whether all of this decoder's have been repeats.
+    frame_s: f64,
+    is_repeating: bool,
+    /// Up to when sound has been in a frame, or is among the `late`. None before the first frame.
+    heard_s: Option<f64>,
+    late: VecDeque<(f64, Vec<Sample>)>,
+    late_samples: usize,
+}
+
+impl Default for Ledger {
+    fn default() -> Self {
+        Self {
+            stream: RandomState::new().hash_one(()) as u32,
+            pictures_s: VecDeque::new(),
+            end_s: 0.0,
+            frame_s: 0.0,
+            is_repeating: false,
+            heard_s: None,
+            late: VecDeque::new(),
+            late_samples: 0,
+        }
+    }
+}
+
+impl Ledger {
+    /// The same, for the next decoder.
+    pub fn resumed(self) -> Self {
+        Self { is_repeating: self.heard_s.is_some(), ..self }
+    }
+
+    /// Notes the next frame, with the time of its picture if it has its own, before it takes its sound.
+    pub fn note(&mut self, time_s: f64, end_s: f64, picture_s: Option<f64>, sound: &Soundtrack) {
+        let was_shown = |at_s: f64| {
+            (self.pictures_s.len() == REORDERED && at_s < self.pictures_s[0])
+                || self.pictures_s.iter().any(|it| (it - at_s).abs() <= ROUNDING_S)
+        };
+        self.is_repeating &= picture_s.map_or(time_s.midpoint(end_s) < self.end_s, was_shown);
+        self.frame_s = time_s;
+        self.heard_s.get_or_insert(time_s);
+        self.collect(if self.is_repeating { end_s } else { time_s }, sound);
+        if self.is_repeating {
+            return;
+        }
+        let heard_s = sound.end_s().map_or(0.0, |it| it.min(end_s));
+        (self.heard_s, self.end_s) = (self.heard_s.map(|it| it.max(heard_s)), end_s);
+        self.pictures_s.extend(picture_s);
+        self.pictures_s.drain(..self.pictures_s.len().saturating_sub(REORDERED));
+    }
+
+    /// Keeps the sound before `until_s` that no frame has had, and returns how many seconds that is.
+    pub fn collect(&mut self, until_s: f64, sound: &Soundtrack) -> f64 {
+        let Some(heard_s) = self.heard_s.filter(|it| until_s - it > ROUNDING_S) else { return 0.0 };
+        let before = self.late_samples;
+        for (time_s, samples) in sound.between(heard_s, until_s) {
+            self.heard_s = Some(time_s + samples.len() as f64 / RATE);
+            self.late_samples += samples.len();
+            self.late.push_back((time_s, samples.to_vec()));
+        }
+        (self.late_samples - before) as f64 / RATE
+    }
+
+    /// Whether late sound needs a frame of its own, given whether any others will come.
+    pub fn needs_frame(&self, has_ended: bool) -> bool {
+        self.late_samples as f64 > if has_ended { 0.0 } else { MAX_LATE_S * RATE }
+    }
+
+    /// The origin of the frame that was last noted, with some late sound. A frame lasts `interval_s`.
+    pub fn origin(&mut self, interval_s: f64) -> Origin {
+        let rest = self.late_samples.saturating_sub((LATE_SPEED * interval_s * RATE) as usize);
+        let mut late_sound = Vec::new();
+        while self.late_samples > rest
+            && let Some(piece) = self.late.pop_front()
+        {
+            self.late_samples -= piece.1.len();
+            late_sound.push(piece);
+        }
+        Origin {
+            stream: self.stream,
+            time_s: self.frame_s,
+            is_repeat: self.is_repeating,
+            late_sound,
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Where in its input a recorded frame is from, and sound that came after its own frame had left.
+//!
+//! A saved frame never changes, so such sound is saved with a later one, and an export puts it in its
+//! place. Both are entries of the frame's [unit of sound](crate::sound) with [`VOICE_FLAG`] set, which
+//! viewers pass over:
+//!
+//! - A *mark* has nine bytes, fewer than any voice: a number for the input's stream (four), then twice
+//!   the frame's time in it, in milliseconds, plus one if it is a repeat (five).
+//! - *Late sound* has [`LATE_FLAG`] set too. It holds its time in that stream, in milliseconds (five
+//!   bytes), and 20 ms of stereo Opus.
+
+use bytes::{Buf, BufMut};
+
+use crate::Error;
+use crate::sound::{
+    self, DELAY_SAMPLES, LATE_FLAG, PACKET_SAMPLES, SAMPLE_RATE, Sample, VOICE_FLAG,
+};
+
+const MARK_BYTES: usize = 9;
+const TIME_BYTES: usize = 5;
+/// Late sound that starts this near to the end of the last goes on from there.
+const JOIN_S: f64 = 0.002;
+/// The last packet of late sound is filled up with silence if no more has come for this long.
+const IDLE_S: f64 = 0.5;
+
+/// Where in its input a frame is from.
+#[derive(Clone, Debug, Default)]
+pub struct Origin {
+    /// Tells the input's stream from others. It outlasts decoders and takes.
+    pub stream: u32,
+    /// The frame's time in that stream.
+    pub time_s: f64,
+    /// Whether an earlier frame has shown its picture. Viewers then see that again, with its sound.
+    pub is_repeat: bool,
+    /// Sound that earlier frames lack, each piece after its time.
+    pub late_sound: Vec<(f64, Vec<Sample>)>,
+}
+
+/// What a recorded frame says of its [`Origin`].
+#[derive(Clone, Copy)]
+pub(crate) struct Mark {
+    pub stream: u32,
+    pub time_s: f64,
+    pub is_repeat: bool,
+}
+
+impl Mark {
+    /// That in a unit of sound, if it has one.
+    pub fn of(unit: &[u8]) -> Option<Self> {
+        let is_mark =
+            |(flags, entry): &(u16, &[u8])| *flags == VOICE_FLAG && entry.len() == MARK_BYTES;
+        let (_, mut entry) = sound::entries(unit).flatten().find(is_mark)?;
+        let (stream, word) = (entry.get_u32(), entry.get_uint(TIME_BYTES));
+        Some(Self { stream, time_s: (word / 2) as f64 / 1e3, is_repeat: word % 2 == 1 })
+    }
+}
+
+/// The packets of late sound in a unit, each after its time. None for one that is cut short.
+pub(crate) fn late_packets(unit: &[u8]) -> impl Iterator<Item = Option<(f64, &[u8])>> {
+    let late = sound::entries(unit).flatten().filter(|(flags, _)| *flags == VOICE_FLAG | LATE_FLAG);
+    late.map(|(_, mut entry)| Some((entry.try_get_uint(TIME_BYTES).ok()? as f64 / 1e3, entry)))
+}
+
+/// Makes the entries of one take.
+pub(crate) struct Writer {
+    opus: sound::Encoder,
+    interval_s: f64,
+    /// While late sound goes on: the time of its next packet, and of its end so far.
+    run: Option<(f64, f64)>,
+    idle_s: f64,
+}
+
+impl Writer {
+    pub fn new(fps: f64) -> Self {
+        Self { opus: sound::Encoder::new(), interval_s: 1.0 / fps, run: None, idle_s: 0.0 }
+    }
+
+    /// Adds a frame's entries to its unit of sound.
+    pub fn write(&mut self, origin: &Origin, unit: &mut Vec<u8>) -> Result<(), Error> {
+        unit.put_u16(VOICE_FLAG | MARK_BYTES as u16);
+        unit.put_u32(origin.stream);
+        unit.put_uint(ms(origin.time_s) << 1 | u64::from(origin.is_repeat), TIME_BYTES);
+        self.idle_s =
+            if origin.late_sound.is_empty() { self.idle_s + self.interval_s } else { 0.0 };
+        if self.idle_s > IDLE_S {
+            self.end_run(unit)?;
+        }
+        for (time_s, samples) in &origin.late_sound {
+            if self.run.is_some_and(|(_, end_s)| (time_s - end_s).abs() > JOIN_S) {
+                self.end_run(unit)?;
+            }
+            self.run.get_or_insert((*time_s, *time_s)).1 += seconds(samples.len());
+            self.encode(samples, unit)?;
+        }
+        Ok(())
+    }
+
+    fn end_run(&mut self, unit: &mut Vec<u8>) -> Result<(), Error> {
+        let waiting = self.opus.waiting();
+        let silence = (waiting + DELAY_SAMPLES).next_multiple_of(PACKET_SAMPLES) - waiting;
+        self.encode(&vec![[0.0; 2]; silence], unit)?;
+        self.run = None;
+        Ok(())
+    }
+
+    fn encode(&mut self, samples: &[Sample], unit: &mut Vec<u8>) -> Result<(), Error> {
+        let Some((next_s, _)) = &mut self.run else { return Ok(()) };
+        for (_, packet) in sound::entries(&self.opus.encode(samples)?).flatten() {
+            unit.put_u16(VOICE_FLAG | LATE_FLAG | (TIME_BYTES + packet.len()) as u16);
+            unit.put_uint(ms(*next_s), TIME_BYTES);
+            unit.put_slice(packet);
+            *next_s += seconds(PACKET_SAMPLES);
+        }
+        Ok(())
+    }
+}
+
+fn seconds(samples: usize) -> f64 {
+    samples as f64 / f64::from(SAMPLE_RATE)
+}
+
+/// In 39 bits, which last for 17 years.
+fn ms(time_s: f64) -> u64 {
+    (time_s * 1e3).round() as u64 % (1 << 39)
+}
