@@ -34,7 +34,7 @@ pub enum DiskEvent {
     /// Comes before [`Self::Loaded`] if the disk's files are copies, as from a backup.
     Restored,
     /// Comes before [`Self::Loaded`] if the relay may have had takes that this disk lacks: it is new,
-    /// or was found to have lost one.
+    /// was found to have lost one, or nothing shows that it is no snapshot.
     Behind,
     /// Comes before any answer: every take found on the disk, with the frames that are safely there.
     Loaded(Vec<(Manifest, FrameSet)>),
@@ -51,6 +51,29 @@ pub enum DiskEvent {
     Damaged(Key, Frame),
     /// A read has failed, for this reason. The frame may well be intact.
     Unreadable(Key, Frame, String),
+}
+
+/// Whether a disk is as its relay left it. It cannot show that itself, for a snapshot is just what a
+/// power cut would have left. So each sync raises a stamp on it, which the host remembers until it boots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Continuity {
+    /// It has every sync.
+    Unbroken,
+    /// It may be a snapshot, and is to say [`DiskEvent::Behind`].
+    Unknown,
+    /// It lacks some, and is to say [`DiskEvent::Restored`].
+    RolledBack,
+}
+
+impl Continuity {
+    /// By the stamp that is found on the disk, and the last that the host remembers.
+    pub fn of<T: Ord>(found: T, remembered: Option<T>) -> Self {
+        match remembered {
+            Some(last) if found == last => Self::Unbroken,
+            Some(last) if found < last => Self::RolledBack,
+            _ => Self::Unknown,
+        }
+    }
 }
 
 /// What a disk has not been able to read since the start.
@@ -87,6 +110,8 @@ pub struct MemoryDisk {
     pub is_restored: bool,
     /// Whether it is to say [`DiskEvent::Behind`].
     pub is_behind: bool,
+    /// How many syncs it has had.
+    pub stamp: u64,
 }
 
 /// A clone is a backup of the files, and shows that as a real one does.
@@ -105,6 +130,15 @@ impl MemoryDisk {
         let takes =
             self.manifests.iter().map(|(key, manifest)| (manifest.clone(), held(key).collect()));
         DiskEvent::Loaded(takes.collect())
+    }
+
+    /// Call it before [`Self::boot`], with the last stamp that its host remembers.
+    pub fn review(&mut self, remembered: Option<u64>) {
+        match Continuity::of(self.stamp, remembered) {
+            Continuity::Unbroken => {}
+            Continuity::Unknown => self.is_behind = true,
+            Continuity::RolledBack => self.is_restored = true,
+        }
     }
 
     /// The frames that the next sync will make safe.
@@ -163,6 +197,7 @@ impl MemoryDisk {
             }
             DiskRequest::Sync => {
                 std::mem::take(&mut self.unsynced).into_iter().for_each(|write| self.keep(write));
+                self.stamp += 1;
                 Some(DiskEvent::Synced(Ok(())))
             }
             DiskRequest::Read(key, frame) if self.failing => {

@@ -100,7 +100,10 @@ pub fn hidden_takes(listing: &Listing) -> Option<String> {
     let unread = unread.map(|relay| format!("relay {relay} cannot read its disk"));
     let restored = listing.silent.first().into_iter().flat_map(|&it| listing.restored_without(it));
     let restored = restored.map(|relay| {
-        format!("the disk of relay {relay} is new or from a backup, and has not heard every member")
+        format!(
+            "the disk of relay {relay} is new or from a backup, or may be since its host has booted, \
+             and has not heard every member"
+        )
     });
     let refusals = unread
         .chain(restored)

@@ -5,7 +5,7 @@ mod files;
 use std::fs::{self, File};
 use std::io::BufReader;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
 use panorelay_node::local::{LocalCluster, Plan};
@@ -211,6 +211,33 @@ fn a_take_whose_homes_are_both_put_back_from_backups_is_fetched_only_as_a_part()
         (0..2).for_each(|relay| recorded.cluster.restart(relay).unwrap());
         assert!(recorded.fails("fetch hall").contains("may have been saved"));
     }
+    assert!(recorded.run("fetch hall --partial").status.success());
+}
+
+#[test]
+fn a_take_whose_homes_are_both_rolled_back_to_snapshots_is_fetched_only_as_a_part() {
+    let mut recorded = RecordedCall::new(2, &[]);
+    recorded.saves_more();
+    // A folder that is moved aside and back keeps all that a snapshot keeps. Its relay goes on in a copy.
+    let disks = [0, 1].map(|relay| recorded.cluster.plan().recordings(relay));
+    for (relay, disk) in disks.iter().enumerate() {
+        let snapshot = disk.with_extension("snapshot");
+        recorded.cluster.kill(relay).unwrap();
+        fs::rename(disk, &snapshot).unwrap();
+        assert!(Command::new("cp").arg("-a").args([&snapshot, disk]).status().unwrap().success());
+        recorded.cluster.restart(relay).unwrap();
+        let origin = |disk: &Path| fs::read(disk.join("origin")).unwrap();
+        eventually("it has caught up", || origin(disk) != origin(&snapshot));
+    }
+    recorded.saves_more();
+    recorded.finish();
+    for (relay, disk) in disks.iter().enumerate() {
+        recorded.cluster.kill(relay).unwrap();
+        fs::remove_dir_all(disk).unwrap();
+        fs::rename(disk.with_extension("snapshot"), disk).unwrap();
+    }
+    (0..2).for_each(|relay| recorded.cluster.restart(relay).unwrap());
+    assert!(recorded.fails("fetch hall").contains("may have been saved"));
     assert!(recorded.run("fetch hall --partial").status.success());
 }
 

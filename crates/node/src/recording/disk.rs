@@ -162,8 +162,8 @@ fn write(
     loop {
         match requests.recv_timeout(RELOAD_AFTER[0]) {
             Ok(batch) => batch.into_iter().for_each(|it| watch.time(|| writer.serve(it, &tell))),
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return,
+            Err(RecvTimeoutError::Timeout) => writer.origin.at_rest(),
+            Err(RecvTimeoutError::Disconnected) => return writer.origin.at_rest(),
         }
         if has_unread && reloaded.elapsed() >= wait {
             writer.origin.before_change();
@@ -200,6 +200,7 @@ impl Writer {
             }
             DiskRequest::Sync => {
                 let outcome = store.sync();
+                self.origin.after_sync(store.used_bytes());
                 self.is_caught_up &= outcome.is_ok();
                 tell(DiskEvent::Synced(outcome.map_err(|e| e.to_string())));
             }

@@ -4,10 +4,14 @@
 //! small file names its own inode and birth time, which shows a copy that is a new file. And its
 //! modification time is kept a fixed step before its last change, which shows one that was written
 //! over it. That time moves on with the logs, so that a tool which skips unchanged files replaces it.
-//! A log that has changed well after it was put back alone. A snapshot of the whole file system has
-//! all of this as it was, and goes unnoticed.
+//! A log that has changed well after it was put back alone. The `seal` shows when only owners or modes
+//! have changed. A snapshot of the whole file system has all of this as it was, and shows only in the
+//! host's `memory`.
 //!
-//! A second file marks a directory that may lack whole takes, as a new one does.
+//! A second file marks a directory that may lack whole takes: a new one, or one that the host has forgotten.
+
+mod memory;
+mod seal;
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
@@ -15,6 +19,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
+use panorelay_recorder::Continuity;
+
+use self::memory::HostMemory;
 use super::log;
 
 const NAME: &str = "origin";
@@ -35,36 +42,76 @@ pub(super) struct Origin {
     vouching: Option<(File, Instant)>,
     synced: Instant,
     is_behind: bool,
+    memory: HostMemory,
+    /// The size of the logs, as of the last sync.
+    log_bytes: u64,
+    /// When the seal was made, and for what size.
+    sealed: Option<(Instant, u64)>,
+    /// Whether a sync has followed that.
+    has_synced_since: bool,
 }
 
 impl Origin {
-    /// Empties the file if a log has been put back without it. Call it before any log is changed.
+    /// Empties the file if the directory has been rolled back, or a log has been put back without it.
+    /// Call it before any log is changed.
     pub fn review(directory: &Path) {
         Self::review_with(directory, LOGS_LAG);
     }
 
     fn review_with(directory: &Path, lag: Duration) {
-        let path = directory.join(NAME);
+        let (path, memory) = (directory.join(NAME), HostMemory::of(directory));
         let review = || -> io::Result<()> {
+            if !path.exists() && memory.recall().is_some() {
+                return mark_behind(directory);
+            }
             if !is_original(&path)? {
                 return Ok(());
             }
             let file = File::options().write(true).open(&path)?;
-            let latest = changed(&file.metadata()?) + lag;
-            let is_later = |log: PathBuf| fs::metadata(log).is_ok_and(|it| changed(&it) > latest);
-            if logs(directory)?.any(is_later) { file.set_len(0) } else { touch(&file) }?;
+            let found = file.metadata()?;
+            let continuity = Continuity::of(found.modified()?, memory.recall());
+            let (latest, is_sealed) = (changed(&found) + lag, is_sealed(directory, &found)?);
+            let is_put_back = |log: Metadata| {
+                let mut written = log.modified().into_iter().chain(log.created());
+                changed(&log) > latest && (!is_sealed || written.any(|at| at > latest))
+            };
+            if continuity == Continuity::RolledBack
+                || logs(directory)?.flat_map(fs::metadata).any(is_put_back)
+            {
+                file.set_len(0)?;
+            } else {
+                if continuity == Continuity::Unknown {
+                    mark_behind(directory)?;
+                }
+                seal::renew(directory, 0).ok();
+                touch(&file)?;
+                memory.remember(file.metadata()?.modified()?)?;
+            }
             file.sync_all()
         };
         if let Some(error) = review().err().filter(|it| it.kind() != io::ErrorKind::NotFound) {
             tracing::warn!("cannot review {}: {error}", path.display());
+            memory.forget();
         }
     }
 
     /// Also returns whether the directory is a copy. It stays one until [`Self::catch_up`]. One without
     /// the file is new or an earlier release's, unless it has logs that `need` the file.
     pub fn open(directory: &Path, need: bool) -> (Self, bool) {
-        let (path, is_behind) = (directory.join(NAME), directory.join(BEHIND).exists());
-        let mut origin = Self { path, vouching: None, synced: Instant::now(), is_behind };
+        let mut origin = Self {
+            path: directory.join(NAME),
+            vouching: None,
+            synced: Instant::now(),
+            is_behind: directory.join(BEHIND).exists(),
+            memory: HostMemory::of(directory),
+            log_bytes: log_bytes(directory).unwrap_or(0),
+            sealed: None,
+            has_synced_since: false,
+        };
+        // The review may have been unable to write, as on a full disk.
+        if origin.path.exists() && origin.memory.recall().is_none() {
+            origin.fall_behind();
+        }
         if !origin.path.exists() && !logs(directory).is_ok_and(|mut logs| logs.next().is_some()) {
             origin.fall_behind();
         }
@@ -72,7 +119,10 @@ impl Origin {
             Ok(is_original) => !is_original,
             Err(error) => need || error.kind() != io::ErrorKind::NotFound,
         };
-        if !is_copy {
+        if is_copy {
+            // Should the directory that was here before come back, it is old.
+            origin.memory.remember(SystemTime::now()).ok();
+        } else {
             origin.vouch();
         }
         (origin, is_copy)
@@ -86,10 +136,8 @@ impl Origin {
     /// Makes that so until [`Self::catch_up`], across restarts.
     pub fn fall_behind(&mut self) {
         self.is_behind = true;
-        let path = self.path.with_file_name(BEHIND);
-        let mark = File::create(&path).and_then(|file| file.sync_all());
-        if let Err(error) = mark.and_then(|()| self.sync_directory()) {
-            tracing::warn!("cannot write {}: {error}", path.display());
+        if let Err(error) = mark_behind(self.directory()) {
+            tracing::warn!("cannot write {}: {error}", self.directory().join(BEHIND).display());
         }
     }
 
@@ -98,12 +146,12 @@ impl Origin {
         self.vouch();
         self.is_behind = false;
         if fs::remove_file(self.path.with_file_name(BEHIND)).is_ok() {
-            self.sync_directory().ok();
+            File::open(self.directory()).and_then(|it| it.sync_all()).ok();
         }
     }
 
-    fn sync_directory(&self) -> io::Result<()> {
-        File::open(self.path.with_file_name("."))?.sync_all()
+    fn directory(&self) -> &Path {
+        self.path.parent().expect("the file is in the directory")
     }
 
     fn vouch(&mut self) {
@@ -120,27 +168,75 @@ impl Origin {
             Ok(file)
         };
         match write() {
-            Ok(file) => self.vouching = Some((file, Instant::now() - TOUCH_EVERY)),
-            Err(error) => tracing::warn!("cannot write {}: {error}", self.path.display()),
+            Ok(file) => {
+                (self.vouching, self.sealed) = (Some((file, Instant::now())), None);
+                self.move_on();
+            }
+            Err(error) => {
+                tracing::warn!("cannot write {}: {error}", self.path.display());
+                self.memory.forget();
+            }
         }
     }
 
     /// Call it before logs are changed.
     pub fn before_change(&mut self) {
-        if let Some((file, at)) = self.vouching.as_mut().filter(|it| it.1.elapsed() >= TOUCH_EVERY)
-        {
-            *at = Instant::now();
-            if touch(file).is_ok() && self.synced.elapsed() >= SYNC_EVERY && file.sync_all().is_ok()
-            {
-                self.synced = *at;
-            }
+        if self.vouching.as_ref().is_some_and(|it| it.1.elapsed() >= TOUCH_EVERY) {
+            self.move_on();
+        }
+    }
+
+    /// Call it before anyone hears of a sync, so that every snapshot which lacks that one shows.
+    pub fn after_sync(&mut self, log_bytes: u64) {
+        (self.log_bytes, self.has_synced_since) = (log_bytes, true);
+        self.move_on();
+    }
+
+    /// Call it when there is nothing to do, so that the last changes are sealed too.
+    pub fn at_rest(&mut self) {
+        if self.has_synced_since {
+            self.sealed = None;
+            self.move_on();
+        }
+    }
+
+    fn move_on(&mut self) {
+        let holds =
+            |(at, bytes): (Instant, u64)| at.elapsed() < TOUCH_EVERY && bytes <= self.log_bytes;
+        if self.vouching.is_some() && !self.sealed.is_some_and(holds) {
+            seal::renew(self.directory(), self.log_bytes).ok();
+            (self.sealed, self.has_synced_since) = (Some((Instant::now(), self.log_bytes)), false);
+        }
+        let Some((file, at)) = &mut self.vouching else { return };
+        *at = Instant::now();
+        let stamp = touch(file).and_then(|()| file.metadata()?.modified());
+        if stamp.and_then(|stamp| self.memory.remember(stamp)).is_err() {
+            self.memory.forget();
+        }
+        if self.synced.elapsed() >= SYNC_EVERY && file.sync_all().is_ok() {
+            self.synced = *at;
         }
     }
 }
 
+fn mark_behind(directory: &Path) -> io::Result<()> {
+    File::create(directory.join(BEHIND))?.sync_all()?;
+    File::open(directory)?.sync_all()
+}
+
 fn is_original(path: &Path) -> io::Result<bool> {
-    let metadata = fs::metadata(path)?;
-    Ok(fs::read(path)? == identity(&metadata).as_bytes() && is_in_step(&metadata)?)
+    let (metadata, directory) = (fs::metadata(path)?, path.with_file_name("."));
+    Ok(fs::read(path)? == identity(&metadata).as_bytes()
+        && (is_in_step(&metadata)? || is_sealed(&directory, &metadata)?))
+}
+
+fn is_sealed(directory: &Path, origin: &Metadata) -> io::Result<bool> {
+    let touched = origin.modified()? + STEP;
+    Ok(seal::fits(directory, touched, TOUCH_EVERY + TOLERANCE, log_bytes(directory)?))
+}
+
+fn log_bytes(directory: &Path) -> io::Result<u64> {
+    Ok(logs(directory)?.flat_map(fs::metadata).map(|log| log.len()).sum())
 }
 
 fn logs(directory: &Path) -> io::Result<impl Iterator<Item = PathBuf>> {
@@ -172,98 +268,4 @@ fn touch(file: &File) -> io::Result<()> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn a_log(directory: &Path) -> PathBuf {
-        directory.join("hall.7.log")
-    }
-
-    fn is_copy(directory: &Path) -> bool {
-        Origin::open(directory, false).1
-    }
-
-    #[test]
-    fn a_directory_that_is_new_reopened_or_renamed_is_no_copy() {
-        let folder = tempfile::tempdir().unwrap();
-        let [first, second] = ["first", "second"].map(|name| folder.path().join(name));
-        fs::create_dir(&first).unwrap();
-        Origin::open(&first, false).0.before_change();
-        assert!(!is_copy(&first));
-        fs::rename(first, &second).unwrap();
-        assert!(!is_copy(&second) && !Origin::open(&second, true).1);
-    }
-
-    #[test]
-    fn a_new_directory_is_behind_until_the_relay_has_caught_up_unlike_an_earlier_releases() {
-        let [new, earlier] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let open = |directory: &Path| Origin::open(directory, false).0;
-        assert!(open(new.path()).is_behind());
-        for folder in [&new, &earlier] {
-            fs::write(a_log(folder.path()), []).unwrap();
-        }
-        assert!(open(new.path()).is_behind() && !is_copy(new.path()));
-        open(new.path()).catch_up();
-        assert!(!open(new.path()).is_behind() && !open(earlier.path()).is_behind());
-        open(new.path()).fall_behind();
-        assert!(open(new.path()).is_behind());
-    }
-
-    /// It leaves just what `cp -a` of a backup over the files does.
-    #[test]
-    #[should_panic(expected = "it is taken for a backup")]
-    fn known_issue_a_directory_whose_permissions_were_set_again_is_taken_for_a_backup() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = Origin::open(folder.path(), false).0.path;
-        std::thread::sleep(TOLERANCE * 2);
-        fs::set_permissions(&path, fs::metadata(&path).unwrap().permissions()).unwrap();
-        assert!(!is_copy(folder.path()), "it is taken for a backup");
-    }
-
-    #[test]
-    fn a_log_that_is_put_back_alone_shows() {
-        let folder = tempfile::tempdir().unwrap();
-        let (path, log) = (Origin::open(folder.path(), false).0.path, a_log(folder.path()));
-        let changed = |path| changed(&fs::metadata(path).unwrap());
-        for (lag, is_put_back) in [(STEP, false), (Duration::ZERO, true)] {
-            while !log.exists() || changed(&log) <= changed(&path) {
-                fs::write(&log, [0]).unwrap();
-            }
-            Origin::review_with(folder.path(), lag);
-            assert_eq!(is_copy(folder.path()), is_put_back);
-        }
-        Origin::review(folder.path());
-        assert!(is_copy(folder.path()));
-    }
-
-    #[test]
-    fn a_copy_shows_however_it_is_put_back_until_the_relay_has_caught_up() {
-        let ways: [fn(&Path, &[u8]); 4] = [
-            |path, _| fs::remove_file(path).unwrap(),
-            |path, bytes| fs::write(path, bytes).unwrap(),
-            |path, bytes| {
-                fs::write(path, bytes).unwrap();
-                let an_hour_ago = SystemTime::now() - STEP * 2;
-                File::open(path).unwrap().set_modified(an_hour_ago).unwrap();
-            },
-            |path, bytes| {
-                let draft = path.with_extension("draft");
-                fs::write(&draft, bytes).unwrap();
-                touch(&File::open(&draft).unwrap()).unwrap();
-                fs::rename(draft, path).unwrap();
-            },
-        ];
-        for put_back in ways {
-            let folder = tempfile::tempdir().unwrap();
-            let path = Origin::open(folder.path(), false).0.path;
-            put_back(&path, &fs::read(&path).unwrap());
-            for _ in 0..2 {
-                let (mut origin, is_copy) = Origin::open(folder.path(), true);
-                assert!(is_copy);
-                origin.before_change();
-            }
-            Origin::open(folder.path(), true).0.catch_up();
-            assert!(!is_copy(folder.path()));
-        }
-    }
-}
+mod tests;

@@ -123,10 +123,10 @@ pub(crate) fn start(
 fn log(now: Time, event: &DiskEvent, quiet_until: &mut Time) {
     match event {
         DiskEvent::Restored => tracing::warn!(
-            "the recordings are copies, as from a backup: until every other relay has been heard, \
-             this one answers for none that is down"
+            "the recordings are copies, as from a backup or a snapshot: until every other relay has \
+             been heard, this one answers for none that is down"
         ),
-        DiskEvent::Behind => tracing::debug!("the disk is new, or has lost takes"),
+        DiskEvent::Behind => tracing::debug!("the disk is new, or may have lost takes"),
         DiskEvent::Loaded(takes) => tracing::debug!(takes = takes.len(), "recordings loaded"),
         DiskEvent::Damaged(key, frame) => tracing::warn!("frame {frame} of {key} is damaged"),
         DiskEvent::Unreadable(key, frame, why) if now >= *quiet_until => {

@@ -124,7 +124,7 @@ fn known_issue_a_relay_that_was_removed_and_runs_again_beyond_a_cut_is_not_misse
 }
 
 /// Relays 0 and 1 record two calls while relay 2 is away. Then 1 is down, and 0 has lost the second.
-fn with_an_old_disk() -> Site {
+fn with_an_old_disk_not_yet_started() -> Site {
     let mut site = Site::new(3);
     site.kill(2);
     site.run(2.0);
@@ -136,6 +136,11 @@ fn with_an_old_disk() -> Site {
     site.kill_camera();
     site.kill(1);
     site.relays[0].disk = backup;
+    site
+}
+
+fn with_an_old_disk() -> Site {
+    let mut site = with_an_old_disk_not_yet_started();
     site.start(0);
     site
 }
@@ -199,18 +204,40 @@ fn a_restored_disk_counts_again_once_every_member_has_told_it_all() {
     assert!(!listing(&mut site).may_hide_takes());
 }
 
-/// To the reader this is a cluster that has restarted with one relay down, which it must read.
 #[test]
-#[should_panic(expected = "a take is missed in silence")]
-fn known_issue_a_disk_that_was_rolled_back_to_a_snapshot_answers_for_a_relay_that_is_down() {
-    let mut site = with_an_old_disk();
-    site.relays[0].disk.is_restored = false;
-    site.start(0);
-    site.start(2);
-    site.run(10.0);
-    site.start(2);
-    let listing = listing(&mut site);
-    assert!(listing.may_hide_takes() || listing.kept().count() == 1, "a take is missed in silence");
+fn a_disk_that_was_rolled_back_to_a_snapshot_does_not_answer_for_a_relay_that_is_down() {
+    for was_booted in [false, true] {
+        let mut site = with_an_old_disk_not_yet_started();
+        site.relays[0].disk.is_restored = false;
+        if was_booted {
+            site.power_off(0);
+        }
+        site.start(0);
+        site.start(2);
+        site.run(10.0);
+        site.start(2);
+        let listing = listing(&mut site);
+        assert!(
+            listing.may_hide_takes() || listing.kept().count() == 1,
+            "a take is missed in silence"
+        );
+    }
+}
+
+#[test]
+fn after_a_power_cut_any_one_relay_may_be_lost_once_all_have_been_heard() {
+    for (relays, down) in [2, 3, 5].into_iter().flat_map(|all| (0..all).map(move |it| (all, it))) {
+        let (mut site, all) = recorded(relays);
+        (0..relays).for_each(|relay| site.power_off(relay));
+        (0..relays).filter(|&it| it != down).for_each(|relay| site.start(relay));
+        site.run(3.0);
+        assert!(listing(&mut site).may_hide_takes());
+        assert_eq!(site.verify().present, all);
+        site.start(down);
+        site.run(3.0);
+        site.kill(down);
+        assert!(!listing(&mut site).may_hide_takes() && site.verify().is_whole());
+    }
 }
 
 #[test]

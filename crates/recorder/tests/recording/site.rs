@@ -83,6 +83,8 @@ impl Wires {
 pub struct Relay {
     pub recorder: Option<Recorder>,
     pub disk: MemoryDisk,
+    /// The disk's last stamp, as its host remembers it.
+    pub remembered: Option<u64>,
     /// The archive that it has in place of the site's.
     pub own_archive: Option<MemoryArchive>,
     /// While set, its archive is down for it alone.
@@ -201,7 +203,9 @@ impl Site {
         };
         let mut site = Self {
             now: Time(0),
-            relays: (0..relays).map(|_| Relay::default()).collect(),
+            relays: (0..relays)
+                .map(|_| Relay { remembered: Some(0), ..Relay::default() })
+                .collect(),
             outputs: Vec::new(),
             filming: true,
             uplink: true,
@@ -346,8 +350,14 @@ impl Site {
         self.wires.forget(relay);
     }
 
-    pub fn wipe(&mut self, relay: usize) {
+    /// A relay's host goes down, and forgets how far its disk had come.
+    pub fn power_off(&mut self, relay: usize) {
         self.kill(relay);
+        self.relays[relay].remembered = None;
+    }
+
+    pub fn wipe(&mut self, relay: usize) {
+        self.power_off(relay);
         self.relays[relay].disk = MemoryDisk::default();
         self.relays[relay].disk.is_behind = true;
     }
@@ -388,6 +398,8 @@ impl Site {
         recorder.set_egress(Rate::mbps(100.0));
         recorder.set_redundancy(self.redundancy);
         recorder.set_archive(self.archive_mode);
+        let Relay { disk, remembered, .. } = &mut self.relays[relay];
+        disk.review(remembered.replace(disk.stamp));
         if self.relays[relay].disk.is_restored {
             recorder.on_disk(self.now, DiskEvent::Restored, self.wires.of(relay));
         }
@@ -543,8 +555,10 @@ impl Site {
         }
         self.film();
         self.answer_probes();
-        for (node, Relay { recorder, disk, own_archive, archive_down, disk_stuck, .. }) in
-            self.relays.iter_mut().enumerate()
+        for (
+            node,
+            Relay { recorder, disk, remembered, own_archive, archive_down, disk_stuck, .. },
+        ) in self.relays.iter_mut().enumerate()
         {
             let Some(recorder) = recorder else { continue };
             if recorder.deadline() <= now {
@@ -554,6 +568,7 @@ impl Site {
             for event in requests.into_iter().filter_map(|request| disk.serve(request)) {
                 recorder.on_disk(now, event, self.wires.of(node));
             }
+            *remembered = Some(disk.stamp);
             for request in recorder.archive_requests().collect::<Vec<_>>() {
                 if let ArchiveRequest::Upload(upload) = &request {
                     self.uploaded_frames += upload.frames.len();

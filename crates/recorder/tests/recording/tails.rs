@@ -136,16 +136,42 @@ fn homes_that_come_back_from_backups_in_turn_still_know_the_end() {
     assert_whole_and_ended(&mut site);
 }
 
-/// Each disk is just what a power cut at the time of the snapshot would have left.
-#[test]
-#[should_panic(expected = "nothing shows that the disks are old")]
-fn known_issue_homes_that_are_both_rolled_back_to_snapshots_end_a_take_there() {
-    let mut site = Site::new(2);
+fn rolled_back_to_snapshots(relays: usize, were_booted: [bool; 2]) -> Site {
+    let mut site = Site::new(relays);
     let backups = die_with_an_unshared_tail(&mut site);
     site.relays.iter_mut().zip(backups).for_each(|(home, backup)| home.disk = backup);
     site.relays.iter_mut().for_each(|home| home.disk.is_restored = false);
+    (0..2).filter(|&home| were_booted[home]).for_each(|home| site.power_off(home));
     restart_all(&mut site);
+    site
+}
+
+#[test]
+fn homes_that_are_both_rolled_back_to_snapshots_do_not_end_a_take_there() {
+    for (relays, were_booted) in [(2, [false; 2]), (3, [true; 2]), (5, [true; 2])] {
+        let mut site = rolled_back_to_snapshots(relays, were_booted);
+        assert!(!site.verify().is_whole(), "nothing shows that the disks are old");
+        assert_missed_aloud(&mut site);
+    }
+}
+
+/// Every disk and every memory is just what a power cut at the time of the snapshots would have left.
+#[test]
+#[should_panic(expected = "nothing shows that the disks are old")]
+fn known_issue_a_take_ends_early_if_all_that_knew_of_its_end_is_rolled_back() {
+    let mut site = rolled_back_to_snapshots(2, [true; 2]);
     assert!(!site.verify().is_whole(), "nothing shows that the disks are old");
+}
+
+#[test]
+fn a_take_that_a_power_cut_has_ended_is_whole() {
+    for relays in [2, 3, 5] {
+        let mut site = Site::new(relays);
+        die_with_an_unshared_tail(&mut site);
+        (0..relays).for_each(|relay| site.power_off(relay));
+        restart_all(&mut site);
+        assert_whole_and_ended(&mut site);
+    }
 }
 
 #[test]

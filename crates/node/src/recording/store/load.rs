@@ -51,6 +51,11 @@ impl Store {
         Origin::open(&self.index.directory, !self.marks.is_empty())
     }
 
+    /// The size of all logs, as of the last sync.
+    pub(in crate::recording) fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
     /// Whether all that it has been given is on the disk.
     pub(in crate::recording) fn is_synced(&self) -> bool {
         self.dirty.is_empty() && self.deferred.is_empty() && self.failure.is_none()

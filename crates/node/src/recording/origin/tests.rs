@@ -1,0 +1,182 @@
+use super::*;
+
+fn a_log(directory: &Path) -> PathBuf {
+    directory.join("hall.7.log")
+}
+
+fn is_copy(directory: &Path) -> bool {
+    Origin::open(directory, false).1
+}
+
+#[test]
+fn a_directory_that_is_new_reopened_or_renamed_is_no_copy() {
+    let folder = tempfile::tempdir().unwrap();
+    let [first, second] = ["first", "second"].map(|name| folder.path().join(name));
+    fs::create_dir(&first).unwrap();
+    Origin::open(&first, false).0.before_change();
+    assert!(!is_copy(&first));
+    fs::rename(first, &second).unwrap();
+    assert!(!is_copy(&second) && !Origin::open(&second, true).1);
+}
+
+#[test]
+fn a_new_directory_is_behind_until_the_relay_has_caught_up_unlike_an_earlier_releases() {
+    let [new, earlier] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let open = |directory: &Path| Origin::open(directory, false).0;
+    assert!(open(new.path()).is_behind());
+    for folder in [&new, &earlier] {
+        fs::write(a_log(folder.path()), []).unwrap();
+    }
+    assert!(open(new.path()).is_behind() && !is_copy(new.path()));
+    open(new.path()).catch_up();
+    assert!(!open(new.path()).is_behind() && !open(earlier.path()).is_behind());
+    open(new.path()).fall_behind();
+    assert!(open(new.path()).is_behind());
+}
+
+#[test]
+fn a_directory_whose_permissions_were_set_again_is_not_taken_for_a_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = Origin::open(folder.path(), false).0.path;
+    std::thread::sleep(TOLERANCE * 2);
+    fs::set_permissions(&path, fs::metadata(&path).unwrap().permissions()).unwrap();
+    assert!(!is_copy(folder.path()), "it is taken for a backup");
+}
+
+#[test]
+fn a_log_that_is_put_back_alone_shows() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, log) = (Origin::open(folder.path(), false).0.path, a_log(folder.path()));
+    let changed = |path| changed(&fs::metadata(path).unwrap());
+    for (lag, is_put_back) in [(STEP, false), (Duration::ZERO, true)] {
+        while !log.exists() || changed(&log) <= changed(&path) {
+            fs::write(&log, [0]).unwrap();
+        }
+        Origin::review_with(folder.path(), lag);
+        assert_eq!(is_copy(folder.path()), is_put_back);
+    }
+    Origin::review(folder.path());
+    assert!(is_copy(folder.path()));
+}
+
+#[test]
+fn a_copy_shows_however_it_is_put_back_until_the_relay_has_caught_up() {
+    let ways: [fn(&Path, &[u8]); 4] = [
+        |path, _| fs::remove_file(path).unwrap(),
+        |path, bytes| fs::write(path, bytes).unwrap(),
+        |path, bytes| {
+            fs::write(path, bytes).unwrap();
+            let an_hour_ago = SystemTime::now() - STEP * 2;
+            File::open(path).unwrap().set_modified(an_hour_ago).unwrap();
+        },
+        |path, bytes| {
+            let draft = path.with_extension("draft");
+            fs::write(&draft, bytes).unwrap();
+            touch(&File::open(&draft).unwrap()).unwrap();
+            fs::rename(draft, path).unwrap();
+        },
+    ];
+    for put_back in ways {
+        let folder = tempfile::tempdir().unwrap();
+        let path = Origin::open(folder.path(), false).0.path;
+        put_back(&path, &fs::read(&path).unwrap());
+        for _ in 0..2 {
+            let (mut origin, is_copy) = Origin::open(folder.path(), true);
+            assert!(is_copy);
+            origin.before_change();
+        }
+        Origin::open(folder.path(), true).0.catch_up();
+        assert!(!is_copy(folder.path()));
+    }
+}
+
+/// As a relay starts: whether the directory is a copy, and whether it is behind.
+fn start(directory: &Path) -> (Origin, [bool; 2]) {
+    Origin::review_with(directory, TOLERANCE);
+    let (origin, is_copy) = Origin::open(directory, false);
+    let is_behind = origin.is_behind();
+    (origin, [is_copy, is_behind])
+}
+
+fn reboot(directory: &Path) {
+    HostMemory::of(directory).forget();
+}
+
+fn save(origin: &mut Origin, bytes: usize) {
+    // Longer than a tick of the clock that files are stamped by.
+    std::thread::sleep(Duration::from_millis(20));
+    origin.before_change();
+    fs::write(a_log(origin.directory()), vec![0; bytes]).unwrap();
+    origin.after_sync(bytes as u64);
+}
+
+fn in_use(directory: &Path) -> Origin {
+    let mut origin = start(directory).0;
+    origin.catch_up();
+    save(&mut origin, 100);
+    origin
+}
+
+/// Returns what puts a file back as `cp -a` does, into the one that is there.
+fn back_up(path: PathBuf) -> impl Fn() {
+    let (bytes, modified) =
+        (fs::read(&path).unwrap(), fs::metadata(&path).unwrap().modified().unwrap());
+    move || {
+        fs::write(&path, &bytes).unwrap();
+        File::open(&path).unwrap().set_modified(modified).unwrap();
+    }
+}
+
+fn back_up_all(directory: &Path) -> Vec<impl Fn() + use<>> {
+    fs::read_dir(directory).unwrap().map(|entry| back_up(entry.unwrap().path())).collect()
+}
+
+#[test]
+fn a_directory_that_the_host_has_forgotten_is_behind_until_the_relay_has_caught_up() {
+    let folder = tempfile::tempdir().unwrap();
+    in_use(folder.path());
+    assert_eq!(start(folder.path()).1, [false, false]);
+    reboot(folder.path());
+    for _ in 0..2 {
+        assert_eq!(start(folder.path()).1, [false, true]);
+    }
+    start(folder.path()).0.catch_up();
+    assert_eq!(start(folder.path()).1, [false, false]);
+}
+
+#[test]
+fn a_snapshot_that_lacks_a_single_sync_shows_until_the_relay_has_caught_up() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut origin = in_use(folder.path());
+    // Files that are put back at once are in step, as a snapshot's are.
+    let snapshot = back_up_all(folder.path());
+    save(&mut origin, 200);
+    snapshot.iter().for_each(|put_back| put_back());
+    assert!(start(folder.path()).1[0]);
+    reboot(folder.path());
+    assert!(start(folder.path()).1[0]);
+    start(folder.path()).0.catch_up();
+    assert_eq!(start(folder.path()).1, [false, false]);
+}
+
+#[test]
+fn a_backup_that_is_written_over_the_files_is_told_from_a_chmod_on_a_host_that_has_forgotten_them()
+{
+    let folders = [(); 4].map(|()| tempfile::tempdir().unwrap());
+    let [all_modes, log_mode, restored, slowly_restored] = folders.each_ref().map(|it| it.path());
+    let mut origins = folders.each_ref().map(|it| in_use(it.path()));
+    let (backup, old_log) = (back_up_all(restored), back_up(a_log(slowly_restored)));
+    origins.iter_mut().for_each(|origin| save(origin, 200));
+    origins[2..].iter_mut().for_each(Origin::at_rest);
+    let rest_of_slow_backup = back_up_all(slowly_restored);
+    std::thread::sleep(TOLERANCE * 2);
+
+    let files = fs::read_dir(all_modes).unwrap().map(|entry| entry.unwrap().path());
+    for path in files.chain([a_log(log_mode)]) {
+        fs::set_permissions(&path, fs::metadata(&path).unwrap().permissions()).unwrap();
+    }
+    backup.iter().chain(&rest_of_slow_backup).for_each(|put_back| put_back());
+    old_log();
+    folders.iter().for_each(|it| reboot(it.path()));
+    assert_eq!(folders.each_ref().map(|it| start(it.path()).1[0]), [false, false, true, true]);
+}
