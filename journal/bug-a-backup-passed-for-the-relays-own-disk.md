@@ -10,13 +10,10 @@ The file system has it: a copy has another inode, birth time and time of last ch
 release, has its open takes second-hand, so that it neither ends them nor vouches for their ends unless the other home does. It asks every member to tell it all, and while a member that has not done so is silent, a read warns that whole takes may be
 missing. Both outlast restarts.
 
-It costs availability. A directory that was moved to another file system, or whose files were given another owner or mode, is taken for a backup too. So is one whose files were given the owner that they had: a `chown` leaves what `cp -a` over them does. If that happens to both homes of a take that has not ended, it needs `--partial` for good.
+It costs availability. A directory that was copied to another file system is taken for a backup too. If that happens to both homes of a take that has not ended, it needs `--partial` for good.
 `hello` and `standing` have one new optional field each.
 
-What is left has no complete fix. A snapshot of a whole file system or machine has every bit that a power cut at that moment would have left, and relays that were down or cut off meanwhile have the same disks in both histories. After the
-power cut the read must succeed, so it does after the rollback. A read says that the camera never ended the take, and a snapshot [is found out](bug-an-empty-disk-answered-for-a-relay-that-was-down.md) where another relay knows of a take that it has lost.
-Otherwise only the operator knows, and can say so by removing or emptying `origin`.
+At first this also took [a `chown` for a backup](bug-a-chown-was-taken-for-a-backup.md), and missed [a snapshot](bug-a-snapshot-passed-for-the-relays-own-disk.md).
 
 Tests: `two_old_disks_do_not_answer_for_a_relay_that_is_down`, `a_relay_that_caught_up_before_a_cut_does_not_make_up_for_a_restored_disk`, `homes_that_both_come_back_from_backups_do_not_end_a_take_there`,
-`a_take_whose_homes_are_both_put_back_from_backups_is_fetched_only_as_a_part`, `a_copy_shows_however_it_is_put_back_until_the_relay_has_caught_up`; for what is left,
-`known_issue_homes_that_are_both_rolled_back_to_snapshots_end_a_take_there` and `known_issue_a_disk_that_was_rolled_back_to_a_snapshot_answers_for_a_relay_that_is_down`.
+`a_take_whose_homes_are_both_put_back_from_backups_is_fetched_only_as_a_part`, `a_copy_shows_however_it_is_put_back_until_the_relay_has_caught_up`.

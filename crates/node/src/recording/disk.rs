@@ -167,6 +167,7 @@ fn write(
         }
         if has_unread && reloaded.elapsed() >= wait {
             writer.origin.before_change();
+            writer.origin.before_shrinking();
             let (takes, unread) = (writer.store.reload(), writer.store.unread());
             has_unread = !unread.is_empty();
             tell(DiskEvent::Reloaded(takes, unread));
@@ -187,6 +188,11 @@ impl Writer {
         let store = &mut self.store;
         if !matches!(request, DiskRequest::Read(..)) {
             self.origin.before_change();
+        }
+        if matches!(request, DiskRequest::Forget(_) | DiskRequest::Trim(..))
+            || matches!(&request, DiskRequest::WriteManifest(manifest) if manifest.deleted)
+        {
+            self.origin.before_shrinking();
         }
         match request {
             DiskRequest::WriteManifest(manifest) => store.write_manifest(manifest),

@@ -4,7 +4,7 @@
 //! small file names its own inode and birth time, which shows a copy that is a new file. And its
 //! modification time is kept a fixed step before its last change, which shows one that was written
 //! over it. That time moves on with the logs, so that a tool which skips unchanged files replaces it.
-//! A log that has changed well after it was put back alone. The `seal` shows when only owners or modes
+//! A log that has changed well after it, or has shrunk, was put back alone. The `seal` shows when only owners or modes
 //! have changed. A snapshot of the whole file system has all of this as it was, and shows only in the
 //! host's `memory`.
 //!
@@ -43,10 +43,10 @@ pub(super) struct Origin {
     synced: Instant,
     is_behind: bool,
     memory: HostMemory,
-    /// The size of the logs, as of the last sync.
+    /// The least size that the logs have.
     log_bytes: u64,
-    /// When the seal was made, and for what size.
-    sealed: Option<(Instant, u64)>,
+    /// When the seal was made.
+    sealed: Option<Instant>,
     /// Whether a sync has followed that.
     has_synced_since: bool,
 }
@@ -71,9 +71,11 @@ impl Origin {
             let found = file.metadata()?;
             let continuity = Continuity::of(found.modified()?, memory.recall());
             let (latest, is_sealed) = (changed(&found) + lag, is_sealed(directory, &found)?);
+            let has_shrunk = seal::shows_loss(directory, log_bytes(directory)?);
             let is_put_back = |log: Metadata| {
                 let mut written = log.modified().into_iter().chain(log.created());
                 changed(&log) > latest && (!is_sealed || written.any(|at| at > latest))
+                    || has_shrunk && changed(&log) > changed(&found)
             };
             if continuity == Continuity::RolledBack
                 || logs(directory)?.flat_map(fs::metadata).any(is_put_back)
@@ -188,8 +190,20 @@ impl Origin {
 
     /// Call it before anyone hears of a sync, so that every snapshot which lacks that one shows.
     pub fn after_sync(&mut self, log_bytes: u64) {
-        (self.log_bytes, self.has_synced_since) = (log_bytes, true);
+        self.resize(log_bytes);
+        self.has_synced_since = true;
         self.move_on();
+    }
+
+    /// Call it before logs may be shortened or removed, at the next sync at the latest.
+    pub fn before_shrinking(&mut self) {
+        self.resize(0);
+    }
+
+    fn resize(&mut self, log_bytes: u64) {
+        if std::mem::replace(&mut self.log_bytes, log_bytes) != log_bytes {
+            seal::resize(self.directory(), log_bytes);
+        }
     }
 
     /// Call it when there is nothing to do, so that the last changes are sealed too.
@@ -201,11 +215,9 @@ impl Origin {
     }
 
     fn move_on(&mut self) {
-        let holds =
-            |(at, bytes): (Instant, u64)| at.elapsed() < TOUCH_EVERY && bytes <= self.log_bytes;
-        if self.vouching.is_some() && !self.sealed.is_some_and(holds) {
+        if self.vouching.is_some() && self.sealed.is_none_or(|at| at.elapsed() >= TOUCH_EVERY) {
             seal::renew(self.directory(), self.log_bytes).ok();
-            (self.sealed, self.has_synced_since) = (Some((Instant::now(), self.log_bytes)), false);
+            (self.sealed, self.has_synced_since) = (Some(Instant::now()), false);
         }
         let Some((file, at)) = &mut self.vouching else { return };
         *at = Instant::now();
@@ -232,7 +244,8 @@ fn is_original(path: &Path) -> io::Result<bool> {
 
 fn is_sealed(directory: &Path, origin: &Metadata) -> io::Result<bool> {
     let touched = origin.modified()? + STEP;
-    Ok(seal::fits(directory, touched, TOUCH_EVERY + TOLERANCE, log_bytes(directory)?))
+    Ok(seal::fits(directory, touched, TOUCH_EVERY + TOLERANCE)
+        && !seal::shows_loss(directory, log_bytes(directory)?))
 }
 
 fn log_bytes(directory: &Path) -> io::Result<u64> {

@@ -10,6 +10,8 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 const NAME: &str = "seal";
+/// A petabyte, whose time is in 2005.
+const MAX_BYTES: u64 = 1 << 50;
 
 /// A backup is not of one moment, and may have the newest `origin` beside older logs. So the seal's
 /// modification time stands for their size, at a microsecond to the byte.
@@ -23,12 +25,23 @@ pub(super) fn renew(directory: &Path, log_bytes: u64) -> io::Result<()> {
     File::create_new(path)?.set_modified(time_of(log_bytes))
 }
 
-/// Whether it was made at most `lead` before `origin` was last `touched`, beside no larger logs than
-/// these. Never on a file system that keeps no birth times.
-pub(super) fn fits(directory: &Path, touched: SystemTime, lead: Duration, log_bytes: u64) -> bool {
-    fs::metadata(directory.join(NAME)).is_ok_and(|seal| {
-        let since_birth = seal.created().ok().and_then(|born| touched.duration_since(born).ok());
-        since_birth.is_some_and(|it| it <= lead)
-            && seal.modified().is_ok_and(|it| it <= time_of(log_bytes))
-    })
+/// Notes that the logs are at least so large from now on.
+pub(super) fn resize(directory: &Path, log_bytes: u64) {
+    let path = directory.join(NAME);
+    if File::open(&path).and_then(|seal| seal.set_modified(time_of(log_bytes))).is_err() {
+        fs::remove_file(path).ok();
+    }
+}
+
+/// Whether the logs were larger. A seal that was copied without its time says nothing.
+pub(super) fn shows_loss(directory: &Path, log_bytes: u64) -> bool {
+    let noted = fs::metadata(directory.join(NAME)).and_then(|seal| seal.modified());
+    noted.is_ok_and(|it| it > time_of(log_bytes) && it < time_of(MAX_BYTES))
+}
+
+/// Whether it was made at most `lead` before `origin` was last `touched`. Never on a file system that
+/// keeps no birth times.
+pub(super) fn fits(directory: &Path, touched: SystemTime, lead: Duration) -> bool {
+    let born = fs::metadata(directory.join(NAME)).and_then(|seal| seal.created());
+    born.is_ok_and(|born| touched.duration_since(born).is_ok_and(|it| it <= lead))
 }

@@ -180,3 +180,20 @@ fn a_backup_that_is_written_over_the_files_is_told_from_a_chmod_on_a_host_that_h
     folders.iter().for_each(|it| reboot(it.path()));
     assert_eq!(folders.each_ref().map(|it| start(it.path()).1[0]), [false, false, true, true]);
 }
+
+#[test]
+fn a_log_that_is_put_back_alone_shows_at_once_unlike_one_that_the_relay_has_shortened() {
+    for is_own_doing in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut origin = in_use(folder.path());
+        let put_back = back_up(a_log(folder.path()));
+        save(&mut origin, 101);
+        if is_own_doing {
+            origin.before_shrinking();
+        }
+        std::thread::sleep(Duration::from_millis(20));
+        put_back();
+        Origin::review(folder.path());
+        assert_eq!(is_copy(folder.path()), !is_own_doing);
+    }
+}
