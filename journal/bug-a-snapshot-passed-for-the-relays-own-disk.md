@@ -24,5 +24,9 @@ would have left. A read could only fail after every power cut in mid-take as wel
 (`known_issue_a_take_ends_early_if_all_that_knew_of_its_end_is_rolled_back`). Witnesses hear of saved frames every 2 s, so this takes a cluster of two, one whose other relays were away or rolled back too, or snapshots from a take's last seconds.
 etcd holds no stamps, and so is no such witness.
 
+A machine can be rolled back with its memory too, and then no relay starts at all. So a relay whose calendar leaps ahead by over 5 s answers for no member until it has heard it anew, which costs the same after a suspension or a corrected clock.
+Until that leap the machine is in every bit the one that it was, so it and the relays that were away act as if the relay that is down had died at the snapshot, when a read must succeed
+(`known_issue_a_machine_that_is_rolled_back_with_its_memory_and_clock_answers_for_a_relay_that_is_down`).
+
 Tests: `a_disk_that_was_rolled_back_to_a_snapshot_does_not_answer_for_a_relay_that_is_down`, `homes_that_are_both_rolled_back_to_snapshots_do_not_end_a_take_there`, `a_take_whose_homes_are_both_rolled_back_to_snapshots_is_fetched_only_as_a_part` with real processes,
-`a_snapshot_that_lacks_a_single_sync_shows_until_the_relay_has_caught_up`, `a_directory_that_the_host_has_forgotten_is_behind_until_the_relay_has_caught_up`; for the cost, `after_a_power_cut_any_one_relay_may_be_lost_once_all_have_been_heard` and `a_take_that_a_power_cut_has_ended_is_whole`.
+`a_machine_that_goes_on_from_a_snapshot_of_its_memory_shows_once_its_clock_is_set`, `a_snapshot_that_lacks_a_single_sync_shows_until_the_relay_has_caught_up`, `a_directory_that_the_host_has_forgotten_is_behind_until_the_relay_has_caught_up`; for the cost, `after_a_power_cut_any_one_relay_may_be_lost_once_all_have_been_heard` and `a_take_that_a_power_cut_has_ended_is_whole`.

@@ -10,9 +10,7 @@ At first that was done only for two or more, but a second relay can join the fir
 So each relay that dies for good needs an operator, who deletes its record or starts another under its number. Nothing else can tell it from one that is recording. Until then each read waits 3 s for it, and with a second relay down,
 `list`, `expire` and reads without `--take` fail. The deletion now takes effect at once.
 
-A relay that has drained is still forgotten, since that is how one is removed. If it is started again beyond a cut, etcd's side has seen just what it would of a removal, and the relay just what it would if etcd and the others were down.
-So either no relay could be removed without `etcdctl`, or one that had been stopped in order could not record while etcd is down. That would lose recordings, where this only hides some until the cut heals:
-`known_issue_a_relay_that_was_removed_and_runs_again_beyond_a_cut_is_not_missed`.
+A relay that has drained is still forgotten, since that is how one is removed. [It then may not record](bug-a-removed-relay-recorded-where-no-read-looked.md) until it has rejoined.
 
 Tests: `two_lost_relays_are_missed_even_by_one_that_joins_later_until_they_return`, `one_lost_relay_is_missed_even_by_one_that_joins_later`, `lost_members_are_forgotten_only_once_an_operator_has_deleted_them`,
 `a_lost_member_is_written_back_again_when_etcd_has_lost_its_data`, `members_that_drained_are_not_kept`.

@@ -174,6 +174,25 @@ fn with_etcd_down_calls_go_on_fail_over_and_start_even_after_a_restart() {
 }
 
 #[test]
+fn a_relay_that_left_in_order_takes_no_frames_until_it_is_in_etcd_again() {
+    let mut etcd = Etcd::new();
+    let mut live = etcd.live(3);
+    live.cluster.drain(2).unwrap();
+    agree(&live, 0..2, 2);
+    etcd.process = None;
+    for relay in [2, 1] {
+        live.cluster.kill(relay).unwrap();
+        live.cluster.restart(relay).unwrap();
+    }
+    let refuses =
+        |status: RelayStatus| status.recorder.refusal.is_some_and(|it| it.contains("rejoin"));
+    all_say(&live, [2], "it refuses frames", refuses);
+    assert!(!refuses(live.cluster.status(1).unwrap()), "one that crashed is still looked for");
+    etcd.start("data");
+    all_say(&live, [2], "it takes frames", |status| !refuses(status));
+}
+
+#[test]
 fn nobody_is_dropped_when_etcd_returns_with_no_lease_left() {
     let mut etcd = Etcd::new();
     let mut live = etcd.live(3);

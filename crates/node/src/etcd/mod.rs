@@ -49,6 +49,8 @@ pub trait Listed: Send + Sync {
     fn member(&self) -> Member;
     /// Takes a new member list.
     fn set_members(&self, members: Vec<Member>);
+    /// Hears whether it left in order before this start, and so may be forgotten until it is in etcd again.
+    fn set_rejoining(&self, _is_rejoining: bool) {}
     /// Hears that etcd is being followed, or why not.
     fn set_etcd_trouble(&self, trouble: Option<String>);
 }
@@ -76,7 +78,9 @@ impl Membership {
         let mut list = MemberList::default();
         let last_known = config.last_known.iter().flat_map(|path| read_members(path)).flatten();
         last_known.for_each(|member| list.recall(member));
-        relay.set_members(list.members());
+        let (members, me) = (list.members(), relay.member().id);
+        relay.set_rejoining(members.iter().any(|it| it.id == me && it.draining));
+        relay.set_members(members);
         let prefix = format!("/{}/members/", config.cluster);
         let (changed, client, lease, seen, written) = Default::default();
         Ok(Self { config, relay, prefix, list, changed, client, lease, seen, written })
@@ -176,9 +180,25 @@ impl Membership {
             Some(lease) => lease,
             None => self.client().grant(life).await?,
         };
+        // Once the others know that it is leaving, so must its next start.
+        if this.draining {
+            self.keep_list();
+        }
         self.written = self.put(&this, lease).await?;
         self.lease = Some(lease);
+        self.relay.set_rejoining(false);
         Ok(())
+    }
+
+    /// Writes the last known list, with this relay as it is now.
+    fn keep_list(&self) {
+        let Some(path) = &self.config.last_known else { return };
+        let (mut members, this) = (self.list.members(), self.relay.member());
+        members.retain(|it| it.id != this.id);
+        members.insert(members.partition_point(|it| it.id < this.id), this);
+        if let Err(error) = tokio::task::block_in_place(|| write_members(path, &members)) {
+            tracing::warn!(%error, file = %path.display(), "cannot keep the member list");
+        }
     }
 
     async fn put(&mut self, member: &Member, lease: i64) -> Result<i64, EtcdError> {
@@ -209,13 +229,8 @@ impl Membership {
     /// Changes reach the relay once a tick, because each new list has every call ranked anew.
     async fn tick(&mut self, renewed: &mut Instant) -> Result<(), EtcdError> {
         if self.list.tick() | std::mem::take(&mut self.changed) {
-            let members = self.list.members();
-            if let Some(path) = &self.config.last_known
-                && let Err(error) = tokio::task::block_in_place(|| write_members(path, &members))
-            {
-                tracing::warn!(%error, file = %path.display(), "cannot keep the member list");
-            }
-            self.relay.set_members(members);
+            self.keep_list();
+            self.relay.set_members(self.list.members());
         }
         let this = self.relay.member();
         if self.seen >= Some(self.written) && self.list.present(this.id) != Some(&this) {

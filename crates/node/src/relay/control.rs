@@ -141,6 +141,10 @@ impl Listed for Control {
         self.set_members(members);
     }
 
+    fn set_rejoining(&self, is_rejoining: bool) {
+        self.recorder.act(move |_, recorder, net| recorder.set_rejoining(is_rejoining, net)).ok();
+    }
+
     fn set_etcd_trouble(&self, trouble: Option<String>) {
         match (self.etcd_trouble.send_replace(trouble.clone()), trouble) {
             (before, Some(why)) if before.as_ref() != Some(&why) => {

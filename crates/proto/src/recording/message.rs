@@ -133,6 +133,9 @@ pub enum RecorderMessage {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         stamp: Option<Time>,
     },
+    /// With each heartbeat to a recorder that is `rejoining`: this one has not seen it leave the
+    /// cluster, or has left too.
+    Counted,
     /// One take that a recorder knows of.
     Found {
         /// Its copy of the manifest.
@@ -246,6 +249,9 @@ pub struct RecorderHello {
     /// A recorder whose disk is new or from the past names itself here, to be dialled and told all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored: Option<RelayId>,
+    /// A recorder that left the cluster in order, and has yet to rejoin it, names itself here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rejoining: Option<RelayId>,
     /// A camera's proof that the frames which it has counted as saved were synced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub receipt: Option<Receipt>,
@@ -262,6 +268,7 @@ impl RecorderHello {
             ticket: None,
             secret: None,
             restored: None,
+            rejoining: None,
             receipt: None,
         }
     }

@@ -32,6 +32,8 @@ pub(super) struct GroupCommit {
     unsynced_bytes: usize,
     /// Why no frames are taken, and until when.
     refusal: Option<(String, Time)>,
+    /// Whether none are taken because readers might not look for them here.
+    pub is_barred: bool,
     pub synced_bytes: u64,
 }
 
@@ -41,11 +43,12 @@ impl GroupCommit {
         if self.unsynced_bytes > params().max_unsynced_bytes {
             self.refuse(now, "the disk cannot keep up".into());
         }
-        if self.refusal.is_none() {
+        let is_admitted = self.refusal.is_none() && !self.is_barred;
+        if is_admitted {
             self.unsynced_bytes += frame.bytes();
             self.open.frames.push((key.clone(), frame.frame, frame.bytes()));
         }
-        self.refusal.is_none()
+        is_admitted
     }
 
     pub fn add_manifest(&mut self, key: &Key, tombstone: bool) {
@@ -86,7 +89,8 @@ impl GroupCommit {
     }
 
     pub fn refusal(&self) -> Option<String> {
-        self.refusal.as_ref().map(|(why, _)| why.clone())
+        let barred = || "the relay has left the cluster, and has yet to rejoin it in etcd".into();
+        self.refusal.as_ref().map(|(why, _)| why.clone()).or_else(|| self.is_barred.then(barred))
     }
 
     pub fn expire_refusal(&mut self, now: Time) {

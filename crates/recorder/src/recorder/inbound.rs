@@ -127,6 +127,10 @@ impl Server<'_> {
                 let stamp = inbound.is_neighbour.then_some(now);
                 RecorderMessage::Alive { refusal, told_all: None, visitor: None, stamp }
                     .send(conn, net);
+                let rejoining = inbound.hello.as_ref().and_then(|hello| hello.rejoining);
+                if rejoining.is_some_and(|relay| self.peers.counts(relay)) {
+                    RecorderMessage::Counted.send(conn, net);
+                }
             } else if inbound.granted.is_none() && now - inbound.since > params().hello_timeout {
                 unauthenticated.push(conn);
             }
@@ -269,10 +273,7 @@ impl Server<'_> {
                 self.inbound(conn).hello = Some(hello.clone());
                 self.authorise_afresh(conn, right, &call)?;
                 if let Some(relay) = restored {
-                    match self.peers.get(relay).is_some_and(|peer| peer.parked) {
-                        true => _ = self.peers.address(now, relay),
-                        false => self.peers.meet(now, relay),
-                    }
+                    self.peers.tell_all(now, relay);
                 }
                 if let Some(excess) = self.clients.add(conn, &hello) {
                     let refusal = Refusal::new(Reason::Full, "this call has too many connections");

@@ -29,7 +29,7 @@ mod tail;
 mod take;
 mod tombstones;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -57,6 +57,9 @@ pub use self::repair::Redundancy;
 use self::store::Store;
 use crate::params::params;
 use crate::{ArchiveEvent, ArchiveMode, ArchiveRequest, DiskEvent, DiskRequest};
+
+/// A calendar that moves on by this much at once shows time that the relay has not lived through.
+const CALENDAR_LEAP_MS: i64 = 5000;
 
 /// What a recorder tells its operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +93,7 @@ pub struct Recorder {
     authority: Arc<dyn Authority>,
     /// Until the disk has said what is on it, the recorder answers nobody.
     is_loaded: bool,
+    has_calendar: bool,
     store: Store,
     inbounds: BTreeMap<ConnId, Inbound>,
     clients: Clients,
@@ -111,6 +115,7 @@ impl Recorder {
         Self {
             authority,
             is_loaded: false,
+            has_calendar: false,
             store: Store::new(member.id),
             inbounds: BTreeMap::new(),
             clients: Clients::default(),
@@ -134,10 +139,15 @@ impl Recorder {
                 members.iter().partition(|member| member.id == self.store.me);
             let is_near = |other: &&Member| this.iter().all(|it| it.shares_host_with(other));
             self.peers.neighbours = others.into_iter().filter(is_near).cloned().collect();
+            let listed = BTreeSet::from_iter(members.iter().map(|it| it.id).chain([self.store.me]));
             // The list that it started with may be as old as its disk.
             let is_new = |it: &Member| self.peers.members.iter().all(|known| known.id != it.id);
             if self.store.was_restored && members.iter().any(is_new) {
                 self.store.fall_behind();
+            }
+            // Any member may have saved a take with one that is no longer looked for.
+            if self.peers.members.iter().any(|known| !listed.contains(&known.id)) {
+                self.hear_all_again();
             }
             self.peers.members = members;
             for (key, take) in &mut self.store.takes {
@@ -147,9 +157,30 @@ impl Recorder {
         }
     }
 
+    /// Says whether the relay left the cluster in order before this start, and has yet to rejoin it.
+    pub fn set_rejoining(&mut self, is_rejoining: bool, net: &mut dyn Net) {
+        if self.peers.rejoining.is_some() != is_rejoining {
+            self.peers.rejoining = is_rejoining.then_some(self.store.me);
+            self.store.commit.is_barred = is_rejoining;
+            self.peers.greet_again(&*self.authority, net);
+        }
+    }
+
     /// Tells it the date, in milliseconds since 1970. Until then it takes `now` for that.
     pub fn set_calendar(&mut self, now: Time, calendar_ms: u64) {
-        self.store.calendar_offset_ms = (calendar_ms as i64).saturating_sub(now.0 / 1000);
+        let offset_ms = (calendar_ms as i64).saturating_sub(now.0 / 1000);
+        let before = std::mem::replace(&mut self.store.calendar_offset_ms, offset_ms);
+        // So it does on a machine that goes on from a snapshot of its memory.
+        let has_leapt = offset_ms.saturating_sub(before) > CALENDAR_LEAP_MS;
+        if std::mem::replace(&mut self.has_calendar, true) && has_leapt {
+            self.hear_all_again();
+        }
+    }
+
+    /// From now on it answers for no member until that has told it all anew.
+    fn hear_all_again(&mut self) {
+        self.peers.contacts.caught_up_with.clear();
+        self.store.fall_behind();
     }
 
     /// Sets the most takes that it keeps, apart from deleted ones.
@@ -389,7 +420,9 @@ impl Recorder {
         self.ticked_at = now;
         if std::mem::take(&mut self.store.must_catch_up) {
             self.peers.restored = Some(self.store.me);
+            self.peers.greet_again(&*self.authority, net);
         }
+        self.store.commit.is_barred = self.peers.may_be_forgotten(now);
         if self.store.commit.check_hung(now) {
             self.refuse_frames(now, "the disk does not answer".into(), net);
         }

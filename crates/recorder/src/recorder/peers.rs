@@ -1,5 +1,6 @@
 //! A recorder's connections to the relays with which it shares takes, and whether they are alive.
 
+mod leaving;
 mod visits;
 
 use std::collections::btree_map::Entry;
@@ -7,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use std::sync::Arc;
 
-use panorelay_proto::access::{Authority, Right};
+use panorelay_proto::access::Authority;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::recording::{Key, RecorderHello, RecorderMessage};
+use panorelay_proto::recording::{Key, RecorderMessage};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
@@ -31,6 +32,8 @@ pub(super) struct Peer {
     /// When its last heartbeat came, and that one's stamp while its connection lasts.
     leased_at: Option<Time>,
     stamp: Option<Time>,
+    /// When it last said that it still counts this relay as a member.
+    counted_at: Option<Time>,
     /// When it last had a frame or a change to hear of.
     used: Time,
     /// Whether its connection was closed for being idle.
@@ -91,6 +94,8 @@ pub(super) struct Peers {
     pub contacts: Contacts,
     /// This relay, while its disk may lack whole takes and some member has yet to tell it all.
     pub restored: Option<RelayId>,
+    /// This relay, if it left the cluster in order and has yet to rejoin it.
+    pub rejoining: Option<RelayId>,
     all: BTreeMap<RelayId, Peer>,
     by_conn: BTreeMap<ConnId, RelayId>,
     visits: Visits,
@@ -240,6 +245,9 @@ impl Peers {
         if let RecorderMessage::Alive { stamp, .. } = *message {
             (peer.leased_at, peer.stamp) = (Some(now), stamp);
         }
+        if matches!(message, RecorderMessage::Counted) {
+            peer.counted_at = Some(now);
+        }
         self.in_touch = true;
         if std::mem::take(&mut peer.down) {
             self.changed.insert(relay);
@@ -350,9 +358,7 @@ impl Peers {
                 }
                 (None, Some(member)) if now - peer.dialled >= params().redial_interval => {
                     let conn = net.dial(member.recorder());
-                    let hello = RecorderHello::new(keys.peer_token(), Right::Peer, None);
-                    RecorderMessage::Hello(RecorderHello { restored: self.restored, ..hello })
-                        .send(conn, net);
+                    Self::hello(keys, self.restored, self.rejoining).send(conn, net);
                     (peer.conn, peer.dialled, peer.stamp) = (Some(conn), now, None);
                     self.by_conn.insert(conn, relay);
                     self.changed.insert(relay);

@@ -32,6 +32,7 @@ pub(super) fn on_peer_event(
     let Some(relay) = peers.heard(now, conn, &message) else { return };
     match message {
         RecorderMessage::Alive { refusal, .. } => peers.set_refusing(now, relay, refusal.is_some()),
+        RecorderMessage::Counted => {}
         RecorderMessage::Manifest { manifest } if manifest.is_valid() => {
             let take = store.learn(now, &manifest);
             if take.manifest.is_rival_of(&manifest) {

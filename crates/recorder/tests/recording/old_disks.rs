@@ -181,3 +181,37 @@ fn new_relays_that_share_no_take_part_again_once_they_have_caught_up() {
     site.run(10.0);
     assert_eq!(site.received_by_first, before);
 }
+
+/// Relay 0 saves a take with relay 1 alone, which dies. Then 0 goes on from before, memory and all.
+fn with_a_machine_from_a_snapshot() -> Site {
+    let mut site = Site::new(3);
+    record(&mut site);
+    site.kill(2);
+    let mut recorder = site.relays[0].recorder.take().unwrap();
+    recorder.set_calendar(site.now, site.now.0 as u64 / 1000);
+    let disk = site.relays[0].disk.clone();
+    site.start(0);
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
+    record(&mut site);
+    (0..2).for_each(|relay| site.kill(relay));
+    (site.relays[0].recorder, site.relays[0].disk) = (Some(recorder), disk);
+    site.start(2);
+    site
+}
+
+#[test]
+fn a_machine_that_goes_on_from_a_snapshot_of_its_memory_shows_once_its_clock_is_set() {
+    let mut site = with_a_machine_from_a_snapshot();
+    let recorder = site.relays[0].recorder.as_mut().unwrap();
+    recorder.set_calendar(site.now, site.now.0 as u64 / 1000 + 10_000);
+    assert!(is_listed_or_missed_aloud(&mut site), "a take is missed in silence");
+}
+
+/// Relays 0 and 2 are just as if 1 had died at the time of the snapshot.
+#[test]
+#[should_panic(expected = "a take is missed in silence")]
+fn known_issue_a_machine_that_is_rolled_back_with_its_memory_and_clock_answers_for_a_relay_that_is_down()
+ {
+    let mut site = with_a_machine_from_a_snapshot();
+    assert!(is_listed_or_missed_aloud(&mut site), "a take is missed in silence");
+}

@@ -108,10 +108,8 @@ fn a_firewall_that_rejects_makes_no_relay_seem_stopped() {
     assert!(listing.may_hide_takes() || listing.kept().count() == 1, "a take is missed in silence");
 }
 
-/// Under etcd, a relay that has drained leaves the member list, even if it then starts beyond a cut.
 #[test]
-#[should_panic(expected = "a take is missed in silence")]
-fn known_issue_a_relay_that_was_removed_and_runs_again_beyond_a_cut_is_not_missed() {
+fn a_take_of_a_relay_that_is_removed_while_it_runs_beyond_a_cut_is_missed_aloud() {
     let (mut site, _) = recorded(4);
     site.apart = vec![0, 1, OPERATOR];
     site.begin_call("yard".parse().unwrap(), &[2, 3]);

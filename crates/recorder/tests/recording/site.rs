@@ -145,7 +145,7 @@ pub struct Site {
     pestering: bool,
     /// The relay that stands still, when its socket is full, and what waits there.
     paused: Option<(usize, Time, Vec<Flying>)>,
-    members: Arc<[Member]>,
+    pub members: Arc<[Member]>,
     authority: Arc<dyn Authority>,
     redundancy: Redundancy,
     wires: Wires,
@@ -384,6 +384,18 @@ impl Site {
         self.members = self.members[..self.members.len() - 1].into();
         let recorders = self.relays.iter_mut().flat_map(|relay| &mut relay.recorder);
         recorders.for_each(|recorder| recorder.set_members(self.members.clone()));
+    }
+
+    /// Starts a relay that left in order, with the list that it then had, out of etcd's reach.
+    pub fn start_rejoining(&mut self, relay: usize, members: &Arc<[Member]>) {
+        self.start_unlisted(relay);
+        self.set_rejoining(relay, true);
+        self.relays[relay].recorder.as_mut().unwrap().set_members(members.clone());
+    }
+
+    pub fn set_rejoining(&mut self, relay: usize, is_rejoining: bool) {
+        let recorder = self.relays[relay].recorder.as_mut().unwrap();
+        recorder.set_rejoining(is_rejoining, self.wires.of(relay));
     }
 
     pub fn start(&mut self, relay: usize) {

@@ -1,0 +1,74 @@
+//! Relays that are taken off the member list, and those that run again afterwards.
+
+use crate::partitions::listing;
+use crate::repair::recorded;
+use crate::site::{CAMERA, Site};
+
+/// Whether a new call saves anything to these homes.
+fn saves(site: &mut Site, call: &str, homes: [usize; 2]) -> bool {
+    site.outputs.clear();
+    site.begin_call(call.parse().unwrap(), &homes);
+    site.run(5.0);
+    !site.saved().is_empty()
+}
+
+#[test]
+fn after_a_removal_a_read_does_without_any_one_relay_that_has_been_heard_since() {
+    // Most of these share no take, and have only just met.
+    for down in 0..8 {
+        let mut site = Site::new(10);
+        (0..10).for_each(|relay| site.power_off(relay));
+        (0..10).for_each(|relay| site.start(relay));
+        for removed in [9, 8] {
+            site.run(1.0);
+            site.kill(removed);
+            site.unlist_last();
+        }
+        site.run(1.0);
+        site.kill(down);
+        assert!(!listing(&mut site).may_hide_takes(), "{down} is down");
+    }
+}
+
+#[test]
+fn a_removal_is_not_forgotten_by_a_restart_while_a_member_is_unheard() {
+    let (mut site, _) = recorded(4);
+    site.kill(2);
+    site.kill(3);
+    site.unlist_last();
+    site.run(1.0);
+    (0..2).for_each(|relay| site.start(relay));
+    assert!(listing(&mut site).may_hide_takes());
+}
+
+#[test]
+fn a_relay_that_left_and_was_forgotten_takes_no_frames_until_it_has_rejoined() {
+    for (relays, is_cut) in [3, 4].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut site, _) = recorded(relays);
+        let (all, last) = (site.members.clone(), relays - 1);
+        site.kill(last);
+        site.unlist_last();
+        site.run(3.0);
+        // The camera knows of it, and the other relays do not.
+        site.members = all.clone();
+        site.start_rejoining(last, &all);
+        site.apart = if is_cut { vec![0, last, CAMERA] } else { Vec::new() };
+        assert!(!saves(&mut site, "yard", [0, last]), "frames are saved where no read looks");
+        site.set_rejoining(last, false);
+        assert!(saves(&mut site, "lane", [0, last]));
+    }
+}
+
+#[test]
+fn relays_that_all_left_record_without_etcd_while_they_hear_each_other() {
+    for relays in [2, 3, 40] {
+        let (mut site, _) = recorded(relays);
+        let all = site.members.clone();
+        (0..relays).for_each(|relay| site.start_rejoining(relay, &all));
+        site.run(10.0);
+        assert!(saves(&mut site, "yard", [0, 1]), "{relays} relays");
+        site.apart = vec![0, 1, CAMERA];
+        site.run(10.0);
+        assert_eq!(saves(&mut site, "lane", [0, 1]), relays == 2);
+    }
+}
