@@ -185,6 +185,9 @@ pub struct Manifest {
     /// The latest end that relays gave it for a camera that was away, and that may come back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub presumed_end: Option<Frame>,
+    /// The end that its camera gave it, if the camera gave up the last frames before that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unsaved_end: Option<Frame>,
     /// The relays that frames from `settled` on were being sent to.
     pub pair: Pair,
     /// Every relay that has ever held a frame.
@@ -217,6 +220,7 @@ impl Manifest {
             settled: 0,
             ended: None,
             presumed_end: None,
+            unsaved_end: None,
             pair: Pair::default(),
             holders: BTreeSet::new(),
             archived: Archived::default(),
@@ -283,9 +287,16 @@ impl Manifest {
         self.presumed_end = self.ended;
     }
 
-    /// Whether it is closed only because its camera was away.
+    /// Whether it is closed after frames that are not known to have been saved.
+    pub fn ends_unsaved(&self) -> bool {
+        self.is_closed() && !self.deleted && self.saved.end() < self.settled
+    }
+
+    /// Whether it is closed only because its camera was away. Earlier releases did not note that, but
+    /// a camera that vanishes leaves frames behind that it had yet to call saved.
     pub fn is_end_presumed(&self) -> bool {
         self.is_closed() && self.presumed_end == self.ended
+            || self.ends_unsaved() && self.unsaved_end != self.ended
     }
 
     /// Whether its homes may be named as holders though they never synced a frame. Relays from before
@@ -340,6 +351,7 @@ impl Manifest {
         self.settled = self.settled.max(other.settled);
         self.ended = self.ended.max(other.ended);
         self.presumed_end = self.presumed_end.max(other.presumed_end);
+        self.unsaved_end = self.unsaved_end.max(other.unsaved_end);
         if other.pair > self.pair {
             self.pair = other.pair.clone();
         }

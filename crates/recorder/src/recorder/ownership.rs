@@ -85,6 +85,7 @@ impl Store {
         }
         let blank = Manifest { owner: Owner::camera(camera), ..Manifest::new(call, take) };
         let mut manifest = Manifest { saved, saved_by_level, settled, ended, pair, ..blank };
+        manifest.unsaved_end = ended.filter(|_| manifest.ends_unsaved());
         let calendar_ms = self.calendar_ms(now);
         let Some(take) = self.takes.get(&manifest.key()) else {
             return match self.unread.takes.contains(&manifest.key()) {

@@ -210,10 +210,8 @@ fn an_archive_that_was_down_when_a_take_was_reopened_does_not_vouch_for_its_old_
     assert!(!is_whole_in_archive_alone(&reopened(true)), "the archive passes the take for whole");
 }
 
-#[test]
-#[should_panic(expected = "an unmarked end is believed")]
-fn known_issue_an_end_that_an_earlier_release_presumed_passes_for_the_cameras() {
-    let mut site = reopened(true);
+/// Leaves in the archive what an earlier release would have.
+fn unmark_end(site: &mut Site) {
     let mut manifest = site.archive.takes(None).manifests.remove(0);
     manifest.presumed_end = None;
     let frames = 0..manifest.settled;
@@ -226,7 +224,41 @@ fn known_issue_an_end_that_an_earlier_release_presumed_passes_for_the_cameras() 
     site.archive = MemoryArchive::default();
     let upload = Upload { key: site.key.clone(), manifest: Some(manifest.into()), frames };
     site.archive.serve(ArchiveRequest::Upload(upload), &disk);
+}
+
+#[test]
+fn an_end_that_an_earlier_release_presumed_does_not_pass_for_the_cameras() {
+    let mut site = reopened(true);
+    unmark_end(&mut site);
     assert!(!is_whole_in_archive_alone(&site), "an unmarked end is believed");
+}
+
+/// Its manifest and frames are those of a camera that ended its take there.
+#[test]
+#[should_panic(expected = "an unmarked end is believed")]
+fn known_issue_an_end_that_an_earlier_release_presumed_for_an_idle_camera_passes_for_its_own() {
+    let mut site = Site::with_archive(3);
+    site.run(9.0);
+    site.filming = false;
+    site.run(1.0);
+    site.without_camera(|site| site.run(140.0));
+    (site.archive_down, site.filming) = (true, true);
+    site.run(10.0);
+    assert!(site.archive.frames(&site.key).end() < site.saved().end());
+    unmark_end(&mut site);
+    assert!(!is_whole_in_archive_alone(&site), "an unmarked end is believed");
+}
+
+#[test]
+fn an_end_that_a_camera_gave_after_frames_that_it_gave_up_is_believed() {
+    let mut site = Site::with_archive(3);
+    site.run(3.0);
+    site.uplink = false;
+    site.run(1.0);
+    site.end_take();
+    site.run(90.0);
+    assert!(site.archive.takes(None).manifests[0].ends_unsaved());
+    assert!(is_whole_in_archive_alone(&site));
 }
 
 #[test]
