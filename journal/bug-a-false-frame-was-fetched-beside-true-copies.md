@@ -15,9 +15,13 @@ If no true copy was within reach, the false frame was read in silence. Now recov
 **Cost:** the frames of up to 4 MiB after a lost sector, and one more, are not claimed: half a second at the top level, and all of a small log. Nothing can tell them from a payload, for the two files can be the same, byte for byte. Other holders send them again.
 If none can, they are *out of reach* and not *lost*, and the file is kept. Logs that are begun now [do not pay this](bug-a-lost-first-sector-hid-a-log.md).
 
-**Still open.** The argument rests on checksums: a second damage, in a unit's header, that leaves
-no blank sector and whose very bits a camera has guessed, defeats it (`known_issue_a_camera_that_foresees_two_damages_to_a_log_without_marks_can_forge_a_frame`). The file is then, byte for byte, that of an honest camera
-with one lost sector. Only disowning everything after a lost sector would catch it, and so put up to 32 MiB of intact frames out of reach for each. A read still compares the frame with every other copy.
+That argument could still be defeated by a second damage, in a unit's header, that leaves no blank sector and whose very bits a camera has guessed. The file is then, byte for byte, that of an honest camera with one lost sector.
+So the frames beyond those 4 MiB are now *unconfirmed*: the relay does not claim them, copy them or archive them, and is sent them again by other holders. It lists them and lets them be read. A reader counts one only if another copy is the same.
+Otherwise the read fails and names them, and `--partial` keeps them as before.
 
-Tests: `a_fetch_compares_every_copy_of_a_take_whose_log_may_have_a_frame_from_a_payload`, `a_frame_that_may_be_from_a_payload_is_out_of_reach_and_not_lost`, and
+**Cost:** next to none for a last copy, whose read had failed already for the frames of the lost sector. If two holders have both lost a sector of one 32 MiB file, a read can fail that their intact parts would have made up between them.
+Up to 32 MiB more are copied again. What is still believed rests on a checksum alone, as every frame does: damage that leaves a checksum true, or the same foreseen damage on two disks, is beyond any log.
+
+Tests: `a_camera_that_foresees_two_damages_to_a_log_without_marks_cannot_forge_a_frame`, `frames_that_their_relay_is_not_sure_of_count_only_if_another_copy_is_the_same`,
+`a_fetch_compares_every_copy_of_a_take_whose_log_may_have_a_frame_from_a_payload`, `a_frame_that_may_be_from_a_payload_is_out_of_reach_and_not_lost`, and
 `a_damaged_log_without_marks_takes_no_frame_from_a_payload` with those around it in `crates/node/src/recording/tests/recovery.rs`.

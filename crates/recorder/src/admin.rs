@@ -169,6 +169,7 @@ impl AdminClient {
                     has_tail,
                     has_more,
                     is_doubtful,
+                    unconfirmed,
                     has_camera,
                     in_archive,
                 },
@@ -178,7 +179,7 @@ impl AdminClient {
                 self.listing.has_camera.extend(has_camera.then(|| manifest.key()));
                 self.listing.doubtful.extend(is_doubtful.then(|| manifest.key()));
                 connection.has_more.extend(has_more.then(|| manifest.key()));
-                connection.found.push(Found { manifest, held, has_tail, in_archive });
+                connection.found.push(Found { manifest, held, unconfirmed, has_tail, in_archive });
             }
             (
                 RecorderMessage::Listed {
@@ -326,6 +327,7 @@ impl AdminClient {
                     let mut account =
                         self.listing.account(&reading.copies, present, &reading.twice);
                     account.differing.add(&reading.differing);
+                    account.unconfirmed = std::mem::take(&mut reading.unconfirmed);
                     self.findings.push_back(Ok(Finding::Read(account)));
                 }
                 Stage::Deleting(key, erased) if self.listing.answered.is_subset(erased) => {

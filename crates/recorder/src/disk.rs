@@ -85,6 +85,8 @@ pub struct Unread {
     pub doubtful: BTreeSet<Key>,
     /// The frames among those that may be part of a payload, and that it does not claim.
     pub unproven: BTreeMap<Key, FrameSet>,
+    /// Those that hardly can be. They can be read, but count only if another copy is the same.
+    pub unconfirmed: BTreeMap<Key, FrameSet>,
     /// Whether it may have takes of which it has said nothing.
     pub hides_takes: bool,
 }

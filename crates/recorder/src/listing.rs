@@ -46,6 +46,7 @@ pub struct Listing {
 pub(super) struct Found {
     pub manifest: Manifest,
     pub held: FrameSet,
+    pub unconfirmed: FrameSet,
     /// Whether the relay is sure to have the end of what was saved to it.
     pub has_tail: bool,
     /// Whether it is the archive's, and not the relay's own.
@@ -59,6 +60,8 @@ pub struct Copies {
     pub manifest: Manifest,
     /// What each relay holds, if anything.
     pub held: BTreeMap<RelayId, FrameSet>,
+    /// What each can read besides, and is not sure of.
+    pub(super) unconfirmed: BTreeMap<RelayId, FrameSet>,
     /// The relays that are sure to have the end of what was saved to them.
     with_tail: BTreeSet<RelayId>,
     /// The relays that have it from its camera, and the end of what each knows to be saved or holds.
@@ -85,6 +88,7 @@ impl Copies {
         Self {
             manifest,
             held,
+            unconfirmed: BTreeMap::new(),
             with_tail,
             first_hand,
             rivals,
@@ -101,6 +105,7 @@ impl Copies {
     pub(super) fn absorb(&mut self, other: Self) {
         self.manifest.merge(&other.manifest);
         self.held.extend(other.held);
+        self.unconfirmed.extend(other.unconfirmed);
         self.with_tail.extend(other.with_tail);
         self.first_hand.extend(other.first_hand);
         self.is_on_relays |= other.is_on_relays;
@@ -144,6 +149,8 @@ pub struct Account {
     pub silent: Vec<RelayId>,
     /// Frames of which two copies with good checksums were read, and differ.
     pub differing: FrameSet,
+    /// Frames whose only copy follows damage to an earlier release's log, and might be part of a payload.
+    pub unconfirmed: FrameSet,
     /// Relays with frames that a later camera recorded under the same number, which are left out.
     pub rivals: Vec<RelayId>,
     /// If the number may stand for another camera's take, the cameras to choose from, this one first.
@@ -157,6 +164,7 @@ impl Account {
             && self.lost.is_empty()
             && !self.tail_unknown
             && self.differing.is_empty()
+            && self.unconfirmed.is_empty()
             && !self.manifest.is_outranked()
             && self.claimants.is_empty()
     }
@@ -203,7 +211,7 @@ impl Listing {
     pub(super) fn add(
         &mut self,
         relay: RelayId,
-        Found { mut manifest, held, has_tail, in_archive }: Found,
+        Found { mut manifest, held, unconfirmed, has_tail, in_archive }: Found,
     ) {
         let is_second_hand = std::mem::take(&mut manifest.provenance).is_second_hand();
         let new = || Copies::new(manifest.clone());
@@ -218,6 +226,9 @@ impl Listing {
             copies.with_tail.extend(has_tail.then_some(relay));
             if !in_archive && !is_second_hand {
                 copies.first_hand.entry(relay).or_insert(held.end().max(manifest.saved.end()));
+            }
+            if !unconfirmed.is_empty() {
+                copies.unconfirmed.insert(relay, unconfirmed);
             }
             if !held.is_empty() {
                 copies.held.insert(relay, held);
@@ -257,6 +268,7 @@ impl Listing {
             lost,
             silent,
             differing,
+            unconfirmed: FrameSet::default(),
             claimants: self.claimants(copies),
             rivals: copies.rivals.iter().flat_map(|rival| rival.held.keys().copied()).collect(),
         }

@@ -38,6 +38,8 @@ struct PendingFrame {
     asked: Vec<Source>,
     found: Option<RecordedFrame>,
     copies: usize,
+    /// Whether any of them is from a source that is sure of it.
+    is_sure: bool,
     digests: Vec<FrameDigest>,
     /// The sources that have sent a digest, and can still be asked for the frame.
     spare: Vec<Source>,
@@ -63,6 +65,8 @@ pub(super) struct Reading {
     pub twice: FrameSet,
     /// The frames of which two replicas were seen that differ.
     pub differing: FrameSet,
+    /// The frames of which just one copy was seen, and that one's relay is not sure of it.
+    pub unconfirmed: FrameSet,
 }
 
 impl Reading {
@@ -74,6 +78,13 @@ impl Reading {
             gateways = Vec::from_iter(gateways.pop().filter(|_| is_apart));
         }
         let (mut to_read, twice) = copies.once_and_twice();
+        // The manifest may be from before the damage, and know of none of them.
+        let manifest = &copies.manifest;
+        let end = if manifest.is_closed() { manifest.settled } else { Frame::MAX };
+        for frames in copies.unconfirmed.values() {
+            to_read.add(&frames.common(&manifest.saved));
+            to_read.add(&frames.since(manifest.saved.end()).before(end));
+        }
         let overtaken = to_read.end()..to_read.end().saturating_add(OVERTAKEN_FRAMES);
         to_read.add(&copies.manifest.saved.common(&overtaken.into()));
         Self {
@@ -88,6 +99,7 @@ impl Reading {
             present: FrameSet::default(),
             twice: if every_copy { FrameSet::default() } else { twice },
             differing: FrameSet::default(),
+            unconfirmed: FrameSet::default(),
         }
     }
 
@@ -146,6 +158,9 @@ impl Reading {
                 let first = wanted.found.get_or_insert_with(|| copy.clone());
                 let is_mirrored = source.archived && self.copies.mirrored.contains(frame);
                 wanted.copies += usize::from(*first == copy && !is_mirrored);
+                let unconfirmed = self.copies.unconfirmed.get(&relay);
+                wanted.is_sure |=
+                    source.archived || !unconfirmed.is_some_and(|it| it.contains(frame));
                 if *first != copy {
                     self.differing.insert(frame);
                 }
@@ -180,13 +195,16 @@ impl Reading {
 
     /// Ends the wait for the oldest frame. Returns it, if it was found.
     pub fn pop(&mut self) -> Option<Finding> {
-        let (number, PendingFrame { found, copies, digests, .. }) = self.window.pop_first()?;
+        let (number, PendingFrame { found, copies, is_sure, digests, .. }) =
+            self.window.pop_first()?;
         let own = found.as_ref().filter(|_| !digests.is_empty()).map(RecordedFrame::digest);
         if own.is_some_and(|own| digests.iter().any(|other| *other != own)) {
             self.differing.insert(number);
         }
         if copies >= 2 {
             self.twice.insert(number);
+        } else if found.is_some() && !is_sure {
+            self.unconfirmed.insert(number);
         }
         found.map(|frame| Finding::Frame { decodable: self.follow_chains(&frame), frame })
     }
@@ -210,7 +228,9 @@ impl Reading {
         let claims = held.iter().filter(|(_, frames)| frames.contains(frame));
         let mut holders: Vec<_> = claims.map(|(&relay, _)| relay).collect();
         if holders.is_empty() {
-            holders.extend(&self.copies.manifest.holders);
+            let named = &self.copies.manifest.holders;
+            holders.extend(named);
+            holders.extend(self.copies.unconfirmed.keys().filter(|it| !named.contains(it)));
             holders.retain(|&relay| !self.copies.has_rival_on(relay));
         }
         let turn = frame as usize % holders.len().max(1);
@@ -247,8 +267,8 @@ pub fn read_archive_alone<E>(
 ) -> Result<(), E> {
     let mut listing = Listing { damaged, archive: ArchiveAnswer::Listed, ..Listing::default() };
     for manifest in manifests {
-        let (held, has_tail) = Default::default();
-        listing.add(RelayId(0), Found { manifest, held, has_tail, in_archive: true });
+        let (held, unconfirmed, has_tail) = Default::default();
+        listing.add(RelayId(0), Found { manifest, held, unconfirmed, has_tail, in_archive: true });
     }
     if task == Task::Delete {
         listing.adopt_damaged();

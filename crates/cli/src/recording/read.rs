@@ -154,6 +154,12 @@ pub fn gaps(account: &Account) -> Vec<String> {
     if !account.differing.is_empty() {
         gaps.push(format!("the copies of frames {} differ", account.differing));
     }
+    if !account.unconfirmed.is_empty() {
+        let frames = &account.unconfirmed;
+        gaps.push(format!(
+            "frames {frames} follow damage to a log, and no other copy confirms them"
+        ));
+    }
     if manifest.is_outranked() {
         gaps.push("this is a later camera's: the first take of this number is out of reach".into());
     }

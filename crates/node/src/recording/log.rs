@@ -37,6 +37,8 @@ pub(super) struct Doubtful {
     pub frames: Vec<(Frame, u64)>,
     /// Those that have not, each with the mark that it bears.
     pub unproven: Vec<(Frame, u64, Option<Mark>)>,
+    /// Frames that lie in no payload unless more is damaged than shows, with their marks.
+    pub unconfirmed: Vec<(Frame, u64, Option<Mark>)>,
     /// The last manifest that lies in no payload, cut down to the take's description.
     pub manifest: Option<Manifest>,
     /// The mark of the records that lie in no payload.
@@ -85,7 +87,7 @@ pub(super) fn recover_through(
     tail_bytes: u64,
 ) -> io::Result<Recovered> {
     let mut scan = Scan { file: reads, len: file.metadata()?.len(), error: None };
-    let Walk { sure, doubtful, unproven, mark } = scan.walk(key, likely);
+    let Walk { sure, doubtful, unproven, mark, lost_at } = scan.walk(key, likely);
     for &(offset, head) in &sure {
         // A tombstone is only ever written as the whole of a file.
         let found = scan.manifest(key, offset, head).filter(|it| offset == 0 || !it.deleted);
@@ -101,9 +103,13 @@ pub(super) fn recover_through(
     let frame_at = |&(offset, head): &(u64, Head)| Some((head.frame?, offset));
     let frames = intact.filter_map(frame_at).collect();
     let found = doubtful.iter().rev().find_map(|&(offset, head)| scan.manifest(key, offset, head));
+    let (doubtful, unconfirmed) =
+        doubtful.split_at(doubtful.partition_point(|it| lost_at.is_none_or(|at| it.0 < at)));
+    let marked_frame_at = |&(offset, head): &(u64, Head)| Some((head.frame?, offset, head.mark));
     let doubtful = Doubtful {
         frames: doubtful.iter().filter_map(frame_at).collect(),
-        unproven: unproven.iter().filter_map(|(at, it)| Some((it.frame?, *at, it.mark))).collect(),
+        unconfirmed: unconfirmed.iter().filter_map(marked_frame_at).collect(),
+        unproven: unproven.iter().filter_map(marked_frame_at).collect(),
         manifest: found.map(|it| Manifest { owner: it.owner, ..Manifest::new(it.call, it.take) }),
         mark: doubtful.first().and_then(|(_, head)| head.mark),
     };

@@ -53,6 +53,8 @@ pub(super) struct Walk {
     /// The other intact ones. They may.
     pub unproven: Vec<(u64, Head)>,
     pub mark: Option<Mark>,
+    /// Where it first lost its way. A second damage that a camera has foreseen could fool it beyond.
+    pub lost_at: Option<u64>,
 }
 
 /// Reads a segment as far as the disk allows, and remembers whether any read has failed.
@@ -124,6 +126,7 @@ impl<F: FileExt> Scan<'_, F> {
                 _ => {
                     let is_at_head = adrift.is_none() && walk.mark.is_none() && !is_ambiguous;
                     let next = is_at_head.then(|| self.next_head(key, offset)).flatten();
+                    walk.lost_at = walk.lost_at.or(next.is_none().then_some(offset));
                     offset = next.unwrap_or_else(|| self.search(offset + 1));
                     (adrift, is_unbroken) = (next.is_none().then_some(offset), false);
                 }

@@ -102,6 +102,8 @@ pub struct Store {
     doubtful: BTreeSet<Key>,
     /// The frames that were found after damage, and may be part of a payload. They are not claimed.
     unproven: BTreeMap<Key, FrameSet>,
+    /// Those of them that are in the index all the same, for readers to compare with other copies.
+    unconfirmed: BTreeMap<Key, FrameSet>,
     /// Whether the names of all its files are known.
     is_listed: bool,
     dirty: BTreeMap<Key, Dirty>,
@@ -136,6 +138,7 @@ impl Store {
             unread: BTreeMap::new(),
             doubtful: BTreeSet::new(),
             unproven: BTreeMap::new(),
+            unconfirmed: BTreeMap::new(),
             is_listed: true,
             dirty: BTreeMap::new(),
             deferred: BTreeMap::new(),
@@ -188,7 +191,8 @@ impl Store {
         self.deferred.remove(&key);
         let mut index = self.index.lock();
         let offsets = index.entry(key.clone()).or_default();
-        for frame in frames.iter() {
+        let unconfirmed = self.unconfirmed.get(&key).map(|it| it.common(&manifest.archived.frames));
+        for frame in frames.iter().chain(unconfirmed.unwrap_or_default().iter()) {
             offsets.remove(&frame);
         }
         let is_empty =
@@ -260,6 +264,9 @@ impl Store {
             self.set_size(&key, log.segment, log.bytes);
             let mut index = self.index.lock();
             let offsets = index.entry(key.clone()).or_default();
+            if let Some(unconfirmed) = self.unconfirmed.get_mut(&key) {
+                log.offsets.iter().for_each(|&(frame, _)| unconfirmed.remove(frame));
+            }
             offsets.extend(log.offsets.iter().map(|&(frame, at)| (frame, (log.segment, at))));
             if log.trimmed && !self.unread.contains_key(&key) {
                 // The last segment has just been given the manifest.

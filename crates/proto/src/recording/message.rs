@@ -150,6 +150,9 @@ pub enum RecorderMessage {
         /// Whether some of `held` was found after damage to its log, and might be part of a payload.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         is_doubtful: bool,
+        /// More such frames, which can be read too, but count only if another copy is the same.
+        #[serde(default, skip_serializing_if = "FrameSet::is_empty")]
+        unconfirmed: FrameSet,
         /// Whether the take's camera is saving to it at present.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         has_camera: bool,

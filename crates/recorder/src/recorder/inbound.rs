@@ -522,6 +522,8 @@ impl Server<'_> {
         self.outbox.note_reader(conn, self.clients.lane(conn));
         let take = self.store.takes.get(&key);
         let is_deleted = take.is_some_and(|take| take.manifest.deleted);
+        let is_unconfirmed =
+            self.store.unread.unconfirmed.get(&key).is_some_and(|it| it.contains(frame));
         match (source, take) {
             (Source::Archive(apart), _)
                 if !is_deleted && self.archiver.mode != ArchiveMode::Off =>
@@ -530,7 +532,9 @@ impl Server<'_> {
                     self.archiver.requests.push(ArchiveRequest::Read(key, frame).at(apart));
                 }
             }
-            (Source::Disk, Some(take)) if take.held.contains(frame) => {
+            (Source::Disk, Some(take))
+                if take.held.contains(frame) || is_unconfirmed && !is_deleted =>
+            {
                 self.store.requests.extend(self.outbox.order(
                     conn,
                     (&key, frame),

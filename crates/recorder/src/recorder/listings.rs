@@ -224,6 +224,11 @@ impl Source<'_> {
                 let take = self.store.takes.get(&manifest.key());
                 let has_camera = take.is_some_and(|take| take.chains_from().is_some());
                 let is_doubtful = self.store.unread.doubtful.contains(&manifest.key());
+                let unconfirmed = self.store.unread.unconfirmed.get(&manifest.key());
+                let unconfirmed = unconfirmed
+                    .filter(|_| !in_archive && !manifest.deleted)
+                    .map(|it| it.without(&held).within_limit())
+                    .unwrap_or_default();
                 let held = held.within_limit();
                 RecorderMessage::Found {
                     manifest,
@@ -231,6 +236,7 @@ impl Source<'_> {
                     has_tail,
                     has_more,
                     is_doubtful,
+                    unconfirmed,
                     has_camera,
                     in_archive,
                 }

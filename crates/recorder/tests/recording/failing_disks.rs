@@ -1,5 +1,6 @@
 //! Disks whose reads fail, whose syncs hang, or that have lost much.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use panorelay_proto::member::RelayId;
@@ -169,4 +170,34 @@ fn a_long_take_soon_comes_back_from_a_disk_that_has_healed() {
     site.relays[0].disk.failing = false;
     site.run(10.0);
     assert_eq!(site.verify().present, site.saved());
+}
+
+#[test]
+fn frames_that_their_relay_is_not_sure_of_count_only_if_another_copy_is_the_same() {
+    let (mut site, all) = recorded(2);
+    let (key, unsure) = (site.key.clone(), FrameSet::from(40..60));
+    let frames: BTreeMap<_, _> = [(key.clone(), unsure.clone())].into();
+    let unread = Unread {
+        doubtful: [key.clone()].into(),
+        unproven: frames.clone(),
+        unconfirmed: frames,
+        ..Unread::default()
+    };
+    for relay in 0..2 {
+        let disk = &mut site.relays[relay].disk;
+        let whole = Vec::from_iter(unsure.iter().map(|it| disk.frame(&key, it).unwrap().clone()));
+        unsure.iter().for_each(|frame| disk.damage(&key, frame));
+        site.start(relay);
+        let disk = &mut site.relays[relay].disk;
+        whole.into_iter().for_each(|it| _ = disk.serve(DiskRequest::Write(key.clone(), it)));
+        disk.serve(DiskRequest::Sync);
+        tell(&mut site, relay, DiskEvent::Reloaded(Vec::new(), unread.clone()));
+    }
+    site.run(3.0);
+    let account = site.verify();
+    assert!(account.is_whole() && account.present == all, "{account:?}");
+    site.kill(1);
+    let account = site.verify();
+    assert!(!account.is_whole());
+    assert_eq!((account.present, account.unconfirmed), (all, unsure));
 }

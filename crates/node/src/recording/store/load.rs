@@ -68,6 +68,7 @@ impl Store {
             takes: self.unread.keys().cloned().collect(),
             doubtful: self.doubtful.clone(),
             unproven: self.unproven.clone(),
+            unconfirmed: self.unconfirmed.clone(),
             hides_takes: !self.is_listed || self.unread.values().any(is_nameless),
         }
     }
@@ -120,14 +121,20 @@ impl Store {
                 failed.insert(segment);
             }
         }
-        for (segment, log::Doubtful { mut frames, unproven, manifest: unsure, .. }) in doubtful {
+        let mut readable = Offsets::new();
+        for (segment, found) in doubtful {
+            let log::Doubtful { mut frames, unconfirmed, unproven, manifest: unsure, .. } = found;
             // The later segments of a log have the same mark, which so outlasts their first heads.
             let is_marked = marks.range(..=segment).next().is_some();
-            for (frame, offset, mark) in unproven {
+            let unconfirmed = unconfirmed.into_iter().map(|it| (it, true));
+            for ((frame, offset, mark), is_readable) in
+                unproven.into_iter().map(|it| (it, false)).chain(unconfirmed)
+            {
                 if marks.values().any(|known| Some(*known) == mark) {
                     frames.push((frame, offset));
                 } else if !is_marked {
                     self.unproven.entry(key.clone()).or_default().insert(frame);
+                    readable.extend(is_readable.then_some((frame, (segment, offset))));
                 }
             }
             if unsure.is_some() || !frames.is_empty() || self.unproven.contains_key(&key) {
@@ -150,16 +157,26 @@ impl Store {
             self.unproven.entry(key.clone()).or_default().add(&offsets.keys().copied().collect());
         }
         let manifest = manifest?;
-        if manifest.deleted && !offsets.is_empty() {
+        if manifest.deleted && !(offsets.is_empty() && readable.is_empty()) {
             // The power failed in the middle of erasing it.
             self.write_manifest(Box::new(manifest.clone()));
             return Some((manifest, FrameSet::default()));
         }
         let mut index = self.index.lock();
         let known = index.entry(key.clone()).or_default();
-        offsets.retain(|frame, _| !known.contains_key(frame));
+        let is_unconfirmed =
+            |frame| self.unconfirmed.get(&key).is_some_and(|it| it.contains(frame));
+        offsets.retain(|&frame, _| !known.contains_key(&frame) || is_unconfirmed(frame));
         let held: FrameSet = offsets.keys().copied().collect();
         known.append(&mut offsets);
+        readable.retain(|frame, _| !known.contains_key(frame));
+        if !readable.is_empty() {
+            self.unconfirmed
+                .entry(key.clone())
+                .or_default()
+                .add(&readable.keys().copied().collect());
+            known.append(&mut readable);
+        }
         drop(index);
         if let Some(sync_log) = &mut self.sync_log {
             sync_log.add_recovered(&key, &held, |frame| {

@@ -235,10 +235,22 @@ fn unmarked(whole: RecordedFrame) -> Vec<u8> {
     Record::Frame(whole).encode(0).to_vec()
 }
 
-fn claimed(bytes: &[u8]) -> FrameSet {
+/// The frames that a relay claims, and those that it offers readers besides.
+fn recovered(bytes: &[u8]) -> [FrameSet; 2] {
     let folder = TempDir::new().unwrap();
     fs::write(first_segment(&folder), bytes).unwrap();
-    Store::open(&config(&folder)).unwrap().load().pop().map(|it| it.1).unwrap_or_default()
+    let mut store = Store::open(&config(&folder)).unwrap();
+    let held = store.load().pop().map(|it| it.1).unwrap_or_default();
+    let unconfirmed = store.unread().unconfirmed.remove(&key()).unwrap_or_default();
+    for frame in unconfirmed.iter() {
+        assert!(matches!(store.index().read(key(), frame), DiskEvent::Read(..)));
+    }
+    [held, unconfirmed]
+}
+
+/// Either kind.
+fn claimed(bytes: &[u8]) -> FrameSet {
+    recovered(bytes).iter().flat_map(FrameSet::iter).collect()
 }
 
 #[test]
@@ -268,7 +280,7 @@ fn after_a_lost_sector(mark: Option<Mark>, frames: Frame) -> Vec<u8> {
 }
 
 #[test]
-fn frames_are_believed_again_beyond_the_reach_of_any_payload() {
+fn frames_can_be_read_again_beyond_the_reach_of_any_payload() {
     let front = Record::Manifest(manifest()).encode(0).to_vec();
     assert_eq!(claimed(&[front, after_a_lost_sector(None, 8)].concat()), (5..8).into());
     // A mark that is shown to be true shows that those before are true too.
@@ -384,8 +396,7 @@ fn intact_frames_whose_only_manifest_is_damaged_do_not_pass_for_lost() {
 }
 
 #[test]
-#[should_panic(expected = "a frame from a payload is claimed")]
-fn known_issue_a_camera_that_foresees_two_damages_to_a_log_without_marks_can_forge_a_frame() {
+fn a_camera_that_foresees_two_damages_to_a_log_without_marks_cannot_forge_a_frame() {
     let (most, unit_at) = (MAX_UNIT_BYTES as usize, HEAD_BYTES + Header::BYTES);
     // A false record begins in the first true frame, and ends in the second, before a false frame.
     let mut second = unmarked(frame_with(2, [vec![1; most / 2], unmarked(frame(7))].concat()));
@@ -397,6 +408,6 @@ fn known_issue_a_camera_that_foresees_two_damages_to_a_log_without_marks_can_for
     let mut first = unmarked(frame_with(1, spanning[..unit_at + filling.len()].into()));
     first[..unit_at].fill(0);
     let front = Record::Manifest(manifest()).encode(0).to_vec();
-    let held = claimed(&[front, first, second].concat());
+    let [held, _] = recovered(&[front, first, second].concat());
     assert!(!held.contains(7), "a frame from a payload is claimed");
 }
