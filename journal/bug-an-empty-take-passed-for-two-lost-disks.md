@@ -10,7 +10,17 @@ Reports: none; found while attacking [the fix for refilled homes](bug-refilled-h
 
 **Cost.** Witnesses hear of a take one sync later, which its first frames wait for anyway. Such a take that an earlier release left must still be removed with `recording delete --take`.
 
-**What is left.** If only one home ever had the take, and loses its disk, a witness is left with what it would have had both homes saved frames beyond a cut and then lost theirs. That read must fail, so this one does:
-`known_issue_an_empty_take_fails_reads_if_the_only_home_that_had_it_loses_its_disk`. Telling witnesses only once both homes have the take would narrow that, and is not tried.
+**A second way.** If only one home ever had the take, and lost its disk, a witness was left with what it would have had both homes saved frames beyond a cut and then lost theirs. That read must fail, so this one did.
 
-**Test.** `a_power_cut_before_the_homes_have_synced_a_new_take_fails_no_read`.
+The other home can tell the two apart, if it knows that its own disk never had the take. A relay with a new or restored disk is *behind* until every member has told it all, and a witness now reminds the homes of an open take
+without saved frames before it says that. So a home that hears of such a take while it is behind has it second-hand, as before. One that first hears of it when it is not behind has lost nothing of it, and has it first-hand.
+It then vouches for the take's end like any home, and ends it after two minutes. Takes that a relay from before owners has had are left out, since such a relay reminds nobody.
+
+That costs one manifest to each home when a witness starts or dials it anew, until the take has ended. The read still fails while the other home is down, or if its disk is new too.
+And a snapshot from before the take passes for a disk that never had it. That matters only if the first home has lost its frames too, and no witness heard of a single saved one, which is what
+a cut that began a moment sooner does in any case.
+
+**Not taken.** Telling witnesses only once both homes have the take would hide it altogether while the homes cannot reach each other.
+
+**Tests.** `a_power_cut_before_the_homes_have_synced_a_new_take_fails_no_read`, `an_empty_take_fails_no_read_if_the_only_home_that_had_it_loses_its_disk`, and for what must stay loud
+`a_take_that_is_empty_to_its_witnesses_fails_reads_if_both_homes_have_lost_their_disks` and `a_home_with_a_new_disk_is_reminded_of_an_empty_take_before_it_has_caught_up`.

@@ -90,6 +90,8 @@ pub(super) struct TakeState {
     /// Whether it has had the camera's word since it started.
     pub has_met_camera: bool,
     pub provenance: Provenance,
+    /// Whether a home may have lost its disk since this relay learned of the take.
+    pub reminds_homes: bool,
     /// The latest frames from the live path, oldest first. They stay in memory until most have been
     /// sent to a third relay.
     recent: VecDeque<(Time, RecordedFrame)>,
@@ -137,6 +139,7 @@ impl TakeState {
             announcement: Announcement::default(),
             has_met_camera: false,
             provenance: Provenance::default(),
+            reminds_homes: false,
             recent: VecDeque::new(),
             session: None,
             wanted: Wanted::default(),
@@ -161,7 +164,7 @@ impl TakeState {
         let held = if erased { FrameSet::default() } else { held };
         let owes_tombstone = erased && !manifest.archived.erased;
         let synced = Self { is_synced: true, written, ..Self::new(now, manifest) };
-        Self { held, erased, owes_tombstone, provenance, ..synced }
+        Self { held, erased, owes_tombstone, provenance, reminds_homes: true, ..synced }
     }
 
     /// A take that this relay has only just heard of.

@@ -134,10 +134,8 @@ fn known_issue_a_camera_that_really_saves_broken_frames_fails_reads_of_its_whole
     assert!(is_call_whole(&mut site), "a broken take fails the read of its call");
 }
 
-/// The witness would know no more had both homes saved frames beyond a cut, and then lost their disks.
 #[test]
-#[should_panic(expected = "an empty take fails the read")]
-fn known_issue_an_empty_take_fails_reads_if_the_only_home_that_had_it_loses_its_disk() {
+fn an_empty_take_fails_no_read_if_the_only_home_that_had_it_loses_its_disk() {
     let mut site = Site::new(3);
     site.kill(1);
     site.run(1.0);
@@ -147,4 +145,57 @@ fn known_issue_an_empty_take_fails_reads_if_the_only_home_that_had_it_loses_its_
     site.run(130.0);
     assert!(site.saved().is_empty());
     assert!(is_call_whole(&mut site), "an empty take fails the read");
+}
+
+/// The last relay hears that a take has begun, and no more. Its homes save frames, and lose their disks.
+fn after_two_lost_disks(relays: usize) -> Site {
+    let mut site = Site::new(relays);
+    site.uplink = false;
+    site.run(1.0);
+    (site.apart, site.uplink) = ((2..relays).collect(), true);
+    site.run(4.0);
+    site.kill_camera();
+    (0..2).for_each(|home| site.wipe(home));
+    site.apart.clear();
+    let heard = (2..relays).find_map(|witness| manifest_on(&site, witness)).unwrap();
+    assert!(!site.saved().is_empty() && heard.saved.is_empty());
+    site
+}
+
+#[test]
+fn a_take_that_is_empty_to_its_witnesses_fails_reads_if_both_homes_have_lost_their_disks() {
+    let orders = [[0, 1, 2], [1, 2, 0], [2, 0, 1], [1, 0, 2]];
+    for (relays, order) in [3, 5].into_iter().flat_map(|it| orders.map(|order| (it, order))) {
+        for (apart_s, is_witness_down) in [(0.0, false), (10.0, false), (10.0, true)] {
+            let mut site = after_two_lost_disks(relays);
+            if is_witness_down {
+                site.kill(2);
+            }
+            // Each starts twice, so that nothing rests on what a process remembers.
+            for relay in order.into_iter().chain(order) {
+                site.start(relay);
+                site.run(apart_s);
+            }
+            for wait_s in [1.0, 130.0] {
+                site.run(wait_s);
+                assert!(site.verify().tail_unknown, "{relays}, {order:?}, {apart_s}, {wait_s}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_home_with_a_new_disk_is_reminded_of_an_empty_take_before_it_has_caught_up() {
+    let mut site = after_two_lost_disks(3);
+    // Relay 1 catches up with relay 0, and is gone before that can hear of the take.
+    site.apart = vec![2];
+    (0..2).for_each(|home| site.start(home));
+    site.run(5.0);
+    site.kill(0);
+    site.apart.clear();
+    site.run(10.0);
+    assert!(!site.relays[1].disk.is_behind);
+    site.start(0);
+    site.run(130.0);
+    assert!(site.verify().tail_unknown);
 }
