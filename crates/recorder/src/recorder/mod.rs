@@ -8,6 +8,7 @@
 mod access;
 mod allowance;
 mod archiver;
+mod audit;
 mod claim;
 mod clients;
 mod commit;

@@ -98,6 +98,7 @@ impl Store {
                 }
                 Some(take) => {
                     take.held.add(&found.held);
+                    take.audit = None;
                     // What could not be read at first is as good as it would have been then.
                     found.doubt_tail(&take.manifest);
                     take.provenance = take.provenance.max(found.provenance);
@@ -115,6 +116,7 @@ impl Store {
     /// Has the relay answer for no member that has yet to tell it all, even after a restart.
     pub fn fall_behind(&mut self) {
         (self.was_behind, self.is_behind, self.must_catch_up) = (true, true, true);
+        self.takes.values_mut().for_each(|take| take.audit = None);
         self.requests.push(DiskRequest::FellBehind);
     }
 
@@ -229,6 +231,7 @@ impl Store {
             && let Some(take) = self.takes.get_mut(key).filter(|take| !take.manifest.deleted)
         {
             take.held.insert(frame);
+            take.audit = None;
             self.active.insert(key.clone());
         }
         self.rereads.on_answer(now, key, frame, false);

@@ -12,6 +12,7 @@ use panorelay_proto::recording::{
 use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::units::{Rate, Time};
 
+use super::audit::Audit;
 use super::proof::Inquiry;
 use super::rescue::Rescue;
 use super::sync::Announcement;
@@ -96,6 +97,8 @@ pub(super) struct TakeState {
     /// sent to a third relay.
     recent: VecDeque<(Time, RecordedFrame)>,
     pub session: Option<Session>,
+    /// What it can check of the camera's claims. It outlasts a connection.
+    pub audit: Option<Box<Audit>>,
     /// What it asks of the camera.
     pub wanted: Wanted,
     pub followers: BTreeMap<ConnId, Follower>,
@@ -142,6 +145,7 @@ impl TakeState {
             reminds_homes: false,
             recent: VecDeque::new(),
             session: None,
+            audit: None,
             wanted: Wanted::default(),
             followers: BTreeMap::new(),
             syncs: BTreeMap::new(),
@@ -228,6 +232,17 @@ impl TakeState {
         });
     }
 
+    /// Takes the frames that the camera cannot have saved out of its manifest, or begins an audit with it.
+    pub fn audit(&mut self, said: &mut Manifest, receipted: &FrameSet) {
+        self.audit.take_if(|audit| audit.is_too_large());
+        let has = || {
+            let mut has = self.held.clone();
+            has.add(&self.coming);
+            has
+        };
+        self.audit.get_or_insert_with(|| Box::new(Audit::new(said, has()))).check(said, receipted);
+    }
+
     /// The oldest frame that the camera's unsaved frames need, while the camera is heard.
     pub fn chains_from(&self) -> Option<Frame> {
         self.session.as_ref().filter(|session| !session.is_silent).map(|session| session.from)
@@ -300,6 +315,8 @@ impl TakeState {
         let frame = whole.frame;
         self.frame_bytes = (self.frame_bytes * (MEAN_OF - 1) + whole.bytes()) / MEAN_OF;
         self.coming.insert(frame);
+        self.audit.iter_mut().for_each(|audit| audit.on_write(whole));
+        self.audit.take_if(|audit| audit.is_too_large());
         if let Some(session) = &mut self.session {
             session.intake.remove(frame);
             self.recent.push_back((now, whole.clone()));
@@ -375,6 +392,8 @@ impl TakeState {
     pub fn expire(&mut self, now: Time) {
         if let Some(session) = &mut self.session {
             session.is_silent = now - session.heard >= params().peer_timeout;
+        } else if self.manifest.is_closed() || self.manifest.deleted {
+            self.audit = None;
         }
         while self
             .recent

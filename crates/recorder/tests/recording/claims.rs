@@ -1,12 +1,14 @@
-//! A read fails for any frame that its camera calls saved. Receipts show whether a relay agreed.
+//! A read fails for any frame that its camera calls saved, unless a home knows better. Receipts show
+//! whether a relay agreed.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use panorelay_proto::access::{Open, Right};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::*;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Header, TakeId, Unit};
+use panorelay_proto::unit::{Frame, Header, Level, TakeId, Unit};
 use panorelay_recorder::{Finding, Task};
 
 use crate::owners::{manifest_on, record};
@@ -111,8 +113,7 @@ fn a_camera_without_receipts_is_believed_while_its_earlier_homes_are_out_of_reac
 }
 
 #[test]
-#[should_panic(expected = "a broken take fails the read of its call")]
-fn known_issue_a_camera_that_really_saves_broken_frames_fails_reads_of_its_whole_call() {
+fn a_camera_that_really_saves_broken_frames_fails_no_read_of_its_call() {
     let mut site = Site::new(3);
     record(&mut site, 3.0);
     let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
@@ -132,6 +133,69 @@ fn known_issue_a_camera_that_really_saves_broken_frames_fails_reads_of_its_whole
     manifest.close(6);
     say(&mut site, 0, manifest, None);
     assert!(is_call_whole(&mut site), "a broken take fails the read of its call");
+}
+
+/// A camera begins take 8 at relay 0, sends it these frames in this order, and calls `claimed` saved
+/// so many changes of its pair later. Returns what the relay believes, and whether the call reads.
+fn believed(sent: &[Frame], claimed: Range<Frame>, turns: u32) -> (FrameSet, bool) {
+    let mut site = Site::new(3);
+    record(&mut site, 3.0);
+    let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
+    manifest.pair = Pair { turn: 1, relays: vec![RelayId(0), RelayId(1)] };
+    say(&mut site, 0, manifest.clone(), None);
+    for (&frame, track) in sent.iter().flat_map(|it| take().tracks().map(move |track| (it, track)))
+    {
+        let unit = Arc::new(Unit::hollow(Header { take: TakeId(8), ..unit(track, frame).header }));
+        let recorder = site.relays[0].recorder.as_mut().unwrap();
+        recorder.record(site.now, site.key.call.clone(), None, unit);
+    }
+    site.run(1.0);
+    manifest.pair.turn += turns;
+    manifest.saved = claimed.into();
+    manifest.close(0);
+    say(&mut site, 0, manifest.clone(), None);
+    site.key = manifest.key();
+    assert!(!manifest_on(&site, 0).unwrap().is_end_presumed(), "the end is the camera's own");
+    (manifest_on(&site, 0).unwrap().saved, is_call_whole(&mut site))
+}
+
+#[test]
+fn a_home_believes_only_the_frames_that_it_was_sent_with_their_chains() {
+    let all_but = |left_out| Vec::from_iter((0..60).filter(|&frame| frame != left_out));
+    for turns in [0, 1] {
+        assert_eq!(believed(&[], 0..100, turns), (FrameSet::default(), true));
+        assert_eq!(believed(&all_but(60), 0..100, turns), ((0..60).into(), true));
+        // The last chain through frame 20 ends with the next keyframe of its track.
+        let next_keyframe = |track| (21..).find(|&it| unit(track, it).header.parent.is_none());
+        let tracks = recorded_tracks(&take(), Some(Level::Top));
+        let broken = FrameSet::from(20..tracks.filter_map(next_keyframe).max().unwrap());
+        let sound = FrameSet::from(0..60).without(&broken);
+        assert_eq!(believed(&all_but(20), 0..60, turns), (sound, true));
+    }
+}
+
+#[test]
+fn a_home_believes_frames_whose_chains_came_after_them() {
+    let backwards = Vec::from_iter((0..60).rev());
+    assert_eq!(believed(&backwards, 0..60, 0), ((0..60).into(), true));
+}
+
+#[test]
+fn a_home_believes_what_may_have_been_saved_while_it_was_none() {
+    assert_eq!(believed(&[], 0..100, 2), ((0..100).into(), false));
+}
+
+/// So it is on a machine that goes on from a snapshot of its memory.
+#[test]
+fn a_home_believes_a_camera_whose_receipt_has_frames_that_it_does_not_remember() {
+    let mut site = Site::new(2);
+    site.run(3.0);
+    site.kill_camera();
+    let mut manifest = manifest_on(&site, 0).unwrap();
+    manifest.saved = (0..200).into();
+    let receipt = Receipt::issue(&Open, &manifest, &(0..190).into());
+    say(&mut site, 0, manifest, Some(receipt));
+    assert_eq!(site.verify().lost, (site.on_disk(0).end()..200).into());
 }
 
 #[test]
