@@ -14,6 +14,10 @@ So short a wait cannot go by the take's age alone: heartbeats go on to neighbour
 
 It costs some availability. A relay that stands still for over a second loses track of a neighbour that has stopped, and with two such a read of a whole call then fails. An earlier release is never taken for stopped.
 
+That doubt is right. While the relay stands still, the two can start, wait out the lease, save a take and die, and what they sent it may have been dropped. It wakes to the same closed ports either way.
+To wait for it instead would stop their saving for as long as it stands. Ended takes are still read with `--take`, and whole calls once either neighbour is back or off the member list
+(`a_relay_that_stood_still_cannot_tell_whether_stopped_neighbours_have_recorded_meanwhile`).
+
 Tests: `a_new_take_does_not_wait_for_a_third_relay_that_is_known_to_have_stopped`, `a_third_relay_that_had_stopped_is_waited_for_again_once_it_is_back`,
 `a_new_take_waits_under_two_seconds_for_the_only_third_relay_if_that_has_just_fallen_silent`, `a_new_take_pauses_under_two_seconds_for_a_third_relay_that_hears_nothing`,
 `a_new_take_that_chose_the_silent_relay_for_a_home_waits_for_it_only_once`, `heartbeats_that_were_long_on_their_way_do_not_pass_for_last_words`, `a_neighbour_that_is_no_witness_does_not_answer_for_homes_whose_witnesses_are_cut_off`.

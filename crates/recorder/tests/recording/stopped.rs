@@ -87,6 +87,32 @@ fn a_relay_that_stood_still_answers_again_for_those_that_have_spoken_since() {
     assert!(!listing(&mut site).may_hide_takes());
 }
 
+/// The relay is left with the same in both cases, so it must doubt in both.
+#[test]
+fn a_relay_that_stood_still_cannot_tell_whether_stopped_neighbours_have_recorded_meanwhile() {
+    for has_recorded in [false, true] {
+        let mut site = after_one_call_on_all_three();
+        site.run(3.0);
+        (0..2).for_each(|relay| site.kill(relay));
+        site.run(3.0);
+        assert!(!listing(&mut site).may_hide_takes());
+        let first = site.key.clone();
+        site.pause(2, |site| {
+            site.run(0.6);
+            if has_recorded {
+                (0..2).for_each(|relay| site.start(relay));
+                record_and_die(site, 2.0);
+            } else {
+                site.run(2.0);
+            }
+        });
+        assert_eq!(!site.saved().is_empty(), has_recorded);
+        assert!(listing(&mut site).may_hide_takes());
+        site.key = first;
+        assert!(site.verify().is_whole(), "the ended take is read by its number");
+    }
+}
+
 #[test]
 fn a_relay_that_was_no_witness_of_a_take_does_not_answer_for_all_the_others() {
     for survivor in 2..5 {
