@@ -257,8 +257,7 @@ fn known_issue_a_viewer_that_returns_behind_its_own_handshake_is_slow_to_get_a_p
 }
 
 #[test]
-#[should_panic(expected = "saving paused")]
-fn known_issue_saving_pauses_for_over_four_seconds_in_a_crowded_cluster_whose_ingests_fail() {
+fn saving_pauses_for_under_four_seconds_in_a_crowded_cluster_whose_ingests_fail() {
     let wrong = Trial::new(6_074_000_002, None).run(None).unwrap().wrong;
     assert!(wrong.iter().all(|it| it == "paused 1"), "{wrong:?}");
     assert!(wrong.is_empty(), "saving paused");

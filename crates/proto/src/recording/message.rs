@@ -311,6 +311,9 @@ pub struct ReplicaStatus {
     /// For the camera alone: saved frames that it should send again, if it still has them.
     #[serde(default, skip_serializing_if = "Wanted::is_empty")]
     pub wanted: Wanted,
+    /// From a home to other relays, while it lacks saved frames in the chains of new ones: the oldest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lacks_chains_from: Option<Frame>,
     /// For the camera alone: not even all of this relay's egress would end its rescue in time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub late: bool,

@@ -60,6 +60,11 @@ impl Peer {
         !self.down && !self.refusing
     }
 
+    /// Whether it has missed no heartbeat.
+    pub fn is_heard(&self, now: Time) -> bool {
+        now - self.heard < params().heartbeat_interval * 2.0
+    }
+
     pub fn has_room(&self, window_bytes: usize) -> bool {
         self.in_flight_bytes < window_bytes && self.in_flight.len() < MAX_IN_FLIGHT
     }

@@ -45,6 +45,8 @@ pub(super) struct ReplicationJob {
     frames: FrameSet,
     /// The frames that the peer needs before the camera can save more on it.
     chains: Range<Frame>,
+    /// Whether another relay is sending the same frames, oldest first.
+    is_helping: bool,
     frame_bytes: usize,
     /// The bitrate at which the take grows.
     pub bitrate: Rate,
@@ -68,6 +70,7 @@ impl ReplicationJob {
             to,
             frames,
             chains: take.chains_from().map_or(0..0, |from| from..chains_end),
+            is_helping: matches!(class, Class::Third { is_helping: true, .. }),
             frame_bytes: take.frame_bytes,
             bitrate: take.bitrate(),
             lost_at: take.rescue.lost_at,
@@ -75,6 +78,12 @@ impl ReplicationJob {
             help: take.rescue.help,
             served_turn: take.served_turn,
         }
+    }
+
+    /// A job that helps a home to its chains. A camera is waiting for them, though at other relays.
+    pub fn of_chains(take: &TakeState, to: RelayId, frames: FrameSet) -> Self {
+        let bitrate = Rate::of(take.frame_bytes, take.manifest.take.frame_interval());
+        Self { is_helping: true, bitrate, ..Self::new(take, Class::Saving, to, frames) }
     }
 
     /// About how much there is to send.
@@ -117,7 +126,7 @@ impl ReplicationJob {
     /// those. A holder that helps the other works from the newest end.
     fn order(&self, rate: Rate) -> impl Iterator<Item = Frame> {
         let may_skip = self.frames.run_count() <= params().max_holes;
-        let is_helping = matches!(self.class, Class::Third { is_helping: true, .. });
+        let is_helping = self.is_helping;
         let from_newest = self.frames.iter().rev().take_while(move |_| may_skip && is_helping);
         let chains = self
             .frames

@@ -51,6 +51,7 @@ impl Planner<'_> {
         take.wanted = self.wanted(take).unwrap_or_default();
         take.is_replicating = false;
         queue.jobs.extend(self.saving_job(take));
+        queue.jobs.extend(self.chains_jobs(take));
         if take.manifest.pair.relays.first() == Some(&self.me) {
             queue.ingest_bitrate += take.bitrate();
         }
@@ -100,6 +101,27 @@ impl Planner<'_> {
             return None;
         }
         Some(ReplicationJob::new(take, Class::Saving, to, frames))
+    }
+
+    /// The chains that a new home lacks, if this relay is the first outside the pair to hold them. The
+    /// other home sends them too, but it has just taken on a failed relay's viewers and the live path.
+    fn chains_jobs(&self, take: &TakeState) -> impl Iterator<Item = ReplicationJob> {
+        let pair = &take.manifest.pair.relays;
+        pair.iter().filter(|_| !pair.contains(&self.me)).filter_map(|&to| {
+            let home = status_at(take, to, self.peers)?;
+            let mut frames = take.held.since(home.lacks_chains_from?).without(&home.has());
+            // The home that has failed is among them, and has yet to time out.
+            let is_heard = |relay| self.peers.get(relay).is_some_and(|it| it.is_heard(self.now));
+            let before =
+                self.relays.iter().copied().filter(|it| *it < self.me && !pair.contains(it));
+            for status in
+                before.filter(|&it| is_heard(it)).filter_map(|it| status_at(take, it, self.peers))
+            {
+                frames = frames.without(&status.held);
+            }
+            (!frames.is_empty() && self.peers.get(to)?.is_willing())
+                .then(|| ReplicationJob::of_chains(take, to, frames))
+        })
     }
 
     /// What to ask of the take's camera, if this relay is one of its homes. A peer that has not

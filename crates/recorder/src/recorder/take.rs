@@ -420,7 +420,11 @@ impl TakeState {
             coming.add(&withheld);
         }
         let is_held_up = is_new && self.announcement.is_overdue;
+        let chains_from =
+            self.chains_from().filter(|_| session.is_none() && !self.manifest.is_closed());
+        let chains = chains_from.map(|from| self.manifest.saved.since(from)).unwrap_or_default();
         ReplicaStatus {
+            lacks_chains_from: chains.without(&self.held).without(&self.coming).first(),
             relay: me,
             key: self.manifest.key(),
             held: held.within_limit(),

@@ -1,8 +1,10 @@
 //! How frames get their second copy back.
 
-use panorelay_proto::recording::FrameSet;
+use panorelay_proto::recording::{FrameSet, recorded_tracks};
+use panorelay_proto::unit::Level;
+use panorelay_proto::units::Rate;
 
-use crate::site::Site;
+use crate::site::{Site, take, unit};
 
 /// A take of twenty seconds, on relays 0 and 1 alone, whose camera has gone.
 pub fn recorded(relays: usize) -> (Site, FrameSet) {
@@ -157,4 +159,22 @@ fn among_a_hundred_relays_a_lost_copy_is_replaced_within_ten_seconds() {
         let seconds = seconds_with_one_copy(restarts);
         assert!(seconds <= 10, "a take of three frames had one copy for {seconds} s");
     }
+}
+
+#[test]
+fn a_third_holder_sends_a_new_home_its_chains_while_the_other_home_is_short_of_egress() {
+    let mut site = Site::new(4);
+    site.run(5.0);
+    let new_home = (2..4).find(|&relay| site.on_disk(relay).is_empty()).unwrap();
+    site.relays[1].recorder.as_mut().unwrap().set_egress(Rate::mbps(0.01));
+    site.kill(0);
+    site.run(0.5);
+    site.set_homes(&[1, new_home]);
+    let third = site.on_disk(5 - new_home);
+    let keyframes = recorded_tracks(&take(), Some(Level::Top)).filter_map(|track| {
+        (0..=site.saved().end()).rfind(|&frame| unit(track, frame).header.parent.is_none())
+    });
+    let chains = third.since(keyframes.min().unwrap());
+    site.run(0.5);
+    assert!(chains.len() > 4 && chains.without(&site.on_disk(new_home)).is_empty(), "{chains}");
 }
