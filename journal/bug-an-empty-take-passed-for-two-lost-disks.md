@@ -16,11 +16,10 @@ The other home can tell the two apart, if it knows that its own disk never had t
 without saved frames before it says that. So a home that hears of such a take while it is behind has it second-hand, as before. One that first hears of it when it is not behind has lost nothing of it, and has it first-hand.
 It then vouches for the take's end like any home, and ends it after two minutes. Takes that a relay from before owners has had are left out, since such a relay reminds nobody.
 
-That costs one manifest to each home when a witness starts or dials it anew, until the take has ended. The read still fails while the other home is down, or if its disk is new too.
-And a snapshot from before the take passes for a disk that never had it. That matters only if the first home has lost its frames too, and no witness heard of a single saved one, which is what
-a cut that began a moment sooner does in any case.
+That costs one manifest to each home when a witness starts or dials it anew, until the take has ended. The read still fails while the other home is down, or if that is behind too: with a new disk,
+or one that [may be a snapshot](bug-a-snapshot-passed-for-the-relays-own-disk.md) because its host has booted. Nobody can then tell the take from one whose frames both homes have lost.
 
 **Not taken.** Telling witnesses only once both homes have the take would hide it altogether while the homes cannot reach each other.
 
 **Tests.** `a_power_cut_before_the_homes_have_synced_a_new_take_fails_no_read`, `an_empty_take_fails_no_read_if_the_only_home_that_had_it_loses_its_disk`, and for what must stay loud
-`a_take_that_is_empty_to_its_witnesses_fails_reads_if_both_homes_have_lost_their_disks` and `a_home_with_a_new_disk_is_reminded_of_an_empty_take_before_it_has_caught_up`.
+`a_take_that_is_empty_to_its_witnesses_fails_reads_if_both_homes_have_lost_their_disks`, `a_snapshot_from_before_a_take_does_not_pass_for_a_disk_that_never_had_it` and `a_home_with_a_new_disk_is_reminded_of_an_empty_take_before_it_has_caught_up`.

@@ -263,3 +263,16 @@ fn a_home_with_a_new_disk_is_reminded_of_an_empty_take_before_it_has_caught_up()
     site.run(130.0);
     assert!(site.verify().tail_unknown);
 }
+
+#[test]
+fn a_snapshot_from_before_a_take_does_not_pass_for_a_disk_that_never_had_it() {
+    for has_booted in [false, true] {
+        let mut site = after_two_lost_disks(3);
+        for home in &mut site.relays[..2] {
+            (home.disk.is_behind, home.remembered) = (false, (!has_booted).then_some(9));
+        }
+        (0..2).for_each(|home| site.start(home));
+        site.run(130.0);
+        assert!(site.verify().tail_unknown, "{has_booted}");
+    }
+}
