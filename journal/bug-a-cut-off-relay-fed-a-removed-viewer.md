@@ -11,8 +11,11 @@ A home that does not hear the other has the camera show that one its tickets, wh
 
 **Cost.** A viewer who changes relay over 600 ms after a take's end is not sent its last picture. While its homes are apart, a camera makes a handshake or two for each second with a decision.
 
-**What cannot be fixed.** A cut may leave the camera with both homes on one side, and the guide on the other. To the homes that looks like the death of the other relays, in which every viewer
-must be fed within 500 ms. So the removal holds there only when the cut ends, or when the guide reaches one of them: its ticket carries the rulings.
+**Where both homes are beyond the cut** the camera cannot help. See [the guide's part](bug-a-guide-was-not-told-that-a-cut-held-up-its-decision.md).
+
+**What cannot be fixed.** The guide itself may reach neither home. Then no packet passes from anyone who knows of the removal to anyone who has frames. To the homes that is the same as a guide whose phone has
+lost its signal as its relay died, and then every viewer must be fed. Stopping the call whenever its guide is not heard would break promise 1 for all, many times in a walk. So the removal holds there when the cut ends,
+and the guide is told so meanwhile. Whoever carries the camera can stop it.
 
 **Tests.** In `relay/tests/cluster/`: `a_relay_that_is_cut_off_gives_a_removed_viewer_none_of_the_frames_that_it_had`, `the_camera_carries_a_removal_across_a_cut_between_its_homes`, and for what is left
 `known_issue_a_removed_viewer_watches_for_as_long_as_a_cut_keeps_the_guide_from_both_homes`.

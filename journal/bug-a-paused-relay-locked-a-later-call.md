@@ -8,9 +8,13 @@ Reports: none; found while trying to break [the undoing of admissions](bug-two-i
 
 **Fix.** A shard that has not run for ten minutes lets go of all its calls before it does anything else. Its peers have long hung up, and brief it anew if a call goes on.
 
-**Cost.** None.
+That did not help where the relay's own clocks had stood still or gone back. So a shard is also told of its machine's suspensions (`CLOCK_BOOTTIME`). And each briefing says between which readings of the call's clock its
+sender knew the call to run, which is saved too. Decisions that had lapsed when the other side's clock began are dropped on both sides, unless both have the same take (`relay/src/router/briefing.rs`).
 
-**What is left.** It does not help where a suspended machine's monotonic clock stands still too: there the guide must unlock the call
-(`known_issue_a_relay_whose_clocks_stood_still_brings_a_lock_into_a_later_call_of_that_name`).
+**Cost.** About 90 bytes in each briefing. A relay that drops decisions hangs up on that call's viewers. If a call's clock is started anew beyond a cut, for a new take, by a calendar that is over 11 minutes ahead of the first,
+the call's decisions are dropped too, unless a ticket brings them back. Calendars must agree better than that anyway.
 
-**Test.** `a_relay_that_was_paused_for_long_brings_no_lock_into_a_later_call_of_that_name`, in `relay/tests/cluster/places.rs`.
+No calendar alone ends a lock, since one may be wrong. So if a machine was frozen without its kernel knowing, and is back before the later call begins, that call begins locked, as one within ten minutes does.
+That puts nobody out, and its guide sees the lock.
+
+**Tests.** `relay/tests/cluster/later_calls.rs`, above all `a_relay_whose_clocks_stood_still_brings_no_lock_into_a_later_call_of_that_name`.

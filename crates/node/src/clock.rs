@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use panorelay_proto::units::{Time, TimeDelta};
+use rustix::time::{ClockId, Timespec, clock_gettime};
 
 static START: LazyLock<Instant> = LazyLock::new(Instant::now);
 
@@ -15,6 +16,13 @@ pub fn now() -> Time {
 /// Milliseconds since 1970, by this machine's calendar, which may be wrong and may jump.
 pub fn calendar_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// How long the machine has been suspended since it booted. [`now`] stands still meanwhile.
+pub(crate) fn suspended() -> TimeDelta {
+    let micros = |it: Timespec| it.tv_sec * 1_000_000 + it.tv_nsec / 1000;
+    let since_boot = micros(clock_gettime(ClockId::Boottime));
+    TimeDelta(since_boot - micros(clock_gettime(ClockId::Monotonic)))
 }
 
 /// A span as the standard library's `Duration`; zero if it is negative.

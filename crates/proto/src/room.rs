@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::sphere::Gaze;
+use crate::unit::TakeId;
 
 /// In a call of up to so many viewers, each is listed and can see where the others look.
 pub const SMALL_CALL: u32 = 40;
@@ -144,12 +145,28 @@ pub struct ClockReading {
     pub age_ms: u64,
 }
 
+/// When a relay knew a call to be running, by the call's [clock](ClockReading). It tells the decisions
+/// of two calls of one name apart, even at a relay that has not noticed the time between them pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Period {
+    /// When the clock was started.
+    pub from_ms: u64,
+    /// Its last reading.
+    pub until_ms: u64,
+    /// The call's take then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub take: Option<TakeId>,
+}
+
 /// Marks a [`RoomState`] that only passes on decisions, and says nothing of who is there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Briefing {
     /// Given once the sender knows the call's decisions, and has sent them all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock: Option<ClockReading>,
+    /// Of when the decisions and the clock are, if the sender knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub period: Option<Period>,
 }
 
 /// What one shard, one relay or one home knows of the people in a call.
@@ -271,6 +288,8 @@ pub struct RoomView {
     pub locked: bool,
     /// For a guide: whether the call takes no ruling on anyone who has none yet.
     pub saturated: bool,
+    /// For a guide: whether the camera's relays have yet to confirm a decision, which may not hold so long.
+    pub pending: bool,
     /// How many are watching; to two digits in a large call, unless the viewer is a guide.
     pub audience: u32,
     /// Everyone in a small call. In a large one guides, those who speak or point or have been
@@ -293,6 +312,9 @@ pub struct RoomUpdate {
     /// [`RoomView::saturated`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub saturated: bool,
+    /// [`RoomView::pending`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub pending: bool,
     /// [`RoomView::audience`].
     pub audience: u32,
     /// [`RoomView::participants`] without their gazes, unless they are as in the last update.
@@ -306,7 +328,8 @@ pub struct RoomUpdate {
 impl RoomUpdate {
     /// The view that it describes. `listed` is the viewer's list, which it brings up to date.
     pub fn into_view(self, listed: &mut Vec<Participant>) -> RoomView {
-        let Self { you, role, locked, saturated, audience, participants, gazes, heat } = self;
+        let Self { you, role, locked, saturated, pending, audience, participants, gazes, heat } =
+            self;
         if let Some(participants) = participants {
             *listed = participants;
         }
@@ -314,7 +337,8 @@ impl RoomUpdate {
             let gaze = gazes.iter().find(|[id, ..]| *id == participant.id.short());
             participant.gaze = gaze.map(|&[_, yaw, pitch]| [yaw as i16, pitch as i16]);
         }
-        RoomView { you, role, locked, saturated, audience, participants: listed.clone(), heat }
+        let participants = listed.clone();
+        RoomView { you, role, locked, saturated, pending, audience, participants, heat }
     }
 }
 

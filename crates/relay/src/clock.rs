@@ -1,11 +1,17 @@
 //! The clock that the relays of one call share. Tickets pass a lock for less time than the relays'
 //! calendars may differ by, so they are judged by this.
 
-use panorelay_proto::room::ClockReading;
+use panorelay_proto::room::{ClockReading, Period};
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
 
-/// Clocks and ages that differ by less than this are the same, but for the delay between relays.
+use crate::params::room::params;
+
+/// Ages that differ by less than this are the same, but for the delay between relays.
 const TOLERANCE: TimeDelta = TimeDelta::ms(1000);
+/// A reading is never early, so one that is ahead has come by a faster way. A smaller gain than this is
+/// not worth passing on.
+const STEP: TimeDelta = TimeDelta::ms(20);
 /// The latest reading: the year 2248. It keeps sums of times far from overflowing.
 const MAX_MS: u64 = 1 << 43;
 
@@ -35,17 +41,28 @@ impl CallClock {
         ClockReading { now_ms: self.ms(now), age_ms: (now - self.started).as_ms() as u64 }
     }
 
+    pub fn period(self, now: Time, take: Option<TakeId>) -> Period {
+        Period { from_ms: self.ms(self.started), until_ms: self.ms(now), take }
+    }
+
     /// The clock that stands when two meet: the older, or of two of an age the one that is ahead.
     /// The margins overlap, so that whatever the delay, one of two relays gives way.
     pub fn merge(self, other: Self) -> Self {
         let is_older = other.started + TOLERANCE < self.started;
-        let is_ahead = other.zero + TOLERANCE < self.zero;
+        let is_ahead = other.zero + STEP < self.zero;
         if is_older || (is_ahead && other.started < self.started + TOLERANCE * 3.0) {
             Self { zero: other.zero, started: self.started.min(other.started) }
         } else {
             self
         }
     }
+}
+
+/// Whether two periods are of different calls, since the first's decisions had lapsed when the second began.
+pub(super) fn is_earlier_call(first: Period, second: Period) -> bool {
+    let memory_ms = (params().memory + params().save_interval).as_ms() as u64;
+    first.until_ms.saturating_add(memory_ms) < second.from_ms
+        && (first.take.is_none() || first.take != second.take)
 }
 
 #[cfg(test)]
@@ -63,7 +80,7 @@ mod tests {
                     let [a, b] = clocks.map(|it| CallClock::of(now, it.reading(now - delay)));
                     clocks = [clocks[0].merge(b), clocks[1].merge(a)];
                 }
-                assert!(clocks[0].ms(now).abs_diff(clocks[1].ms(now)) < 1000, "{younger_ms}");
+                assert!(clocks[0].ms(now).abs_diff(clocks[1].ms(now)) <= 170, "{younger_ms}");
                 assert!(younger_ms < 3000 || clocks[0] == old);
             }
         }

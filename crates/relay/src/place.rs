@@ -14,9 +14,10 @@ use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::params::session::params;
 
-/// More than two relays' readings of the call's clock differ by, with the time that a decision takes
-/// from one to the other.
-const MARGIN_MS: u64 = 1500;
+/// More than two relays' readings of the call's clock differ by, which is the delay between them.
+const MARGIN_MS: u64 = 250;
+/// A time that is further ahead than this was read from another clock.
+const LOST_CLOCK_MS: u64 = 1500;
 /// A viewer that has stayed this long has been on the guide's list.
 const GLIMPSE: TimeDelta = TimeDelta::ms(1500);
 
@@ -45,7 +46,7 @@ pub(super) fn is_kept(
 /// clock has been lost with its relays has no time to judge by.
 fn is_since_lock(ms: u64, decisions: &Decisions, now_ms: u64) -> bool {
     let lock = decisions.lock_author().filter(|_| decisions.is_locked());
-    lock.is_none_or(|by| by.at_ms < ms || by.at_ms > now_ms + MARGIN_MS)
+    lock.is_none_or(|by| by.at_ms < ms || by.at_ms > now_ms + LOST_CLOCK_MS)
 }
 
 /// Whether a removal has ended the bearer's right to be away. One that is named has no spares.
@@ -58,7 +59,7 @@ fn may_be_spare(terms: &Terms, is_withdrawn: bool, decisions: &Decisions, now_ms
 /// Forgets the times that were read from a clock which was ahead, and has been lost with its relays.
 pub(super) fn forget_lost_clock(terms: &mut Terms, now_ms: u64) {
     for ms in [&mut terms.entered_ms, &mut terms.returned_ms] {
-        if *ms > now_ms + MARGIN_MS {
+        if *ms > now_ms + LOST_CLOCK_MS {
             *ms = 0;
         }
     }
@@ -86,7 +87,7 @@ pub(super) fn note_arrival(
 /// Whether the bearer was let in by a relay that had not heard of a lock or a removal.
 pub(super) fn is_mistaken(terms: &Terms, decisions: &Decisions, now_ms: u64) -> bool {
     let is_before = |by: Option<Author>, ms: u64| {
-        by.is_some_and(|by| by.at_ms.saturating_add(MARGIN_MS) < ms) && ms <= now_ms + MARGIN_MS
+        by.is_some_and(|by| by.at_ms.saturating_add(MARGIN_MS) < ms) && ms <= now_ms + LOST_CLOCK_MS
     };
     let was_locked = |ms| decisions.is_locked() && is_before(decisions.lock_author(), ms);
     let (_, remover) = decisions.last_removal();

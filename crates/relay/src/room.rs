@@ -118,6 +118,7 @@ impl Published {
 struct Told {
     role: Role,
     saturated: bool,
+    pending: bool,
     version: u32,
     list: u32,
 }
@@ -392,8 +393,14 @@ impl Room {
                 continue;
             };
             let saturated = role == Role::Guide && self.decided.decisions.is_saturated();
-            let told =
-                Told { role, saturated, version: published.version, list: published.list_version };
+            let pending = role == Role::Guide && self.decided.is_pending();
+            let told = Told {
+                role,
+                saturated,
+                pending,
+                version: published.version,
+                list: published.list_version,
+            };
             let has_list = last.is_some_and(|last| (last.role, last.list) == (role, told.list));
             if !has_list {
                 let interval = list_interval(published.state.participants.len(), viewer.spare);
@@ -410,6 +417,7 @@ impl Room {
                     role,
                     locked: self.decided.decisions.is_locked(),
                     saturated,
+                    pending,
                     audience: published.state.audience,
                     participants: (!has_list).then(|| published.state.participants.clone()),
                     gazes: published.gazes.clone(),

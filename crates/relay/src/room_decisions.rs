@@ -1,6 +1,7 @@
 //! A shard's knowledge of what the guides of a call have decided.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
@@ -31,6 +32,8 @@ pub(super) struct Decided {
     /// The call's clock, which comes with the last of the decisions. Until then nobody is fed, heard
     /// or obeyed.
     pub clock: Option<CallClock>,
+    /// The decisions that the camera's relays are known to have.
+    pub confirmed: Arc<Decisions>,
     /// Requests that came before the clock.
     pub held: Vec<(ConnId, Request)>,
     /// Decisions made while the shard might not have heard of their guide's removal. They have their
@@ -44,6 +47,11 @@ impl Decided {
     /// Whether the shard would have heard of a guide's removal.
     fn is_current(&self, now: Time) -> bool {
         self.clock.is_some() && self.partitioned_at.is_none_or(|at| now - at >= params().catch_up)
+    }
+
+    /// Whether a decision may not hold yet where the frames are.
+    pub fn is_pending(&self) -> bool {
+        !self.withheld.is_empty() || !self.confirmed.includes(&self.decisions)
     }
 
     /// Takes in decisions that have been made or found here, and tells the router.

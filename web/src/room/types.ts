@@ -37,6 +37,8 @@ export interface RoomView {
   readonly locked: boolean;
   /** For a guide: whether so many have been ruled on that a ruling on anyone else is ignored. */
   readonly saturated: boolean;
+  /** For a guide: whether the camera's relays have yet to confirm a lock or a ruling, which may not hold so long. */
+  readonly pending: boolean;
   /** How many are watching. */
   readonly audience: number;
   /** Everyone in a call of up to 40. In a tour: guides, active speakers, and for a guide hands. */

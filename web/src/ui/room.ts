@@ -82,7 +82,8 @@ export function bindRoom(
     press("#lock", view.locked);
     find(".count").textContent = new Intl.NumberFormat(undefined, COMPACT).format(view.audience);
     const limit = view.saturated ? ". No more can be muted or removed: lock the call" : "";
-    find(".people h2").textContent = `${view.audience.toLocaleString()} watching${limit}`;
+    const note = view.pending ? ". Your decision is not in effect yet" : limit;
+    find(".people h2").textContent = `${view.audience.toLocaleString()} watching${note}`;
     const raised = view.participants.filter((it) => it.hand).map((it) => it.id);
     const asker = raised.find((id) => !hands.includes(id));
     if (view.role === "guide" && asker !== undefined && find(".people").hidden)

@@ -24,6 +24,8 @@ use crate::transport::{Config, Host};
 const TICK: TimeDelta = TimeDelta::ms(2);
 /// Long enough to span several frames, whose arrival makes the work uneven.
 const LOAD_WINDOW: TimeDelta = TimeDelta::ms(200);
+/// A shorter suspension of the machine cannot be told from the time that it takes to read two clocks.
+const LEAST_SUSPENSION: TimeDelta = TimeDelta::ms(1000);
 /// Events that follow others this closely are held back, and logged as one line with a count.
 const EVENT_INTERVAL: TimeDelta = TimeDelta::ms(1000);
 
@@ -82,6 +84,8 @@ struct AfterPoll {
     window_start: Time,
     busy_before: TimeDelta,
     next_events_at: Time,
+    /// How much of the machine's suspensions the shard has been told of.
+    suspended: TimeDelta,
     outputs: Outputs,
 }
 
@@ -95,6 +99,7 @@ impl AfterPoll {
             window_start: clock::now(),
             busy_before: TimeDelta::ZERO,
             next_events_at: clock::now(),
+            suspended: clock::suspended(),
             outputs,
         }
     }
@@ -129,7 +134,13 @@ impl AfterPoll {
             let busy = self.shards[self.index].stats().busy();
             shard.set_cpu_load(((busy - self.busy_before) / (now - self.window_start)).min(1.0));
             (self.window_start, self.busy_before) = (now, busy);
-            self.outputs.decisions.iter().for_each(|file| file.save(now, shard));
+            let span = clock::suspended() - self.suspended;
+            if span >= LEAST_SUSPENSION {
+                self.suspended = self.suspended + span;
+                shard.note_suspension(span);
+            } else {
+                self.outputs.decisions.iter().for_each(|file| file.save(now, shard));
+            }
             for ms in shard.take_turns_ms() {
                 self.outputs.turns.observe(f64::from(ms) / 1e3);
             }

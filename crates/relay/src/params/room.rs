@@ -25,6 +25,12 @@ panorelay_proto::params! {
         memory: TimeDelta = TimeDelta::ms(600_000),
         /// How often the decisions of a running call are saved again, so that their age is known.
         save_interval: TimeDelta = TimeDelta::ms(60_000),
+        /// How often relays compare their readings of the clock of a call that has a guide.
+        clock_interval: TimeDelta = TimeDelta::ms(2000),
+        /// How often a guide is sent to a relay that may lack a decision.
+        carry_interval: TimeDelta = TimeDelta::ms(2000),
+        /// For how long after a decision that is tried, since those relays may well be dead.
+        carry_time: TimeDelta = TimeDelta::ms(20_000),
         /// A new home that no relay can tell the decisions waits this long for those that are silent.
         briefing_timeout: TimeDelta = TimeDelta::ms(500),
         /// A home that has heard no camera and no relay for this long and a frame may have missed a decision.

@@ -10,6 +10,7 @@ mod admissions;
 mod allowance;
 mod briefing;
 mod catalog;
+mod confirmation;
 mod finishers;
 mod inquiry;
 mod link;
@@ -25,6 +26,7 @@ mod upkeep;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+pub use briefing::Remembered;
 use panorelay_proto::access::Right;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
@@ -32,7 +34,7 @@ use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::CameraId;
-use panorelay_proto::room::RoomState;
+use panorelay_proto::room::{Period, RoomState};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time};
@@ -45,6 +47,7 @@ pub(super) use source::candidates;
 use self::absence::Absence;
 use self::admission_queue::AdmissionQueue;
 use self::allowance::{Allowance, Fanout, OPENING_BURST};
+use self::confirmation::Confirmation;
 use self::finishers::Finisher;
 use self::inquiry::Inquiries;
 use self::link::Link;
@@ -83,6 +86,11 @@ pub(super) struct CallRouter {
     saved_at: Option<Time>,
     /// The call's clock, once this relay knows that it has heard all decisions.
     clock: Option<CallClock>,
+    /// When that was last repeated on the links.
+    clock_sent: Time,
+    /// Of when the decisions are, while there is no clock.
+    recalled: Option<Period>,
+    confirmation: Confirmation,
     call: CallName,
     /// Since when this relay has been a home, if it is one.
     home_since: Option<Time>,
@@ -121,13 +129,16 @@ pub(super) struct CallRouter {
 
 impl CallRouter {
     /// A router that has only the `decisions` that this relay remembers of the call.
-    pub fn new(now: Time, call: CallName, decisions: Arc<Decisions>) -> Self {
+    pub fn new(now: Time, call: CallName, Remembered { decisions, period }: Remembered) -> Self {
         Self {
             homes: None,
             cache: None,
             alarm: Alarm::OFF,
             saved_at: None,
             clock: None,
+            clock_sent: now,
+            recalled: period,
+            confirmation: Confirmation::new(now, &decisions),
             call,
             home_since: None,
             sources: BTreeMap::new(),
@@ -180,7 +191,7 @@ impl CallRouter {
     pub fn add_link(&mut self, conn: ConnId, relay: RelayId, token: String, cx: &mut Context<'_>) {
         let mut link = Link::new(cx.now, relay, false);
         (link.token, link.is_briefed) = (Some((token, cx.now)), true);
-        briefing::send(conn, &self.decisions, self.clock, cx);
+        briefing::send(conn, &self.decisions, self.briefing(cx.now), cx);
         link.send_heartbeat(conn, &self.load(cx), cx);
         if let (Some(homes), Some(cache)) = (&self.homes, &self.cache) {
             link.update(conn, (homes, cache), None, &mut self.openings, cx);

@@ -1,7 +1,7 @@
 //! A router's part in a call's room. Signals and each relay's part of the state go up to both homes,
 //! and from each home down to every relay that pulls the call, as the base does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
@@ -143,6 +143,18 @@ impl RoomRouter {
             excess -= 1;
         }
         room.list(&missing);
+    }
+
+    /// Whether a home's account has the lock and the rulings that stand here.
+    pub fn is_echoed(&self) -> bool {
+        let versions = |state: &RoomState| -> BTreeSet<_> {
+            state.rulings.iter().map(|it| (it.participant, it.version)).collect()
+        };
+        self.accounts.iter().any(|(origin, (_, state))| {
+            matches!(origin, Origin::Home(_))
+                && state.lock_changes == self.decided.lock_changes
+                && versions(state).is_superset(&versions(&self.decided))
+        })
     }
 
     pub fn on_state(&mut self, now: Time, origin: Origin, state: Arc<RoomState>) {

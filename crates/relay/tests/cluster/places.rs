@@ -1,7 +1,5 @@
 //! Who keeps a place in a locked call through an absence, and what a cut's end takes back.
 
-use std::sync::atomic::Ordering;
-
 use panorelay_proto::access::{Ticket, ViewerId};
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
@@ -12,20 +10,20 @@ use crate::calls::{ingest, running};
 use crate::decisions::{assert_guarded, guarded, leave, restart, stop_camera};
 use crate::returns::guide_at;
 use crate::tickets::{LINK, Puppet, admitted, door, knock, revoke};
-use crate::world::{Node, World, take};
+use crate::world::{World, take};
 
-const GUS: &str = "good guide for gus";
-const EVE: &str = "good guide for eve";
+pub const GUS: &str = "good guide for gus";
+pub const EVE: &str = "good guide for eve";
 
 /// Runs the world while these report.
-fn stay(world: &mut World, puppets: &[Puppet], ms: i64) {
+pub fn stay(world: &mut World, puppets: &[Puppet], ms: i64) {
     for _ in 0..ms / 100 {
         puppets.iter().for_each(|it| it.report(world));
         world.run(100);
     }
 }
 
-fn show(world: &mut World, relay: u32, ticket: Option<Ticket>) -> Puppet {
+pub fn show(world: &mut World, relay: u32, ticket: Option<Ticket>) -> Puppet {
     Puppet::join(world, door(world, relay), LINK, ticket)
 }
 
@@ -38,11 +36,11 @@ fn visit(world: &mut World, guide: Puppet, ticket: Option<Ticket>, ms: i64) -> O
     visitor.ticket(world)
 }
 
-fn remove(world: &mut World, guide: Puppet, participant: ParticipantId) {
+pub fn remove(world: &mut World, guide: Puppet, participant: ParticipantId) {
     world.wires.send(guide.conn, Message::Rule { participant, ruling: Ruling::Removed });
 }
 
-fn lock(world: &mut World, guide: Puppet) {
+pub fn lock(world: &mut World, guide: Puppet) {
     world.wires.send(guide.conn, Message::Lock { locked: true });
 }
 
@@ -55,12 +53,12 @@ fn after_long(world: &mut World, guide: Puppet, ticket: Option<Ticket>) -> Optio
     back.refusal(world)
 }
 
-fn cut_off(world: &mut World, far: [RelayId; 2]) {
+pub fn cut_off(world: &mut World, far: [RelayId; 2]) {
     world.is_cut = Box::new(move |from, to| far.contains(&from) != far.contains(&to));
 }
 
 /// Four relays, and the two that are not the call's homes.
-fn homes_and_others() -> (World, [RelayId; 2]) {
+pub fn homes_and_others() -> (World, [RelayId; 2]) {
     let world = running(4, 1000.0, 0);
     let is_home = |it: &RelayId| world.hall().iter().any(|(id, call)| id == it && call.camera);
     let others: Vec<_> = (0..4).map(RelayId).filter(|it| !is_home(it)).collect();
@@ -284,63 +282,6 @@ fn known_issue_a_removal_puts_out_whoever_has_only_just_come_and_is_then_away_fo
     assert_eq!(after_long(&mut world, guide, ticket), None, "the viewer is locked out");
 }
 
-/// Cuts a guide's relays off from the ingest, where a viewer watches, and removes that viewer.
-/// Returns whether it is put out within a second and a half.
-fn is_removed_across_a_cut(mut world: World, far: [RelayId; 2]) -> bool {
-    let guides = [(far[0], GUS), (far[1], EVE)].map(|it| guide_at(&mut world, it.0.0, it.1));
-    let (token, address) = ("good listener for mal", door(&world, ingest(&world).0));
-    let ticket = admitted(&mut world, token);
-    let all = [guides[0], guides[1], Puppet::join(&mut world, address, token, ticket)];
-    // The ingest is not alone either, so the camera has no reason to leave it.
-    let others = (0..4).filter(|&it| !far.contains(&RelayId(it)));
-    let near: Vec<_> = others.map(|it| (it, format!("good guide for {it}"))).collect();
-    let near = near.iter().map(|(relay, token)| guide_at(&mut world, *relay, token));
-    let all: Vec<_> = all.into_iter().chain(near).collect();
-    stay(&mut world, &all, 2000);
-    cut_off(&mut world, far);
-    stay(&mut world, &all, 5000);
-    assert_eq!(door(&world, ingest(&world).0), address);
-    remove(&mut world, guides[0], ViewerId::named("mal").into());
-    stay(&mut world, &all, 1500);
-    all[2].refusal(&world) == Some(Reason::Removed)
-}
-
-#[test]
-fn the_camera_carries_a_removal_across_a_cut_between_its_homes() {
-    let (world, others) = homes_and_others();
-    let second = (0..4).map(RelayId).find(|it| !others.contains(it) && *it != ingest(&world));
-    assert!(is_removed_across_a_cut(world, [others[0], second.unwrap()]));
-}
-
-#[test]
-#[should_panic(expected = "the removed viewer still watches")]
-fn known_issue_a_removed_viewer_watches_for_as_long_as_a_cut_keeps_the_guide_from_both_homes() {
-    let (world, far) = homes_and_others();
-    assert!(is_removed_across_a_cut(world, far), "the removed viewer still watches");
-}
-
-#[test]
-#[should_panic(expected = "the newcomer stays")]
-fn known_issue_whoever_gets_in_beyond_a_cut_just_after_the_lock_stays() {
-    let (mut world, far) = homes_and_others();
-    let (home, guide) = (ingest(&world).0, guide_at(&mut world, far[0].0, GUS));
-    let peer = guide_at(&mut world, far[1].0, EVE);
-    stay(&mut world, &[guide, peer], 2000);
-    cut_off(&mut world, far);
-    stay(&mut world, &[guide, peer], 5000);
-    lock(&mut world, guide);
-    stay(&mut world, &[guide, peer], 500);
-    let newcomer = knock(&mut world, home, LINK);
-    stay(&mut world, &[guide, peer], 500);
-    let ticket = newcomer.ticket(&world);
-    let late = show(&mut world, home, ticket);
-    stay(&mut world, &[guide, peer, late], 2000);
-    world.is_cut = Box::new(|_, _| false);
-    stay(&mut world, &[guide, peer, late], 2000);
-    assert_eq!(knock(&mut world, home, LINK).refusal(&world), Some(Reason::Locked));
-    assert_eq!(late.refusal(&world), Some(Reason::Locked), "the newcomer stays");
-}
-
 #[test]
 #[should_panic(expected = "the call is open again")]
 fn known_issue_relays_without_a_folder_lose_the_lock_when_they_restart_with_the_camera() {
@@ -351,58 +292,4 @@ fn known_issue_relays_without_a_folder_lose_the_lock_when_they_restart_with_the_
     world.add_camera(0, take(2));
     world.run(2000);
     assert!(!knock(&mut world, 0, LINK).is_assigned(&world), "the call is open again");
-}
-
-/// Stops a relay's shards, which lose their packets, until they are put back.
-fn pause(world: &mut World, relay: RelayId) -> Vec<(usize, Node)> {
-    let is_its = |it: &(_, &mut Node)| matches!(*it.1, Node::Shard(id, _) if id == relay);
-    let shards = world.nodes.iter_mut().enumerate().filter(is_its);
-    shards.map(|(index, node)| (index, std::mem::replace(node, Node::Dead))).collect()
-}
-
-#[test]
-fn a_relay_that_was_paused_for_long_brings_no_lock_into_a_later_call_of_that_name() {
-    for relay in (0..3).map(RelayId) {
-        let (mut world, guide) = guarded(3);
-        let shards = pause(&mut world, relay);
-        leave(&mut world, guide);
-        stop_camera(&mut world);
-        world.run(700_000);
-        world.keys.calendar_s.store(710, Ordering::Relaxed);
-        let other = (relay.0 + 1) % 3;
-        world.add_camera(other as usize, take(2));
-        world.run(3000);
-        let ticket = knock(&mut world, other, LINK).ticket(&world);
-        let viewer = show(&mut world, other, ticket);
-        stay(&mut world, &[viewer], 3000);
-        assert!(viewer.was_fed(&world));
-        shards.into_iter().for_each(|(index, node)| world.nodes[index] = node);
-        stay(&mut world, &[viewer], 10_000);
-        assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
-        assert!(knock(&mut world, relay.0, LINK).is_assigned(&world));
-    }
-}
-
-#[test]
-#[should_panic(expected = "the old lock put the viewer out")]
-fn known_issue_a_relay_whose_clocks_stood_still_brings_a_lock_into_a_later_call_of_that_name() {
-    let (mut world, guide) = guarded(2);
-    world.disks = Some(Default::default());
-    leave(&mut world, guide);
-    world.kill(RelayId(0));
-    stop_camera(&mut world);
-    world.run(700_000);
-    world.keys.calendar_s.store(710, Ordering::Relaxed);
-    world.add_camera(1, take(2));
-    world.run(3000);
-    let ticket = knock(&mut world, 1, LINK).ticket(&world);
-    let viewer = show(&mut world, 1, ticket);
-    stay(&mut world, &[viewer], 3000);
-    assert!(viewer.was_fed(&world));
-    let (now, list) = (world.now(), world.members.clone().into());
-    let disk = world.disks.as_mut().and_then(|it| it.get_mut(&RelayId(0))).unwrap();
-    disk.values_mut().for_each(|(_, saved_at)| *saved_at = now);
-    world.start(RelayId(0), &list);
-    stay(&mut world, &[viewer], 10_000);
-    assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
 }

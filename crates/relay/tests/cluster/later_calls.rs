@@ -1,0 +1,133 @@
+//! A relay that has slept through the end of a locked call, and a later call of the same name.
+
+use std::sync::atomic::Ordering;
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::units::TimeDelta;
+
+use crate::decisions::{assert_guarded, guarded, leave, stop_camera};
+use crate::places::{show, stay};
+use crate::tickets::{LINK, Puppet, knock, shards};
+use crate::world::{Node, World, take};
+
+/// Stops a relay's shards, which lose their packets, until they are put back.
+fn pause(world: &mut World, relay: RelayId) -> Vec<(usize, Node)> {
+    let is_its = |it: &(_, &mut Node)| matches!(*it.1, Node::Shard(id, _) if id == relay);
+    let shards = world.nodes.iter_mut().enumerate().filter(is_its);
+    shards.map(|(index, node)| (index, std::mem::replace(node, Node::Dead))).collect()
+}
+
+#[test]
+fn a_relay_that_was_paused_for_long_brings_no_lock_into_a_later_call_of_that_name() {
+    for relay in (0..3).map(RelayId) {
+        let (mut world, guide) = guarded(3);
+        let shards = pause(&mut world, relay);
+        leave(&mut world, guide);
+        stop_camera(&mut world);
+        world.run(700_000);
+        world.keys.calendar_s.store(710, Ordering::Relaxed);
+        let other = (relay.0 + 1) % 3;
+        world.add_camera(other as usize, take(2));
+        world.run(3000);
+        let ticket = knock(&mut world, other, LINK).ticket(&world);
+        let viewer = show(&mut world, other, ticket);
+        stay(&mut world, &[viewer], 3000);
+        assert!(viewer.was_fed(&world));
+        shards.into_iter().for_each(|(index, node)| world.nodes[index] = node);
+        stay(&mut world, &[viewer], 10_000);
+        assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
+        assert!(knock(&mut world, relay.0, LINK).is_assigned(&world));
+    }
+}
+
+#[test]
+fn a_relay_whose_clocks_stood_still_brings_no_lock_into_a_later_call_of_that_name() {
+    let (mut world, guide) = guarded(2);
+    world.disks = Some(Default::default());
+    leave(&mut world, guide);
+    world.kill(RelayId(0));
+    stop_camera(&mut world);
+    world.run(700_000);
+    world.keys.calendar_s.store(710, Ordering::Relaxed);
+    world.add_camera(1, take(2));
+    world.run(3000);
+    let ticket = knock(&mut world, 1, LINK).ticket(&world);
+    let viewer = show(&mut world, 1, ticket);
+    stay(&mut world, &[viewer], 3000);
+    assert!(viewer.was_fed(&world));
+    let (now, list) = (world.now(), world.members.clone().into());
+    let disk = world.disks.as_mut().and_then(|it| it.get_mut(&RelayId(0))).unwrap();
+    disk.values_mut().for_each(|(_, saved_at)| *saved_at = now);
+    world.start(RelayId(0), &list);
+    stay(&mut world, &[viewer], 10_000);
+    assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
+}
+
+/// To its relay no time has passed, so the rest of the cluster is given a later calendar in place of a wait.
+#[test]
+fn a_running_relay_whose_clocks_stood_still_brings_no_lock_into_a_later_call() {
+    for relay in (0..3).map(RelayId) {
+        let (mut world, guide) = guarded(3);
+        let asleep = pause(&mut world, relay);
+        world.nodes[guide] = Node::Dead;
+        stop_camera(&mut world);
+        let (others, list) = ([1, 2].map(|it| (relay.0 + it) % 3), world.members.clone().into());
+        others.into_iter().for_each(|it| world.kill(RelayId(it)));
+        world.keys.calendar_s.store(7100, Ordering::Relaxed);
+        others.into_iter().for_each(|it| world.start(RelayId(it), &list));
+        world.add_camera(others[0] as usize, take(2));
+        world.run(3000);
+        let ticket = knock(&mut world, others[0], LINK).ticket(&world);
+        let viewer = show(&mut world, others[0], ticket);
+        stay(&mut world, &[viewer], 3000);
+        assert!(viewer.was_fed(&world));
+        asleep.into_iter().for_each(|(index, node)| world.nodes[index] = node);
+        stay(&mut world, &[viewer], 10_000);
+        assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
+        for shard in shards(&world) {
+            let knock = Puppet::join(&mut world, shard, LINK, None);
+            stay(&mut world, &[viewer], 1000);
+            assert!(knock.is_assigned(&world), "the old lock kept a newcomer out");
+        }
+    }
+}
+
+#[test]
+fn a_call_that_begins_as_a_suspended_machine_wakes_is_locked_only_if_the_sleep_was_short() {
+    for (asleep_ms, idle_ms) in [60_000, 700_000].into_iter().flat_map(|it| [(it, 0), (it, 60_000)])
+    {
+        let (mut world, guide) = guarded(2);
+        world.nodes[guide] = Node::Dead;
+        stop_camera(&mut world);
+        world.run(idle_ms);
+        for relay in (0..2).map(RelayId) {
+            world.each_shard(relay, |_, shard, _| shard.note_suspension(TimeDelta::ms(asleep_ms)));
+        }
+        world.add_camera(0, take(2));
+        world.run(2000);
+        if asleep_ms < 600_000 {
+            assert_guarded(&mut world);
+        } else {
+            assert!(knock(&mut world, 0, LINK).is_assigned(&world), "after {idle_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_relay_that_restarts_beyond_a_cut_with_a_wrong_calendar_costs_the_call_no_decision() {
+    for relay in (0..2).map(RelayId) {
+        let (mut world, guide) = guarded(2);
+        leave(&mut world, guide);
+        world.is_cut = Box::new(|from, to| from != to);
+        world.kill(relay);
+        // The camera's ticket has expired by that calendar, so it brings no decisions.
+        world.keys.calendar_s.store(7100, Ordering::Relaxed);
+        world.run(1000);
+        let list = world.members.clone().into();
+        world.start(relay, &list);
+        world.run(10_000);
+        world.is_cut = Box::new(|_, _| false);
+        world.run(5000);
+        assert_guarded(&mut world);
+    }
+}
