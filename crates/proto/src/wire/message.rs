@@ -74,6 +74,7 @@ pub enum Message {
         relay: RelayId,
     },
     /// To any peer: a refusal. The connection then closes.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Refused(Refusal),
     /// To a viewer or a camera: asks it to find another relay, like HTTP's GOAWAY. A client that
     /// was welcomed is served until it has.
@@ -110,6 +111,7 @@ pub enum Message {
     /// To a viewer: the call has no camera at the moment. It should stay connected.
     Waiting,
     /// To a viewer: the camera has finished. If it stays connected, it gets any later take.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Ended {
         /// The take that is over. Another relay may have declared a later one already.
         #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -201,6 +203,7 @@ pub enum Message {
     /// From a home to the camera: whether it is cut off from all other relays. If it is, the camera
     /// should look for a better home. From any relay to a viewer who listens to voices, likewise: it
     /// should listen on its standby too.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Partitioned {
         /// True when the partition begins, and false when it ends.
         partitioned: bool,

@@ -11,8 +11,8 @@ use crate::places::{EVE, GUS, cut_off, homes_and_others, lock, remove, show, sta
 use crate::refusals::relays;
 use crate::returns::guide_at;
 use crate::room::{join, room};
-use crate::tickets::{LINK, Puppet, admitted, door, knock};
-use crate::world::{World, take};
+use crate::tickets::{LINK, Puppet, admitted, door, knock, publish_at};
+use crate::world::{TOKEN, World, take};
 
 /// Cuts a guide's relays off from the ingest, where a viewer watches, and removes that viewer.
 /// Returns whether it is put out within a second and a half.
@@ -162,12 +162,12 @@ fn a_lock_puts_out_nobody_who_came_just_before_it_though_the_relays_clocks_began
         let mut world = World::new(2, 1000.0);
         world.is_cut = Box::new(|from, to| from != to);
         for first in 0..2 {
-            stop_camera(&mut world);
-            world.isolated = Some(RelayId(1 - first));
-            world.add_camera(first as usize, take(u64::from(first) + 1));
-            world.run(800);
+            publish_at(&mut world, first, TOKEN, None, u64::from(first) + 1);
+            world.run(500);
         }
-        (world.isolated, world.is_cut) = (None, Box::new(|_, _| false));
+        world.run(500);
+        world.is_cut = Box::new(|_, _| false);
+        world.add_camera(0, take(3));
         world.run(5000);
         let guide = guide_at(&mut world, relay, GUS);
         stay(&mut world, &[guide], 2000);

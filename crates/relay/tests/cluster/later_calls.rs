@@ -6,7 +6,8 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::units::TimeDelta;
 
 use crate::decisions::{assert_guarded, guarded, leave, stop_camera};
-use crate::places::{show, stay};
+use crate::places::{GUS, show, stay};
+use crate::returns::guide_at;
 use crate::tickets::{LINK, Puppet, knock, shards};
 use crate::world::{Node, World, take};
 
@@ -114,20 +115,22 @@ fn a_call_that_begins_as_a_suspended_machine_wakes_is_locked_only_if_the_sleep_w
 }
 
 #[test]
-fn a_relay_that_restarts_beyond_a_cut_with_a_wrong_calendar_costs_the_call_no_decision() {
+fn a_relay_that_restarts_beyond_a_cut_with_a_wrong_calendar_is_not_taken_for_a_later_call() {
     for relay in (0..2).map(RelayId) {
         let (mut world, guide) = guarded(2);
         leave(&mut world, guide);
+        let guide = guide_at(&mut world, 1 - relay.0, GUS);
+        stay(&mut world, &[guide], 1000);
         world.is_cut = Box::new(|from, to| from != to);
         world.kill(relay);
-        // The camera's ticket has expired by that calendar, so it brings no decisions.
         world.keys.calendar_s.store(7100, Ordering::Relaxed);
         world.run(1000);
         let list = world.members.clone().into();
         world.start(relay, &list);
-        world.run(10_000);
+        stay(&mut world, &[guide], 10_000);
         world.is_cut = Box::new(|_, _| false);
-        world.run(5000);
+        stay(&mut world, &[guide], 5000);
+        assert!(world.is_open(guide.conn));
         assert_guarded(&mut world);
     }
 }

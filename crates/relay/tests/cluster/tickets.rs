@@ -146,12 +146,22 @@ fn replace_key(world: &mut World) {
 
 /// A camera that declares a take to relay 0.
 pub fn publish(world: &mut World, token: &str, ticket: Option<Ticket>, id: u64) -> Puppet {
+    publish_at(world, 0, token, ticket, id)
+}
+
+pub fn publish_at(
+    world: &mut World,
+    relay: u32,
+    token: &str,
+    ticket: Option<Ticket>,
+    id: u64,
+) -> Puppet {
     let first = Message::Publish { hello: hello(token), insist: true, ticket };
-    let camera = Puppet::dial(world, door(world, 0), first);
+    let camera = Puppet::dial(world, door(world, relay), first);
     let homes = Homes {
         take: take(id),
         epoch: 1,
-        ingest: RelayId(0),
+        ingest: RelayId(relay),
         second: None,
         record: Default::default(),
         ended: false,
