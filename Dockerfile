@@ -34,6 +34,7 @@ RUN apt-get update \
     && install -d -o panorelay -m 700 /var/lib/panorelay
 COPY --from=program /src/target/release/panorelay /usr/local/bin/
 USER panorelay
+ENV STATE_DIRECTORY=/var/lib/panorelay
 VOLUME /var/lib/panorelay
 ENTRYPOINT ["panorelay"]
 CMD ["relay", "--config", "/etc/panorelay/relay.toml"]

@@ -9,9 +9,11 @@ Reports: access-13.
 **Fix.** They are state of their own (`proto/src/decisions/`), sent whole on every new link. A shard remembers them for ten minutes after the call's router has gone.
 Every ticket carries the lock, and a guide's or a camera's the newest 256 rulings, so those who return bring them back. Versions follow the call's clock, so an old ticket undoes no newer decision.
 That left nothing if the camera and all relays restarted in an empty call, as under `serve`. So a relay with a folder also saves them there within half a second, and again each minute to date them (`node/src/relay/decisions.rs`).
+At first that was only the folder of `--recordings`, so a cluster that records nothing still lost them. Any relay with keys now has the state folder for it, and warns if there is none.
 
-**Cost.** A call of the same name that begins within ten minutes is still locked. Such a ticket may be 11 KB long. A cluster in which no relay has `--recordings` has no disk, and still begins such a call open:
-no process and no file is left that could know of the lock (`known_issue_relays_without_a_folder_lose_the_lock_when_they_restart_with_the_camera`).
+**Cost.** A call of the same name that begins within ten minutes is still locked. Such a ticket may be 11 KB long. A relay without recordings writes a small file once a guide decides something.
+If every relay's disk is lost with every process and every client, nothing is left of the call, and the next of that name is a new one.
 
 **Tests.** The four `decisions_outlast_...` in `relay/tests/cluster/decisions.rs`. For the disk, `an_empty_call_stays_locked_when_its_camera_and_all_relays_restart`,
-`saved_decisions_outlast_a_restart_of_everything_but_not_the_call`, and with real processes `a_lock_outlasts_a_restart_of_the_camera_and_all_relays_in_an_empty_call`.
+`saved_decisions_outlast_a_restart_of_everything_but_not_the_call`, and with real processes `a_lock_outlasts_a_restart_of_the_camera_and_all_relays_in_an_empty_call`
+and `a_relay_without_recordings_keeps_the_lock_too_...`.

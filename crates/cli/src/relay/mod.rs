@@ -6,7 +6,7 @@ mod secrets;
 
 use std::cell::Cell;
 use std::net::IpAddr;
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -131,6 +131,13 @@ fn redundancy(copies: &str) -> Result<Redundancy, &'static str> {
     }
 }
 
+/// Where a relay without recordings keeps what must outlast a restart.
+fn state_folder() -> Option<PathBuf> {
+    let named = |name| env::var_os(name).map(PathBuf::from).filter(|it| it.is_absolute());
+    let own = named("XDG_STATE_HOME").or(named("HOME").map(|it| it.join(".local/state")));
+    named("STATE_DIRECTORY").or(own.map(|it| it.join("panorelay")))
+}
+
 impl Args {
     fn settings(&self) -> anyhow::Result<Settings> {
         let host = self.advertise.unwrap_or(self.listen);
@@ -162,6 +169,7 @@ impl Args {
             sync_log: self.sync_log.clone(),
             redundancy: self.copies,
             store,
+            decisions: self.decisions_file()?,
             archive: self.archive.as_deref().map(|location| self.archive(location)).transpose()?,
         })
     }
@@ -172,11 +180,24 @@ impl Args {
         if let Some(folder) = &self.recordings {
             return Some(folder.join("self-signed.pem"));
         }
-        let named = |name| env::var_os(name).map(PathBuf::from).filter(|it| it.is_absolute());
-        let own = named("XDG_STATE_HOME").or(named("HOME").map(|it| it.join(".local/state")));
-        let folder = named("STATE_DIRECTORY").or(own.map(|it| it.join("panorelay")))?;
-        let file = folder.join(format!("self-signed-{}.pem", self.id));
+        let file = state_folder()?.join(format!("self-signed-{}.pem", self.id));
         (!self.listen.to_canonical().is_loopback()).then_some(file)
+    }
+
+    /// Where the guides' decisions are kept, if not among recordings. Without keys they keep nobody out.
+    /// A user's clusters share the state folder, and are told apart by where their keys are.
+    fn decisions_file(&self) -> io::Result<Option<PathBuf>> {
+        let keys = self.secrets.keys.as_ref().filter(|_| self.recordings.is_none());
+        let Some(keys) = keys else { return Ok(None) };
+        let cluster = blake3::hash(path::absolute(keys)?.as_os_str().as_encoded_bytes());
+        let name = format!("decisions-{}-{:.8}.json", self.id, cluster.to_hex());
+        let file = state_folder().map(|folder| folder.join(name));
+        if file.is_none() {
+            tracing::warn!(
+                "locks and removals cannot be saved: set STATE_DIRECTORY or --recordings"
+            );
+        }
+        Ok(file)
     }
 
     /// Opens the archive. One that is down must not keep a relay from serving calls, but one that

@@ -19,7 +19,7 @@ pub struct Args {
     /// The cluster's keys, one on each line, as `panorelay key` prints them. Edits take effect at
     /// once [default: anyone may do anything, on loopback only]
     #[arg(long, value_name = "FILE")]
-    keys: Option<PathBuf>,
+    pub keys: Option<PathBuf>,
     /// Its certificate chain, as PEM. With --server-name, a renewal takes effect at once
     /// [default: a self-signed one, kept in the folder of --recordings, or off loopback
     /// in $STATE_DIRECTORY or ~/.local/state/panorelay]

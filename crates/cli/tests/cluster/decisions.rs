@@ -1,6 +1,13 @@
 //! What relays keep on disk of the guide's decisions.
 
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use panorelay_node::keys::Keys;
 use panorelay_node::local::{LocalCluster, Plan};
+use panorelay_proto::access::Ticket;
+use panorelay_proto::member::Member;
 use panorelay_proto::room::Presence;
 use panorelay_proto::wire::{Hello, Message, Reason};
 use tempfile::TempDir;
@@ -8,47 +15,85 @@ use tempfile::TempDir;
 use crate::http::Fallback;
 use crate::live_call::{CALL, CAMERA, PROGRAM, Process, entries, eventually};
 
-#[test]
-fn a_lock_outlasts_a_restart_of_the_camera_and_all_relays_in_an_empty_call() {
-    let folder = TempDir::new().unwrap();
-    let plan =
-        Plan { threads: 1, keyed: true, ..Plan::new(PROGRAM.into(), folder.path().into(), 2) };
-    let mut cluster = LocalCluster::start(plan).unwrap();
-    let token = |cluster: &LocalCluster, right: &str| {
-        let keys = cluster.plan().keys_file().unwrap();
-        Process::start(&format!("token --keys {} --call {CALL} --right {right}", keys.display()))
-            .line()
-    };
-    let camera = |cluster: &LocalCluster| {
-        let token = token(cluster, "publish");
-        Process::start(&format!("{CAMERA} --relay {} --token={token}", entries(cluster)))
-    };
-    let knock = |cluster: &LocalCluster, hello: &Hello| {
-        let join = Message::Join { hello: hello.clone(), ticket: None };
-        Fallback::open(&cluster.members()[0].endpoint(0)).join(&join, |message| match message {
-            Message::Assignment { ticket, .. } => Some(Ok(ticket)),
-            Message::Refused(refusal) => Some(Err(refusal.reason)),
-            _ => None,
-        })
-    };
-    let [link, hello] =
-        ["watch", "guide"].map(|it| Hello::new(&CALL.parse().unwrap(), &token(&cluster, it)));
+/// A token for the call, under the keys in this file.
+fn token(keys: &Path, right: &str) -> String {
+    Process::start(&format!("token --keys {} --call {CALL} --right {right}", keys.display())).line()
+}
 
-    let first = camera(&cluster);
-    let ticket = Some(knock(&cluster, &hello).unwrap());
-    let mut guide = Fallback::open(&cluster.members()[0].endpoint(0));
+fn hello(keys: &Path, right: &str) -> Hello {
+    Hello::new(&CALL.parse().unwrap(), &token(keys, right))
+}
+
+fn camera(keys: &Path, entries: &str) -> Process {
+    Process::start(&format!("{CAMERA} --relay {entries} --token={}", token(keys, "publish")))
+}
+
+fn knock(relay: &Member, hello: &Hello) -> Result<Ticket, Reason> {
+    let join = Message::Join { hello: hello.clone(), ticket: None };
+    Fallback::open(&relay.endpoint(0)).join(&join, |message| match message {
+        Message::Assignment { ticket, .. } => Some(Ok(ticket)),
+        Message::Refused(refusal) => Some(Err(refusal.reason)),
+        _ => None,
+    })
+}
+
+/// A guide that has asked for the call to be locked.
+fn lock(relay: &Member, hello: Hello) -> Fallback {
+    let ticket = Some(knock(relay, &hello).unwrap());
+    let mut guide = Fallback::open(&relay.endpoint(0));
     let is_welcome = |message| matches!(message, Message::Welcome { .. }).then_some(());
     guide.join(&Message::Join { hello, ticket }, is_welcome);
     let presence = Message::Presence(Presence { guide: true, ..Presence::default() });
     for message in [presence, Message::Lock { locked: true }] {
         guide.send(0, &serde_json::to_vec(&message).unwrap());
     }
+    guide
+}
+
+#[test]
+fn a_lock_outlasts_a_restart_of_the_camera_and_all_relays_in_an_empty_call() {
+    let folder = TempDir::new().unwrap();
+    let plan =
+        Plan { threads: 1, keyed: true, ..Plan::new(PROGRAM.into(), folder.path().into(), 2) };
+    let mut cluster = LocalCluster::start(plan).unwrap();
+    let keys = cluster.plan().keys_file().unwrap();
+
+    let first = camera(&keys, &entries(&cluster));
+    let guide = lock(&cluster.members()[0], hello(&keys, "guide"));
     let is_saved = |relay| cluster.plan().recordings(relay).join("decisions.json").exists();
     eventually("both relays have saved the lock", || (0..2).all(is_saved));
 
     drop((guide, first));
     (0..2).for_each(|relay| cluster.kill(relay).unwrap());
     (0..2).for_each(|relay| cluster.restart(relay).unwrap());
-    let _second = camera(&cluster);
-    assert_eq!(knock(&cluster, &link), Err(Reason::Locked));
+    let _second = camera(&keys, &entries(&cluster));
+    assert_eq!(knock(&cluster.members()[0], &hello(&keys, "watch")), Err(Reason::Locked));
+}
+
+#[test]
+fn a_relay_without_recordings_keeps_the_lock_too_and_no_other_cluster_of_its_user_gets_it() {
+    let folder = TempDir::new().unwrap();
+    let [state, keys, other] = ["state", "keys", "other"].map(|it| folder.path().join(it));
+    [&keys, &other].iter().for_each(|file| fs::write(file, Keys::generate()).unwrap());
+    let start = |keys: &Path| {
+        let arguments =
+            format!("relay --port 0 --http-port 0 --threads 1 --keys {}", keys.display());
+        let mut relay =
+            Process::spawn(Command::new(PROGRAM).env("STATE_DIRECTORY", &state), &arguments);
+        let member: Member = serde_json::from_str(&relay.line()).unwrap();
+        let camera = camera(keys, &member.endpoint(0).address.to_string());
+        (member, [relay, camera])
+    };
+
+    let (member, processes) = start(&keys);
+    let guide = lock(&member, hello(&keys, "guide"));
+    let files = || fs::read_dir(&state).into_iter().flatten().flatten();
+    let is_saved = || files().any(|it| it.path().extension().is_some_and(|it| it == "json"));
+    eventually("the relay has saved the lock", is_saved);
+    drop((guide, processes));
+
+    for (keys, refusal) in [(&other, None), (&keys, Some(Reason::Locked))] {
+        let (member, _processes) = start(keys);
+        assert_eq!(knock(&member, &hello(keys, "watch")).err(), refusal);
+    }
 }

@@ -1,10 +1,11 @@
-//! Keeps the guides' decisions in the relay's folder. If the camera and all relays restart while a call
+//! Keeps the guides' decisions in a file. If the camera and all relays restart while a call
 //! is empty, nothing else is left of its lock and its removals.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
@@ -17,7 +18,8 @@ use panorelay_relay::params::room::params;
 use panorelay_relay::{Remembered, Shard};
 use serde::{Deserialize, Serialize};
 
-const FILE: &str = "decisions.json";
+/// Its name among the recordings.
+pub(super) const FILE: &str = "decisions.json";
 /// The least time between two writes, each of which is of the whole file.
 const WRITE_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -41,8 +43,7 @@ pub(super) struct DecisionFile {
 
 impl DecisionFile {
     /// Reads the file. A relay starts even if that fails, since the others may know what it held.
-    pub fn open(folder: &Path) -> io::Result<Self> {
-        let path = folder.join(FILE);
+    pub fn open(path: PathBuf) -> io::Result<Self> {
         let calls = read(&path).unwrap_or_else(|error| {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::error!(file = %path.display(), %error, "calls' locks and removals may be lost");
@@ -110,10 +111,12 @@ fn write(path: &Path, calls: &Calls) -> io::Result<()> {
     let saved = calls.iter().map(|(call, (it, at))| {
         (call, Saved { at: *at, parts: it.decisions.parts(), period: it.period })
     });
+    let folder = path.parent().unwrap_or(Path::new("."));
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     let next = path.with_extension("new");
     let mut file = File::create(&next)?;
     file.write_all(&serde_json::to_vec(&saved.collect::<BTreeMap<_, _>>())?)?;
     file.sync_all()?;
     fs::rename(next, path)?;
-    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+    File::open(folder)?.sync_all()
 }

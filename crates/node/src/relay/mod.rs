@@ -67,6 +67,8 @@ pub struct Settings {
     pub page: Page,
     /// Where it keeps recordings, and the guides' decisions. Without a store it refuses to record.
     pub store: Option<Store>,
+    /// The file for those decisions, if it has no store.
+    pub decisions: Option<PathBuf>,
     /// How many copies of them it sees to.
     pub redundancy: Redundancy,
     /// Where finished stretches of them go, [as this relay uses it](Archive::used_by).
@@ -110,7 +112,8 @@ impl Relay {
         let transport = Config::server(identity.clone(), trust.clone());
         let transport = if keys.is_some() { transport } else { transport.for_local_pages() };
         let (authority, store) = (authority(&keys), settings.store);
-        let decisions = store.as_ref().map(|it| DecisionFile::open(it.folder())).transpose()?;
+        let file = store.as_ref().map(|it| it.folder().join(decisions::FILE));
+        let decisions = file.or(settings.decisions).map(DecisionFile::open).transpose()?;
         let turns = metrics::turns();
         let mut recorder = Recorder::new(crate::clock::now(), &member, authority.clone());
         recorder.set_redundancy(settings.redundancy);

@@ -40,7 +40,7 @@ pub(super) struct Outputs {
     pub turns: Histogram,
     /// What an operator would ask about.
     pub events: EventSink,
-    /// What guides have decided, if the relay has a folder.
+    /// What guides have decided, if the relay has a file for that.
     pub decisions: Option<DecisionFile>,
 }
 

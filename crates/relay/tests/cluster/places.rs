@@ -281,15 +281,3 @@ fn known_issue_a_removal_puts_out_whoever_has_only_just_come_and_is_then_away_fo
     remove(&mut world, guide, ParticipantId(1));
     assert_eq!(after_long(&mut world, guide, ticket), None, "the viewer is locked out");
 }
-
-#[test]
-#[should_panic(expected = "the call is open again")]
-fn known_issue_relays_without_a_folder_lose_the_lock_when_they_restart_with_the_camera() {
-    let (mut world, guide) = guarded(2);
-    leave(&mut world, guide);
-    stop_camera(&mut world);
-    restart(&mut world, &[0, 1]);
-    world.add_camera(0, take(2));
-    world.run(2000);
-    assert!(!knock(&mut world, 0, LINK).is_assigned(&world), "the call is open again");
-}
