@@ -34,6 +34,7 @@ mod shard_message;
 mod shares;
 mod signals;
 mod snapshot;
+mod stale_decisions;
 mod status;
 mod subscribers;
 mod throttle;
