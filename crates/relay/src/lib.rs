@@ -210,8 +210,8 @@ impl Shard {
 
     /// Notes that the machine has been suspended for `span`, which its monotonic clock has not counted.
     pub fn note_suspension(&mut self, span: TimeDelta) {
-        self.tick_at = self.tick_at - span;
-        self.calls.remembered.values_mut().for_each(|(_, since)| *since = *since - span);
+        self.tick_at -= span;
+        self.calls.remembered.values_mut().for_each(|(_, since)| *since -= span);
     }
 
     /// Starts sending its cameras and viewers to other relays. Every shard should be told.

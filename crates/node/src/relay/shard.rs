@@ -136,7 +136,7 @@ impl AfterPoll {
             (self.window_start, self.busy_before) = (now, busy);
             let span = clock::suspended() - self.suspended;
             if span >= LEAST_SUSPENSION {
-                self.suspended = self.suspended + span;
+                self.suspended += span;
                 shard.note_suspension(span);
             } else {
                 self.outputs.decisions.iter().for_each(|file| file.save(now, shard));
