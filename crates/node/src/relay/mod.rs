@@ -232,6 +232,7 @@ mod tests {
             floor: Floor::Low,
             page: Page::default(),
             store: None,
+            decisions: None,
             redundancy: Redundancy::default(),
             archive: None,
             sync_log: None,
