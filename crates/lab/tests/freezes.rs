@@ -285,6 +285,15 @@ fn full_relays_of_a_few_megabits_admit_only_those_whom_they_carry_through_failur
     assert!(freezes_on(1..=10, FULL_AND_SMALL) == 0, "viewers froze");
 }
 
+/// The second home has the base from the camera, so a small ingest sends its viewers a keyframe first.
+/// They stall for about 950 ms a minute, and otherwise for 1,650.
+#[test]
+fn the_viewers_of_a_small_ingest_do_not_wait_for_the_second_homes_spare_copy() {
+    let reports = run_on(&Vec::from_iter(1..=10), FULL_AND_SMALL);
+    let stall = reports.iter().map(|report| report.eye.stall_ms_per_min).sum::<f64>() / 10.0;
+    assert!(stall < 1300.0, "pictures stall for {stall} ms a minute");
+}
+
 #[test]
 fn two_full_relays_of_four_bases_freeze_nobody_when_one_fails() {
     let reports =

@@ -308,3 +308,32 @@ fn dial_rate(pool: &Pool, take: Option<&Take>) -> Rate {
         _ => Rate::UNLIMITED,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::super::link::Link;
+    use super::super::select::Symptom;
+    use super::*;
+
+    #[test]
+    fn another_port_of_a_relay_that_has_no_base_to_give_does_not_end_the_search() {
+        let is_lost = |found_at: SocketAddr| {
+            let candidate = |conn, address: SocketAddr, role, state| {
+                let mut candidate = Candidate::new(Time(0), ConnId(conn), None, role);
+                candidate.state = state;
+                candidate.peer = Some(address.into());
+                candidate
+            };
+            let (edge_at, stranded) = (([10, 0, 0, 1], 4433).into(), Symptom::NoUpstream);
+            let mut pool = Pool::new(Link::new(Time(0), false), true);
+            pool.candidates.push(candidate(0, edge_at, Role::Edge, State::Suspect(stranded)));
+            pool.candidates.push(candidate(2, found_at, Role::Found, State::Connecting));
+            let config = Config::new(vec![edge_at], "call".parse().unwrap(), String::new(), 0);
+            Signaling::new(Time(0), config).is_lost(Time(5_000_000), &pool)
+        };
+        assert!(is_lost(([10, 0, 0, 1], 4434).into()));
+        assert!(!is_lost(([10, 0, 0, 2], 4433).into()));
+    }
+}
