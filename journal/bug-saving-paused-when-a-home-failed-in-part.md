@@ -10,7 +10,7 @@ It now judges by the result. If nothing has been saved for 0.9 s, and all that t
 Nor is a home blamed during a rescue, or before it has held a saved frame, since it may have long chains to take in. Under `--record=top`, an ingest is also left when frames that used to get through reach neither home for as long,
 though both answer, and its trunk carries under half the recording. Without that last condition, a camera that was only behind moved just before a failure, and trial 6000700210 paused for 4.1 s.
 That may be the uplink's fault, so it shares the backoff of [slow homes](bug-the-camera-stayed-with-a-slow-home.md), from 8 s to five minutes, which grows unless saving catches up
-within 3 s. Where it cannot, the next throttled ingest is not left at once (`known_issue_saving_pauses_when_ingests_are_throttled_in_turn_and_it_is_slow_to_catch_up`). With a backoff of its own, an uplink that swung about the recording's bitrate changed homes ten times in three minutes, and now does six or seven.
+within 3 s. Where it cannot, the next throttled ingest is left [on other evidence](bug-saving-paused-when-ingests-were-throttled-in-turn.md). With a backoff of its own, an uplink that swung about the recording's bitrate changed homes ten times in three minutes, and now does six or seven.
 
 In the simulator, over thirteen kinds of fault on either home, the longest pause fell from 6.2 s to 1.7 s, at RTTs of up to 120 ms. It costs a change of home, and a fourth copy, where a disk stalls for one to two seconds.
 

@@ -243,13 +243,23 @@ fn saving_pauses_for_under_two_seconds_when_one_ingest_after_another_is_throttle
     assert!(pause <= TimeDelta::ms(2000), "{pause:?}");
 }
 
-/// To the camera this is an uplink that swings, for which it must not keep changing homes.
+/// Only the second home's packets tell this from an uplink that swings, and the tiles leave the backlog little.
 #[test]
-#[should_panic(expected = "saving pauses for over 2 s")]
-fn known_issue_saving_pauses_when_ingests_are_throttled_in_turn_and_it_is_slow_to_catch_up() {
+fn saving_pauses_for_under_two_seconds_when_ingests_are_throttled_in_turn_and_it_is_slow_to_catch_up()
+ {
     let fault = (Target::Ingest(0), Ailment::ThrottledIn(Rate::mbps(0.4)), 6.0);
     let camera = ailing(("true", 4, 58), "mbps = 6, rtt_ms = 120", [fault; 5]);
     assert!(longest_pause(&camera) <= TimeDelta::ms(2000), "saving pauses for over 2 s");
+}
+
+#[test]
+fn saving_pauses_for_under_two_seconds_when_one_ingest_after_another_is_behind_a_long_queue() {
+    for mbps in [0.2, 0.7] {
+        let ailment = Ailment::ShapedIn { rate: Rate::mbps(mbps), buffer: TimeDelta::ms(100) };
+        let faults = [(Target::Ingest(0), ailment, 6.0); 4];
+        let pause = longest_pause(&ailing(("true", 4, 47), "mbps = 8, rtt_ms = 140", faults));
+        assert!(pause <= TimeDelta::ms(2000), "{pause:?} behind {mbps} Mbit/s");
+    }
 }
 
 /// The camera takes the throttle for its own uplink, and sends single packets, which measure nothing.

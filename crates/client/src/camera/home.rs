@@ -48,6 +48,11 @@ pub(super) struct Home {
     pub prober: Prober,
     /// When it last reported a packet that had met a long queue.
     queued_at: Time,
+    /// The longest queue that its packets have lately met, and its worst recent loss in percent.
+    peak_queue: WindowedMin<Reverse<TimeDelta>>,
+    peak_loss: WindowedMin<Reverse<u8>>,
+    /// Its trunk's highest recent rate.
+    peak_rate: WindowedMin<Reverse<Rate>>,
     /// When it was given the first unit since its last answer.
     unanswered_since: Option<Time>,
     /// Its silence is counted from no earlier than this.
@@ -74,6 +79,9 @@ impl Home {
             is_starved: false,
             prober: Prober::default(),
             queued_at: now,
+            peak_queue: WindowedMin::new(params().congestion_memory),
+            peak_rate: WindowedMin::new(params().congestion_memory),
+            peak_loss: WindowedMin::new(params().congestion_memory),
             unanswered_since: None,
             silence_reset: now,
             leaving_since: None,
@@ -98,7 +106,11 @@ impl Home {
         self.unanswered_since = None;
         self.last_feedback_at = now;
         self.filter.on_feedback(now, feedback);
-        if self.filter.trunk.last_queue() > params().yield_queue {
+        let (queue, loss) = (self.filter.trunk.last_queue(), self.filter.trunk.recent_loss());
+        self.peak_queue.push(now, Reverse(queue));
+        self.peak_rate.push(now, Reverse(self.filter.trunk.rate()));
+        self.peak_loss.push(now, Reverse((loss * 100.0) as u8));
+        if queue > params().yield_queue {
             self.queued_at = now;
         }
         if let Some(shown) = self.prober.on_feedback(now, feedback) {
@@ -148,6 +160,26 @@ impl Home {
             && other.is_some_and(|it| {
                 it.is_answering(now) && is_clear(it) && it.filter.trunk.recent_loss() < loss * 0.5
             });
+    }
+
+    /// Whether its packets have lately met a long queue or heavy loss, and the `other` home's have not.
+    pub fn is_congested_alone(&self, now: Time, other: &Self) -> bool {
+        let queue = |home: &Self| home.peak_queue.get().map_or(TimeDelta::ZERO, |it| it.0);
+        let loss = |home: &Self| home.peak_loss.get().map_or(0.0, |it| f64::from(it.0) / 100.0);
+        let is_queued = queue(self) > queue(other).max(params().yield_queue) * 2.0;
+        let is_lossy = loss(self) > params().starved_loss * 1.5;
+        let is_witness =
+            now - other.started > params().congestion_memory && other.is_answering(now);
+        is_witness
+            && loss(other) < params().starved_loss * 0.75
+            && (is_queued || (is_lossy && queue(other) <= params().yield_queue))
+    }
+
+    /// Goes back to the rate that it had before a congested ingest's estimate was taken for the uplink's.
+    pub fn restore_rate(&mut self) {
+        if let Some(Reverse(peak)) = self.peak_rate.get() {
+            self.filter.trunk.assume(peak * params().second_share..=Rate::UNLIMITED);
+        }
     }
 
     /// Whether it is starved, and the `other` home has been given much of the base that it lacks.

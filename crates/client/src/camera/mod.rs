@@ -240,9 +240,12 @@ impl Camera {
             if second.outranks(now, ingest, &self.cache) {
                 let (is_thin, trunk) = (ingest.is_thin(self.cache.take()), &ingest.filter.trunk);
                 let uplink = if is_thin { trunk.capacity() } else { trunk.rate() };
-                if !ingest.is_starved {
+                if ingest.is_starved || ingest.is_congested_alone(now, second) {
+                    second.restore_rate();
+                } else {
                     second.filter.trunk.assume(uplink..=uplink);
-                } else if self.search.has_choice() {
+                }
+                if ingest.is_starved && self.search.has_choice() {
                     // It would be of no use as the second home either.
                     ingest.told_to_leave(now);
                     self.search.pass_over(now, ingest.endpoint.relay);
@@ -331,7 +334,9 @@ impl Camera {
         recording.decide_levels(now, ingest.map(|home| &home.filter.trunk), &self.tracks);
         recording.uploader.wake(now, net);
         let choked = recording.audition(now, &mut self.homes, self.cache.take());
-        if let Some(relay) = recording.uploader.stuck_home(now).or(choked)
+        let congested = recording.congested_home(now, &self.homes);
+        let stuck = recording.uploader.stuck_home(now).or(choked);
+        if let Some(relay) = congested.or(stuck)
             && let Some(home) = self.homes.iter_mut().find(|home| home.endpoint.relay == relay)
             && self.search.has_choice()
         {

@@ -52,6 +52,8 @@ panorelay_proto::params! {
         starved_loss: f64 = 0.4,
         /// Losses are the uplink's own if they begin this soon after a queue of `yield_queue`.
         overflow_memory: TimeDelta = TimeDelta::ms(200),
+        /// How long the worst queue and loss on the way to a home count against it, if saving stops.
+        congestion_memory: TimeDelta = TimeDelta::ms(2000),
         /// A path that has lately lost under this share of its bytes is sound.
         sound_loss: f64 = 0.05,
         /// A starved ingest is left once a sound second home has this much more of the base.
@@ -98,6 +100,8 @@ panorelay_proto::params! {
         incumbent_bonus: f32 = 2.0,
         /// How long a recording's backlog may wait before levels that are not whole make way for it.
         backlog_grace: TimeDelta = TimeDelta::ms(300),
+        /// A recording's backlog goes ahead of the tiles once nothing has been saved for this long.
+        urgent_pause: TimeDelta = TimeDelta::ms(500),
         /// The share of the uplink that a level which is not whole leaves to a recording's backlog.
         backlog_share: f64 = 0.2,
         /// The share of the uplink that a level which is not whole leaves to a recording without a

@@ -1,6 +1,7 @@
 //! How a recording shares the camera's uplink: the level of each frame, and what is sent again.
 
 use panorelay_cc::trunk::{Priority, TrunkSender};
+use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::take::Take;
@@ -8,6 +9,7 @@ use panorelay_proto::unit::{Level, Track, Tracks};
 use panorelay_proto::units::{Rate, Time};
 
 use super::audition::Audition;
+use super::backoff::Backoff;
 use super::home::Home;
 use super::params::params;
 use super::selector::{Backpressure, TrackSelector};
@@ -21,7 +23,12 @@ pub(super) struct Recording {
     /// Whether tiles are making way for saved frames that are short of replicas.
     is_rescuing: bool,
     audition: Audition,
-    /// When a home was last late with its feedback, or missing.
+    /// A home whose path alone is congested, and since when.
+    suspect: Option<(RelayId, Time)>,
+    /// Spaces the replacements of such homes.
+    moves: Backoff,
+    ingest: Option<ConnId>,
+    /// When a home was last late with its feedback or missing, or the ingest changed.
     unanswered_at: Time,
 }
 
@@ -33,6 +40,9 @@ impl Recording {
             backlog_since: None,
             is_rescuing: false,
             audition: Audition::new(),
+            suspect: None,
+            moves: Backoff::default(),
+            ingest: None,
             unanswered_at: Time(0),
         }
     }
@@ -73,10 +83,31 @@ impl Recording {
         }
     }
 
+    /// A home to whose path alone it is due that saving has stopped.
+    pub fn congested_home(&mut self, now: Time, homes: &[Home]) -> Option<RelayId> {
+        let is_suspect = |home: &Home, other: &Home| {
+            home.is_congested_alone(now, other) || (home.is_starved && other.is_sound())
+        };
+        let suspect = match homes {
+            [home, other] | [other, home] if is_suspect(home, other) => Some(home.endpoint.relay),
+            _ => None,
+        };
+        self.suspect.take_if(|(relay, _)| Some(*relay) != suspect);
+        let &mut (relay, since) = self.suspect.get_or_insert((suspect?, now));
+        // When the uplink falls, the other home may be a little later to say so.
+        let is_due = now - since > params().overflow_memory
+            && self.uploader.pause(now) > params().urgent_pause
+            && self.moves.allows(now, params().congestion_memory, params().holdup_memory);
+        is_due.then_some(relay)
+    }
+
     /// Has the homes change places, if the second might take in more of the recording. Returns
     /// an ingest that would hold saving up as the second home too.
     pub fn audition(&mut self, now: Time, homes: &mut [Home], take: &Take) -> Option<RelayId> {
-        if homes.len() < 2 || !homes.iter().all(|home| home.is_answering(now)) {
+        // A new ingest is not to blame for what the last one has held up.
+        let ingest = homes.first().map(|home| home.conn);
+        let is_new = std::mem::replace(&mut self.ingest, ingest) != ingest;
+        if is_new || homes.len() < 2 || !homes.iter().all(|home| home.is_answering(now)) {
             self.unanswered_at = now;
         }
         let span = params().holdup_timeout;
@@ -104,14 +135,22 @@ impl Recording {
         (is_due && self.mode == RecordMode::Top).then_some(ingest.endpoint.relay)
     }
 
-    /// Queues what the recorders lack, behind all that is live. `homes` has the ingest first.
+    /// Queues what the recorders lack, behind all that is live unless saving has stopped for want of it.
+    /// `homes` has the ingest first.
     pub fn send_backlog(&mut self, now: Time, homes: &mut [Home]) {
-        let Some(ingest) = homes.first().map(|home| &home.filter.trunk) else { return };
+        let Some(ingest) = homes.first_mut().map(|home| &mut home.filter.trunk) else { return };
+        // Newer frames cannot be saved before those that their chains need, which tiles would starve.
+        // If that has not helped soon, it is not the uplink that saving waits for.
+        let is_urgent = (params().urgent_pause..params().stuck_timeout)
+            .contains(&self.uploader.pause(now))
+            && self.uploader.awaits_ingest();
+        ingest.is_backlog_urgent = is_urgent;
         let room = ingest.rate().bytes_in(params().backlog_queue);
         // While live units queue, the ingest may lack a unit only because it is still among them.
         let is_clear =
             ingest.waiting(Priority::Live) + ingest.waiting(Priority::OtherAncestors) < room;
-        let Some(rtt) = ingest.rtt().filter(|_| is_clear) else { return };
+        let Some(rtt) = ingest.rtt().filter(|_| is_clear || is_urgent) else { return };
+        let rtt = if is_clear { rtt } else { rtt + ingest.live_queue() };
         for (index, home) in homes.iter_mut().enumerate() {
             let trunk = &mut home.filter.trunk;
             let room = room.saturating_sub(trunk.waiting(Priority::Backlog));

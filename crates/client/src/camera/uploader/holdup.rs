@@ -16,6 +16,8 @@ use crate::camera::params::params;
 pub(super) struct Holdup {
     /// The holders of the latest saved frame. Any other home has yet to be sent its chains.
     holders: Option<[RelayId; 2]>,
+    /// When that was saved.
+    saved_at: Time,
     /// The home that saving waits for, and since when.
     waiting: Option<(RelayId, Time)>,
     /// When saving was last seen to wait for one home.
@@ -26,8 +28,8 @@ pub(super) struct Holdup {
 }
 
 impl Holdup {
-    pub fn on_saved(&mut self, holders: [RelayId; 2]) {
-        (self.holders, self.waiting) = (Some(holders), None);
+    pub fn on_saved(&mut self, now: Time, holders: [RelayId; 2]) {
+        (self.holders, self.saved_at, self.waiting) = (Some(holders), now, None);
     }
 }
 
@@ -36,7 +38,7 @@ impl Uploader {
     pub(super) fn holding_up(&mut self, now: Time) -> Option<RelayId> {
         let awaited = self.awaited_home(now);
         let timeout = params().holdup_timeout + self.confirmations.interval * 2.0;
-        let Holdup { holders, waiting, awaited_at, backoff, has_left_one } = &mut self.holdup;
+        let Holdup { holders, waiting, awaited_at, backoff, has_left_one, .. } = &mut self.holdup;
         // A take's first homes have been sent every frame, and should have one by now.
         let has_nothing = |relay: &RelayId| {
             let home = self.replicas.iter().find(|replica| replica.relay == *relay);
@@ -61,6 +63,19 @@ impl Uploader {
     pub fn is_starved(&self, now: Time, span: TimeDelta) -> bool {
         let lacks = |replica: &Replica| self.next_to_save().is_some_and(|it| !replica.has_all(&it));
         self.lag(now) > span && self.is_unhindered() && self.replicas.iter().all(lacks)
+    }
+
+    /// For how long frames have waited and none has been saved. Zero before the first, and in a rescue.
+    pub fn pause(&self, now: Time) -> TimeDelta {
+        if self.holdup.holders.is_none() || self.is_rescue_first() {
+            return TimeDelta::ZERO;
+        }
+        self.lag(now).min(now - self.holdup.saved_at)
+    }
+
+    /// Whether the ingest lacks part of what the oldest unsaved frame needs.
+    pub fn awaits_ingest(&self) -> bool {
+        self.replicas.first().zip(self.next_to_save()).is_some_and(|(it, next)| !it.has_all(&next))
     }
 
     fn awaited_home(&self, now: Time) -> Option<RelayId> {

@@ -281,7 +281,7 @@ impl Uploader {
         if !saved.is_empty() {
             let receipt = [one, other].iter().find_map(|it| it.status.as_ref()?.receipt.clone());
             self.hello.receipt = receipt.or(self.hello.receipt.take());
-            self.holdup.on_saved(holders);
+            self.holdup.on_saved(now, holders);
             let is_soon = self.guesses.last().is_some_and(|at| now - at < params().helped_within);
             if is_soon
                 && self.lag(now) < params().holdup_timeout
