@@ -16,6 +16,8 @@ Keeping every relay that ever drained on the list was the other way. But each wo
 does not record until either returns. While one relay is down, the removal of another fails `list` and reads of whole calls until the first is back or removed too. Each removal has every relay dial every other once.
 `hello` has the new optional field `rejoining`, which is answered by the new note `counted`.
 
-A relay that was killed, then taken off the list by hand, and is started again with its old list, cannot know. That is the operator's word that it would never return.
+**What is left.** A relay that an operator takes off the list by hand is not told, and may run with its old list long after every member has been heard again. To it that is a crash while etcd is down, after which it must record.
+Its partner could refuse. But then a call that is running on a relay while that is taken off a static list would stop saving, and a partner that has restarted cannot tell it from a newcomer
+(`known_issue_a_relay_that_was_removed_by_hand_and_records_beyond_a_later_cut_is_not_missed`).
 
 Tests: `a_take_of_a_relay_that_is_removed_while_it_runs_beyond_a_cut_is_missed_aloud`, those of `crates/recorder/tests/recording/leaving.rs`, and with a real etcd `a_relay_that_left_in_order_takes_no_frames_until_it_is_in_etcd_again`.

@@ -12,8 +12,8 @@ Each sync moves on a time stamp on the disk, and a copy of it in `/dev/shm`, bef
 | The host remembers | So the disk | And the relay |
 |---|---|---|
 | The same stamp | has every sync | answers as before |
-| A later one | was rolled back | is treated like one from a backup: it vouches for no end, and for no member that it has not heard |
-| Nothing, as after a boot | may have been | answers for no member that it has not heard since. It still vouches for the ends of its takes |
+| A later one, and more that was synced | was rolled back | is treated like one from a backup: it vouches for no end, and for no member that it has not heard |
+| Nothing, as after a boot; or only what a failing disk may lose | may have been | answers for no member that it has not heard since. It still vouches for the ends of its takes |
 
 **Cost:** availability, when two faults overlap. If one relay is down and another's host boots, or its container is made anew, `list`, `expire` and reads of whole calls fail until the first is back or off the list.
 So it is after a power cut from which one relay does not return. `--take` and `--partial` read every frame meanwhile. A process that restarts on a running host costs nothing, and any one relay may be lost once the others have heard it.
@@ -29,4 +29,4 @@ Until that leap the machine is in every bit the one that it was, so it and the r
 (`known_issue_a_machine_that_is_rolled_back_with_its_memory_and_clock_answers_for_a_relay_that_is_down`).
 
 Tests: `a_disk_that_was_rolled_back_to_a_snapshot_does_not_answer_for_a_relay_that_is_down`, `homes_that_are_both_rolled_back_to_snapshots_do_not_end_a_take_there`, `a_take_whose_homes_are_both_rolled_back_to_snapshots_is_fetched_only_as_a_part` with real processes,
-`a_machine_that_goes_on_from_a_snapshot_of_its_memory_shows_once_its_clock_is_set`, `a_snapshot_that_lacks_a_single_sync_shows_until_the_relay_has_caught_up`, `a_directory_that_the_host_has_forgotten_is_behind_until_the_relay_has_caught_up`; for the cost, `after_a_power_cut_any_one_relay_may_be_lost_once_all_have_been_heard` and `a_take_that_a_power_cut_has_ended_is_whole`.
+`a_machine_that_goes_on_from_a_snapshot_of_its_memory_shows_once_its_clock_is_set`, `a_snapshot_that_lacks_a_single_sync_shows_until_the_relay_has_caught_up`, `a_disk_that_has_lost_only_what_was_not_synced_is_no_snapshot`, `a_directory_that_the_host_has_forgotten_is_behind_until_the_relay_has_caught_up`; for the cost, `after_a_power_cut_any_one_relay_may_be_lost_once_all_have_been_heard` and `a_take_that_a_power_cut_has_ended_is_whole`.

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use panorelay_recorder::Continuity;
 
-use self::memory::HostMemory;
+use self::memory::{HostMemory, Note};
 use super::log;
 
 const NAME: &str = "origin";
@@ -40,7 +40,8 @@ pub(super) struct Origin {
     path: PathBuf,
     /// Open while it vouches for the directory, with when it was last touched.
     vouching: Option<(File, Instant)>,
-    synced: Instant,
+    /// When it was last synced, and with what stamp.
+    synced: (Instant, SystemTime),
     is_behind: bool,
     memory: HostMemory,
     /// The least size that the logs have.
@@ -69,9 +70,10 @@ impl Origin {
             }
             let file = File::options().write(true).open(&path)?;
             let found = file.metadata()?;
-            let continuity = Continuity::of(found.modified()?, memory.recall());
+            let log_bytes = log_bytes(directory)?;
+            let continuity = memory.continuity(found.modified()?, log_bytes);
             let (latest, is_sealed) = (changed(&found) + lag, is_sealed(directory, &found)?);
-            let has_shrunk = seal::shows_loss(directory, log_bytes(directory)?);
+            let has_shrunk = seal::shows_loss(directory, log_bytes);
             let is_put_back = |log: Metadata| {
                 let mut written = log.modified().into_iter().chain(log.created());
                 changed(&log) > latest && (!is_sealed || written.any(|at| at > latest))
@@ -87,7 +89,8 @@ impl Origin {
                 }
                 seal::renew(directory, 0).ok();
                 touch(&file)?;
-                memory.remember(file.metadata()?.modified()?)?;
+                let stamp = file.metadata()?.modified()?;
+                memory.remember(Note { stamp, ..Note::synced(SystemTime::UNIX_EPOCH) })?;
             }
             file.sync_all()
         };
@@ -103,7 +106,7 @@ impl Origin {
         let mut origin = Self {
             path: directory.join(NAME),
             vouching: None,
-            synced: Instant::now(),
+            synced: (Instant::now(), SystemTime::UNIX_EPOCH),
             is_behind: directory.join(BEHIND).exists(),
             memory: HostMemory::of(directory),
             log_bytes: log_bytes(directory).unwrap_or(0),
@@ -123,7 +126,7 @@ impl Origin {
         };
         if is_copy {
             // Should the directory that was here before come back, it is old.
-            origin.memory.remember(SystemTime::now()).ok();
+            origin.memory.remember(Note::synced(SystemTime::now())).ok();
         } else {
             origin.vouch();
         }
@@ -171,6 +174,8 @@ impl Origin {
         };
         match write() {
             Ok(file) => {
+                self.synced.1 =
+                    file.metadata().and_then(|it| it.modified()).unwrap_or(self.synced.1);
                 (self.vouching, self.sealed) = (Some((file, Instant::now())), None);
                 self.move_on();
             }
@@ -222,11 +227,13 @@ impl Origin {
         let Some((file, at)) = &mut self.vouching else { return };
         *at = Instant::now();
         let stamp = touch(file).and_then(|()| file.metadata()?.modified());
-        if stamp.and_then(|stamp| self.memory.remember(stamp)).is_err() {
+        let (synced_stamp, log_bytes) = (self.synced.1, self.log_bytes);
+        let Ok(stamp) = stamp else { return self.memory.forget() };
+        if self.memory.remember(Note { stamp, synced_stamp, log_bytes }).is_err() {
             self.memory.forget();
         }
-        if self.synced.elapsed() >= SYNC_EVERY && file.sync_all().is_ok() {
-            self.synced = *at;
+        if self.synced.0.elapsed() >= SYNC_EVERY && file.sync_all().is_ok() {
+            self.synced = (*at, stamp);
         }
     }
 }

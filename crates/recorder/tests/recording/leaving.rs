@@ -72,3 +72,19 @@ fn relays_that_all_left_record_without_etcd_while_they_hear_each_other() {
         assert_eq!(saves(&mut site, "lane", [0, 1]), relays == 2);
     }
 }
+
+#[test]
+#[should_panic(expected = "a take is missed in silence")]
+fn known_issue_a_relay_that_was_removed_by_hand_and_records_beyond_a_later_cut_is_not_missed() {
+    let (mut site, _) = recorded(4);
+    let all = site.members.clone();
+    site.kill(3);
+    site.unlist_last();
+    site.run(3.0);
+    site.members = all;
+    site.start(3);
+    site.apart = vec![2, 3, CAMERA];
+    assert!(saves(&mut site, "yard", [2, 3]));
+    let listing = listing(&mut site);
+    assert!(listing.may_hide_takes() || listing.kept().count() == 1, "a take is missed in silence");
+}

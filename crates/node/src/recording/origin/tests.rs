@@ -197,3 +197,16 @@ fn a_log_that_is_put_back_alone_shows_at_once_unlike_one_that_the_relay_has_shor
         assert_eq!(is_copy(folder.path()), !is_own_doing);
     }
 }
+
+#[test]
+fn a_disk_that_has_lost_only_what_was_not_synced_is_no_snapshot() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut origin = in_use(folder.path());
+    let stamp = fs::metadata(&origin.path).unwrap().modified().unwrap();
+    save(&mut origin, 200);
+    let judge = |stamp, log_bytes| origin.memory.continuity(stamp, log_bytes);
+    let synced = origin.memory.recall().unwrap().synced_stamp;
+    assert_eq!(judge(synced, 200), Continuity::Unknown);
+    assert_eq!(judge(stamp, 100), Continuity::RolledBack);
+    assert_eq!(judge(synced - TOLERANCE, 200), Continuity::RolledBack);
+}
