@@ -5,7 +5,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::{Extension, Router};
+use axum::extract::State;
+use axum::http::header::CONNECTION;
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::Response;
+use axum::{Extension, Router, middleware};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -15,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::fair::Fair;
-use super::room::Room;
+use super::room::{Permit, Room};
 use crate::tls::Identity;
 
 /// How long a client may take over its first byte, its handshake, or a request's headers.
@@ -29,6 +33,12 @@ const UNSENT_BYTES: u32 = 16 << 10;
 const TLS_HANDSHAKE: u8 = 0x16;
 /// The pause after running out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// For each place in the room, so many connections may wait unread for one. A browser does not try
+/// again if its connection is closed, and a whole office loads the page as a call begins.
+const WAITING_FOR_EACH: usize = 4;
+/// How long they wait, and how often they look, on average.
+const MAX_WAIT: Duration = Duration::from_secs(20);
+const WAIT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What is served to whom.
 #[derive(Clone)]
@@ -49,20 +59,44 @@ pub async fn serve(
     max_stay: Duration,
 ) {
     let tls = TlsAcceptor::from(Arc::new(identity.server_config()));
+    let waiting = Room::new(room.size() * WAITING_FOR_EACH);
+    let routers = Routers {
+        private: routers.private.layer(middleware::map_response_with_state(room.clone(), make_way)),
+        exposed: routers.exposed.layer(middleware::map_response_with_state(room.clone(), make_way)),
+    };
     loop {
         let Ok((stream, peer)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let Some(permit) = room.enter(peer.ip()) else { continue };
-        let visit = timeout(max_stay, greet(stream, tls.clone(), routers.clone()));
+        let Some(place) = waiting.enter(peer.ip()) else { continue };
+        let (room, tls, routers) = (room.clone(), tls.clone(), routers.clone());
         tokio::spawn(async move {
-            if let Ok(Err(error)) = visit.await {
+            let Ok(permit) = timeout(MAX_WAIT, wait_for(&room, peer)).await else { return };
+            drop(place);
+            if let Ok(Err(error)) = timeout(max_stay, Box::pin(greet(stream, tls, routers))).await {
                 tracing::debug!(%peer, %error, "HTTP connection failed");
             }
             drop(permit);
         });
     }
+}
+
+async fn wait_for(room: &Room, peer: SocketAddr) -> Permit {
+    loop {
+        if let Some(permit) = room.enter(peer.ip()) {
+            return permit;
+        }
+        sleep(WAIT_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
+    }
+}
+
+/// Ends a connection with its response while the room is busy. A browser would keep it, and its place.
+async fn make_way(State(room): State<Room>, mut response: Response) -> Response {
+    if room.is_busy() && response.status() != StatusCode::SWITCHING_PROTOCOLS {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
 }
 
 async fn greet(stream: TcpStream, tls: TlsAcceptor, routers: Routers) -> io::Result<()> {
@@ -131,5 +165,36 @@ mod tests {
         assert_eq!(other.read_u8().await.unwrap(), b'H');
         let first = dawdlers[0].try_read(&mut [0]).map_err(|error| error.kind());
         assert_eq!(first, Err(io::ErrorKind::WouldBlock), "it had to wait for a dawdler to go");
+    }
+
+    #[tokio::test]
+    async fn an_office_that_comes_at_once_and_keeps_its_connections_is_answered() {
+        const ROOM: usize = 32;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let upgrade = axum::routing::get(StatusCode::SWITCHING_PROTOCOLS);
+        let routers =
+            Routers { private: Router::new().route("/ws", upgrade), exposed: Router::new() };
+        let identity = Identity::self_signed();
+        tokio::spawn(serve(listener, identity, routers, Room::new(ROOM), TIMEOUT * 10));
+        let mut office = Vec::new();
+        for _ in 0..2 * ROOM {
+            office.push(TcpStream::connect(address).await.unwrap());
+        }
+        for (index, stream) in office.iter_mut().enumerate() {
+            let path = if index == 0 { "/ws" } else { "/" };
+            stream.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes()).await.unwrap();
+        }
+
+        let mut closes = Vec::new();
+        for stream in &mut office {
+            let mut head = Vec::new();
+            while !head.ends_with(b"\r\n\r\n") {
+                head.push(stream.read_u8().await.expect("it was turned away"));
+            }
+            closes.push(String::from_utf8(head).unwrap().contains("connection: close"));
+        }
+        assert!(!closes[0], "a WebSocket stays");
+        assert!(closes[1], "an idle connection keeps its place from those who wait");
     }
 }

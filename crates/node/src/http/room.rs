@@ -44,6 +44,17 @@ impl Room {
         })
     }
 
+    /// How many connections it is for.
+    pub(super) fn size(&self) -> usize {
+        self.count().size
+    }
+
+    /// Whether half of what one source may have is taken.
+    pub(super) fn is_busy(&self) -> bool {
+        let count = self.count();
+        count.taken > count.size / 4
+    }
+
     fn count(&self) -> MutexGuard<'_, Count> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
