@@ -12,9 +12,8 @@ And a feed that had stopped kept its claim, while admission gave its room to a n
 Only an answer within 2 s refutes a takeover. The claims of stopped feeds count as committed egress.
 
 **Cost.** Such a relay sends each of those edges ten pings a second from each shard. A viewer's room goes to a newcomer half a second later.
-A viewer whose edge answers relays but not viewers gets no room at a relay that collected tickets have filled: its packets are those of a ticket that poses as a standby.
+A viewer whose edge answers relays but not viewers got no room at a relay that collected tickets had filled, until [edges vouched for their viewers](bug-collected-tickets-took-the-room-for-a-second-failover.md).
 
-**What is left.** A viewer that comes to a crowded relay by its ticket, without a claim, still only borrows. It can be displaced by paused feeds, or by standbys whose edge is dead or draining.
+**What is left.** A viewer that comes back from an outage of its own to a crowded relay has no claim, and only borrows. It can be displaced by paused feeds, or by standbys whose edge is dead or draining.
 
-**Tests.** In `relay/tests/cluster/hoards.rs`: `collected_tickets_that_take_over_do_not_displace_a_viewer_who_has_moved`, `no_newcomer_is_admitted_to_room_that_paused_feeds_can_take_back`,
-and `known_issue_collected_tickets_take_the_room_of_a_viewer_whose_edge_answers_only_relays`.
+**Tests.** In `relay/tests/cluster/hoards.rs`: `collected_tickets_that_take_over_do_not_displace_a_viewer_who_has_moved` and `no_newcomer_is_admitted_to_room_that_paused_feeds_can_take_back`.

@@ -14,10 +14,7 @@ Standbys of different edges share their room, so collected tickets could pose as
 
 **Cost.** A link and up to 20 pings to that edge, from a relay that has no room for another failure. When more relays are lost than admission allows for, those who freeze may be ones who were watching.
 
-**What is left.** A viewer that comes to a relay after the collected tickets have filled it has no claim: with a new standby after a first failure, or after an outage of its own. Nor is a claim refuted that names
-a member which was already dead. Carrying the claim in the ticket would not help, since one ticket can be shown at every shard at once, and each of a shared link's is as good as any viewer's.
-A count of each ticket's feeds across the whole cluster might, and has not been tried.
+**What that left.** A viewer that came to a relay after the collected tickets had filled it had no claim. [Its edge now vouches for it](bug-collected-tickets-took-the-room-for-a-second-failover.md).
 
 **Tests.** In `relay/tests/cluster/hoards.rs`: `tickets_collected_with_a_shared_link_leave_the_room_for_a_failover`,
-`collected_tickets_that_pose_as_standbys_of_other_edges_leave_the_room_for_a_failover`, `the_false_alarm_that_a_burst_of_collected_tickets_causes_costs_a_viewer_no_room`, and
-`known_issue_collected_tickets_can_take_the_room_for_a_second_failover`.
+`collected_tickets_that_pose_as_standbys_of_other_edges_leave_the_room_for_a_failover` and `the_false_alarm_that_a_burst_of_collected_tickets_causes_costs_a_viewer_no_room`.

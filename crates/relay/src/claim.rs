@@ -3,15 +3,18 @@
 //! A feed or a standby has a claim once it has been counted while all still fitted, with any one edge
 //! lost. Any other feed only borrows its room, and gives way to a standby with a claim that takes over.
 //! The standbys of different edges share their room, so a claim holds only if its edge is really gone.
+//! A standby whose edge vouches for its [seat](super::seat) has a claim in any case.
 
 use std::collections::BTreeMap;
 
 use panorelay_proto::access::ViewerId;
+use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::context::ShardState;
 use super::headroom::PROBATION;
+use super::seat::{Heir, ROUND, Rank, Seat};
 
 /// For this long after a takeover at a relay that is short of room, the former edge is asked if it lives.
 pub(super) const INQUIRY: TimeDelta = TimeDelta::ms(2000);
@@ -46,16 +49,28 @@ pub(super) struct Claim {
     since: Time,
     /// Whether it has taken over from an edge that then answered.
     is_refuted: bool,
+    /// As in [`Rank::Firm`].
+    is_firm: bool,
+    pub seat: Seat,
 }
 
 impl Claim {
     pub fn new(now: Time) -> Self {
-        Self { held: Use::Idle, current: Use::Idle, since: now, is_refuted: false }
+        let (held, current, seat) = (Use::Idle, Use::Idle, Seat::new(now));
+        Self { held, current, since: now, is_refuted: false, is_firm: false, seat }
     }
 
     /// Whether there is room set aside for it to be fed.
     pub fn holds(&self) -> bool {
-        self.held != Use::Idle && !self.is_refuted
+        (self.held != Use::Idle && !self.is_refuted) || self.seat.is_vouched_for()
+    }
+
+    pub fn rank(&self, conn: ConnId) -> Rank {
+        if self.is_firm && !self.seat.is_disowned { Rank::Firm } else { self.rank_by_age(conn) }
+    }
+
+    fn rank_by_age(&self, conn: ConnId) -> Rank {
+        if self.holds() { Rank::Since(self.seat.since, conn) } else { Rank::Borrowed }
     }
 
     /// Whether it is not being fed, but could have its room back at any time.
@@ -63,11 +78,52 @@ impl Claim {
         self.held == Use::Feed && self.current != Use::Feed
     }
 
-    /// Whether it may start in room that others have borrowed. They are watching, so its word that
+    /// The rank by which it may start in room that others have. They are watching, so its word that
     /// its edge has failed is not enough.
-    pub fn may_displace(&self, now: Time, shard: &ShardState) -> bool {
-        let Use::Standby(edge) = self.held else { return self.holds() };
-        self.holds() && shard.answered.get(&edge).is_none_or(|it| now - it.heard >= SILENCE)
+    pub fn starting_rank(&self, now: Time, conn: ConnId, shard: &ShardState) -> Rank {
+        match (self.has_living_edge(now, SILENCE, shard), self.seat.is_vouched_for()) {
+            (false, _) => self.rank(conn),
+            (true, true) => self.rank_by_age(conn),
+            (true, false) => Rank::Borrowed,
+        }
+    }
+
+    /// Whether its room is that of a standby, whose edge has answered within `time`.
+    fn has_living_edge(&self, now: Time, time: TimeDelta, shard: &ShardState) -> bool {
+        let Use::Standby(edge) = self.held else { return false };
+        shard.answered.get(&edge).is_some_and(|it| now - it.heard < time)
+    }
+
+    /// The edge that should be asked for its seat.
+    pub fn edge_to_ask(
+        &mut self,
+        now: Time,
+        is_round: bool,
+        shard: &ShardState,
+    ) -> Option<RelayId> {
+        let Use::Standby(edge) = self.current else { return None };
+        (is_real(self.current, shard) && self.seat.ask(now, edge, is_round)).then_some(edge)
+    }
+
+    /// As [`Seat::take_over`]. The seat is then a claim at this relay.
+    pub fn take_over(&mut self, now: Time) -> Option<RelayId> {
+        self.seat.take_over(now).inspect(|_| (self.held, self.is_refuted) = (Use::Feed, false))
+    }
+
+    /// As [`Seat::vouch`]. Room that is only borrowed is no seat.
+    pub fn vouch(&mut self, now: Time, heir: Heir) -> Option<(u64, Option<Heir>)> {
+        self.holds().then(|| self.seat.vouch(now, heir))?
+    }
+
+    /// Takes away the age of a seat that its viewer does not use, here or at its edge.
+    fn review_seat(&mut self, now: Time, shard: &ShardState) {
+        self.seat.note(now, self.current == Use::Feed);
+        let is_unused = !self.seat.is_warm(now) && !self.seat.is_vouched_for();
+        let is_disowned = is_unused && self.has_living_edge(now, ROUND, shard);
+        self.seat.is_disowned |= is_disowned;
+        if is_disowned || (is_unused && self.held == Use::Feed) || !self.holds() {
+            self.seat.since = now;
+        }
     }
 
     /// Notes what the connection is counted as. Returns an edge that should be asked whether it lives.
@@ -75,6 +131,7 @@ impl Claim {
         if std::mem::replace(&mut self.current, current) != current {
             self.since = now;
         }
+        self.review_seat(now, shard);
         let age = now - self.since;
         if current == self.held {
             self.is_refuted &= age < REST;
@@ -82,20 +139,38 @@ impl Claim {
         // No claim is given while not all fits, so none need be given up: a false alarm then costs none.
         if current != self.held && age >= PROBATION && now - shard.crowded_at >= PROBATION {
             let held = if is_real(current, shard) { current } else { Use::Idle };
+            self.is_firm &= held == Use::Feed && !self.seat.is_disowned;
             (self.held, self.is_refuted) = (held, false);
         }
+        self.review_firmness(now, shard);
         let Use::Standby(edge) = self.held else { return None };
         if current != Use::Feed {
             // The answer must be there when the viewer takes over.
-            let could_displace =
-                now - shard.crowded_at < PROBATION && shard.summary.borrowed > Rate::ZERO;
+            let could_displace = now - shard.crowded_at < PROBATION
+                && (shard.summary.borrowed > Rate::ZERO || !shard.summary.ranking.is_empty());
             return could_displace.then_some(edge);
         }
         // An edge that comes back later was gone all the same.
         let is_open = age < INQUIRY && !self.is_refuted;
-        self.is_refuted |=
-            is_open && shard.answered.get(&edge).is_some_and(|it| it.asked >= self.since);
-        (is_open && shard.crowded_at >= self.since).then_some(edge)
+        let is_crowded = shard.crowded_at >= self.since;
+        if is_open && shard.answered.get(&edge).is_some_and(|it| it.asked >= self.since) {
+            (self.is_refuted, self.is_firm) = (is_crowded, false);
+            if !self.seat.is_vouched_for() {
+                self.seat.since = now;
+            }
+        }
+        (is_open && (is_crowded || shard.filled_at >= self.since)).then_some(edge)
+    }
+
+    fn review_firmness(&mut self, now: Time, shard: &ShardState) {
+        let full_at = match self.held {
+            Use::Idle => return,
+            Use::Standby(_) => shard.tight_at,
+            Use::Feed => shard.filled_at.max(shard.crowded_at),
+        };
+        if self.current == self.held && now - full_at >= PROBATION {
+            (self.is_firm, self.seat.is_disowned) = (true, false);
+        }
     }
 }
 
@@ -107,7 +182,15 @@ pub(super) struct Bequests(BTreeMap<ViewerId, Claim>);
 impl Bequests {
     pub fn leave(&mut self, now: Time, viewer: ViewerId, claim: &Claim) {
         if claim.held != Use::Idle {
-            self.0.insert(viewer, Claim { current: Use::Idle, since: now, ..*claim });
+            self.0.insert(
+                viewer,
+                Claim {
+                    current: Use::Idle,
+                    since: now,
+                    seat: claim.seat.for_next_connection(),
+                    ..*claim
+                },
+            );
         }
     }
 

@@ -42,6 +42,12 @@ pub(super) struct ShardState {
     pub bases: Rate,
     /// When the relay last had no room for a failure of some other.
     pub crowded_at: Time,
+    /// When such a failure would last have left it overfull.
+    pub tight_at: Time,
+    /// When it last carried more than admission gives a relay.
+    pub filled_at: Time,
+    /// When the last round of questions for seats was due.
+    pub asked_at: Time,
     /// Until when feeds that have borrowed their room make way for one that has just claimed it.
     pub reclaims_until: Time,
     /// The relays that have been asked whether they live, and have answered.
@@ -88,6 +94,9 @@ impl ShardState {
             moves: RateLimit::new(now, params().move_burst),
             bases: Rate::ZERO,
             crowded_at: now,
+            tight_at: now,
+            filled_at: now,
+            asked_at: now,
             reclaims_until: now,
             answered: BTreeMap::new(),
             gap: TimeDelta::ZERO,

@@ -16,6 +16,7 @@ use panorelay_proto::wire::Want;
 use panorelay_recorder::Need;
 
 use super::fair_share::water_level;
+use super::seat::{Rank, Ranking};
 use super::shares::{self, CallUsage, Greedy};
 use crate::admission::params::params as admission_params;
 use crate::params::egress::params;
@@ -57,6 +58,8 @@ pub(super) struct Usage {
     /// The part of those that has no [claim](super::claim), and whether a viewer with one needs it.
     pub borrowed: Rate,
     pub is_reclaiming: bool,
+    /// The feeds that give way to older [seats](super::seat), if the relay is so full that they may have to.
+    pub ranked: Vec<(Rank, Rate)>,
     /// The bases of feeds that have stopped and still have their claims. No newcomer is given that room.
     pub dormant: Rate,
     /// The room that the bases to viewers and relays need, which is more if their keyframes are huge.
@@ -108,6 +111,7 @@ pub(super) struct Summary {
     /// As in [`Usage`], for all shards.
     pub borrowed: Rate,
     pub is_reclaiming: bool,
+    pub ranking: Ranking,
     pub max_level: MaxLevel,
     /// By shard, the mean bitrate for its viewers.
     pub budgets: Vec<Rate>,
@@ -183,6 +187,7 @@ impl Accounts {
             bases: self.shards.iter().map(|shard| shard.bases).collect(),
             borrowed: self.sum(|shard| shard.borrowed),
             is_reclaiming: self.shards.iter().any(|shard| shard.is_reclaiming),
+            ranking: Ranking::of(self.shards.iter().flat_map(|it| it.ranked.iter().copied())),
             max_level: self.max_level,
             budgets: divide(&self.shards, for_viewers),
             for_recorder: Some(

@@ -7,8 +7,9 @@
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::context::ShardState;
-use super::egress::Summary;
+use super::seat::Rank;
 use crate::admission::params::params;
+use crate::admission::threshold;
 use crate::params::egress::params as egress_params;
 
 /// Within this time every shard has heard of the feeds that the others have started.
@@ -32,24 +33,43 @@ fn limit(shard: &ShardState) -> Rate {
     shard.config.member.capacity * params().takeover_share
 }
 
-/// Notes if there is no room for its feeds together with the standbys of some edge.
+/// Whether it carries more than any relay is given but by a failure.
+pub(super) fn is_overfull(shard: &ShardState) -> bool {
+    bases(shard) > shard.config.member.capacity * params().overfull_share
+}
+
+/// The bases of the feeds that give way to one of this rank.
+fn behind(rank: Rank, shard: &ShardState) -> Rate {
+    let borrowed = if rank < Rank::Borrowed { shard.summary.borrowed } else { Rate::ZERO };
+    borrowed + shard.summary.ranking.behind(rank)
+}
+
+/// Notes how full the relay is, now and with the standbys of any one edge.
 pub(super) fn review(now: Time, shard: &mut ShardState) {
-    if bases(shard) + shard.summary.reserved > limit(shard) {
+    let (bases, capacity) = (bases(shard), shard.config.member.capacity);
+    if bases + shard.summary.reserved > limit(shard) {
         shard.crowded_at = now;
+    }
+    if bases + shard.summary.reserved > capacity * params().overfull_share {
+        shard.tight_at = now;
+    }
+    let margin = params().overfull_share / params().committed_share;
+    if bases > capacity * (threshold(&shard.members, Rate::ZERO) * margin) {
+        shard.filled_at = now;
     }
 }
 
-/// Counts one more `base` for the shard and for its call, unless there is no room. If it `may_displace`
-/// them, what others have borrowed is room too.
+/// Counts one more `base` for the shard and for its call, unless there is no room. What those
+/// behind its `rank` have is room too.
 pub(super) fn start(
-    (now, may_displace): (Time, bool),
+    (now, rank): (Time, Rank),
     base: Rate,
     of_call: &mut Rate,
     shard: &mut ShardState,
 ) -> bool {
     let excess = bases(shard) + base - limit(shard);
     if excess > Rate::ZERO && !is_small(*of_call, shard) {
-        if !may_displace || excess > shard.summary.borrowed {
+        if excess > behind(rank, shard) {
             return false;
         }
         shard.reclaims_until = now + PROBATION;
@@ -59,20 +79,28 @@ pub(super) fn start(
     true
 }
 
-/// Stops counting a feed that has borrowed room which is now claimed, or that `started` lately, if
+/// Stops counting a feed whose room is claimed by those ahead of it, or that `started` lately, if
 /// shards have together started more than fit.
 pub(super) fn stop(
-    (now, started, has_claim): (Time, Time, bool),
+    (now, started, rank): (Time, Time, Rank),
     base: Rate,
     of_call: &mut Rate,
     shard: &mut ShardState,
 ) -> bool {
-    let Summary { borrowed, is_reclaiming, .. } = *shard.summary;
-    let is_reclaiming = is_reclaiming || now < shard.reclaims_until;
-    let ahead = bases(shard) - if has_claim { borrowed } else { Rate::ZERO };
+    let is_reclaiming = shard.summary.is_reclaiming || now < shard.reclaims_until;
+    let ahead = bases(shard) - behind(rank, shard);
     let is_overshoot = now - started < PROBATION
         && ahead > shard.config.member.capacity * egress_params().paced_share;
-    let is_reclaimed = !has_claim && is_reclaiming && ahead > limit(shard);
+    let is_reclaimed = is_reclaiming
+        && match rank {
+            Rank::Firm => false,
+            // The feeds that have started since the summary may be behind it.
+            Rank::Since(..) => {
+                shard.summary.bases.iter().copied().sum::<Rate>() - behind(rank, shard)
+                    > limit(shard)
+            }
+            Rank::Borrowed => ahead > limit(shard),
+        };
     let is_excess = (is_overshoot || is_reclaimed) && !is_small(*of_call, shard);
     if is_excess {
         *of_call -= base;

@@ -29,6 +29,7 @@ mod place;
 mod room;
 mod room_decisions;
 mod router;
+mod seat;
 mod session;
 mod shard_message;
 mod shares;
@@ -40,6 +41,7 @@ mod subscribers;
 mod throttle;
 mod timers;
 mod viewers;
+mod vouching;
 mod watched;
 mod work;
 
@@ -319,6 +321,7 @@ impl Shard {
             self.unauthenticated.iter().filter(|&(_, &since)| now - since > HELLO_TIMEOUT);
         overdue.for_each(|(&conn, _)| cx.close(conn));
         let mut usage = self.viewers.tick(cx);
+        vouching::ask(&mut self.viewers, cx);
         self.calls.with_all(|router| router.tick(&mut usage, cx));
         self.calls.drop_idle(now);
         let Some(accounts) = &mut self.accounts else {
@@ -415,8 +418,17 @@ impl Shard {
                     subscribers.room.broadcast(&signal, attendance, cx);
                 }
             }
-            ShardMessage::Inquire(call, relay) => {
-                self.calls.with(now, &call, |router| router.inquire(relay, cx));
+            ShardMessage::Inquire(call, relay, question) => {
+                self.calls.with(now, &call, |router| router.inquire(relay, &question, cx));
+            }
+            ShardMessage::Asked(call, from, question) => {
+                vouching::answer(&mut self.viewers, &call, from, &question, cx);
+            }
+            ShardMessage::Vouch(call, relay, seats) => {
+                self.calls.with(now, &call, |router| router.vouch(relay, &seats, cx));
+            }
+            ShardMessage::Vouched(call, edge, seats) => {
+                vouching::on_answer(&mut self.viewers, &call, edge, &seats, cx);
             }
             ShardMessage::Answered(relay, asked) => {
                 _ = cx.shard.answered.insert(relay, claim::Answer { asked, heard: now })

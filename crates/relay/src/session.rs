@@ -211,7 +211,7 @@ impl ViewerSession {
             let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.base_rate());
             let has_room = subscribers.feeds < cx.shard.most_viewers(&self.call)
                 && headroom::start(
-                    (cx.now, self.claim.may_displace(cx.now, cx.shard)),
+                    (cx.now, self.claim.starting_rank(cx.now, conn, cx.shard)),
                     base,
                     &mut subscribers.bases,
                     cx.shard,

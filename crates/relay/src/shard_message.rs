@@ -15,6 +15,7 @@ use panorelay_proto::wire::{Constraints, Migration, Signal};
 
 use super::clock::CallClock;
 use super::egress::{Summary, Usage};
+use super::seat::{Question, Seats};
 use super::watched::Watched;
 
 /// What one shard of a relay says to another. The driver carries it, reliably and in order.
@@ -44,8 +45,14 @@ pub(super) enum ShardMessage {
     InterRegionDelay(CallName, u16),
     /// From a router to each shard with subscribers: whether no other relay answers the router.
     Partitioned(CallName, bool),
-    /// To a call's router: viewers say that this relay has failed them, and their room depends on that.
-    Inquire(CallName, RelayId),
+    /// To a call's router: the room of viewers depends on whether this relay lives, or on its word.
+    Inquire(CallName, RelayId, Question),
+    /// From a router to each shard with subscribers: a relay asks for seats.
+    Asked(CallName, RelayId, Arc<Question>),
+    /// To a call's router: a shard's answer, for this relay.
+    Vouch(CallName, RelayId, Seats),
+    /// From a router to a shard: an edge's word on its standbys.
+    Vouched(CallName, RelayId, Seats),
     /// From a router to every shard: a relay that was asked at this time has answered.
     Answered(RelayId, Time),
     /// From a router to one shard with subscribers: one of its viewers should migrate.

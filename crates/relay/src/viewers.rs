@@ -21,6 +21,7 @@ use super::excess::{Stake, base_stake, uncounted};
 use super::fair_share::water_level;
 use super::headroom;
 use super::room_decisions::Decided;
+use super::seat::{Question, Rank};
 use super::session::ViewerSession;
 use super::shard_message::{AssignResponse, ShardMessage};
 use super::subscribers::Subscribers;
@@ -367,6 +368,7 @@ impl Viewers {
     fn count(&mut self, cx: &mut Context<'_>) -> (Usage, Vec<Rate>) {
         let (mut usage, mut demands) = (Usage::default(), Vec::new());
         headroom::review(cx.now, cx.shard);
+        let is_overfull = headroom::is_overfull(cx.shard);
         let (floor, mut doubted) = (cx.shard.config.floor, FxHashMap::default());
         for (call, subscribers) in &self.by_call {
             let cache = subscribers.cache.as_ref();
@@ -409,11 +411,11 @@ impl Viewers {
             if let Some(edge) = session.claim.note(cx.now, session.usage(cx.now), cx.shard) {
                 doubted.entry(edge).or_insert_with(|| session.call.clone());
             }
-            let has_claim = session.claim.holds();
+            let rank = session.claim.rank(conn);
             if let Some(started) = session.active_feed(cx.now).and(session.started) {
                 if subscribers.counted.viewers >= cx.shard.most_viewers(&session.call)
                     || headroom::stop(
-                        (cx.now, started, has_claim),
+                        (cx.now, started, rank),
                         base,
                         &mut subscribers.bases,
                         cx.shard,
@@ -440,7 +442,11 @@ impl Viewers {
                 demands.push(demand);
                 usage.viewers += 1;
                 usage.bases += base;
-                usage.borrowed += if has_claim { Rate::ZERO } else { base };
+                match rank {
+                    Rank::Borrowed => usage.borrowed += base,
+                    Rank::Since(..) if is_overfull => usage.ranked.push((rank, base)),
+                    Rank::Since(..) | Rank::Firm => {}
+                }
                 usage.reservations += reservation;
                 usage.base_reservations +=
                     subscribers.cache.as_ref().map_or(Rate::ZERO, base_reservation);
@@ -455,7 +461,8 @@ impl Viewers {
             }
         }
         for (edge, call) in doubted {
-            cx.shard.post_to_router(&call, ShardMessage::Inquire(call.clone(), edge));
+            let inquiry = ShardMessage::Inquire(call.clone(), edge, Question::default());
+            cx.shard.post_to_router(&call, inquiry);
         }
         usage.is_reclaiming = cx.now < cx.shard.reclaims_until;
         usage.work = usage.viewers;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bytes::{Malformed, VERSION};
 use super::{MigrationCause, Piece, SwitchCause};
-use crate::access::Ticket;
+use crate::access::{Ticket, ViewerId};
 use crate::call::{CallName, Homes};
 use crate::catalog::{CatalogUpdate, UplinkSummary};
 use crate::load::Load;
@@ -234,9 +234,26 @@ pub enum Message {
     Load(Load),
     /// From a relay whose trunks have gone unanswered: asks whether any relay still hears it.
     /// Answered by `Pong`.
-    Ping,
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Ping {
+        /// From a relay that is short of room: viewers of the receiver's who have their standby at
+        /// the sender, each with a number for that connection. Answered by `Seats`.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        standbys: Vec<(ViewerId, u64)>,
+        /// Those that `Seats` has vouched for, and that have since taken over.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        taken: Vec<(ViewerId, u64)>,
+    },
     /// From relay to relay: the answer to `Ping`.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
     Pong,
+    /// From relay to relay: those of a `Ping`'s standbys that the sender vouches for.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Seats {
+        /// Each as it was asked for, and for how many milliseconds its viewer has had a seat. Null
+        /// takes back an earlier word, since the seat is promised to another connection.
+        seats: Vec<(ViewerId, u64, Option<u64>)>,
+    },
     /// From the relay that dialled: what to send it from now on.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Pull {

@@ -112,7 +112,8 @@ impl LoadTable {
         let (beside, viewers, region) = (edge.id(), edge.assigned(), exposed.region().to_owned());
         let (mut exposure, step) =
             (exposed.exposure(reservation), reservation / exposed.load.member.capacity);
-        let is_third = |relay: &Candidate| ![from, beside].contains(&relay.id());
+        // A standby gives up the room that it has, and may find none at a relay that is overfull already.
+        let is_third = |it: &Candidate| ![from, beside].contains(&it.id()) && !it.is_overfull();
         for _ in 0..viewers.div_ceil(params().standby_rounds).min(params().max_migrations) {
             let Some(to) = self.lightest(context, &region, is_third, |it| it.exposure(reservation))
             else {

@@ -223,6 +223,13 @@ fn a_relay_that_returns_to_a_full_cluster_takes_standbys_and_no_newcomers() {
 }
 
 #[test]
+fn no_standby_gives_up_its_room_for_a_relay_that_is_overfull() {
+    let mut home = after_a_return();
+    home.loads.iter_mut().for_each(|load| load.firm = Rate::mbps(880.0));
+    assert_eq!(home.migrations(), 0);
+}
+
+#[test]
 fn a_relay_that_has_taken_over_too_many_sheds_them_to_one_that_takes_no_newcomers() {
     let mut home = after_a_return();
     home.loads.pop();

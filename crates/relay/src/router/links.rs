@@ -81,7 +81,7 @@ impl Links {
         flowing.map(Link::deadline).fold(Time::NEVER, Time::min)
     }
 
-    fn with(&self, relay: RelayId) -> impl Iterator<Item = (ConnId, &Link)> {
+    pub fn with(&self, relay: RelayId) -> impl Iterator<Item = (ConnId, &Link)> {
         self.by_relay.range(all_of(relay)).map(|&(_, conn)| (conn, &self.open[&conn]))
     }
 

@@ -62,6 +62,7 @@ use super::credentials::{Credentials, denial};
 use super::events::{EventKind, RelayEvent};
 use super::excess::afford;
 use super::limits::RateLimit;
+use super::seat::Question;
 use super::shard_message::{Interest, ShardMessage};
 use super::timers::Alarm;
 use super::watched::Watched;
@@ -397,7 +398,14 @@ impl CallRouter {
                 authority.check(&hello.token, &self.call, Right::Peer).map_err(denial)?;
                 link.token = Some((hello.token, cx.now));
             }
-            Message::Ping => cx.net.send(conn, Message::Pong),
+            Message::Ping { standbys, taken } => {
+                let relay = link.relay;
+                self.on_ping((relay, conn), Question { standbys, taken }, cx);
+            }
+            Message::Seats { seats } => {
+                let relay = link.relay;
+                self.on_seats(relay, seats, cx);
+            }
             Message::Pong => {
                 let relay = link.relay;
                 self.on_pong(relay, cx);

@@ -309,7 +309,8 @@ impl CallRouter {
             let filters = self.links.open.values().filter_map(|link| link.filter.as_ref());
             let rtt = filters.filter_map(|filter| filter.trunk.rtt()).min();
             let pinged = self.partition.pinged(cx.now, rtt.unwrap_or(params().initial_rtt));
-            self.links.open.keys().for_each(|&conn| cx.net.send(conn, Message::Ping));
+            let ping = Message::Ping { standbys: Vec::new(), taken: Vec::new() };
+            self.links.open.keys().for_each(|&conn| cx.net.send(conn, ping.clone()));
             self.set_reachable(pinged, cx);
         }
     }

@@ -101,8 +101,7 @@ fn the_false_alarm_that_a_burst_of_collected_tickets_causes_costs_a_viewer_no_ro
 }
 
 #[test]
-#[should_panic(expected = "the viewer found no room")]
-fn known_issue_collected_tickets_can_take_the_room_for_a_second_failover() {
+fn collected_tickets_leave_the_room_for_a_second_failover() {
     assert!(freeze_ms(&[4000, 12_000]) <= 500.0, "the viewer found no room");
 }
 
@@ -151,8 +150,7 @@ fn collected_tickets_that_take_over_do_not_displace_a_viewer_who_has_moved() {
 }
 
 #[test]
-#[should_panic(expected = "the viewer found no room")]
-fn known_issue_collected_tickets_take_the_room_of_a_viewer_whose_edge_answers_only_relays() {
+fn collected_tickets_leave_the_room_of_a_viewer_whose_edge_answers_only_relays() {
     let mut world = running(2, 5.0, 1);
     let tickets: Vec<_> = (0..60).map(|_| admitted(&mut world, LINK)).collect();
     let edge = world.viewers().next().unwrap().edge.unwrap();

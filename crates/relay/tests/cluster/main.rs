@@ -18,6 +18,7 @@ mod places;
 mod refusals;
 mod returns;
 mod room;
+mod seats;
 mod shares;
 mod stale_homes;
 mod status;

@@ -1,0 +1,208 @@
+//! Viewers keep their seats from relay to relay, whatever a stranger does with a shared link's tickets.
+//!
+//! A relay of 5 Mbit/s carries 45 bases. Of three, admission gives each 21.
+
+use panorelay_proto::access::Ticket;
+use panorelay_proto::machine::Net;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::wire::Message;
+
+use crate::calls::running;
+use crate::tickets::{LINK, Puppet, admitted};
+use crate::world::{SHARDS, World};
+
+const RELAYS: u32 = 3;
+const STEP_MS: i64 = 50;
+
+/// A cluster, and a stranger's connections to it, each with the time from which it asks for video.
+struct Siege {
+    world: World,
+    tickets: Vec<Option<Ticket>>,
+    hoard: Vec<(Puppet, i64)>,
+}
+
+impl Siege {
+    fn new(relays: u32) -> Self {
+        let mut world = running(relays, 5.0, 0);
+        let tickets = (0..130).map(|_| admitted(&mut world, LINK)).collect();
+        world.run(2000);
+        Self { world, tickets, hoard: Vec::new() }
+    }
+
+    fn now_ms(&self) -> i64 {
+        self.world.now().0 / 1000
+    }
+
+    /// Shows a ticket to a shard, as a standby if it is `beside` a relay. It asks for video `after_ms`.
+    fn show(
+        &mut self,
+        ticket: usize,
+        (relay, shard): (u32, usize),
+        beside: Option<u32>,
+        after_ms: i64,
+    ) {
+        let address = self.world.members[relay as usize].endpoint(shard % SHARDS).address;
+        let puppet = Puppet::join(&mut self.world, address, LINK, self.tickets[ticket].clone());
+        if let Some(beside) = beside {
+            self.world.wires.send(puppet.conn, Message::Standby { beside: RelayId(beside) });
+        }
+        self.hoard.push((puppet, self.now_ms() + after_ms));
+    }
+
+    /// Fills a relay so slowly that every feed has a claim.
+    fn fill(&mut self, relay: u32) {
+        (0..50).for_each(|it| self.show(80 + it, (relay, it), None, it as i64 * 150));
+    }
+
+    fn run(&mut self, ms: i64) {
+        for _ in 0..ms / STEP_MS {
+            let now_ms = self.now_ms();
+            for &(puppet, from_ms) in &self.hoard {
+                puppet.report_as(&mut self.world, now_ms >= from_ms);
+            }
+            self.world.run(STEP_MS);
+        }
+    }
+
+    fn add_viewers(&mut self, count: usize) {
+        (0..count).for_each(|entry| _ = self.world.add_viewer(entry));
+        self.run(3000);
+    }
+
+    /// The edge of the first viewer.
+    fn edge(&self) -> RelayId {
+        self.world.viewers().next().unwrap().edge.expect("it is admitted")
+    }
+
+    fn kill_edge(&mut self) {
+        let edge = self.edge();
+        self.world.kill(edge);
+        self.run(4000);
+    }
+
+    fn fed(&self, relay: u32) -> usize {
+        self.world.hall().iter().filter(|it| it.0.0 == relay).map(|it| it.1.viewers).sum()
+    }
+
+    #[track_caller]
+    fn assert_no_freeze(&self) {
+        for viewer in self.world.viewers() {
+            let gap = viewer.longest_gap.max(self.world.now() - viewer.last_picture.unwrap().0);
+            assert!(gap.as_ms() <= 500.0, "a viewer found no room for {gap:?}");
+        }
+    }
+}
+
+#[test]
+fn viewers_survive_a_second_failure_though_collected_tickets_have_slowly_filled_every_relay() {
+    for is_deserted in [false, true] {
+        let mut siege = Siege::new(RELAYS);
+        siege.add_viewers(12);
+        (0..RELAYS).for_each(|relay| siege.fill(relay));
+        siege.run(9000);
+        assert!((0..RELAYS).all(|relay| siege.fed(relay) >= 43));
+        siege.kill_edge();
+        if is_deserted {
+            siege.world.deserted = Some(siege.edge());
+            siege.run(4000);
+        } else {
+            siege.kill_edge();
+        }
+        siege.assert_no_freeze();
+    }
+}
+
+#[test]
+fn tickets_that_have_long_posed_as_standbys_are_no_older_than_a_viewer() {
+    let (mut siege, last) = (Siege::new(RELAYS), 2);
+    (0..45).for_each(|it| siege.show(it, (last, it), Some(0), 6000 + it as i64 * 150));
+    siege.run(2000);
+    siege.add_viewers(1);
+    siege.run(11_000);
+    assert_eq!(siege.fed(last), 45);
+    siege.kill_edge();
+    siege.kill_edge();
+    assert_eq!(siege.edge(), RelayId(last));
+    siege.assert_no_freeze();
+}
+
+/// Has a stranger watch with so many tickets at each relay, from before a viewer comes.
+fn behind_older_seats(relays: u32, each: u32) -> Siege {
+    let mut siege = Siege::new(relays);
+    (0..each * relays).for_each(|it| siege.show(it as usize, (it % relays, it as usize), None, 0));
+    siege.run(2000);
+    siege.add_viewers(1);
+    siege
+}
+
+#[test]
+fn an_old_seat_is_good_for_one_feed_in_the_cluster() {
+    let mut siege = behind_older_seats(RELAYS, 8);
+    // Each goes on watching, and again and again takes over at every shard of the other relays too.
+    for (ticket, step, shard) in (0..24 * 4).map(|it| (it / 4, 1 + it as u32 / 2 % 2, it % 2)) {
+        let edge = ticket as u32 % RELAYS;
+        for after_ms in [2000, 6000] {
+            siege.show(ticket, ((edge + step) % RELAYS, shard), Some(edge), after_ms);
+        }
+    }
+    siege.run(9000);
+    assert!((0..RELAYS).all(|relay| siege.fed(relay) >= 43));
+    siege.kill_edge();
+    siege.kill_edge();
+    siege.assert_no_freeze();
+}
+
+/// Has the older seats, of which each relay has 18, take over at one relay.
+fn crowd_onto(siege: &mut Siege, relay: u32) {
+    let relays = siege.world.members.len();
+    for ticket in (0..18 * relays).filter(|it| it % relays != relay as usize) {
+        let edge = (ticket % relays) as u32;
+        siege.show(ticket, (relay, ticket / relays), Some(edge), 3000 + ticket as i64 * 20);
+    }
+    siege.run(7000);
+    assert!(siege.fed(relay) >= 43);
+}
+
+#[test]
+fn older_seats_that_crowd_onto_one_relay_take_neither_a_viewers_edge_nor_its_standby() {
+    for relay in 0..RELAYS {
+        let mut siege = behind_older_seats(RELAYS, 18);
+        let edge = siege.edge();
+        (0..RELAYS).for_each(|relay| siege.fill(relay));
+        siege.run(9000);
+        crowd_onto(&mut siege, relay);
+        assert_eq!(siege.edge(), edge);
+        siege.kill_edge();
+        siege.assert_no_freeze();
+    }
+}
+
+#[test]
+#[should_panic(expected = "a viewer found no room")]
+fn known_issue_collected_tickets_take_the_room_of_a_viewer_during_its_own_outage() {
+    let mut siege = Siege::new(RELAYS);
+    siege.add_viewers(1);
+    let viewer = siege.world.nodes.len() - 1;
+    (siege.world.wires.far.node, siege.world.wires.far.is_cut) = (Some(viewer), true);
+    (0..RELAYS).for_each(|relay| siege.fill(relay));
+    siege.run(9000);
+    siege.world.wires.far.is_cut = false;
+    siege.run(6000);
+    let (last_picture, _) = siege.world.viewers().next().unwrap().last_picture.unwrap();
+    assert!((siege.world.now() - last_picture).as_ms() <= 500.0, "a viewer found no room");
+}
+
+#[test]
+#[should_panic(expected = "a viewer found no room")]
+fn known_issue_older_seats_that_crowd_onto_one_relay_take_the_room_for_a_second_failover() {
+    for step in 1..4 {
+        let mut siege = behind_older_seats(4, 18);
+        (0..4).for_each(|relay| siege.fill(relay));
+        siege.run(9000);
+        let first = siege.edge();
+        siege.kill_edge();
+        crowd_onto(&mut siege, (first.0 + step) % 4);
+        siege.kill_edge();
+        siege.assert_no_freeze();
+    }
+}
