@@ -5,9 +5,9 @@ use panorelay_proto::room::{ParticipantId, Voice};
 use panorelay_proto::units::Time;
 
 use crate::camera::{
-    AAC, Played, Recording, SOUND, SOUND_PID, Tag, clip, flv, packets, record, tags,
+    AAC, PICTURE, Played, Recording, SOUND, SOUND_PID, Tag, clip, flv, packets, record, tags,
 };
-use crate::pushed::each;
+use crate::pushed::{each, restamped};
 use crate::timing::repeated;
 
 /// The recording of a stream whose sound is sent so much later, by its time.
@@ -70,6 +70,44 @@ fn an_export_is_whole_however_sound_falls_behind() {
         |ms| if ms > 1300 { 33_000 - ms / 2 } else { 0 },
     ];
     each(delays, |delay_ms| is_whole(&delayed(clip.clone(), delay_ms), 10, 8));
+}
+
+#[test]
+fn sound_that_is_far_behind_stays_in_step_through_a_long_loss_or_a_jump() {
+    // From 18 s on: the tracks that lose six seconds, and by how much each track's timestamps jump.
+    let cases: [(&[u8], [i32; 2]); 6] = [
+        (&[SOUND], [0, 0]),
+        (&[PICTURE], [0, 0]),
+        (&[], [60_000, 60_000]),
+        (&[], [-60_000, -60_000]),
+        (&[], [0, 60_000]),
+        (&[], [60_000, 0]),
+    ];
+    let clip = repeated(&tags(10, AAC), 6);
+    each(cases, |(kinds, jumps_ms)| {
+        let mut sent = clip.clone();
+        sent.retain(|tag| !kinds.contains(&tag.kind) || !(18_200..24_200).contains(&tag.ms));
+        // The lag is no multiple of the clip's length.
+        sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 1300 { 8200 } else { 0 });
+        let jump_ms =
+            |tag: &Tag| jumps_ms[usize::from(tag.kind == SOUND)] * i32::from(tag.ms >= 18_200);
+        let sent = restamped(&sent, |tag| (100_000 + tag.ms).wrapping_add_signed(jump_ms(tag)));
+        let (played, _) = Played::exported(&record(Container::Flv, flv(sent)), 10);
+        let heard = played.beeps.iter().filter(|(beep, _)| *beep > 0);
+        let heard = Vec::from_iter(heard.map(|&(beep, lag_ms)| (beep, lag_ms.abs() <= 40)));
+        let last = Vec::from_iter((1..12).map(|beep| (beep, true))).repeat(2);
+        assert!(heard.ends_with(&last), "{kinds:?} {jumps_ms:?} {played:?}");
+    });
+}
+
+#[test]
+fn sound_that_is_more_bytes_behind_than_are_kept_is_recorded() {
+    let mut sent = repeated(&tags(10, AAC), 2);
+    // Filler data, of which 64 MiB last for six seconds.
+    let filler = [&(1u32 << 20).to_be_bytes()[..], &[12], &[0xff; (1 << 20) - 2], &[0x80]].concat();
+    let pictures = sent.iter_mut().filter(|tag| tag.kind == PICTURE && !tag.is_header());
+    pictures.for_each(|tag| tag.body.extend(&filler));
+    is_whole(&delayed(sent, |ms| if ms > 1300 { 8000 } else { 0 }), 10, 2);
 }
 
 #[test]

@@ -35,6 +35,15 @@ struct Track {
     leap: Option<(i64, i64)>,
     /// Whether it has had only one timestamp, which may be a stray too.
     is_new: bool,
+    /// If it came long after or before the other track: its time when that began, and how far behind it last was.
+    apart: Option<(i64, i64)>,
+}
+
+impl Track {
+    /// How far behind the other track it is known to come, if that is far.
+    fn lag(&self) -> i64 {
+        self.apart.filter(|(since, _)| self.last - since >= MAX_STEP).map_or(0, |(_, lag)| lag)
+    }
 }
 
 /// The clock of one connection.
@@ -85,14 +94,24 @@ impl Clock {
     fn follow(&mut self, kind: Kind, stamp: i64) -> i64 {
         let [picture, sound] = &mut self.tracks;
         let (own, other) = if kind == Kind::Picture { (picture, sound) } else { (sound, picture) };
-        let is_in_step =
-            |offset: &i64| other.is_some_and(|it| (stamp + offset - it.last).abs() <= MAX_SKEW);
+        let lag = own.map_or(0, |track| track.lag());
+        let is_in_step = |offset: &i64| {
+            let behind = other.map(|it| it.last - stamp - offset);
+            behind.is_some_and(|it| it.abs().min((it - lag).abs()) <= MAX_SKEW)
+        };
         let shared = other.map(|it| it.offset).filter(is_in_step);
         let Some(track) = own else {
             let offset = shared.unwrap_or(other.map_or(START, |it| it.last) - stamp);
             let last = stamp + offset;
             return own
-                .insert(Track { offset, last, step: FIRST_STEP, leap: None, is_new: true })
+                .insert(Track {
+                    offset,
+                    last,
+                    step: FIRST_STEP,
+                    leap: None,
+                    is_new: true,
+                    apart: None,
+                })
                 .last;
         };
         let next = track.last + track.step;
@@ -105,7 +124,7 @@ impl Clock {
             let is_onward = |offset: &i64| stamp + offset >= track.last - MAX_STEP;
             let is_pause = |offset: &i64| stamp + offset <= track.last + MAX_SKEW;
             let kept = Some(track.offset).filter(|it| is_in_step(it) || is_pause(it));
-            let paused = other.map(|it| it.last).filter(|&now| now > next + MAX_SKEW);
+            let paused = other.map(|it| it.last - lag.max(0)).filter(|&now| now > next + MAX_SKEW);
             let resumed = paused.unwrap_or(next) - stamp;
             track.offset = shared.into_iter().chain(kept).find(is_onward).unwrap_or(resumed);
         }
@@ -124,6 +143,8 @@ impl Clock {
             track.leap = Some((unbroken.map_or(track.last, |(from, _)| from), time));
         }
         track.last = track.last.max(time);
+        let behind = other.map(|it| it.last - time).filter(|it| it.abs() > MAX_STEP);
+        track.apart = behind.map(|lag| (track.apart.map_or(time, |(since, _)| since), lag));
         time
     }
 }
