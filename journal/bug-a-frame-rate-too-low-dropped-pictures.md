@@ -16,6 +16,7 @@ the new take begins with that picture, and none is lost. The first step that say
 Now a picture that follows a filled frame is never too late: its frame shrinks as far as it must, with its sound stretched to fit, until the new take begins (`input/cadence.rs`). That is sooner too: after two periods of 2 s for a rise of 5%,
 and at once if half a second of steps are all 15% too short. The cost: those seconds play slower and lower by the size of the rise, and the call is later by as much. For a few frames at their start, sound can lead by 60 ms, as it did before.
 Frames shrink so by at most 3 s, and then by 5% of the time, or timestamps that stand still would make a call later without end. No rise takes that much. Beyond it pictures are dropped, and counted.
+A jitter of 50 ms either way plays as before. One of 60 to 80 ms, which dropped 1 to 14 pictures in 30 s, now bends the sound for a moment at each.
 
 **Without cores** for the new rate, the excess was dropped for good. The new take is now narrowed to the cores that the call can have, down to 384 pixels, and stays so.
 
