@@ -1,14 +1,19 @@
-# Voices stop at a relay that loses half of what it sends
+# Voices stopped at a relay that lost half of what it sent
 
 Reports: none; found by the outside check.
 
-**This is still open.**
+**How it showed.** A listener went without a voice for 879 ms. In `sim` nearly every run had a gap of one to five seconds.
 
-**How it showed.** A listener went without a voice for 879 ms. In `sim` every run has a gap of one to four seconds.
+**Causes.** Repairs kept the picture going, so the viewer stayed. Its feed took the loss for a policer's, fell to twice the base, and left the voices out on purpose. The loss also misled the viewer's
+own meter, to as little as a twentieth of the link. The next relay believed that for as long as it had not measured the link itself, which under a thin base can be for good.
 
-**Cause.** Repairs keep the picture going, so the viewer stays. By reading, its relay takes the loss for a link with no room beside the base, and leaves the voices out.
+**Fix.** A listener that sees scattered loss of both media and voices sends its standby ten reports. If nine are answered and the edge goes on losing, it changes edges, and tells the new one the rate from before
+the loss (`crates/client/src/viewer/lossy.rs`). A feed that has not measured the link goes by its own first samples where those are higher than the viewer's word.
+No run of 200 then had a gap of over 320 ms, where 128 had one of over 500. Under a base of 0.5 Mbit/s, the listeners had one freeze in 100 runs where they had ten.
 
-**Tried.** A viewer that sees heavy, scattered loss listened on its standby too, as it does when its edge is cut off. No run of 16 came under 500 ms, and only two when it did so even on a link that it took for thin,
-which the loss makes it seem. Why the standby's voices came so late was not found. Leaving such a relay altogether has not been tried.
+**Tried.** Listening at the standby as well had helped in no run of 16. Leaving on any link tripled the freezes behind a shared policer, which passes the standby's small answers.
+So a listener stays unless its link was known to carry six times the base, and on a thinner one it can still lose voices. A viewer that hears no voices stays too.
 
-**Test.** `known_issue_voices_stop_at_a_relay_that_loses_half_of_what_it_sends`, in `crates/lab/tests/freezes/voices.rs`, is expected to fail.
+**Cost.** Ten small reports, at most every 2 s. A listener whose own link loses 15% changes edges for nothing about once in 40 s, which cost no freeze in 100 runs.
+
+**Tests.** `voices_go_on_when_a_relay_loses_half_of_what_it_sends` in `crates/lab/tests/freezes/voices.rs`, and the one in `lossy.rs`.

@@ -71,6 +71,8 @@ pub struct Presence {
     pub microphone: bool,
     /// Whether the viewer wants voices on this connection although it takes no video on it.
     pub listening: bool,
+    /// Whether it can read voices that come in bundles.
+    pub bundles: bool,
 }
 
 /// One entry of the list of participants.

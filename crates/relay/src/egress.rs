@@ -119,6 +119,9 @@ pub(super) struct Summary {
     pub for_recorder: Option<Rate>,
     /// The most that one listener is sent of voices and pointers, if not all of them fit.
     pub signal_cap: Option<Rate>,
+    /// The same for voices in bundles, and for those while the bases are late.
+    pub bundle_cap: Option<Rate>,
+    pub late_bundle_cap: Option<Rate>,
 }
 
 /// The first shard's table of what all would send.
@@ -166,7 +169,12 @@ impl Accounts {
 
         let (bases, demand) = (self.sum(|shard| shard.bases), self.sum(|shard| shard.demand));
         let (trunks, all_trunks) = (self.trunks(self.max_level), self.trunks(MaxLevel::Top));
-        let (signals, signal_cap) = self.settle_signals(limit);
+        let room = |least_share| self.room_for_signals(limit, least_share);
+        let (signals, signal_cap) = self.settle_signals(room(params().least_signal_share));
+        let bundles = room(params().least_bundle_share);
+        let [(_, bundle_cap), (_, late_bundle_cap)] =
+            [bundles, bundles.min(limit * params().late_bundle_share)]
+                .map(|it| self.settle_signals(it));
         let for_viewers = usable - signals - trunks - self.need.urgent - self.need.steady;
         let for_recorder = usable - bases - self.trunks(MaxLevel::Base);
 
@@ -194,22 +202,28 @@ impl Accounts {
                 for_recorder.max(limit * panorelay_recorder::params::params().least_share),
             ),
             signal_cap,
+            bundle_cap,
+            late_bundle_cap,
         }
     }
 
-    /// What voices and pointers take in all, and the cap for each listener if they would take more.
+    /// What voices and pointers may take in all.
     /// They leave the bases so much that a keyframe goes to everyone as soon as in a full cluster,
     /// since microphones may be turned on after everyone has been admitted. But a failover fills a
     /// relay beyond that, and tiles must not go on there while every voice is silent.
-    fn settle_signals(&self, limit: Rate) -> (Rate, Option<Rate>) {
+    fn room_for_signals(&self, limit: Rate, least_share: f64) -> Rate {
         let bases = self.sum(|shard| shard.base_reservations);
         let left = limit - bases * admission_params().committed_share.recip();
         let recordings =
             self.trunks(MaxLevel::Recording) - self.trunks(MaxLevel::Base) + self.need.steady;
-        let room = (left * params().usable_share)
-            .max(limit * params().least_signal_share)
+        (left * params().usable_share)
+            .max(limit * least_share)
             .min(limit * params().usable_share - bases - recordings)
-            .max(Rate::ZERO);
+            .max(Rate::ZERO)
+    }
+
+    /// What they take of this `room`, and the cap for each listener if they would take more.
+    fn settle_signals(&self, room: Rate) -> (Rate, Option<Rate>) {
         let calls = || self.shards.iter().flat_map(|shard| shard.signals.iter().copied());
         let demand: Rate = calls().map(|(rate, _)| rate).sum();
         (demand.min(room), (demand > room).then(|| water_level(calls(), room)))
@@ -322,6 +336,21 @@ mod tests {
             (summary.signal_cap.map(|cap| cap.0 / 10_000), summary.budgets[0].as_mbps().round())
         };
         assert_eq!([40, 58, 64].map(settle), [(None, 80.0), (Some(12), 83.0), (Some(6), 86.0)]);
+    }
+
+    #[test]
+    fn bundles_go_on_at_an_overfull_relay_and_while_its_bases_are_late_if_they_are_few() {
+        let caps_kbps = |listeners: u32| {
+            let shard = Usage {
+                base_reservations: Rate::mbps(70.0),
+                signals: vec![(Rate::mbps(0.25 * f64::from(listeners)), listeners)],
+                ..usage(70, 15.0, 0.0)
+            };
+            let summary = accounts(vec![shard]).settle(Time(0), Rate::mbps(100.0));
+            [summary.signal_cap, summary.bundle_cap, summary.late_bundle_cap]
+                .map(|cap| cap.map(|cap| cap.0 / 1000))
+        };
+        assert_eq!([7, 70].map(caps_kbps), [[None; 3], [Some(57), Some(214), Some(28)]]);
     }
 
     #[test]

@@ -7,6 +7,7 @@
 
 pub mod admission;
 mod bucket;
+mod bundle;
 mod claim;
 mod clock;
 mod config;

@@ -12,7 +12,6 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::bucket::{Priority, paced_rate};
 use crate::params::egress::params;
-use crate::params::room::params as room_params;
 
 /// A trunk sends at least a packet's worth, or waits.
 const LEAST_BURST_BYTES: usize = 1200;
@@ -77,9 +76,9 @@ impl Pacer {
         self.queue(now) <= Priority::Tiles.depth()
     }
 
-    /// Whether viewers have been waiting for so long that nothing but their bases should go.
-    pub fn are_bases_late(&self, now: Time) -> bool {
-        !self.waiting.is_empty() && now - self.waiting_since > room_params().yield_after
+    /// Whether viewers have been waiting for over `most`, so that nothing but their bases should go.
+    pub fn are_bases_late(&self, now: Time, most: TimeDelta) -> bool {
+        !self.waiting.is_empty() && now - self.waiting_since > most
     }
 
     /// Has a viewer wait, behind those whose turn is earlier.
@@ -159,9 +158,10 @@ mod tests {
         let (mut pacer, late) = (Pacer::new(Time(0), BUDGET, 1), Time(1_250_000));
         pacer.enqueue(Time(1_000_000), ConnId(0), Time(0));
         pacer.enqueue(Time(1_100_000), ConnId(1), Time(0));
-        assert!(!pacer.are_bases_late(Time(1_150_000)) && pacer.are_bases_late(late));
+        let most = crate::params::room::params().yield_after;
+        assert!(!pacer.are_bases_late(Time(1_150_000), most) && pacer.are_bases_late(late, most));
         while pacer.next(late).is_some() {}
-        assert!(!pacer.are_bases_late(late));
+        assert!(!pacer.are_bases_late(late, most));
     }
 
     #[test]

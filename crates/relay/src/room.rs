@@ -15,6 +15,7 @@ use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message, Refusal, Signal, SignalBody};
 
+use super::bundle::Bundle;
 use super::context::Context;
 use super::credentials::Credentials;
 use super::limits::RateLimit;
@@ -47,6 +48,8 @@ pub(super) struct Attendance {
     pub is_present: bool,
     /// What its link has left for signals, beside the base.
     pub spare: Rate,
+    /// What it has left for voices in bundles.
+    pub spare_for_bundles: Rate,
 }
 
 /// A connection whose viewer has sent a [`Presence`].
@@ -58,6 +61,8 @@ struct Attendee {
     signals: RateLimit,
     /// Until when it is listed for having spoken or pointed.
     signals_until: Time,
+    /// While it gets the voices in bundles, when it may go back to a packet for each.
+    bundled_until: Option<Time>,
     told: Option<Told>,
     /// When it was last sent the list of participants, or was not listening.
     listed_at: Time,
@@ -83,6 +88,19 @@ fn role(id: ParticipantId, token_role: Role, guides: bool, decisions: &Decisions
         Some(Ruling::Muted) => Role::Listener,
         None => token_role.min(Role::Speaker),
     }
+}
+
+/// The most that the egress allows one listener: of signals, and of voices in bundles.
+fn caps(cx: &Context<'_>) -> [Rate; 2] {
+    let (summary, pacer) = (&cx.shard.summary, &cx.shard.pacer);
+    let is_late = |most| pacer.are_bases_late(cx.now, most);
+    let signals = if is_late(params().yield_after) { Some(Rate::ZERO) } else { summary.signal_cap };
+    let bundles = if is_late(params().bundles_yield_after) {
+        summary.late_bundle_cap
+    } else {
+        summary.bundle_cap
+    };
+    [signals, bundles].map(|cap| cap.unwrap_or(Rate::UNLIMITED))
 }
 
 /// What guides, or all others, are told.
@@ -135,6 +153,7 @@ pub(super) struct Room {
     for_others: Published,
     refresh_at: Option<Time>,
     streams: Streams,
+    bundle: Bundle,
 }
 
 impl Room {
@@ -153,6 +172,7 @@ impl Room {
             token_role: credentials.role(),
             signals: RateLimit::new(cx.now, params().speaker_timeout),
             signals_until: cx.now,
+            bundled_until: None,
             told: None,
             listed_at: cx.now - params().refresh_interval,
         });
@@ -219,15 +239,52 @@ impl Room {
     ) {
         let mut guides = self.known.participants.iter().take_while(|it| it.role == Role::Guide);
         let need = self.streams.add(cx.now, signal, guides.any(|guide| guide.id == signal.from));
-        let cap = cx.shard.summary.signal_cap.unwrap_or(Rate::UNLIMITED);
-        let cap = if cx.shard.pacer.are_bases_late(cx.now) { Rate::ZERO } else { cap };
-        for (&conn, attendee) in &self.attendees {
-            if let Some(viewer) = attendance(conn).filter(|&viewer| attendee.listens(viewer))
-                && attendee.id != signal.from
-                && let Some(signal) = need.fit(signal, viewer.spare.min(cap))
+        let [cap, bundle_cap] = caps(cx);
+        let is_voice = matches!(signal.body, SignalBody::Voice { .. });
+        let mut is_bundled = false;
+        for (&conn, attendee) in self.attendees.iter_mut().filter(|(_, it)| it.id != signal.from) {
+            let Some(viewer) = attendance(conn).filter(|&it| attendee.listens(it)) else {
+                continue;
+            };
+            let room = viewer.spare.min(cap);
+            if is_voice
+                && attendee.presence.bundles
+                && room < need.voices
+                && viewer.spare_for_bundles.min(bundle_cap) >= need.bundled
             {
+                attendee.bundled_until = Some(cx.now + params().bundle_hold);
+            }
+            if is_voice && attendee.bundled_until.is_some() {
+                is_bundled = true;
+            } else if let Some(signal) = need.fit(signal, room) {
                 cx.net.send_datagram(conn, Datagram::Signal(signal));
             }
+        }
+        if is_bundled {
+            self.bundle.add(signal, need.bundled);
+        }
+        self.send_bundle(&attendance, cx);
+    }
+
+    /// Sends the voices that have been gathered, if they are due. Only then does a listener go back
+    /// to a packet for each, which would overtake them.
+    fn send_bundle(
+        &mut self,
+        attendance: impl Fn(ConnId) -> Option<Attendance>,
+        cx: &mut Context<'_>,
+    ) {
+        let Some(bundle) = self.bundle.take_due(cx.now) else { return };
+        let [_, cap] = caps(cx);
+        for (&conn, attendee) in &mut self.attendees {
+            if attendee.bundled_until.is_some()
+                && let Some(viewer) = attendance(conn).filter(|&it| attendee.listens(it))
+            {
+                let voices = bundle.fit(attendee.id, viewer.spare_for_bundles.min(cap));
+                if !voices.is_empty() {
+                    cx.net.send_datagram(conn, Datagram::Voices(voices));
+                }
+            }
+            attendee.bundled_until.take_if(|until| cx.now >= *until);
         }
     }
 
@@ -300,6 +357,8 @@ impl Room {
         attendance: impl Fn(ConnId) -> Option<Attendance>,
         cx: &mut Context<'_>,
     ) {
+        // The end of what was said has no later signal to send it.
+        self.send_bundle(&attendance, cx);
         let is_unused = self.attendees.is_empty() && !self.known.is_in_use();
         if is_unused
             || self.decided.clock.is_none()

@@ -134,6 +134,8 @@ impl ViewerSession {
 
     /// What the call's room needs to know of it.
     pub fn attendance(&self, now: Time) -> Attendance {
+        let feed = self.active_feed(now);
+        let spare = feed.map_or(Rate::UNLIMITED, |feed| feed.spare_rate(now));
         Attendance {
             id: self.credentials.viewer.into(),
             token_role: self.credentials.role(),
@@ -141,7 +143,8 @@ impl ViewerSession {
             gaze: self.active_feed(now).map(|_| self.gaze),
             is_heard: self.is_heard(now),
             is_present: self.is_present(now),
-            spare: self.active_feed(now).map_or(Rate::UNLIMITED, |feed| feed.spare_rate(now)),
+            spare,
+            spare_for_bundles: feed.map_or(spare, |feed| feed.spare_for_bundles(now, spare)),
         }
     }
 

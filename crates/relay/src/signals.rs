@@ -1,8 +1,8 @@
 //! Fits a call's voices and pointers into what the base leaves of a link or of the egress.
 //!
 //! Signals are sent at once, outside congestion control, so they must be left out where they do
-//! not fit. The redundant packets go first, then pointers, then the voices that began last. What is
-//! left is heard whole, which is of more use than a part of each.
+//! not fit. The redundant packets go first, then pointers. Then voices are [bundled](crate::bundle),
+//! and then those that began last go. What is left is heard whole, which is of more use than a part of each.
 
 use panorelay_proto::room::ParticipantId;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -12,6 +12,10 @@ use crate::params::room::params;
 
 /// About what IP, UDP, QUIC and a signal's own header add to what it carries.
 pub(super) const OVERHEAD_BYTES: usize = 75;
+/// What IP, UDP and QUIC add to a bundle.
+const BUNDLE_OVERHEAD_BYTES: usize = 59;
+/// About what a packet of voice adds to a bundle, beside its own bytes.
+const BUNDLED_OVERHEAD_BYTES: usize = 4;
 /// The time that one packet of voice holds.
 const VOICE_INTERVAL: TimeDelta = TimeDelta::ms(20);
 /// Any link has this much room, which is enough for a guide's "look here".
@@ -44,6 +48,8 @@ struct Stream {
     /// Its recent bitrate without redundancy, and what that adds.
     bare: Rate,
     redundancy: Rate,
+    /// What bundles save of `bare`.
+    headers: Rate,
 }
 
 /// The streams that are passing through a shard, by rank, and then in the order in which they began.
@@ -56,6 +62,10 @@ pub(super) struct Need {
     /// Without its redundancy.
     bare: Rate,
     whole: Rate,
+    /// In a bundle.
+    pub bundled: Rate,
+    /// For every voice, without bundles.
+    pub voices: Rate,
 }
 
 impl Need {
@@ -83,25 +93,41 @@ impl Streams {
             SignalBody::Pointer(_) => (Rank::Pointer, OVERHEAD_BYTES, 0),
             SignalBody::LookHere { .. } => (Rank::LookHere, OVERHEAD_BYTES, 0),
         };
+        let is_voice = matches!(signal.body, SignalBody::Voice { .. });
+        let saved = if is_voice { OVERHEAD_BYTES - BUNDLED_OVERHEAD_BYTES } else { 0 };
         let memory = params().speaker_timeout;
-        self.0.retain(|stream| now - stream.heard < memory);
+        // A voice that turns out to be the guide's must not count twice.
+        let is_reranked = |it: &Stream| {
+            is_voice && it.from == signal.from && it.rank != rank && it.headers > Rate::ZERO
+        };
+        self.0.retain(|stream| now - stream.heard < memory && !is_reranked(stream));
         let known = self.0.iter().position(|it| (it.from, it.rank) == (signal.from, rank));
         let index = known.unwrap_or_else(|| {
             // A voice's bitrate is known from its first packet.
-            let is_voice = matches!(signal.body, SignalBody::Voice { .. });
             let rate = |bytes| if is_voice { Rate::of(bytes, VOICE_INTERVAL) } else { Rate::ZERO };
             let (bare, redundancy) = (rate(bytes), rate(bytes - OVERHEAD_BYTES));
             let index = self.0.partition_point(|stream| stream.rank <= rank);
-            self.0.insert(index, Stream { from: signal.from, rank, heard: now, bare, redundancy });
+            let (from, headers) = (signal.from, rate(saved));
+            self.0.insert(index, Stream { from, rank, heard: now, bare, redundancy, headers });
             index
         });
         let stream = &mut self.0[index];
         let kept = (-((now - std::mem::replace(&mut stream.heard, now)) / memory)).exp();
         stream.bare = stream.bare * kept + Rate::of(bytes, memory);
         stream.redundancy = stream.redundancy * kept + Rate::of(repeated, memory);
+        stream.headers = stream.headers * kept + Rate::of(saved, memory);
+        let headers: Rate = self.0[..=index].iter().map(|stream| stream.headers).sum();
         let redundancy: Rate = self.0[..=index].iter().map(|stream| stream.redundancy).sum();
         let bare = |streams: &[Stream]| streams.iter().map(|stream| stream.bare).sum::<Rate>();
-        Need { bare: bare(&self.0[..=index]), whole: bare(&self.0) + redundancy }
+        let (own, voices) =
+            (&self.0[..=index], self.0.partition_point(|it| it.rank <= Rank::Voice));
+        Need {
+            bare: bare(own),
+            whole: bare(&self.0) + redundancy,
+            bundled: bare(own) - headers
+                + Rate::of(BUNDLE_OVERHEAD_BYTES, params().bundle_interval),
+            voices: bare(&self.0[..voices]),
+        }
     }
 
     /// What a listener with room for everything is being sent.
@@ -137,6 +163,18 @@ mod tests {
             });
         }
         heard.map(|sum| sum / 50)
+    }
+
+    #[test]
+    fn a_voice_that_turns_out_to_be_the_guides_counts_once() {
+        let mut streams = Streams::default();
+        let needs = [false, true].map(|is_guide| {
+            let (index, packet) = (u32::from(is_guide), vec![0; 40].into());
+            let body = SignalBody::Voice { index, packet, previous: Default::default() };
+            let signal = Signal { from: ParticipantId(1), number: index, body };
+            streams.add(Time(i64::from(index) * VOICE_INTERVAL.0), &signal, is_guide).voices
+        });
+        assert_eq!(needs[0], needs[1]);
     }
 
     #[test]

@@ -43,6 +43,8 @@ pub(super) struct Link {
     upstream_late_at: Time,
     /// Until when others are taken to use most of the link.
     crowded_until: Time,
+    /// A rate that holds until then, whatever the meter says.
+    vouched: (Rate, Time),
     is_browser: bool,
 }
 
@@ -55,6 +57,7 @@ impl Link {
             gap: WindowedMin::new(params().window),
             upstream_late_at: now,
             crowded_until: Time(i64::MIN),
+            vouched: (Rate::ZERO, Time(i64::MIN)),
             is_browser,
         }
     }
@@ -67,11 +70,20 @@ impl Link {
     /// and on a crowded link's short bursts it may see nothing. Silence does not make a crowd go away.
     pub fn rate(&self, take: Option<&Take>) -> Rate {
         let crowded = take.filter(|_| self.last_media_at < self.crowded_until);
-        match (crowded.map(|take| take.base_rate * params().crowded_rate), self.meter.rate()) {
+        let (vouched, until) = self.vouched;
+        let measured = if self.last_media_at < until { vouched } else { self.meter.rate() };
+        match (crowded.map(|take| take.base_rate * params().crowded_rate), measured) {
             (None, measured) => measured,
             (Some(share), Rate::ZERO) => share,
             (Some(share), measured) => share.min(measured),
         }
+    }
+
+    /// Sets the meter aside until another relay has started, since the edge's losses have misled it.
+    /// The edge has taken them for a crowd's.
+    pub fn vouch(&mut self, now: Time, rate: Rate) {
+        self.crowded_until = Time(i64::MIN);
+        self.vouched = (rate, now + params().failure_timeout);
     }
 
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {

@@ -179,6 +179,16 @@ impl Room {
         Some(RoomEvent::Changed(*self.held.take_if(|(_, until)| now >= *until)?.0))
     }
 
+    /// Whether the packet before this one of a speaker's has not come.
+    pub fn follows_loss(&self, from: ParticipantId, index: u32) -> bool {
+        !self.voices.contains(from, index.wrapping_sub(1))
+    }
+
+    /// A packet of a bundle, unless another copy has brought it.
+    pub fn on_voice(&mut self, voice: Voice) -> Option<RoomEvent> {
+        self.voices.admit(voice.from, voice.index).then_some(RoomEvent::Voice(voice))
+    }
+
     /// Emits what a signal brings, unless another copy has brought it.
     pub fn on_signal(&mut self, signal: Signal, mut emit: impl FnMut(RoomEvent)) {
         let from = signal.from;
@@ -202,6 +212,7 @@ impl Room {
         self.updated_at = now;
         self.repeat_look_here(now, pool, net);
         let Some(presence) = &mut self.presence else { return };
+        presence.bundles = true;
         let lacks_voices = pool.lacks_voices(now);
         for candidate in pool.candidates.iter_mut().filter(|it| it.welcomed_at.is_some()) {
             presence.listening = match candidate.role {

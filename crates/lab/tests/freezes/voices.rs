@@ -40,10 +40,9 @@ fn voices_go_on_at_a_relay_that_a_failover_has_filled() {
     }
 }
 
-/// Repairs keep the picture going, so the listener stays, while its link seems to have no room for voices.
+/// Repairs keep the picture going, while the listener's link seems to have no room for voices.
 #[test]
-#[should_panic(expected = "a voice had a gap")]
-fn known_issue_voices_stop_at_a_relay_that_loses_half_of_what_it_sends() {
+fn voices_go_on_when_a_relay_loses_half_of_what_it_sends() {
     for seed in 1..=4 {
         let text = format!(
             "name = 'lossy-talk'
@@ -62,10 +61,9 @@ fn known_issue_voices_stop_at_a_relay_that_loses_half_of_what_it_sends() {
     }
 }
 
-/// The base keeps twice its rate to catch up in, which leaves room for two voices at most.
+/// The base keeps twice its rate to catch up in, which leaves room for four voices only in bundles.
 #[test]
-#[should_panic(expected = "a voice had a gap")]
-fn known_issue_four_voices_do_not_fit_beside_a_thin_base_on_a_thin_link() {
+fn four_voices_fit_beside_a_thin_base_on_a_thin_link() {
     let scenario = "name = 'thin-talk'
         duration_s = 14
         cluster = { relays = 3, threads = 1, egress_mbps = 1000 }
@@ -76,12 +74,14 @@ fn known_issue_four_voices_do_not_fit_beside_a_thin_base_on_a_thin_link() {
         audience = [{ link = { mbps = 0.55, rtt_ms = [20, 100] } }]";
     for report in assert_no_violation_on(&[1, 2], scenario) {
         assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
+        // A voice that is never heard has no gap. Nobody hears their own.
+        let seconds_each = report.voices.packets as f64 / 50.0 / (8.0 * 4.0 - 4.0);
+        assert!(seconds_each > 10.0, "{}", report.summary());
     }
 }
 
 #[test]
-#[should_panic(expected = "a voice had a gap")]
-fn known_issue_voices_stop_at_failures_in_a_full_cluster_where_everyone_listens() {
+fn voices_go_on_through_failures_in_a_full_cluster_where_everyone_listens() {
     let scenario = "name = 'all-listen'
         duration_s = 22
         cluster = { relays = 3, threads = 1, egress_mbps = 14, floor = 'base' }
@@ -96,6 +96,16 @@ fn known_issue_voices_stop_at_failures_in_a_full_cluster_where_everyone_listens(
         camera = { grid = [4, 2], top_mbps = 12, uplink = { mbps = 150, rtt_ms = 100, loss = 0.005 } }
         audience = [{ head = { model = 'still' }, link = { mbps = [3, 25], swing_s = [2, 5], rtt_ms = [20, 120], jitter_ms = 2, loss = 0.005 } }]";
     for report in super::run_on(&[1, 2, 3, 4], scenario) {
+        assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
+    }
+}
+
+/// The link has room for all, but each feed's share of it is a guess that wavers about twice the base.
+#[test]
+#[should_panic(expected = "a voice had a gap")]
+fn known_issue_voices_stop_where_a_link_seems_to_have_no_room_beside_the_base() {
+    let scenario = super::SHALLOW.replace("viewers = 16", "viewers = 16\nvoices = 4");
+    for report in super::run_on(&[1, 2, 3, 4], &scenario) {
         assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
     }
 }

@@ -3,8 +3,9 @@
 use smallvec::SmallVec;
 
 use super::bytes::{Malformed, Reader, parent_of, put, put_all, width};
-use super::{RelayHeartbeat, Report, Signal, TransportFeedback};
+use super::{RelayHeartbeat, Report, Signal, TransportFeedback, signal};
 use crate::prefetch::prefetch;
+use crate::room::Voice;
 use crate::unit::{Frame, Header, MAX_UNIT_BYTES, TakeId, Track, Unit};
 use crate::units::Time;
 
@@ -13,6 +14,7 @@ const REPORT: u8 = 2;
 const ARRIVALS: u8 = 3;
 const HEARTBEAT: u8 = 4;
 const SIGNAL: u8 = 8;
+const VOICES: u8 = 9;
 const FEC_SOURCE: u8 = 16;
 const FEC_PARITY: u8 = 17;
 
@@ -34,6 +36,8 @@ pub enum Datagram<'a> {
     Heartbeat(RelayHeartbeat),
     /// A participant's voice or pointer, on any hop.
     Signal(Signal),
+    /// A bundle of voices, from a relay to a viewer whose presence says that it reads them.
+    Voices(Vec<Voice>),
 }
 
 /// One numbered packet of fragments, all of one take.
@@ -324,6 +328,10 @@ impl<'a> Datagram<'a> {
                 out.push(SIGNAL);
                 signal.encode(out);
             }
+            Self::Voices(voices) => {
+                out.push(VOICES);
+                signal::put_voices(out, voices);
+            }
             Self::Heartbeat(heartbeat) => {
                 out.push(HEARTBEAT);
                 heartbeat.encode(out);
@@ -342,6 +350,7 @@ impl<'a> Datagram<'a> {
             ARRIVALS => TransportFeedback::decode(reader).map(Self::Feedback),
             HEARTBEAT => RelayHeartbeat::decode(reader).map(Self::Heartbeat),
             SIGNAL => Signal::decode(reader).map(Self::Signal),
+            VOICES => signal::voices(reader).map(Self::Voices),
             _ => Err(Malformed("kind of datagram")),
         }
     }

@@ -90,6 +90,34 @@ impl Signal {
     }
 }
 
+/// Appends a bundle. A packet that continues the one before it has only its length for a header.
+pub(super) fn put_voices(out: &mut Vec<u8>, voices: &[Voice]) {
+    let mut next = None;
+    for Voice { from, index, packet } in voices {
+        let is_new = next.replace((*from, index.wrapping_add(1))) != Some((*from, *index));
+        put(out, (packet.len() as u64) << 1 | u64::from(is_new));
+        if is_new {
+            put(out, from.0);
+            put(out, (*index).into());
+        }
+        out.extend_from_slice(packet);
+    }
+}
+
+pub(super) fn voices(reader: &mut Reader<'_>) -> Result<Vec<Voice>, Malformed> {
+    let mut voices: Vec<Voice> = Vec::new();
+    while !reader.0.is_empty() {
+        let head: usize = reader.unsigned()?;
+        let (from, index) = match voices.last() {
+            _ if head & 1 == 1 => (ParticipantId(reader.unsigned()?), reader.unsigned()?),
+            Some(last) => (last.from, last.index.wrapping_add(1)),
+            None => return Err(Malformed("first voice")),
+        };
+        voices.push(Voice { from, index, packet: opus_of(head >> 1, reader)? });
+    }
+    Ok(voices)
+}
+
 fn put_spot(out: &mut Vec<u8>, spot: Gaze) {
     for degrees in [spot.yaw_deg, spot.pitch_deg] {
         put(out, zigzag((degrees * 100.0).round() as i64));
@@ -105,8 +133,12 @@ fn spot(reader: &mut Reader<'_>) -> Result<Gaze, Malformed> {
 }
 
 fn opus(reader: &mut Reader<'_>) -> Result<Bytes, Malformed> {
-    match reader.unsigned()? {
-        len @ ..=Signal::MAX_VOICE_BYTES => Ok(Bytes::copy_from_slice(reader.bytes(len)?)),
+    opus_of(reader.unsigned()?, reader)
+}
+
+fn opus_of(len: usize, reader: &mut Reader<'_>) -> Result<Bytes, Malformed> {
+    match len {
+        ..=Signal::MAX_VOICE_BYTES => Ok(Bytes::copy_from_slice(reader.bytes(len)?)),
         _ => Err(Malformed("length of voice")),
     }
 }
@@ -159,6 +191,22 @@ mod tests {
         let sent = Datagram::Signal(Signal { from: ParticipantId(1 << 47), number: 7, body });
         sent.encode(&mut bytes);
         Datagram::decode(&bytes).is_ok_and(|received| received == sent)
+    }
+
+    #[test]
+    fn a_bundle_survives_the_wire_and_names_each_speaker_once() {
+        let voice = |(from, index, len)| Voice {
+            from: ParticipantId(from),
+            index,
+            packet: vec![index as u8; len].into(),
+        };
+        let voices = [(1, 7, 40), (1, 8, 40), (1, 10, 40), (2, u32::MAX, 40), (2, 0, 120)];
+        let mut bytes = Vec::new();
+        let sent = Datagram::Voices(voices.map(voice).into());
+        sent.encode(&mut bytes);
+        assert_eq!((Datagram::decode(&bytes), bytes.len()), (Ok(sent), 1 + 280 + 6 + 10));
+        assert!(Datagram::decode(&bytes[..bytes.len() - 1]).is_err());
+        assert!(Datagram::decode(&[bytes[0], 2, 0]).is_err());
     }
 
     #[test]

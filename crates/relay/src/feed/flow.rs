@@ -44,6 +44,8 @@ pub(super) struct Flow {
     pub sent_at: Time,
     pub resumes: Time,
     pub settled: Option<Settled>,
+    /// Whether the base was late at the last burst.
+    pub is_late: bool,
 }
 
 /// A moment when nothing more was wanted.
@@ -74,6 +76,7 @@ impl Flow {
             sent_at: now,
             resumes: now,
             settled: None,
+            is_late: false,
         }
     }
 

@@ -10,6 +10,8 @@ use super::{Feed, JOINING};
 /// after the link last seemed to have room for them, since jitter makes its estimate waver.
 const SLIGHT_SHARE: f64 = 0.25;
 const SLIGHT_HOLD: TimeDelta = TimeDelta::ms(5000);
+/// On under this multiple of the base's room, bundles are a large part of what a late base lacks.
+const BRIMFUL: f64 = 2.5;
 /// A viewer is told that its link is crowded once that has lasted this long.
 const CROWDED_AFTER: TimeDelta = TimeDelta::ms(500);
 
@@ -25,14 +27,42 @@ impl Feed {
         let Some(flow) = &self.flow else { return Rate::UNLIMITED };
         let is_joining = self.first_shown.is_none_or(|at| now - at < JOINING)
             && now - flow.began < JOINING * 2.0;
+        // The first samples move the estimate long before it counts as measured.
+        let is_thin = self.sender.capacity() < flow.base_room * 2.0;
         let link = match flow.seen_rate {
             _ if self.sender.is_measured() => self.sender.share_rate(),
             Rate::ZERO if is_joining && self.first_shown.is_none() => return Rate::ZERO,
+            Rate::ZERO if is_joining && is_thin => self.sender.share_rate(),
             Rate::ZERO => return Rate::UNLIMITED,
-            seen => seen,
+            seen => seen.max(self.sender.share_rate()),
         };
         let spare = link - flow.base_room * if is_joining { 2.0 } else { 1.0 };
-        if now < flow.roomy_until { spare.max(flow.base_rate * SLIGHT_SHARE) } else { spare }
+        // A lossy or a busy relay makes a viewer see far too little, and a thin base is slow to show that.
+        let is_misled = !self.sender.is_measured() && (flow.seen_rate < flow.base_room || !is_thin);
+        if now < flow.roomy_until || is_misled {
+            spare.max(flow.base_rate * SLIGHT_SHARE)
+        } else {
+            spare
+        }
+    }
+
+    /// What the link has for voices in bundles, if it has this [`Self::spare_rate`].
+    ///
+    /// The sender takes the queue that voices add for another flow's and lowers its share, which
+    /// counts them twice. So a link that is too thin for two viewers goes by its capacity. Bundles
+    /// fill a thin link to the brim, and therefore stop while the base is late.
+    pub fn spare_for_bundles(&self, now: Time, spare: Rate) -> Rate {
+        let Some(flow) = &self.flow else { return spare };
+        let (sender, capacity) = (&self.sender, self.sender.capacity());
+        let has_joined = self.first_shown.is_some_and(|at| now - at >= JOINING);
+        let is_free = sender.is_measured() && !sender.is_limited() && !sender.is_overloaded();
+        if flow.is_late && capacity < flow.base_room * BRIMFUL {
+            Rate::ZERO
+        } else if has_joined && is_free && capacity < flow.base_room * 2.0 {
+            spare.max(capacity - flow.base_room)
+        } else {
+            spare
+        }
     }
 
     /// Whether others use most of the link, and leave this viewer only a few times the base.

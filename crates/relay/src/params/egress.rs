@@ -10,6 +10,11 @@ panorelay_proto::params! {
         usable_share: f64 = 0.9,
         /// Voices and pointers may always take this share of it, which hardly delays a keyframe.
         least_signal_share: f64 = 0.04,
+        /// Bundled voices may take this share, since the next step is to leave a speaker out. It
+        /// carries those that were admitted through a failover that falls unevenly.
+        least_bundle_share: f64 = 0.15,
+        /// They keep this share while the bases are late: silencing so few would gain those nothing.
+        late_bundle_share: f64 = 0.02,
         /// The share of the egress limit at which the relay's token bucket drains. The rest allows for
         /// threads that have yet to see what the others sent.
         paced_share: f64 = 0.97,

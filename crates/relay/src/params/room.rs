@@ -16,6 +16,12 @@ panorelay_proto::params! {
         voice_reservation: Rate = Rate::mbps(0.065),
         /// Signals are left out once viewers' bases have been queuing for the egress for this long.
         yield_after: TimeDelta = TimeDelta::ms(200),
+        /// The same for voices in bundles, which take half as much or less.
+        bundles_yield_after: TimeDelta = TimeDelta::ms(300),
+        /// The least interval between two bundles of voices, which then hold three packets of each.
+        bundle_interval: TimeDelta = TimeDelta::ms(58),
+        /// A listener that needed bundles gets them for this long, so that its delay does not waver.
+        bundle_hold: TimeDelta = TimeDelta::ms(2000),
         /// The least mean interval at which one participant's pointer is passed on.
         pointer_interval: TimeDelta = TimeDelta::ms(40),
         /// How often gazes are sampled and viewers are told of changes, and how often an unchanged

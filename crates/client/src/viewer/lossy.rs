@@ -1,0 +1,154 @@
+//! Finds out that the edge loses much of what it sends, and that the viewer's own link does not.
+//!
+//! Repairs keep the picture going at such an edge. But it takes the loss for a policer's, and leaves
+//! the voices out for the base's sake. Only the viewer can tell the two apart, by a second path.
+
+use panorelay_proto::units::{Rate, Time, TimeDelta};
+
+/// The edge is doubted if so many of its last 16 packets of media followed a loss, and of voice.
+/// A policer or a full buffer drops mostly the large ones.
+const MEDIA_GAPS: u32 = 5;
+const VOICE_GAPS: u32 = 2;
+/// The standby is then sent so many reports, and must answer all but one.
+const CHECKS: u32 = 10;
+/// The edge must lose so many more after the first answer. By then it has backed off for a policer.
+const LATER_GAPS: u64 = 4;
+/// How long after one such test the next may begin.
+const REST: TimeDelta = TimeDelta::ms(2000);
+
+/// Of the last packets from one relay, those that followed a loss, the newest in the lowest bit.
+/// An outage is one loss.
+#[derive(Default)]
+pub(super) struct Gaps {
+    media: u16,
+    voice: u16,
+    next_number: u64,
+    /// Counts the losses of media.
+    losses: u64,
+}
+
+impl Gaps {
+    pub fn on_media(&mut self, number: u64) {
+        if number < self.next_number {
+            // It was only overtaken.
+            self.media &= self.media.wrapping_sub(1);
+        } else {
+            self.media = self.media << 1 | u16::from(number > self.next_number);
+            self.losses += u64::from(number > self.next_number);
+            self.next_number = number + 1;
+        }
+    }
+
+    pub fn on_voice(&mut self, follows_loss: bool) {
+        self.voice = self.voice << 1 | u16::from(follows_loss);
+    }
+
+    pub fn forget(&mut self) {
+        (self.media, self.voice) = (0, 0);
+    }
+
+    fn are_many(&self) -> bool {
+        self.media.count_ones() >= MEDIA_GAPS && self.voice.count_ones() >= VOICE_GAPS
+    }
+}
+
+/// A test of the path to the standby.
+struct Test {
+    began: Time,
+    /// The reports that it counts, and when the last of them left.
+    sent: u32,
+    sent_at: Time,
+    answered: u32,
+    /// [`Gaps::losses`] when the first answer came.
+    losses: u64,
+}
+
+#[derive(Default)]
+pub(super) struct LossWatch {
+    test: Option<Test>,
+    /// The link's rate as it was measured before the losses, which make it seem far lower.
+    pub clean_rate: Rate,
+}
+
+impl LossWatch {
+    /// Begins a test if the edge is in doubt. `rate` is the link's, as it seems now. On one not known
+    /// to carry `thin`, a change of edge would endanger the base, and the losses are likelier its own.
+    pub fn update(&mut self, now: Time, edge: &Gaps, rate: Rate, thin: Rate) {
+        self.test.take_if(|test| now - test.began > REST);
+        if edge.media.count_ones() <= 1 && self.test.is_none() {
+            self.clean_rate = rate;
+        }
+        if self.test.is_none() && edge.are_many() && self.clean_rate >= thin {
+            self.test = Some(Test { began: now, sent: 0, sent_at: now, answered: 0, losses: 0 });
+        }
+        if let Some(test) = self.test.as_mut().filter(|test| test.answered == 0) {
+            test.losses = edge.losses;
+        }
+    }
+
+    pub fn wants_checks(&self) -> bool {
+        self.test.as_ref().is_some_and(|test| test.sent < CHECKS)
+    }
+
+    /// Counts a report to the standby.
+    pub fn on_check(&mut self, now: Time) {
+        if let Some(test) = self.test.as_mut().filter(|test| test.sent < CHECKS) {
+            (test.sent, test.sent_at) = (test.sent + 1, now);
+        }
+    }
+
+    /// Counts the standby's answer to the report that left `at` this time.
+    pub fn on_answer(&mut self, at: Time) {
+        if let Some(test) = self.test.as_mut().filter(|it| (it.began..=it.sent_at).contains(&at)) {
+            test.answered += 1;
+        }
+    }
+
+    /// Whether the losses are the edge's own.
+    pub fn blames(&self, edge: &Gaps) -> bool {
+        let goes_on = |test: &Test| edge.losses >= test.losses + LATER_GAPS && edge.are_many();
+        self.test.as_ref().is_some_and(|test| test.answered + 1 >= CHECKS && goes_on(test))
+    }
+
+    /// Ends the test, which says nothing of a new edge.
+    pub fn on_switch(&mut self) {
+        if let Some(test) = &mut self.test {
+            (test.sent, test.answered) = (CHECKS, 0);
+            test.sent_at = test.began - TimeDelta(1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the edge is blamed if these packets of media come, every `voices`th packet of voice
+    /// follows a loss, and the standby answers so many checks.
+    fn blames(mut media: impl Iterator<Item = u64>, voices: u32, answers: i64) -> bool {
+        let (mut gaps, mut watch) = (Gaps::default(), LossWatch::default());
+        media.by_ref().take(16).for_each(|number| gaps.on_media(number));
+        (1..=16).for_each(|nth| gaps.on_voice(nth % voices == 0));
+        watch.update(Time(0), &gaps, Rate::ZERO, Rate::ZERO);
+        for check in 0..20 {
+            watch.on_check(Time(check));
+            if check < answers || check >= CHECKS.into() {
+                watch.on_answer(Time(check));
+            }
+        }
+        media.for_each(|number| gaps.on_media(number));
+        watch.blames(&gaps)
+    }
+
+    #[test]
+    fn only_scattered_loss_of_large_and_small_packets_from_the_edge_alone_is_blamed_on_it() {
+        let halved = || (0..64).step_by(2);
+        assert!(blames(halved(), 2, 9));
+        assert!(!blames(halved(), 2, 8), "the viewer's own link loses packets");
+        assert!(!blames(halved(), 99, 10), "a policer drops the large ones");
+        assert!(!blames(halved().take(16).chain(31..35), 2, 10), "backing off has ended the loss");
+        assert!(!blames(0..32, 2, 10), "a speaker's link loses them");
+        assert!(!blames((0..8).chain(90..98), 2, 10), "it is an outage");
+        assert!(!blames((0..32).map(|number| number ^ 1), 2, 10), "they are reordered");
+    }
+}

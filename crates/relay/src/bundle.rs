@@ -1,0 +1,94 @@
+//! Gathers a call's voices into one packet, for listeners who have no room for a packet of each.
+//!
+//! Two thirds of a packet of voice are headers. A bundle saves most of those, as a longer packet
+//! time does in RTP (RFC 7587), and costs its interval in delay and the redundancy.
+
+use panorelay_proto::room::{ParticipantId, Voice};
+use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::wire::{DuplicateFilter, Signal};
+
+use crate::params::room::params;
+
+/// A bundle of this size leaves at once, so that one more signal still fits any path's packets.
+const FULL_BYTES: usize = 800;
+/// The most that a packet of voice adds to a bundle beside its own bytes.
+const ENTRY_BYTES: usize = 15;
+
+/// The voices that have passed through a shard since its last bundle left.
+#[derive(Default)]
+pub(super) struct Bundle {
+    /// Each with the room that a listener needs for it.
+    voices: Vec<(Voice, Rate)>,
+    seen: DuplicateFilter,
+    due_at: Time,
+}
+
+impl Bundle {
+    pub fn add(&mut self, signal: &Signal, need: Rate) {
+        for voice in self.seen.new_voices(signal.clone()) {
+            let key = |it: &Voice| (it.from, it.index);
+            let place = self.voices.partition_point(|(it, _)| key(it) < key(&voice));
+            self.voices.insert(place, (voice, need));
+        }
+    }
+
+    /// Takes out what is to leave now, if anything is.
+    pub fn take_due(&mut self, now: Time) -> Option<Gathered> {
+        let bytes: usize = self.voices.iter().map(|(it, _)| it.packet.len() + ENTRY_BYTES).sum();
+        if bytes == 0 || (now < self.due_at && bytes < FULL_BYTES) {
+            return None;
+        }
+        self.due_at = now + params().bundle_interval;
+        Some(Gathered(std::mem::take(&mut self.voices)))
+    }
+}
+
+/// A bundle that is leaving.
+pub(super) struct Gathered(Vec<(Voice, Rate)>);
+
+impl Gathered {
+    /// What a `listener` with this much `room` is sent of it.
+    pub fn fit(&self, listener: ParticipantId, room: Rate) -> Vec<Voice> {
+        let fitting = self.0.iter().filter(|(it, need)| it.from != listener && *need <= room);
+        fitting.map(|(voice, _)| voice.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::wire::{Datagram, SignalBody};
+
+    use super::*;
+
+    fn voice(from: u64, index: u32, bytes: usize) -> Signal {
+        let (packet, previous) = (vec![1; bytes].into(), vec![2; bytes].into());
+        let body = SignalBody::Voice { index, packet, previous };
+        Signal { from: ParticipantId(from), number: index, body }
+    }
+
+    #[test]
+    fn a_listener_gets_each_packet_once_in_order_but_not_its_own_nor_what_does_not_fit() {
+        let mut bundle = Bundle::default();
+        for (from, index) in [(1, 5), (2, 9), (3, 1), (1, 6), (1, 8)] {
+            bundle.add(&voice(from, index, 10), Rate(from as i64));
+        }
+        let voices = bundle.take_due(Time(0)).unwrap().fit(ParticipantId(2), Rate(2));
+        assert_eq!(voices.iter().map(|it| it.index).collect::<Vec<_>>(), [4, 5, 6, 7, 8]);
+        bundle.add(&voice(1, 9, 10), Rate(1));
+        assert!(bundle.take_due(Time(20_000)).is_none() && bundle.take_due(Time(60_000)).is_some());
+    }
+
+    #[test]
+    fn a_burst_of_the_largest_packets_leaves_in_bundles_that_fit_a_datagram() {
+        let (mut bundle, mut sent) = (Bundle::default(), 0);
+        for index in 1..100 {
+            bundle.add(&voice(1 << 52, index << 25, Signal::MAX_VOICE_BYTES), Rate::ZERO);
+            let Some(gathered) = bundle.take_due(Time(0)) else { continue };
+            let mut bytes = Vec::new();
+            Datagram::Voices(gathered.fit(ParticipantId(0), Rate::ZERO)).encode(&mut bytes);
+            assert!(bytes.len() < 1100, "{} bytes", bytes.len());
+            sent += 1;
+        }
+        assert!(sent > 25);
+    }
+}
