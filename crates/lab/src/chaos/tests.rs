@@ -266,3 +266,9 @@ fn saving_pauses_for_under_four_seconds_in_a_crowded_cluster_whose_ingests_fail(
     assert!(wrong.iter().all(|it| it == "paused 1"), "{wrong:?}");
     assert!(wrong.is_empty(), "saving paused");
 }
+
+#[test]
+fn a_camera_goes_on_when_a_flapping_ingest_gets_its_messages_all_at_once() {
+    let wrong = Trial::new(10_032_000_573, None).run(None).unwrap().wrong;
+    assert!(wrong.is_empty(), "{wrong:?}");
+}

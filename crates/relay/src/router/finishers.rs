@@ -9,7 +9,7 @@ use panorelay_proto::call::Homes;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::wire::{Datagram, Media, Message, Reason, Refusal, misbehaved};
 
-use super::source::Source;
+use super::source::{Source, too_many_messages};
 use super::{CallRouter, MAX_SOURCES};
 use crate::context::Context;
 
@@ -60,7 +60,7 @@ impl CallRouter {
             Event::Closed => return cx.shard.closed.push(conn),
             Event::Datagram(Datagram::Media(media)) => self.on_finisher_media(conn, &media, cx),
             Event::Message(_) if !finisher.source.allows_message(cx.now) => {
-                Err(misbehaved("too many messages"))
+                Err(too_many_messages())
             }
             Event::Message(Message::Homes(_) | Message::Catalog(_)) => Ok(()),
             Event::Message(_) | Event::Datagram(_) => Err(misbehaved("a camera may not send that")),

@@ -343,7 +343,7 @@ impl CallRouter {
     ) -> Result<(), Refusal> {
         let Some(source) = self.sources.get_mut(&conn) else { return Ok(()) };
         if !source.allows_message(cx.now) {
-            return Err(misbehaved("too many messages"));
+            return Err(source::too_many_messages());
         }
         let homes = match message {
             Message::Homes(homes) => Homes { camera: Some(source.camera), ..*homes },

@@ -11,7 +11,7 @@ use panorelay_proto::placement;
 use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_proto::wire::Message;
+use panorelay_proto::wire::{Message, Refusal, misbehaved};
 
 use crate::context::{Context, ShardState};
 use crate::credentials::Credentials;
@@ -24,6 +24,12 @@ const CANDIDATES: usize = 8;
 /// More than 20 messages a second, for 2 seconds, end the connection.
 const MESSAGE_COST: TimeDelta = TimeDelta::ms(50);
 const MESSAGE_BURST: TimeDelta = TimeDelta::ms(2000);
+
+/// A path that has stalled for seconds delivers a true camera's messages all at once. So the camera
+/// may dial again, and does not end its take.
+pub(super) fn too_many_messages() -> Refusal {
+    Refusal { retry_ms: Some(MESSAGE_COST.as_ms() as u32), ..misbehaved("too many messages") }
+}
 
 pub(super) struct Source {
     pub receiver: TrunkReceiver,

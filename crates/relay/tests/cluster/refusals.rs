@@ -6,9 +6,11 @@ use std::sync::atomic::Ordering;
 use panorelay_client::camera;
 use panorelay_client::viewer::{Config, Output};
 use panorelay_proto::access::Ticket;
-use panorelay_proto::machine::{Event, Machine};
+use panorelay_proto::catalog::CatalogUpdate;
+use panorelay_proto::machine::{Event, Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::{Presence, Role, Ruling};
+use panorelay_proto::units::Rate;
 use panorelay_proto::wire::{Message, Reason, Refusal, misbehaved};
 
 use crate::calls::running;
@@ -116,6 +118,26 @@ fn a_viewer_that_all_its_relays_take_for_a_flood_comes_back() {
     world.run(2000);
     assert_eq!(refusals(&world), [] as [&Refusal; 0]);
     world.assert_all_well(499);
+}
+
+#[test]
+fn a_camera_whose_messages_reach_its_homes_all_at_once_dials_them_again() {
+    for relays in [1, 2, 3] {
+        let (mut world, viewer) = watching(relays);
+        let is_camera = |node: &Node| matches!(node, Node::Camera(..));
+        let camera = world.nodes.iter().position(is_camera).unwrap();
+        let (take, version, uplink) = (take(1).id, 0, Rate::mbps(100.0));
+        let old = CatalogUpdate { take, version, uplink, tracks: Vec::new(), base_mse: None };
+        let conns = world.wires.conns_of(camera);
+        for &conn in &conns {
+            (0..100).for_each(|_| world.wires.send(conn, Message::Catalog(Box::new(old.clone()))));
+        }
+        world.run(5000);
+        let Node::Camera(camera, ..) = &world.nodes[camera] else { unreachable!() };
+        assert!(!camera.is_done() && !conns.iter().any(|&it| world.is_open(it)), "{relays} relays");
+        let (at, _) = watched(&world, viewer).last_picture.unwrap();
+        assert!((world.now() - at).as_ms() < 100.0, "{relays} relays");
+    }
 }
 
 #[test]

@@ -178,6 +178,12 @@ pub struct Wires {
 }
 
 impl Wires {
+    /// A node's open connections.
+    pub fn conns_of(&self, node: usize) -> Vec<ConnId> {
+        let ends = (0..).map(ConnId).zip(&self.owners);
+        ends.filter(|(_, owner)| **owner == Some(node)).map(|(conn, _)| conn).collect()
+    }
+
     fn post(&mut self, from: ConnId, packet: Packet) {
         let to = ConnId(from.0 ^ 1);
         let is_far =
