@@ -14,7 +14,7 @@ That left freezes of up to 12 s on two to three times the base, and some on up t
 - *The start.* The first guess is over a hundred times the base, and a whole RTT was sent at it. Now a trunk sends no tiles, and the base at twice its rate, until the spacing of its first packets has tested the guess (`cc/src/first_trains.rs`).
 - *A queue taken for the path.* Those packets waited behind handshakes, so the trunk kept that queue for good. Messages then timed out and were repeated, which took half the link. A new trunk now goes by the RTT of the first handshake or of the other trunk.
 - *Everything else went beside the base.* Under eight times the base, handshakes, catalogs, the recorders' messages, the backlog and the second copy now wait while the base does, or while the queue is over 40 ms (`camera/sharing.rs`).
-  They wait for a second at most, so that nothing starves. Under four times the base no tiles are sent.
+  They wait for a second at most ([three on the thinnest](bug-messages-kept-a-very-thin-uplink-full.md)), so that nothing starves. Under four times the base no tiles are sent.
 - *Broken chains.* A unit of the base that had waited 1.5 s was dropped although later ones depended on it, and a keyframe displaced only the older half of a chain. The picture then stood until the next keyframe. Losses went again newest first.
 - *Changes of ingest that gained nothing.* One handshake delays feedback by more than the timeout, so only packets that have overtaken on the other path now show a failure. An ingest that is leaving is kept, for up to 3 s, until the second home has the chain.
 - *Too short a delay.* A viewer now allows for the largest unit on the camera's uplink, as it did for its own link.
@@ -29,6 +29,7 @@ That left freezes of up to 12 s on two to three times the base, and some on up t
 **What is left.** A fixed camera's keyframe of 0.7 s' worth takes 370 ms on twice the base, headers included. Both homes cannot have it by then. If the ingest dies as the last packet reaches it, the camera learns so an RTT and 90 ms later,
 and sends it again: at an RTT of 140 ms, 970 ms pass between two frames' arrivals. Sending both copies at once makes that 740 ms at every keyframe. So only a playout delay of about half a second would hide it, or relays that pass on parts of a unit.
 On under 0.35 Mbit/s, the probes and the acknowledgements of the recorders' reports also take a quarter of the link. That could still be cut.
+So it is not shown that no system could meet 500 ms here: a viewer that allowed twice for the largest unit on the camera's uplink might, at the price of that delay. That has not been tried.
 
 **Tests.** In `crates/lab/tests`: `a_recording_and_a_second_copy_leave_a_thin_uplink_to_the_base`, `a_new_second_home_leaves_an_uplink_of_twice_the_base_to_the_ingest`, `a_recorded_camera_far_away_on_twice_its_base_freezes_nobody` and
 `a_camera_does_not_flood_a_thin_uplink_before_it_has_measured_it`. In `crates/cc`: `an_old_unit_of_the_base_is_dropped_only_if_later_ones_do_without_it`, `what_is_lost_of_the_base_goes_again_oldest_first` and

@@ -20,8 +20,13 @@ Once a second home that loses next to nothing is 150 ms of the base ahead, it be
 
 The figures include [the trains that test a thin uplink](bug-a-camera-takes-a-wide-uplink-for-a-thin-one.md).
 
+With real processes, the run that showed it now has no gap over 380 ms. Its longest pause in saving is 2.4 s, in a full cluster.
+
 **Tried first.** Without the conditions on the queue and on the second home's losses, an uplink's own overflow passed for a starved ingest. Changes of home rose by half on policed and on swinging uplinks.
 
 **Cost.** On a policed uplink the homes change 4% more often.
 
-**Test.** `nobody_freezes_when_few_large_packets_reach_the_ingest`, in `crates/lab/tests/uplink.rs`.
+**What is left.** On a thin uplink viewers still freeze in one run of ten, mostly on under 0.35 Mbit/s. There a base of 67 kbit/s has few large packets to judge by, one packet is itself a queue of 40 ms,
+and what the ingest lost must cross again. Allowing for a packet or two in that queue gave 18 and 19 runs of 200 for 22, which is within chance, so it was undone.
+
+**Tests.** `nobody_freezes_when_few_large_packets_reach_the_ingest`, in `crates/lab/tests/uplink.rs`. What is left: `known_issue_viewers_of_a_camera_on_a_thin_uplink_freeze_when_few_large_packets_reach_the_ingest`.

@@ -21,6 +21,9 @@ Reports: none; trials 8002235, 5000820020, 5088000236 and 5000002125, and scenar
 and a fixed camera's keyframe 370 ms more on twice the base. On links of 2.5 to 10 times the base, with relays failing meanwhile, 8 of 1,200 viewers take over 500 ms after an outage of up to 4 s, and 46 of 480 after
 half a minute. After a camera's outage of up to 4 s, a fifth of viewers do if its uplink has three to six times the base, and none on twenty times. The longest return seen was 1.4 s.
 
+A camera's half is mostly arithmetic too. A fixed camera's keyframe takes 250 ms on three times the base and 370 on twice. The camera learns that its link is back an RTT after a probe, and the keyframe then travels for half of one:
+at an RTT of 140 ms that is 460 and 580 ms before it has reached a relay. In 200 outages on 3, 6 and 20 times the base, 14 returns took over 500 ms and none over 740. Eleven of the worst twelve were on three times the base.
+
 Trial 5000002125 is not mended. Its picture returns after 440 to 550 ms, as small changes of timing have it: a keyframe takes 300 ms of the link, and the new feed takes the queue that the handshake left for
 the path's length, keeps the buffer full, and loses packets. Telling it the RTT from before the outage has not been tried. Trial 5088000236 passes, but on only three of five such changes.
 

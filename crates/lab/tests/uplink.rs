@@ -136,3 +136,49 @@ fn nobody_freezes_when_few_large_packets_reach_the_ingest() {
         assert!(report.violations.freeze == 0, "viewers froze");
     }
 }
+
+/// The longest freeze in several runs of a fixed camera with this `top_mbps` and uplink, these `events`, and an ingest that may ail.
+fn longest_freeze_ms(top_mbps: u32, uplink: &str, events: &str, ailment: Option<Ailment>) -> u64 {
+    let freeze = |seed| {
+        let text = format!(
+            "name = 'thin-and-still'
+            seed = {seed}
+            duration_s = 20
+            warmup_s = 3
+            cluster = {{ relays = 3, threads = 1 }}
+            events = [{events}]
+            [[calls]]
+            viewers = 2
+            record = 'fit'
+            audience = [{{ gaze_hz = 20, head = {{ model = 'still' }}, link = {{ mbps = 3, rtt_ms = 40 }} }}]
+            camera = {{ top_mbps = {top_mbps}, grid = [4, 2], fps = 15, motion = 'still', uplink = {{ {uplink} }} }}"
+        );
+        let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+        let (relay, span) = (Target::Ingest(0), TimeDelta::secs(4.0));
+        let fault = |ailment| (moment(6.0), InjectedFault::Ail { relay, ailment, span });
+        let injected_faults = ailment.into_iter().map(fault).collect();
+        let history =
+            sim::run(&population, &Options { injected_faults, ..Options::default() }, |_| {});
+        judge(&population, history.run, &history.viewers, None).unwrap().longest_freeze_ms
+    };
+    (1..=20).map(freeze).max().unwrap()
+}
+
+/// Handshakes and messages that stop waiting for the base go at once, time out in the queue, and go again.
+/// That froze viewers for up to 7 s. What is left is a known issue.
+#[test]
+fn what_has_waited_for_the_base_does_not_keep_the_deep_buffer_of_a_very_thin_uplink_full() {
+    let uplink = "mbps = 0.28, rtt_ms = 140, buffer_ms = 400, loss = 0.005";
+    let kill = "{ at_s = 6, fault = { kind = 'kill', relay = 'ingest:0', for_s = 1 } }";
+    let freeze = longest_freeze_ms(8, uplink, kill, None);
+    assert!(freeze < 2500, "viewers froze for {freeze} ms");
+}
+
+/// Its own packets make a queue on such an uplink, so the camera is slow to see that the losses are not the uplink's.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_viewers_of_a_camera_on_a_thin_uplink_freeze_when_few_large_packets_reach_the_ingest()
+{
+    let freeze = longest_freeze_ms(4, "mbps = 0.2, rtt_ms = 50", "", Some(Ailment::Starved));
+    assert!(freeze <= 500, "viewers froze for {freeze} ms");
+}

@@ -155,7 +155,11 @@ impl Precedence {
             let is_out = self.thin_capacity.is_some() && it.is_silent(now);
             it.needs_uplink(now, take) || it.filter.trunk.is_testing() || is_out
         });
-        if has_lasted(self.queued_since, params().max_yield * 2.0) {
+        // All that has waited then goes at once, and must not take much of the link.
+        let earned =
+            self.thin_capacity.map_or(TimeDelta::ZERO, |it| it.time_for(params().yield_bytes));
+        let max_yield = earned.clamp(params().max_yield, params().max_yield * 3.0);
+        if has_lasted(self.queued_since, max_yield * 2.0) {
             self.tolerated_until = Some(now + params().max_yield * 2.0);
         }
         let is_queued = ingest.is_some_and(|it| {
@@ -165,7 +169,7 @@ impl Precedence {
         });
         let is_draining = is_queued && self.tolerated_until < Some(now);
         self.queued_since = is_draining.then(|| self.queued_since.unwrap_or(now));
-        let holds = (is_base_waiting || is_draining) && !has_lasted(self.since, params().max_yield);
+        let holds = (is_base_waiting || is_draining) && !has_lasted(self.since, max_yield);
         self.since = holds.then(|| self.since.unwrap_or(now));
     }
 
