@@ -10,5 +10,7 @@ Reports: none; [the fix for absent viewers](bug-an-absence-cost-a-place-in-a-loc
 in the half minute before it. A return to a call that seems open counts as a new entry, which a lock from beyond a cut undoes.
 
 **Cost.** A viewer who has been in a tunnel for over 20 to 30 s when the call is locked is locked out. Nothing tells it from one who has left, and it is not on the list that the guide locks.
+That breaks the promise that a viewer returns from its own outage, which held here before (`known_issue_a_lock_puts_out_whoever_has_been_away_for_half_a_minute_when_it_is_made`). Whoever leaves to come back past the lock
+need only go silent, so the packets are the same, and one promise must give. A stranger who watches a locked call is worse than a viewer who is told that it is locked.
 
 **Tests.** In `relay/tests/cluster/places.rs`: `a_lock_keeps_out_whoever_had_left_the_call_though_it_has_kept_its_ticket` and `whoever_had_left_and_came_back_beyond_a_cut_after_the_lock_is_out_once_that_is_heard`.

@@ -13,6 +13,8 @@ sender knew the call to run, which is saved too. Decisions that had lapsed when 
 
 **Cost.** About 90 bytes in each briefing. A relay that drops decisions hangs up on that call's viewers. If a call's clock is started anew beyond a cut, for a new take, by a calendar that is over 11 minutes ahead of the first,
 the call's decisions are dropped too, unless a ticket brings them back. Calendars must agree better than that anyway.
+To the relay that has them, a calendar that is ahead and a sleep that it did not notice are the same (`known_issue_a_calendar_far_ahead_makes_a_next_take_a_later_call_if_no_relay_there_knows_better`).
+At first a running call could [lose them at some relays](bug-a-new-clock-made-relays-forget-a-removal.md) too.
 
 No calendar alone ends a lock, since one may be wrong. So if a machine was frozen without its kernel knowing, and is back before the later call begins, that call begins locked, as one within ten minutes does.
 That puts nobody out, and its guide sees the lock.

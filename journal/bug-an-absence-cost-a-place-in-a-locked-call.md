@@ -12,7 +12,8 @@ Reports: none; the fix of access-2 caused it.
 At first every removal ended every absent place, however long its bearer had been there. That made the lock alone final, which was never promised, and put out honest viewers, which was.
 Now it does so only for those whose link has been replaced, which is what the guide to calls has always asked for to make a removal final.
 
-**Cost.** Until the link is replaced, a second window that a removed viewer had open for half a minute, at the lock or since, can come back after it was closed. It is listed then, and its removal is for good. Tickets are up to 70 bytes longer.
+**Cost.** Until the link is replaced, a second window that a removed viewer had open for half a minute, at the lock or since, can come back after it was closed. It is listed then, and its removal is for good.
+That bends the promise that a removed viewer stays out (`known_issue_a_removed_viewers_second_window_passes_the_lock_until_the_link_is_replaced`). Tickets are up to 70 bytes longer.
 
 **What cannot be fixed.** Anybody with a shared link can come in twice, and nothing ties the two tickets together: not an address, which a class shares and a phone changes.
 

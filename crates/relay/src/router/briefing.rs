@@ -168,8 +168,11 @@ impl CallRouter {
             self.sources.values_mut().for_each(|source| source.credentials.on_new_decisions());
         }
         self.shards.keys().for_each(|&shard| self.brief_shard(shard, cx));
+        // A first clock dates the decisions anew. A relay that still has the old date drops its copy.
+        let none = Decisions::default();
+        let decisions = if before.is_none() { &*self.decisions } else { &none };
         for (&conn, _) in self.links.open.iter().filter(|(_, link)| link.is_briefed) {
-            send(conn, &Decisions::default(), self.briefing(cx.now), cx);
+            send(conn, decisions, self.briefing(cx.now), cx);
         }
         self.nudge_admissions(cx.now);
     }

@@ -2,13 +2,17 @@
 
 use std::sync::atomic::Ordering;
 
+use panorelay_proto::access::{Ticket, ViewerId};
+use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::units::TimeDelta;
+use panorelay_proto::wire::Reason;
 
-use crate::decisions::{assert_guarded, guarded, leave, stop_camera};
-use crate::places::{GUS, show, stay};
+use crate::calls::running;
+use crate::decisions::{assert_guarded, guarded, leave, restart, stop_camera};
+use crate::places::{GUS, remove, show, stay};
 use crate::returns::guide_at;
-use crate::tickets::{LINK, Puppet, knock, shards};
+use crate::tickets::{LINK, Puppet, admitted, door, knock, shards};
 use crate::world::{Node, World, take};
 
 /// Stops a relay's shards, which lose their packets, until they are put back.
@@ -133,4 +137,75 @@ fn a_relay_that_restarts_beyond_a_cut_with_a_wrong_calendar_is_not_taken_for_a_l
         assert!(world.is_open(guide.conn));
         assert_guarded(&mut world);
     }
+}
+
+const MAL: &str = "good listener for mal";
+
+/// A call from which [`MAL`] has been removed, and whose guide and camera have gone.
+fn without_mal(relays: u32) -> (World, Option<Ticket>) {
+    let mut world = running(relays, 1000.0, 0);
+    world.disks = Some(Default::default());
+    let (guide, ticket) = (guide_at(&mut world, 0, GUS), admitted(&mut world, MAL));
+    stay(&mut world, &[guide], 2000);
+    remove(&mut world, guide, ViewerId::named("mal").into());
+    stay(&mut world, &[guide], 2000);
+    world.wires.close(guide.conn);
+    stop_camera(&mut world);
+    (world, ticket)
+}
+
+/// Which of the first few relays do not keep [`MAL`] out, with a ticket that the calendar has not ended.
+fn open_to_mal(world: &mut World, relays: u32, ticket: &Option<Ticket>) -> Vec<u32> {
+    world.keys.calendar_s.store(10, Ordering::Relaxed);
+    let is_open = |&relay: &u32| {
+        let address = door(world, relay);
+        let mal = Puppet::join(world, address, MAL, ticket.clone());
+        mal.watch(world, 1000);
+        mal.refusal(world) != Some(Reason::Removed) || mal.was_fed(world)
+    };
+    (0..relays).filter(is_open).collect()
+}
+
+#[test]
+fn a_removal_holds_at_every_relay_in_a_next_take_though_the_calendar_was_put_forward() {
+    for relay in 0..4 {
+        let (mut world, ticket) = without_mal(4);
+        restart(&mut world, &[0, 1, 2, 3]);
+        world.keys.calendar_s.store(3600, Ordering::Relaxed);
+        world.add_camera(relay, take(2));
+        world.run(3000);
+        assert_eq!(open_to_mal(&mut world, 4, &ticket), [0; 0], "the camera came to {relay}");
+    }
+}
+
+#[test]
+fn a_removal_holds_at_every_relay_when_viewers_have_long_waited_for_the_camera_beside_a_dead_one() {
+    for relay in 0..2 {
+        let (mut world, ticket) = without_mal(3);
+        let tickets = [admitted(&mut world, LINK), admitted(&mut world, LINK)];
+        world.kill(RelayId(2));
+        restart(&mut world, &[0, 1]);
+        let viewers = [0, 1].map(|it| show(&mut world, it, tickets[it as usize].clone()));
+        stay(&mut world, &viewers, 720_000);
+        world.keys.calendar_s.store(750, Ordering::Relaxed);
+        world.add_camera(relay, take(2));
+        stay(&mut world, &viewers, 5000);
+        assert_eq!(open_to_mal(&mut world, 2, &ticket), [0; 0], "the camera came to {relay}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the removal is forgotten")]
+fn known_issue_a_calendar_far_ahead_makes_a_next_take_a_later_call_if_no_relay_there_knows_better()
+{
+    let (mut world, ticket) = without_mal(3);
+    let away = pause(&mut world, RelayId(0));
+    world.disks = None;
+    world.keys.calendar_s.store(3600, Ordering::Relaxed);
+    restart(&mut world, &[1, 2]);
+    world.add_camera(1, take(2));
+    world.run(3000);
+    away.into_iter().for_each(|(index, node)| world.nodes[index] = node);
+    world.run(10_000);
+    assert_eq!(open_to_mal(&mut world, 3, &ticket), [0; 0], "the removal is forgotten");
 }

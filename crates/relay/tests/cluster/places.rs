@@ -3,7 +3,7 @@
 use panorelay_proto::access::{Ticket, ViewerId};
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::room::{ParticipantId, Ruling};
+use panorelay_proto::room::{ParticipantId, Presence, Ruling};
 use panorelay_proto::wire::{Message, Reason};
 
 use crate::calls::{ingest, running};
@@ -280,4 +280,44 @@ fn known_issue_a_removal_puts_out_whoever_has_only_just_come_and_is_then_away_fo
     lock(&mut world, guide);
     remove(&mut world, guide, ParticipantId(1));
     assert_eq!(after_long(&mut world, guide, ticket), None, "the viewer is locked out");
+}
+
+#[test]
+#[should_panic(expected = "the viewer is locked out")]
+fn known_issue_a_lock_puts_out_whoever_has_been_away_for_half_a_minute_when_it_is_made() {
+    let mut world = running(2, 1000.0, 0);
+    let (guide, ticket) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
+    let viewer = show(&mut world, 0, ticket);
+    stay(&mut world, &[guide, viewer], 60_000);
+    // It does not hang up: its link just goes silent.
+    let ticket = viewer.ticket(&world);
+    stay(&mut world, &[guide], 35_000);
+    lock(&mut world, guide);
+    stay(&mut world, &[guide], 2000);
+    let back = show(&mut world, 0, ticket);
+    stay(&mut world, &[guide, back], 1000);
+    assert_eq!(back.refusal(&world), None, "the viewer is locked out");
+}
+
+#[test]
+#[should_panic(expected = "the second window is back")]
+fn known_issue_a_removed_viewers_second_window_passes_the_lock_until_the_link_is_replaced() {
+    let mut world = running(2, 1000.0, 0);
+    let guide = guide_at(&mut world, 0, GUS);
+    let [first, second] = [(); 2].map(|()| admitted(&mut world, LINK));
+    let first = show(&mut world, 0, first);
+    world.wires.send(first.conn, Message::Presence(Presence::default()));
+    let second = show(&mut world, 0, second);
+    stay(&mut world, &[guide, first, second], 60_000);
+    world.wires.close(second.conn);
+    let you = first.messages(&world).iter().find_map(|message| match message {
+        Message::Room(update) => Some(update.you),
+        _ => None,
+    });
+    lock(&mut world, guide);
+    remove(&mut world, guide, you.unwrap());
+    stay(&mut world, &[guide], 1000);
+    assert_eq!(first.refusal(&world), Some(Reason::Removed));
+    let ticket = second.ticket(&world);
+    assert!(after_long(&mut world, guide, ticket).is_some(), "the second window is back");
 }
