@@ -10,16 +10,15 @@ Reports: none; found while attacking [the fix for refilled homes](bug-refilled-h
 
 **Cost.** Witnesses hear of a take one sync later, which its first frames wait for anyway. Such a take that an earlier release left must still be removed with `recording delete --take`.
 
-**A second way.** If only one home ever had the take, and lost its disk, a witness was left with what it would have had both homes saved frames beyond a cut and then lost theirs. That read must fail, so this one did.
+**What is left.** If only one home ever had the take, and loses its disk, a witness is left with what it would have had both homes saved frames beyond a cut and then lost theirs. That read must fail, so this one does.
 
-The other home can tell the two apart, if it knows that its own disk never had the take. A relay with a new or restored disk is *behind* until every member has told it all, and a witness now reminds the homes of an open take
-without saved frames before it says that. So a home that hears of such a take while it is behind has it second-hand, as before. One that first hears of it when it is not behind has lost nothing of it, and has it first-hand.
-It then vouches for the take's end like any home, and ends it after two minutes. Takes that a relay from before owners has had are left out, since such a relay reminds nobody.
+**Tried.** The other home may know that its own disk never had the take. So witnesses reminded the homes of each empty take, and one that first heard of it while it was not catching up after a new disk or a boot vouched for its end.
+But it knows only that nothing was saved *to it*, and a camera whose second home is down turns to another. With four relays, the witness cut off after it had heard of the first pair, and both disks of the second pair lost,
+a read then succeeded with none of 8 s of saved frames. That read used to fail, so this was undone. It had helped only while the other home was up, and had neither a new disk nor a host that had booted.
 
-That costs one manifest to each home when a witness starts or dials it anew, until the take has ended. The read still fails while the other home is down, or if that is behind too: with a new disk,
-or one that [may be a snapshot](bug-a-snapshot-passed-for-the-relays-own-disk.md) because its host has booted. Nobody can then tell the take from one whose frames both homes have lost.
+The two histories differ only in whether a third relay, which the manifest does not name, lost its disk after the take began. Relays keep no record of that. One that they kept would have to be compared by their clocks, and a wrong clock would then hide a loss.
 
 **Not taken.** Telling witnesses only once both homes have the take would hide it altogether while the homes cannot reach each other.
 
-**Tests.** `a_power_cut_before_the_homes_have_synced_a_new_take_fails_no_read`, `an_empty_take_fails_no_read_if_the_only_home_that_had_it_loses_its_disk`, and for what must stay loud
-`a_take_that_is_empty_to_its_witnesses_fails_reads_if_both_homes_have_lost_their_disks`, `a_snapshot_from_before_a_take_does_not_pass_for_a_disk_that_never_had_it` and `a_home_with_a_new_disk_is_reminded_of_an_empty_take_before_it_has_caught_up`.
+**Tests.** `a_power_cut_before_the_homes_have_synced_a_new_take_fails_no_read`, and `known_issue_an_empty_take_fails_reads_if_the_only_home_that_had_it_loses_its_disk` for what is left. What must stay loud is in
+`a_home_that_never_had_a_take_does_not_vouch_for_what_other_homes_have_lost` and `a_take_that_is_empty_to_its_witnesses_fails_reads_if_both_homes_have_lost_their_disks`.

@@ -263,11 +263,6 @@ impl Manifest {
         self.ended == Some(self.settled) && self.saved.end() <= self.settled
     }
 
-    /// Whether it has not ended, and no frame is known to have been saved.
-    pub fn is_open_and_empty(&self) -> bool {
-        !self.deleted && !self.is_closed() && self.saved.is_empty()
-    }
-
     /// The saved frames that some relay is known to have synced.
     pub fn proven(&self) -> FrameSet {
         self.saved.without(&self.unproven)

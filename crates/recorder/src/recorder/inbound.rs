@@ -14,7 +14,6 @@ use panorelay_proto::wire::{Message, Piece, Reason, Refusal, VERSION, misbehaved
 
 use super::access::{self, Grant};
 use super::archiver::Archiver;
-use super::audit::Audit;
 use super::clients::{Clients, Read};
 use super::listings::Listings;
 use super::outbox::{Outbox, Source};
@@ -431,20 +430,17 @@ impl Server<'_> {
         valid(&manifest)?;
         let RecorderHello { secret, token, receipt, .. } = self.hello(conn)?.clone();
         let mut manifest = self.store.vouch(now, CameraId::of(secret, &token), manifest)?;
-        let receipted = receipt.as_ref().and_then(|it| it.check(self.authority, &manifest));
-        let (receipted, mut first_audit) = (receipted.cloned().unwrap_or_default(), None);
-        match self.store.takes.get_mut(&key) {
-            Some(take) => take.audit(&mut manifest, &receipted),
-            None => first_audit = Some(Box::new(Audit::new(&manifest, FrameSet::default()))),
-        }
         self.store.allow_save(now, &mut manifest)?;
         let synced = self.store.takes.get(&key).map(|take| take.ever_synced());
         manifest.unproven = manifest.saved.without(&synced.unwrap_or_default()).within_limit();
-        manifest.prove(&receipted);
+        if !manifest.unproven.is_empty()
+            && let Some(synced) =
+                receipt.as_ref().and_then(|it| it.check(self.authority, &manifest))
+        {
+            manifest.prove(synced);
+        }
         self.follow(now, conn, &manifest)?;
-        let take = self.store.takes.get_mut(&key).expect("it is followed");
-        take.audit = take.audit.take().or(first_audit);
-        take.attach_camera(now, conn, from);
+        self.store.takes.get_mut(&key).expect("it is followed").attach_camera(now, conn, from);
         if !levels.is_valid() {
             return Err(misbehaved("those levels are not valid"));
         }

@@ -8,7 +8,6 @@
 mod access;
 mod allowance;
 mod archiver;
-mod audit;
 mod claim;
 mod clients;
 mod commit;
@@ -271,8 +270,7 @@ impl Recorder {
         match event {
             DiskEvent::Restored | DiskEvent::Behind => {
                 self.store.was_restored |= matches!(event, DiskEvent::Restored);
-                (self.store.was_behind, self.store.is_behind) = (true, true);
-                self.peers.restored = Some(self.store.me);
+                (self.store.was_behind, self.peers.restored) = (true, Some(self.store.me));
             }
             DiskEvent::Loaded(takes) => {
                 self.is_loaded = true;
@@ -460,7 +458,6 @@ impl Recorder {
             self.peers.send_told_all(self.store.me, net);
             // The ends of takes that are still unread must be doubted after a restart too.
             if self.peers.catch_up(now) && self.store.unread.is_empty() {
-                self.store.is_behind = false;
                 self.store.requests.push(DiskRequest::CaughtUp);
             }
         }
@@ -497,7 +494,6 @@ impl Recorder {
                 let has_archive = self.archiver.mode != ArchiveMode::Off;
                 proof::review(now, (take, relays), (me, has_archive), &mut self.peers, net);
                 sync::send_manifest(now, take, relays, &mut self.peers, net);
-                sync::remind_homes(now, take, me, &mut self.peers, net);
                 sync::review_announcement(now, take, me, &self.peers);
             } else {
                 // They are dialled meanwhile.

@@ -29,8 +29,7 @@ impl Store {
             first.owner.add_sighting(calendar_ms, me);
             first
         };
-        let new = if self.has_never_had(manifest) { TakeState::new } else { TakeState::learned };
-        let take = self.takes.entry(key).or_insert_with(|| new(now, first()));
+        let take = self.takes.entry(key).or_insert_with(|| TakeState::learned(now, first()));
         if manifest.owner == Owner::Unsaid {
             take.is_on_old_relay = true;
             if has_news(manifest, &take.manifest) {

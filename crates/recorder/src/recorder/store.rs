@@ -37,8 +37,6 @@ pub(super) struct Store {
     pub was_restored: bool,
     /// Whether it has been known, at any time since the start, that the disk may lack whole takes.
     pub was_behind: bool,
-    /// Whether some member has yet to tell it of those.
-    pub is_behind: bool,
     /// Whether the members have yet to be asked for those.
     pub must_catch_up: bool,
     pub allowances: Allowances,
@@ -67,7 +65,6 @@ impl Store {
             remembers: BTreeSet::new(),
             was_restored: false,
             was_behind: false,
-            is_behind: false,
             must_catch_up: false,
             allowances: Allowances::default(),
             max_takes: MAX_TAKES,
@@ -98,7 +95,6 @@ impl Store {
                 }
                 Some(take) => {
                     take.held.add(&found.held);
-                    take.audit = None;
                     // What could not be read at first is as good as it would have been then.
                     found.doubt_tail(&take.manifest);
                     take.provenance = take.provenance.max(found.provenance);
@@ -115,8 +111,7 @@ impl Store {
 
     /// Has the relay answer for no member that has yet to tell it all, even after a restart.
     pub fn fall_behind(&mut self) {
-        (self.was_behind, self.is_behind, self.must_catch_up) = (true, true, true);
-        self.takes.values_mut().for_each(|take| take.audit = None);
+        (self.was_behind, self.must_catch_up) = (true, true);
         self.requests.push(DiskRequest::FellBehind);
     }
 
@@ -127,19 +122,6 @@ impl Store {
             && !manifest.deleted
             && !manifest.may_name_empty_holders()
             && !self.takes.contains_key(&manifest.key())
-            && !self.unread.takes.contains(&manifest.key())
-    }
-
-    /// Whether this relay, as a home that does not know a take, is sure that nothing was saved to it.
-    /// Had it lost the take with its disk, it would have been told of it again while it caught up.
-    pub fn has_never_had(&self, manifest: &Manifest) -> bool {
-        // Relays from before takes had owners do not tell.
-        manifest.owner.claim().is_some_and(|claim| !claim.has_unowned_copies)
-            && manifest.is_open_and_empty()
-            && manifest.pair.relays.contains(&self.me)
-            && !manifest.holders.contains(&self.me)
-            && !self.is_behind
-            && !self.unread.hides_takes
             && !self.unread.takes.contains(&manifest.key())
     }
 
@@ -231,7 +213,6 @@ impl Store {
             && let Some(take) = self.takes.get_mut(key).filter(|take| !take.manifest.deleted)
         {
             take.held.insert(frame);
-            take.audit = None;
             self.active.insert(key.clone());
         }
         self.rereads.on_answer(now, key, frame, false);

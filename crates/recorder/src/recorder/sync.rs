@@ -88,30 +88,15 @@ pub(super) fn revisit_changed_peers(store: &mut Store, peers: &mut Peers) {
     if changed.is_empty() {
         return;
     }
-    for (key, take) in &mut store.takes {
-        let has_changed = |relay| changed.contains(relay);
-        let is_of_empty_home =
-            take.manifest.is_open_and_empty() && take.manifest.pair.relays.iter().any(has_changed);
-        take.reminds_homes |= is_of_empty_home;
+    for (key, take) in store.takes.iter().filter(|(_, take)| take.has_something(store.me)) {
         let concerned = take.manifest.holders.iter().chain(&take.candidates);
-        let mut concerned = concerned.chain(take.syncs.keys()).chain(take.inquiries.keys());
-        if is_of_empty_home || take.has_something(store.me) && concerned.any(has_changed) {
+        if concerned
+            .chain(take.syncs.keys())
+            .chain(take.inquiries.keys())
+            .any(|relay| changed.contains(relay))
+        {
             store.stale.insert(key.clone());
         }
-    }
-}
-
-/// Has a mere witness tell the homes of a take in which it knows of no saved frame. A home with a new
-/// disk must hear of that before it has caught up, or it would later be sure that it never had the take.
-pub(super) fn remind_homes(
-    now: Time,
-    take: &mut TakeState,
-    me: RelayId,
-    peers: &mut Peers,
-    net: &mut dyn Net,
-) {
-    if take.reminds_homes && take.manifest.is_open_and_empty() && !take.has_something(me) {
-        send_manifest(now, take, &take.manifest.pair.relays.clone(), peers, net);
     }
 }
 
@@ -176,7 +161,7 @@ pub(super) fn review_announcement(now: Time, take: &mut TakeState, me: RelayId, 
 
 /// The other relays that hold a take or its manifest, those first that are best given a replica:
 /// the camera's pair, then earlier holders and witnesses as the camera would choose among them.
-/// A relay that is only a witness itself has none.
+/// A relay that is only a witness itself talks to none.
 pub(super) fn relays_of(take: &mut TakeState, me: RelayId, peers: &Peers) -> Vec<RelayId> {
     if !take.has_something(me) {
         return Vec::new();

@@ -12,7 +12,6 @@ use panorelay_proto::recording::{
 use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::units::{Rate, Time};
 
-use super::audit::Audit;
 use super::proof::Inquiry;
 use super::rescue::Rescue;
 use super::sync::Announcement;
@@ -91,14 +90,10 @@ pub(super) struct TakeState {
     /// Whether it has had the camera's word since it started.
     pub has_met_camera: bool,
     pub provenance: Provenance,
-    /// Whether a home may have lost its disk since this relay learned of the take.
-    pub reminds_homes: bool,
     /// The latest frames from the live path, oldest first. They stay in memory until most have been
     /// sent to a third relay.
     recent: VecDeque<(Time, RecordedFrame)>,
     pub session: Option<Session>,
-    /// What it can check of the camera's claims. It outlasts a connection.
-    pub audit: Option<Box<Audit>>,
     /// What it asks of the camera.
     pub wanted: Wanted,
     pub followers: BTreeMap<ConnId, Follower>,
@@ -142,10 +137,8 @@ impl TakeState {
             announcement: Announcement::default(),
             has_met_camera: false,
             provenance: Provenance::default(),
-            reminds_homes: false,
             recent: VecDeque::new(),
             session: None,
-            audit: None,
             wanted: Wanted::default(),
             followers: BTreeMap::new(),
             syncs: BTreeMap::new(),
@@ -168,7 +161,7 @@ impl TakeState {
         let held = if erased { FrameSet::default() } else { held };
         let owes_tombstone = erased && !manifest.archived.erased;
         let synced = Self { is_synced: true, written, ..Self::new(now, manifest) };
-        Self { held, erased, owes_tombstone, provenance, reminds_homes: true, ..synced }
+        Self { held, erased, owes_tombstone, provenance, ..synced }
     }
 
     /// A take that this relay has only just heard of.
@@ -230,17 +223,6 @@ impl TakeState {
             heard: now,
             is_silent: false,
         });
-    }
-
-    /// Takes the frames that the camera cannot have saved out of its manifest, or begins an audit with it.
-    pub fn audit(&mut self, said: &mut Manifest, receipted: &FrameSet) {
-        self.audit.take_if(|audit| audit.is_too_large());
-        let has = || {
-            let mut has = self.held.clone();
-            has.add(&self.coming);
-            has
-        };
-        self.audit.get_or_insert_with(|| Box::new(Audit::new(said, has()))).check(said, receipted);
     }
 
     /// The oldest frame that the camera's unsaved frames need, while the camera is heard.
@@ -315,8 +297,6 @@ impl TakeState {
         let frame = whole.frame;
         self.frame_bytes = (self.frame_bytes * (MEAN_OF - 1) + whole.bytes()) / MEAN_OF;
         self.coming.insert(frame);
-        self.audit.iter_mut().for_each(|audit| audit.on_write(whole));
-        self.audit.take_if(|audit| audit.is_too_large());
         if let Some(session) = &mut self.session {
             session.intake.remove(frame);
             self.recent.push_back((now, whole.clone()));
@@ -392,8 +372,6 @@ impl TakeState {
     pub fn expire(&mut self, now: Time) {
         if let Some(session) = &mut self.session {
             session.is_silent = now - session.heard >= params().peer_timeout;
-        } else if self.manifest.is_closed() || self.manifest.deleted {
-            self.audit = None;
         }
         while self
             .recent

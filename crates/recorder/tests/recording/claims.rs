@@ -1,14 +1,12 @@
-//! A read fails for any frame that its camera calls saved, unless a home knows better. Receipts show
-//! whether a relay agreed.
+//! A read fails for any frame that its camera calls saved. Receipts show whether a relay agreed.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use panorelay_proto::access::{Open, Right};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::*;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Header, Level, TakeId, Unit};
+use panorelay_proto::unit::{Header, TakeId, Unit};
 use panorelay_recorder::{Finding, Task};
 
 use crate::owners::{manifest_on, record};
@@ -113,7 +111,8 @@ fn a_camera_without_receipts_is_believed_while_its_earlier_homes_are_out_of_reac
 }
 
 #[test]
-fn a_camera_that_really_saves_broken_frames_fails_no_read_of_its_call() {
+#[should_panic(expected = "a broken take fails the read of its call")]
+fn known_issue_a_camera_that_really_saves_broken_frames_fails_reads_of_its_whole_call() {
     let mut site = Site::new(3);
     record(&mut site, 3.0);
     let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
@@ -135,71 +134,10 @@ fn a_camera_that_really_saves_broken_frames_fails_no_read_of_its_call() {
     assert!(is_call_whole(&mut site), "a broken take fails the read of its call");
 }
 
-/// A camera begins take 8 at relay 0, sends it these frames in this order, and calls `claimed` saved
-/// so many changes of its pair later. Returns what the relay believes, and whether the call reads.
-fn believed(sent: &[Frame], claimed: Range<Frame>, turns: u32) -> (FrameSet, bool) {
-    let mut site = Site::new(3);
-    record(&mut site, 3.0);
-    let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
-    manifest.pair = Pair { turn: 1, relays: vec![RelayId(0), RelayId(1)] };
-    say(&mut site, 0, manifest.clone(), None);
-    for (&frame, track) in sent.iter().flat_map(|it| take().tracks().map(move |track| (it, track)))
-    {
-        let unit = Arc::new(Unit::hollow(Header { take: TakeId(8), ..unit(track, frame).header }));
-        let recorder = site.relays[0].recorder.as_mut().unwrap();
-        recorder.record(site.now, site.key.call.clone(), None, unit);
-    }
-    site.run(1.0);
-    manifest.pair.turn += turns;
-    manifest.saved = claimed.into();
-    manifest.close(0);
-    say(&mut site, 0, manifest.clone(), None);
-    site.key = manifest.key();
-    assert!(!manifest_on(&site, 0).unwrap().is_end_presumed(), "the end is the camera's own");
-    (manifest_on(&site, 0).unwrap().saved, is_call_whole(&mut site))
-}
-
+/// The witness and the other home would know no more had the camera saved to another pair, now lost.
 #[test]
-fn a_home_believes_only_the_frames_that_it_was_sent_with_their_chains() {
-    let all_but = |left_out| Vec::from_iter((0..60).filter(|&frame| frame != left_out));
-    for turns in [0, 1] {
-        assert_eq!(believed(&[], 0..100, turns), (FrameSet::default(), true));
-        assert_eq!(believed(&all_but(60), 0..100, turns), ((0..60).into(), true));
-        // The last chain through frame 20 ends with the next keyframe of its track.
-        let next_keyframe = |track| (21..).find(|&it| unit(track, it).header.parent.is_none());
-        let tracks = recorded_tracks(&take(), Some(Level::Top));
-        let broken = FrameSet::from(20..tracks.filter_map(next_keyframe).max().unwrap());
-        let sound = FrameSet::from(0..60).without(&broken);
-        assert_eq!(believed(&all_but(20), 0..60, turns), (sound, true));
-    }
-}
-
-#[test]
-fn a_home_believes_frames_whose_chains_came_after_them() {
-    let backwards = Vec::from_iter((0..60).rev());
-    assert_eq!(believed(&backwards, 0..60, 0), ((0..60).into(), true));
-}
-
-#[test]
-fn a_home_believes_what_may_have_been_saved_while_it_was_none() {
-    assert_eq!(believed(&[], 0..100, 2), ((0..100).into(), false));
-}
-
-/// So it is on a machine that goes on from a snapshot of its memory.
-#[test]
-fn a_home_believes_a_camera_whose_receipt_has_frames_that_it_does_not_remember() {
-    let mut site = Site::new(2);
-    site.run(3.0);
-    site.kill_camera();
-    let mut manifest = manifest_on(&site, 0).unwrap();
-    manifest.saved = (0..200).into();
-    let receipt = Receipt::issue(&Open, &manifest, &(0..190).into());
-    say(&mut site, 0, manifest, Some(receipt));
-    assert_eq!(site.verify().lost, (site.on_disk(0).end()..200).into());
-}
-
-#[test]
-fn an_empty_take_fails_no_read_if_the_only_home_that_had_it_loses_its_disk() {
+#[should_panic(expected = "an empty take fails the read")]
+fn known_issue_an_empty_take_fails_reads_if_the_only_home_that_had_it_loses_its_disk() {
     let mut site = Site::new(3);
     site.kill(1);
     site.run(1.0);
@@ -249,7 +187,7 @@ fn a_take_that_is_empty_to_its_witnesses_fails_reads_if_both_homes_have_lost_the
 }
 
 #[test]
-fn a_home_with_a_new_disk_is_reminded_of_an_empty_take_before_it_has_caught_up() {
+fn a_home_with_a_new_disk_vouches_for_no_empty_take_even_once_it_has_caught_up() {
     let mut site = after_two_lost_disks(3);
     // Relay 1 catches up with relay 0, and is gone before that can hear of the take.
     site.apart = vec![2];
@@ -275,4 +213,80 @@ fn a_snapshot_from_before_a_take_does_not_pass_for_a_disk_that_never_had_it() {
         site.run(130.0);
         assert!(site.verify().tail_unknown, "{has_booted}");
     }
+}
+
+/// Relay 1 is down, so the camera turns to relay 2. The last relay hears of the first pair alone.
+#[test]
+fn a_home_that_never_had_a_take_does_not_vouch_for_what_other_homes_have_lost() {
+    for mut site in [Site::new(4), Site::new(5), Site::with_archive(4)] {
+        site.archive_down = true;
+        site.kill(1);
+        site.run(3.0);
+        site.apart = (3..site.relays.len()).collect();
+        site.set_homes(&[0, 2]);
+        site.run(8.0);
+        site.kill_camera();
+        [0, 2].into_iter().for_each(|home| site.wipe(home));
+        (site.apart, site.archive_down) = (Vec::new(), false);
+        (0..3).for_each(|relay| site.start(relay));
+        assert!(site.saved().len() > 200);
+        for wait_s in [5.0, 130.0] {
+            site.run(wait_s);
+            assert!(!is_call_whole(&mut site), "saved frames are missing in silence");
+        }
+    }
+}
+
+/// The machines go on from snapshots of their memory. A camera of 0.1.0 has no receipt.
+#[test]
+fn frames_are_lost_aloud_when_homes_forget_them_without_a_restart() {
+    for relays in [2, 3, 5] {
+        let [mut snapshot, mut site] = [Site::new(relays), Site::new(relays)];
+        snapshot.run(3.0);
+        snapshot.kill_camera();
+        let saved = record(&mut site, 8.0);
+        say(&mut snapshot, 0, manifest_on(&site, 0).unwrap(), None);
+        let account = snapshot.verify();
+        assert!(!account.is_whole(), "saved frames are called never saved");
+        assert_eq!(account.lost, saved.without(&snapshot.on_disk(0)));
+    }
+}
+
+/// A camera of 0.1.0 can leave a frame out at a change of level, and tell its user that the next are saved.
+#[test]
+fn frames_that_a_camera_called_saved_without_their_chains_are_lost_aloud() {
+    let mut site = Site::new(3);
+    let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
+    manifest.pair = Pair { turn: 1, relays: vec![RelayId(0), RelayId(1)] };
+    site.kill_camera();
+    (0..2).for_each(|home| say(&mut site, home, manifest.clone(), None));
+    manifest.saved = (0..60).filter(|&frame| frame != 20).collect();
+    for (frame, home) in manifest.saved.iter().flat_map(|frame| [(frame, 0), (frame, 1)]) {
+        for header in take().tracks().map(|track| unit(track, frame).header) {
+            let unit = Arc::new(Unit::hollow(Header { take: TakeId(8), ..header }));
+            let recorder = site.relays[home].recorder.as_mut().unwrap();
+            recorder.record(site.now, site.key.call.clone(), None, unit);
+        }
+    }
+    site.run(1.0);
+    manifest.close(60);
+    (0..2).for_each(|home| say(&mut site, home, manifest.clone(), None));
+    let lost = site.operate(Task::Verify, "").unwrap().into_iter().find_map(|it| match it {
+        Finding::Read(account) if account.manifest.key() == manifest.key() => Some(account.lost),
+        _ => None,
+    });
+    assert_eq!(lost.unwrap().first(), Some(21), "saved frames are called never saved");
+}
+
+/// So it is on a machine that goes on from a snapshot of its memory.
+#[test]
+fn a_home_believes_a_camera_whose_receipt_has_frames_that_it_does_not_remember() {
+    let mut site = Site::new(2);
+    site.run(3.0);
+    site.kill_camera();
+    let mut manifest = manifest_on(&site, 0).unwrap();
+    manifest.saved = (0..200).into();
+    let receipt = Receipt::issue(&Open, &manifest, &(0..190).into());
+    say(&mut site, 0, manifest, Some(receipt));
+    assert_eq!(site.verify().lost, (site.on_disk(0).end()..200).into());
 }
