@@ -20,6 +20,7 @@ So the frames beyond those 4 MiB are now *unconfirmed*: the relay does not claim
 Otherwise the read fails and names them, and `--partial` keeps them as before.
 
 **Cost:** next to none for a last copy, whose read had failed already for the frames of the lost sector. If two holders have both lost a sector of one 32 MiB file, a read can fail that their intact parts would have made up between them.
+The same holds for a log with marks that has lost its first sector, if neither [the directory's secret](bug-a-lost-first-sector-hid-a-log.md) nor another of its files shows the mark, since a forger could show one too.
 Up to 32 MiB more are copied again. What is still believed rests on a checksum alone, as every frame does: damage that leaves a checksum true, or the same foreseen damage on two disks, is beyond any log.
 
 Tests: `a_camera_that_foresees_two_damages_to_a_log_without_marks_cannot_forge_a_frame`, `frames_that_their_relay_is_not_sure_of_count_only_if_another_copy_is_the_same`,

@@ -6,7 +6,8 @@ An operator who put back only the logs, and not `origin`, was not noticed. With 
 
 The relay now touches `origin` before it changes any log, and syncs that every 10 s. A log whose time of last change is over a minute later was therefore changed by someone else, and the directory counts as a copy.
 One that is put back sooner shows in [the seal](bug-a-chown-was-taken-for-a-backup.md), which has the size of all logs as of the last sync. That passes only if the logs are together no smaller, as when files that the relay had removed
-come back with it. A directory that an earlier release has written to since counts as a copy too.
+come back with it (`known_issue_a_log_that_is_put_back_at_once_passes_beside_one_that_the_relay_had_removed`). A size for each log would show that, and has not been tried.
+A directory that an earlier release has written to since counts as a copy too.
 
 The cost is that a log which someone has cut short makes a copy of its directory too.
 

@@ -75,7 +75,7 @@ no list fell below 1,000; but etcd also healed sooner in it, so the two runs alo
   All 21 queries of the dashboard returned data. The 11 alert rules pass `promtool check rules`, were
   evaluated, and name only series that exist. None has been seen to fire.
 - **Checked but not run:** the systemd unit, and with it step 2 and etcd's own unit.
-  `systemd-analyze verify` accepts it, `systemd-analyze security` rates its exposure at 1.7 of 10, and all 70
+  `systemd-analyze verify` accepts it, `systemd-analyze security` rates its exposure at 1.7 of 10 (1.8 since it has done without `RemoveIPC`), and all 70
   system calls of a relay traced from start to drain are within its filter.
 - **Not run:** the Dockerfile, of which we checked only that the files it copies make a whole workspace;
   Grafana itself; certificates from a public authority.

@@ -10,6 +10,7 @@ use std::process::{Command, Output};
 
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_node::recording::{Record, read_fetched};
+use panorelay_node::relay::write_members;
 use panorelay_proto::recording::FrameSet;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -202,7 +203,11 @@ fn a_take_whose_homes_are_both_put_back_from_backups_is_fetched_only_as_a_part()
     let disks = [0, 1].map(|relay| recorded.cluster.plan().recordings(relay));
     let files = disks.iter().flat_map(|disk| fs::read_dir(disk).unwrap());
     let paths = files.map(|entry| entry.unwrap().path());
-    let backups = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+    // A running relay keeps replacing its seal, which may just be gone.
+    let backups = Vec::from_iter(paths.filter_map(|path| match fs::read(&path) {
+        Err(_) if path.ends_with("seal") => None,
+        bytes => Some((bytes.unwrap(), path)),
+    }));
     recorded.saves_more();
     recorded.finish();
     (0..2).for_each(|relay| recorded.cluster.wipe(relay).unwrap());
@@ -256,6 +261,23 @@ fn a_new_disk_answers_for_no_relay_that_it_has_never_heard() {
         assert!(recorded.fails("list").contains("is new or from a backup"));
     }
     recorded.cluster.restart(down).unwrap();
+    eventually("it lists", || recorded.run("list").status.success());
+    recorded.fetches(frames);
+}
+
+#[test]
+fn a_removal_from_a_static_list_counts_for_relays_that_were_stopped_once_they_have_heard_the_rest()
+{
+    let (mut recorded, frames, _) = RecordedCall::recorded(4);
+    let disks = [0, 1].map(|relay| recorded.cluster.plan().recordings(relay));
+    eventually("they have caught up", || disks.iter().all(|it| !it.join("behind").exists()));
+    (0..4).for_each(|relay| recorded.cluster.kill(relay).unwrap());
+    // For all that 0 and 1 know, 2 and 3 have recorded meanwhile.
+    let list = recorded.folder.path().join("members.jsonl");
+    write_members(&list, &recorded.cluster.members()[..3]).unwrap();
+    (0..2).for_each(|relay| recorded.cluster.restart(relay).unwrap());
+    assert!(recorded.fails("list").contains("has not heard every member"));
+    recorded.cluster.restart(2).unwrap();
     eventually("it lists", || recorded.run("list").status.success());
     recorded.fetches(frames);
 }

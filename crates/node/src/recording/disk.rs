@@ -162,8 +162,8 @@ fn write(
     loop {
         match requests.recv_timeout(RELOAD_AFTER[0]) {
             Ok(batch) => batch.into_iter().for_each(|it| watch.time(|| writer.serve(it, &tell))),
-            Err(RecvTimeoutError::Timeout) => writer.origin.at_rest(),
-            Err(RecvTimeoutError::Disconnected) => return writer.origin.at_rest(),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
         }
         if has_unread && reloaded.elapsed() >= wait {
             writer.origin.before_change();

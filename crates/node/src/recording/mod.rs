@@ -20,6 +20,7 @@ mod tests;
 pub use archive::{Archive, ArchiveError, ArchiveUser};
 pub use client::{Findings, operate, operate_on_archive};
 pub use fetched::{FetchedWriter, read_fetched};
+pub(crate) use origin::HostMemory;
 pub use record::Record;
 pub(crate) use service::{Tap, start};
 pub use store::{Store, StoreConfig};

@@ -19,9 +19,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
+use panorelay_proto::member::RelayId;
 use panorelay_recorder::Continuity;
 
-use self::memory::{HostMemory, Note};
+pub(crate) use self::memory::HostMemory;
+use self::memory::Note;
 use super::log;
 
 const NAME: &str = "origin";
@@ -46,21 +48,17 @@ pub(super) struct Origin {
     memory: HostMemory,
     /// The least size that the logs have.
     log_bytes: u64,
-    /// When the seal was made.
-    sealed: Option<Instant>,
-    /// Whether a sync has followed that.
-    has_synced_since: bool,
 }
 
 impl Origin {
     /// Empties the file if the directory has been rolled back, or a log has been put back without it.
     /// Call it before any log is changed.
-    pub fn review(directory: &Path) {
-        Self::review_with(directory, LOGS_LAG);
+    pub fn review(directory: &Path, relay: RelayId) {
+        Self::review_with(directory, relay, LOGS_LAG);
     }
 
-    fn review_with(directory: &Path, lag: Duration) {
-        let (path, memory) = (directory.join(NAME), HostMemory::of(directory));
+    fn review_with(directory: &Path, relay: RelayId, lag: Duration) {
+        let (path, memory) = (directory.join(NAME), HostMemory::of(directory, relay));
         let review = || -> io::Result<()> {
             if !path.exists() && memory.recall().is_some() {
                 return mark_behind(directory);
@@ -88,9 +86,11 @@ impl Origin {
                     mark_behind(directory)?;
                 }
                 seal::renew(directory, 0).ok();
-                touch(&file)?;
-                let stamp = file.metadata()?.modified()?;
-                memory.remember(Note { stamp, ..Note::synced(SystemTime::UNIX_EPOCH) })?;
+                let stamp = touch(&file, &memory)?;
+                if memory.remember(Note { stamp, ..Note::synced(SystemTime::UNIX_EPOCH) }).is_err()
+                {
+                    memory.forget();
+                }
             }
             file.sync_all()
         };
@@ -102,16 +102,14 @@ impl Origin {
 
     /// Also returns whether the directory is a copy. It stays one until [`Self::catch_up`]. One without
     /// the file is new or an earlier release's, unless it has logs that `need` the file.
-    pub fn open(directory: &Path, need: bool) -> (Self, bool) {
+    pub fn open(directory: &Path, relay: RelayId, need: bool) -> (Self, bool) {
         let mut origin = Self {
             path: directory.join(NAME),
             vouching: None,
             synced: (Instant::now(), SystemTime::UNIX_EPOCH),
             is_behind: directory.join(BEHIND).exists(),
-            memory: HostMemory::of(directory),
+            memory: HostMemory::of(directory, relay),
             log_bytes: log_bytes(directory).unwrap_or(0),
-            sealed: None,
-            has_synced_since: false,
         };
         // The review may have been unable to write, as on a full disk.
         if origin.path.exists() && origin.memory.recall().is_none() {
@@ -129,6 +127,13 @@ impl Origin {
             origin.memory.remember(Note::synced(SystemTime::now())).ok();
         } else {
             origin.vouch();
+        }
+        if origin.memory.recall().is_none() {
+            tracing::warn!(
+                "cannot keep a note in {}, which must be a tmpfs folder of this user's alone: \
+                 every restart will count as a boot",
+                memory::usual_folder().display()
+            );
         }
         (origin, is_copy)
     }
@@ -160,7 +165,7 @@ impl Origin {
     }
 
     fn vouch(&mut self) {
-        let write = || -> io::Result<File> {
+        let write = || -> io::Result<(File, SystemTime)> {
             let is_original = is_original(&self.path).unwrap_or(false);
             let mut options = File::options();
             let mut file =
@@ -168,15 +173,13 @@ impl Origin {
             if !is_original {
                 file.write_all(identity(&file.metadata()?).as_bytes())?;
             }
-            touch(&file)?;
+            let stamp = touch(&file, &self.memory)?;
             file.sync_all()?;
-            Ok(file)
+            Ok((file, stamp))
         };
         match write() {
-            Ok(file) => {
-                self.synced.1 =
-                    file.metadata().and_then(|it| it.modified()).unwrap_or(self.synced.1);
-                (self.vouching, self.sealed) = (Some((file, Instant::now())), None);
+            Ok((file, stamp)) => {
+                (self.vouching, self.synced.1) = (Some((file, Instant::now())), stamp);
                 self.move_on();
             }
             Err(error) => {
@@ -195,41 +198,28 @@ impl Origin {
 
     /// Call it before anyone hears of a sync, so that every snapshot which lacks that one shows.
     pub fn after_sync(&mut self, log_bytes: u64) {
-        self.resize(log_bytes);
-        self.has_synced_since = true;
+        self.log_bytes = log_bytes;
         self.move_on();
     }
 
     /// Call it before logs may be shortened or removed, at the next sync at the latest.
     pub fn before_shrinking(&mut self) {
-        self.resize(0);
-    }
-
-    fn resize(&mut self, log_bytes: u64) {
-        if std::mem::replace(&mut self.log_bytes, log_bytes) != log_bytes {
-            seal::resize(self.directory(), log_bytes);
-        }
-    }
-
-    /// Call it when there is nothing to do, so that the last changes are sealed too.
-    pub fn at_rest(&mut self) {
-        if self.has_synced_since {
-            self.sealed = None;
-            self.move_on();
+        if std::mem::take(&mut self.log_bytes) != 0 {
+            seal::resize(self.directory(), 0);
         }
     }
 
     fn move_on(&mut self) {
-        if self.vouching.is_some() && self.sealed.is_none_or(|at| at.elapsed() >= TOUCH_EVERY) {
+        if self.vouching.is_some() {
             seal::renew(self.directory(), self.log_bytes).ok();
-            (self.sealed, self.has_synced_since) = (Some(Instant::now()), false);
         }
         let Some((file, at)) = &mut self.vouching else { return };
         *at = Instant::now();
-        let stamp = touch(file).and_then(|()| file.metadata()?.modified());
+        let stamp = touch(file, &self.memory);
         let (synced_stamp, log_bytes) = (self.synced.1, self.log_bytes);
         let Ok(stamp) = stamp else { return self.memory.forget() };
-        if self.memory.remember(Note { stamp, synced_stamp, log_bytes }).is_err() {
+        if self.memory.remember(Note { stamp, synced_stamp, log_bytes, next_stamp: None }).is_err()
+        {
             self.memory.forget();
         }
         if self.synced.0.elapsed() >= SYNC_EVERY && file.sync_all().is_ok() {
@@ -280,11 +270,17 @@ fn is_in_step(metadata: &Metadata) -> io::Result<bool> {
     Ok(step.is_ok_and(|step| step.abs_diff(STEP) <= TOLERANCE))
 }
 
-fn touch(file: &File) -> io::Result<()> {
-    file.set_modified(SystemTime::now() - STEP)?;
+/// Returns its new stamp.
+fn touch(file: &File, memory: &HostMemory) -> io::Result<SystemTime> {
+    let stamp = SystemTime::now() - STEP;
+    memory.expect(stamp);
+    file.set_modified(stamp)?;
     let metadata = file.metadata()?;
     // A file server has a clock of its own.
-    if is_in_step(&metadata)? { Ok(()) } else { file.set_modified(changed(&metadata) - STEP) }
+    if !is_in_step(&metadata)? {
+        file.set_modified(changed(&metadata) - STEP)?;
+    }
+    file.metadata()?.modified()
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@ use std::io::{self, Seek, SeekFrom};
 use std::path::PathBuf;
 use std::sync::Mutex;
 
+use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
 
@@ -83,6 +84,7 @@ impl Dirty {
 /// The directory of a relay's recordings. One thread gives it work.
 pub struct Store {
     index: Index,
+    relay: RelayId,
     /// The directory itself, locked: two relays on one directory would be one copy, not two.
     directory: File,
     limit_bytes: u64,
@@ -127,6 +129,7 @@ impl Store {
         }
         Ok(Self {
             index: Index::new(&path),
+            relay: RelayId(0),
             directory,
             limit_bytes: config.limit_bytes.unwrap_or(u64::MAX),
             used_bytes: 0,
@@ -145,6 +148,11 @@ impl Store {
             failure: None,
             sync_log: config.sync_log.as_deref().map(SyncLog::open).transpose()?,
         })
+    }
+
+    /// Says whose it is.
+    pub(crate) fn of(self, relay: RelayId) -> Self {
+        Self { relay, ..self }
     }
 
     pub(crate) fn folder(&self) -> &std::path::Path {

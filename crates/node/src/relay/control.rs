@@ -18,7 +18,7 @@ use super::members::read_members;
 use crate::clock;
 use crate::etcd::Listed;
 use crate::keys::Keys;
-use crate::recording::Tap;
+use crate::recording::{HostMemory, Tap};
 use crate::runner::Handle;
 use crate::tls::{Identity, Trust};
 
@@ -35,6 +35,8 @@ pub struct Control {
     pub(super) shards: Vec<Handle<Shard>>,
     pub(super) recorder: Handle<Recorder>,
     pub(super) tap: Tap,
+    /// What the host remembers of its recordings, if it has any.
+    pub(super) memory: Option<HostMemory>,
     pub(super) identity: Identity,
     pub(super) trust: Trust,
     pub(super) keys: Option<Arc<Keys>>,
@@ -73,6 +75,11 @@ impl Control {
         }
         // An empty list says that the members are unknown, not that this relay is the whole cluster.
         if !listed.is_empty() {
+            // A static list may have been edited while the relay was stopped.
+            let ids = all.iter().map(|member| member.id).collect();
+            if self.memory.as_ref().is_some_and(|memory| memory.shows_removal(&ids)) {
+                self.recorder.act(|_, recorder, _| recorder.hear_all_again()).ok();
+            }
             self.recorder.act(|_, recorder, _| recorder.set_members(all)).ok();
         }
         self.members.send_replace(listed.into());

@@ -34,7 +34,7 @@ use self::event_log::EventLog;
 use crate::clock;
 use crate::http::{self, Page};
 use crate::keys::Keys;
-use crate::recording::{self, Archive, Store};
+use crate::recording::{self, Archive, HostMemory, Store};
 use crate::runner::{Handle, Running};
 use crate::socket::Socket;
 use crate::tls::{Identity, Trust};
@@ -111,7 +111,8 @@ impl Relay {
 
         let transport = Config::server(identity.clone(), trust.clone());
         let transport = if keys.is_some() { transport } else { transport.for_local_pages() };
-        let (authority, store) = (authority(&keys), settings.store);
+        let (authority, store) = (authority(&keys), settings.store.map(|it| it.of(member.id)));
+        let memory = store.as_ref().map(|it| HostMemory::of(it.folder(), member.id));
         let file = store.as_ref().map(|it| it.folder().join(decisions::FILE));
         let decisions = file.or(settings.decisions).map(DecisionFile::open).transpose()?;
         let turns = metrics::turns();
@@ -145,6 +146,7 @@ impl Relay {
             shards: threads.iter().map(|thread| Handle::clone(thread)).collect(),
             recorder: Handle::clone(&recorder),
             tap: outputs.tap.clone(),
+            memory,
             identity,
             trust,
             keys,

@@ -178,7 +178,7 @@ impl Recorder {
     }
 
     /// From now on it answers for no member until that has told it all anew.
-    fn hear_all_again(&mut self) {
+    pub fn hear_all_again(&mut self) {
         self.peers.contacts.caught_up_with.clear();
         self.store.fall_behind();
     }

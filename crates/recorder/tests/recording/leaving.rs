@@ -88,3 +88,19 @@ fn known_issue_a_relay_that_was_removed_by_hand_and_records_beyond_a_later_cut_i
     let listing = listing(&mut site);
     assert!(listing.may_hide_takes() || listing.kept().count() == 1, "a take is missed in silence");
 }
+
+#[test]
+fn a_large_cluster_does_without_any_one_relay_soon_after_a_boot_and_after_a_removal() {
+    for is_removal in [false, true] {
+        let (mut site, _) = recorded(40);
+        site.run(10.0);
+        match is_removal {
+            true => (site.kill(39), site.unlist_last()),
+            false => (site.power_off(0), site.start(0)),
+        };
+        site.run(5.0);
+        assert!(site.relays[..39].iter().all(|relay| !relay.disk.is_behind), "{is_removal}");
+        site.kill(1);
+        assert!(!listing(&mut site).may_hide_takes() && site.verify().is_whole());
+    }
+}

@@ -163,6 +163,23 @@ fn known_issue_a_take_ends_early_if_all_that_knew_of_its_end_is_rolled_back() {
     assert!(!site.verify().is_whole(), "nothing shows that the disks are old");
 }
 
+/// Both are just as if the camera had died at the time of the snapshots, and they had then been suspended.
+#[test]
+#[should_panic(expected = "nothing shows that the machines are old")]
+fn known_issue_a_take_ends_early_if_its_homes_are_rolled_back_with_their_memory() {
+    let (mut site, mut past) = (Site::new(2), Site::new(2));
+    die_with_an_unshared_tail(&mut site);
+    past.run(2.0);
+    past.kill_camera();
+    for recorder in past.relays.iter_mut().flat_map(|relay| &mut relay.recorder) {
+        [0, 60_000].into_iter().for_each(|ms| recorder.set_calendar(past.now, ms));
+    }
+    past.run(5.0);
+    let account = past.verify();
+    let is_short = !site.saved().without(&account.present).is_empty();
+    assert!(!(is_short && account.is_whole()), "nothing shows that the machines are old");
+}
+
 #[test]
 fn a_take_that_a_power_cut_has_ended_is_whole() {
     for relays in [2, 3, 5] {

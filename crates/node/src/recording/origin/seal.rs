@@ -1,7 +1,7 @@
 //! Tells a change of the files' owner or mode from a backup that was written over them.
 //!
 //! Both leave a new time of last change, and every other attribute as the relay once left it. But the
-//! relay keeps replacing one empty file with a new one, whose birth time nothing can put back. An
+//! relay replaces one empty file with a new one at each sync, whose birth time nothing can put back. An
 //! `origin` from before that birth is a backup's.
 
 use std::fs::{self, File};

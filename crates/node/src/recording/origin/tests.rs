@@ -1,11 +1,13 @@
 use super::*;
 
+const ME: RelayId = RelayId(0);
+
 fn a_log(directory: &Path) -> PathBuf {
     directory.join("hall.7.log")
 }
 
 fn is_copy(directory: &Path) -> bool {
-    Origin::open(directory, false).1
+    Origin::open(directory, ME, false).1
 }
 
 #[test]
@@ -13,16 +15,16 @@ fn a_directory_that_is_new_reopened_or_renamed_is_no_copy() {
     let folder = tempfile::tempdir().unwrap();
     let [first, second] = ["first", "second"].map(|name| folder.path().join(name));
     fs::create_dir(&first).unwrap();
-    Origin::open(&first, false).0.before_change();
+    Origin::open(&first, ME, false).0.before_change();
     assert!(!is_copy(&first));
     fs::rename(first, &second).unwrap();
-    assert!(!is_copy(&second) && !Origin::open(&second, true).1);
+    assert!(!is_copy(&second) && !Origin::open(&second, ME, true).1);
 }
 
 #[test]
 fn a_new_directory_is_behind_until_the_relay_has_caught_up_unlike_an_earlier_releases() {
     let [new, earlier] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let open = |directory: &Path| Origin::open(directory, false).0;
+    let open = |directory: &Path| Origin::open(directory, ME, false).0;
     assert!(open(new.path()).is_behind());
     for folder in [&new, &earlier] {
         fs::write(a_log(folder.path()), []).unwrap();
@@ -37,7 +39,7 @@ fn a_new_directory_is_behind_until_the_relay_has_caught_up_unlike_an_earlier_rel
 #[test]
 fn a_directory_whose_permissions_were_set_again_is_not_taken_for_a_backup() {
     let folder = tempfile::tempdir().unwrap();
-    let path = Origin::open(folder.path(), false).0.path;
+    let path = Origin::open(folder.path(), ME, false).0.path;
     std::thread::sleep(TOLERANCE * 2);
     fs::set_permissions(&path, fs::metadata(&path).unwrap().permissions()).unwrap();
     assert!(!is_copy(folder.path()), "it is taken for a backup");
@@ -46,16 +48,16 @@ fn a_directory_whose_permissions_were_set_again_is_not_taken_for_a_backup() {
 #[test]
 fn a_log_that_is_put_back_alone_shows() {
     let folder = tempfile::tempdir().unwrap();
-    let (path, log) = (Origin::open(folder.path(), false).0.path, a_log(folder.path()));
+    let (path, log) = (Origin::open(folder.path(), ME, false).0.path, a_log(folder.path()));
     let changed = |path| changed(&fs::metadata(path).unwrap());
     for (lag, is_put_back) in [(STEP, false), (Duration::ZERO, true)] {
         while !log.exists() || changed(&log) <= changed(&path) {
             fs::write(&log, [0]).unwrap();
         }
-        Origin::review_with(folder.path(), lag);
+        Origin::review_with(folder.path(), ME, lag);
         assert_eq!(is_copy(folder.path()), is_put_back);
     }
-    Origin::review(folder.path());
+    Origin::review(folder.path(), ME);
     assert!(is_copy(folder.path()));
 }
 
@@ -72,34 +74,34 @@ fn a_copy_shows_however_it_is_put_back_until_the_relay_has_caught_up() {
         |path, bytes| {
             let draft = path.with_extension("draft");
             fs::write(&draft, bytes).unwrap();
-            touch(&File::open(&draft).unwrap()).unwrap();
+            touch(&File::open(&draft).unwrap(), &HostMemory::of(&draft, ME)).unwrap();
             fs::rename(draft, path).unwrap();
         },
     ];
     for put_back in ways {
         let folder = tempfile::tempdir().unwrap();
-        let path = Origin::open(folder.path(), false).0.path;
+        let path = Origin::open(folder.path(), ME, false).0.path;
         put_back(&path, &fs::read(&path).unwrap());
         for _ in 0..2 {
-            let (mut origin, is_copy) = Origin::open(folder.path(), true);
+            let (mut origin, is_copy) = Origin::open(folder.path(), ME, true);
             assert!(is_copy);
             origin.before_change();
         }
-        Origin::open(folder.path(), true).0.catch_up();
+        Origin::open(folder.path(), ME, true).0.catch_up();
         assert!(!is_copy(folder.path()));
     }
 }
 
 /// As a relay starts: whether the directory is a copy, and whether it is behind.
 fn start(directory: &Path) -> (Origin, [bool; 2]) {
-    Origin::review_with(directory, TOLERANCE);
-    let (origin, is_copy) = Origin::open(directory, false);
+    Origin::review_with(directory, ME, TOLERANCE);
+    let (origin, is_copy) = Origin::open(directory, ME, false);
     let is_behind = origin.is_behind();
     (origin, [is_copy, is_behind])
 }
 
 fn reboot(directory: &Path) {
-    HostMemory::of(directory).forget();
+    HostMemory::of(directory, ME).forget();
 }
 
 fn save(origin: &mut Origin, bytes: usize) {
@@ -167,7 +169,6 @@ fn a_backup_that_is_written_over_the_files_is_told_from_a_chmod_on_a_host_that_h
     let mut origins = folders.each_ref().map(|it| in_use(it.path()));
     let (backup, old_log) = (back_up_all(restored), back_up(a_log(slowly_restored)));
     origins.iter_mut().for_each(|origin| save(origin, 200));
-    origins[2..].iter_mut().for_each(Origin::at_rest);
     let rest_of_slow_backup = back_up_all(slowly_restored);
     std::thread::sleep(TOLERANCE * 2);
 
@@ -193,7 +194,7 @@ fn a_log_that_is_put_back_alone_shows_at_once_unlike_one_that_the_relay_has_shor
         }
         std::thread::sleep(Duration::from_millis(20));
         put_back();
-        Origin::review(folder.path());
+        Origin::review(folder.path(), ME);
         assert_eq!(is_copy(folder.path()), !is_own_doing);
     }
 }
@@ -209,4 +210,86 @@ fn a_disk_that_has_lost_only_what_was_not_synced_is_no_snapshot() {
     assert_eq!(judge(synced, 200), Continuity::Unknown);
     assert_eq!(judge(stamp, 100), Continuity::RolledBack);
     assert_eq!(judge(synced - TOLERANCE, 200), Continuity::RolledBack);
+}
+
+#[test]
+fn a_relay_that_is_killed_as_it_stamps_the_directory_is_not_behind() {
+    let folder = tempfile::tempdir().unwrap();
+    let origin = in_use(folder.path());
+    touch(&origin.vouching.as_ref().unwrap().0, &origin.memory).unwrap();
+    assert_eq!(start(folder.path()).1, [false, false]);
+}
+
+#[test]
+fn relays_that_have_one_path_in_two_containers_do_not_look_like_snapshots_of_each_other() {
+    let folder = tempfile::tempdir().unwrap();
+    in_use(folder.path());
+    HostMemory::of(folder.path(), RelayId(1)).remember(Note::synced(SystemTime::now())).unwrap();
+    assert_eq!(start(folder.path()).1, [false, false]);
+}
+
+#[test]
+fn no_note_is_kept_where_another_user_could_write() {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    let shm = tempfile::tempdir_in("/dev/shm").unwrap();
+    let [folder, link, log] = ["folder", "link", "log"].map(|name| shm.path().join(name));
+    let memory = |folder: &Path| HostMemory::within(folder, shm.path(), ME);
+    let note = Note::synced(SystemTime::now());
+    let running = memory(&folder);
+    running.remember(note).unwrap();
+    symlink(&folder, &link).unwrap();
+    assert!(memory(&link).recall().is_none());
+
+    // The folder is removed, as at a logout, and someone else makes it anew.
+    let file = fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
+    fs::remove_dir_all(&folder).unwrap();
+    fs::create_dir(&folder).unwrap();
+    fs::set_permissions(&folder, fs::Permissions::from_mode(0o777)).unwrap();
+    fs::write(&log, "frames").unwrap();
+    symlink(&log, file).unwrap();
+    assert!(running.remember(note).is_err() && memory(&folder).remember(note).is_err());
+    assert_eq!(fs::read(log).unwrap(), b"frames");
+}
+
+/// It is just what a backup would be that was put back on a new disk.
+#[test]
+#[should_panic(expected = "it is taken for a backup")]
+fn known_issue_a_directory_that_was_copied_whole_is_taken_for_a_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|name| folder.path().join(name));
+    fs::create_dir(&old).unwrap();
+    in_use(&old);
+    let copied = std::process::Command::new("cp").arg("-a").args([&old, &new]).status();
+    assert!(copied.unwrap().success());
+    assert!(!start(&new).1[0], "it is taken for a backup");
+}
+
+/// It is just what the first start after the upgrade finds.
+#[test]
+#[should_panic(expected = "the snapshot passes")]
+fn known_issue_a_snapshot_from_before_the_upgrade_passes_after_a_boot() {
+    let folder = tempfile::tempdir().unwrap();
+    in_use(folder.path());
+    for name in [NAME, "seal"] {
+        fs::remove_file(folder.path().join(name)).unwrap();
+    }
+    fs::write(a_log(folder.path()), [0; 50]).unwrap();
+    reboot(folder.path());
+    assert_ne!(start(folder.path()).1, [false, false], "the snapshot passes");
+}
+
+#[test]
+#[should_panic(expected = "the old log passes")]
+fn known_issue_a_log_that_is_put_back_at_once_passes_beside_one_that_the_relay_had_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut origin = in_use(folder.path());
+    let put_back = back_up(a_log(folder.path()));
+    save(&mut origin, 200);
+    std::thread::sleep(Duration::from_millis(20));
+    put_back();
+    let removed = folder.path().join("yard.6.log");
+    fs::write(&removed, [0; 100]).unwrap();
+    Origin::review(folder.path(), ME);
+    assert!(is_copy(folder.path()), "the old log passes");
 }

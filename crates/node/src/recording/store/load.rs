@@ -43,12 +43,12 @@ impl Store {
 
     /// Call it before [`Self::load`], which may change logs.
     pub(in crate::recording) fn review_origin(&self) {
-        Origin::review(&self.index.directory);
+        Origin::review(&self.index.directory, self.relay);
     }
 
     /// Call it after [`Self::load`]. Logs with marks were written beside an [`Origin`].
     pub(in crate::recording) fn origin(&self) -> (Origin, bool) {
-        Origin::open(&self.index.directory, !self.marks.is_empty())
+        Origin::open(&self.index.directory, self.relay, !self.marks.is_empty())
     }
 
     /// The size of all logs, as of the last sync.

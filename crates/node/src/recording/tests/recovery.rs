@@ -263,8 +263,10 @@ fn no_stretch_of_damage_lets_a_payload_pass_for_a_frame() {
         for length in [1, 20, 28, 45, 70, 90, 300] {
             let mut damaged = bytes.clone();
             damaged[start..start + length].fill(0);
-            let held = claimed(&damaged);
-            assert_eq!(held.since(3), FrameSet::default(), "{length} from {start}");
+            let [held, unconfirmed] = recovered(&damaged);
+            for frames in [&held, &unconfirmed] {
+                assert_eq!(frames.since(3), FrameSet::default(), "{length} from {start}");
+            }
             let is_in_head = start >= front.len() && start + length <= front.len() + HEAD_BYTES;
             assert!(held.contains(2) || !is_in_head, "{length} from {start}");
         }
@@ -282,11 +284,18 @@ fn after_a_lost_sector(mark: Option<Mark>, frames: Frame) -> Vec<u8> {
 #[test]
 fn frames_can_be_read_again_beyond_the_reach_of_any_payload() {
     let front = Record::Manifest(manifest()).encode(0).to_vec();
-    assert_eq!(claimed(&[front, after_a_lost_sector(None, 8)].concat()), (5..8).into());
-    // A mark that is shown to be true shows that those before are true too.
+    let none = FrameSet::default;
+    assert_eq!(recovered(&[front, after_a_lost_sector(None, 8)].concat()), [none(), (5..8).into()]);
+    // A mark that is found there is no surer than they are, and makes those before just as sure.
     let mark = new_mark().ok();
     let last = Record::Manifest(manifest()).encode_marked(mark, 0).to_vec();
-    assert_eq!(claimed(&[after_a_lost_sector(mark, 8), last].concat()), (1..8).into());
+    let damaged = [after_a_lost_sector(mark, 8), last.clone()].concat();
+    assert_eq!(recovered(&damaged), [none(), (1..8).into()]);
+    // One that is shown to be true, as by the next segment, shows that all are true.
+    let folder = TempDir::new().unwrap();
+    fs::write(first_segment(&folder), damaged).unwrap();
+    fs::write(log::path_of(folder.path(), &key(), 1), last).unwrap();
+    assert_eq!(Store::open(&config(&folder)).unwrap().load().remove(0).1, (1..8).into());
 }
 
 #[test]
