@@ -10,4 +10,5 @@ Reports: none; found when the policer test failed after a change that only moved
 
 **Cost.** A policer of under three times the base drops more while the base is late.
 
-**Test.** `neither_of_two_viewers_behind_one_policer_starves_the_other`, in `crates/lab/tests/loss_recovery.rs`.
+**Test.** `neither_of_two_viewers_behind_one_policer_starves_the_other`, in `crates/lab/tests/loss_recovery.rs`. That has passed without the fix since policed viewers have a longer delay, but their stall is still 380 ms a minute without it, and 240 with it.
+`late_essential_data_exceeds_what_a_policer_has_left_to_it` in `crates/cc/src/sender/mod.rs` fails without it.

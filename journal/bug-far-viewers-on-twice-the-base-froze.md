@@ -16,7 +16,7 @@ twice the excess is added to the delay, up to 950 ms in all. Under 2.4 times the
 
 **Cost.** Such viewers see a picture that is 830 ms old, where it was 550, and their first picture can come later. Their stall fell from 3,500 to 1,800 ms a minute.
 
-**Still open,** in one run of 14, and in one of 50 on three to four times the base. In the one that we read, the camera made two keyframes and their sharpening frames, 19 + 13 + 13 + 11 + 16 + 13 kB, within 1.9 s. That is 360 kbit/s on a link of 275, for a base that is nominally 133.
+**Still open,** in one run of 100, now that [the delay covers repairs too](bug-the-delay-left-no-time-for-repairs.md). In the one that we read, the camera made two keyframes and their sharpening frames, 19 + 13 + 13 + 11 + 16 + 13 kB, within 1.9 s. That is 360 kbit/s on a link of 275, for a base that is nominally 133.
 The first of them alone takes 565 ms of the link, and no frame after it can be decoded without it. So no sender can keep pictures 500 ms apart there, unless the delay covers the whole backlog,
 which is 600 ms from those frames, and up to 450 more from noticing a pause and asking the standby. A smaller keyframe, or a longer delay, would. So this is a limit of our delay, and not of every system.
 

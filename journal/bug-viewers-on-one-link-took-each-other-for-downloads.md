@@ -14,7 +14,7 @@ and the buffer stayed full. On little over twice their bases, with a buffer of 6
 
 **Fix.** On a *crowded* link, where a feed has under 35% and under six times the base, everything else gives way to the base. [The design and its figures](crowded-links.md) have each part, and what it cost.
 
-**Still open.** In about one run of 20 on the shallow link, and one of 100 with voices, someone freezes for 500 to 700 ms, mostly while the last of the viewers join.
+In one run of 20 on the shallow link someone still froze while the last viewers joined. [That had other causes](bug-the-delay-left-no-time-for-repairs.md).
 
 **Tests.** `eight_viewers_who_hear_voices_on_one_link_do_not_freeze` and `eight_viewers_do_not_freeze_on_a_shallow_link_of_little_over_twice_their_bases` in `crates/lab/tests/freezes.rs`, and
-`eight_feeds_that_competed_with_a_download_empty_the_buffer_once_it_has_ended` in `rate_control`. What is left is `known_issue_viewers_who_join_a_thin_link_together_now_and_then_freeze`.
+`eight_feeds_that_competed_with_a_download_empty_the_buffer_once_it_has_ended` in `rate_control`.

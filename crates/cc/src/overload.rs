@@ -94,10 +94,8 @@ impl OverloadDetector {
         self.random_loss.on_lost();
         // On a crowded link we may never have seen the queue empty, nor a loss that was truly random.
         let usual = if standing.is_crowded { 0.0 } else { self.random_loss.allowance() };
-        let exceeds =
-            |ratio, least| self.recent_lost > least + self.recent_arrived * (ratio + usual);
-        let is_heavy = exceeds(params().overload_loss, 0.0);
-        let is_flood = exceeds(params().flood_loss, FLOOD_PACKETS);
+        let is_heavy = self.recent_lost > self.recent_arrived * (params().overload_loss + usual);
+        let is_flood = self.is_flooded(usual);
         let is_queued = standing.is_crowded || queue > params().overload_loss_queue;
         let is_overload = match standing.is_competing {
             true => is_flood && standing.is_crowded,
@@ -109,6 +107,11 @@ impl OverloadDetector {
         if let Some(overload) = self.current.as_mut().filter(|_| is_heavy) {
             (overload.has_overflowed, overload.is_held) = (true, true);
         }
+    }
+
+    /// Whether recent losses are a flood, on a link that loses this `usual` ratio at random.
+    pub fn is_flooded(&self, usual: f64) -> bool {
+        self.recent_lost > FLOOD_PACKETS + self.recent_arrived * (params().flood_loss + usual)
     }
 
     fn begin(&mut self, sent: Time, queue: TimeDelta, share: f64) -> &mut Overload {

@@ -31,6 +31,12 @@ impl Receiver {
         self.times[index as usize].get_or_insert(now);
     }
 
+    /// How many packets are missing just before this one, which has yet to be noted. -1 if it was
+    /// missing itself.
+    pub fn missing_before(&self, media: &Media<'_>) -> i64 {
+        (media.number.wrapping_sub(self.end()) as i64).max(-1)
+    }
+
     /// How many packets the sender has not been told of.
     pub fn untold(&self) -> usize {
         (self.end() - self.told[0]) as usize

@@ -244,23 +244,32 @@ fn far_viewers_on_twice_the_base_come_through_pauses_of_their_edge() {
     assert!(freezes_on(1..=6, &scenario) == 0, "viewers froze");
 }
 
-/// Four far links of exactly twice their viewers' bases, who all join at once. Every seed tried has a freeze.
+/// Four far links of exactly twice their viewers' bases, who all join at once.
 #[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_viewers_who_join_a_thin_link_together_now_and_then_freeze() {
+fn viewers_who_join_a_thin_link_together_do_not_freeze() {
     let scenario = SHALLOW.replace("mbps = 3.7", "mbps = 2.15");
     let scenario = scenario.replace("= 16", "= 32").replace("join_over_s = 2", "join_over_s = 0.2");
     let scenario = scenario.replace("rtt_ms = 80", "rtt_ms = 150");
     assert!(freezes_on(1..=4, &scenario) == 0, "viewers froze");
 }
 
-/// The farthest and thinnest link. Every second seed has a freeze if it loses 2%, and every seed tried at 8%.
+/// The farthest and thinnest link, which loses this share of its packets.
+fn farthest_and_thinnest(loss: &str) -> String {
+    let scenario = far_and_thin("pause").replace("[0.4, 0.55]", "0.268");
+    scenario.replace("[100, 150]", "150").replace("0.002", loss)
+}
+
+/// These seeds have about 25 freezes if the delay does not cover repairs.
+#[test]
+fn far_viewers_on_twice_the_base_come_through_pauses_and_heavy_loss() {
+    assert!(freezes_on(1..=4, &farthest_and_thinnest("0.08")) == 0, "viewers froze");
+}
+
+/// One seed in four has a freeze at 8%, and every seed tried at 15%.
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_a_far_viewer_on_twice_the_base_now_and_then_freezes_under_a_keyframe() {
-    let scenario = far_and_thin("pause").replace("[0.4, 0.55]", "0.268");
-    let scenario = scenario.replace("[100, 150]", "150").replace("0.002", "0.08");
-    assert!(freezes_on(1..=4, &scenario) == 0, "viewers froze");
+    assert!(freezes_on(1..=4, &farthest_and_thinnest("0.15")) == 0, "viewers froze");
 }
 
 const FULL_AND_SMALL: &str = "name = 'full-and-small'

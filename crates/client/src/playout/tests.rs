@@ -186,6 +186,31 @@ fn on_twice_the_base_the_first_picture_waits_until_there_are_frames_behind_it() 
     assert!(shown[0].0 >= 1500, "{:?}", times_and_frames(&shown));
 }
 
+#[test]
+fn the_delay_covers_repairs_on_a_link_that_is_both_scarce_and_lossy() {
+    let delay = |bases: f64, loss| {
+        let mut playout = expecting(2000);
+        playout.set_capacity(sample::take().base_rate * bases);
+        playout.set_loss(loss);
+        let others: Vec<_> = punctual(150).into_iter().filter(|unit| unit.2 != 1).collect();
+        delay_of(&play(&mut playout, &others), 100)
+    };
+    assert!(delay(2.0, 0.005) <= 260 && delay(10.0, 0.09) <= 260);
+    assert!((650..800).contains(&delay(2.0, 0.09)) && delay(2.0, 0.5) < 900);
+}
+
+#[test]
+fn a_far_link_whose_packets_are_quick_needs_no_more_than_the_usual_delay() {
+    let mut playout = playout();
+    playout.set_path(TimeDelta::ms(150), TimeDelta::ZERO);
+    playout.set_capacity(Rate::mbps(4.0));
+    let mut large = sample::unit(Track::BASE, 1);
+    (large.header.size, large.header.captured) = (45_000, Time(0));
+    playout.on_fragment(Time(0), &Fragment::of(&large, 0, 1)).unwrap();
+    let others: Vec<_> = punctual(150).into_iter().filter(|unit| unit.2 != 1).collect();
+    assert!(delay_of(&play(&mut playout, &others), 140) <= 260);
+}
+
 /// A far viewer on twice the base, who has seen the beginning of a predicted frame of this `size`.
 fn expecting(size: u32) -> Playout {
     let mut playout = playout();

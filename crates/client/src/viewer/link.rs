@@ -11,6 +11,11 @@ use panorelay_proto::wire::{Media, RelayHeartbeat};
 use super::params::params;
 use crate::playout::Playout;
 
+/// A longer run of lost packets is an outage, or a fall of the link.
+const LONGEST_LOSS: i64 = 3;
+/// A link counts as having delivered so many packets at first, so that one early loss is not a trend.
+const PRIOR_PACKETS: f64 = 30.0;
+
 /// What every candidate is judged by at one moment.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Timeouts {
@@ -22,6 +27,8 @@ pub(super) struct Timeouts {
     pub handshake: TimeDelta,
     /// How long the base may stall.
     pub stall: TimeDelta,
+    /// How much longer it may stall while parts of it still come.
+    pub patience: TimeDelta,
     /// When a frame of the base last became decodable, if one has.
     pub decoded_at: Option<Time>,
     /// No relay is to blame for a stall before this time.
@@ -45,6 +52,9 @@ pub(super) struct Link {
     crowded_until: Time,
     /// A rate that holds until then, whatever the meter says.
     vouched: (Rate, Time),
+    /// The recent packets that were lost, and all of them, fading with each that comes.
+    lost: f64,
+    packets: f64,
     is_browser: bool,
 }
 
@@ -58,6 +68,8 @@ impl Link {
             upstream_late_at: now,
             crowded_until: Time(i64::MIN),
             vouched: (Rate::ZERO, Time(i64::MIN)),
+            lost: 0.0,
+            packets: PRIOR_PACKETS,
             is_browser,
         }
     }
@@ -89,6 +101,25 @@ impl Link {
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
         self.meter.on_media(now, media);
         self.last_media_at = now;
+    }
+
+    /// Counts a packet that has come, and those that it shows to be `missing`.
+    pub fn count_loss(&mut self, missing: i64) {
+        let (lost, kept) = (missing.min(LONGEST_LOSS) as f64, 1.0 - params().loss_packets.recip());
+        self.lost = (self.lost * kept + lost).max(0.0);
+        self.packets = self.packets * kept + lost + 1.0;
+    }
+
+    /// The share of recent packets that was lost.
+    pub fn loss(&self) -> f64 {
+        self.lost / self.packets
+    }
+
+    /// Takes the link for crowded if it has lost much before the first picture.
+    pub fn review(&mut self, now: Time, playout: &Playout) {
+        if self.loss() > params().crowded_loss && playout.due().is_some_and(|due| !due.has_shown) {
+            self.crowded_until = self.crowded_until.max(now + params().crowded_hold);
+        }
     }
 
     /// Notes the time between two packets from an edge that is sending.
@@ -126,6 +157,9 @@ impl Link {
                 handshake
             },
             stall: params.stall_timeout + take.map_or(TimeDelta::ZERO, Take::frame_interval),
+            patience: (playout.delay().unwrap_or_default() - params.patient_delay)
+                .max(TimeDelta::ZERO)
+                * 0.5,
             decoded_at: playout.last_base_at(),
             blameless_until: self.upstream_late_at,
             is_busy: is_busy && !is_shared,
@@ -139,8 +173,11 @@ impl Link {
 #[cfg(test)]
 mod tests {
     use panorelay_proto::sample;
+    use panorelay_proto::unit::Track;
+    use panorelay_proto::wire::Fragment;
 
     use super::*;
+    use crate::playout::Settings;
 
     #[test]
     fn word_of_a_crowd_holds_on_a_link_that_was_never_measured_and_while_the_camera_is_away() {
@@ -153,5 +190,22 @@ mod tests {
         assert_eq!(link.rate(Some(&take)), take.base_rate * params().crowded_rate);
         link.on_media(later, &Media::empty(0));
         assert_eq!(link.rate(Some(&take)), Rate::ZERO);
+    }
+
+    #[test]
+    fn a_newcomer_takes_its_link_for_crowded_after_many_losses_and_not_after_one_outage() {
+        let is_crowded = |missing: &[i64]| {
+            let mut playout = Playout::new(Settings::default());
+            playout.begin(sample::take());
+            let unit = sample::unit(Track::BASE, 0);
+            playout.on_fragment(Time(0), &Fragment::of(&unit, 0, 1)).unwrap();
+            let mut link = Link::new(Time(0), false);
+            missing.iter().for_each(|&missing| link.count_loss(missing));
+            link.review(Time(0), &playout);
+            link.rate(playout.take()) > Rate::ZERO
+        };
+        assert!(is_crowded(&[0, 1, 2, 0, 1, 1]));
+        assert!(!is_crowded(&[0, 0, 500, 0, 0, 0]));
+        assert!(!is_crowded(&[1, -1, 1, -1, 1, -1, 1, -1, 1, -1]), "they were only overtaken");
     }
 }

@@ -34,6 +34,16 @@ panorelay_proto::params! {
         /// The link is busy while media comes at this multiple of the base's bitrate. While parts
         /// of the base still come, a stall is then the link's fault, and a second relay would add to it.
         busy_rate: f64 = 1.3,
+        /// A viewer with a longer playout delay than this gives its edge half the excess more to repair
+        /// a stall, while parts of the base still come. Its link has no room for a second relay's.
+        patient_delay: TimeDelta = TimeDelta::ms(500),
+        /// The share of packets lost is a mean over about this many.
+        loss_packets: f64 = 200.0,
+        /// A newcomer that has lost this share of its packets takes its link for crowded. A relay needs
+        /// a second to tell, and its word is then as likely to be lost.
+        crowded_loss: f64 = 0.1,
+        /// For how long it does so, unless the relay then says the same.
+        crowded_hold: TimeDelta = TimeDelta::ms(3000),
         /// The share of the link that handshakes may take while it seems to be out.
         dial_share: f64 = 0.25,
         /// The first wait before dialling again, if the last relay found brought no picture. It

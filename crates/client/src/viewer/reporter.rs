@@ -106,10 +106,13 @@ impl Reporter {
     }
 
     /// Schedules feedback on a packet, even from an idle relay: that has missed being told to stop.
-    pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
+    /// Returns by how many it has raised the count of missing packets.
+    pub fn on_media(&mut self, now: Time, media: &Media<'_>) -> i64 {
+        let missing = self.receiver.missing_before(media);
         self.receiver.on_media(now, media);
         let is_filling = self.receiver.untold() >= TransportFeedback::MAX_PACKETS / 3;
         self.report_by(if is_filling { now } else { now + params().max_feedback_delay });
+        missing
     }
 
     /// Has a report leave `at` this time as a connectivity check, if that is more than `interval`

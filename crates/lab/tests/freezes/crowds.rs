@@ -1,7 +1,9 @@
 //! What is done for crowded and very thin links is done where it is needed, and only there.
 
 use panorelay_lab::population::ClientId;
-use panorelay_proto::units::Time;
+use panorelay_lab::scenario::{Target, moment};
+use panorelay_lab::sim::{Ailment, InjectedFault};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::*;
 
@@ -28,31 +30,74 @@ fn viewers_on_twice_the_base_of_a_camera_without_large_frames_keep_a_short_delay
 }
 
 /// The camera is away, and their edge fails meanwhile. All then need a whole chain from a new one.
+const RETURNS: &str = "name = 'returns'
+    duration_s = 20
+    cluster = { relays = 2, threads = 1, egress_mbps = 250 }
+    events = [{ at_s = 15, fault = { kind = 'kill', relay = 'busiest' } }]
+    [[calls]]
+    viewers = 8
+    count = 2
+    join_over_s = 2
+    camera = { top_mbps = 8, grid = [3, 2], fps = 15, uplink = { mbps = 10, rtt_ms = 130 } }
+    [[calls.audience]]
+    gaze_hz = 30
+    head = { model = 'wander' }
+    link = { shared = 8, mbps = 4, rtt_ms = 115, buffer_ms = 60, jitter_ms = 3 }";
+const BACK: Time = Time(17_500_000);
+
+fn camera_returns(seed: u64, text: &str) -> Population {
+    let scenario = Scenario::parse(&format!("seed = {seed}\n{text}")).unwrap();
+    let mut population = Population::new(scenario, None).unwrap();
+    population.outages.extend([0, 1].map(|call| (ClientId::Camera(call), Time(6_000_000)..BACK)));
+    population
+}
+
 /// They lose about 130 packets on each seed, and 220 if the new relay hurries past what they say they can take.
 #[test]
 fn viewers_on_one_link_lose_few_packets_when_the_camera_returns() {
-    let text = "name = 'returns'
-        duration_s = 20
-        cluster = { relays = 2, threads = 1, egress_mbps = 250 }
-        events = [{ at_s = 15, fault = { kind = 'kill', relay = 'busiest' } }]
-        [[calls]]
-        viewers = 8
-        count = 2
-        join_over_s = 2
-        camera = { top_mbps = 8, grid = [3, 2], fps = 15, uplink = { mbps = 10, rtt_ms = 130 } }
-        [[calls.audience]]
-        gaze_hz = 30
-        head = { model = 'wander' }
-        link = { shared = 8, mbps = 4, rtt_ms = 115, buffer_ms = 60, jitter_ms = 3 }";
-    let (away, back) = (Time(6_000_000), Time(17_500_000));
     let overflowed = |seed: u64| {
-        let scenario = Scenario::parse(&format!("seed = {seed}\n{text}")).unwrap();
-        let mut population = Population::new(scenario, None).unwrap();
-        population.outages.extend([0, 1].map(|call| (ClientId::Camera(call), away..back)));
+        let population = camera_returns(seed, RETURNS);
         let history = sim::run(&population, &Options::default(), |_| {});
         let strains = history.viewers.iter().flat_map(|it| it.unpack(&population).strains);
-        strains.filter(|it| it.at > back).map(|it| u64::from(it.overflowed)).sum::<u64>()
+        strains.filter(|it| it.at > BACK).map(|it| u64::from(it.overflowed)).sum::<u64>()
     };
     let packets: Vec<_> = (1..=6).map(overflowed).collect();
     assert!(packets.iter().sum::<u64>() < 1100, "{packets:?}");
+}
+
+fn assert_nobody_freezes(population: &Population, options: &Options) {
+    let history = sim::run(population, options, |_| {});
+    let report = judge(population, history.run, &history.viewers, None).unwrap();
+    assert!(report.violations.freeze == 0, "viewers froze");
+}
+
+/// Every seed tried has a freeze.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_viewers_who_all_need_a_chain_at_once_on_one_thin_link_now_and_then_freeze() {
+    for seed in 1..=6 {
+        let population = camera_returns(seed, &RETURNS.replace("mbps = 4,", "mbps = 2.4,"));
+        assert_nobody_freezes(&population, &Options::default());
+    }
+}
+
+/// Repairs keep coming, so they stay with it. Every second seed has a freeze.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_far_viewers_on_thin_links_freeze_at_a_relay_that_loses_half_of_what_it_sends() {
+    let text = "name = 'lossy'
+        duration_s = 17
+        cluster = { relays = 3, threads = 1, egress_mbps = 2000 }
+        [[calls]]
+        viewers = 12
+        join_over_s = 1.5
+        camera = { top_mbps = 8, grid = [3, 2], fps = 15, motion = 'still', uplink = { mbps = 30, rtt_ms = 30 } }
+        audience = [{ gaze_hz = 30, head = { model = 'still' }, link = { mbps = 0.4, rtt_ms = 150, loss = 0.002 } }]";
+    let (relay, ailment, span) = (Target::Busiest, Ailment::Lossy, TimeDelta::secs(3.0));
+    let fault = |at_s| (moment(at_s), InjectedFault::Ail { relay, ailment, span });
+    let options = Options { injected_faults: vec![fault(6.0), fault(12.3)], ..Options::default() };
+    for seed in 1..=20 {
+        let scenario = Scenario::parse(&format!("seed = {seed}\n{text}")).unwrap();
+        assert_nobody_freezes(&Population::new(scenario, None).unwrap(), &options);
+    }
 }

@@ -177,7 +177,7 @@ pub struct Start {
     pub count: u32,
     /// The link's bandwidth as last estimated; 0 if unknown.
     pub rate: Rate,
-    /// The recent minimum RTT to this relay; 0 if unknown.
+    /// The recent minimum RTT to this relay, or on a thin link to the last one; 0 if unknown.
     pub rtt: TimeDelta,
     /// Units of the take in [`Report::due`] that the viewer holds, each with its whole chain.
     pub holds: Vec<UnitId>,

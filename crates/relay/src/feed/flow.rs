@@ -43,6 +43,8 @@ pub(super) struct Flow {
     /// When the last burst left, and when the gap after it ends.
     pub sent_at: Time,
     pub resumes: Time,
+    /// No tiles go before this.
+    pub tiles_from: Time,
     pub settled: Option<Settled>,
     /// Whether the base was late at the last burst.
     pub is_late: bool,
@@ -75,6 +77,7 @@ impl Flow {
             crowded_since: None,
             sent_at: now,
             resumes: now,
+            tiles_from: now,
             settled: None,
             is_late: false,
         }
@@ -101,8 +104,8 @@ impl Flow {
     }
 
     /// Whether the base is in such trouble that nothing may get in its way.
-    pub fn pauses_tiles(&self) -> bool {
-        self.recovery.as_ref().is_some_and(Recovery::pauses_tiles)
+    pub fn pauses_tiles(&self, now: Time) -> bool {
+        now < self.tiles_from || self.recovery.as_ref().is_some_and(Recovery::pauses_tiles)
     }
 
     /// Asks the processor for what a burst needs.
