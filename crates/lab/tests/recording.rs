@@ -287,3 +287,24 @@ fn a_camera_finds_its_wide_uplink_again_after_its_ingest_was_throttled() {
         assert!(frames > 17 * 30, "seed {seed} had saved {frames} frames after 18 s");
     }
 }
+
+#[test]
+fn of_two_relays_the_sound_one_stays_the_ingest_while_the_others_network_comes_and_goes() {
+    let text = "name = 'flapping'
+        duration_s = 12
+        cluster = { relays = 2, threads = 1, egress_mbps = 200 }
+        [[calls]]
+        viewers = 1
+        audience = [{ head = { model = 'snap' }, link = { mbps = 3 } }]
+        camera = { grid = [4, 2], top_mbps = 4, uplink = { mbps = 20, rtt_ms = 120 } }";
+    let population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
+    for (down, up) in [(333, 76), (250, 50), (380, 150)] {
+        let ailment = Ailment::Flapping { down: TimeDelta::ms(down), up: TimeDelta::ms(up) };
+        let (relay, span) = (Target::Ingest(0), TimeDelta::secs(6.0));
+        let injected_faults = vec![(moment(4.0), InjectedFault::Ail { relay, ailment, span })];
+        let options = Options { injected_faults, ..Options::default() };
+        let homes = sim::run(&population, &options, |_| {}).run.cameras.remove(0).homes;
+        let changes = homes.windows(2).filter(|it| it[0].1.first() != it[1].1.first()).count();
+        assert_eq!(changes, 1, "{down} ms down, {up} up: {homes:?}");
+    }
+}
