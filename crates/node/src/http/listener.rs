@@ -13,6 +13,7 @@ use axum::{Extension, Router, middleware};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -36,6 +37,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// For each place in the room, so many connections may wait unread for one. A browser does not try
 /// again if its connection is closed, and a whole office loads the page as a call begins.
 const WAITING_FOR_EACH: usize = 4;
+/// They get at most one in so many of the process's file descriptors, which recordings need too.
+const FILES_FOR_EACH_WAITING: u64 = 16;
 /// How long they wait, and how often they look, on average.
 const MAX_WAIT: Duration = Duration::from_secs(20);
 const WAIT_INTERVAL: Duration = Duration::from_millis(200);
@@ -59,7 +62,7 @@ pub async fn serve(
     max_stay: Duration,
 ) {
     let tls = TlsAcceptor::from(Arc::new(identity.server_config()));
-    let waiting = Room::new(room.size() * WAITING_FOR_EACH);
+    let waiting = Room::new(most_waiting(room.size(), getrlimit(Resource::Nofile).current));
     let routers = Routers {
         private: routers.private.layer(middleware::map_response_with_state(room.clone(), make_way)),
         exposed: routers.exposed.layer(middleware::map_response_with_state(room.clone(), make_way)),
@@ -69,10 +72,14 @@ pub async fn serve(
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let Some(place) = waiting.enter(peer.ip()) else { continue };
+        let permit = room.enter(peer.ip());
+        let place = if permit.is_none() { waiting.enter(peer.ip()) } else { None };
+        if permit.is_none() && place.is_none() {
+            continue;
+        }
         let (room, tls, routers) = (room.clone(), tls.clone(), routers.clone());
         tokio::spawn(async move {
-            let Ok(permit) = timeout(MAX_WAIT, wait_for(&room, peer)).await else { return };
+            let Ok(permit) = timeout(MAX_WAIT, wait_for(permit, &room, peer)).await else { return };
             drop(place);
             if let Ok(Err(error)) = timeout(max_stay, Box::pin(greet(stream, tls, routers))).await {
                 tracing::debug!(%peer, %error, "HTTP connection failed");
@@ -82,12 +89,19 @@ pub async fn serve(
     }
 }
 
-async fn wait_for(room: &Room, peer: SocketAddr) -> Permit {
+/// How many connections may wait for so many places, in a process that may open so many files.
+fn most_waiting(places: usize, files: Option<u64>) -> usize {
+    let spare = files.map_or(u64::MAX, |files| files / FILES_FOR_EACH_WAITING);
+    spare.min((places * WAITING_FOR_EACH) as u64) as usize
+}
+
+async fn wait_for(mut permit: Option<Permit>, room: &Room, peer: SocketAddr) -> Permit {
     loop {
-        if let Some(permit) = room.enter(peer.ip()) {
+        if let Some(permit) = permit {
             return permit;
         }
         sleep(WAIT_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
+        permit = room.enter(peer.ip());
     }
 }
 
@@ -165,6 +179,12 @@ mod tests {
         assert_eq!(other.read_u8().await.unwrap(), b'H');
         let first = dawdlers[0].try_read(&mut [0]).map_err(|error| error.kind());
         assert_eq!(first, Err(io::ErrorKind::WouldBlock), "it had to wait for a dawdler to go");
+    }
+
+    #[test]
+    fn those_who_wait_leave_the_files_that_a_low_limit_allows() {
+        let most = [Some(1024), Some(4096), Some(65_536), None].map(|it| most_waiting(1024, it));
+        assert_eq!(most, [64, 256, 4096, 4096]);
     }
 
     #[tokio::test]
