@@ -1,7 +1,7 @@
 //! Which viewers a relay has room set aside for.
 //!
 //! A feed or a standby has a claim once it has been counted while all still fitted, with any one edge
-//! lost. Any other feed only borrows its room, and gives way to a standby with a claim that takes over.
+//! lost. Any other feed only borrows its room, and gives way to an older or firm claim that takes over.
 //! The standbys of different edges share their room, so a claim holds only if its edge is really gone.
 //! A standby whose edge vouches for its [seat](super::seat) has a claim in any case.
 
@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use panorelay_proto::access::ViewerId;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::context::ShardState;
 use super::headroom::PROBATION;
@@ -20,8 +20,12 @@ use super::seat::{Heir, ROUND, Rank, Seat};
 pub(super) const INQUIRY: TimeDelta = TimeDelta::ms(2000);
 /// An edge that is asked at every tick, and has not answered for this long, is taken to be gone.
 const SILENCE: TimeDelta = TimeDelta::ms(150);
+/// An edge that still answers this long after a standby was first doubted has been asked for its seat.
+const DOUBT: TimeDelta = TimeDelta::ms(800);
 /// A standby that took over from a living edge has its claim again after resting for this long.
 const REST: TimeDelta = TimeDelta::ms(1000);
+/// A standby is kept for this long even without room, so that few handshakes are made where no relay has any.
+const TENURE: TimeDelta = TimeDelta::ms(5000);
 
 /// The claim of a connection that has closed waits this long for its viewer's next.
 const BEQUEST_TIME: TimeDelta = TimeDelta::ms(5000);
@@ -51,13 +55,26 @@ pub(super) struct Claim {
     is_refuted: bool,
     /// As in [`Rank::Firm`].
     is_firm: bool,
+    /// Since when its edge has been answering, and has not vouched for it.
+    doubted_at: Option<Time>,
+    /// Since when it has been a standby for which there is no room.
+    roomless_at: Option<Time>,
     pub seat: Seat,
 }
 
 impl Claim {
     pub fn new(now: Time) -> Self {
         let (held, current, seat) = (Use::Idle, Use::Idle, Seat::new(now));
-        Self { held, current, since: now, is_refuted: false, is_firm: false, seat }
+        Self {
+            held,
+            current,
+            since: now,
+            is_refuted: false,
+            is_firm: false,
+            doubted_at: None,
+            roomless_at: None,
+            seat,
+        }
     }
 
     /// Whether there is room set aside for it to be fed.
@@ -70,7 +87,11 @@ impl Claim {
     }
 
     fn rank_by_age(&self, conn: ConnId) -> Rank {
-        if self.holds() { Rank::Since(self.seat.since, conn) } else { Rank::Borrowed }
+        if self.holds() || self.current == Use::Feed {
+            Rank::Since(self.seat.since, conn)
+        } else {
+            Rank::Unclaimed
+        }
     }
 
     /// Whether it is not being fed, but could have its room back at any time.
@@ -82,9 +103,9 @@ impl Claim {
     /// its edge has failed is not enough.
     pub fn starting_rank(&self, now: Time, conn: ConnId, shard: &ShardState) -> Rank {
         match (self.has_living_edge(now, SILENCE, shard), self.seat.is_vouched_for()) {
-            (false, _) => self.rank(conn),
+            (false, _) if self.holds() => self.rank(conn),
             (true, true) => self.rank_by_age(conn),
-            (true, false) => Rank::Borrowed,
+            _ => Rank::Unclaimed,
         }
     }
 
@@ -94,6 +115,14 @@ impl Claim {
         shard.answered.get(&edge).is_some_and(|it| now - it.heard < time)
     }
 
+    /// Whether it is a standby that has for a while had no room to take over. Its viewer should look for
+    /// another now, since no other relay will know of its seat once the edge is gone.
+    pub fn is_in_vain(&mut self, now: Time, lacks_room: bool) -> bool {
+        let is_standby = matches!(self.current, Use::Standby(_)) && self.seat.is_vouched_for();
+        self.roomless_at = (is_standby && lacks_room).then(|| self.roomless_at.unwrap_or(now));
+        now - self.since >= TENURE && self.roomless_at.is_some_and(|at| now - at >= PROBATION)
+    }
+
     /// The edge that should be asked for its seat.
     pub fn edge_to_ask(
         &mut self,
@@ -101,8 +130,19 @@ impl Claim {
         is_round: bool,
         shard: &ShardState,
     ) -> Option<RelayId> {
-        let Use::Standby(edge) = self.current else { return None };
-        (is_real(self.current, shard) && self.seat.ask(now, edge, is_round)).then_some(edge)
+        let edge = match self.current {
+            Use::Standby(edge) if is_asking(now, shard) => edge,
+            Use::Feed if !self.is_firm => self.seat.former_edge()?,
+            _ => return None,
+        };
+        (is_real(Use::Standby(edge), shard) && self.seat.ask(now, edge, is_round)).then_some(edge)
+    }
+
+    /// As [`Seat::on_moved`], if the relay is so full that the seat's age will count.
+    pub fn on_moved(&mut self, now: Time, edge: RelayId, shard: &ShardState) {
+        if now - shard.filled_at.max(shard.crowded_at) < PROBATION {
+            self.seat.on_moved(now, edge);
+        }
     }
 
     /// As [`Seat::take_over`]. The seat is then a claim at this relay.
@@ -110,18 +150,28 @@ impl Claim {
         self.seat.take_over(now).inspect(|_| (self.held, self.is_refuted) = (Use::Feed, false))
     }
 
-    /// As [`Seat::vouch`]. Room that is only borrowed is no seat.
+    /// As [`Seat::vouch`]. Borrowed room is a seat only once it has lasted.
     pub fn vouch(&mut self, now: Time, heir: Heir) -> Option<(u64, Option<Heir>)> {
-        self.holds().then(|| self.seat.vouch(now, heir))?
+        let has_lasted = self.current == Use::Feed && now - self.seat.since >= INQUIRY;
+        (self.holds() || has_lasted).then(|| self.seat.vouch(now, heir))?
     }
 
     /// Takes away the age of a seat that its viewer does not use, here or at its edge.
     fn review_seat(&mut self, now: Time, shard: &ShardState) {
         self.seat.note(now, self.current == Use::Feed);
         let is_unused = !self.seat.is_warm(now) && !self.seat.is_vouched_for();
-        let is_disowned = is_unused && self.has_living_edge(now, ROUND, shard);
+        // An edge answers pings that do not ask for this seat too, so it must have outlived a round that did.
+        let is_doubted =
+            is_unused && is_asking(now, shard) && self.has_living_edge(now, ROUND, shard);
+        self.doubted_at = is_doubted.then(|| self.doubted_at.unwrap_or(now));
+        let is_disowned = self.doubted_at.is_some_and(|at| {
+            now - at > DOUBT && self.has_living_edge(now, now - at - DOUBT, shard)
+        });
         self.seat.is_disowned |= is_disowned;
-        if is_disowned || (is_unused && self.held == Use::Feed) || !self.holds() {
+        if is_disowned
+            || (is_unused && self.held == Use::Feed)
+            || (!self.holds() && self.current != Use::Feed)
+        {
             self.seat.since = now;
         }
     }
@@ -146,8 +196,8 @@ impl Claim {
         let Use::Standby(edge) = self.held else { return None };
         if current != Use::Feed {
             // The answer must be there when the viewer takes over.
-            let could_displace = now - shard.crowded_at < PROBATION
-                && (shard.summary.borrowed > Rate::ZERO || !shard.summary.ranking.is_empty());
+            let could_displace =
+                now - shard.crowded_at < PROBATION && !shard.summary.ranking.is_empty();
             return could_displace.then_some(edge);
         }
         // An edge that comes back later was gone all the same.
@@ -214,6 +264,11 @@ impl Bequests {
             claim.held != Use::Idle && now - claim.since < BEQUEST_TIME
         });
     }
+}
+
+/// Whether standbys' seats are asked for. That lasts for a round, however briefly the relay had no room.
+fn is_asking(now: Time, shard: &ShardState) -> bool {
+    now - shard.crowded_at <= ROUND
 }
 
 fn is_real(counted: Use, shard: &ShardState) -> bool {

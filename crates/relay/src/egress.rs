@@ -55,10 +55,9 @@ pub(super) struct Usage {
     /// Its viewers and its trunks, counted in viewers.
     pub work: u32,
     pub bases: Rate,
-    /// The part of those that has no [claim](super::claim), and whether a viewer with one needs it.
-    pub borrowed: Rate,
+    /// Whether a viewer has just started in room that others have.
     pub is_reclaiming: bool,
-    /// The feeds that give way to older [seats](super::seat), if the relay is so full that they may have to.
+    /// The feeds that give way to older [seats](super::seat), if they have no claim or the relay is overfull.
     pub ranked: Vec<(Rank, Rate)>,
     /// The bases of feeds that have stopped and still have their claims. No newcomer is given that room.
     pub dormant: Rate,
@@ -109,7 +108,6 @@ pub(super) struct Summary {
     /// By shard, the bitrate of its viewers' bases.
     pub bases: Vec<Rate>,
     /// As in [`Usage`], for all shards.
-    pub borrowed: Rate,
     pub is_reclaiming: bool,
     pub ranking: Ranking,
     pub max_level: MaxLevel,
@@ -193,7 +191,6 @@ impl Accounts {
             partitioned: self.partitioned,
             work: self.shards.iter().map(|shard| shard.work).collect(),
             bases: self.shards.iter().map(|shard| shard.bases).collect(),
-            borrowed: self.sum(|shard| shard.borrowed),
             is_reclaiming: self.shards.iter().any(|shard| shard.is_reclaiming),
             ranking: Ranking::of(self.shards.iter().flat_map(|it| it.ranked.iter().copied())),
             max_level: self.max_level,

@@ -38,10 +38,10 @@ pub(super) fn is_overfull(shard: &ShardState) -> bool {
     bases(shard) > shard.config.member.capacity * params().overfull_share
 }
 
-/// The bases of the feeds that give way to one of this rank.
-fn behind(rank: Rank, shard: &ShardState) -> Rate {
-    let borrowed = if rank < Rank::Borrowed { shard.summary.borrowed } else { Rate::ZERO };
-    borrowed + shard.summary.ranking.behind(rank)
+/// Whether one more `base` would not fit, even in the room of those behind its `rank`.
+pub(super) fn lacks_room(rank: Rank, base: Rate, of_call: Rate, shard: &ShardState) -> bool {
+    bases(shard) + base - limit(shard) > shard.summary.ranking.behind(rank)
+        && !is_small(of_call, shard)
 }
 
 /// Notes how full the relay is, now and with the standbys of any one edge.
@@ -67,11 +67,10 @@ pub(super) fn start(
     of_call: &mut Rate,
     shard: &mut ShardState,
 ) -> bool {
-    let excess = bases(shard) + base - limit(shard);
-    if excess > Rate::ZERO && !is_small(*of_call, shard) {
-        if excess > behind(rank, shard) {
-            return false;
-        }
+    if lacks_room(rank, base, *of_call, shard) {
+        return false;
+    }
+    if lacks_room(Rank::Unclaimed, base, *of_call, shard) {
         shard.reclaims_until = now + PROBATION;
     }
     *of_call += base;
@@ -88,19 +87,13 @@ pub(super) fn stop(
     shard: &mut ShardState,
 ) -> bool {
     let is_reclaiming = shard.summary.is_reclaiming || now < shard.reclaims_until;
-    let ahead = bases(shard) - behind(rank, shard);
+    let behind = shard.summary.ranking.behind(rank);
     let is_overshoot = now - started < PROBATION
-        && ahead > shard.config.member.capacity * egress_params().paced_share;
+        && bases(shard) - behind > shard.config.member.capacity * egress_params().paced_share;
+    // The feeds that have started since the summary may be behind it.
     let is_reclaimed = is_reclaiming
-        && match rank {
-            Rank::Firm => false,
-            // The feeds that have started since the summary may be behind it.
-            Rank::Since(..) => {
-                shard.summary.bases.iter().copied().sum::<Rate>() - behind(rank, shard)
-                    > limit(shard)
-            }
-            Rank::Borrowed => ahead > limit(shard),
-        };
+        && rank != Rank::Firm
+        && shard.summary.bases.iter().copied().sum::<Rate>() - behind > limit(shard);
     let is_excess = (is_overshoot || is_reclaimed) && !is_small(*of_call, shard);
     if is_excess {
         *of_call -= base;

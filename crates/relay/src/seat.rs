@@ -27,12 +27,13 @@ pub(super) enum Rank {
     /// It was given its room while the relay was no fuller than admission makes it, and if that was as
     /// a standby, its edge is really gone.
     Firm,
-    /// It has had a [claim](super::claim) since this time, here or at the relays that it came from.
+    /// It has been fed or had a [claim](super::claim) since this time, here or at the relays that it came from.
     Since(Time, ConnId),
-    Borrowed,
+    /// It may start only in room that is free.
+    Unclaimed,
 }
 
-/// The feeds of a relay that are neither firm nor borrowed, each with the bases of itself and all later ones.
+/// The feeds of a relay that are not firm, each with the bases of itself and all later ones.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Ranking(Vec<(Rank, Rate)>);
 
@@ -94,11 +95,14 @@ pub(super) struct Seat {
     heir: Option<Heir>,
     /// The edge that was last asked for it.
     asked: Option<RelayId>,
+    /// The edge that its viewer has just left and that has yet to vouch for it, and when it left.
+    former: Option<(RelayId, Time)>,
 }
 
 impl Seat {
     pub fn new(now: Time) -> Self {
-        Self { since: now, is_disowned: false, fed: None, voucher: None, heir: None, asked: None }
+        let (fed, voucher, heir, asked, former) = Default::default();
+        Self { since: now, is_disowned: false, fed, voucher, heir, asked, former }
     }
 
     /// An edge knows each connection by another number, so it must be asked anew.
@@ -115,7 +119,17 @@ impl Seat {
         self.fed.is_some_and(|(last, _)| now - last < GRACE)
     }
 
+    /// Notes that its viewer has left an edge, which knows how old the seat is.
+    pub fn on_moved(&mut self, now: Time, edge: RelayId) {
+        self.former = self.voucher.is_none().then_some((edge, now));
+    }
+
+    pub fn former_edge(&self) -> Option<RelayId> {
+        self.former.map(|(edge, _)| edge)
+    }
+
     pub fn note(&mut self, now: Time, is_fed: bool) {
+        self.former.take_if(|&mut (_, at)| now - at >= TAKEOVER);
         if is_fed {
             let began = self.fed.filter(|&(last, _)| now - last < TAKEOVER);
             self.fed = Some((now, began.map_or(now, |(_, began)| began)));
@@ -133,7 +147,9 @@ impl Seat {
     /// Takes an edge's word that its viewer has had a seat there for so long, or has none.
     pub fn on_answer(&mut self, now: Time, edge: RelayId, age_ms: Option<u64>) {
         if let Some(age_ms) = age_ms {
-            self.since = now - TimeDelta::ms(age_ms.min(MAX_AGE_MS) as i64);
+            let since = now - TimeDelta::ms(age_ms.min(MAX_AGE_MS) as i64);
+            // An edge that has given the seat up already says that it is new.
+            self.since = if self.former.take().is_some() { since.min(self.since) } else { since };
             (self.voucher, self.is_disowned) = (Some((edge, now)), false);
         } else if self.voucher.take_if(|&mut (voucher, _)| voucher == edge).is_some() {
             (self.since, self.is_disowned) = (now, true);
@@ -144,13 +160,16 @@ impl Seat {
     pub fn take_over(&mut self, now: Time) -> Option<RelayId> {
         let has_lasted =
             self.fed.is_some_and(|(last, began)| last == now && now - began >= TAKEOVER);
-        self.voucher.take_if(|_| has_lasted).map(|(edge, _)| edge)
+        // The edge must have had time to take its word back.
+        self.voucher
+            .take_if(|&mut (_, at)| has_lasted && now - at >= TAKEOVER)
+            .map(|(edge, _)| edge)
     }
 
     /// Promises it to a connection, if it is this relay's to give. Returns its age in milliseconds, and
     /// whom it was promised to instead.
     pub fn vouch(&mut self, now: Time, heir: Heir) -> Option<(u64, Option<Heir>)> {
-        (self.is_warm(now) && self.voucher.is_none()).then(|| {
+        (self.is_warm(now) && self.voucher.is_none() && self.former.is_none()).then(|| {
             ((now - self.since).as_ms() as u64, self.heir.replace(heir).filter(|&it| it != heir))
         })
     }
@@ -158,5 +177,25 @@ impl Seat {
     /// Notes that a connection elsewhere has taken over. Returns whom it was promised to instead.
     pub fn on_taken(&mut self, now: Time, heir: Heir) -> Option<Heir> {
         self.heir.take().inspect(|_| self.since = now).filter(|&it| it != heir)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_feed_that_pauses_to_be_vouched_for_does_not_keep_the_seat_before_the_edge_can_object() {
+        let (mut seat, edge, at) = (Seat::new(Time(0)), RelayId(1), |ms: i64| Time(ms * 1000));
+        for ms in (0..3000).step_by(100) {
+            seat.note(at(ms), ms != 2000);
+            match ms {
+                2100 => seat.on_answer(at(ms), edge, Some(60_000)),
+                2300 => seat.on_answer(at(ms), edge, None),
+                _ => {}
+            }
+            assert_eq!(seat.take_over(at(ms)), None);
+        }
+        assert_eq!(seat.since, at(2300));
     }
 }

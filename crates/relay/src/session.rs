@@ -312,6 +312,7 @@ impl ViewerSession {
             }
             Message::Standby { beside } => self.beside = Some(beside),
             Message::Switched { from, cause } => {
+                self.claim.on_moved(cx.now, from, cx.shard);
                 let kind = EventKind::Failover(cause);
                 cx.shard.events.push(RelayEvent::of_call(kind, &self.call, Some(from)));
             }

@@ -412,6 +412,11 @@ impl Viewers {
                 doubted.entry(edge).or_insert_with(|| session.call.clone());
             }
             let rank = session.claim.rank(conn);
+            let lacks_room = headroom::lacks_room(rank, base, subscribers.bases, cx.shard);
+            if session.claim.is_in_vain(cx.now, lacks_room) {
+                cx.close(conn);
+                continue;
+            }
             if let Some(started) = session.active_feed(cx.now).and(session.started) {
                 if subscribers.counted.viewers >= cx.shard.most_viewers(&session.call)
                     || headroom::stop(
@@ -442,10 +447,8 @@ impl Viewers {
                 demands.push(demand);
                 usage.viewers += 1;
                 usage.bases += base;
-                match rank {
-                    Rank::Borrowed => usage.borrowed += base,
-                    Rank::Since(..) if is_overfull => usage.ranked.push((rank, base)),
-                    Rank::Since(..) | Rank::Firm => {}
+                if rank != Rank::Firm && (is_overfull || !session.claim.holds()) {
+                    usage.ranked.push((rank, base));
                 }
                 usage.reservations += reservation;
                 usage.base_reservations +=

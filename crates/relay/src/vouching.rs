@@ -14,13 +14,13 @@ use super::shard_message::ShardMessage;
 use super::viewers::Viewers;
 use crate::params::session::params;
 
-/// Asks for the seats of standbys if the relay has no room for a failure, and tells edges which have been taken.
+/// Asks for the seats of standbys if the relay has no room for a failure, and of viewers who have moved
+/// to it. Tells edges which have been taken.
 pub(super) fn ask(viewers: &mut Viewers, cx: &mut Context<'_>) {
-    let (is_round, is_crowded) =
-        (cx.now - cx.shard.asked_at >= seat::ROUND, cx.shard.crowded_at == cx.now);
+    let is_round = cx.now - cx.shard.asked_at >= seat::ROUND;
     if is_round {
         cx.shard.asked_at = cx.now;
-    } else if !is_crowded {
+    } else if cx.shard.crowded_at.max(cx.shard.filled_at) < cx.now {
         return;
     }
     let mut questions = BTreeMap::<(&CallName, RelayId), Question>::new();
@@ -30,9 +30,7 @@ pub(super) fn ask(viewers: &mut Viewers, cx: &mut Context<'_>) {
         let is_used = cx.now - session.heard < params().report_timeout * 1.5;
         if let Some(edge) = session.claim.take_over(cx.now) {
             questions.entry((&session.call, edge)).or_default().taken.push(standby);
-        } else if is_crowded
-            && is_used
-            && let Some(edge) = session.claim.edge_to_ask(cx.now, is_round, cx.shard)
+        } else if is_used && let Some(edge) = session.claim.edge_to_ask(cx.now, is_round, cx.shard)
         {
             questions.entry((&session.call, edge)).or_default().standbys.push(standby);
         }

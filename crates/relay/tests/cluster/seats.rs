@@ -80,6 +80,15 @@ impl Siege {
         self.run(4000);
     }
 
+    /// Kills it, or has it answer only relays.
+    fn fail_edge(&mut self, is_deserted: bool) {
+        if !is_deserted {
+            return self.kill_edge();
+        }
+        self.world.deserted = Some(self.edge());
+        self.run(4000);
+    }
+
     fn fed(&self, relay: u32) -> usize {
         self.world.hall().iter().filter(|it| it.0.0 == relay).map(|it| it.1.viewers).sum()
     }
@@ -102,12 +111,21 @@ fn viewers_survive_a_second_failure_though_collected_tickets_have_slowly_filled_
         siege.run(9000);
         assert!((0..RELAYS).all(|relay| siege.fed(relay) >= 43));
         siege.kill_edge();
-        if is_deserted {
-            siege.world.deserted = Some(siege.edge());
-            siege.run(4000);
-        } else {
-            siege.kill_edge();
-        }
+        siege.fail_edge(is_deserted);
+        siege.assert_no_freeze();
+    }
+}
+
+/// One viewer's move has the edge pinged just before it dies, at a relay that has yet to ask for any seats.
+#[test]
+fn standbys_are_not_disowned_because_their_edge_has_answered_another_question() {
+    for (relays, viewers, wait_ms, is_deserted) in [(3, 6, 6100, false), (4, 15, 5450, true)] {
+        let mut siege = Siege::new(relays);
+        siege.add_viewers(viewers);
+        (0..relays).for_each(|relay| siege.fill(relay));
+        siege.run(wait_ms);
+        siege.kill_edge();
+        siege.fail_edge(is_deserted);
         siege.assert_no_freeze();
     }
 }
@@ -124,6 +142,81 @@ fn tickets_that_have_long_posed_as_standbys_are_no_older_than_a_viewer() {
     siege.kill_edge();
     assert_eq!(siege.edge(), RelayId(last));
     siege.assert_no_freeze();
+}
+
+/// Has the seats that [`Siege::fill`] took at one relay take over at another.
+fn move_seats(siege: &mut Siege, from: u32, to: u32) {
+    (0..45).for_each(|it| siege.show(80 + it, (to, it), Some(from), 2000 + it as i64 * 50));
+    siege.run(6000);
+    assert!(siege.fed(to) >= 43);
+}
+
+#[test]
+fn a_viewer_whom_the_cluster_has_moved_is_not_displaced_by_tickets_that_came_after_it() {
+    let mut siege = Siege::new(2);
+    siege.add_viewers(1);
+    let (first, second) = (siege.edge().0, 1 - siege.edge().0);
+    (0..27).for_each(|it| siege.show(it, (second, it), None, it as i64 * 100));
+    siege.run(4000);
+    siege.fill(first);
+    for _ in 0..60 {
+        siege.run(if siege.edge().0 == first { 500 } else { 100 });
+    }
+    assert_eq!(siege.edge().0, second, "it is moved off the full relay");
+    move_seats(&mut siege, first, second);
+    assert_eq!(siege.edge().0, second, "it was displaced");
+    siege.assert_no_freeze();
+}
+
+#[test]
+fn a_newcomer_who_is_kept_from_a_claim_is_not_displaced_by_tickets_that_came_after_it() {
+    for kills_edge in [false, true] {
+        let mut siege = Siege::new(2);
+        (0..120).for_each(|it| siege.show(it / 2, (it as u32 % 2, it / 2), None, 1 << 30));
+        let (posers, mut edge) = (siege.hoard.clone(), None);
+        siege.run(2000);
+        for step in 0..120 {
+            // Half the time they all name one edge, so no claim is given. Between, there seems to be room.
+            for (place, (poser, _)) in (0..).zip(&posers) {
+                if edge.is_none_or(|it| it == place % 2) {
+                    let beside = RelayId(if step % 2 == 0 { 9 } else { 10 + place });
+                    siege.world.wires.send(poser.conn, Message::Standby { beside });
+                }
+            }
+            match (step, edge) {
+                (5, _) => _ = siege.world.add_viewer(0),
+                (30, _) => edge = Some(siege.edge().0),
+                (35, _) => (0..2).for_each(|relay| siege.fill(relay)),
+                (80, Some(edge)) if kills_edge => siege.world.kill(RelayId(edge)),
+                (80, Some(edge)) => (0..45).for_each(|it| {
+                    siege.show(80 + it, (edge, it), Some(1 - edge), 2000 + it as i64 * 50);
+                }),
+                _ => {}
+            }
+            siege.run(200);
+        }
+        assert!(siege.fed(siege.edge().0) >= 43);
+        assert_eq!(Some(siege.edge().0) != edge, kills_edge, "it was displaced");
+        siege.assert_no_freeze();
+    }
+}
+
+#[test]
+fn posers_that_their_edge_has_disowned_displace_nobody_when_it_dies() {
+    let mut siege = Siege::new(2);
+    (0..20).for_each(|it| siege.show(it, (1, it), Some(0), 14_500));
+    siege.run(2000);
+    siege.fill(1);
+    siege.run(12_000);
+    siege.world.kill(RelayId(0));
+    siege.run(1000);
+    let bytes =
+        |siege: &Siege| siege.hoard[..20].iter().map(|it| it.0.bytes(&siege.world)).collect();
+    let before: Vec<_> = bytes(&siege);
+    siege.run(1000);
+    let fed = before.iter().zip(bytes(&siege)).filter(|(before, after)| after - *before > 2000);
+    assert_eq!(fed.count(), 0);
+    assert!(siege.fed(1) >= 43);
 }
 
 /// Has a stranger watch with so many tickets at each relay, from before a viewer comes.
@@ -193,8 +286,7 @@ fn known_issue_collected_tickets_take_the_room_of_a_viewer_during_its_own_outage
 }
 
 #[test]
-#[should_panic(expected = "a viewer found no room")]
-fn known_issue_older_seats_that_crowd_onto_one_relay_take_the_room_for_a_second_failover() {
+fn a_viewer_moves_its_standby_from_a_relay_that_older_seats_have_crowded_onto() {
     for step in 1..4 {
         let mut siege = behind_older_seats(4, 18);
         (0..4).for_each(|relay| siege.fill(relay));
@@ -202,6 +294,21 @@ fn known_issue_older_seats_that_crowd_onto_one_relay_take_the_room_for_a_second_
         let first = siege.edge();
         siege.kill_edge();
         crowd_onto(&mut siege, (first.0 + step) % 4);
+        siege.kill_edge();
+        siege.assert_no_freeze();
+    }
+}
+
+#[test]
+#[should_panic(expected = "a viewer found no room")]
+fn known_issue_older_seats_that_crowd_onto_the_last_relay_take_the_room_for_a_second_failover() {
+    for step in 1..RELAYS {
+        let mut siege = behind_older_seats(RELAYS, 18);
+        (0..RELAYS).for_each(|relay| siege.fill(relay));
+        siege.run(9000);
+        let first = siege.edge();
+        crowd_onto(&mut siege, (first.0 + step) % RELAYS);
+        siege.kill_edge();
         siege.kill_edge();
         siege.assert_no_freeze();
     }

@@ -49,6 +49,12 @@ impl Puppet {
         messages
     }
 
+    /// How many bytes of datagrams it has been sent.
+    pub fn bytes(self, world: &World) -> usize {
+        let Node::Puppet(_, bytes) = world.nodes[self.node] else { panic!("not a puppet") };
+        bytes
+    }
+
     /// Whether it has been sent more than heartbeats.
     pub fn was_fed(self, world: &World) -> bool {
         matches!(world.nodes[self.node], Node::Puppet(_, bytes) if bytes > 400)
