@@ -26,6 +26,7 @@ mod turns;
 mod verdict;
 mod viewer;
 mod views;
+mod voices;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -40,6 +41,7 @@ use self::stored::{Index, load_run, load_viewer};
 use self::tally::Tally;
 pub(crate) use self::verdict::VOID_LATENESS;
 pub use self::views::{Comparison, verify};
+use self::voices::Speakers;
 use crate::history::{Part, Run, Store, ViewerHistory, ViewerLog};
 use crate::population::Population;
 use crate::report::Report;
@@ -65,9 +67,10 @@ pub fn judge(
         logs.iter().partition(|log| is_stored(population, log.viewer()));
     stored.sort_by_key(|log| log.viewer());
     let prepared = PreparedRun::new(&run);
-    let others = tally(&prepared, &others, false, |log| Ok(log.unpack(population)))?;
+    let speakers = Speakers::new(population, logs);
+    let others = tally(&prepared, &others, false, |log| Ok(speakers.unpack(population, log)))?;
     let mut all = tally(&prepared, &stored, true, |log| {
-        let history = log.unpack(population);
+        let history = speakers.unpack(population, log);
         store.iter().try_for_each(|store| store.write(Part::Viewer(history.viewer), &history))?;
         Ok(history)
     })?;
@@ -80,7 +83,7 @@ pub fn judge(
         views::draw(&prepared, &all, &store)?;
         report.side_by_side = views::load(&prepared, &all, &store);
         for log in logs.iter().filter(|log| others.wronged.contains(&log.viewer())) {
-            store.write(Part::Viewer(log.viewer()), &log.unpack(population))?;
+            store.write(Part::Viewer(log.viewer()), &speakers.unpack(population, log))?;
         }
         let stored = stored.iter().map(|log| log.viewer()).collect();
         store_rest(&store, population, run, &Index { stored, others })?;

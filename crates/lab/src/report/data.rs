@@ -211,7 +211,7 @@ pub struct Voices {
     pub transit_p50_ms: u64,
     /// The time from speaker to viewer at p99, propagation included.
     pub transit_p99_ms: u64,
-    /// The longest that any viewer waited for the next packet of a voice.
+    /// The longest that any viewer waited for the next packet of a voice, even one that never came.
     pub longest_gap_ms: u64,
 }
 
