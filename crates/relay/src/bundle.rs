@@ -12,7 +12,7 @@ use crate::params::room::params;
 /// A bundle of this size leaves at once, so that one more signal still fits any path's packets.
 const FULL_BYTES: usize = 800;
 /// The most that a packet of voice adds to a bundle beside its own bytes.
-const ENTRY_BYTES: usize = 15;
+pub(super) const ENTRY_BYTES: usize = 15;
 
 /// The voices that have passed through a shard since its last bundle left.
 #[derive(Default)]
@@ -56,9 +56,11 @@ impl Gathered {
 
 #[cfg(test)]
 mod tests {
+    use panorelay_proto::units::TimeDelta;
     use panorelay_proto::wire::{Datagram, SignalBody};
 
     use super::*;
+    use crate::signals::Streams;
 
     fn voice(from: u64, index: u32, bytes: usize) -> Signal {
         let (packet, previous) = (vec![1; bytes].into(), vec![2; bytes].into());
@@ -76,6 +78,28 @@ mod tests {
         assert_eq!(voices.iter().map(|it| it.index).collect::<Vec<_>>(), [4, 5, 6, 7, 8]);
         bundle.add(&voice(1, 9, 10), Rate(1));
         assert!(bundle.take_due(Time(20_000)).is_none() && bundle.take_due(Time(60_000)).is_some());
+    }
+
+    #[test]
+    fn a_speaker_who_skips_indexes_is_charged_for_the_repeated_packets_that_bundles_then_carry() {
+        for step in [1, 2, 1 << 20] {
+            let (mut streams, mut bundle) = (Streams::default(), Bundle::default());
+            let (mut need, mut bytes) = (Rate::ZERO, Vec::new());
+            for nth in 1..=500 {
+                let (packet, previous) = (vec![1].into(), vec![2; Signal::MAX_VOICE_BYTES].into());
+                let body = SignalBody::Voice { index: nth * step, packet, previous };
+                let signal = Signal { from: ParticipantId(1 << 47), number: nth, body };
+                let now = Time(i64::from(nth) * 20_000);
+                need = streams.add(now, &signal, false).bundled;
+                bundle.add(&signal, need);
+                if let Some(gathered) = bundle.take_due(now) {
+                    let voices = gathered.fit(ParticipantId(0), Rate::UNLIMITED);
+                    Datagram::Voices(voices).encode(&mut bytes);
+                }
+            }
+            let sent = Rate::of(bytes.len(), TimeDelta::secs(10.0));
+            assert!(sent <= need, "{sent:?} were sent as {need:?}");
+        }
     }
 
     #[test]

@@ -8,6 +8,7 @@ use panorelay_proto::room::ParticipantId;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Signal, SignalBody};
 
+use crate::bundle;
 use crate::params::room::params;
 
 /// About what IP, UDP, QUIC and a signal's own header add to what it carries.
@@ -50,6 +51,9 @@ struct Stream {
     redundancy: Rate,
     /// What bundles save of `bare`.
     headers: Rate,
+    /// What it adds to bundles where its indexes jump: a header, and the packet that it repeats.
+    jumps: Rate,
+    next_index: Option<u32>,
 }
 
 /// The streams that are passing through a shard, by rank, and then in the order in which they began.
@@ -108,7 +112,9 @@ impl Streams {
             let (bare, redundancy) = (rate(bytes), rate(bytes - OVERHEAD_BYTES));
             let index = self.0.partition_point(|stream| stream.rank <= rank);
             let (from, headers) = (signal.from, rate(saved));
-            self.0.insert(index, Stream { from, rank, heard: now, bare, redundancy, headers });
+            let (heard, jumps, next_index) = (now, Rate::ZERO, None);
+            let stream = Stream { from, rank, heard, bare, redundancy, headers, jumps, next_index };
+            self.0.insert(index, stream);
             index
         });
         let stream = &mut self.0[index];
@@ -116,7 +122,13 @@ impl Streams {
         stream.bare = stream.bare * kept + Rate::of(bytes, memory);
         stream.redundancy = stream.redundancy * kept + Rate::of(repeated, memory);
         stream.headers = stream.headers * kept + Rate::of(saved, memory);
-        let headers: Rate = self.0[..=index].iter().map(|stream| stream.headers).sum();
+        if let SignalBody::Voice { index, .. } = signal.body {
+            let next = stream.next_index.replace(index.wrapping_add(1));
+            let added =
+                if next.is_some_and(|it| it != index) { repeated + bundle::ENTRY_BYTES } else { 0 };
+            stream.jumps = stream.jumps * kept + Rate::of(added, memory);
+        }
+        let saving: Rate = self.0[..=index].iter().map(|it| it.headers - it.jumps).sum();
         let redundancy: Rate = self.0[..=index].iter().map(|stream| stream.redundancy).sum();
         let bare = |streams: &[Stream]| streams.iter().map(|stream| stream.bare).sum::<Rate>();
         let (own, voices) =
@@ -124,8 +136,7 @@ impl Streams {
         Need {
             bare: bare(own),
             whole: bare(&self.0) + redundancy,
-            bundled: bare(own) - headers
-                + Rate::of(BUNDLE_OVERHEAD_BYTES, params().bundle_interval),
+            bundled: bare(own) - saving + Rate::of(BUNDLE_OVERHEAD_BYTES, params().bundle_interval),
             voices: bare(&self.0[..voices]),
         }
     }
