@@ -103,14 +103,16 @@ mod tests {
     }
 
     #[test]
-    fn a_burst_of_the_largest_packets_leaves_in_bundles_that_fit_a_datagram() {
+    fn a_burst_of_the_largest_or_smallest_packets_leaves_in_bundles_that_fit_a_datagram() {
         let (mut bundle, mut sent) = (Bundle::default(), 0);
-        for index in 1..100 {
-            bundle.add(&voice(1 << 52, index << 25, Signal::MAX_VOICE_BYTES), Rate::ZERO);
+        let largest = (1..100).map(|index| (index << 25, Signal::MAX_VOICE_BYTES));
+        for (index, bytes) in largest.chain((1..200).map(|index| (index * 2, 1))) {
+            bundle.add(&voice(1 << 52, index, bytes), Rate::ZERO);
             let Some(gathered) = bundle.take_due(Time(0)) else { continue };
             let mut bytes = Vec::new();
             Datagram::Voices(gathered.fit(ParticipantId(0), Rate::ZERO)).encode(&mut bytes);
             assert!(bytes.len() < 1100, "{} bytes", bytes.len());
+            assert!(Datagram::decode(&bytes).is_ok());
             sent += 1;
         }
         assert!(sent > 25);

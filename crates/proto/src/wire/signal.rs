@@ -90,6 +90,9 @@ impl Signal {
     }
 }
 
+/// The most packets in a bundle. Each costs its reader an allocation, and may take only two bytes.
+const MAX_BUNDLED: usize = 64;
+
 /// Appends a bundle. A packet that continues the one before it has only its length for a header.
 pub(super) fn put_voices(out: &mut Vec<u8>, voices: &[Voice]) {
     let mut next = None;
@@ -108,6 +111,9 @@ pub(super) fn voices(reader: &mut Reader<'_>) -> Result<Vec<Voice>, Malformed> {
     let mut voices: Vec<Voice> = Vec::new();
     while !reader.0.is_empty() {
         let head: usize = reader.unsigned()?;
+        if head >> 1 == 0 || voices.len() == MAX_BUNDLED {
+            return Err(Malformed("bundle of voices"));
+        }
         let (from, index) = match voices.last() {
             _ if head & 1 == 1 => (ParticipantId(reader.unsigned()?), reader.unsigned()?),
             Some(last) => (last.from, last.index.wrapping_add(1)),
@@ -207,6 +213,17 @@ mod tests {
         assert_eq!((Datagram::decode(&bytes), bytes.len()), (Ok(sent), 1 + 280 + 6 + 10));
         assert!(Datagram::decode(&bytes[..bytes.len() - 1]).is_err());
         assert!(Datagram::decode(&[bytes[0], 2, 0]).is_err());
+    }
+
+    #[test]
+    fn a_bundle_with_an_empty_packet_or_with_hundreds_is_malformed() {
+        let is_read = |packets: usize, len: usize| {
+            let voice = Voice { from: ParticipantId(1), index: 0, packet: vec![0; len].into() };
+            let mut bytes = Vec::new();
+            Datagram::Voices(vec![voice; packets]).encode(&mut bytes);
+            Datagram::decode(&bytes).is_ok()
+        };
+        assert!(is_read(MAX_BUNDLED, 1) && !is_read(MAX_BUNDLED + 1, 1) && !is_read(1, 0));
     }
 
     #[test]
