@@ -2,6 +2,7 @@
 
 use panorelay_lab::judge::judge;
 use panorelay_lab::population::Population;
+use panorelay_lab::report::Report;
 use panorelay_lab::scenario::{Scenario, Target, moment};
 use panorelay_lab::sim::{self, Ailment, InjectedFault, Options};
 use panorelay_proto::units::TimeDelta;
@@ -15,6 +16,16 @@ const TALK: &str = "
     record = true
     camera = { grid = [4, 2], top_mbps = 4, uplink = { mbps = 20, rtt_ms = 120, loss = 0.001 } }
     audience = [{ gaze_hz = 30, link = { mbps = 3, rtt_ms = [20, 150], jitter_ms = 2, loss = 0.002 } }]";
+
+/// From 8 s to 14 s, the busiest relay loses half of what it sends.
+fn run_with_a_lossy_relay(text: &str) -> Report {
+    let population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
+    let (relay, span) = (Target::Busiest, TimeDelta::secs(6.0));
+    let fault = InjectedFault::Ail { relay, ailment: Ailment::Lossy, span };
+    let options = Options { injected_faults: vec![(moment(8.0), fault)], ..Options::default() };
+    let history = sim::run(&population, &options, |_| {});
+    judge(&population, history.run, &history.viewers, None).unwrap()
+}
 
 #[test]
 fn voices_go_on_at_a_relay_that_a_failover_has_filled() {
@@ -51,12 +62,7 @@ fn voices_go_on_when_a_relay_loses_half_of_what_it_sends() {
             cluster = {{ relays = 4, threads = 1, egress_mbps = 200 }}
             {TALK}"
         );
-        let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
-        let (relay, span) = (Target::Busiest, TimeDelta::secs(6.0));
-        let fault = InjectedFault::Ail { relay, ailment: Ailment::Lossy, span };
-        let options = Options { injected_faults: vec![(moment(8.0), fault)], ..Options::default() };
-        let history = sim::run(&population, &options, |_| {});
-        let report = judge(&population, history.run, &history.viewers, None).unwrap();
+        let report = run_with_a_lossy_relay(&text);
         assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
     }
 }
@@ -80,22 +86,23 @@ fn four_voices_fit_beside_a_thin_base_on_a_thin_link() {
     }
 }
 
+const ALL_LISTEN: &str = "name = 'all-listen'
+    duration_s = 22
+    cluster = { relays = 3, threads = 1, egress_mbps = 14, floor = 'base' }
+    events = [
+        { at_s = 8.2, fault = { kind = 'kill', relay = 'ingest:0', for_s = 2 } },
+        { at_s = 16.5, fault = { kind = 'kill', relay = 'busiest', for_s = 2 } },
+    ]
+    [[calls]]
+    viewers = 120
+    voices = 1
+    join_over_s = 5
+    camera = { grid = [4, 2], top_mbps = 12, uplink = { mbps = 150, rtt_ms = 100, loss = 0.005 } }
+    audience = [{ head = { model = 'still' }, link = { mbps = [3, 25], swing_s = [2, 5], rtt_ms = [20, 120], jitter_ms = 2, loss = 0.005 } }]";
+
 #[test]
 fn voices_go_on_through_failures_in_a_full_cluster_where_everyone_listens() {
-    let scenario = "name = 'all-listen'
-        duration_s = 22
-        cluster = { relays = 3, threads = 1, egress_mbps = 14, floor = 'base' }
-        events = [
-            { at_s = 8.2, fault = { kind = 'kill', relay = 'ingest:0', for_s = 2 } },
-            { at_s = 16.5, fault = { kind = 'kill', relay = 'busiest', for_s = 2 } },
-        ]
-        [[calls]]
-        viewers = 120
-        voices = 1
-        join_over_s = 5
-        camera = { grid = [4, 2], top_mbps = 12, uplink = { mbps = 150, rtt_ms = 100, loss = 0.005 } }
-        audience = [{ head = { model = 'still' }, link = { mbps = [3, 25], swing_s = [2, 5], rtt_ms = [20, 120], jitter_ms = 2, loss = 0.005 } }]";
-    for report in super::run_on(&[1, 2, 3, 4], scenario) {
+    for report in super::run_on(&[1, 2, 3, 4], ALL_LISTEN) {
         assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
     }
 }
@@ -107,5 +114,57 @@ fn known_issue_voices_stop_where_a_link_seems_to_have_no_room_beside_the_base() 
     let scenario = super::SHALLOW.replace("viewers = 16", "viewers = 16\nvoices = 4");
     for report in super::run_on(&[1, 2, 3, 4], &scenario) {
         assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
+    }
+}
+
+/// It takes about ten seeds. One feed takes the full relay's own queue for its link's.
+#[test]
+#[should_panic(expected = "a voice had a gap")]
+fn known_issue_one_of_four_voices_now_and_then_stops_after_a_failure_in_a_full_cluster() {
+    let scenario = ALL_LISTEN.replace("voices = 1", "voices = 4");
+    for first in (1..100).step_by(2) {
+        for report in super::run_on(&[first, first + 1], &scenario) {
+            assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
+        }
+    }
+}
+
+/// It takes two or three seeds. On under six times the base, a listener stays with such a relay.
+#[test]
+#[should_panic(expected = "a voice had a gap")]
+fn known_issue_voices_stop_on_a_thin_link_when_a_relay_loses_half_of_what_it_sends() {
+    for seed in 1..=30 {
+        let report = run_with_a_lossy_relay(&format!(
+            "name = 'lossy-thin-talk'
+            seed = {seed}
+            duration_s = 16
+            cluster = {{ relays = 4, threads = 1, egress_mbps = 200 }}
+            [[calls]]
+            viewers = 12
+            voices = 2
+            camera = {{ grid = [4, 2], top_mbps = 13.2, uplink = {{ mbps = 60, rtt_ms = 120 }} }}
+            audience = [{{ gaze_hz = 30, link = {{ mbps = 1, rtt_ms = [20, 150], jitter_ms = 2, loss = 0.002 }} }}]"
+        ));
+        assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
+    }
+}
+
+/// It takes about sixteen seeds, and nobody talks. Repairs are lost as often as what they repair.
+#[test]
+#[should_panic(expected = "a viewer froze")]
+fn known_issue_a_far_viewer_now_and_then_freezes_when_its_relay_loses_half_of_what_it_sends() {
+    for seed in 1..=200 {
+        let report = run_with_a_lossy_relay(&format!(
+            "name = 'lossy-thin'
+            seed = {seed}
+            duration_s = 14
+            cluster = {{ relays = 3, threads = 1, egress_mbps = 1000 }}
+            [[calls]]
+            viewers = 30
+            join_over_s = 3
+            camera = {{ grid = [4, 2], top_mbps = 12, uplink = {{ mbps = 150, rtt_ms = 100, loss = 0.005 }} }}
+            audience = [{{ head = {{ model = 'still' }}, link = {{ mbps = 0.7, rtt_ms = [100, 150], jitter_ms = 2, loss = 0.005 }} }}]"
+        ));
+        assert!(report.violations.freeze == 0, "a viewer froze");
     }
 }
