@@ -13,6 +13,8 @@ go by its capacity and not by the share. They stop there while the base is late.
 **Cost.** Up to 60 ms of delay, and no redundancy, so a lost packet is 60 ms of silence. A newcomer on a thin link hears all four only a second after its first picture.
 Far viewers of a fixed camera on 2.1 to 4 bases hear 4.6 times as many packets, and had 32 freezes in 400 runs where they had 27. Without the stop for a late base, it was nearly twice as many as before.
 On shared links, policed or not, 600 runs had 8 freezes where they had 13.
+On 500 new seeds each, with bundles and the rest switched off and on, the fixed camera's viewers had 18 and 14 freezes, and those behind a shared policer 16 and 19. So no cost in freezes can be measured.
+Stalls rose by 9% in both. In Chromium, two voices played whole and in order through bundles, and into and out of them. An older page was sent none, and this page heard an older relay.
 
 **What is left.** Under 80 kbit/s beyond twice the base, four voices cannot fit without taking the base's room. And a feed cannot tell what it has of a link that others share: its share wavers
 about twice the base, which is its floor, so voices come and go. Eight viewers on 3.5 times their bases hear 18 to 29% more packets than they did, but every run has gaps of seconds. So it is on a link that loses 15%, which looks policed,

@@ -80,7 +80,7 @@ fn four_voices_fit_beside_a_thin_base_on_a_thin_link() {
         audience = [{ link = { mbps = 0.55, rtt_ms = [20, 100] } }]";
     for report in assert_no_violation_on(&[1, 2], scenario) {
         assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
-        // A voice that is never heard has no gap. Nobody hears their own.
+        // Nobody hears their own.
         let seconds_each = report.voices.packets as f64 / 50.0 / (8.0 * 4.0 - 4.0);
         assert!(seconds_each > 10.0, "{}", report.summary());
     }
@@ -149,7 +149,7 @@ fn known_issue_voices_stop_on_a_thin_link_when_a_relay_loses_half_of_what_it_sen
     }
 }
 
-/// It takes about sixteen seeds, and nobody talks. Repairs are lost as often as what they repair.
+/// It takes about twenty seeds, and nobody talks.
 #[test]
 #[should_panic(expected = "a viewer froze")]
 fn known_issue_a_far_viewer_now_and_then_freezes_when_its_relay_loses_half_of_what_it_sends() {
