@@ -4,20 +4,27 @@
 //! place. Both are entries of the frame's [unit of sound](crate::sound) with [`VOICE_FLAG`] set, which
 //! viewers pass over:
 //!
-//! - A *mark* has nine bytes, fewer than any voice: a number for the input's stream (four), then twice
-//!   the frame's time in it, in milliseconds, plus one if it is a repeat (five).
+//! - A *mark* is two entries, each shorter than any voice: the name of the input's stream (ten bytes), and
+//!   twice the frame's time in it, in milliseconds, plus one if it is a repeat (five).
 //! - *Late sound* has [`LATE_FLAG`] set too. It holds its time in that stream, in milliseconds (five
 //!   bytes), and 20 ms of stereo Opus.
+//! - A *proof* is like late sound whose time is all ones, and then names [the stream's takes](crate::lineage).
+//!   After a stream's first take, each repeat and each frame with late sound has one.
+
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::TakeId;
 
 use crate::Error;
+use crate::lineage::{Lineage, Name};
 use crate::sound::{
     self, DELAY_SAMPLES, LATE_FLAG, PACKET_SAMPLES, SAMPLE_RATE, Sample, VOICE_FLAG,
 };
 
-const MARK_BYTES: usize = 9;
 const TIME_BYTES: usize = 5;
+const PROOF: [u8; TIME_BYTES] = [0xff; TIME_BYTES];
 /// Late sound that starts this near to the end of the last goes on from there.
 const JOIN_S: f64 = 0.002;
 /// The last packet of late sound is filled up with silence if no more has come for this long.
@@ -26,8 +33,8 @@ const IDLE_S: f64 = 0.5;
 /// Where in its input a frame is from.
 #[derive(Clone, Debug, Default)]
 pub struct Origin {
-    /// Tells the input's stream from others. It outlasts decoders and takes.
-    pub stream: u32,
+    /// The input's stream.
+    pub stream: Arc<Lineage>,
     /// The frame's time in that stream.
     pub time_s: f64,
     /// Whether an earlier frame has shown its picture. Viewers then see that again, with its sound.
@@ -39,7 +46,7 @@ pub struct Origin {
 /// What a recorded frame says of its [`Origin`].
 #[derive(Clone, Copy)]
 pub(crate) struct Mark {
-    pub stream: u32,
+    pub stream: Name,
     pub time_s: f64,
     pub is_repeat: bool,
 }
@@ -47,22 +54,31 @@ pub(crate) struct Mark {
 impl Mark {
     /// That in a unit of sound, if it has one.
     pub fn of(unit: &[u8]) -> Option<Self> {
-        let is_mark =
-            |(flags, entry): &(u16, &[u8])| *flags == VOICE_FLAG && entry.len() == MARK_BYTES;
-        let (_, mut entry) = sound::entries(unit).flatten().find(is_mark)?;
-        let (stream, word) = (entry.get_u32(), entry.get_uint(TIME_BYTES));
+        let stream = flagged(unit, VOICE_FLAG).find_map(|it| it.try_into().ok())?;
+        let word =
+            flagged(unit, VOICE_FLAG).find(|it| it.len() == TIME_BYTES)?.get_uint(TIME_BYTES);
         Some(Self { stream, time_s: (word / 2) as f64 / 1e3, is_repeat: word % 2 == 1 })
     }
 }
 
 /// The packets of late sound in a unit, each after its time. None for one that is cut short.
 pub(crate) fn late_packets(unit: &[u8]) -> impl Iterator<Item = Option<(f64, &[u8])>> {
-    let late = sound::entries(unit).flatten().filter(|(flags, _)| *flags == VOICE_FLAG | LATE_FLAG);
-    late.map(|(_, mut entry)| Some((entry.try_get_uint(TIME_BYTES).ok()? as f64 / 1e3, entry)))
+    let late = flagged(unit, VOICE_FLAG | LATE_FLAG).filter(|it| !it.starts_with(&PROOF));
+    late.map(|mut entry| Some((entry.try_get_uint(TIME_BYTES).ok()? as f64 / 1e3, entry)))
+}
+
+/// The proof in a unit, if it has one.
+pub(crate) fn proof(unit: &[u8]) -> Option<&[u8]> {
+    flagged(unit, VOICE_FLAG | LATE_FLAG).find_map(|it| it.strip_prefix(&PROOF))
+}
+
+fn flagged(unit: &[u8], flags: u16) -> impl Iterator<Item = &[u8]> {
+    sound::entries(unit).flatten().filter(move |it| it.0 == flags).map(|it| it.1)
 }
 
 /// Makes the entries of one take.
 pub(crate) struct Writer {
+    take: TakeId,
     opus: sound::Encoder,
     interval_s: f64,
     /// While late sound goes on: the time of its next packet, and of its end so far.
@@ -71,15 +87,19 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub fn new(fps: f64) -> Self {
-        Self { opus: sound::Encoder::new(), interval_s: 1.0 / fps, run: None, idle_s: 0.0 }
+    pub fn new(take: &Take) -> Self {
+        let (take, interval_s) = (take.id, 1.0 / take.fps);
+        Self { take, opus: sound::Encoder::new(), interval_s, run: None, idle_s: 0.0 }
     }
 
     /// Adds a frame's entries to its unit of sound.
     pub fn write(&mut self, origin: &Origin, unit: &mut Vec<u8>) -> Result<(), Error> {
-        unit.put_u16(VOICE_FLAG | MARK_BYTES as u16);
-        unit.put_u32(origin.stream);
+        origin.stream.note(self.take);
+        unit.put_u16(VOICE_FLAG | size_of::<Name>() as u16);
+        unit.put_slice(&origin.stream.name());
+        unit.put_u16(VOICE_FLAG | TIME_BYTES as u16);
         unit.put_uint(ms(origin.time_s) << 1 | u64::from(origin.is_repeat), TIME_BYTES);
+        let marked = unit.len();
         self.idle_s =
             if origin.late_sound.is_empty() { self.idle_s + self.interval_s } else { 0.0 };
         if self.idle_s > IDLE_S {
@@ -91,6 +111,13 @@ impl Writer {
             }
             self.run.get_or_insert((*time_s, *time_s)).1 += seconds(samples.len());
             self.encode(samples, unit)?;
+        }
+        if (origin.is_repeat || unit.len() > marked)
+            && let Some(proof) = origin.stream.proof()
+        {
+            unit.put_u16(VOICE_FLAG | LATE_FLAG | (TIME_BYTES + proof.len()) as u16);
+            unit.put_slice(&PROOF);
+            unit.put_slice(&proof);
         }
         Ok(())
     }

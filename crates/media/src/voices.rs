@@ -80,8 +80,10 @@ pub(crate) struct SoundDecoder {
 }
 
 impl SoundDecoder {
-    pub fn new() -> Self {
-        Self { opus: sound::Decoder::default(), voices: Mixer::default(), from_s: 0.0 }
+    /// One for a take that begins at this place in the file.
+    pub fn new(start_s: f64) -> Self {
+        let voices = Mixer { start_s, ..Mixer::default() };
+        Self { opus: sound::Decoder::default(), voices, from_s: start_s }
     }
 
     /// Puts a unit's sound in its place in a file of raw samples, in which the take starts at
@@ -132,6 +134,8 @@ struct Talkspurt {
 #[derive(Default)]
 struct Mixer {
     talkspurts: BTreeMap<u32, Talkspurt>,
+    /// Where the take begins. Only a repeat's voices are earlier.
+    start_s: f64,
 }
 
 impl Mixer {
@@ -143,6 +147,7 @@ impl Mixer {
         let (speaker, index) = (entry.get_u32(), entry.get_u32());
         // A packet is complete, and can be sent, only after the 20 ms that it holds.
         let spoken_s = frame_s + f64::from(entry.get_i16()) / 1000.0 - PACKET_S;
+        let spoken_s = spoken_s.max(self.start_s.min(frame_s));
         self.talkspurts.retain(|_, it| (spoken_s - it.next_s).abs() < MAX_DRIFT_S);
         let talkspurt = self.talkspurts.entry(speaker).or_insert_with(|| Talkspurt {
             opus: OpusDecoder::new(SAMPLE_RATE as i32, 1).expect("Opus has 48 kHz mono"),
@@ -191,7 +196,7 @@ mod tests {
 
     /// Records two seconds at 25 frames/s, and returns the loudness of each 20 ms of the result.
     fn record(mut arrivals: Vec<(Time, Voice)>) -> Vec<f32> {
-        let (mut queue, mut decoder) = (VoiceQueue::default(), SoundDecoder::new());
+        let (mut queue, mut decoder) = (VoiceQueue::default(), SoundDecoder::new(0.0));
         let mut file = tempfile::tempfile().unwrap();
         for frame in 0..50 {
             let captured = Time(0) + TimeDelta::ms(40 * i64::from(frame));

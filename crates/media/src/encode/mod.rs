@@ -187,7 +187,7 @@ impl SphereEncoder {
     /// From the next frame on, adds the source's [`Origin`](crate::Origin) to each unit of sound, as a
     /// recording needs. A frame without that unit is given one, so the take must be declared with sound.
     pub fn record_origins(&mut self) {
-        self.origins = Some(origin::Writer::new(self.take.fps));
+        self.origins = Some(origin::Writer::new(&self.take));
     }
 
     /// From the next frame on, has the source painted at another width. Each track follows at its

@@ -21,7 +21,6 @@ use self::places::Places;
 use self::stitcher::{Stitcher, source_width};
 pub use self::width::WidthCheck;
 use crate::ffmpeg::Ffmpeg;
-use crate::origin::Mark;
 use crate::voices::SoundDecoder;
 use crate::{Codec, Decoder, Error, Picture, Size, sound};
 
@@ -168,7 +167,15 @@ impl Export {
     /// Begins the next take, straight after the last.
     pub fn begin(&mut self, take: &Take) -> Result<(), Error> {
         let stitcher = Stitcher::new(take, self.written.size)?;
-        self.part = Some(Part { fps: take.fps, stitcher, sound: SoundDecoder::new(), shown: None });
+        // No take's sound is heard over another's. The picture waits for any that outlasts it.
+        let (fps, bytes) = (self.written.fps, self.sound.metadata()?.len());
+        let heard = (bytes as f64 / sound::raw_offset(1.0) as f64 * fps) as u64;
+        self.show_until(heard.min(self.written.frames + (CUT_GAP_S * fps) as u64))?;
+        let start_s = self.written.frames as f64 / fps;
+        self.sound.set_len(bytes.min(sound::raw_offset(start_s)))?;
+        self.places.begin(take.id);
+        let sound = SoundDecoder::new(start_s);
+        self.part = Some(Part { fps: take.fps, stitcher, sound, shown: None });
         Ok(())
     }
 
@@ -200,7 +207,8 @@ impl Export {
         let since = f64::from(frame.saturating_sub(anchor.frame));
         let place = |frames: f64| anchor.place + (frames * (file_fps / fps)).round() as u64;
         let unit = units.iter().find(|it| it.header.track == Track::SOUND).map(|it| &it.bytes);
-        let (mark, into_take_s) = (unit.and_then(|it| Mark::of(it)), f64::from(frame) / fps);
+        let (mark, into_take_s) =
+            (unit.and_then(|it| self.places.follow(it)), f64::from(frame) / fps);
         if let Some((unit, first_s)) = unit.zip(mark.and_then(|it| self.places.first_copy(it))) {
             // What was said meanwhile goes with the picture that was seen. The next frame takes this one's place.
             part.sound.from_s = f64::MAX;
@@ -220,7 +228,7 @@ impl Export {
         if let Some(unit) = unit {
             is_whole = part.sound.write(unit, origin_s, into_take_s, &self.sound)?;
             if let Some(mark) = mark {
-                self.places.add(mark, origin_s + into_take_s, 1.0 / fps, frame == 0);
+                self.places.add(mark, origin_s + into_take_s, 1.0 / fps);
                 is_whole &= self.places.write(unit, &self.sound)?;
             }
         }

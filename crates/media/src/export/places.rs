@@ -1,9 +1,13 @@
 //! Where in the file each moment of an input's stream is, so that sound which was saved late joins its picture.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
 
+use panorelay_proto::unit::TakeId;
+
 use crate::Error;
+use crate::lineage::{self, Name};
 use crate::origin::{self, Mark};
 use crate::sound::{self, PACKET_S};
 
@@ -19,14 +23,15 @@ struct Place {
     interval_s: f64,
 }
 
-/// The frames that the file has of the latest stream, through all its takes.
+/// The frames that the file has of the latest stream: in this take, and in those that are proven to be of it.
 #[derive(Default)]
 pub struct Places {
-    stream: Option<u32>,
+    take: Option<TakeId>,
+    stream: Option<Name>,
+    /// The last stream of each earlier take, with its frames.
+    earlier: BTreeMap<TakeId, (Name, Vec<Place>)>,
     /// In the order of their times.
     frames: Vec<Place>,
-    /// Whether they begin with a take's first frame.
-    has_start: bool,
     /// The times of the latest repeats that the file has, each with its own sound.
     copied_s: Range<f64>,
     opus: sound::Decoder,
@@ -37,26 +42,45 @@ pub struct Places {
 }
 
 impl Places {
-    /// Where in the file a frame belongs, if it is a repeat that is to be left out: the file has its first
-    /// copy, or the input had skipped that. If that was never saved, the repeat is the only copy.
-    pub fn first_copy(&self, mark: Mark) -> Option<f64> {
-        let first =
-            self.frames.first().filter(|_| mark.is_repeat && self.stream == Some(mark.stream))?;
-        let Some((frame, next)) = self.around(mark.time_s) else {
-            return self.has_start.then_some(first.at_s);
-        };
-        let since_s = mark.time_s - frame.time_s;
-        if since_s < frame.interval_s - SLACK_S {
-            return Some(frame.at_s + since_s);
+    /// Begins a take, which at first knows only its own frames.
+    pub fn begin(&mut self, take: TakeId) {
+        let frames = std::mem::take(&mut self.frames);
+        if let Some((last, stream)) = self.take.replace(take).zip(self.stream.take()) {
+            self.earlier.insert(last, (stream, frames));
         }
-        next.map(|it| it.at_s).filter(|at_s| at_s - frame.at_s < 1.5 * frame.interval_s)
     }
 
-    /// Notes a frame that the file has at `at_s`, and whether it is the first of its take.
-    pub fn add(&mut self, mark: Mark, at_s: f64, interval_s: f64, is_first: bool) {
+    /// The mark in the next frame's unit of sound. Its stream is followed from here on.
+    pub fn follow(&mut self, unit: &[u8]) -> Option<Mark> {
+        let (mark, take) = (Mark::of(unit)?, self.take?);
         if self.stream.replace(mark.stream) != Some(mark.stream) {
-            (self.frames, self.has_start, self.copied_s) = (Vec::new(), is_first, 0.0..0.0);
+            (self.frames, self.copied_s) = (Vec::new(), 0.0..0.0);
         }
+        let takes =
+            origin::proof(unit).and_then(|it| lineage::earlier_takes(it, mark.stream, take));
+        for take in takes.iter().flatten().rev() {
+            if self.earlier.get(take).is_some_and(|(stream, _)| *stream == mark.stream)
+                && let Some((_, mut frames)) = self.earlier.remove(take)
+            {
+                frames.retain(|it| self.frames.first().is_none_or(|next| it.time_s < next.time_s));
+                self.frames.splice(..0, frames);
+            }
+        }
+        Some(mark)
+    }
+
+    /// Where in the file a frame belongs, if it is a repeat whose first copy the file has. If that was
+    /// skipped, never saved or is in a take that is not exported, the repeat is the only copy.
+    pub fn first_copy(&self, mark: Mark) -> Option<f64> {
+        let next = self.frames.partition_point(|it| it.time_s <= mark.time_s);
+        let near = self.frames[next.saturating_sub(1)..].iter().take(2).filter(|_| mark.is_repeat);
+        let apart_s = |it: &Place| (mark.time_s - it.time_s).abs();
+        let frame = near.min_by(|a, b| apart_s(a).total_cmp(&apart_s(b)))?;
+        (apart_s(frame) <= frame.interval_s / 2.0 + SLACK_S).then_some(frame.at_s)
+    }
+
+    /// Notes a frame that the file has at `at_s`.
+    pub fn add(&mut self, mark: Mark, at_s: f64, interval_s: f64) {
         if mark.is_repeat {
             let is_next = self.copied_s.contains(&mark.time_s);
             let start_s = if is_next { self.copied_s.start } else { mark.time_s - SLACK_S };

@@ -4,11 +4,11 @@
 //! left. Each frame says so in its [`Origin`], so that a recording has each picture and sample once.
 
 use std::collections::VecDeque;
-use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
 
 use super::soundtrack::Soundtrack;
-use crate::Origin;
 use crate::sound::{SAMPLE_RATE, Sample};
+use crate::{Lineage, Origin};
 
 const RATE: f64 = SAMPLE_RATE as f64;
 /// How much a time may have been rounded on its way.
@@ -21,8 +21,11 @@ const LATE_SPEED: f64 = 3.0;
 const MAX_LATE_S: f64 = 60.0;
 
 /// The frames so far, and the sound that they lack.
+#[derive(Default)]
 pub struct Ledger {
-    stream: u32,
+    stream: Arc<Lineage>,
+    /// Earlier pictures were skipped while the stream was opened, and no later decoder shows them.
+    pub opened_s: Option<f64>,
     /// The times of the last pictures that were shown, oldest first, and where their frames ended.
     pictures_s: VecDeque<f64>,
     end_s: f64,
@@ -33,21 +36,6 @@ pub struct Ledger {
     heard_s: Option<f64>,
     late: VecDeque<(f64, Vec<Sample>)>,
     late_samples: usize,
-}
-
-impl Default for Ledger {
-    fn default() -> Self {
-        Self {
-            stream: RandomState::new().hash_one(()) as u32,
-            pictures_s: VecDeque::new(),
-            end_s: 0.0,
-            frame_s: 0.0,
-            is_repeating: false,
-            heard_s: None,
-            late: VecDeque::new(),
-            late_samples: 0,
-        }
-    }
 }
 
 impl Ledger {
@@ -103,7 +91,7 @@ impl Ledger {
             late_sound.push(piece);
         }
         Origin {
-            stream: self.stream,
+            stream: self.stream.clone(),
             time_s: self.frame_s,
             is_repeat: self.is_repeating,
             late_sound,

@@ -91,6 +91,8 @@ pub struct Input {
     is_raw: bool,
     sound: Vec<Sample>,
     origin: Origin,
+    /// Where in the stream its first frame that was not skipped begins.
+    opened_s: Option<f64>,
     losses: Arc<Mutex<Losses>>,
     /// How long the decoder has had something to do since its last frame.
     unanswered: Duration,
@@ -194,6 +196,7 @@ impl Input {
         let fps = fps.or(streams.fps).unwrap_or(USUAL_FPS);
         check_shape(streams.size, fps)?;
         let first_s = from_s.map_or(0.0, |from_s| from_s + TIME_OFFSET_S);
+        let first_s = first_s.max(ledger.opened_s.unwrap_or(0.0));
         let mut timeline = Timeline::new(streams, fps, is_thinned, live_since.is_some(), first_s);
         timeline.ledger = ledger;
         let (spares, used) = mpsc::channel();
@@ -224,6 +227,7 @@ impl Input {
             is_raw: true,
             sound: frame.sound,
             origin: frame.origin,
+            opened_s: None,
             losses,
             unanswered: Duration::ZERO,
             arrived: live_since.unwrap_or_else(Instant::now),
@@ -249,7 +253,9 @@ impl Input {
 
     /// Once a pushed input has ended: the rest of its stream, if that needs a decoder of its own.
     pub fn sequel(&mut self) -> Option<Sequel> {
-        self.pump.as_ref()?.take_sequel()
+        let mut sequel = self.pump.as_ref()?.take_sequel()?;
+        sequel.ledger.opened_s = sequel.ledger.opened_s.or(self.opened_s);
+        Some(sequel)
     }
 
     /// Has a live input play faster from now on, at `min_fps` or more, and skip no picture. Returns
@@ -443,6 +449,7 @@ impl Source for Input {
                 other => return Ok(other),
             }
         }
+        self.opened_s.get_or_insert(self.origin.time_s - 0.5 / self.fps);
         self.recognise_lenses()?;
         if let Lenses::Stitch(stitcher) = &mut self.lenses
             && std::mem::take(&mut self.is_raw)

@@ -1,7 +1,12 @@
 //! Sound that comes after its picture has left: the MP4 has each picture once, with its sound.
 
-use panorelay_media::{Container, VoiceQueue};
+use std::io::Cursor;
+use std::time::Duration;
+
+use panorelay_media::{Container, Push, VoiceQueue};
 use panorelay_proto::room::{ParticipantId, Voice};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::Time;
 
 use crate::camera::{
@@ -163,7 +168,7 @@ fn late_sound_whose_pictures_are_not_exported_is_told_of() {
 }
 
 #[test]
-fn a_repeat_is_exported_if_its_first_copy_was_never_saved_and_not_if_that_was_skipped() {
+fn a_repeat_is_exported_if_its_first_copy_was_never_saved_or_was_skipped() {
     let mut takes = delayed(tags(30, AAC), |ms| if ms > 1300 { 3000 } else { 0 });
     let mut unsaved = takes.clone();
     unsaved[0].1.drain(50..60);
@@ -171,10 +176,101 @@ fn a_repeat_is_exported_if_its_first_copy_was_never_saved_and_not_if_that_was_sk
     assert!(written.missing == 10, "{written:?}");
     played.shows(0..180);
 
-    // As the time that a stream takes to open is.
+    // As a backlog is, after a stall.
     takes[0].1.drain(..60);
     takes[0].1.iter_mut().flatten().for_each(|unit| unit.header.frame -= 60);
-    assert_eq!(Played::exported(&takes, 30).0.pictures[..120], Vec::from_iter(60..180));
+    Played::exported(&takes, 30).0.shows(45..180);
+}
+
+#[test]
+fn a_repeat_is_exported_if_its_first_copy_is_in_a_take_that_is_not() {
+    // The rate rises at 2.2 s, in a new take, before the sound from 1.3 s on has come.
+    let slow =
+        "-vf select=gt(t\\,2.19)+not(mod(n\\,6)) -fps_mode passthrough -enc_time_base:v 1:1000";
+    let sent = tags(30, &format!("{AAC} {slow}"));
+    let mut takes = delayed(sent, |ms| if ms > 1300 { 3000 } else { 0 });
+    let (played, written) = Played::exported(&takes, 30);
+    assert!(takes.len() == 2 && played.pictures.is_sorted(), "{played:?}");
+    assert_eq!(written.unplaced_s, 0.0);
+    Played::exported(&takes.split_off(1), 30).0.shows([42, 48, 54]);
+}
+
+#[test]
+fn pictures_that_were_skipped_while_a_stream_was_opened_are_not_shown_with_its_late_sound() {
+    let mut sent = tags(30, AAC);
+    sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 300 { 3000 } else { 0 });
+    let mut push = Push::probe(Container::Flv, Cursor::new(flv(sent))).unwrap();
+    let (mut first, mut again) = (Played::default(), Played::default());
+    std::thread::sleep(Duration::from_secs(1));
+    let mut input = push.decode(30.0).unwrap();
+    first.add(&mut input, 30);
+    push = Push::resume(input.sequel().unwrap()).unwrap();
+    again.add(&mut push.decode(30.0).unwrap(), 30);
+    let opened = first.pictures.first().unwrap_or(&0);
+    assert!(again.pictures[0] >= *opened, "{first:?} {again:?}");
+}
+
+/// A take of another camera, which has copied or changed the units of sound of these frames.
+fn forged(id: u64, (take, frames): &(Take, Vec<Vec<Unit>>)) -> (Take, Vec<Vec<Unit>>) {
+    let mut frames = frames.clone();
+    frames.iter_mut().flatten().for_each(|unit| unit.header.take = TakeId(id));
+    (Take { id: TakeId(id), ..take.clone() }, frames)
+}
+
+#[test]
+fn a_take_that_copies_the_marks_of_another_camera_neither_adds_to_its_export_nor_hides_any() {
+    let mut sent = tags(30, AAC);
+    sent.retain(|tag| tag.kind != SOUND || tag.is_header() || tag.ms >= 2300);
+    let takes = delayed(sent, |ms| if ms > 0 { 1500 } else { 0 });
+    let [silent, sounding] = [takes[0].clone(), takes[1].clone()];
+    // With the proof that was made for the camera's own second take.
+    let (played, written) = Played::exported(&vec![silent.clone(), forged(7, &sounding)], 30);
+    let is_silent = played.powers[..silent.1.len() - 1].iter().all(|&it| it < 1e-4);
+    assert!(is_silent && written.repeats == 0, "{written:?} {played:?}");
+    let written = Played::exported(&vec![forged(7, &silent), sounding], 30).1;
+    assert_eq!(written.repeats, 0);
+}
+
+#[test]
+fn the_sound_of_a_take_is_not_heard_over_the_takes_around_it() {
+    let [silent, loud] = ["-an", AAC].map(|it| delayed(tags(10, it), |_| 0).remove(0));
+    // Its frames are numbered 4 s after their sound, or 4 s before it.
+    for (shift, kept) in [(40, 0..60), (-40, 40..60)] {
+        let (take, mut frames) = forged(1, &loud);
+        frames = frames[kept].to_vec();
+        for header in frames.iter_mut().flatten().map(|unit| &mut unit.header) {
+            header.frame = header.frame.wrapping_add_signed(shift);
+        }
+        let takes = vec![silent.clone(), (take, frames), forged(2, &silent)];
+        let (powers, len) = (Played::exported(&takes, 10).0.powers, silent.1.len() - 1);
+        let mut around = powers[..len].iter().chain(&powers[powers.len() - len..]);
+        assert!(around.all(|&it| it < 1e-4) && powers.iter().any(|&it| it > 0.01), "{powers:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "beep 4:")]
+fn known_issue_viewers_do_not_hear_sound_that_is_over_half_a_minute_behind() {
+    let mut sent = repeated(&tags(4, AAC), 6);
+    sent.retain(|tag| tag.kind != SOUND || tag.ms < 3000);
+    sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 1300 { 32_000 } else { 0 });
+    Played::pushed(Container::Flv, flv(sent), 4).hears([4]);
+}
+
+#[test]
+fn sound_that_begins_seconds_later_on_a_clock_of_its_own_is_in_step() {
+    let mut sent = repeated(&tags(10, AAC), 2);
+    sent.retain(|tag| tag.kind != SOUND || tag.is_header() || tag.ms >= 5200);
+    let stamp = |tag: &Tag| tag.ms.saturating_sub(if tag.kind == SOUND { 5200 } else { 0 });
+    let takes = record(Container::Flv, flv(restamped(&sent, stamp)));
+    let beeps = Played::exported(&takes, 10).0.beeps;
+    assert!(beeps.iter().any(|&(beep, lag_ms)| beep == 4 && lag_ms.abs() <= 100), "{beeps:?}");
+}
+
+#[test]
+#[should_panic(expected = "beep 4:")]
+fn known_issue_sound_that_is_over_four_seconds_behind_from_its_first_packet_is_out_of_step() {
+    Played::exported(&delayed(repeated(&tags(10, AAC), 2), |_| 5200), 10).0.hears([4]);
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub struct Sequel {
     pub(super) from: i64,
     /// How much later than that its last picture was.
     repeated: i64,
-    pub(super) ledger: Ledger,
+    pub(in crate::input) ledger: Ledger,
 }
 
 impl Sequel {
