@@ -15,6 +15,10 @@ mod nudge;
 mod piece;
 #[path = "../../crates/media/src/input/push/skew.rs"]
 mod skew;
+#[path = "../../crates/media/src/input/push/smooth.rs"]
+mod smooth;
+#[path = "../../crates/media/src/input/push/stall.rs"]
+mod stall;
 #[path = "../../crates/media/src/input/push/window.rs"]
 mod window;
 

@@ -30,6 +30,61 @@ fn jitter_from_the_first_picture_on_costs_none_and_leaves_sound_in_step() {
     });
 }
 
+/// 540 pictures whose timestamps jitter by so much either way.
+fn jittery(jitter_ms: u32, seed: u64) -> Played {
+    let (mut sent, mut random) = (repeated(&tags(30, AAC), 3), fastrand::Rng::with_seed(seed));
+    for tag in sent.iter_mut().filter(|tag| !tag.is_header()) {
+        let is_jittery = tag.kind == PICTURE && tag.ms > 1500;
+        tag.ms += if is_jittery { random.u32(0..=2 * jitter_ms) } else { jitter_ms };
+    }
+    play(sent)
+}
+
+#[test]
+fn a_jitter_of_a_tenth_of_a_second_neither_stretches_time_nor_leaves_sound_out_of_step() {
+    each([(80, 1), (100, 3)], |(jitter_ms, seed)| {
+        let mut played = jittery(jitter_ms, seed);
+        assert!(played.pictures.len() <= 546, "{} frames", played.pictures.len());
+        let later = played.beeps[12..].iter().filter(|(beep, _)| *beep > 0);
+        assert_eq!(later.filter(|(_, lag_ms)| lag_ms.abs() <= 40).count(), 22, "{played:?}");
+        played.pictures.dedup();
+        assert_eq!(played.pictures, Vec::from_iter(0..180).repeat(3));
+    });
+}
+
+#[test]
+fn timestamps_that_stand_still_for_seconds_cost_no_picture_and_leave_sound_in_step() {
+    let clip = repeated(&tags(30, AAC), 2);
+    // The tracks whose clock stands for 6 s, by how much each packet creeps on, and whether it then catches up.
+    let cases: [(&[u8], u32, bool); 4] = [
+        (&[PICTURE], 0, false),
+        (&[PICTURE], 1, true),
+        (&[SOUND], 0, true),
+        (&[PICTURE, SOUND], 0, false),
+    ];
+    each(cases, |(kinds, creep_ms, catches_up)| {
+        let mut sent = clip.clone();
+        for &kind in kinds {
+            let later = sent.iter_mut().filter(|tag| tag.kind == kind && tag.ms >= 2200);
+            let mut stopped_ms = None;
+            for (tag, nth) in later.zip(0..) {
+                let stopped_ms = *stopped_ms.get_or_insert(tag.ms);
+                if tag.ms <= stopped_ms + 6000 {
+                    tag.ms = stopped_ms + nth * creep_ms;
+                } else if !catches_up {
+                    tag.ms -= 6000;
+                }
+            }
+        }
+        let mut played = play(sent);
+        let last = &played.beeps[played.beeps.len().saturating_sub(15)..];
+        let in_step = last.iter().filter(|(beep, lag_ms)| *beep > 0 && lag_ms.abs() <= 40);
+        assert!(in_step.count() == 14 && played.losses.is_empty(), "{kinds:?} {played:?}");
+        played.pictures.dedup();
+        assert_eq!(played.pictures, Vec::from_iter(0..180).repeat(2));
+    });
+}
+
 #[test]
 fn a_stray_timestamp_anywhere_at_the_start_leaves_the_frame_rate() {
     let clip = tags(30, AAC);
@@ -144,8 +199,9 @@ fn a_rate_that_rises_before_a_keyframe_is_recognised_costs_no_picture() {
 
 #[test]
 fn pictures_that_go_on_crowding_in_without_a_rate_are_dropped_and_counted() {
-    // No time passes, so that they would make the call later without end.
-    let mut shown = play(restamped(&repeated(&tags(30, "-an"), 2), |tag| tag.ms.min(1000)));
+    // Twelve have each timestamp, so that they would make the call later without end.
+    let stamp = |tag: &Tag| tag.ms.min(1000) + tag.ms.saturating_sub(1000) / 400 * 33;
+    let mut shown = play(restamped(&repeated(&tags(30, "-an"), 2), stamp));
     shown.pictures.dedup();
     assert!(
         shown.losses.misfits > 0 && shown.pictures.len() as u64 + shown.losses.misfits == 360,

@@ -7,6 +7,8 @@
 use super::nudge::Nudge;
 use super::piece::Kind;
 use super::skew::Skew;
+use super::smooth::Smoother;
+use super::stall::Stall;
 
 /// Ticks in a second, as in MPEG-TS.
 pub const SECOND: i64 = 90_000;
@@ -18,6 +20,8 @@ const MAX_STEP: i64 = SECOND;
 pub const MAX_SKEW: i64 = 4 * SECOND;
 /// A smaller step back is only jitter.
 const JITTER: i64 = SECOND / 10;
+/// So is one of up to this, among pictures that keep stepping back.
+const MAX_JITTER: i64 = SECOND / 4;
 /// The longest usual step between two packets: MPEG-TS gathers much sound in each.
 const MAX_USUAL_STEP: i64 = SECOND / 2;
 /// The step that is assumed until one has been seen.
@@ -31,6 +35,8 @@ struct Track {
     last: i64,
     /// How far that was from the one before.
     step: i64,
+    /// Its longest recent step back that was taken for jitter.
+    jitter: i64,
     /// Where it was before and after its last long steps forward, which may prove stray timestamps.
     leap: Option<(i64, i64)>,
     /// Whether it has had only one timestamp, which may be a stray too.
@@ -50,6 +56,8 @@ impl Track {
 #[derive(Default)]
 pub struct Clock {
     tracks: [Option<Track>; 2],
+    stalls: [Stall; 2],
+    smoother: Smoother,
     skews: [Skew; 2],
     nudge: Nudge,
     /// What is added to each track's timestamps first, for the short jumps of the other alone.
@@ -65,6 +73,8 @@ impl Clock {
     /// The time of a packet with this decoding timestamp. A timestamp that wraps is one that jumps.
     pub fn place(&mut self, kind: Kind, stamp: i64) -> i64 {
         let (own, other) = (kind as usize, 1 - kind as usize);
+        let stamp = self.stalls[own].correct(stamp);
+        let stamp = if kind == Kind::Picture { self.smoother.smooth(stamp) } else { stamp };
         let time = self.follow(kind, stamp + self.biases[own]);
         if let Some(track) = self.tracks[other]
             && let Some(jump) = self.skews[own].note(time, track.last)
@@ -108,6 +118,7 @@ impl Clock {
                     offset,
                     last,
                     step: FIRST_STEP,
+                    jitter: 0,
                     leap: None,
                     is_new: true,
                     apart: None,
@@ -128,7 +139,12 @@ impl Clock {
             let resumed = paused.unwrap_or(next) - stamp;
             track.offset = shared.into_iter().chain(kept).find(is_onward).unwrap_or(resumed);
         }
-        if stamp + track.offset < track.last - JITTER {
+        let back = track.last - stamp - track.offset;
+        let most = (4 * track.jitter).clamp(JITTER, MAX_JITTER);
+        if kind == Kind::Picture && back <= most {
+            track.jitter = back.max(track.jitter - track.jitter / 64);
+        }
+        if back > most {
             // The other track gets a gap for it, which its own step back will close.
             let shift = next - (stamp + track.offset);
             track.offset += shift;

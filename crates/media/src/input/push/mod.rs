@@ -12,6 +12,8 @@ mod piece;
 mod pump;
 mod rate;
 mod skew;
+mod smooth;
+mod stall;
 mod tally;
 mod window;
 
