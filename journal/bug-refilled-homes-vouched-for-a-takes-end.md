@@ -14,4 +14,8 @@ before any frame is. It is lifted by the camera, or once the relay has all that 
 **Cost.** A few bytes in a relay's manifest. A home must [sync a new take before it tells of it](bug-an-empty-take-passed-for-two-lost-disks.md).
 Backups that are no older than any other relay's news of the take cannot be noticed.
 
+**What is left.** A camera may leave a home for another beyond a cut. If both of the new pair then lose their disks, the home that it left still has the take first-hand, and vouches for its end.
+No disk that is left differs from what it would be had the camera died at the cut, and that read must survive the loss of one home. Doubting every open take once any two relays have had new disks
+would tell them apart, but relays keep no record of when that was, and it is not tried (`known_issue_a_take_ends_early_if_its_camera_changed_homes_beyond_a_cut_and_both_lose_their_disks`).
+
 **Tests.** `tails::` in the recorder's tests.

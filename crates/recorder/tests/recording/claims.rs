@@ -290,3 +290,23 @@ fn a_home_believes_a_camera_whose_receipt_has_frames_that_it_does_not_remember()
     say(&mut site, 0, manifest, Some(receipt));
     assert_eq!(site.verify().lost, (site.on_disk(0).end()..200).into());
 }
+
+/// As far as relays 1 and 3 can tell, the camera died when they were cut off, and one disk of its pair was lost.
+#[test]
+#[should_panic(expected = "saved frames are missing in silence")]
+fn known_issue_a_take_ends_early_if_its_camera_changed_homes_beyond_a_cut_and_both_lose_their_disks()
+ {
+    let mut site = Site::new(4);
+    site.run(3.0);
+    site.apart = vec![1, 3];
+    site.set_homes(&[0, 2]);
+    site.run(8.0);
+    site.kill_camera();
+    [0, 2].into_iter().for_each(|home| site.wipe(home));
+    site.apart.clear();
+    [0, 2].into_iter().for_each(|home| site.start(home));
+    site.run(5.0);
+    let account = site.verify();
+    assert!(site.saved().without(&account.present).len() > 150);
+    assert!(!account.is_whole(), "saved frames are missing in silence");
+}
