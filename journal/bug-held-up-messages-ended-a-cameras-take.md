@@ -12,4 +12,3 @@ It refused the camera for misbehaving, which a camera takes as final.
 **Cost.** None for the limit: a hostile camera could always dial again. A true one is without that home for a handshake.
 
 **Tests.** `a_camera_whose_messages_reach_its_homes_all_at_once_dials_them_again`, and the trial itself in `a_camera_goes_on_when_a_flapping_ingest_gets_its_messages_all_at_once`.
-In that one the camera [now keeps to the sound relay](bug-a-flapping-relay-kept-becoming-the-ingest.md), so only the first test shows the redial.

@@ -38,8 +38,6 @@ pub(super) struct Home {
     pub kept_until: Time,
     /// Until then it lets any healthy home be the ingest in its place.
     pub steps_aside_until: Time,
-    /// Until then it does not take over from an ingest that is merely cut off from it.
-    pub doubted_until: Time,
     /// When it was last sent any of a unit.
     pub sent_at: Time,
     pub adopted: Time,
@@ -75,7 +73,6 @@ impl Home {
             partitioned: false,
             kept_until: now,
             steps_aside_until: now,
-            doubted_until: now,
             sent_at: now,
             adopted: now,
             started: now,
@@ -285,8 +282,8 @@ impl Home {
             }
         }
         // An ingest that was the only relay alive is alone until this one has linked with it.
-        let is_early = ingest.health(now) == Health::Partitioned
-            && (now - self.adopted < params().link_timeout || now < self.doubted_until);
+        let is_early =
+            ingest.health(now) == Health::Partitioned && now - self.adopted < params().link_timeout;
         let is_quicker = self.health(now) == Health::Good
             && if ingest.is_thin(take) {
                 now < ingest.steps_aside_until && !self.is_behind(take)

@@ -258,11 +258,6 @@ impl Camera {
                 std::mem::swap(ingest, second);
                 sharing::divide(now, ingest, Some(second), self.cache.take());
             }
-            // Of two relays, the sound one is alone while the other's link comes and goes.
-            let has_lapsed = second.is_silent(now) || second.is_overtaken(now, ingest);
-            if has_lapsed && ingest.is_answering(now) && !self.search.has_choice() {
-                second.doubted_until = now + params().link_timeout;
-            }
             if !ingest.is_silent(now) && second.is_expired(now) {
                 self.failed = Some(second.failure(now));
                 net.close(second.conn);

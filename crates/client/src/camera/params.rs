@@ -209,7 +209,7 @@ panorelay_proto::params! {
         /// replacement.
         drop_timeout: TimeDelta = TimeDelta::ms(1500),
         /// How long a new home may take to link with an ingest that reports itself cut off from
-        /// other relays. So may the only other relay, after it has been late.
+        /// other relays.
         link_timeout: TimeDelta = TimeDelta::ms(1000),
         /// The next candidate is dialled as well when one has not answered for this long (as in
         /// Happy Eyeballs, RFC 8305).
