@@ -8,15 +8,23 @@ Reports: none; found while trying to break [the undoing of admissions](bug-two-i
 
 **Fix.** A shard that has not run for ten minutes lets go of all its calls before it does anything else. Its peers have long hung up, and brief it anew if a call goes on.
 
-That did not help where the relay's own clocks had stood still or gone back. So a shard is also told of its machine's suspensions (`CLOCK_BOOTTIME`). And each briefing says between which readings of the call's clock its
-sender knew the call to run, which is saved too. Decisions that had lapsed when the other side's clock began are dropped on both sides, unless both have the same take (`relay/src/router/briefing.rs`).
+That does not help where the relay's own clocks have stood still. So a shard is also told of its machine's suspensions (`CLOCK_BOOTTIME`), each time it has run.
 
-**Cost.** About 90 bytes in each briefing. A relay that drops decisions hangs up on that call's viewers. If a call's clock is started anew beyond a cut, for a new take, by a calendar that is over 11 minutes ahead of the first,
-the call's decisions are dropped too, unless a ticket brings them back. Calendars must agree better than that anyway.
-To the relay that has them, a calendar that is ahead and a sleep that it did not notice are the same (`known_issue_a_calendar_far_ahead_makes_a_next_take_a_later_call_if_no_relay_there_knows_better`).
-At first a running call could [lose them at some relays](bug-a-new-clock-made-relays-forget-a-removal.md) too.
+**Cost.** Two readings of a clock in each turn of a shard's loop.
 
-No calendar alone ends a lock, since one may be wrong. So if a machine was frozen without its kernel knowing, and is back before the later call begins, that call begins locked, as one within ten minutes does.
-That puts nobody out, and its guide sees the lock.
+**What is left.** A machine that was frozen without its kernel knowing, or whose calendar was set back while its relay was down, still brings its decisions into a later call. Whoever they put out is told why, and the guide sees the lock.
+If it is back before the later call begins, that call begins locked, as one within ten minutes does.
 
-**Tests.** `relay/tests/cluster/later_calls.rs`, above all `a_relay_whose_clocks_stood_still_brings_no_lock_into_a_later_call_of_that_name`.
+**Tried and undone.** Each briefing said between which readings of the call's clock its sender knew the call to run, and decisions that had lapsed when the other side's clock began were dropped, unless both had the same take.
+That kept a frozen relay's lock out of a later call. But it [made running calls forget their decisions](bug-a-new-clock-made-relays-forget-a-removal.md), for good and in silence, which is worse than a refusal that the guide can see.
+
+These two histories give every relay the same messages and the same readings of its clocks:
+
+- Relay A is frozen for an hour, and the call ends. B and C begin a later one with a new take. A goes on, and to it no time has passed.
+- A is cut off for some seconds. B and C restart without their disks and with a calendar that is an hour ahead, and the camera restarts there. The cut ends.
+
+Someone who was admitted before and is still heard would tell them apart, and a guide's ticket did bring the decisions back. But nobody need be there: the guide may be reloading, and a viewer's ticket holds no removals.
+So that would only have made the silent loss rarer. No calendar ends a lock now but the relay's own.
+
+**Tests.** In `relay/tests/cluster/later_calls.rs`: `a_relay_that_was_paused_for_long_brings_no_lock_into_a_later_call_of_that_name` and `a_call_that_begins_as_a_suspended_machine_wakes_is_locked_only_if_the_sleep_was_short`.
+For what is left, `known_issue_a_relay_whose_clocks_stood_still_brings_a_lock_into_a_later_call_of_that_name` (from its disk) and `known_issue_a_running_relay_whose_clocks_stood_still_brings_a_lock_into_a_later_call` (from its memory).

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::sphere::Gaze;
-use crate::unit::TakeId;
 
 /// In a call of up to so many viewers, each is listed and can see where the others look.
 pub const SMALL_CALL: u32 = 40;
@@ -147,28 +146,12 @@ pub struct ClockReading {
     pub age_ms: u64,
 }
 
-/// When a relay knew a call to be running, by the call's [clock](ClockReading). It tells the decisions
-/// of two calls of one name apart, even at a relay that has not noticed the time between them pass.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Period {
-    /// When the clock was started.
-    pub from_ms: u64,
-    /// Its last reading.
-    pub until_ms: u64,
-    /// The call's take then.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub take: Option<TakeId>,
-}
-
 /// Marks a [`RoomState`] that only passes on decisions, and says nothing of who is there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Briefing {
     /// Given once the sender knows the call's decisions, and has sent them all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock: Option<ClockReading>,
-    /// Of when the decisions and the clock are, if the sender knows.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub period: Option<Period>,
 }
 
 /// What one shard, one relay or one home knows of the people in a call.

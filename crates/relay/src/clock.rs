@@ -1,11 +1,8 @@
 //! The clock that the relays of one call share. Tickets pass a lock for less time than the relays'
 //! calendars may differ by, so they are judged by this.
 
-use panorelay_proto::room::{ClockReading, Period};
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::room::ClockReading;
 use panorelay_proto::units::{Time, TimeDelta};
-
-use crate::params::room::params;
 
 /// Ages that differ by less than this are the same, but for the delay between relays.
 const TOLERANCE: TimeDelta = TimeDelta::ms(1000);
@@ -41,10 +38,6 @@ impl CallClock {
         ClockReading { now_ms: self.ms(now), age_ms: (now - self.started).as_ms() as u64 }
     }
 
-    pub fn period(self, now: Time, take: Option<TakeId>) -> Period {
-        Period { from_ms: self.ms(self.started), until_ms: self.ms(now), take }
-    }
-
     /// The clock that stands when two meet: the older, or of two of an age the one that is ahead.
     /// The margins overlap, so that whatever the delay, one of two relays gives way.
     pub fn merge(self, other: Self) -> Self {
@@ -56,13 +49,6 @@ impl CallClock {
             self
         }
     }
-}
-
-/// Whether two periods are of different calls, since the first's decisions had lapsed when the second began.
-pub(super) fn is_earlier_call(first: Period, second: Period) -> bool {
-    let memory_ms = (params().memory + params().save_interval).as_ms() as u64;
-    first.until_ms.saturating_add(memory_ms) < second.from_ms
-        && (first.take.is_none() || first.take != second.take)
 }
 
 #[cfg(test)]

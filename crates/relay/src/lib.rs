@@ -49,6 +49,7 @@ mod work;
 use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
 use panorelay_proto::recording::CameraId;
@@ -72,7 +73,6 @@ use crate::admission::threshold;
 pub use counters::Counters;
 pub use events::{EventKind, RelayEvent, Resource};
 pub use limits::RateLimit;
-pub use router::Remembered;
 pub use shard_message::ShardEnvelope;
 pub use status::{CallStatus, Status};
 
@@ -101,7 +101,7 @@ struct Calls {
     timers: Timers<CallName>,
     /// The decisions of calls that have no router here any longer, and since when. A camera that
     /// restarts in an empty call must find it as it was.
-    remembered: FxHashMap<CallName, (Remembered, Time)>,
+    remembered: FxHashMap<CallName, (Arc<Decisions>, Time)>,
 }
 
 impl Calls {
@@ -113,8 +113,8 @@ impl Calls {
     /// Acts on a call's router, making one if need be.
     fn with(&mut self, now: Time, call: &CallName, act: impl FnOnce(&mut CallRouter)) {
         let router = self.routers.entry(call.clone()).or_insert_with(|| {
-            let (remembered, _) = self.remembered.remove(call).unwrap_or_default();
-            CallRouter::new(now, call.clone(), remembered)
+            let (decisions, _) = self.remembered.remove(call).unwrap_or_default();
+            CallRouter::new(now, call.clone(), decisions)
         });
         act(router);
         let deadline = router.deadline();
@@ -125,7 +125,7 @@ impl Calls {
         self.remembered.retain(|_, (_, since)| now - *since < params::room::params().memory);
         for (call, router) in self.routers.extract_if(|_, router| router.is_idle(now)) {
             if !router.decisions.is_empty() {
-                self.remembered.insert(call, (router.remember(now), now));
+                self.remembered.insert(call, (router.decisions, now));
             }
         }
     }
@@ -197,13 +197,19 @@ impl Shard {
 
     /// Takes the decisions that should be saved, so that they outlast a restart: those of each call that
     /// have changed, or were last taken long ago.
-    pub fn take_decisions(&mut self, now: Time) -> Vec<(CallName, Remembered)> {
+    pub fn take_decisions(&mut self, now: Time) -> Vec<(CallName, Arc<Decisions>)> {
         let routers = self.calls.routers.iter_mut();
         routers.filter_map(|(call, it)| Some((call.clone(), it.take_decisions(now)?))).collect()
     }
 
     /// Gives a new shard a call's decisions that were saved `age` ago. Every shard should be given them.
-    pub fn recall(&mut self, now: Time, call: &CallName, decisions: Remembered, age: TimeDelta) {
+    pub fn recall(
+        &mut self,
+        now: Time,
+        call: &CallName,
+        decisions: Arc<Decisions>,
+        age: TimeDelta,
+    ) {
         // The call may have run on until they were due to be saved again.
         let age = (age - params::room::params().save_interval).max(TimeDelta::ZERO);
         if self.state.routers(call) && age < params::room::params().memory {
@@ -400,7 +406,6 @@ impl Shard {
                 by_call.entry(call).and_modify(|it| it.room.decided.confirmed = decisions);
             }
             ShardMessage::Carry(call, endpoint) => self.viewers.send_guides(&call, &endpoint, cx),
-            ShardMessage::EarlierCall(call) => self.viewers.forget_decisions(&call, cx),
             ShardMessage::RoomUp(call, shard, state) => {
                 self.calls
                     .with(now, &call, |it| it.on_room_state(now, Origin::Shard(shard), state));

@@ -65,8 +65,6 @@ pub(super) enum ShardMessage {
     Confirmed(CallName, Arc<Decisions>),
     /// From a router to each shard with subscribers: guides should take the decisions to this relay.
     Carry(CallName, Box<Endpoint>),
-    /// From a router to each shard with subscribers: the decisions so far were of an earlier call.
-    EarlierCall(CallName),
     /// To a call's router: what a shard knows of its own viewers.
     RoomUp(CallName, usize, Arc<RoomState>),
     /// From a router to each shard with subscribers: what it knows of everyone.

@@ -1,4 +1,4 @@
-//! What a shard does with its viewers when its decisions are out of date, or another relay's may be.
+//! What a shard does with its viewers when another relay's decisions may be out of date.
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::Endpoint;
@@ -6,22 +6,10 @@ use panorelay_proto::room::Role;
 use panorelay_proto::wire::{Message, Migration, MigrationCause};
 
 use super::context::Context;
-use super::room_decisions::Decided;
 use super::subscribers::Subscribers;
 use super::viewers::Viewers;
 
 impl Viewers {
-    /// Drops the decisions of an earlier call. Whoever has been served under them must come again,
-    /// and a ticket that is still good then brings back any that were of this call after all.
-    pub fn forget_decisions(&mut self, call: &CallName, cx: &mut Context<'_>) {
-        let Some(Subscribers { room, conns, .. }) = self.by_call.get_mut(call) else { return };
-        let Decided { clock, held, .. } = std::mem::take(&mut room.decided);
-        match clock {
-            Some(_) => conns.iter().for_each(|&(_, conn)| cx.close(conn)),
-            None => room.decided.held = held,
-        }
-    }
-
     /// Asks a call's guides to move, each with a ticket that holds the latest decisions.
     pub fn send_guides(&mut self, call: &CallName, endpoint: &Endpoint, cx: &mut Context<'_>) {
         let Some(Subscribers { room, conns, .. }) = self.by_call.get(call) else { return };

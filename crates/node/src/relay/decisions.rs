@@ -12,10 +12,10 @@ use std::time::{Duration, SystemTime};
 use crossbeam_channel::{Receiver, Sender};
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
-use panorelay_proto::room::{Period, RoomState};
+use panorelay_proto::room::RoomState;
 use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_relay::Shard;
 use panorelay_relay::params::room::params;
-use panorelay_relay::{Remembered, Shard};
 use serde::{Deserialize, Serialize};
 
 /// Its name among the recordings.
@@ -24,14 +24,12 @@ pub(super) const FILE: &str = "decisions.json";
 const WRITE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Each call's decisions, and when it last had a camera or a viewer, to within a minute.
-type Calls = BTreeMap<CallName, (Remembered, SystemTime)>;
+type Calls = BTreeMap<CallName, (Arc<Decisions>, SystemTime)>;
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
     at: SystemTime,
     parts: Vec<RoomState>,
-    #[serde(default)]
-    period: Option<Period>,
 }
 
 /// The file of decisions. A thread writes it, so that a slow disk holds up no shard.
@@ -98,19 +96,17 @@ fn keep_writing(path: &Path, calls: &Mutex<Calls>, changes: &Receiver<()>) {
 
 fn read(path: &Path) -> io::Result<Calls> {
     let saved: BTreeMap<CallName, Saved> = serde_json::from_slice(&fs::read(path)?)?;
-    let merge = |(call, Saved { at, parts, period })| {
+    let merge = |(call, Saved { at, parts })| {
         let mut decisions = Decisions::default();
         parts.iter().for_each(|part| _ = decisions.adopt(&Decisions::of(part)));
-        (call, (Remembered { decisions: Arc::new(decisions), period }, at))
+        (call, (Arc::new(decisions), at))
     };
     Ok(saved.into_iter().map(merge).collect())
 }
 
 /// After a crash the file holds either the old text or the new.
 fn write(path: &Path, calls: &Calls) -> io::Result<()> {
-    let saved = calls.iter().map(|(call, (it, at))| {
-        (call, Saved { at: *at, parts: it.decisions.parts(), period: it.period })
-    });
+    let saved = calls.iter().map(|(call, (it, at))| (call, Saved { at: *at, parts: it.parts() }));
     let folder = path.parent().unwrap_or(Path::new("."));
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     let next = path.with_extension("new");

@@ -130,15 +130,17 @@ impl AfterPoll {
     fn report_load(&mut self, now: Time, shard: &mut Shard) {
         let sent_bytes = self.shards[self.index].stats().sent_bytes();
         shard.sync_egress(now, sent_bytes, &mut self.outputs.egress);
+        // A shard that has woken must know that before another relay's link has asked for its decisions.
+        let span = clock::suspended() - self.suspended;
+        if span >= LEAST_SUSPENSION {
+            self.suspended += span;
+            shard.note_suspension(span);
+        }
         if now - self.window_start >= LOAD_WINDOW {
             let busy = self.shards[self.index].stats().busy();
             shard.set_cpu_load(((busy - self.busy_before) / (now - self.window_start)).min(1.0));
             (self.window_start, self.busy_before) = (now, busy);
-            let span = clock::suspended() - self.suspended;
-            if span >= LEAST_SUSPENSION {
-                self.suspended += span;
-                shard.note_suspension(span);
-            } else {
+            if span < LEAST_SUSPENSION {
                 self.outputs.decisions.iter().for_each(|file| file.save(now, shard));
             }
             for ms in shard.take_turns_ms() {

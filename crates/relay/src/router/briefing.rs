@@ -8,24 +8,15 @@ use std::sync::Arc;
 
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::room::{Briefing, Period, Role, RoomState};
+use panorelay_proto::room::{Briefing, Role, RoomState};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Message;
 
 use super::CallRouter;
-use crate::clock::{CallClock, is_earlier_call};
+use crate::clock::CallClock;
 use crate::context::Context;
 use crate::params::room::params;
 use crate::shard_message::ShardMessage;
-
-/// What a relay keeps of a call that has no router there, in memory or on its disk.
-#[derive(Clone, Debug, Default)]
-pub struct Remembered {
-    /// What the guides have decided.
-    pub decisions: Arc<Decisions>,
-    /// Of when that is.
-    pub period: Option<Period>,
-}
 
 impl CallRouter {
     /// Takes in decisions from a shard or a camera's ticket, or from the relay on the link `from`.
@@ -47,7 +38,7 @@ impl CallRouter {
         self.sources.values_mut().for_each(|source| source.credentials.on_new_decisions());
         for (&conn, link) in &self.links.open {
             if link.is_briefed && Some(conn) != from {
-                send(conn, &news, Briefing { clock: None, ..self.briefing(cx.now) }, cx);
+                send(conn, &news, None, cx);
             }
         }
         for &shard in self.shards.keys() {
@@ -56,56 +47,21 @@ impl CallRouter {
     }
 
     /// The decisions, if it is time to save them.
-    pub(crate) fn take_decisions(&mut self, now: Time) -> Option<Remembered> {
+    pub(crate) fn take_decisions(&mut self, now: Time) -> Option<Arc<Decisions>> {
         let is_due = self.saved_at.is_none_or(|at| now - at >= params().save_interval);
         (is_due && !self.decisions.is_empty()).then(|| {
             self.saved_at = Some(now);
-            self.remember(now)
+            self.decisions.clone()
         })
-    }
-
-    pub(crate) fn remember(&self, now: Time) -> Remembered {
-        Remembered { decisions: self.decisions.clone(), period: self.period(now) }
-    }
-
-    fn period(&self, now: Time) -> Option<Period> {
-        let take = self.homes.as_ref().map(|homes| homes.take.id);
-        self.clock.map(|clock| clock.period(now, take)).or(self.recalled)
-    }
-
-    pub(super) fn briefing(&self, now: Time) -> Briefing {
-        Briefing { clock: self.clock.map(|clock| clock.reading(now)), period: self.period(now) }
     }
 
     /// Takes in the decisions and the clock that another relay's account of the room has.
     pub(super) fn on_briefing(&mut self, conn: ConnId, state: &RoomState, cx: &mut Context<'_>) {
-        let Some(link) = self.links.open.get_mut(&conn) else { return };
-        link.briefs |= state.briefing.is_some();
-        if link.briefs && state.briefing.is_none() {
-            // Its decisions have come in briefings, which say of when they are.
-            return;
-        }
-        let Briefing { clock, period } = state.briefing.unwrap_or_default();
-        match self.period(cx.now).zip(period) {
-            Some((own, other)) if is_earlier_call(other, own) => return,
-            Some((own, other)) if is_earlier_call(own, other) => self.forget_earlier_call(cx),
-            _ => {}
-        }
-        self.recalled = self.recalled.into_iter().chain(period).max_by_key(|it| it.until_ms);
         self.on_decisions(Some(conn), &Decisions::of(state), cx);
-        if let Some(other) = clock.map(|reading| CallClock::of(cx.now, reading)) {
+        let Some(briefing) = state.briefing else { return };
+        self.links.open.entry(conn).and_modify(|link| link.briefs = true);
+        if let Some(other) = briefing.clock.map(|reading| CallClock::of(cx.now, reading)) {
             self.set_clock(self.clock.map_or(other, |own| own.merge(other)), cx);
-        }
-    }
-
-    /// Drops the decisions and the clock of a call that ended while this relay's clocks stood still.
-    fn forget_earlier_call(&mut self, cx: &mut Context<'_>) {
-        (self.clock, self.recalled) = (None, None);
-        if !std::mem::take(&mut self.decisions).is_empty() {
-            (self.room.decided, self.confirmation) = Default::default();
-            for &shard in self.shards.keys() {
-                cx.shard.post(shard, ShardMessage::EarlierCall(self.call.clone()));
-            }
         }
     }
 
@@ -119,10 +75,9 @@ impl CallRouter {
     /// Briefs the new links, and stops waiting to be briefed if no relay knows more. Only a home
     /// gives up on relays that are silent: any other may just be cut off from the call.
     pub(super) fn tend_briefings(&mut self, cx: &mut Context<'_>) {
-        let briefing = self.briefing(cx.now);
         for (&conn, link) in &mut self.links.open {
             if !std::mem::replace(&mut link.is_briefed, true) {
-                send(conn, &self.decisions, briefing, cx);
+                send(conn, &self.decisions, self.clock, cx);
             }
         }
         let is_home = self.is_home(cx) && self.has_camera();
@@ -145,7 +100,7 @@ impl CallRouter {
         {
             self.clock_sent = cx.now;
             for (&conn, _) in self.links.open.iter().filter(|(_, it)| it.is_briefed && it.briefs) {
-                send(conn, &Decisions::default(), self.briefing(cx.now), cx);
+                send(conn, &Decisions::default(), self.clock, cx);
             }
         }
     }
@@ -168,22 +123,24 @@ impl CallRouter {
             self.sources.values_mut().for_each(|source| source.credentials.on_new_decisions());
         }
         self.shards.keys().for_each(|&shard| self.brief_shard(shard, cx));
-        // A first clock dates the decisions anew. A relay that still has the old date drops its copy.
-        let none = Decisions::default();
-        let decisions = if before.is_none() { &*self.decisions } else { &none };
         for (&conn, _) in self.links.open.iter().filter(|(_, link)| link.is_briefed) {
-            send(conn, decisions, self.briefing(cx.now), cx);
+            send(conn, &Decisions::default(), self.clock, cx);
         }
         self.nudge_admissions(cx.now);
     }
 }
 
 /// Sends decisions in as many messages as it takes. The clock goes last, as it says that all have gone.
-pub(super) fn send(conn: ConnId, decisions: &Decisions, briefing: Briefing, cx: &mut Context<'_>) {
+pub(super) fn send(
+    conn: ConnId,
+    decisions: &Decisions,
+    clock: Option<CallClock>,
+    cx: &mut Context<'_>,
+) {
     let mut parts = decisions.parts().into_iter().peekable();
     while let Some(part) = parts.next() {
-        let clock = briefing.clock.filter(|_| parts.peek().is_none());
-        let state = RoomState { briefing: Some(Briefing { clock, ..briefing }), ..part };
+        let clock = clock.filter(|_| parts.peek().is_none()).map(|it| it.reading(cx.now));
+        let state = RoomState { briefing: Some(Briefing { clock }), ..part };
         cx.net.send(conn, Message::RoomState(Box::new(state)));
     }
 }

@@ -26,7 +26,6 @@ mod upkeep;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-pub use briefing::Remembered;
 use panorelay_proto::access::Right;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
@@ -34,7 +33,7 @@ use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::CameraId;
-use panorelay_proto::room::{Period, RoomState};
+use panorelay_proto::room::RoomState;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time};
@@ -89,8 +88,6 @@ pub(super) struct CallRouter {
     clock: Option<CallClock>,
     /// When that was last repeated on the links.
     clock_sent: Time,
-    /// Of when the decisions are, while there is no clock.
-    recalled: Option<Period>,
     confirmation: Confirmation,
     call: CallName,
     /// Since when this relay has been a home, if it is one.
@@ -130,7 +127,7 @@ pub(super) struct CallRouter {
 
 impl CallRouter {
     /// A router that has only the `decisions` that this relay remembers of the call.
-    pub fn new(now: Time, call: CallName, Remembered { decisions, period }: Remembered) -> Self {
+    pub fn new(now: Time, call: CallName, decisions: Arc<Decisions>) -> Self {
         Self {
             homes: None,
             cache: None,
@@ -138,7 +135,6 @@ impl CallRouter {
             saved_at: None,
             clock: None,
             clock_sent: now,
-            recalled: period,
             confirmation: Confirmation::new(now, &decisions),
             call,
             home_since: None,
@@ -192,7 +188,7 @@ impl CallRouter {
     pub fn add_link(&mut self, conn: ConnId, relay: RelayId, token: String, cx: &mut Context<'_>) {
         let mut link = Link::new(cx.now, relay, false);
         (link.token, link.is_briefed) = (Some((token, cx.now)), true);
-        briefing::send(conn, &self.decisions, self.briefing(cx.now), cx);
+        briefing::send(conn, &self.decisions, self.clock, cx);
         link.send_heartbeat(conn, &self.load(cx), cx);
         if let (Some(homes), Some(cache)) = (&self.homes, &self.cache) {
             link.update(conn, (homes, cache), None, &mut self.openings, cx);

@@ -6,7 +6,6 @@
 use panorelay_cc::filter::holds;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::Homes;
-use panorelay_proto::decisions::Decisions;
 use panorelay_proto::load::Load;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::units::{Rate, TimeDelta};
@@ -45,16 +44,12 @@ impl CallRouter {
         self.links.report_silence(&self.call, cx);
         let mut homes = self.homes.iter().flat_map(|homes| homes.relays());
         let is_apart = homes.any(|home| self.links.is_missing(cx.now, home));
-        // What was recalled may be of an earlier call, and a ticket would bring it back.
-        let none = Decisions::default();
-        let is_doubtful = self.clock.is_none() && self.recalled.is_some();
-        let decisions = if is_doubtful { &none } else { &*self.decisions };
         for (&conn, source) in &mut self.sources {
-            source.credentials.set_pass_on(is_apart && !decisions.is_empty());
-            source.tick(&self.call, conn, decisions, cx);
+            source.credentials.set_pass_on(is_apart && !self.decisions.is_empty());
+            source.tick(&self.call, conn, &self.decisions, cx);
         }
         for (&conn, finisher) in &mut self.finishers {
-            finisher.source.tick(&self.call, conn, decisions, cx);
+            finisher.source.tick(&self.call, conn, &self.decisions, cx);
         }
         for (&conn, link) in &mut self.links.open {
             link.review_token(&self.call, conn, cx);

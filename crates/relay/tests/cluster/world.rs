@@ -11,6 +11,7 @@ use panorelay_client::{camera, viewer};
 use panorelay_proto::access::{Authority, Right, Secret, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event, Host, Machine, Net};
 use panorelay_proto::member::{Endpoint, Member, RelayId};
 use panorelay_proto::recording::RecordMode;
@@ -249,7 +250,7 @@ impl Net for Wires {
     }
 }
 
-type Disk = BTreeMap<CallName, (relay::Remembered, Time)>;
+type Disk = BTreeMap<CallName, (Arc<Decisions>, Time)>;
 
 pub struct World {
     pub members: Vec<Member>,
