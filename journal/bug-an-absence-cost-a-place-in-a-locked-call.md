@@ -22,6 +22,10 @@ That bends the promise that a removed viewer stays out (`known_issue_a_removed_v
 - In a call of over 40, Mallory's second window goes on watching; or it is a 46th viewer's. Again the packets are the same, and putting it out drops an admitted viewer in the second history. By promise it is not listed,
   and listing it would not tell the guide whose it is. Refusing spares that send no reports would only make them report. It is listed when it speaks.
 
+A removal could also end the absent places that once shared an address with whoever is removed. That is wrong both ways. Ann and Mallory sit in one office, and Ann's laptop sleeps while Mallory is removed;
+or both windows are Mallory's. The addresses are the same in both, so Ann would lose her place. And Mallory need only open the second window on her phone, or from another address of her IPv6 prefix, to keep it.
+A mark that the page keeps in the browser is shed by a private window. Either would make the lock look final where it is not, so neither was built.
+
 Named tokens have neither problem.
 
 **Tests.** In `relay/tests/cluster/`: `half_a_minute_without_any_relay_puts_nobody_out_of_a_locked_call`, `minutes_away_cost_no_place_unless_the_link_was_replaced_meanwhile`, `a_removal_puts_out_nobody_else_who_is_away_from_a_locked_call`,

@@ -177,6 +177,9 @@ pub struct Terms {
     /// When the bearer last came back for having been `seen`. A removal from before that puts it out.
     #[serde(skip_serializing_if = "is_default")]
     pub returned_ms: u64,
+    /// The bearer's latest absences that ended while the call seemed open, oldest first.
+    #[serde(skip_serializing_if = "is_default")]
+    pub absences: Vec<Absence>,
     /// The one take that a camera's ticket is good for.
     #[serde(skip_serializing_if = "is_default")]
     pub take: Option<TakeId>,
@@ -190,6 +193,19 @@ pub struct Terms {
     /// In a guide's or a camera's ticket likewise the newest rulings, [packed](crate::decisions::Decisions::pack).
     #[serde(skip_serializing_if = "is_default")]
     pub ruled: String,
+}
+
+/// A return, and the [`Terms`] as they were before it. A lock that its relay had not heard of is applied to these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absence {
+    /// [`Terms::inside_ms`].
+    pub inside_ms: u64,
+    /// [`Terms::seen`].
+    pub seen: u32,
+    /// [`Terms::settled_ms`].
+    pub settled_ms: u64,
+    /// When the bearer came back.
+    pub returned_ms: u64,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

@@ -7,7 +7,7 @@
 //! that are not in use once the link is withdrawn too. And a place that a relay gave for want of a
 //! decision is lost when the decision is heard.
 
-use panorelay_proto::access::Terms;
+use panorelay_proto::access::{Absence, Terms};
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::room::{Author, Role};
 use panorelay_proto::units::{Time, TimeDelta};
@@ -20,6 +20,8 @@ const MARGIN_MS: u64 = 250;
 const LOST_CLOCK_MS: u64 = 1500;
 /// A viewer that has stayed this long has been on the guide's list.
 const GLIMPSE: TimeDelta = TimeDelta::ms(1500);
+/// How many absences a ticket tells of. The return from an earlier one counts as an entry.
+const MAX_ABSENCES: usize = 4;
 
 pub(super) fn passes_lock(terms: &Terms) -> bool {
     terms.role == Role::Guide || terms.named
@@ -28,6 +30,7 @@ pub(super) fn passes_lock(terms: &Terms) -> bool {
 /// Notes that the bearer comes in at `now_ms` by its token.
 pub(super) fn enter(terms: &mut Terms, now_ms: u64) {
     terms.entered_ms = if passes_lock(terms) { 0 } else { now_ms };
+    terms.absences.clear();
 }
 
 /// Whether the bearer keeps its place however long it is away.
@@ -63,6 +66,7 @@ pub(super) fn forget_lost_clock(terms: &mut Terms, now_ms: u64) {
             *ms = 0;
         }
     }
+    terms.absences.retain(|it| it.returned_ms <= now_ms + LOST_CLOCK_MS);
 }
 
 /// Notes by what right a bearer has come back at `since_ms`, if it no longer counted as being in the call.
@@ -75,12 +79,16 @@ pub(super) fn note_arrival(
     if since_ms < terms.inside_ms {
         return;
     }
-    let is_kept = is_kept(terms, is_withdrawn, decisions, since_ms);
-    if is_kept {
-        terms.returned_ms = since_ms;
+    if !is_kept(terms, is_withdrawn, decisions, since_ms) {
+        return enter(terms, since_ms);
     }
-    if !is_kept || !decisions.is_locked() {
-        enter(terms, since_ms);
+    terms.returned_ms = since_ms;
+    if !decisions.is_locked() && !passes_lock(terms) {
+        let Terms { inside_ms, seen, settled_ms, returned_ms, .. } = *terms;
+        terms.absences.push(Absence { inside_ms, seen, settled_ms, returned_ms });
+        if terms.absences.len() > MAX_ABSENCES {
+            terms.entered_ms = terms.absences.remove(0).returned_ms;
+        }
     }
 }
 
@@ -93,7 +101,15 @@ pub(super) fn is_mistaken(terms: &Terms, decisions: &Decisions, now_ms: u64) -> 
     let (_, remover) = decisions.last_removal();
     let was_suspect = is_before(remover, terms.returned_ms)
         && may_be_spare(terms, terms.seen_withdrawn, decisions, now_ms);
+    let was_locked_out = |&Absence { inside_ms, seen, settled_ms, returned_ms }| {
+        let then = Terms { seen, settled_ms, ..Terms::default() };
+        was_locked(returned_ms)
+            && (!is_since_lock(inside_ms, decisions, now_ms)
+                || (is_before(remover, returned_ms)
+                    && may_be_spare(&then, false, decisions, now_ms)))
+    };
     was_locked(terms.entered_ms)
+        || terms.absences.iter().any(was_locked_out)
         || (was_suspect && (terms.seen_withdrawn || was_locked(terms.returned_ms)))
 }
 

@@ -239,6 +239,92 @@ fn whoever_had_left_and_came_back_beyond_a_cut_after_the_lock_is_out_once_that_i
     assert_eq!(back.refusal(&world), Some(Reason::Locked));
 }
 
+/// What a viewer who had been in for `stay_ms` is told when a cut ends that hid the lock, and perhaps a removal.
+/// It was away before the lock and after it so many times, for 40 s each, and watches for long after each return.
+fn after_returns_beyond_a_cut(
+    stay_ms: i64,
+    [before, after]: [usize; 2],
+    has_removal: bool,
+) -> Option<Reason> {
+    let (mut world, far) = homes_and_others();
+    let (home, guide) = (ingest(&world).0, guide_at(&mut world, far[0].0, GUS));
+    let (peer, ticket) = (guide_at(&mut world, far[1].0, EVE), admitted(&mut world, LINK));
+    let come_back = |world: &mut World, viewer: Puppet, ms| {
+        let ticket = viewer.ticket(world);
+        world.wires.close(viewer.conn);
+        stay(world, &[guide, peer], 40_000);
+        let back = show(world, home, ticket);
+        stay(world, &[guide, peer, back], ms);
+        assert!(back.was_fed(world) && back.refusal(world).is_none());
+        back
+    };
+    let mut viewer = show(&mut world, home, ticket);
+    stay(&mut world, &[guide, peer, viewer], stay_ms);
+    for _ in 0..before {
+        viewer = come_back(&mut world, viewer, stay_ms);
+    }
+    cut_off(&mut world, far);
+    stay(&mut world, &[guide, peer, viewer], 5000);
+    lock(&mut world, guide);
+    if has_removal {
+        remove(&mut world, guide, ParticipantId(1));
+    }
+    stay(&mut world, &[guide, peer, viewer], 2000);
+    for _ in 0..after {
+        viewer = come_back(&mut world, viewer, 45_000);
+    }
+    let newcomer = knock(&mut world, home, LINK);
+    stay(&mut world, &[guide, peer, viewer], 1000);
+    assert!(newcomer.is_assigned(&world), "the homes had not heard of the lock");
+    world.is_cut = Box::new(|_, _| false);
+    stay(&mut world, &[guide, peer, viewer], 5000);
+    assert_eq!(knock(&mut world, home, LINK).refusal(&world), Some(Reason::Locked));
+    viewer.refusal(&world)
+}
+
+#[test]
+fn whoever_was_in_at_the_lock_and_came_back_beyond_a_cut_stays_once_that_is_heard() {
+    for (stay_ms, absences, has_removal) in
+        [(3000, [0, 1], false), (3000, [5, 3], false), (45_000, [0, 1], true)]
+    {
+        let refusal = after_returns_beyond_a_cut(stay_ms, absences, has_removal);
+        assert_eq!(refusal, None, "in for {stay_ms} ms, and away {absences:?} times");
+    }
+}
+
+#[test]
+fn a_long_stay_beyond_a_cut_does_not_save_a_spare_from_the_lock_and_the_removal_that_it_hid() {
+    assert_eq!(after_returns_beyond_a_cut(3000, [0, 1], true), Some(Reason::Locked));
+}
+
+#[test]
+fn no_number_of_returns_beyond_a_cut_hides_that_a_viewer_had_left_before_the_lock() {
+    let (mut world, far) = homes_and_others();
+    let (home, guide) = (ingest(&world).0, guide_at(&mut world, far[0].0, GUS));
+    let (peer, ticket) = (guide_at(&mut world, far[1].0, EVE), admitted(&mut world, LINK));
+    let mut ticket = visit(&mut world, guide, ticket, 3000);
+    cut_off(&mut world, far);
+    stay(&mut world, &[peer, guide], 40_000);
+    lock(&mut world, guide);
+    let mut tickets = Vec::new();
+    for _ in 0..10 {
+        stay(&mut world, &[guide, peer], 35_000);
+        let back = show(&mut world, home, ticket);
+        stay(&mut world, &[guide, peer, back], 3000);
+        assert!(back.was_fed(&world), "the homes had not heard of the lock");
+        world.wires.close(back.conn);
+        ticket = back.ticket(&world);
+        tickets.push(ticket.clone());
+    }
+    world.is_cut = Box::new(|_, _| false);
+    stay(&mut world, &[guide, peer], 5000);
+    for ticket in tickets {
+        let back = show(&mut world, home, ticket);
+        stay(&mut world, &[guide, peer, back], 500);
+        assert_eq!(back.refusal(&world), Some(Reason::Locked));
+    }
+}
+
 #[test]
 fn a_spare_that_only_looked_in_before_the_lock_does_not_outlast_a_removal_for_an_earlier_stay() {
     let mut world = running(2, 1000.0, 0);

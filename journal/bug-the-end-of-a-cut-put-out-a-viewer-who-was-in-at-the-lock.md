@@ -1,0 +1,15 @@
+# The end of a cut put out a viewer who had been in the call when it was locked
+
+Reports: none; found while trying to break [the fix for kept tickets](bug-a-kept-ticket-passed-a-later-lock.md), which caused it.
+
+**How it showed.** A call was locked while a cut hid that from a viewer's relay. The viewer was watching then, was later away for 40 s, and came back. When the cut ended it was told that the call was locked.
+
+**Cause.** A return to a call that seemed open counted as a new entry, and the ticket forgot until when its bearer had been there before.
+
+**Fix.** The ticket keeps its terms from before each of its last four such returns (`Terms::absences`). A relay that hears of the lock judges each return by those, as it would have had it known (`relay/src/place.rs`).
+So whoever had left before the lock is still put out, and so is a spare that a hidden removal would have ended, however long it has watched since.
+
+**Cost.** A ticket grows by about 100 bytes of terms for each absence of over 20 to 30 s, up to four. An earlier return counts as an entry, so five such absences after the lock, all within one cut, still put the viewer out.
+
+**Tests.** In `relay/tests/cluster/places.rs`: `whoever_was_in_at_the_lock_and_came_back_beyond_a_cut_stays_once_that_is_heard`. That it lets in nobody else:
+`a_long_stay_beyond_a_cut_does_not_save_a_spare_from_the_lock_and_the_removal_that_it_hid` and `no_number_of_returns_beyond_a_cut_hides_that_a_viewer_had_left_before_the_lock`.
