@@ -208,6 +208,11 @@ impl<'a> Media<'a> {
         Self::new(number, SmallVec::new())
     }
 
+    /// Whether it carries neither fragments nor parity.
+    pub fn is_empty(&self) -> bool {
+        self.fragments.is_empty() && !matches!(self.fec, Fec::Parity(_))
+    }
+
     /// The same packet without its fragments' bytes, as the simulator carries it.
     pub fn hollow(&self) -> Media<'static> {
         let fragments = self.fragments.iter().map(Fragment::hollow).collect();
