@@ -252,8 +252,8 @@ fn known_issue_a_far_viewer_on_a_thin_link_takes_over_half_a_second_to_return_fr
 #[test]
 #[should_panic(expected = "a viewer froze")]
 fn known_issue_a_viewer_that_returns_behind_its_own_handshake_is_slow_to_get_a_picture() {
-    // The picture returns within 60 ms of the limit, so one timing alone passes now and then.
-    for later in (0..10).map(|step| TimeDelta::ms(7 * step)) {
+    // The picture returns within 60 ms of the limit, so most timings pass.
+    for later in (0..40).map(|step| TimeDelta::ms(7 * step)) {
         let mut trial = Trial::new(5_000_002_125, None);
         trial.population.outages.values_mut().for_each(|outage| outage.end += later);
         assert!(trial.run(None).unwrap().report.violations.freeze == 0, "a viewer froze");
