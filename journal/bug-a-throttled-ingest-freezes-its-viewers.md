@@ -24,9 +24,11 @@ With real processes, the run that showed it now has no gap over 380 ms. Its long
 
 **Tried first.** Without the conditions on the queue and on the second home's losses, an uplink's own overflow passed for a starved ingest. Changes of home rose by half on policed and on swinging uplinks.
 
-**Cost.** On a policed uplink the homes change 4% more often.
+**Cost.** On a thin policed uplink the homes change 4% more often. On a policed one of 5 to 80 Mbit/s with no relay failing they change 0.8 times in 17 s and not 0.55, nearly always in a recorded call,
+and viewers stall for 60 ms a minute and not 52 (400 runs). No more of them freeze. Other uplinks of those rates showed no change in freezes: 150 runs each with bursty or heavy loss, jitter, reroutes, swings,
+shallow buffers or two relays, and 650 with a relay failing. But a recorded camera on such an uplink changes homes 0.7 to 1.8 times in its first 17 s, before this fix and after it, and in 0.1.0 hardly ever.
 
 **What is left.** On a thin uplink viewers still freeze in one run of ten, mostly on under 0.35 Mbit/s. There a base of 67 kbit/s has few large packets to judge by, one packet is itself a queue of 40 ms,
-and what the ingest lost must cross again. Allowing for a packet or two in that queue gave 18 and 19 runs of 200 for 22, which is within chance, so it was undone.
+and what the ingest lost must cross again. Of 200 such runs, 54 froze in 0.1.0, for up to 17 s, and 19 do now. Allowing for a packet or two in that queue gave 18 and 19 runs of 200 for 22, which is within chance, so it was undone.
 
 **Tests.** `nobody_freezes_when_few_large_packets_reach_the_ingest`, in `crates/lab/tests/uplink.rs`. What is left: `known_issue_viewers_of_a_camera_on_a_thin_uplink_freeze_when_few_large_packets_reach_the_ingest`.
