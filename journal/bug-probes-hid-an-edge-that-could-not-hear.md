@@ -16,7 +16,7 @@ So the viewer asked its standby only when the edge counted as failed, after 800 
 | 600 runs | 3 to 1 | 14 to 1 |
 | 500 on fresh seeds | 1 to 0 | 12 to 3 |
 
-**Cost.** None that showed, with starved or shaped ingests, on thin uplinks, or in 600 random trials.
+**Cost.** None that showed, with starved or shaped ingests, on thin uplinks, or in 600 random trials. Of 140 runs of far viewers on twice the base that lose 8%, 34 freeze for 33.
 
 **What is left.** The one freeze, of 604 ms, has another cause. The edge heard the start but few reports after it, and kept repeating frames that the viewer had. Any part of the base counts as progress
 while the link is busy, so the standby was not asked. Counting only frames that are not yet decoded should mend that. It has not been tried: on a thin link, a second relay beside such repeats may overflow the buffer.
