@@ -16,7 +16,7 @@ It does not leave that to a holder that has missed a heartbeat, since the relay 
 | Before | 14 | 9 | 3 | 4.6 s | 4.4 s |
 | After | 12 | 6 | 0 | 3.9 s | 3.3 s |
 
-**Cost.** The helper's tiles make way for a second or two. Those trials had no more gaps in the picture than before. With three relays the new home is the third holder, and little changes.
+**Cost.** The third holder's tiles make way for a second or two. Those trials had no more gaps in the picture than before. With three relays the new home is the third holder, and little changes.
 The rest of such a pause is the choice of a home, and chains of up to 8 s that must cross what the bases leave.
 
 **Tests.** `a_third_holder_sends_a_new_home_its_chains_while_the_other_home_is_short_of_egress`, and `saving_pauses_for_under_four_seconds_in_a_crowded_cluster_whose_ingests_fail` in `crates/lab/src/chaos/tests.rs`.

@@ -121,6 +121,9 @@ pub(super) fn voices(reader: &mut Reader<'_>) -> Result<Vec<Voice>, Malformed> {
         };
         voices.push(Voice { from, index, packet: opus_of(head >> 1, reader)? });
     }
+    if voices.is_empty() {
+        return Err(Malformed("bundle of voices"));
+    }
     Ok(voices)
 }
 
@@ -224,6 +227,7 @@ mod tests {
             Datagram::decode(&bytes).is_ok()
         };
         assert!(is_read(MAX_BUNDLED, 1) && !is_read(MAX_BUNDLED + 1, 1) && !is_read(1, 0));
+        assert!(!is_read(0, 1));
     }
 
     #[test]
