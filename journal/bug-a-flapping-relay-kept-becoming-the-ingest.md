@@ -17,7 +17,7 @@ It still does at once from one that is silent or late itself.
 | Before | 16.6% | 57 | 145 ms | 38% |
 | After | 13.6% | 50 | 148 ms | 7% |
 
-**Undone,** since it made viewers freeze in `far_viewers_on_twice_the_base_come_through_pauses_and_heavy_loss`, where relays pause again and again. A freeze is worse than a blurred picture.
+**Undone,** since it made viewers freeze in `far_viewers_on_twice_the_base_seldom_freeze_in_pauses_and_heavy_loss`, where relays pause again and again. A freeze is worse than a blurred picture.
 Whether the change caused that, or only moved those seeds, is not known. Doubting a home only from its second lapse in a row would spare single pauses, and is not tried.
 
 **Other costs.** If one of two relays really is cut off just after the other was late, tiles move up to a second later. One of those trials got worse, from 42% bare to 85% (10032000120): its relays have 20 Mbit/s,

@@ -25,8 +25,13 @@ Simulated, before and after, on seeds that nothing was tuned on. The scenarios a
 | The same with 8%, 150 ms away | 30 | 30 to 8 | 577, 346, 182 to 61, 22, 10 | 5,400 to 2,300 | 898 to 1,362 |
 | Far, three to four times the base | 120 | 1 to 1 | 8, 3, 1 to 9, 3, 1 | 700 both | 469 both |
 
+On further seeds, the first row had a freeze in 1 run of 250, and the second in 4 of 146. The gain is not from slowing the picture: gaps of 300 and 400 ms fell too, and so did stall, except in the fourth row.
+There a delay that follows the loss up and down adds a seventh to it.
+
 **Cost.** The older picture in that table, for as long as the loss is remembered: some 200 packets. Eight on a link that swings down to three times their bases have an age of 520 ms at p99, where it was 360.
 Two behind one policer see a picture 50 ms older, and stall for 220 ms a minute, where it was 100.
+A newcomer on a wide link that loses a tenth of its packets can take it for crowded: about one in ten starts with a picture that is up to a second old, and is back to the usual delay within ten seconds, whatever its `delay`.
+Failovers, outages and jitter on wide links did not lengthen the delay. [A lossy relay did](bug-thin-links-freeze-at-a-lossy-relay.md).
 
 **Tried, and undone.**
 
@@ -34,13 +39,16 @@ Two behind one policer see a picture 50 ms older, and stall for 220 ms a minute,
 - No second copies of repairs behind a backlog: better on twice the base, and worse on three times.
 - Pausing a young feed's tiles on any line. Behind policers it doubled the loss, and left the viewport bare for 46% of the time, not 30%.
 - Pausing tiles after a failover too, where losses are as likely a failing relay's. That changed the timing of trial 10032000573, and all its viewers froze at once while its ingest flapped.
-  The cause of that has not been found.
+  That did not recur on 38 other timings, and has not been traced. In that trial [the camera keeps changing its ingest](bug-a-flapping-relay-kept-becoming-the-ingest.md).
 - Letting a feed reach back further than 700 ms for a viewer with a longer delay. It had more to send, and froze more.
 - A slower start, or a lower floor, for newcomers, and no parity on crowded links: no clear gain.
 
-**Still open.** `known_issue_a_far_viewer_on_twice_the_base_now_and_then_freezes_under_a_keyframe` now loses 15% of its packets, and
-`known_issue_viewers_who_all_need_a_chain_at_once_on_one_thin_link_now_and_then_freeze` has the camera return to a crowd. Neither is shown to be impossible.
+**Still open,** at the rates above, and not shown to be impossible: `known_issue_viewers_who_join_a_thin_link_together_now_and_then_freeze`, `known_issue_a_far_viewer_on_twice_the_base_now_and_then_freezes_under_a_keyframe`, and
+`known_issue_viewers_who_all_need_a_chain_at_once_on_one_thin_link_now_and_then_freeze`, which has the camera return to a crowd.
 
-**Tests.** `viewers_who_join_a_thin_link_together_do_not_freeze` and `far_viewers_on_twice_the_base_come_through_pauses_and_heavy_loss` in `crates/lab/tests/freezes.rs`. One for each rule:
+The last row's freeze is `known_issue_a_far_viewer_now_and_then_gets_a_keyframe_from_two_relays_after_a_pause`. On seed 1023 the edge wakes just after the standby has been asked, and the viewer turns from one to the other three times within
+200 ms. Each start names the gaps of its moment, so the same part of the keyframe is sent three times, and the buffer overflows. The last feed then repeats packets that were only queued. No fix has been tried.
+
+**Tests.** `viewers_who_join_a_thin_link_together_seldom_freeze` and `far_viewers_on_twice_the_base_seldom_freeze_in_pauses_and_heavy_loss` in `crates/lab/tests/freezes.rs`. One for each rule:
 `the_delay_covers_repairs_on_a_link_that_is_both_scarce_and_lossy`, `a_newcomer_takes_its_link_for_crowded_after_many_losses_and_not_after_one_outage`,
 `a_viewer_with_a_very_long_delay_waits_longer_for_a_repair_but_not_for_a_base_that_has_ended` and `a_new_feed_that_loses_many_packets_holds_its_tiles_for_a_second`.

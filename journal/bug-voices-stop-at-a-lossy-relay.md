@@ -12,13 +12,12 @@ the loss (`crates/client/src/viewer/lossy.rs`). A feed that has not measured the
 No run of 200 then had a gap of over 320 ms, where 128 had one of over 500. Under a base of 0.5 Mbit/s, the listeners had one freeze in 100 runs where they had ten.
 
 **Tried.** Listening at the standby as well had helped in no run of 16. Leaving on any link tripled the freezes behind a shared policer, which passes the standby's small answers.
-So a listener stays unless its link was known to carry six times the base, and on a thinner one it can still lose voices. A viewer that hears no voices stays too.
+So at first only listeners on six times the base left. With the longer delay of crowded links, [all do who have over 2.5 times](bug-thin-links-freeze-at-a-lossy-relay.md).
 
 **Cost.** Ten small reports, at most every 2 s. A listener whose own link loses 15% changes edges for nothing about once in 40 s, which cost no freeze in 100 runs.
 In a full cluster, those who leave make room at the lossy relay for newcomers, who can freeze there: in 15 runs of 436, and in 7 if nobody leaves. None who left froze, and stalls fell from 1.1 to 0.65 s a minute.
 
-**What is left.** On 4.5 times the base, 36 runs of 60 had a gap in a voice, of up to 2.3 s. In a full cluster 150 of 420 had one, of up to 1.5 s, and as many if nobody leaves.
-With no voices at all, a far viewer on three times the base freezes at such a relay in 4 runs of 100. No fix for these freezes has been tried.
-`known_issue_voices_stop_on_a_thin_link_when_a_relay_loses_half_of_what_it_sends` and `known_issue_a_far_viewer_now_and_then_freezes_when_its_relay_loses_half_of_what_it_sends` are expected to fail.
+**What is left.** On 4.5 times the base, 1 run of 40 has a gap in a voice, where 36 of 60 did while those listeners stayed. In a full cluster 150 of 420 had one, of up to 1.5 s, and as many if nobody leaves.
+`known_issue_voices_stop_on_a_thin_link_when_a_relay_loses_half_of_what_it_sends` is expected to fail.
 
 **Tests.** `voices_go_on_when_a_relay_loses_half_of_what_it_sends` in `crates/lab/tests/freezes/voices.rs`, and the one in `lossy.rs`.

@@ -1,7 +1,8 @@
 //! Finds out that the edge loses much of what it sends, and that the viewer's own link does not.
 //!
-//! Repairs keep the picture going at such an edge. But it takes the loss for a policer's, and leaves
-//! the voices out for the base's sake. Only the viewer can tell the two apart, by a second path.
+//! Repairs mostly keep the picture going at such an edge. But it takes the loss for a policer's and
+//! leaves the voices out, and the viewer takes on the long delay of a crowded link. Only the viewer can
+//! tell the two apart, by a second path.
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
@@ -9,6 +10,8 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 /// A policer or a full buffer drops mostly the large ones.
 const MEDIA_GAPS: u32 = 5;
 const VOICE_GAPS: u32 = 2;
+/// So many of media are enough by themselves. A link that loses a tenth at random seldom has them.
+const MEDIA_GAPS_ALONE: u32 = 6;
 /// The standby is then sent so many reports, and must answer all but one.
 const CHECKS: u32 = 10;
 /// The edge must lose so many more after the first answer. By then it has backed off for a policer.
@@ -48,7 +51,8 @@ impl Gaps {
     }
 
     fn are_many(&self) -> bool {
-        self.media.count_ones() >= MEDIA_GAPS && self.voice.count_ones() >= VOICE_GAPS
+        let has_voice_gaps = self.voice.count_ones() >= VOICE_GAPS;
+        self.media.count_ones() >= if has_voice_gaps { MEDIA_GAPS } else { MEDIA_GAPS_ALONE }
     }
 }
 
@@ -72,13 +76,13 @@ pub(super) struct LossWatch {
 
 impl LossWatch {
     /// Begins a test if the edge is in doubt. `rate` is the link's, as it seems now. On one not known
-    /// to carry `thin`, a change of edge would endanger the base, and the losses are likelier its own.
-    pub fn update(&mut self, now: Time, edge: &Gaps, rate: Rate, thin: Rate) {
+    /// to carry more than the share of a `crowded` one, the losses are likelier its own.
+    pub fn update(&mut self, now: Time, edge: &Gaps, rate: Rate, crowded: Rate) {
         self.test.take_if(|test| now - test.began > REST);
         if edge.media.count_ones() <= 1 && self.test.is_none() {
             self.clean_rate = rate;
         }
-        if self.test.is_none() && edge.are_many() && self.clean_rate >= thin {
+        if self.test.is_none() && edge.are_many() && self.clean_rate > crowded {
             self.test = Some(Test { began: now, sent: 0, sent_at: now, answered: 0, losses: 0 });
         }
         if let Some(test) = self.test.as_mut().filter(|test| test.answered == 0) {
@@ -126,7 +130,8 @@ mod tests {
     /// Whether the edge is blamed if these packets of media come, every `voices`th packet of voice
     /// follows a loss, and the standby answers so many checks.
     fn blames(mut media: impl Iterator<Item = u64>, voices: u32, answers: i64) -> bool {
-        let (mut gaps, mut watch) = (Gaps::default(), LossWatch::default());
+        let mut gaps = Gaps::default();
+        let mut watch = LossWatch { clean_rate: Rate::mbps(1.0), ..LossWatch::default() };
         media.by_ref().take(16).for_each(|number| gaps.on_media(number));
         (1..=16).for_each(|nth| gaps.on_voice(nth % voices == 0));
         watch.update(Time(0), &gaps, Rate::ZERO, Rate::ZERO);
@@ -141,11 +146,14 @@ mod tests {
     }
 
     #[test]
-    fn only_scattered_loss_of_large_and_small_packets_from_the_edge_alone_is_blamed_on_it() {
+    fn only_heavy_scattered_loss_from_the_edge_alone_is_blamed_on_it() {
         let halved = || (0..64).step_by(2);
         assert!(blames(halved(), 2, 9));
         assert!(!blames(halved(), 2, 8), "the viewer's own link loses packets");
-        assert!(!blames(halved(), 99, 10), "a policer drops the large ones");
+        assert!(blames(halved(), 99, 10), "nobody need be talking");
+        let five_in_16 = || (0..84).filter(|number| ![1, 5, 9, 13, 17].contains(&(number % 21)));
+        assert!(blames(five_in_16(), 2, 10));
+        assert!(!blames(five_in_16(), 99, 10), "a policer drops the large ones");
         assert!(!blames(halved().take(16).chain(31..35), 2, 10), "backing off has ended the loss");
         assert!(!blames(0..32, 2, 10), "a speaker's link loses them");
         assert!(!blames((0..8).chain(90..98), 2, 10), "it is an outage");

@@ -81,23 +81,49 @@ fn known_issue_viewers_who_all_need_a_chain_at_once_on_one_thin_link_now_and_the
     }
 }
 
-/// Repairs keep coming, so they stay with it. Every second seed has a freeze.
-#[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_far_viewers_on_thin_links_freeze_at_a_relay_that_loses_half_of_what_it_sends() {
-    let text = "name = 'lossy'
+/// Twelve viewers who each have such a `link`. Twice, their relay loses half of what it sends for 3 s.
+fn at_a_lossy_relay(seed: u64, motion: &str, link: &str) -> Report {
+    let text = format!(
+        "name = 'lossy'
+        seed = {seed}
         duration_s = 17
-        cluster = { relays = 3, threads = 1, egress_mbps = 2000 }
+        cluster = {{ relays = 3, threads = 1, egress_mbps = 2000 }}
         [[calls]]
         viewers = 12
         join_over_s = 1.5
-        camera = { top_mbps = 8, grid = [3, 2], fps = 15, motion = 'still', uplink = { mbps = 30, rtt_ms = 30 } }
-        audience = [{ gaze_hz = 30, head = { model = 'still' }, link = { mbps = 0.4, rtt_ms = 150, loss = 0.002 } }]";
+        camera = {{ top_mbps = 8, grid = [3, 2], fps = 15, motion = '{motion}', uplink = {{ mbps = 30, rtt_ms = 30 }} }}
+        audience = [{{ gaze_hz = 30, head = {{ model = 'still' }}, link = {{ {link}, loss = 0.002 }} }}]"
+    );
     let (relay, ailment, span) = (Target::Busiest, Ailment::Lossy, TimeDelta::secs(3.0));
     let fault = |at_s| (moment(at_s), InjectedFault::Ail { relay, ailment, span });
     let options = Options { injected_faults: vec![fault(6.0), fault(12.3)], ..Options::default() };
-    for seed in 1..=20 {
-        let scenario = Scenario::parse(&format!("seed = {seed}\n{text}")).unwrap();
-        assert_nobody_freezes(&Population::new(scenario, None).unwrap(), &options);
+    let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+    let history = sim::run(&population, &options, |_| {});
+    judge(&population, history.run, &history.viewers, None).unwrap()
+}
+
+/// Those who stay take their links for crowded. Their picture is then 400 ms old on average, not 290.
+#[test]
+fn viewers_on_wide_links_keep_a_short_delay_when_their_relay_loses_half_of_what_it_sends() {
+    let run = |seed| at_a_lossy_relay(seed, "walk", "mbps = [1, 10], rtt_ms = [20, 150]");
+    let age = (1..=4).map(|seed| run(seed).eye.mean_age_ms).sum::<f64>() / 4.0;
+    assert!(age < 330.0, "{age} ms");
+}
+
+/// They stall for about 1,500 ms a minute if they stay, and 600 if they leave.
+#[test]
+fn viewers_on_thin_links_leave_a_relay_that_loses_half_of_what_it_sends() {
+    let run = |seed| at_a_lossy_relay(seed, "walk", "mbps = [0.4, 0.7], rtt_ms = [40, 150]");
+    let stall = (1..=12).map(|seed| run(seed).eye.stall_ms_per_min).sum::<f64>() / 12.0;
+    assert!(stall < 1000.0, "{stall} ms a minute");
+}
+
+/// One seed in about twenty has a freeze.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_far_viewers_on_thin_links_freeze_at_a_relay_that_loses_half_of_what_it_sends() {
+    for seed in 1..=400 {
+        let report = at_a_lossy_relay(seed, "still", "mbps = 0.4, rtt_ms = 150");
+        assert!(report.violations.freeze == 0, "viewers froze");
     }
 }

@@ -129,11 +129,11 @@ fn known_issue_one_of_four_voices_now_and_then_stops_after_a_failure_in_a_full_c
     }
 }
 
-/// It takes two or three seeds. On under six times the base, a listener stays with such a relay.
+/// It takes up to forty seeds.
 #[test]
 #[should_panic(expected = "a voice had a gap")]
 fn known_issue_voices_stop_on_a_thin_link_when_a_relay_loses_half_of_what_it_sends() {
-    for seed in 1..=30 {
+    for seed in 1..=400 {
         let report = run_with_a_lossy_relay(&format!(
             "name = 'lossy-thin-talk'
             seed = {seed}
@@ -149,11 +149,10 @@ fn known_issue_voices_stop_on_a_thin_link_when_a_relay_loses_half_of_what_it_sen
     }
 }
 
-/// It takes about twenty seeds, and nobody talks.
+/// Nobody talks. If they stay with that relay, one of these seeds has a freeze.
 #[test]
-#[should_panic(expected = "a viewer froze")]
-fn known_issue_a_far_viewer_now_and_then_freezes_when_its_relay_loses_half_of_what_it_sends() {
-    for seed in 1..=200 {
+fn far_viewers_leave_a_relay_that_loses_half_of_what_it_sends_before_they_freeze() {
+    for seed in 1..=30 {
         let report = run_with_a_lossy_relay(&format!(
             "name = 'lossy-thin'
             seed = {seed}
