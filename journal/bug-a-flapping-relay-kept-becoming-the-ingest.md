@@ -18,7 +18,7 @@ It still does at once from one that is silent or late itself.
 | After | 13.6% | 50 | 148 ms | 7% |
 
 **Undone,** since it made viewers freeze in `far_viewers_on_twice_the_base_seldom_freeze_in_pauses_and_heavy_loss`, where relays pause again and again. A freeze is worse than a blurred picture.
-Whether the change caused that, or only moved those seeds, is not known. Doubting a home only from its second lapse in a row would spare single pauses, and is not tried.
+It probably only moved those seeds: that test then allowed no freeze, and on 30 others 5 runs had one with the change and 9 without. Doubting a home only from its second lapse in a row would spare single pauses, and is not tried.
 
 **Other costs.** If one of two relays really is cut off just after the other was late, tiles move up to a second later. One of those trials got worse, from 42% bare to 85% (10032000120): its relays have 20 Mbit/s,
 and the viewers now shared theirs with the recording. In it the camera still changed back twice, for under 60 ms.
