@@ -43,6 +43,9 @@ pub struct Member {
     /// Whether the relay is sending its cameras and viewers away, before it stops.
     #[serde(default)]
     pub draining: bool,
+    /// Whether it has drained, and takes no frames until it has rejoined.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_left: bool,
     /// The name, certificate and HTTP port that a browser needs to reach the relay.
     #[serde(default)]
     pub web: Option<Web>,
@@ -70,6 +73,7 @@ impl Member {
             zone,
             region,
             draining: false,
+            has_left: false,
             web: None,
             proxy_port: None,
         }

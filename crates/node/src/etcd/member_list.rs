@@ -55,7 +55,7 @@ impl MemberList {
 
     /// Enters a record of the last known list, in which one that has drained is gone too.
     pub fn recall(&mut self, member: Member) {
-        self.enter(false, member);
+        self.enter(false, Member { has_left: false, ..member });
     }
 
     fn enter(&mut self, is_kept: bool, member: Member) {
@@ -83,6 +83,8 @@ impl MemberList {
             entry.mark_absent();
             entry.absent = Some(0);
             entry.is_lost |= entry.is_kept;
+            // It may have been back meanwhile.
+            entry.member.has_left = false;
         }
     }
 
@@ -201,6 +203,20 @@ mod tests {
         assert_eq!([0, 1].map(|me| list.to_keep(RelayId(me))), [kept.clone(), Vec::new()]);
         pass(&mut list, FORGET_TICKS);
         assert_eq!(list.to_keep(RelayId(1)), kept);
+    }
+
+    #[test]
+    fn that_a_member_has_left_is_believed_only_while_no_change_has_been_missed() {
+        let left = Member { draining: true, has_left: true, ..member(3) };
+        let mut list = list_missing(&[]);
+        list.insert(left.clone());
+        list.mark_absent(left.id);
+        pass(&mut list, GRACE_TICKS);
+        assert!(list.members()[3].has_left);
+        list.mark_all_absent();
+        assert!(!list.members()[3].has_left);
+        list.recall(left);
+        assert!(!list.members()[3].has_left);
     }
 
     #[test]

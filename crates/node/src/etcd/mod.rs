@@ -51,6 +51,10 @@ pub trait Listed: Send + Sync {
     fn set_members(&self, members: Vec<Member>);
     /// Hears whether it left in order before this start, and so may be forgotten until it is in etcd again.
     fn set_rejoining(&self, _is_rejoining: bool) {}
+    /// Takes no more frames. Returns whether that is so.
+    fn stop_recording(&self) -> bool {
+        false
+    }
     /// Hears that etcd is being followed, or why not.
     fn set_etcd_trouble(&self, trouble: Option<String>);
 }
@@ -93,8 +97,10 @@ impl Membership {
             _ = stop => {}
         }
         // Having last been seen draining, it is not waited for as one that may have lost touch.
+        let this = self.relay.member();
+        let has_left = this.draining && tokio::task::block_in_place(|| self.relay.stop_recording());
         if let Some(lease) = self.lease.filter(|_| self.client.is_some())
-            && self.register().await.is_ok()
+            && self.register(Member { has_left, ..this }).await.is_ok()
         {
             self.client().revoke(lease).await.ok();
         }
@@ -123,7 +129,7 @@ impl Membership {
             None => self.load().await?,
         };
         if self.lease.is_none() {
-            self.register().await?;
+            self.register(self.relay.member()).await?;
         }
         let prefix = self.prefix.clone();
         let mut watch = self.client().watch(&prefix, seen).await?;
@@ -166,8 +172,7 @@ impl Membership {
         Ok(*self.seen.insert(listing.header.revision))
     }
 
-    async fn register(&mut self) -> Result<(), EtcdError> {
-        let this = self.relay.member();
+    async fn register(&mut self, this: Member) -> Result<(), EtcdError> {
         let elsewhere = |other: &&Member| {
             !other.is_gone() && other.endpoint(0).address != this.endpoint(0).address
         };
@@ -236,7 +241,7 @@ impl Membership {
         if self.seen >= Some(self.written) && self.list.present(this.id) != Some(&this) {
             self.renew().await?;
             if self.lease.is_some() {
-                self.register().await?;
+                self.register(self.relay.member()).await?;
             }
         }
         // One at each tick, so that no record is written long after it was seen to be missing.

@@ -77,7 +77,8 @@ impl Control {
         if !listed.is_empty() {
             // A static list may have been edited while the relay was stopped.
             let ids = all.iter().map(|member| member.id).collect();
-            if self.memory.as_ref().is_some_and(|memory| memory.shows_removal(&ids)) {
+            let shows_removal = self.memory.as_ref().is_some_and(|it| it.shows_removal(&ids));
+            if shows_removal && self.members.borrow().is_empty() {
                 self.recorder.act(|_, recorder, _| recorder.hear_all_again()).ok();
             }
             self.recorder.act(|_, recorder, _| recorder.set_members(all)).ok();
@@ -150,6 +151,10 @@ impl Listed for Control {
 
     fn set_rejoining(&self, is_rejoining: bool) {
         self.recorder.act(move |_, recorder, net| recorder.set_rejoining(is_rejoining, net)).ok();
+    }
+
+    fn stop_recording(&self) -> bool {
+        self.recorder.ask(|_, recorder, _| recorder.leave()).is_ok()
     }
 
     fn set_etcd_trouble(&self, trouble: Option<String>) {

@@ -26,6 +26,8 @@ pub(super) struct Contacts {
     /// Those of them that it has not lost track of: up to when each had told all, or was found
     /// stopped, and whether it was stopped.
     tracked: BTreeMap<RelayId, (Time, bool)>,
+    /// For each member that has left in order, the others that have not told it all since.
+    unheard_since: BTreeMap<RelayId, BTreeSet<RelayId>>,
     /// The ports that are to be probed.
     pub probes: Vec<(RelayId, SocketAddr)>,
     tended_at: Option<Time>,
@@ -51,6 +53,7 @@ impl Contacts {
         if self.resumed_at.is_some_and(|resumed_at| opened <= resumed_at) {
             return false;
         }
+        self.unheard_since.values_mut().for_each(|unheard| _ = unheard.remove(&relay));
         if self.caught_up_with.len() < MAX_REMEMBERED || self.caught_up_with.contains(&relay) {
             self.caught_up_with.insert(relay);
             match stamp {
@@ -59,6 +62,31 @@ impl Contacts {
             };
         }
         true
+    }
+
+    /// Takes in a new member list. Returns whether any member has newly left.
+    pub fn note_who_has_left(&mut self, me: RelayId, members: &[Member]) -> bool {
+        let others = BTreeSet::from_iter(members.iter().map(|it| it.id).filter(|&it| it != me));
+        let (mut before, mut has_news) = (std::mem::take(&mut self.unheard_since), false);
+        for left in members.iter().filter(|it| it.has_left) {
+            has_news |= !before.contains_key(&left.id);
+            let mut unheard = before.remove(&left.id).unwrap_or_else(|| others.clone());
+            unheard.retain(|it| *it != left.id && others.contains(it));
+            self.unheard_since.insert(left.id, unheard);
+        }
+        has_news
+    }
+
+    /// The members that are to be heard because another has left, and have not left themselves.
+    pub fn awaited(&self) -> impl Iterator<Item = RelayId> {
+        let unheard = self.unheard_since.values().flatten().copied();
+        unheard.filter(|relay| !self.unheard_since.contains_key(relay))
+    }
+
+    /// What the others have told it counts only if that relay can have saved nothing with them since.
+    pub fn on_removed(&mut self, relay: RelayId) {
+        let unheard = self.unheard_since.get(&relay);
+        self.caught_up_with.retain(|it| unheard.is_some_and(|unheard| !unheard.contains(it)));
     }
 
     fn notice_pause(&mut self, now: Time) {

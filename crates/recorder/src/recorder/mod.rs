@@ -94,6 +94,7 @@ pub struct Recorder {
     /// Until the disk has said what is on it, the recorder answers nobody.
     is_loaded: bool,
     has_calendar: bool,
+    has_left: bool,
     store: Store,
     inbounds: BTreeMap<ConnId, Inbound>,
     clients: Clients,
@@ -116,6 +117,7 @@ impl Recorder {
             authority,
             is_loaded: false,
             has_calendar: false,
+            has_left: false,
             store: Store::new(member.id),
             inbounds: BTreeMap::new(),
             clients: Clients::default(),
@@ -146,9 +148,10 @@ impl Recorder {
                 self.store.fall_behind();
             }
             // Any member may have saved a take with one that is no longer looked for.
-            if self.peers.members.iter().any(|known| !listed.contains(&known.id)) {
-                self.hear_all_again();
+            if self.peers.forget_removed(&listed) {
+                self.store.fall_behind();
             }
+            self.peers.must_greet |= self.peers.contacts.note_who_has_left(self.store.me, &members);
             self.peers.members = members;
             for (key, take) in &mut self.store.takes {
                 take.candidates.clear();
@@ -161,9 +164,14 @@ impl Recorder {
     pub fn set_rejoining(&mut self, is_rejoining: bool, net: &mut dyn Net) {
         if self.peers.rejoining.is_some() != is_rejoining {
             self.peers.rejoining = is_rejoining.then_some(self.store.me);
-            self.store.commit.is_barred = is_rejoining;
+            self.store.commit.is_barred = is_rejoining || self.has_left;
             self.peers.greet_again(&*self.authority, net);
         }
+    }
+
+    /// From now on it takes no frames, so that the others can be told that it has left.
+    pub fn leave(&mut self) {
+        (self.has_left, self.store.commit.is_barred) = (true, true);
     }
 
     /// Tells it the date, in milliseconds since 1970. Until then it takes `now` for that.
@@ -419,10 +427,13 @@ impl Recorder {
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.ticked_at = now;
         if std::mem::take(&mut self.store.must_catch_up) {
-            self.peers.restored = Some(self.store.me);
+            (self.peers.restored, self.peers.must_greet) = (Some(self.store.me), true);
+        }
+        self.peers.ask_awaited(now, self.store.me);
+        if std::mem::take(&mut self.peers.must_greet) {
             self.peers.greet_again(&*self.authority, net);
         }
-        self.store.commit.is_barred = self.peers.may_be_forgotten(now);
+        self.store.commit.is_barred = self.peers.may_be_forgotten(now) || self.has_left;
         if self.store.commit.check_hung(now) {
             self.refuse_frames(now, "the disk does not answer".into(), net);
         }

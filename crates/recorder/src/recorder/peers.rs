@@ -101,6 +101,10 @@ pub(super) struct Peers {
     pub restored: Option<RelayId>,
     /// This relay, if it left the cluster in order and has yet to rejoin it.
     pub rejoining: Option<RelayId>,
+    /// This relay, while some member has yet to tell it all since another left.
+    asking: Option<RelayId>,
+    /// Whether its hello has changed.
+    pub must_greet: bool,
     all: BTreeMap<RelayId, Peer>,
     by_conn: BTreeMap<ConnId, RelayId>,
     visits: Visits,
@@ -212,8 +216,9 @@ impl Peers {
         let mut done = Vec::new();
         for (&relay, peer) in self.all.iter_mut().filter(|(_, peer)| peer.is_passing) {
             let is_told = peer.conn.is_some() && peer.told_all == peer.conn && !peer.down;
-            let is_awaited =
-                self.restored.is_some() && !self.contacts.caught_up_with.contains(&relay);
+            let is_awaited = self.restored.is_some()
+                && !self.contacts.caught_up_with.contains(&relay)
+                || self.contacts.awaited().any(|it| it == relay);
             if (!is_told || is_awaited) && self.members.iter().any(|it| it.id == relay) {
                 peer.used = now;
             } else if now - peer.used > params().ack_timeout {
@@ -363,7 +368,8 @@ impl Peers {
                 }
                 (None, Some(member)) if now - peer.dialled >= params().redial_interval => {
                     let conn = net.dial(member.recorder());
-                    Self::hello(keys, self.restored, self.rejoining).send(conn, net);
+                    Self::hello(keys, self.restored.or(self.asking), self.rejoining)
+                        .send(conn, net);
                     (peer.conn, peer.dialled, peer.stamp) = (Some(conn), now, None);
                     self.by_conn.insert(conn, relay);
                     self.changed.insert(relay);

@@ -31,6 +31,41 @@ fn after_a_removal_a_read_does_without_any_one_relay_that_has_been_heard_since()
 }
 
 #[test]
+fn a_relay_that_is_lost_after_another_has_left_in_order_fails_no_read_once_that_is_forgotten() {
+    for (relays, down) in [(4, 0), (4, 2), (10, 1), (10, 7), (40, 1), (40, 30)] {
+        let (mut site, _) = recorded(relays);
+        site.run(10.0);
+        site.drain_last(true);
+        site.run(5.0);
+        site.kill(down);
+        site.run(20.0);
+        site.unlist_last();
+        site.run(1.0);
+        assert!(!listing(&mut site).may_hide_takes(), "{down} of {relays} is down");
+        assert!(site.verify().is_whole());
+    }
+}
+
+#[test]
+fn what_a_draining_relay_saved_beyond_a_cut_is_missed_aloud_once_it_is_forgotten() {
+    for has_left in [false, true] {
+        let (mut site, _) = recorded(4);
+        if !has_left {
+            site.drain_last(false);
+            site.run(5.0);
+            site.start(3);
+        }
+        site.apart = vec![2, 3, CAMERA];
+        assert!(saves(&mut site, "yard", [2, 3]));
+        site.drain_last(has_left);
+        site.run(5.0);
+        site.unlist_last();
+        site.run(1.0);
+        assert!(listing(&mut site).may_hide_takes(), "a take is missed in silence");
+    }
+}
+
+#[test]
 fn a_removal_is_not_forgotten_by_a_restart_while_a_member_is_unheard() {
     let (mut site, _) = recorded(4);
     site.kill(2);

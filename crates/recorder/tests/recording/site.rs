@@ -379,6 +379,16 @@ impl Site {
         self.relays[relay].recorder.as_mut().unwrap().set_members(present);
     }
 
+    /// The last relay stops, and etcd says that it has left in order, or only that it was draining.
+    pub fn drain_last(&mut self, has_left: bool) {
+        let (last, mut members) = (self.members.len() - 1, self.members.to_vec());
+        self.kill(last);
+        (members[last].draining, members[last].has_left) = (true, has_left);
+        self.members = members.into();
+        let recorders = self.relays.iter_mut().flat_map(|relay| &mut relay.recorder);
+        recorders.for_each(|recorder| recorder.set_members(self.members.clone()));
+    }
+
     /// Takes the last relay off the member list.
     pub fn unlist_last(&mut self) {
         self.members = self.members[..self.members.len() - 1].into();

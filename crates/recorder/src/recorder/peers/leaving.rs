@@ -2,7 +2,10 @@
 //!
 //! A read does without any one member, so it would miss what that one has saved with a relay that is
 //! not listed. So a removal counts only once each member has been heard since. And a relay that left in
-//! order takes no frames before it has rejoined, unless nobody can have taken it off a list.
+//! order takes no frames before it has rejoined, unless nobody can have taken it off a list. So for
+//! that one the members are heard as soon as it has left, and need not be up when it is removed.
+
+use std::collections::BTreeSet;
 
 use panorelay_proto::access::{Authority, Right};
 use panorelay_proto::machine::Net;
@@ -23,10 +26,25 @@ impl Peers {
         RecorderMessage::Hello(RecorderHello { restored, rejoining, ..hello })
     }
 
+    /// Forgets having caught up with those that may have saved more with a member that is no longer
+    /// `listed`. Returns whether there is such a member.
+    pub fn forget_removed(&mut self, listed: &BTreeSet<RelayId>) -> bool {
+        let removed = self.members.iter().filter(|it| !listed.contains(&it.id));
+        removed.clone().for_each(|it| self.contacts.on_removed(it.id));
+        removed.count() > 0
+    }
+
+    /// Dials each member that has yet to tell it all since another left.
+    pub fn ask_awaited(&mut self, now: Time, me: RelayId) {
+        let awaited = BTreeSet::from_iter(self.contacts.awaited());
+        awaited.iter().for_each(|&relay| self.meet(now, relay));
+        self.asking = (!awaited.is_empty()).then_some(me);
+    }
+
     /// Says hello again on every connection, because that has changed.
     pub fn greet_again(&self, keys: &dyn Authority, net: &mut dyn Net) {
         for &conn in self.by_conn.keys() {
-            Self::hello(keys, self.restored, self.rejoining).send(conn, net);
+            Self::hello(keys, self.restored.or(self.asking), self.rejoining).send(conn, net);
         }
     }
 
