@@ -105,6 +105,7 @@ pub struct AdminClient {
     queue: VecDeque<Copies>,
     findings: VecDeque<Result<Finding, AdminError>>,
     erasure: Erasure,
+    began: Time,
     next_tick: Time,
 }
 
@@ -137,6 +138,7 @@ impl AdminClient {
             queue: VecDeque::new(),
             findings: VecDeque::new(),
             erasure: Erasure::default(),
+            began: now,
             next_tick: now,
         }
     }
@@ -306,6 +308,7 @@ impl AdminClient {
                     if self.lists_archive_again(now, net) || self.lists_holders_again(now, net) {
                         return;
                     }
+                    self.listing.doubt_rolled_back(now - self.began);
                     self.archive.conclude(self.request.take, &mut self.listing);
                     if self.request.task == Task::Delete {
                         self.listing.adopt_damaged();

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{Key, Standing};
+use panorelay_proto::units::TimeDelta;
 
 use crate::Listing;
 
@@ -68,6 +69,25 @@ impl Listing {
             move |it: &Standing| it.is_restored && !it.caught_up_with.contains(&unheard);
         let others = self.standings.iter().filter(move |&(&relay, _)| relay != unheard);
         others.filter(move |(_, standing)| is_behind(standing)).map(|(&relay, _)| relay)
+    }
+
+    /// Believes no relay whose disk disowns a stamp that another keeps of it, for the two may not have
+    /// met yet. Any may have been given new stamps in the time that the listing `took`.
+    pub(super) fn doubt_rolled_back(&mut self, took: TimeDelta) {
+        let slack_ms = (took.as_secs() * 1000.0) as u64 + 1000;
+        let is_disowned = |&&(relay, stamp): &&(RelayId, u64)| {
+            let stamps = self.standings.get(&relay).and_then(|it| it.stamps.as_ref());
+            stamps.is_some_and(|it| {
+                it.disowns(stamp) && !(it.last..it.last.saturating_add(slack_ms)).contains(&stamp)
+            })
+        };
+        let witnessed = self.standings.values().flat_map(|standing| &standing.witnessed);
+        for relay in BTreeSet::from_iter(witnessed.filter(is_disowned).map(|it| it.0)) {
+            self.standings.entry(relay).and_modify(|it| {
+                (it.is_restored, it.caught_up_with, it.stopped) = (true, [].into(), [].into());
+            });
+            self.takes.values_mut().for_each(|copies| copies.doubt_tail_at(relay));
+        }
     }
 
     /// Whether the others know of all that one relay has, although a disk cannot tell that it has

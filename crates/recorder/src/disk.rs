@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame, Stamps};
 use panorelay_proto::unit::Frame;
+use serde::{Deserialize, Serialize};
 
 /// Work for the disk. Frames, manifests and syncs are done in order; a read may overtake them.
 #[derive(Clone, Debug)]
@@ -22,7 +24,11 @@ pub enum DiskRequest {
     Sync,
     /// From now on it is to say [`DiskEvent::Behind`] at each start.
     FellBehind,
-    /// Once every earlier write is synced, it is to stop saying that, and [`DiskEvent::Restored`].
+    /// From now on it is to say [`DiskEvent::Restored`] at each start.
+    RolledBack,
+    /// Keeps these in place of the last, and syncs them. Answered by [`DiskEvent::StampsKept`].
+    KeepStamps(Box<KeptStamps>),
+    /// Once every earlier write is synced, it is to stop saying [`DiskEvent::Behind`] and [`DiskEvent::Restored`].
     CaughtUp,
     /// Answered by [`DiskEvent::Read`], [`DiskEvent::Damaged`] or [`DiskEvent::Unreadable`].
     Read(Key, Frame),
@@ -36,6 +42,10 @@ pub enum DiskEvent {
     /// Comes before [`Self::Loaded`] if the relay may have had takes that this disk lacks: it is new,
     /// was found to have lost one, or nothing shows that it is no snapshot.
     Behind,
+    /// Comes before [`Self::Loaded`] if the disk can keep stamps.
+    Stamps(Box<KeptStamps>),
+    /// Whether the stamps have been synced.
+    StampsKept(bool),
     /// Comes before any answer: every take found on the disk, with the frames that are safely there.
     Loaded(Vec<(Manifest, FrameSet)>),
     /// More takes and frames, which could not be read before, and what still cannot. If anything
@@ -51,6 +61,15 @@ pub enum DiskEvent {
     Damaged(Key, Frame),
     /// A read has failed, for this reason. The frame may well be intact.
     Unreadable(Key, Frame, String),
+}
+
+/// The stamps that a disk keeps.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptStamps {
+    /// Its own.
+    pub own: Stamps,
+    /// The latest that its relay has heard of each other's.
+    pub others: BTreeMap<RelayId, u64>,
 }
 
 /// Whether a disk is as its relay left it. It cannot show that itself, for a snapshot is just what a
@@ -114,13 +133,16 @@ pub struct MemoryDisk {
     pub is_behind: bool,
     /// How many syncs it has had.
     pub stamp: u64,
+    /// What it is to say as [`DiskEvent::Stamps`].
+    pub stamps: KeptStamps,
 }
 
 /// A clone is a backup of the files, and shows that as a real one does.
 impl Clone for MemoryDisk {
     fn clone(&self) -> Self {
         let (manifests, frames) = (self.manifests.clone(), self.frames.clone());
-        Self { manifests, frames, unsynced: self.unsynced.clone(), is_restored: true, ..*self }
+        let (unsynced, stamps) = (self.unsynced.clone(), self.stamps.clone());
+        Self { manifests, frames, unsynced, stamps, is_restored: true, ..*self }
     }
 }
 
@@ -182,6 +204,14 @@ impl MemoryDisk {
                 self.is_behind = true;
                 None
             }
+            DiskRequest::RolledBack => {
+                self.is_restored = true;
+                self.serve(DiskRequest::FellBehind)
+            }
+            DiskRequest::KeepStamps(stamps) => {
+                self.stamps = *stamps;
+                Some(DiskEvent::StampsKept(true))
+            }
             DiskRequest::CaughtUp if self.unsynced.is_empty() => {
                 self.keep(request);
                 None
@@ -231,6 +261,8 @@ impl MemoryDisk {
             DiskRequest::CaughtUp => (self.is_restored, self.is_behind) = (false, false),
             DiskRequest::Forget(_)
             | DiskRequest::FellBehind
+            | DiskRequest::RolledBack
+            | DiskRequest::KeepStamps(_)
             | DiskRequest::Sync
             | DiskRequest::Read(..) => {}
         }

@@ -23,7 +23,7 @@ pub use age::Age;
 pub use archive::{
     ArchiveEvent, ArchiveMode, ArchiveRequest, ArchivedTakes, MemoryArchive, Survey, Upload,
 };
-pub use disk::{Continuity, DiskEvent, DiskRequest, MemoryDisk, Unread};
+pub use disk::{Continuity, DiskEvent, DiskRequest, KeptStamps, MemoryDisk, Unread};
 pub use listing::{Account, Copies, Listing};
 pub use reading::read_archive_alone;
 pub use recorder::{EgressGates, Need, Recorder, RecorderStatus, Redundancy};

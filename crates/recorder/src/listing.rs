@@ -101,6 +101,13 @@ impl Copies {
         }
     }
 
+    /// Takes back a relay's word that it knows where the take ends.
+    pub(super) fn doubt_tail_at(&mut self, relay: RelayId) {
+        self.with_tail.remove(&relay);
+        self.first_hand.remove(&relay);
+        self.rivals.iter_mut().for_each(|rival| rival.doubt_tail_at(relay));
+    }
+
     /// Adds other relays' answers about the same camera's take.
     pub(super) fn absorb(&mut self, other: Self) {
         self.manifest.merge(&other.manifest);

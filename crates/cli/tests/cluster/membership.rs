@@ -1,10 +1,11 @@
 //! Relays meet in a real etcd, and nothing waits on it.
 
+use std::fs::DirEntry;
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
 
 use panorelay_node::local::{self, Plan};
-use panorelay_node::relay::RelayStatus;
+use panorelay_node::relay::{RelayStatus, read_members};
 use panorelay_node::tls::Trust;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -190,6 +191,54 @@ fn a_relay_that_left_in_order_takes_no_frames_until_it_is_in_etcd_again() {
     assert!(!refuses(live.cluster.status(1).unwrap()), "one that crashed is still looked for");
     etcd.start("data");
     all_say(&live, [2], "it takes frames", |status| !refuses(status));
+}
+
+#[test]
+fn a_relay_that_has_drained_says_in_etcd_that_it_records_no_more() {
+    let etcd = Etcd::new();
+    let mut live = etcd.live(3);
+    let last_known = live.cluster.plan().folder.join("members-0.jsonl");
+    let has_left = || read_members(&last_known).into_iter().flatten().any(|it| it.has_left);
+    live.cluster.drain(2).unwrap();
+    eventually("the others know that it has left", has_left);
+    live.cluster.kill(2).unwrap();
+    live.cluster.restart(2).unwrap();
+    eventually("they know that it is back", || !has_left());
+}
+
+#[test]
+fn etcd_shows_a_relay_that_its_disk_has_lost_a_stamp_unlike_one_that_was_only_killed() {
+    let etcd = Etcd::new();
+    let mut live = etcd.live(1);
+    let is_caught = |live: &LiveCall| live.cluster.log(0).contains("were rolled back");
+    // The key is /panorelay/stamps/0.
+    let question = r#"{"key":"L3Bhbm9yZWxheS9zdGFtcHMvMA=="}"#;
+    let tls = "--noproxy * --cacert ca.pem --cert relay.pem";
+    let read = format!("{tls} -d {question} {}/v3/kv/range", etcd.url());
+    let stamp = || {
+        let output = Command::new("curl").args(read.split(' ')).current_dir(&etcd.folder).output();
+        let answer = serde_json::from_slice::<serde_json::Value>(&output.unwrap().stdout);
+        answer.ok().and_then(|it| Some(it["kvs"][0]["value"].as_str()?.to_owned()))
+    };
+    eventually("etcd has a stamp", || stamp().is_some());
+    live.cluster.kill(0).unwrap();
+    let before = stamp();
+    live.cluster.restart(0).unwrap();
+    eventually("etcd has a later one", || stamp().is_some_and(|it| Some(it) != before));
+    assert!(!is_caught(&live));
+
+    // The disk has a take, and no stamps, as a snapshot from before the upgrade has.
+    let _camera = live.start("publish --call yard --synthetic still --top-mbps 1 --record");
+    let files = || std::fs::read_dir(live.cluster.plan().recordings(0)).unwrap().flatten();
+    let is_log = |it: DirEntry| {
+        it.path().extension().is_some_and(|it| it == "log") && it.metadata().unwrap().len() > 0
+    };
+    eventually("it has a take", || files().any(is_log));
+    let stamps = ["stamps-0", "stamps-1"].map(|it| live.cluster.plan().recordings(0).join(it));
+    live.cluster.kill(0).unwrap();
+    stamps.iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    live.cluster.restart(0).unwrap();
+    eventually("it is caught out", || is_caught(&live));
 }
 
 #[test]

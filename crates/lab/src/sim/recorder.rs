@@ -56,6 +56,8 @@ impl Recording {
                 DiskRequest::WriteManifest(_)
                 | DiskRequest::Forget(_)
                 | DiskRequest::FellBehind
+                | DiskRequest::RolledBack
+                | DiskRequest::KeepStamps(_)
                 | DiskRequest::CaughtUp => (1, TimeDelta::ZERO),
                 DiskRequest::Trim(manifest, frames) => {
                     self.drive.dropped.push((manifest.key(), frames.clone()));

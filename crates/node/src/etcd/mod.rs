@@ -6,7 +6,9 @@
 mod client;
 mod member_list;
 mod proto;
+mod stamps;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::path::PathBuf;
@@ -21,6 +23,7 @@ pub use tonic::transport::Uri;
 use self::client::Client;
 use self::member_list::{MemberList, TICKS_PER_LEASE};
 use self::proto::Record;
+use self::stamps::Stamping;
 use crate::relay::{parse_member, read_members, write_members};
 
 /// Two renewals in a row may then be lost.
@@ -55,6 +58,12 @@ pub trait Listed: Send + Sync {
     fn stop_recording(&self) -> bool {
         false
     }
+    /// Is shown the disks' stamps that etcd has.
+    fn set_stamps(&self, _stamps: BTreeMap<RelayId, u64>) {}
+    /// The stamp that may take the place of its own, or 0.
+    fn stamp(&self) -> u64 {
+        0
+    }
     /// Hears that etcd is being followed, or why not.
     fn set_etcd_trouble(&self, trouble: Option<String>);
 }
@@ -73,6 +82,7 @@ pub struct Membership {
     seen: Option<i64>,
     /// The revision at which its own record was last written.
     written: i64,
+    stamping: Stamping,
 }
 
 impl Membership {
@@ -86,8 +96,8 @@ impl Membership {
         relay.set_rejoining(members.iter().any(|it| it.id == me && it.draining));
         relay.set_members(members);
         let prefix = format!("/{}/members/", config.cluster);
-        let (changed, client, lease, seen, written) = Default::default();
-        Ok(Self { config, relay, prefix, list, changed, client, lease, seen, written })
+        let (changed, client, lease, seen, written, stamping) = Default::default();
+        Ok(Self { config, relay, prefix, list, changed, client, lease, seen, written, stamping })
     }
 
     /// Keeps the relay listed and its list current until `stop`, and then takes it out of etcd.
@@ -124,6 +134,8 @@ impl Membership {
     async fn follow(&mut self, url: &Uri) -> Result<Infallible, EtcdError> {
         self.client = Some(Client::connect(url, &self.config.tls).await?);
         self.renew().await?;
+        self.stamping = Stamping::default();
+        self.tend_stamps().await;
         let seen = match self.seen {
             Some(seen) => seen,
             None => self.load().await?,
@@ -258,6 +270,7 @@ impl Membership {
             *renewed = Instant::now();
             self.renew().await?;
         }
+        self.tend_stamps().await;
         Ok(())
     }
 }

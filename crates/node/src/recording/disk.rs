@@ -14,6 +14,7 @@ use panorelay_recorder::{DiskEvent, DiskRequest, Unread};
 
 use super::index::Index;
 use super::origin::Origin;
+use super::stamps::StampFiles;
 use super::store::Store;
 use crate::clock;
 
@@ -145,6 +146,7 @@ fn write(
     store.review_origin();
     store.keep_marks();
     let takes = store.load();
+    store.keep_sizes();
     let (origin, is_copy) = store.origin();
     if is_copy {
         tell(DiskEvent::Restored);
@@ -154,9 +156,13 @@ fn write(
     if store.unread() != Unread::default() {
         tell(DiskEvent::Reloaded(Vec::new(), store.unread()));
     }
+    let found = StampFiles::open(store.folder());
+    let found = found.inspect_err(|error| tracing::warn!("cannot read the disk's stamps: {error}"));
+    let (stamps, kept) = found.ok().unzip();
+    kept.into_iter().for_each(|kept| tell(DiskEvent::Stamps(Box::new(kept))));
     tell(DiskEvent::Loaded(takes));
     loaded.send(()).ok();
-    let mut writer = Writer { store, origin, is_caught_up: false };
+    let mut writer = Writer { store, origin, stamps, is_caught_up: false };
     let (mut wait, mut reloaded) = (RELOAD_AFTER[0], Instant::now());
     let mut has_unread = !writer.store.unread().is_empty();
     loop {
@@ -169,6 +175,7 @@ fn write(
             writer.origin.before_change();
             writer.origin.before_shrinking();
             let (takes, unread) = (writer.store.reload(), writer.store.unread());
+            writer.store.keep_sizes();
             has_unread = !unread.is_empty();
             tell(DiskEvent::Reloaded(takes, unread));
             (wait, reloaded) = (RELOAD_AFTER[1].min(wait * 2), Instant::now());
@@ -179,6 +186,7 @@ fn write(
 struct Writer {
     store: Store,
     origin: Origin,
+    stamps: Option<StampFiles>,
     /// Whether the directory is to pass for the relay's own, once all is synced.
     is_caught_up: bool,
 }
@@ -186,7 +194,7 @@ struct Writer {
 impl Writer {
     fn serve(&mut self, request: DiskRequest, tell: impl Fn(DiskEvent)) {
         let store = &mut self.store;
-        if !matches!(request, DiskRequest::Read(..)) {
+        if !matches!(request, DiskRequest::Read(..) | DiskRequest::KeepStamps(_)) {
             self.origin.before_change();
         }
         if matches!(request, DiskRequest::Forget(_) | DiskRequest::Trim(..))
@@ -214,6 +222,13 @@ impl Writer {
                 self.is_caught_up = false;
                 self.origin.fall_behind();
             }
+            DiskRequest::RolledBack => {
+                self.is_caught_up = false;
+                self.origin.disown();
+            }
+            DiskRequest::KeepStamps(kept) => tell(DiskEvent::StampsKept(
+                self.stamps.as_mut().is_some_and(|it| it.keep(&kept).is_ok()),
+            )),
             DiskRequest::CaughtUp => self.is_caught_up = true,
             DiskRequest::Read(key, frame) => tell(store.index().read(key, frame)),
         }
@@ -278,7 +293,7 @@ mod tests {
             // Each event keeps its thread until it has been taken twice.
             let (events, taken) = crossbeam_channel::bounded(0);
             let tell = move |event| match event {
-                DiskEvent::Behind => {}
+                DiskEvent::Behind | DiskEvent::Stamps(_) => {}
                 _ => (0..2).for_each(|_| _ = events.send(())),
             };
             let mut disk = Disk::start(Some(Store::open(&config).unwrap()), tell).unwrap();

@@ -12,6 +12,7 @@ mod probe;
 mod record;
 mod scan;
 mod service;
+mod stamps;
 mod store;
 mod sync_log;
 #[cfg(test)]

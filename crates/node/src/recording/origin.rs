@@ -12,6 +12,7 @@
 
 mod memory;
 mod seal;
+mod sizes;
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
@@ -24,6 +25,7 @@ use panorelay_recorder::Continuity;
 
 pub(crate) use self::memory::HostMemory;
 use self::memory::Note;
+pub(super) use self::sizes::Sizes;
 use super::log;
 
 const NAME: &str = "origin";
@@ -71,11 +73,12 @@ impl Origin {
             let log_bytes = log_bytes(directory)?;
             let continuity = memory.continuity(found.modified()?, log_bytes);
             let (latest, is_sealed) = (changed(&found) + lag, is_sealed(directory, &found)?);
-            let has_shrunk = seal::shows_loss(directory, log_bytes);
+            let has_shrunk = has_shrunk(directory)?;
+            let sizes = Sizes::open(directory);
             let is_put_back = |log: Metadata| {
                 let mut written = log.modified().into_iter().chain(log.created());
                 changed(&log) > latest && (!is_sealed || written.any(|at| at > latest))
-                    || has_shrunk && changed(&log) > changed(&found)
+                    || (has_shrunk || sizes.shows_loss(&log)) && changed(&log) > changed(&found)
             };
             if continuity == Continuity::RolledBack
                 || logs(directory)?.flat_map(fs::metadata).any(is_put_back)
@@ -148,6 +151,18 @@ impl Origin {
         self.is_behind = true;
         if let Err(error) = mark_behind(self.directory()) {
             tracing::warn!("cannot write {}: {error}", self.directory().join(BEHIND).display());
+        }
+    }
+
+    /// Takes the directory for a copy until [`Self::catch_up`], across restarts.
+    pub fn disown(&mut self) {
+        tracing::warn!(
+            "a peer or etcd shows that the recordings were rolled back: this relay vouches for no \
+             open take's end, and answers for no relay that it has not heard since"
+        );
+        self.vouching = None;
+        if let Err(error) = File::create(&self.path).and_then(|file| file.sync_all()) {
+            tracing::warn!("cannot write {}: {error}", self.path.display());
         }
     }
 
@@ -241,8 +256,11 @@ fn is_original(path: &Path) -> io::Result<bool> {
 
 fn is_sealed(directory: &Path, origin: &Metadata) -> io::Result<bool> {
     let touched = origin.modified()? + STEP;
-    Ok(seal::fits(directory, touched, TOUCH_EVERY + TOLERANCE)
-        && !seal::shows_loss(directory, log_bytes(directory)?))
+    Ok(seal::fits(directory, touched, TOUCH_EVERY + TOLERANCE) && !has_shrunk(directory)?)
+}
+
+fn has_shrunk(directory: &Path) -> io::Result<bool> {
+    Ok(seal::shows_loss(directory, logs(directory)?.flat_map(fs::metadata)))
 }
 
 fn log_bytes(directory: &Path) -> io::Result<u64> {

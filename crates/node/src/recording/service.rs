@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use crossbeam_channel::Sender;
 use panorelay_proto::call::CallName;
@@ -34,12 +34,18 @@ const COMPLAIN_EVERY: TimeDelta = TimeDelta::ms(60_000);
 pub(crate) struct Tap {
     units: Sender<(CallName, Option<CameraId>, Arc<Unit>)>,
     has_lost_disk: Arc<AtomicBool>,
+    stamp: Arc<AtomicU64>,
 }
 
 impl Tap {
     /// Takes a shard's units for the recorder.
     pub fn serve(&self, shard: &mut Shard) {
         shard.recorded().for_each(|recorded| drop(self.units.try_send(recorded)));
+    }
+
+    /// The disk's stamp for etcd, or 0.
+    pub fn stamp(&self) -> u64 {
+        self.stamp.load(Ordering::Relaxed)
     }
 
     /// Whether one of the disk's threads has ended or hangs, so that the relay cannot record or read.
@@ -62,7 +68,8 @@ pub(crate) fn start(
     let runner = Runner::new(socket, Host::new(&transport.clone().bulk(), recorder), TICK)?;
     let (units, tapped) = crossbeam_channel::bounded(MAX_TAPPED);
     let has_lost_disk = Arc::new(AtomicBool::new(false));
-    let tap = Tap { units, has_lost_disk: has_lost_disk.clone() };
+    let stamp = Arc::new(AtomicU64::new(0));
+    let tap = Tap { units, has_lost_disk: has_lost_disk.clone(), stamp: stamp.clone() };
     // Events answer requests, which the recorder bounds. None may be dropped.
     let (events, answers) = crossbeam_channel::unbounded();
     let (handle, own) = (runner.handle(), runner.handle());
@@ -104,6 +111,7 @@ pub(crate) fn start(
         probes.serve(now, recorder);
         egress.sync_recorder(now, own.stats().sent_bytes(), recorder);
         recorder.disk_requests().for_each(|request| disk.ask(request));
+        stamp.store(recorder.stamp_for_etcd().unwrap_or(0), Ordering::Relaxed);
         let has_stopped = disk.has_stopped(now);
         match (has_lost_disk.swap(has_stopped, Ordering::Relaxed), has_stopped) {
             (false, true) => tracing::error!(

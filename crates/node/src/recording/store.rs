@@ -16,6 +16,7 @@ use panorelay_proto::unit::Frame;
 use self::load::UnreadTake;
 use super::index::Index;
 use super::log;
+use super::origin::Sizes;
 use super::record::{Encoded, Mark, Record, write_records};
 use super::sync_log::{Contents, SyncLog};
 
@@ -114,6 +115,7 @@ pub struct Store {
     /// Why the next sync cannot vouch for all that came before it.
     failure: Option<io::Error>,
     sync_log: Option<SyncLog>,
+    sizes: Sizes,
 }
 
 impl Store {
@@ -146,6 +148,7 @@ impl Store {
             dirty: BTreeMap::new(),
             deferred: BTreeMap::new(),
             failure: None,
+            sizes: Sizes::default(),
             sync_log: config.sync_log.as_deref().map(SyncLog::open).transpose()?,
         })
     }
@@ -157,6 +160,12 @@ impl Store {
 
     pub(crate) fn folder(&self) -> &std::path::Path {
         &self.index.directory
+    }
+
+    /// From now on notes how much each log has synced. Call it after each load.
+    pub(super) fn keep_sizes(&mut self) {
+        self.sizes = Sizes::open(self.folder());
+        self.sizes.accept(&self.index.directory);
     }
 
     pub(super) fn index(&self) -> Index {
@@ -270,6 +279,7 @@ impl Store {
                 sync_log.add(&key, log.contents);
             }
             self.set_size(&key, log.segment, log.bytes);
+            log.file.metadata().iter().for_each(|it| self.sizes.note(it, log.bytes));
             let mut index = self.index.lock();
             let offsets = index.entry(key.clone()).or_default();
             if let Some(unconfirmed) = self.unconfirmed.get_mut(&key) {

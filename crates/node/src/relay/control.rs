@@ -1,12 +1,13 @@
 //! The handle by which other threads reach a running relay, and give it its member list.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use panorelay_proto::access::{Authority, Open};
-use panorelay_proto::member::Member;
+use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::units::Time;
 use panorelay_recorder::Recorder;
 use panorelay_relay::Shard;
@@ -155,6 +156,14 @@ impl Listed for Control {
 
     fn stop_recording(&self) -> bool {
         self.recorder.ask(|_, recorder, _| recorder.leave()).is_ok()
+    }
+
+    fn set_stamps(&self, stamps: BTreeMap<RelayId, u64>) {
+        self.recorder.act(move |_, recorder, _| recorder.set_etcd_stamps(stamps)).ok();
+    }
+
+    fn stamp(&self) -> u64 {
+        self.tap.stamp()
     }
 
     fn set_etcd_trouble(&self, trouble: Option<String>) {

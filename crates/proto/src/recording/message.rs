@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use super::stamps::{Stamps, Testimony};
 use super::{
     CameraId, FrameDigest, FrameSet, Key, Levels, Manifest, Receipt, TakeSecret, Unfinished,
 };
@@ -132,6 +133,9 @@ pub enum RecorderMessage {
         /// such time that has come back, which shows how old those words are at most.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         stamp: Option<Time>,
+        /// Between recorders, whenever it has changed.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        testimony: Option<Testimony>,
     },
     /// With each heartbeat to a recorder that is `rejoining`: this one has not seen it leave the
     /// cluster, or has left too.
@@ -198,6 +202,12 @@ pub struct Standing {
     /// Whether its disk is new or from the past, and it has yet to catch up with some member.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_restored: bool,
+    /// Its disk's stamps, as of this answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stamps: Option<Stamps>,
+    /// The stamps that it keeps of the members' disks, or has read in etcd.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub witnessed: Vec<(RelayId, u64)>,
 }
 
 /// What came of asking the archive for its takes.

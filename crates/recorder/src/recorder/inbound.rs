@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use panorelay_proto::access::{Authority, Right, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Net};
+use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{
-    CameraId, FrameSet, Key, Levels, Manifest, Receipt, RecorderHello, RecorderMessage,
+    CameraId, FrameSet, Key, Levels, Manifest, Receipt, RecorderHello, RecorderMessage, Testimony,
 };
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::{Time, TimeDelta};
@@ -38,6 +39,9 @@ pub(super) struct Inbound {
     spoke: bool,
     /// Whether it is a relay of this host, whose heartbeats are then dated.
     is_neighbour: bool,
+    /// The relay that has given its testimony here, and the last that it was sent.
+    testifier: Option<RelayId>,
+    testimony: Option<Testimony>,
     hello: Option<RecorderHello>,
     /// The latest right that it proved.
     granted: Option<Grant>,
@@ -125,7 +129,11 @@ impl Server<'_> {
             if listens {
                 let refusal = self.store.commit.refusal();
                 let stamp = inbound.is_neighbour.then_some(now);
-                RecorderMessage::Alive { refusal, told_all: None, visitor: None, stamp }
+                let Store { me, witness, .. } = &self.store;
+                let latest = inbound.testifier.and_then(|relay| witness.testimony(*me, relay));
+                let said = std::mem::replace(&mut inbound.testimony, latest);
+                let testimony = latest.filter(|_| said != latest);
+                RecorderMessage::Alive { refusal, told_all: None, visitor: None, stamp, testimony }
                     .send(conn, net);
                 let rejoining = inbound.hello.as_ref().and_then(|hello| hello.rejoining);
                 if rejoining.is_some_and(|relay| self.peers.counts(relay)) {
@@ -265,6 +273,11 @@ impl Server<'_> {
         // The transport takes long messages from whoever is still there after the first.
         if !matches!(message, RecorderMessage::Hello(_)) {
             self.hello(conn)?;
+        }
+        if let RecorderMessage::Alive { testimony: Some(testimony), .. } = message {
+            self.authorise(conn, Right::Peer, &any_call())?;
+            self.inbound(conn).testifier = Some(testimony.relay);
+            self.store.witness.on_testimony(testimony);
         }
         match message {
             RecorderMessage::Hello(hello @ RecorderHello { version: VERSION, right, .. }) => {

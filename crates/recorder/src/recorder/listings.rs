@@ -149,7 +149,10 @@ pub(super) struct Source<'a> {
 
 impl Source<'_> {
     fn standing(&self) -> Standing {
+        let witness = &self.store.witness;
         Standing {
+            stamps: witness.stamps(self.store.calendar_ms(self.now)),
+            witnessed: self.peers.members.iter().flat_map(|it| witness.witnessed(it.id)).collect(),
             caught_up_with: self.peers.contacts.caught_up_with.clone(),
             stopped: self.peers.contacts.stopped(self.now),
             remembers: self.store.remembers.clone(),

@@ -28,6 +28,7 @@ mod sync;
 mod tail;
 mod take;
 mod tombstones;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -181,6 +182,7 @@ impl Recorder {
         // So it does on a machine that goes on from a snapshot of its memory.
         let has_leapt = offset_ms.saturating_sub(before) > CALENDAR_LEAP_MS;
         if std::mem::replace(&mut self.has_calendar, true) && has_leapt {
+            self.store.witness.on_calendar_leap();
             self.hear_all_again();
         }
     }
@@ -189,6 +191,16 @@ impl Recorder {
     pub fn hear_all_again(&mut self) {
         self.peers.contacts.caught_up_with.clear();
         self.store.fall_behind();
+    }
+
+    /// Shows it the disks' stamps that etcd has.
+    pub fn set_etcd_stamps(&mut self, stamps: BTreeMap<RelayId, u64>) {
+        self.store.witness.in_etcd = Some(stamps);
+    }
+
+    /// The stamp that etcd may be given in place of the one that it was shown.
+    pub fn stamp_for_etcd(&self) -> Option<u64> {
+        self.store.witness.for_etcd(self.store.me)
     }
 
     /// Sets the most takes that it keeps, apart from deleted ones.
@@ -280,8 +292,14 @@ impl Recorder {
                 self.store.was_restored |= matches!(event, DiskEvent::Restored);
                 (self.store.was_behind, self.peers.restored) = (true, Some(self.store.me));
             }
+            DiskEvent::Stamps(kept) => self.store.witness.load(*kept),
+            DiskEvent::StampsKept(has_succeeded) => self.store.witness.on_written(has_succeeded),
             DiskEvent::Loaded(takes) => {
                 self.is_loaded = true;
+                let is_new = takes.is_empty() && self.store.unread.is_empty();
+                if self.store.was_restored || is_new && self.store.was_behind {
+                    self.store.witness.begin_anew(self.store.calendar_ms(now));
+                }
                 self.peers.allow_for_restart(now, !takes.is_empty());
                 self.store.load(now, takes);
             }
@@ -426,6 +444,9 @@ impl Recorder {
 
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.ticked_at = now;
+        if now >= self.next_heartbeat && self.is_loaded && self.store.tend_stamps(now) {
+            self.hear_all_again();
+        }
         if std::mem::take(&mut self.store.must_catch_up) {
             (self.peers.restored, self.peers.must_greet) = (Some(self.store.me), true);
         }
@@ -442,7 +463,7 @@ impl Recorder {
             self.store.commit.expire_refusal(now);
             self.store.allowances.expire(now);
             self.server().send_heartbeats(now, net);
-            self.peers.send_heartbeats(self.store.me, net);
+            self.peers.send_heartbeats(self.store.me, &self.store.witness, net);
             self.peers.contacts.tend(now, &self.peers.neighbours);
         }
         self.peers.reset_ack_timeouts(now, |conn| self.outbox.is_pacing(conn));
@@ -490,9 +511,10 @@ impl Recorder {
     fn tick_take(&mut self, now: Time, key: &Key, queue: &mut ReplicationQueue, net: &mut dyn Net) {
         let (me, redundancy) = (self.store.me, self.redundancy);
         let (mut relays, has_more) = (Vec::new(), self.store.has_more(key));
+        let is_put_off = self.store.puts_off_comparing(now, key);
         if let Some(take) = self.store.takes.get_mut(key) {
             relays = sync::relays_of(take, me, &self.peers);
-            if !has_more {
+            if !has_more && !is_put_off {
                 take.compare_tails(me);
                 sync::close_if_abandoned(now, take, me, &mut relays, &self.peers);
             }

@@ -11,12 +11,13 @@ use std::sync::Arc;
 use panorelay_proto::access::Authority;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::recording::{Key, RecorderMessage};
+use panorelay_proto::recording::{Key, RecorderMessage, Testimony};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
 use self::visits::Visits;
 use super::contact::{self, Contacts};
+use super::witness::Witness;
 use crate::params::params;
 
 /// The most frames under way to one peer, however small they are said to be.
@@ -49,6 +50,8 @@ pub(super) struct Peer {
     progress: Time,
     /// The last connection on which it was told that it has been sent every manifest.
     told_all: Option<ConnId>,
+    /// The last testimony that it was sent, and on which connection.
+    testimony: Option<(ConnId, Option<Testimony>)>,
     /// Whether it shares no take, and was dialled only so that one of the two can catch up. It is
     /// given no lease, and forgotten afterwards.
     is_passing: bool,
@@ -266,11 +269,15 @@ impl Peers {
     }
 
     /// Gives every peer something to answer with its heartbeat.
-    pub fn send_heartbeats(&self, me: RelayId, net: &mut dyn Net) {
+    pub fn send_heartbeats(&mut self, me: RelayId, witness: &Witness, net: &mut dyn Net) {
         for (&conn, relay) in &self.by_conn {
+            let testimony = witness.testimony(me, *relay);
+            let said =
+                self.all.get_mut(relay).and_then(|it| it.testimony.replace((conn, testimony)));
+            let testimony = testimony.filter(|_| said != Some((conn, testimony)));
             let told = self.get(*relay).filter(|it| it.told_all == Some(conn) && !it.is_passing);
             let (told_all, stamp) = (told.map(|_| me), told.and_then(|it| it.stamp));
-            RecorderMessage::Alive { refusal: None, told_all, visitor: None, stamp }
+            RecorderMessage::Alive { refusal: None, told_all, visitor: None, stamp, testimony }
                 .send(conn, net);
         }
     }
@@ -287,6 +294,7 @@ impl Peers {
                     told_all: Some(me),
                     visitor: None,
                     stamp: None,
+                    testimony: None,
                 }
                 .send(conn, net);
             }

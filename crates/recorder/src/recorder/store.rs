@@ -12,6 +12,7 @@ use super::commit::GroupCommit;
 use super::ownership::stamped;
 use super::rereads::Rereads;
 use super::take::TakeState;
+use super::witness::Witness;
 use crate::params::params;
 use crate::{DiskRequest, Unread};
 
@@ -39,6 +40,7 @@ pub(super) struct Store {
     pub was_behind: bool,
     /// Whether the members have yet to be asked for those.
     pub must_catch_up: bool,
+    pub witness: Witness,
     pub allowances: Allowances,
     pub max_takes: usize,
     /// How many of the takes are synced tombstones.
@@ -66,6 +68,7 @@ impl Store {
             was_restored: false,
             was_behind: false,
             must_catch_up: false,
+            witness: Witness::default(),
             allowances: Allowances::default(),
             max_takes: MAX_TAKES,
             erased_takes: 0,
@@ -81,8 +84,7 @@ impl Store {
             self.remembers.extend(manifest.holders.iter().chain(&manifest.pair.relays));
             let mut found = TakeState::found(now, manifest, held);
             found.manifest = stamped(found.manifest, self.calendar_ms(now));
-            let may_go_on = !found.manifest.is_closed() || found.manifest.is_end_presumed();
-            if self.was_restored && may_go_on && !found.erased {
+            if self.was_restored && found.may_go_on() {
                 found.set_second_hand(true);
             }
             // The power may have failed between a first frame and the manifest that says so.
@@ -232,6 +234,7 @@ impl Store {
     /// Ends a sync, and returns the takes that it covered. Only here does a frame come to be held.
     pub fn on_synced(&mut self, now: Time, has_succeeded: bool) -> BTreeSet<Key> {
         let (batch, mut covered) = (self.commit.end_sync(), BTreeSet::new());
+        self.witness.is_busy = true;
         for (key, frame, bytes) in batch.frames {
             let Some(take) = self.takes.get_mut(&key) else { continue };
             take.coming.remove(frame);

@@ -31,7 +31,12 @@ pub(super) fn on_peer_event(
     };
     let Some(relay) = peers.heard(now, conn, &message) else { return };
     match message {
-        RecorderMessage::Alive { refusal, .. } => peers.set_refusing(now, relay, refusal.is_some()),
+        RecorderMessage::Alive { refusal, testimony, .. } => {
+            if let Some(testimony) = testimony.filter(|it| it.relay == relay) {
+                store.witness.on_testimony(testimony);
+            }
+            peers.set_refusing(now, relay, refusal.is_some())
+        }
         RecorderMessage::Counted => {}
         RecorderMessage::Manifest { manifest } if manifest.is_valid() => {
             let take = store.learn(now, &manifest);
@@ -143,13 +148,14 @@ pub(super) struct Announcement {
 pub(super) fn review_announcement(now: Time, take: &mut TakeState, me: RelayId, peers: &Peers) {
     let answers = take.syncs.keys().filter_map(|&relay| status_at(take, relay, peers));
     let is_witnessed = answers.filter(|status| !status.unsynced).count() >= 2;
+    let is_looked_for = is_looked_for(take, me, peers);
     let is_telling = take.has_something(me);
     let announcement = &mut take.announcement;
     announcement.since = is_telling.then(|| announcement.since.unwrap_or(now));
     let age = announcement.since.map_or(TimeDelta::ZERO, |since| now - since);
     announcement.is_overdue = age > params().heartbeat_interval * 2.0;
     announcement.is_witnessed |= is_witnessed;
-    if take.session.is_some() && !announcement.is_over {
+    if take.session.is_some() && !announcement.is_over && is_looked_for {
         let told_at = |relay| {
             let sync = take.syncs.get(&relay)?;
             (peers.get(relay)?.conn == Some(sync.conn)).then_some(sync.since)
@@ -157,6 +163,17 @@ pub(super) fn review_announcement(now: Time, take: &mut TakeState, me: RelayId, 
         announcement.is_over = announcement.is_witnessed
             || !peers.is_answered_for(now, &take.manifest.pair.relays, told_at);
     }
+}
+
+/// Whether a read that does without this relay would hear of a take. None asks a home that is not
+/// listed, as after its removal, so another member must then know of it.
+fn is_looked_for(take: &TakeState, me: RelayId, peers: &Peers) -> bool {
+    let is_listed = |relay: &RelayId| peers.members.iter().any(|member| member.id == *relay);
+    let knows = |relay: &RelayId| status_at(take, *relay, peers).is_some_and(|it| !it.unsynced);
+    take.announcement.is_over
+        || take.manifest.pair.relays.iter().all(|relay| *relay == me || is_listed(relay))
+        || take.syncs.keys().any(|relay| is_listed(relay) && knows(relay))
+        || peers.members.iter().all(|member| member.id == me)
 }
 
 /// The other relays that hold a take or its manifest, those first that are best given a replica:

@@ -18,6 +18,11 @@ impl TakeState {
             && now - self.changed > params().abandon_timeout
     }
 
+    /// Whether it may have frames beyond the end that is known of it.
+    pub fn may_go_on(&self) -> bool {
+        !self.erased && (!self.manifest.is_closed() || self.manifest.is_end_presumed())
+    }
+
     pub fn could_close(&self, me: RelayId) -> bool {
         let manifest = &self.manifest;
         !manifest.is_closed() && self.has_tail && manifest.pair.relays.contains(&me)

@@ -89,7 +89,10 @@ fn a_relay_that_left_and_was_forgotten_takes_no_frames_until_it_has_rejoined() {
         site.start_rejoining(last, &all);
         site.apart = if is_cut { vec![0, last, CAMERA] } else { Vec::new() };
         assert!(!saves(&mut site, "yard", [0, last]), "frames are saved where no read looks");
+        assert!(site.on_disk(last).is_empty());
+        // It is in etcd again, and so on its partner's list.
         site.set_rejoining(last, false);
+        site.relays[0].recorder.as_mut().unwrap().set_members(all);
         assert!(saves(&mut site, "lane", [0, last]));
     }
 }
@@ -108,18 +111,43 @@ fn relays_that_all_left_record_without_etcd_while_they_hear_each_other() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a take is missed in silence")]
-fn known_issue_a_relay_that_was_removed_by_hand_and_records_beyond_a_later_cut_is_not_missed() {
-    let (mut site, _) = recorded(4);
+/// The last relays are taken off the list by hand, and run again with the old one.
+fn with_removed_relays(relays: usize, removed: usize) -> Site {
+    let (mut site, _) = recorded(relays);
     let all = site.members.clone();
-    site.kill(3);
-    site.unlist_last();
+    for relay in (relays - removed..relays).rev() {
+        site.kill(relay);
+        site.unlist_last();
+    }
     site.run(3.0);
     site.members = all;
-    site.start(3);
+    (relays - removed..relays).for_each(|relay| site.start(relay));
+    site
+}
+
+#[test]
+fn nothing_is_saved_with_a_relay_that_was_removed_by_hand_until_a_second_member_knows_of_the_take()
+{
+    let mut site = with_removed_relays(4, 1);
     site.apart = vec![2, 3, CAMERA];
-    assert!(saves(&mut site, "yard", [2, 3]));
+    let is_saved = saves(&mut site, "yard", [2, 3]);
+    let before = listing(&mut site);
+    let is_missed = !before.may_hide_takes() && before.kept().count() == 0;
+    assert!(!(is_saved && is_missed), "a take is missed in silence");
+    site.apart.clear();
+    site.run(5.0);
+    assert!(site.saved().contains(0));
+    site.apart = vec![2, 3, CAMERA];
+    assert_eq!(listing(&mut site).kept().count(), 1);
+}
+
+/// To those two it is a crash while etcd is down, and to the rest they have not run since.
+#[test]
+#[should_panic(expected = "a take is missed in silence")]
+fn known_issue_two_relays_that_were_removed_by_hand_and_record_beyond_a_later_cut_are_not_missed() {
+    let mut site = with_removed_relays(5, 2);
+    site.apart = vec![3, 4, CAMERA];
+    assert!(saves(&mut site, "yard", [3, 4]));
     let listing = listing(&mut site);
     assert!(listing.may_hide_takes() || listing.kept().count() == 1, "a take is missed in silence");
 }

@@ -428,6 +428,8 @@ impl Site {
         if self.relays[relay].disk.is_behind {
             recorder.on_disk(self.now, DiskEvent::Behind, self.wires.of(relay));
         }
+        let stamps = Box::new(self.relays[relay].disk.stamps.clone());
+        recorder.on_disk(self.now, DiskEvent::Stamps(stamps), self.wires.of(relay));
         recorder.on_disk(self.now, self.relays[relay].disk.boot(), self.wires.of(relay));
         self.relays[relay].recorder = Some(recorder);
     }

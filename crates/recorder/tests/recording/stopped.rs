@@ -243,7 +243,13 @@ fn heartbeats_that_were_long_on_their_way_do_not_pass_for_last_words() {
         // Only now does a heartbeat of each arrive, and never the manifest that was behind it.
         for told_all in [0, 1].map(|relay| Some(RelayId(relay))) {
             let hello = RecorderHello::new(String::new(), Right::Peer, None);
-            let late = RecorderMessage::Alive { refusal: None, told_all, visitor: None, stamp };
+            let late = RecorderMessage::Alive {
+                refusal: None,
+                told_all,
+                visitor: None,
+                stamp,
+                testimony: None,
+            };
             site.pester(2, 1, &[RecorderMessage::Hello(hello), late]);
         }
         site.run(1.0);

@@ -4,7 +4,7 @@
 //! relay replaces one empty file with a new one at each sync, whose birth time nothing can put back. An
 //! `origin` from before that birth is a backup's.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
@@ -33,10 +33,13 @@ pub(super) fn resize(directory: &Path, log_bytes: u64) {
     }
 }
 
-/// Whether the logs were larger. A seal that was copied without its time says nothing.
-pub(super) fn shows_loss(directory: &Path, log_bytes: u64) -> bool {
-    let noted = fs::metadata(directory.join(NAME)).and_then(|seal| seal.modified());
-    noted.is_ok_and(|it| it > time_of(log_bytes) && it < time_of(MAX_BYTES))
+/// Whether the logs were larger. A seal that was copied without its time says nothing. Files that were
+/// born after it make up for nothing: they may be some that the relay had removed.
+pub(super) fn shows_loss(directory: &Path, logs: impl Iterator<Item = Metadata>) -> bool {
+    let Ok(seal) = fs::metadata(directory.join(NAME)) else { return false };
+    let born = |file: &Metadata| file.created().ok();
+    let log_bytes = logs.filter(|log| born(log) <= born(&seal)).map(|log| log.len()).sum();
+    seal.modified().is_ok_and(|it| it > time_of(log_bytes) && it < time_of(MAX_BYTES))
 }
 
 /// Whether it was made at most `lead` before `origin` was last `touched`. Never on a file system that

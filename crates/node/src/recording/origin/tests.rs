@@ -280,8 +280,7 @@ fn known_issue_a_snapshot_from_before_the_upgrade_passes_after_a_boot() {
 }
 
 #[test]
-#[should_panic(expected = "the old log passes")]
-fn known_issue_a_log_that_is_put_back_at_once_passes_beside_one_that_the_relay_had_removed() {
+fn a_log_that_is_put_back_at_once_shows_beside_one_that_the_relay_had_removed() {
     let folder = tempfile::tempdir().unwrap();
     let mut origin = in_use(folder.path());
     let put_back = back_up(a_log(folder.path()));
@@ -292,4 +291,26 @@ fn known_issue_a_log_that_is_put_back_at_once_passes_beside_one_that_the_relay_h
     fs::write(&removed, [0; 100]).unwrap();
     Origin::review(folder.path(), ME);
     assert!(is_copy(folder.path()), "the old log passes");
+}
+
+#[test]
+fn a_log_that_is_put_back_at_once_shows_beside_one_that_has_grown_unlike_one_that_was_cut_at_a_load()
+ {
+    for is_own_doing in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let (log, trimmed) = (a_log(folder.path()), folder.path().join("yard.6.log"));
+        let (mut origin, mut sizes) = (in_use(folder.path()), Sizes::open(folder.path()));
+        fs::write(&trimmed, []).unwrap();
+        let put_back = back_up(log.clone());
+        save(&mut origin, 200);
+        sizes.note(&fs::metadata(&log).unwrap(), 200);
+        std::thread::sleep(Duration::from_millis(20));
+        put_back();
+        fs::write(&trimmed, [0; 500]).unwrap();
+        if is_own_doing {
+            sizes.accept(folder.path());
+        }
+        Origin::review(folder.path(), ME);
+        assert_eq!(is_copy(folder.path()), !is_own_doing);
+    }
 }

@@ -66,6 +66,7 @@ impl Peers {
                 told_all: None,
                 visitor: Some(me),
                 stamp: None,
+                testimony: None,
             }
             .send(conn, net);
             self.visits.open.insert(conn, (relay, now));

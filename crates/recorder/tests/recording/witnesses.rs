@@ -1,0 +1,218 @@
+//! Disks and machines that are rolled back, and the peers and the etcd that know how far they had come.
+
+use std::collections::BTreeMap;
+
+use panorelay_proto::member::RelayId;
+use panorelay_recorder::MemoryDisk;
+
+use crate::partitions::listing;
+use crate::site::Site;
+
+/// The stamps in etcd.
+#[derive(Default)]
+struct Etcd(BTreeMap<RelayId, u64>);
+
+impl Etcd {
+    /// These relays read it, and then write to it.
+    fn meet(&mut self, site: &mut Site, relays: &[usize]) {
+        for &relay in relays {
+            site.relays[relay].recorder.as_mut().unwrap().set_etcd_stamps(self.0.clone());
+        }
+        site.run(0.5);
+        for &relay in relays {
+            let stamp = site.relays[relay].recorder.as_ref().unwrap().stamp_for_etcd();
+            self.0.extend(stamp.map(|it| (RelayId(relay as u32), it)));
+        }
+    }
+}
+
+fn snapshot(site: &Site, relay: usize) -> MemoryDisk {
+    let mut disk = site.relays[relay].disk.clone();
+    disk.is_restored = false;
+    disk
+}
+
+fn boot(site: &mut Site, relay: usize) {
+    site.power_off(relay);
+    site.start(relay);
+}
+
+/// Two homes go on saving after their snapshots, and are rolled back. They are left switched off.
+fn both_homes_rolled_back() -> (Site, Etcd) {
+    let (mut site, mut etcd) = (Site::new(2), Etcd::default());
+    site.run(2.0);
+    let snapshots = [0, 1].map(|home| snapshot(&site, home));
+    site.run(6.0);
+    etcd.meet(&mut site, &[0, 1]);
+    site.kill_camera();
+    for (home, snapshot) in snapshots.into_iter().enumerate() {
+        site.power_off(home);
+        site.relays[home].disk = snapshot;
+    }
+    site.run(10.0);
+    (site, etcd)
+}
+
+#[test]
+fn etcd_shows_that_both_homes_have_booted_from_snapshots() {
+    // When each meets etcd, if it does, and how long after the first the second boots.
+    for (met, lag) in
+        [([0.0, 0.0], 0.0), ([0.0, 3.0], 0.0), ([0.0, 2.0], 30.0), ([200.0, 0.0], 0.0)]
+    {
+        for has_second_etcd in [true, false] {
+            let (mut site, mut etcd) = both_homes_rolled_back();
+            // The new stamps that they give their disks hide nothing.
+            for home in [0, 1] {
+                site.start(home);
+                site.run(1.0);
+                site.power_off(home);
+            }
+            site.start(0);
+            if lag == 0.0 {
+                site.start(1);
+            }
+            site.run(met[0]);
+            etcd.meet(&mut site, &[0]);
+            if lag > 0.0 {
+                site.run(lag);
+                site.start(1);
+            }
+            site.run(met[1]);
+            etcd.meet(&mut site, if has_second_etcd { &[1] } else { &[] });
+            for seconds in [0.0, 10.0, 130.0, 10.0] {
+                site.run(seconds);
+                assert!(!site.verify().is_whole(), "{met:?}, {lag}, {has_second_etcd}, {seconds}");
+                (0..2).for_each(|home| boot(&mut site, home));
+            }
+        }
+    }
+}
+
+#[test]
+fn etcd_shows_that_both_homes_have_gone_on_from_snapshots_of_their_memory() {
+    for is_clock_set in [false, true] {
+        let (_, mut etcd) = both_homes_rolled_back();
+        let mut past = Site::new(2);
+        past.run(2.0);
+        past.kill_camera();
+        if is_clock_set {
+            for recorder in past.relays.iter_mut().flat_map(|relay| &mut relay.recorder) {
+                [0, 60_000].into_iter().for_each(|ms| recorder.set_calendar(past.now, ms));
+            }
+            past.run(20.0);
+        }
+        etcd.meet(&mut past, &[0, 1]);
+        for seconds in [0.0, 130.0] {
+            past.run(seconds);
+            assert!(!past.verify().is_whole(), "nothing shows that the machines are old");
+        }
+    }
+}
+
+/// Relay 2 hears a later stamp of relay 0 and goes down. Then 0 and 1 save a take alone, and go down.
+fn go_on_beyond_a_snapshot(site: &mut Site) {
+    site.run(70.0);
+    site.kill(2);
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
+    site.run(5.0);
+    site.kill_camera();
+    assert!(!site.saved().is_empty());
+    (0..2).for_each(|relay| site.power_off(relay));
+}
+
+#[test]
+fn a_peer_shows_that_a_machine_was_rolled_back_with_its_memory_and_clock() {
+    for can_meet in [true, false] {
+        let mut site = Site::new(3);
+        site.run(2.0);
+        site.kill_camera();
+        let (recorder, disk) = (site.relays[0].recorder.take(), snapshot(&site, 0));
+        site.start(0);
+        go_on_beyond_a_snapshot(&mut site);
+        (site.relays[0].recorder, site.relays[0].disk) = (recorder, disk);
+        site.start(2);
+        // Otherwise only the reader can see it.
+        site.run(if can_meet { 10.0 } else { 0.0 });
+        assert!(listing(&mut site).may_hide_takes(), "a take is missed in silence");
+        site.start(1);
+        site.run(10.0);
+        site.kill(1);
+        assert!(!listing(&mut site).may_hide_takes());
+    }
+}
+
+#[test]
+fn a_peer_shows_a_snapshot_from_before_disks_had_stamps_and_a_reader_need_not_wait_for_that() {
+    for is_stuck in [false, true] {
+        let mut site = Site::new(3);
+        site.run(2.0);
+        site.kill_camera();
+        let mut disk = snapshot(&site, 0);
+        disk.stamps = Default::default();
+        go_on_beyond_a_snapshot(&mut site);
+        // As at the first start after an upgrade, nothing on its host casts doubt on it.
+        (site.relays[0].remembered, site.relays[0].disk) = (Some(disk.stamp), disk);
+        site.relays[0].disk.is_behind = false;
+        site.start(2);
+        site.run(5.0);
+        site.apart = if is_stuck { vec![0] } else { Vec::new() };
+        site.start(0);
+        site.run(5.0);
+        assert_eq!(site.relays[0].disk.is_restored, !is_stuck);
+        site.apart.clear();
+        assert!(listing(&mut site).may_hide_takes(), "a take is missed in silence");
+    }
+}
+
+#[test]
+fn no_power_cut_and_no_step_of_a_calendar_looks_like_a_rollback() {
+    for (relays, step) in (0..24).map(|step| (2 + step % 3, step)) {
+        let (mut site, mut etcd) = (Site::new(relays), Etcd::default());
+        let all = Vec::from_iter(0..relays);
+        for round in 0..3 {
+            for (relay, it) in site.relays.iter_mut().enumerate() {
+                let calendar_ms = 1_000_000 * ((step + relay + round) % 4) as u64;
+                it.recorder.as_mut().unwrap().set_calendar(site.now, calendar_ms);
+            }
+            site.run(3.0 + 0.13 * step as f64);
+            // Their last stamps are never synced.
+            site.relays.iter_mut().for_each(|relay| relay.disk_stuck = true);
+            site.run(1.0);
+            etcd.meet(&mut site, &all);
+            assert!(site.relays.iter().all(|relay| !relay.disk.is_restored));
+            site.kill_camera();
+            (0..relays).for_each(|relay| boot(&mut site, relay));
+            site.relays.iter_mut().for_each(|relay| relay.disk_stuck = false);
+            etcd.meet(&mut site, &all);
+        }
+        site.run(10.0);
+        assert!(site.verify().is_whole(), "step {step}");
+    }
+}
+
+#[test]
+fn a_new_disk_is_not_taken_for_an_old_one_by_the_stamps_of_the_last() {
+    let (mut site, mut etcd) = both_homes_rolled_back();
+    (0..2).for_each(|home| site.wipe(home));
+    (0..2).for_each(|home| site.start(home));
+    site.outputs.clear();
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
+    site.run(3.0);
+    site.kill_camera();
+    (0..2).for_each(|home| boot(&mut site, home));
+    etcd.meet(&mut site, &[0, 1]);
+    assert!(site.verify().is_whole());
+}
+
+#[test]
+fn an_idle_disk_has_no_new_stamp_for_etcd() {
+    let (mut site, mut etcd) = (Site::new(2), Etcd::default());
+    site.run(2.0);
+    site.kill_camera();
+    site.run(150.0);
+    etcd.meet(&mut site, &[0, 1]);
+    let before = etcd.0.clone();
+    site.run(200.0);
+    etcd.meet(&mut site, &[0, 1]);
+    assert!(before.len() == 2 && etcd.0 == before);
+}
