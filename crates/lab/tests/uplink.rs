@@ -1,5 +1,7 @@
 //! Cameras on uplinks that cannot carry every track, in a whole simulated cluster.
 
+use std::ops::Range;
+
 use panorelay_lab::history::CameraLog;
 use panorelay_lab::judge::judge;
 use panorelay_lab::population::Population;
@@ -181,4 +183,82 @@ fn known_issue_viewers_of_a_camera_on_a_thin_uplink_freeze_when_few_large_packet
 {
     let freeze = longest_freeze_ms(4, "mbps = 0.2, rtt_ms = 50", "", Some(Ailment::Starved));
     assert!(freeze <= 500, "viewers froze for {freeze} ms");
+}
+
+/// Runs of a call in which no relay fails, one for each of `seeds`. `camera` has the rest of the camera's table.
+fn faultless(
+    seeds: Range<u64>,
+    (relays, record, viewer_mbps): (u32, &str, u32),
+    camera: &str,
+) -> impl Iterator<Item = (CameraLog, Report)> {
+    seeds.map(move |seed| {
+        let text = format!(
+            "name = 'u'
+            seed = {seed}
+            duration_s = 20
+            warmup_s = 3
+            cluster = {{ relays = {relays}, threads = 1, egress_mbps = 500 }}
+            [[calls]]
+            viewers = 3
+            record = {record}
+            join_over_s = 2
+            audience = [{{ gaze_hz = 20, head = {{ model = 'still' }}, link = {{ mbps = {viewer_mbps}, rtt_ms = [20, 100] }} }}]
+            [calls.camera]
+            grid = [4, 2]
+            fps = 15
+            {camera}"
+        );
+        let population = Population::new(Scenario::parse(&text).unwrap(), None).unwrap();
+        let history = sim::run(&population, &Options::default(), |_| {});
+        let camera = history.run.cameras[0].clone();
+        (camera, judge(&population, history.run, &history.viewers, None).unwrap())
+    })
+}
+
+fn assert_nobody_freezes(runs: impl Iterator<Item = (CameraLog, Report)>) {
+    for freeze in runs.map(|(_, report)| report.longest_freeze_ms) {
+        assert!(freeze <= 500, "viewers froze for {freeze} ms");
+    }
+}
+
+/// The first train arrives within one batch, so a guess of fifteen times the uplink stands.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_a_camera_whose_uplink_delivers_in_batches_floods_it_at_the_start() {
+    let camera = "top_mbps = 60
+        motion = 'walk'
+        uplink = { mbps = 8, rtt_ms = 140, buffer_ms = 200, loss = 0.005, jitter_ms = 30, batch_ms = 40, reorder = 0.02 }";
+    assert_nobody_freezes(faultless(1..60, (4, "'fit'", 10), camera));
+}
+
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_viewers_now_and_then_freeze_when_a_cameras_uplink_jitters_and_reorders() {
+    let camera = "top_mbps = 60
+        motion = 'still'
+        uplink = { mbps = 20, rtt_ms = 90, buffer_ms = 60, loss = 0.005, jitter_ms = 30, batch_ms = 40, reorder = 0.1 }";
+    assert_nobody_freezes(faultless(30..330, (4, "false", 10), camera));
+}
+
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_viewers_freeze_when_a_far_cameras_uplink_loses_many_packets_in_bursts() {
+    let camera = "top_mbps = 30
+        motion = 'walk'
+        uplink = { mbps = 5, rtt_ms = 90, buffer_ms = 200, loss = 0.15, loss_burst = 5, jitter_ms = 10, batch_ms = 20 }";
+    assert_nobody_freezes(faultless(1..60, (3, "'fit'", 5), camera));
+}
+
+/// Every level fits, with nothing to spare for what the policer has dropped.
+#[test]
+#[should_panic(expected = "saving paused")]
+fn known_issue_saving_pauses_behind_a_policer_that_the_live_tracks_just_fill() {
+    let camera = "top_mbps = 4
+        motion = 'still'
+        uplink = { mbps = 8, rtt_ms = 140, buffer_ms = 200, loss = 0, policed = true }";
+    for (camera, _) in faultless(140..440, (3, "'fit'", 3), camera) {
+        let pairs = camera.saved.windows(2).filter(|pair| pair[1].at < moment(19.0));
+        let pause = pairs.map(|pair| pair[1].at - pair[0].at).max().unwrap();
+        assert!(pause <= TimeDelta::secs(2.0), "saving paused for {pause:?}");
+    }
 }
