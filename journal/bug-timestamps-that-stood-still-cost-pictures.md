@@ -7,6 +7,6 @@ Reports: none; found while pushing odd streams at the ingest.
 **Cause.** Only timestamps told the time.
 
 **Fix.** Once they are half a second behind what a track's packets have so far taken, time is counted by the packets (`input/push/stall.rs`). Pictures that were held up, and only fill the gap before them, are not behind.
-The cost: sound is bent for that half second. Pictures that go on sharing each timestamp with several others are still dropped after 3 s, and counted.
+The cost: sound is bent for that half second. Pictures that go on sharing their timestamps have [an entry of their own](bug-pictures-that-shared-timestamps-were-dropped.md).
 
 **Test.** `timestamps_that_stand_still_for_seconds_cost_no_picture_and_leave_sound_in_step`, in `crates/media/tests/inputs/timing.rs`.

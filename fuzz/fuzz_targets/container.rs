@@ -17,6 +17,8 @@ mod piece;
 mod skew;
 #[path = "../../crates/media/src/input/push/smooth.rs"]
 mod smooth;
+#[path = "../../crates/media/src/input/push/spread.rs"]
+mod spread;
 #[path = "../../crates/media/src/input/push/stall.rs"]
 mod stall;
 #[path = "../../crates/media/src/input/push/window.rs"]

@@ -1,6 +1,8 @@
 //! Streams that would cost pictures or sound: each is kept, or its loss is told.
 
-use panorelay_media::Container;
+use std::io::Cursor;
+
+use panorelay_media::{Container, Push};
 
 use crate::camera::{AAC, PICTURE, Played, SOUND, SOUND_PID, Tag, clip, flv, packets, tags};
 use crate::pushed::{each, jumped, play, restamped};
@@ -197,11 +199,112 @@ fn a_rate_that_rises_before_a_keyframe_is_recognised_costs_no_picture() {
     played.shows(0..180);
 }
 
+/// A camera of 30 frames/s, so many of whose pictures from `from_ms` on have each timestamp, `step_ms` apart.
+fn shared(clip: &[Tag], from_ms: u32, pictures: u32, step_ms: u32) -> Vec<Tag> {
+    let mut sent = repeated(clip, 2);
+    let later =
+        sent.iter_mut().filter(|it| it.kind == PICTURE && !it.is_header() && it.ms >= from_ms);
+    let mut first_ms = None;
+    for (tag, nth) in later.zip(0..) {
+        tag.ms = *first_ms.get_or_insert(tag.ms) + nth / pictures * step_ms;
+    }
+    sent
+}
+
+#[test]
+fn pictures_that_keep_sharing_timestamps_are_all_shown_with_their_sound() {
+    let clips = [tags(30, AAC), tags(30, "-an")];
+    // Clocks that are coarse from the start, and clocks that become slow.
+    let cases = [(0, 3, 100), (0, 12, 400), (0, 30, 1000), (1000, 4, 33), (1000, 12, 33)];
+    each(cases.into_iter().flat_map(|it| [(0, it), (1, it)]), |(nth, case)| {
+        let mut played = play(shared(&clips[nth], case.0, case.1, case.2));
+        let last = &played.beeps[played.beeps.len().saturating_sub(11)..];
+        let in_step = last.iter().filter(|(beep, lag_ms)| *beep > 0 && lag_ms.abs() <= 40);
+        assert!(nth == 1 || in_step.count() == 11, "{case:?} {:?}", played.beeps);
+        assert!(played.losses.is_empty() && played.rates == [30.0], "{case:?} {played:?}");
+        played.pictures.dedup();
+        assert_eq!(played.pictures, Vec::from_iter(0..180).repeat(2), "{case:?}");
+    });
+}
+
+#[test]
+fn a_coarse_clock_costs_no_picture_in_mpeg_ts_or_if_the_stream_begins_between_its_ticks() {
+    let mut sent = shared(&tags(30, "-an"), 0, 12, 400);
+    // Only two pictures have the first timestamp.
+    let stamps = Vec::from_iter(sent.iter().filter(|it| !it.is_header()).map(|it| it.ms));
+    sent.retain(|tag| tag.is_header() || tag.ms < 6000);
+    let pictures = sent.iter_mut().filter(|tag| !tag.is_header());
+    pictures.zip(&stamps[10..]).for_each(|(tag, &ms)| tag.ms = ms);
+    let mut coarse = clip(30, "-an -f mpegts");
+    let is_start = |packet: &&mut [u8]| packet[1..3] == [0x41, 0];
+    let mut stamp = Vec::new();
+    for (packet, nth) in coarse.chunks_mut(188).filter(is_start).zip(0..) {
+        let at = packet.windows(4).position(|it| it == [0, 0, 1, 0xe0]).unwrap() + 9;
+        if nth % 6 == 0 {
+            stamp = packet[at..at + 5].to_vec();
+        }
+        packet[at..at + 5].copy_from_slice(&stamp);
+    }
+    each([(Container::Flv, flv(sent)), (Container::MpegTs, coarse)], |(container, stream)| {
+        Played::pushed(container, stream, 30).shows(0..180);
+    });
+}
+
+#[test]
+fn slices_that_share_their_pictures_timestamp_are_not_taken_for_pictures() {
+    let mut sent = Vec::new();
+    for tag in tags(30, "-an -slices 4") {
+        if tag.kind != PICTURE || tag.is_header() {
+            sent.push(tag);
+            continue;
+        }
+        let (head, mut units) = tag.body.split_at(5);
+        while let Some(len) = units.first_chunk().map(|it| u32::from_be_bytes(*it) as usize) {
+            let body = [head, units.split_off(..4 + len).unwrap()].concat();
+            sent.push(Tag { body, ..tag.clone() });
+        }
+    }
+    assert_eq!(Push::probe(Container::Flv, Cursor::new(flv(sent))).unwrap().found().fps, 30.0);
+}
+
+#[test]
+fn a_stream_whose_timestamps_all_but_stand_still_from_the_start_is_refused() {
+    each([0, 33], |step_ms| {
+        let stream = Cursor::new(flv(shared(&tags(30, AAC), 0, 12, step_ms)));
+        let why = Push::probe(Container::Flv, stream).err().unwrap().to_string();
+        assert!(why.contains("they have no frame rate"), "{why}");
+    });
+}
+
+/// Twelve pictures have each timestamp, so that they would make the call later without end.
+fn crowded_in_disguise() -> Played {
+    let stamp = |tag: &Tag| tag.ms.min(1000) + tag.ms.saturating_sub(1000) / 400 * 33;
+    let mut sent = restamped(&repeated(&tags(30, "-an"), 2), stamp);
+    for tag in sent.iter_mut().filter(|tag| tag.kind == PICTURE) {
+        let units = &mut tag.body;
+        if units[1] == 0 {
+            // The lengths of units take three bytes, so that only the decoder finds the pictures.
+            units[9] = 0xfe;
+        } else {
+            let (mut short, mut rest) = (units[..5].to_vec(), &units[5..]);
+            while let Some(len) = rest.first_chunk().map(|it| u32::from_be_bytes(*it) as usize) {
+                short.extend(&rest.split_off(..4 + len).unwrap()[1..]);
+            }
+            *units = short;
+        }
+    }
+    play(sent)
+}
+
+#[test]
+#[should_panic(expected = "every picture is shown")]
+fn known_issue_pictures_that_share_timestamps_are_dropped_if_only_a_decoder_can_count_them() {
+    assert!(crowded_in_disguise().losses.misfits == 0, "every picture is shown");
+}
+
 #[test]
 fn pictures_that_go_on_crowding_in_without_a_rate_are_dropped_and_counted() {
-    // Twelve have each timestamp, so that they would make the call later without end.
-    let stamp = |tag: &Tag| tag.ms.min(1000) + tag.ms.saturating_sub(1000) / 400 * 33;
-    let mut shown = play(restamped(&repeated(&tags(30, "-an"), 2), stamp));
+    let mut shown = crowded_in_disguise();
     shown.pictures.dedup();
     assert!(
         shown.losses.misfits > 0 && shown.pictures.len() as u64 + shown.losses.misfits == 360,

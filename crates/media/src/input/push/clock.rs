@@ -8,6 +8,7 @@ use super::nudge::Nudge;
 use super::piece::Kind;
 use super::skew::Skew;
 use super::smooth::Smoother;
+use super::spread::Spread;
 use super::stall::Stall;
 
 /// Ticks in a second, as in MPEG-TS.
@@ -56,6 +57,7 @@ impl Track {
 #[derive(Default)]
 pub struct Clock {
     tracks: [Option<Track>; 2],
+    pub spread: Spread,
     stalls: [Stall; 2],
     smoother: Smoother,
     skews: [Skew; 2],
@@ -71,8 +73,10 @@ impl Clock {
     }
 
     /// The time of a packet with this decoding timestamp. A timestamp that wraps is one that jumps.
-    pub fn place(&mut self, kind: Kind, stamp: i64) -> i64 {
+    /// A packet of pictures `is_new` if it is known to begin one.
+    pub fn place(&mut self, kind: Kind, stamp: i64, is_new: bool) -> i64 {
         let (own, other) = (kind as usize, 1 - kind as usize);
+        let stamp = if kind == Kind::Picture { self.spread.place(stamp, is_new) } else { stamp };
         let stamp = self.stalls[own].correct(stamp);
         let stamp = if kind == Kind::Picture { self.smoother.smooth(stamp) } else { stamp };
         let time = self.follow(kind, stamp + self.biases[own]);

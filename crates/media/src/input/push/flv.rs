@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use bytes::Buf;
+
 use super::clock::{Clock, SECOND};
 use super::piece::{Codec, Demuxer, Kind, Piece};
 
@@ -39,7 +41,8 @@ impl Flv {
         let stamp_ms = u32::from_be_bytes([tag[7], tag[4], tag[5], tag[6]]);
         // Cameras often stamp a setup 0, whatever their clock says.
         let is_setup = content == Content::Setup;
-        let time = (!is_setup).then(|| self.clock.place(kind, i64::from(stamp_ms) * TICKS_A_MS));
+        let (stamp, is_new) = (i64::from(stamp_ms) * TICKS_A_MS, begins_picture(id, body));
+        let time = (!is_setup).then(|| self.clock.place(kind, stamp, is_new));
         let mut bytes = tag.to_vec();
         let time_ms = (time.unwrap_or(self.clock.now()) / TICKS_A_MS) as u32;
         bytes[4..8].copy_from_slice(&time_ms.rotate_left(8).to_be_bytes());
@@ -69,6 +72,10 @@ impl Demuxer for Flv {
         self.sound.is_some()
     }
 
+    fn lacks_rate(&self) -> bool {
+        self.clock.spread.lacks_rate()
+    }
+
     fn header(&self, picture: &Codec, sound: Option<&Codec>) -> Vec<u8> {
         let tracks = if sound.is_some() { 5 } else { 1 };
         let sound = sound.map_or(&[][..], |it| &it.setup);
@@ -92,6 +99,21 @@ fn of_picture(body: &[u8]) -> Option<(u8, Content)> {
         (1, 2..=4) => Some((id, Content::Packet)),
         _ => None,
     }
+}
+
+/// Whether a tag of H.264 or HEVC has a picture's first slice, among units whose lengths take four bytes.
+fn begins_picture(id: u8, body: &[u8]) -> bool {
+    let has_composition = body[0] & 0x8f == 0x81;
+    let mut units = body.get(if has_composition { 8 } else { 5 }..).unwrap_or_default();
+    std::iter::from_fn(|| {
+        let len = units.try_get_u32().ok()?;
+        units.split_off(..len as usize)
+    })
+    .any(|unit| match (id, unit) {
+        (7 | b'a', [header, 0x80..=0xff, ..]) => matches!(header & 0x1f, 1 | 5),
+        (12 | b'h', [header, _, 0x80..=0xff, ..]) => header >> 1 < 32,
+        _ => false,
+    })
 }
 
 /// How long after its timestamp the picture in a tag is shown.

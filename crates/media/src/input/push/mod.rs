@@ -13,6 +13,7 @@ mod pump;
 mod rate;
 mod skew;
 mod smooth;
+mod spread;
 mod stall;
 mod tally;
 mod window;
@@ -92,6 +93,11 @@ impl Push {
     /// Reads the start of a stream, to learn its size and frame rate.
     pub fn probe(container: Container, stream: impl Read + Send + 'static) -> Result<Self, Error> {
         let mut push = Self::study(Window::new(container, Box::new(stream)), None)?;
+        if push.window.lacks_rate() {
+            let why =
+                "its pictures share timestamps that all but stand still: they have no frame rate";
+            return Err(Error::Unreadable(why.into()));
+        }
         let times: Vec<_> = push.window.times(Kind::Picture).collect();
         push.probe.fps = frame_rate(push.probe.fps, &times);
         check_shape(push.probe.size, push.probe.fps)?;

@@ -53,7 +53,9 @@ impl MpegTs {
         [packet[1], packet[2]] = (u16::from(packet[1] & 0x40) << 8 | new_pid).to_be_bytes();
         let mut times = None;
         if is_start {
-            let stamped = restamp(&mut packet[payload_at..], |it| self.clock.place(kind, it));
+            let is_new = begins_picture(&packet[payload_at..], &track.codec);
+            let stamped =
+                restamp(&mut packet[payload_at..], |it| self.clock.place(kind, it, is_new));
             (track.is_in_packet, times) = (stamped.is_some(), stamped.flatten());
         }
         match pieces.last_mut() {
@@ -131,6 +133,10 @@ impl Demuxer for MpegTs {
         self.sound.is_some()
     }
 
+    fn lacks_rate(&self) -> bool {
+        self.clock.spread.lacks_rate()
+    }
+
     fn header(&self, picture: &Codec, sound: Option<&Codec>) -> Vec<u8> {
         let reference = |pid: u16| (0xe000 | pid).to_be_bytes();
         // No PID has the program's clock, and the program has no descriptors.
@@ -195,6 +201,12 @@ fn restamp(pes: &mut [u8], place: impl FnOnce(i64) -> i64) -> Option<Option<(i64
         *stamp = [first, new >> 22, new >> 14 | 1, new >> 7, new << 1 | 1].map(|it| it as u8);
     }
     Some(Some((time, shown_after)))
+}
+
+/// Whether a PES packet begins with the delimiter that each picture has in MPEG-TS.
+fn begins_picture(pes: &[u8], codec: &Codec) -> bool {
+    let payload = pes.get(8).and_then(|&len| pes.get(9 + usize::from(len)..)).unwrap_or_default();
+    matches!((codec.id, payload), (H264, [0, 0, 0, 1, 9, ..]) | (HEVC, [0, 0, 0, 1, 0x46, ..]))
 }
 
 /// Whether a sequence parameter set is among the first bytes of a PES packet.

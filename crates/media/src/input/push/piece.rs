@@ -64,6 +64,9 @@ pub trait Demuxer: Send {
     /// Whether the camera has said that it will send sound.
     fn announces_sound(&self) -> bool;
 
+    /// Whether its pictures' timestamps give them no frame rate.
+    fn lacks_rate(&self) -> bool;
+
     /// What goes before the pieces of these tracks.
     fn header(&self, picture: &Codec, sound: Option<&Codec>) -> Vec<u8>;
 }

@@ -221,6 +221,11 @@ impl Window {
         self.demuxer.announces_sound() && self.codec_id(Kind::Sound).is_none()
     }
 
+    /// Whether the pictures' timestamps give them no frame rate.
+    pub fn lacks_rate(&self) -> bool {
+        self.demuxer.lacks_rate()
+    }
+
     /// What is kept, as a stream of its own, and whether that has sound. None without a picture.
     pub fn replay(&mut self) -> Option<(Vec<u8>, bool)> {
         let from_first_packet = |kind| {
