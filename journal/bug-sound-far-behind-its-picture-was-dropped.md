@@ -22,6 +22,7 @@ Viewers and earlier releases pass over the marks. The `export` of an earlier rel
 Two more faults showed on the way. A decoder could be left before B-pictures, which then came after the picture that follows them. And after a change of codec, sound over 30 s behind began a new decoder with every second packet.
 
 **What viewers get.** Until late sound comes, the stream is the same as one whose microphone has stopped, whose pictures must go on. So either viewers never hear that sound, or its pictures come again, or every call whose sound stops stands still.
+Playing it beside later pictures would only trade a loss that is told for sound that is out of step by its whole lag. A higher limit would move the line, since a stream's past takes memory and its lag is the call's delay.
 Up to 30 s and 64 MiB they come again. Beyond that the call would be too late to be live, so viewers do not hear the sound, which the call's `problem` says
 (`known_issue_viewers_do_not_hear_sound_that_is_over_half_a_minute_behind`).
 

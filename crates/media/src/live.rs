@@ -179,7 +179,12 @@ impl LiveEncoder {
             if let Some(ending) = &mut self.ending {
                 return std::mem::replace(ending, Ok(())).map(|()| Step::End);
             }
-            match self.source.advance() {
+            let advance = self.source.advance();
+            if !matches!(advance, Ok(Advance::Frame)) && self.encoder.holds_sound(&*self.source) {
+                // No other frame of that stream may come to carry it.
+                self.encoder.submit(&*self.source, (self.pace.clock)(), true)?;
+            }
+            match advance {
                 Ok(Advance::Frame) => self.submit()?,
                 Ok(Advance::Stalled) => {
                     self.stalled = true;
@@ -209,7 +214,7 @@ impl LiveEncoder {
             self.notices.push_back(Notice::Resumed);
         }
         let began = clock();
-        self.encoder.submit(&*self.source, captured)?;
+        self.encoder.submit(&*self.source, captured, false)?;
         self.review(clock() - began);
         Ok(())
     }

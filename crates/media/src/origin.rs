@@ -84,17 +84,31 @@ pub(crate) struct Writer {
     /// While late sound goes on: the time of its next packet, and of its end so far.
     run: Option<(f64, f64)>,
     idle_s: f64,
+    /// The time of the last frame.
+    frame_s: f64,
 }
 
 impl Writer {
     pub fn new(take: &Take) -> Self {
         let (take, interval_s) = (take.id, 1.0 / take.fps);
-        Self { take, opus: sound::Encoder::new(), interval_s, run: None, idle_s: 0.0 }
+        Self { take, opus: sound::Encoder::new(), interval_s, run: None, idle_s: 0.0, frame_s: 0.0 }
+    }
+
+    /// Whether the end of some late sound has yet to come out of Opus, and this frame was the last.
+    pub fn holds_sound(&self, origin: &Origin) -> bool {
+        self.run.is_some() && self.frame_s == origin.time_s
+    }
+
+    /// Like `write`, for a still of the last frame that carries only that end.
+    pub fn flush(&mut self, origin: &Origin, unit: &mut Vec<u8>) -> Result<(), Error> {
+        self.idle_s = f64::INFINITY;
+        self.write(&Origin { late_sound: Vec::new(), ..origin.clone() }, unit)
     }
 
     /// Adds a frame's entries to its unit of sound.
     pub fn write(&mut self, origin: &Origin, unit: &mut Vec<u8>) -> Result<(), Error> {
         origin.stream.note(self.take);
+        self.frame_s = origin.time_s;
         unit.put_u16(VOICE_FLAG | size_of::<Name>() as u16);
         unit.put_slice(&origin.stream.name());
         unit.put_u16(VOICE_FLAG | TIME_BYTES as u16);

@@ -88,20 +88,21 @@ impl SoundDecoder {
 
     /// Puts a unit's sound in its place in a file of raw samples, in which the take starts at
     /// `origin_s`. The unit's frame is `into_take_s` after that. Returns whether the unit was well
-    /// formed; if not, the rest of it is silence.
+    /// formed; if not, the rest of it is silence. No voice is put at a place that `is_foreign`.
     pub fn write(
         &mut self,
         unit: &[u8],
         origin_s: f64,
         into_take_s: f64,
         file: &File,
+        is_foreign: &dyn Fn(f64) -> bool,
     ) -> Result<bool, Error> {
         let Ok(mut number) = { unit }.try_get_u32().map(u64::from) else { return Ok(false) };
         for entry in sound::entries(unit) {
             match entry {
                 None | Some((LATE_FLAG, _)) => return Ok(false),
                 Some((VOICE_FLAG, voice)) => {
-                    self.voices.mix(voice, origin_s + into_take_s, file)?
+                    self.voices.mix(voice, origin_s + into_take_s, file, is_foreign)?
                 }
                 Some((0, packet)) => {
                     let start_s = (number * PACKET_SAMPLES as u64) as f64 / f64::from(SAMPLE_RATE);
@@ -140,7 +141,13 @@ struct Mixer {
 
 impl Mixer {
     /// Adds one entry to a file of raw samples, in which the entry's frame is at `frame_s`.
-    fn mix(&mut self, mut entry: &[u8], frame_s: f64, file: &File) -> Result<(), Error> {
+    fn mix(
+        &mut self,
+        mut entry: &[u8],
+        frame_s: f64,
+        file: &File,
+        is_foreign: &dyn Fn(f64) -> bool,
+    ) -> Result<(), Error> {
         if entry.len() <= HEADER_BYTES {
             return Ok(());
         }
@@ -158,23 +165,30 @@ impl Mixer {
         let Some(missing) = index.checked_sub(talkspurt.next) else { return Ok(()) };
         if missing <= MAX_CONCEALED {
             for _ in 0..missing {
-                talkspurt.play(&[], file)?;
+                talkspurt.play(&[], file, is_foreign)?;
             }
         } else {
             talkspurt.next_s = talkspurt.next_s.max(spoken_s);
         }
         talkspurt.next = index.wrapping_add(1);
-        talkspurt.play(entry, file)
+        talkspurt.play(entry, file, is_foreign)
     }
 }
 
 impl Talkspurt {
     /// Decodes the next packet, or conceals it if it is empty. Any speaker may have made these
     /// bytes, so a packet that upsets the decoder is a silence, and does not fail the export.
-    fn play(&mut self, packet: &[u8], file: &File) -> Result<(), Error> {
+    fn play(
+        &mut self,
+        packet: &[u8],
+        file: &File,
+        is_foreign: &dyn Fn(f64) -> bool,
+    ) -> Result<(), Error> {
         let mut samples = [0.0; PACKET_SAMPLES];
         let decode = || self.opus.decode(packet, PACKET_SAMPLES, &mut samples);
-        if let Ok(Ok(_)) = catch_unwind(AssertUnwindSafe(decode)) {
+        if let Ok(Ok(_)) = catch_unwind(AssertUnwindSafe(decode))
+            && !is_foreign(self.next_s)
+        {
             let samples = samples.map(|it| [if it.is_finite() { it } else { 0.0 }; 2]);
             sound::mix_into(file, self.next_s, samples.as_flattened())?;
         }
@@ -207,7 +221,9 @@ mod tests {
             let id = UnitId { track: Track::BASE, frame };
             let mut units = vec![Unit::seal(TakeId(1), id, None, captured, "base".into())];
             queue.add_to(&mut units);
-            decoder.write(&units[1].bytes, 0.0, f64::from(frame) / 25.0, &file).unwrap();
+            decoder
+                .write(&units[1].bytes, 0.0, f64::from(frame) / 25.0, &file, &|_| false)
+                .unwrap();
         }
         let mut raw = Vec::new();
         file.read_to_end(&mut raw).unwrap();

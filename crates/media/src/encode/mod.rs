@@ -200,12 +200,22 @@ impl SphereEncoder {
     /// Encodes the source's present frame, and returns its units in the order of their tracks. The
     /// same frames always give the same units.
     pub fn encode(&mut self, source: &dyn Source, captured: Time) -> Result<Vec<Unit>, Error> {
-        self.submit(source, captured)?;
+        self.submit(source, captured, false)?;
         Ok(self.finish(None)?.expect("a frame is pending"))
     }
 
-    /// Paints the source's present frame, and starts to encode it.
-    pub(crate) fn submit(&mut self, source: &dyn Source, captured: Time) -> Result<(), Error> {
+    /// Whether a source that has stopped leaves late sound behind, unless a still of it is submitted.
+    pub(crate) fn holds_sound(&self, source: &dyn Source) -> bool {
+        self.origins.as_ref().zip(source.origin()).is_some_and(|(it, last)| it.holds_sound(last))
+    }
+
+    /// Paints the source's present frame, and starts to encode it. A still of the last is silent.
+    pub(crate) fn submit(
+        &mut self,
+        source: &dyn Source,
+        captured: Time,
+        is_still: bool,
+    ) -> Result<(), Error> {
         let (raw, frame) = (Arc::new(self.paint(source, captured)), self.next);
         let (done, results) = mpsc::channel();
         let mut orders = [None; 4];
@@ -230,10 +240,15 @@ impl SphereEncoder {
             }
         }
         let id = UnitId { track: Track::SOUND, frame };
-        let mut sound = self.sound.as_mut().map(|it| it.encode(source.sound())).transpose()?;
+        let silence = is_still.then(|| vec![[0.0; 2]; source.sound().len()]);
+        let samples = silence.as_deref().unwrap_or(source.sound());
+        let mut sound = self.sound.as_mut().map(|it| it.encode(samples)).transpose()?;
         if let Some((writer, origin)) = self.origins.as_mut().zip(source.origin()) {
             let mut unit = sound.map_or(sound::SILENT_UNIT.to_vec(), Vec::from);
-            writer.write(origin, &mut unit)?;
+            match is_still {
+                true => writer.flush(origin, &mut unit)?,
+                false => writer.write(origin, &mut unit)?,
+            }
             sound = Some(unit.into());
         }
         let sound = sound.map(|bytes| Unit::seal(self.take.id, id, None, captured, bytes));

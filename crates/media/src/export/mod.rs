@@ -173,7 +173,7 @@ impl Export {
         self.show_until(heard.min(self.written.frames + (CUT_GAP_S * fps) as u64))?;
         let start_s = self.written.frames as f64 / fps;
         self.sound.set_len(bytes.min(sound::raw_offset(start_s)))?;
-        self.places.begin(take.id);
+        self.places.begin(take.id, start_s);
         let sound = SoundDecoder::new(start_s);
         self.part = Some(Part { fps: take.fps, stitcher, sound, shown: None });
         Ok(())
@@ -209,12 +209,17 @@ impl Export {
         let unit = units.iter().find(|it| it.header.track == Track::SOUND).map(|it| &it.bytes);
         let (mark, into_take_s) =
             (unit.and_then(|it| self.places.follow(it)), f64::from(frame) / fps);
+        let is_foreign = |at_s| self.places.is_foreign(at_s);
         if let Some((unit, first_s)) = unit.zip(mark.and_then(|it| self.places.first_copy(it))) {
             // What was said meanwhile goes with the picture that was seen. The next frame takes this one's place.
             part.sound.from_s = f64::MAX;
-            let is_whole =
-                part.sound.write(unit, first_s - into_take_s, into_take_s, &self.sound)?
-                    & self.places.write(unit, &self.sound)?;
+            let is_whole = part.sound.write(
+                unit,
+                first_s - into_take_s,
+                into_take_s,
+                &self.sound,
+                &is_foreign,
+            )? & self.places.write(unit, &self.sound)?;
             let next = Anchor { frame: frame.saturating_add(1), place: place(since).max(written) };
             let delay_s = sound::DELAY_SAMPLES as f64 / f64::from(sound::SAMPLE_RATE);
             (part.shown, part.sound.from_s) =
@@ -226,7 +231,7 @@ impl Export {
         let origin_s = anchor.place as f64 / file_fps - f64::from(anchor.frame) / fps;
         let mut is_whole = true;
         if let Some(unit) = unit {
-            is_whole = part.sound.write(unit, origin_s, into_take_s, &self.sound)?;
+            is_whole = part.sound.write(unit, origin_s, into_take_s, &self.sound, &is_foreign)?;
             if let Some(mark) = mark {
                 self.places.add(mark, origin_s + into_take_s, 1.0 / fps);
                 is_whole &= self.places.write(unit, &self.sound)?;

@@ -30,6 +30,8 @@ pub struct Places {
     stream: Option<Name>,
     /// The last stream of each earlier take, with its frames.
     earlier: BTreeMap<TakeId, (Name, Vec<Place>)>,
+    /// Where each take that has frames begins in the file, and its last stream.
+    starts: Vec<(f64, Option<Name>)>,
     /// In the order of their times.
     frames: Vec<Place>,
     /// The times of the latest repeats that the file has, each with its own sound.
@@ -43,7 +45,9 @@ pub struct Places {
 
 impl Places {
     /// Begins a take, which at first knows only its own frames.
-    pub fn begin(&mut self, take: TakeId) {
+    pub fn begin(&mut self, take: TakeId, start_s: f64) {
+        self.starts.pop_if(|it| it.0 == start_s);
+        self.starts.push((start_s, None));
         let frames = std::mem::take(&mut self.frames);
         if let Some((last, stream)) = self.take.replace(take).zip(self.stream.take()) {
             self.earlier.insert(last, (stream, frames));
@@ -53,6 +57,7 @@ impl Places {
     /// The mark in the next frame's unit of sound. Its stream is followed from here on.
     pub fn follow(&mut self, unit: &[u8]) -> Option<Mark> {
         let (mark, take) = (Mark::of(unit)?, self.take?);
+        self.starts.last_mut()?.1 = Some(mark.stream);
         if self.stream.replace(mark.stream) != Some(mark.stream) {
             (self.frames, self.copied_s) = (Vec::new(), 0.0..0.0);
         }
@@ -67,6 +72,12 @@ impl Places {
             }
         }
         Some(mark)
+    }
+
+    /// Whether a packet of sound at this place would lie in another stream's take, between two of this one's.
+    pub fn is_foreign(&self, at_s: f64) -> bool {
+        let next = self.starts.partition_point(|it| it.0 <= at_s + PACKET_S / 2.0);
+        next.checked_sub(1).is_some_and(|take| self.starts[take].1 != self.stream)
     }
 
     /// Where in the file a frame belongs, if it is a repeat whose first copy the file has. If that was
@@ -111,7 +122,7 @@ impl Places {
         let (frame, next) = self.around(time_s)?;
         let at_s = frame.at_s + time_s - frame.time_s;
         let end_s = next.map_or(frame.at_s + frame.interval_s, |it| it.at_s);
-        (at_s < end_s + PACKET_S).then_some(at_s)
+        (at_s < end_s + PACKET_S && !self.is_foreign(at_s)).then_some(at_s)
     }
 
     /// The last frame that begins by a time, and the next.

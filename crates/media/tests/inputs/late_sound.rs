@@ -3,12 +3,14 @@
 use std::io::Cursor;
 use std::time::Duration;
 
-use panorelay_media::{Container, Push, VoiceQueue};
+use panorelay_media::{Container, Format, LiveEncoder, Push, Settings, Step, VoiceQueue};
 use panorelay_proto::room::{ParticipantId, Voice};
+use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::Time;
 
+use crate::SIZE;
 use crate::camera::{
     AAC, PICTURE, Played, Recording, SOUND, SOUND_PID, Tag, clip, flv, packets, record, tags,
 };
@@ -249,6 +251,32 @@ fn the_sound_of_a_take_is_not_heard_over_the_takes_around_it() {
 }
 
 #[test]
+fn two_takes_of_one_stream_put_no_sound_in_a_take_between_them() {
+    let mut sent = tags(30, AAC);
+    sent.retain(|tag| tag.kind != SOUND || tag.is_header() || tag.ms >= 2300);
+    let mut takes = delayed(sent, |ms| if ms > 0 { 1500 } else { 0 });
+    let stranger = forged(7, &delayed(tags(30, "-an"), |_| 0)[0]);
+    // A frame that is shown again has a voice of two seconds later.
+    let mut queue = VoiceQueue::default();
+    speak(&mut queue, Time(2_000_000));
+    let mut voiced = takes.clone();
+    voiced[1].1[5].iter_mut().for_each(|unit| unit.header.captured = Time(0));
+    queue.add_to(&mut voiced[1].1[5]);
+    // Or late sound is for a time between the first take's last frame and the second's first.
+    takes[0].1.truncate(30);
+    takes[1].1.rotate_right(1);
+    for (units, frame) in takes[1].1.iter_mut().zip(0..) {
+        units.iter_mut().for_each(|unit| unit.header.frame = frame);
+    }
+    each([takes, voiced], |mut takes| {
+        let at = takes[0].1.len();
+        takes.insert(1, stranger.clone());
+        let powers = Played::exported(&takes, 30).0.powers;
+        assert!(powers[at + 1..at + 179].iter().all(|&it| it < 1e-4), "{at} {powers:?}");
+    });
+}
+
+#[test]
 #[should_panic(expected = "beep 4:")]
 fn known_issue_viewers_do_not_hear_sound_that_is_over_half_a_minute_behind() {
     let mut sent = repeated(&tags(4, AAC), 6);
@@ -285,20 +313,75 @@ fn a_tone_goes_on_evenly_where_late_sound_begins_and_ends() {
 }
 
 #[test]
-fn what_is_said_while_pictures_are_shown_again_is_heard_with_them() {
-    let silence = tags(30, &format!("{AAC} -af volume=0"));
-    let mut takes = delayed(silence, |ms| if ms > 1300 { 3000 } else { 0 });
+fn late_sound_that_lasts_until_the_end_of_a_take_is_recorded_to_its_last_sample() {
+    let tone = tags(30, &format!("{AAC} -af aeval=sin(2*PI*1500*t)/4:c=same"));
+    // For how many milliseconds it sounds in the MP4, if its last 1.7 s come after all pictures or in time.
+    let heard_ms = |end_ms: u32, delay_ms: u32| {
+        let mut sent = repeated(&tone, 6);
+        sent.retain(|tag| tag.kind != SOUND || tag.ms < end_ms);
+        sent.sort_by_key(|tag| tag.ms + delay_ms * u32::from(tag.kind == SOUND && tag.ms > 1300));
+        let mut push = Push::probe(Container::Flv, Cursor::new(flv(sent))).unwrap();
+        push.skip_nothing();
+        let mut input = Box::new(push.decode(30.0).unwrap());
+        input.hurry(240.0);
+        let layout = Layout::grid(Projection::Erp, 2, 1);
+        let format = Format { layout, width: SIZE.width, fps: 30.0, top_rate: None };
+        let settings = Settings { keep_size: true, ..Settings::default() };
+        let mut live = LiveEncoder::new(input, format, TakeId(0), settings, || Time(0)).unwrap();
+        live.encoder().record_origins();
+        let mut frames = Vec::new();
+        loop {
+            match live.step().unwrap() {
+                Step::Frame(mut units) => {
+                    units.retain(|it| it.header.track.is_essential());
+                    frames.push(units);
+                }
+                Step::Notice(_) => {}
+                Step::End => break,
+            }
+        }
+        let takes = vec![(live.encoder().take().clone(), frames)];
+        let powers = Played::exported(&takes, 30).0.powers;
+        powers.iter().sum::<f32>() / powers[30] / 0.03
+    };
+    each([3000, 3110, 3220], |end_ms| {
+        let (late_ms, prompt_ms) = (heard_ms(end_ms, 100_000), heard_ms(end_ms, 0));
+        // Opus fades in where late sound begins, which is worth 3.5 ms.
+        assert!((late_ms - prompt_ms).abs() < 5.0, "{late_ms} of {prompt_ms} ms");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the last frame's sound is whole")]
+fn known_issue_the_last_hundredths_of_a_second_of_a_takes_sound_are_not_saved() {
+    let tone = tags(30, &format!("{AAC} -af aeval=sin(2*PI*1500*t)/4:c=same"));
+    let mut takes = delayed(tone, |_| 0);
+    // A take that ends here has made the same units.
+    takes[0].1.truncate(100);
+    let powers = Played::exported(&takes, 30).0.powers;
+    assert!(powers[99] > 0.9 * powers[30], "the last frame's sound is whole");
+}
+
+/// Adds a tone of 0.2 s.
+fn speak(queue: &mut VoiceQueue, arrived: Time) {
     let mut opus = opus_rs::OpusEncoder::new(48_000, 1, opus_rs::Application::Voip).unwrap();
-    let mut queue = VoiceQueue::default();
-    // By then the pictures of 1.3 to 4.3 s have been shown once.
     for index in 0..10 {
         let tone =
             Vec::from_iter((0..960).map(|at| 0.5 * ((index * 960 + at) as f32 * 0.03).sin()));
         let mut packet = [0; 80];
         let len = opus.encode(&tone, 960, &mut packet).unwrap();
         let packet = packet[..len].to_vec().into();
-        queue.push(Time(0), Voice { from: ParticipantId(1), index, packet });
+        queue.push(arrived, Voice { from: ParticipantId(1), index, packet });
     }
+}
+
+#[test]
+fn what_is_said_while_pictures_are_shown_again_is_heard_with_them() {
+    let silence = tags(30, &format!("{AAC} -af volume=0"));
+    let mut takes = delayed(silence, |ms| if ms > 1300 { 3000 } else { 0 });
+    let mut queue = VoiceQueue::default();
+    // By then the pictures of 1.3 to 4.3 s have been shown once.
+    speak(&mut queue, Time(0));
     queue.add_to(&mut takes[0].1[160]);
     let (played, written) = Played::exported(&takes, 30);
     let loud = Vec::from_iter((0..180).filter(|&at| played.powers[at] > 0.02));
