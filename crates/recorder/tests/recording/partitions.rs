@@ -223,6 +223,18 @@ fn a_disk_that_was_rolled_back_to_a_snapshot_does_not_answer_for_a_relay_that_is
 }
 
 #[test]
+fn a_snapshot_that_replaces_a_backup_of_its_time_does_not_answer_for_a_relay_that_is_down() {
+    let mut site = with_an_old_disk();
+    site.relays[0].disk.is_restored = false;
+    site.start(0);
+    site.start(2);
+    site.run(10.0);
+    site.start(2);
+    let listing = listing(&mut site);
+    assert!(listing.may_hide_takes() || listing.kept().count() == 1, "a take is missed in silence");
+}
+
+#[test]
 fn after_a_power_cut_any_one_relay_may_be_lost_once_all_have_been_heard() {
     for (relays, down) in [2, 3, 5].into_iter().flat_map(|all| (0..all).map(move |it| (all, it))) {
         let (mut site, all) = recorded(relays);

@@ -154,6 +154,11 @@ pub struct Site {
     operator: Option<AdminClient>,
 }
 
+/// What a host remembers of a disk. As in `Origin::open`, it stays ahead of a copy until that has caught up.
+fn note_of(disk: &MemoryDisk) -> u64 {
+    disk.stamp + u64::from(disk.is_restored)
+}
+
 pub fn take() -> Take {
     Take {
         id: TakeId(7),
@@ -421,7 +426,8 @@ impl Site {
         recorder.set_redundancy(self.redundancy);
         recorder.set_archive(self.archive_mode);
         let Relay { disk, remembered, .. } = &mut self.relays[relay];
-        disk.review(remembered.replace(disk.stamp));
+        disk.review(*remembered);
+        *remembered = Some(note_of(disk));
         if self.relays[relay].disk.is_restored {
             recorder.on_disk(self.now, DiskEvent::Restored, self.wires.of(relay));
         }
@@ -592,7 +598,7 @@ impl Site {
             for event in requests.into_iter().filter_map(|request| disk.serve(request)) {
                 recorder.on_disk(now, event, self.wires.of(node));
             }
-            *remembered = Some(disk.stamp);
+            *remembered = Some(note_of(disk));
             for request in recorder.archive_requests().collect::<Vec<_>>() {
                 if let ArchiveRequest::Upload(upload) = &request {
                     self.uploaded_frames += upload.frames.len();
