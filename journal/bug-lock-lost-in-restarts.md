@@ -12,7 +12,8 @@ That left nothing if the camera and all relays restarted in an empty call, as un
 At first that was only the folder of `--recordings`, so a cluster that records nothing still lost them. Any relay with keys now has the state folder for it, and warns if there is none.
 
 **Cost.** A call of the same name that begins within ten minutes is still locked. Such a ticket may be 11 KB long. A relay without recordings writes a small file once a guide decides something.
-If every relay's disk is lost with every process and every client, nothing is left of the call, and the next of that name is a new one.
+If every relay's disk is lost with every process and every client, nothing is left of the call, and the next of that name is a new one
+(`known_issue_relays_without_a_folder_lose_the_lock_when_they_restart_with_the_camera`).
 
 **Tests.** The four `decisions_outlast_...` in `relay/tests/cluster/decisions.rs`. For the disk, `an_empty_call_stays_locked_when_its_camera_and_all_relays_restart`,
 `saved_decisions_outlast_a_restart_of_everything_but_not_the_call`, and with real processes `a_lock_outlasts_a_restart_of_the_camera_and_all_relays_in_an_empty_call`

@@ -45,6 +45,7 @@ Failovers, outages and jitter on wide links did not lengthen the delay. [A lossy
 
 **Still open,** at the rates above, and not shown to be impossible: `known_issue_viewers_who_join_a_thin_link_together_now_and_then_freeze`, `known_issue_a_far_viewer_on_twice_the_base_now_and_then_freezes_under_a_keyframe`, and
 `known_issue_viewers_who_all_need_a_chain_at_once_on_one_thin_link_now_and_then_freeze`, which has the camera return to a crowd.
+With 15% loss there is `known_issue_far_viewers_on_twice_the_base_freeze_in_pauses_and_very_heavy_loss`.
 
 The last row's freeze is `known_issue_a_far_viewer_now_and_then_gets_a_keyframe_from_two_relays_after_a_pause`. On seed 1023 the edge wakes just after the standby has been asked, and the viewer turns from one to the other three times within
 200 ms. Each start names the gaps of its moment, so the same part of the keyframe is sent three times, and the buffer overflows. The last feed then repeats packets that were only queued. No fix has been tried.

@@ -21,6 +21,7 @@ Simulated with one relay's loss for 3 s, once or twice. The two sides of a row h
 | 2.25 times, 150 ms away | 4 of 20, both | 2,100, both | 1,037, both |
 
 **Cost.** A viewer whose own link loses a tenth of its packets now and then changes edges for nothing, which costs about a point of sharp viewport. 300 trials on rough links and with ailing relays were as before.
+Losses of large packets alone, as behind a policer, no longer clear the edge (`known_issue_an_edge_is_blamed_for_a_policer_that_drops_half_of_the_large_packets`).
 
 **Tried.** Five gaps without voices: four points of viewport on that link. Leaving from twice the base, so on crowded links too: up to 12% more stall behind a shared policer.
 

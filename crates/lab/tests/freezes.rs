@@ -277,10 +277,10 @@ fn farthest_and_thinnest(loss: &str) -> String {
     scenario.replace("[100, 150]", "150").replace("0.002", loss)
 }
 
-/// These seeds have about 25 freezes if the delay does not cover repairs. Any four have about one.
+/// These seeds have about 25 freezes if the delay does not cover repairs. Other seeds still have some.
 #[test]
 fn far_viewers_on_twice_the_base_seldom_freeze_in_pauses_and_heavy_loss() {
-    assert!(freezes_on(1..=4, &farthest_and_thinnest("0.08")) < 8, "viewers froze");
+    assert!(freezes_on(1..=4, &farthest_and_thinnest("0.08")) == 0, "viewers froze");
 }
 
 /// One seed in four has a freeze.
@@ -288,6 +288,12 @@ fn far_viewers_on_twice_the_base_seldom_freeze_in_pauses_and_heavy_loss() {
 #[should_panic(expected = "viewers froze")]
 fn known_issue_a_far_viewer_on_twice_the_base_now_and_then_freezes_under_a_keyframe() {
     assert_no_freeze_on_any(1..100, &farthest_and_thinnest("0.08"));
+}
+
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_far_viewers_on_twice_the_base_freeze_in_pauses_and_very_heavy_loss() {
+    assert!(freezes_on(1..=4, &farthest_and_thinnest("0.15")) == 0, "viewers froze");
 }
 
 /// One seed in a hundred has a freeze, and the first of these is one.

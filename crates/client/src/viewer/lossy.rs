@@ -128,12 +128,12 @@ mod tests {
     use super::*;
 
     /// Whether the edge is blamed if these packets of media come, every `voices`th packet of voice
-    /// follows a loss, and the standby answers so many checks.
+    /// follows a loss, and the standby answers so many checks. With 0, nobody talks.
     fn blames(mut media: impl Iterator<Item = u64>, voices: u32, answers: i64) -> bool {
         let mut gaps = Gaps::default();
         let mut watch = LossWatch { clean_rate: Rate::mbps(1.0), ..LossWatch::default() };
         media.by_ref().take(16).for_each(|number| gaps.on_media(number));
-        (1..=16).for_each(|nth| gaps.on_voice(nth % voices == 0));
+        (1..=16).filter(|_| voices > 0).for_each(|nth| gaps.on_voice(nth % voices == 0));
         watch.update(Time(0), &gaps, Rate::ZERO, Rate::ZERO);
         for check in 0..20 {
             watch.on_check(Time(check));
@@ -150,7 +150,7 @@ mod tests {
         let halved = || (0..64).step_by(2);
         assert!(blames(halved(), 2, 9));
         assert!(!blames(halved(), 2, 8), "the viewer's own link loses packets");
-        assert!(blames(halved(), 99, 10), "nobody need be talking");
+        assert!(blames(halved(), 0, 10), "nobody need be talking");
         let five_in_16 = || (0..84).filter(|number| ![1, 5, 9, 13, 17].contains(&(number % 21)));
         assert!(blames(five_in_16(), 2, 10));
         assert!(!blames(five_in_16(), 99, 10), "a policer drops the large ones");
@@ -158,5 +158,11 @@ mod tests {
         assert!(!blames(0..32, 2, 10), "a speaker's link loses them");
         assert!(!blames((0..8).chain(90..98), 2, 10), "it is an outage");
         assert!(!blames((0..32).map(|number| number ^ 1), 2, 10), "they are reordered");
+    }
+
+    #[test]
+    #[should_panic(expected = "a policer drops the large ones")]
+    fn known_issue_an_edge_is_blamed_for_a_policer_that_drops_half_of_the_large_packets() {
+        assert!(!blames((0..64).step_by(2), 99, 10), "a policer drops the large ones");
     }
 }

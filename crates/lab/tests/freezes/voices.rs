@@ -152,7 +152,7 @@ fn known_issue_voices_stop_on_a_thin_link_when_a_relay_loses_half_of_what_it_sen
 /// Nobody talks. If they stay with that relay, one of these seeds has a freeze.
 #[test]
 fn far_viewers_leave_a_relay_that_loses_half_of_what_it_sends_before_they_freeze() {
-    for seed in 1..=30 {
+    for seed in 1..=200 {
         let report = run_with_a_lossy_relay(&format!(
             "name = 'lossy-thin'
             seed = {seed}

@@ -14,7 +14,7 @@ use crate::SIZE;
 use crate::camera::{
     AAC, PICTURE, Played, Recording, SOUND, SOUND_PID, Tag, clip, flv, packets, record, tags,
 };
-use crate::pushed::{each, restamped};
+use crate::pushed::{each, play, restamped};
 use crate::timing::repeated;
 
 /// The recording of a stream whose sound is sent so much later, by its time.
@@ -277,12 +277,20 @@ fn two_takes_of_one_stream_put_no_sound_in_a_take_between_them() {
 }
 
 #[test]
+#[should_panic(expected = "no picture is shown again")]
+fn known_issue_sound_that_suddenly_comes_seconds_late_has_its_pictures_shown_twice() {
+    let mut sent = tags(30, AAC);
+    sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 1300 { 3000 } else { 0 });
+    assert!(play(sent).pictures.is_sorted(), "no picture is shown again");
+}
+
+#[test]
 #[should_panic(expected = "beep 4:")]
 fn known_issue_viewers_do_not_hear_sound_that_is_over_half_a_minute_behind() {
-    let mut sent = repeated(&tags(4, AAC), 6);
+    let mut sent = repeated(&tags(10, AAC), 6);
     sent.retain(|tag| tag.kind != SOUND || tag.ms < 3000);
     sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 1300 { 32_000 } else { 0 });
-    Played::pushed(Container::Flv, flv(sent), 4).hears([4]);
+    Played::pushed(Container::Flv, flv(sent), 10).hears([4]);
 }
 
 #[test]

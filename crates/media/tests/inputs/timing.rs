@@ -310,6 +310,14 @@ fn pictures_that_go_on_crowding_in_without_a_rate_are_dropped_and_counted() {
         shown.losses.misfits > 0 && shown.pictures.len() as u64 + shown.losses.misfits == 360,
         "{shown:?}"
     );
+    assert!(shown.losses.to_string().contains("some pictures came too fast"));
+}
+
+#[test]
+fn pictures_whose_timestamps_stand_still_for_good_are_all_shown() {
+    let mut shown = play(restamped(&repeated(&tags(30, "-an"), 2), |tag| tag.ms.min(1000)));
+    shown.pictures.dedup();
+    assert!(shown.losses.misfits == 0 && shown.pictures.len() == 360, "{shown:?}");
 }
 
 #[test]

@@ -121,6 +121,25 @@ fn a_call_that_begins_as_a_suspended_machine_wakes_is_locked_only_if_the_sleep_w
 }
 
 #[test]
+fn a_relay_that_restarts_beyond_a_cut_with_a_wrong_calendar_costs_the_call_no_decision() {
+    for relay in (0..2).map(RelayId) {
+        let (mut world, guide) = guarded(2);
+        leave(&mut world, guide);
+        world.is_cut = Box::new(|from, to| from != to);
+        world.kill(relay);
+        // The camera's ticket has expired by that calendar, so it brings no decisions.
+        world.keys.calendar_s.store(7100, Ordering::Relaxed);
+        world.run(1000);
+        let list = world.members.clone().into();
+        world.start(relay, &list);
+        world.run(10_000);
+        world.is_cut = Box::new(|_, _| false);
+        world.run(5000);
+        assert_guarded(&mut world);
+    }
+}
+
+#[test]
 fn a_relay_that_restarts_beyond_a_cut_with_a_wrong_calendar_is_not_taken_for_a_later_call() {
     for relay in (0..2).map(RelayId) {
         let (mut world, guide) = guarded(2);
