@@ -188,14 +188,14 @@ fn known_issue_viewers_of_a_camera_on_a_thin_uplink_freeze_when_few_large_packet
 /// Runs of a call in which no relay fails, one for each of `seeds`. `camera` has the rest of the camera's table.
 fn faultless(
     seeds: Range<u64>,
-    (relays, record, viewer_mbps): (u32, &str, u32),
+    (seconds, relays, record, viewer_mbps): (u32, u32, &str, u32),
     camera: &str,
 ) -> impl Iterator<Item = (CameraLog, Report)> {
     seeds.map(move |seed| {
         let text = format!(
             "name = 'u'
             seed = {seed}
-            duration_s = 20
+            duration_s = {seconds}
             warmup_s = 3
             cluster = {{ relays = {relays}, threads = 1, egress_mbps = 500 }}
             [[calls]]
@@ -221,14 +221,14 @@ fn assert_nobody_freezes(runs: impl Iterator<Item = (CameraLog, Report)>) {
     }
 }
 
-/// The first train arrives within one batch, so a guess of fifteen times the uplink stands.
+/// The first train arrives within one batch, so a guess of fifteen times the uplink stands. The runs are short, so that later freezes do not count.
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_a_camera_whose_uplink_delivers_in_batches_floods_it_at_the_start() {
     let camera = "top_mbps = 60
         motion = 'walk'
         uplink = { mbps = 8, rtt_ms = 140, buffer_ms = 200, loss = 0.005, jitter_ms = 30, batch_ms = 40, reorder = 0.02 }";
-    assert_nobody_freezes(faultless(1..60, (4, "'fit'", 10), camera));
+    assert_nobody_freezes(faultless(50..350, (4, 4, "'fit'", 10), camera));
 }
 
 #[test]
@@ -237,7 +237,7 @@ fn known_issue_viewers_now_and_then_freeze_when_a_cameras_uplink_jitters_and_reo
     let camera = "top_mbps = 60
         motion = 'still'
         uplink = { mbps = 20, rtt_ms = 90, buffer_ms = 60, loss = 0.005, jitter_ms = 30, batch_ms = 40, reorder = 0.1 }";
-    assert_nobody_freezes(faultless(30..330, (4, "false", 10), camera));
+    assert_nobody_freezes(faultless(30..330, (20, 4, "false", 10), camera));
 }
 
 #[test]
@@ -246,7 +246,7 @@ fn known_issue_viewers_freeze_when_a_far_cameras_uplink_loses_many_packets_in_bu
     let camera = "top_mbps = 30
         motion = 'walk'
         uplink = { mbps = 5, rtt_ms = 90, buffer_ms = 200, loss = 0.15, loss_burst = 5, jitter_ms = 10, batch_ms = 20 }";
-    assert_nobody_freezes(faultless(1..60, (3, "'fit'", 5), camera));
+    assert_nobody_freezes(faultless(1..60, (20, 3, "'fit'", 5), camera));
 }
 
 /// Every level fits, with nothing to spare for what the policer has dropped.
@@ -256,7 +256,7 @@ fn known_issue_saving_pauses_behind_a_policer_that_the_live_tracks_just_fill() {
     let camera = "top_mbps = 4
         motion = 'still'
         uplink = { mbps = 8, rtt_ms = 140, buffer_ms = 200, loss = 0, policed = true }";
-    for (camera, _) in faultless(140..440, (3, "'fit'", 3), camera) {
+    for (camera, _) in faultless(140..440, (20, 3, "'fit'", 3), camera) {
         let pairs = camera.saved.windows(2).filter(|pair| pair[1].at < moment(19.0));
         let pause = pairs.map(|pair| pair[1].at - pair[0].at).max().unwrap();
         assert!(pause <= TimeDelta::secs(2.0), "saving paused for {pause:?}");
