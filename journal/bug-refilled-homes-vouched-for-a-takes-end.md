@@ -14,8 +14,17 @@ before any frame is. It is lifted by the camera, or once the relay has all that 
 **Cost.** A few bytes in a relay's manifest. A home must [sync a new take before it tells of it](bug-an-empty-take-passed-for-two-lost-disks.md).
 Backups that are no older than any other relay's news of the take cannot be noticed.
 
-**What is left.** A camera may leave a home for another beyond a cut. If both of the new pair then lose their disks, the home that it left still has the take first-hand, and vouches for its end.
-No disk that is left differs from what it would be had the camera died at the cut, and that read must survive the loss of one home. Doubting every open take once any two relays have had new disks
-would tell them apart, but relays keep no record of when that was, and it is not tried (`known_issue_a_take_ends_early_if_its_camera_changed_homes_beyond_a_cut_and_both_lose_their_disks`).
+**Homes beyond a cut.** A camera may leave a home for another beyond a cut. If both of the new pair then lost their disks, the home that it left still had the take first-hand, and vouched for its end.
+Now each disk has a number, which peers keep. A home that sees one of the call's first eight candidates come back with another number notes, on its disk, which of the rest it has yet to hear for each open take.
+If one of those has another number too, the two may have been lost together, and the manifest gets a `doubted_end`. Reads then fail until the camera saves more or ends the take. A reader compares the numbers too, for homes that have yet to meet those relays.
+No clock is compared. A relay that is added has no earlier number, and a disk that was heard after the first loss would have told of the take.
 
-**Tests.** `tails::` in the recorder's tests.
+Making such takes second-hand instead would not do: a home that is refilled before the second relay returns becomes first-hand, and two old homes lift each other's doubt.
+
+That costs the reads that look alike. If two candidates lose their disks together (or are put back from backups, or copied) while a take is open, and its camera never comes back to end it, it needs `--partial` for good, even if neither was its home.
+So it does if the camera went on after the first loss, as long as the second relay was never heard in between. Relays end an abandoned take up to 3 s later.
+
+**What is left.** A relay that is removed never shows a new disk (`known_issue_a_take_ends_early_if_a_home_beyond_a_cut_is_removed_and_the_other_loses_its_disk`). Counting a removal as a lost disk would mend that, but a home that was stopped meanwhile cannot tell
+one from an orderly departure, so making a cluster smaller by two would fail open takes for good. That is not tried. Nor is a loss seen if the old home had never met the old disk in this release, or could not read the take at the time.
+
+**Tests.** `tails::` and `new_disks::` in the recorder's tests, and `a_take_fails_aloud_if_its_camera_changed_homes_beyond_a_cut_and_both_lose_their_disks`.

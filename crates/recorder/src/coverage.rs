@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Key, Standing};
+use panorelay_proto::recording::{Key, Manifest, Standing};
 use panorelay_proto::units::TimeDelta;
 
 use crate::Listing;
@@ -39,6 +39,23 @@ impl Listing {
     /// Whether an open take's camera may have gone on with relays that were not heard.
     pub(super) fn may_hide_tail(&self, key: &Key) -> bool {
         self.relays_may_hide_takes() || self.may_be_partial() && !self.has_camera.contains(key)
+    }
+
+    /// Whether a take's home would doubt its end, had it seen the disks that the reader has.
+    pub(super) fn has_unseen_losses(&self, manifest: &Manifest) -> bool {
+        let is_replaced = |&&(relay, disk): &&(RelayId, u64)| {
+            let disks = self.standings.get(&relay).map_or(&[][..], |standing| &standing.disks);
+            disks.iter().any(|&(of, own)| of == relay && own != disk)
+        };
+        let would_doubt = |home: &Standing| {
+            let replaced = Vec::from_iter(home.disks.iter().filter(is_replaced));
+            replaced.len() >= 2 && !manifest.is_closed()
+                || replaced.iter().any(|(relay, _)| home.unheard_disks.contains(relay))
+        };
+        let mut homes = manifest.pair.relays.iter().filter_map(|home| self.standings.get(home));
+        (!manifest.is_closed() || manifest.is_end_presumed())
+            && !self.has_camera.contains(&manifest.key())
+            && homes.any(would_doubt)
     }
 
     fn may_have_more(&self, unheard: BTreeSet<RelayId>) -> bool {

@@ -70,6 +70,13 @@ pub struct KeptStamps {
     pub own: Stamps,
     /// The latest that its relay has heard of each other's.
     pub others: BTreeMap<RelayId, u64>,
+    /// A number for each relay's disk, which changes when that is replaced or put back.
+    #[serde(default)]
+    pub disks: BTreeMap<RelayId, u64>,
+    /// Takes that were open when a relay was seen to have lost its disk, each with the others that its
+    /// camera may have turned to, and that have not been heard since.
+    #[serde(default)]
+    pub exposed: Vec<(Key, BTreeSet<RelayId>)>,
 }
 
 /// Whether a disk is as its relay left it. It cannot show that itself, for a snapshot is just what a

@@ -268,7 +268,9 @@ impl Listing {
                 .without(&present),
             tail_unknown: !manifest.is_closed()
                 && (self.may_hide_tail(&manifest.key()) || !self.knows_tail(copies))
-                || self.may_have_gone_on(copies),
+                || self.may_have_gone_on(copies)
+                || manifest.is_end_doubted()
+                || self.has_unseen_losses(&manifest),
             manifest,
             present,
             unreachable,

@@ -72,6 +72,7 @@ mod tests {
         let kept = |last| KeptStamps {
             own: Stamps { last, gaps: vec![(0, 1)] },
             others: [(RelayId(1), 1_000_000 / last)].into(),
+            ..KeptStamps::default()
         };
         for last in [1, 20, 300, 4000] {
             let (mut files, before) = StampFiles::open(folder.path()).unwrap();

@@ -188,6 +188,9 @@ pub struct Manifest {
     /// The end that its camera gave it, if the camera gave up the last frames before that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unsaved_end: Option<Frame>,
+    /// How far a home had it when two relays that its camera may have turned to lost their disks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubted_end: Option<Frame>,
     /// The relays that frames from `settled` on were being sent to.
     pub pair: Pair,
     /// Every relay that has ever held a frame.
@@ -221,6 +224,7 @@ impl Manifest {
             ended: None,
             presumed_end: None,
             unsaved_end: None,
+            doubted_end: None,
             pair: Pair::default(),
             holders: BTreeSet::new(),
             archived: Archived::default(),
@@ -299,6 +303,12 @@ impl Manifest {
             || self.ends_unsaved() && self.unsaved_end != self.ended
     }
 
+    /// Whether its last frames may have gone with two disks. Its camera lifts that doubt, by ending the
+    /// take or saving more.
+    pub fn is_end_doubted(&self) -> bool {
+        self.doubted_end >= Some(self.saved.end()) && (!self.is_closed() || self.is_end_presumed())
+    }
+
     /// Whether its homes may be named as holders though they never synced a frame. Relays from before
     /// takes had owners named themselves as soon as they began to write one.
     pub fn may_name_empty_holders(&self) -> bool {
@@ -352,6 +362,7 @@ impl Manifest {
         self.ended = self.ended.max(other.ended);
         self.presumed_end = self.presumed_end.max(other.presumed_end);
         self.unsaved_end = self.unsaved_end.max(other.unsaved_end);
+        self.doubted_end = self.doubted_end.max(other.doubted_end);
         if other.pair > self.pair {
             self.pair = other.pair.clone();
         }
@@ -418,5 +429,6 @@ impl Manifest {
         (self.ended, &self.pair, &self.holders, &self.archived, self.deleted)
             != (old.ended, &old.pair, &old.holders, &old.archived, old.deleted)
             || (&self.owner, self.rival) != (&old.owner, old.rival)
+            || self.doubted_end != old.doubted_end
     }
 }

@@ -208,6 +208,12 @@ pub struct Standing {
     /// The stamps that it keeps of the members' disks, or has read in etcd.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub witnessed: Vec<(RelayId, u64)>,
+    /// The disk that it last saw each member have, itself included.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub disks: Vec<(RelayId, u64)>,
+    /// The members whose disks it has yet to hear of since another lost its own.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unheard_disks: BTreeSet<RelayId>,
 }
 
 /// What came of asking the archive for its takes.

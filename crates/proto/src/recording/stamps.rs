@@ -48,4 +48,7 @@ pub struct Testimony {
     pub in_etcd: u64,
     /// The other's last `yours`, once the sender's disk owns it. Until then the other must keep that.
     pub checked: u64,
+    /// What tells the sender's disk from those that it had before.
+    #[serde(default)]
+    pub disk: u64,
 }

@@ -444,6 +444,7 @@ impl Server<'_> {
         let RecorderHello { secret, token, receipt, .. } = self.hello(conn)?.clone();
         let mut manifest = self.store.vouch(now, CameraId::of(secret, &token), manifest)?;
         self.store.allow_save(now, &mut manifest)?;
+        manifest.doubted_end = None;
         let synced = self.store.takes.get(&key).map(|take| take.ever_synced());
         manifest.unproven = manifest.saved.without(&synced.unwrap_or_default()).within_limit();
         if !manifest.unproven.is_empty()

@@ -150,9 +150,12 @@ pub(super) struct Source<'a> {
 impl Source<'_> {
     fn standing(&self) -> Standing {
         let witness = &self.store.witness;
+        let ids = self.peers.members.iter().map(|member| member.id);
         Standing {
             stamps: witness.stamps(self.store.calendar_ms(self.now)),
             witnessed: self.peers.members.iter().flat_map(|it| witness.witnessed(it.id)).collect(),
+            disks: ids.filter_map(|relay| Some((relay, witness.disk_of(relay)?))).collect(),
+            unheard_disks: witness.unheard_disks(),
             caught_up_with: self.peers.contacts.caught_up_with.clone(),
             stopped: self.peers.contacts.stopped(self.now),
             remembers: self.store.remembers.clone(),

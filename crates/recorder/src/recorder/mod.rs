@@ -300,6 +300,9 @@ impl Recorder {
                 if self.store.was_restored || is_new && self.store.was_behind {
                     self.store.witness.begin_anew(self.store.calendar_ms(now));
                 }
+                if self.store.was_restored || self.store.witness.disk_of(self.store.me).is_none() {
+                    self.store.witness.name_disk(self.store.me, self.store.calendar_ms(now));
+                }
                 self.peers.allow_for_restart(now, !takes.is_empty());
                 self.store.load(now, takes);
             }
@@ -444,6 +447,7 @@ impl Recorder {
 
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.ticked_at = now;
+        self.store.review_disks(now, &mut self.peers);
         if now >= self.next_heartbeat && self.is_loaded && self.store.tend_stamps(now) {
             self.hear_all_again();
         }
@@ -487,7 +491,7 @@ impl Recorder {
             && self.store.stale.is_empty()
             && !self.store.unread.hides_takes
         {
-            self.peers.send_told_all(self.store.me, net);
+            self.peers.send_told_all(self.store.me, &self.store.witness, net);
             // The ends of takes that are still unread must be doubted after a restart too.
             if self.peers.catch_up(now) && self.store.unread.is_empty() {
                 self.store.requests.push(DiskRequest::CaughtUp);

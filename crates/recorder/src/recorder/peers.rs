@@ -284,7 +284,7 @@ impl Peers {
 
     /// Says on each new connection that every manifest has been sent. Call it only when no take is
     /// waiting to be looked at.
-    pub fn send_told_all(&mut self, me: RelayId, net: &mut dyn Net) {
+    pub fn send_told_all(&mut self, me: RelayId, witness: &Witness, net: &mut dyn Net) {
         for (&conn, relay) in self.by_conn.iter().filter(|(_, it)| !self.changed.contains(it)) {
             if let Some(peer) = self.all.get_mut(relay)
                 && peer.told_all.replace(conn) != Some(conn)
@@ -294,7 +294,8 @@ impl Peers {
                     told_all: Some(me),
                     visitor: None,
                     stamp: None,
-                    testimony: None,
+                    // A passing connection may not last until a heartbeat.
+                    testimony: witness.testimony(me, *relay),
                 }
                 .send(conn, net);
             }

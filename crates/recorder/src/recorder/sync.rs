@@ -231,12 +231,15 @@ pub(super) fn close_if_abandoned(
     }
     let members = peers.members.iter().filter(|member| relays.contains(&member.id));
     let out_of_reach = members.filter(|member| status_at(take, member.id, peers).is_none());
-    if peers.has_members && out_of_reach.count() < 2 {
+    if !peers.has_members || out_of_reach.count() >= 2 {
+        // Those that come back must first have time to say whether their disks are new.
+        take.closes_from = now + params().peer_timeout * 2.0;
+    } else if now >= take.closes_from {
         take.manifest.presume_closed(take.held.end());
     }
 }
 
-fn rank_candidates(take: &mut TakeState, peers: &Peers) {
+pub(super) fn rank_candidates(take: &mut TakeState, peers: &Peers) {
     if take.candidates.is_empty() {
         // Half of them may be down or full.
         let count = 2 * (2 + params().witnesses);

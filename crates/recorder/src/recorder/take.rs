@@ -86,6 +86,8 @@ pub(super) struct TakeState {
     /// Whether it knows that it has the end of the take. A disk cannot tell that it is an old one,
     /// so this takes the camera's word, or that of the other relay of the pair.
     pub has_tail: bool,
+    /// Before this it is not ended for its camera.
+    pub closes_from: Time,
     pub announcement: Announcement,
     /// Whether it has had the camera's word since it started.
     pub has_met_camera: bool,
@@ -134,6 +136,7 @@ impl TakeState {
             erased: false,
             owes_tombstone: false,
             has_tail: false,
+            closes_from: now,
             announcement: Announcement::default(),
             has_met_camera: false,
             provenance: Provenance::default(),

@@ -4,6 +4,8 @@
 //! it. So a relay stamps its disk now and then, and its peers and etcd keep the latest stamp that they
 //! have heard of. That can never show that a disk is whole, but any one of them can catch it out.
 
+mod losses;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::member::RelayId;
@@ -49,6 +51,8 @@ pub(super) struct Witness {
     caught_at: Option<Time>,
     /// The takes whose tails are yet to be compared.
     put_off: BTreeSet<Key>,
+    /// The disks that peers have named since the last tick.
+    named_disks: BTreeMap<RelayId, u64>,
 }
 
 impl Witness {
@@ -78,10 +82,15 @@ impl Witness {
         let checked = self.at_peers.get(&peer).copied().filter(|&it| !self.synced.disowns(it));
         let (own, checked) = (self.synced.last, checked.unwrap_or(0));
         let in_etcd = self.etcd_stamp(peer).unwrap_or(0);
-        self.is_on.then_some(Testimony { relay: me, own, yours, in_etcd, checked })
+        let disk = self.disk_of(me).unwrap_or(0);
+        self.is_on.then_some(Testimony { relay: me, own, yours, in_etcd, checked, disk })
     }
 
-    pub fn on_testimony(&mut self, Testimony { relay, own, yours, in_etcd, checked }: Testimony) {
+    pub fn on_testimony(&mut self, testimony: Testimony) {
+        let Testimony { relay, own, yours, in_etcd, checked, disk } = testimony;
+        if self.is_on && disk != 0 && self.named_disks.len() < MAX_WITNESSED {
+            self.named_disks.insert(relay, disk);
+        }
         if self.at_peers.len() < MAX_WITNESSED || self.at_peers.contains_key(&relay) {
             self.at_peers.insert(relay, yours);
         }
@@ -163,6 +172,7 @@ impl Store {
         let disowned = self.witness.disowned.take();
         if let Some(stamp) = disowned {
             self.witness.begin_anew(stamp.max(calendar_ms));
+            self.witness.name_disk(self.me, calendar_ms);
             (self.was_restored, self.witness.caught_at) = (true, Some(now));
             // This is on the disk before the stamps that no longer show it.
             self.requests.push(DiskRequest::RolledBack);

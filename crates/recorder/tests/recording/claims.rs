@@ -291,11 +291,9 @@ fn a_home_believes_a_camera_whose_receipt_has_frames_that_it_does_not_remember()
     assert_eq!(site.verify().lost, (site.on_disk(0).end()..200).into());
 }
 
-/// As far as relays 1 and 3 can tell, the camera died when they were cut off, and one disk of its pair was lost.
+/// Only relay 2's new disk shows relay 1 that the camera may have outlived the cut.
 #[test]
-#[should_panic(expected = "saved frames are missing in silence")]
-fn known_issue_a_take_ends_early_if_its_camera_changed_homes_beyond_a_cut_and_both_lose_their_disks()
- {
+fn a_take_fails_aloud_if_its_camera_changed_homes_beyond_a_cut_and_both_lose_their_disks() {
     let mut site = Site::new(4);
     site.run(3.0);
     site.apart = vec![1, 3];
