@@ -21,7 +21,8 @@ No clock is compared. A relay that is added has no earlier number, and a disk th
 
 Making such takes second-hand instead would not do: a home that is refilled before the second relay returns becomes first-hand, and two old homes lift each other's doubt.
 
-That costs the reads that look alike. If two candidates lose their disks together (or are put back from backups, or copied) while a take is open, and its camera never comes back to end it, it needs `--partial` for good, even if neither was its home.
+That costs the reads that look alike. If two candidates lose their disks together (or are put back from backups, or copied) while a take is open, and its camera never comes back to end it, it needs `--partial` for good, even if neither was its home
+(`known_issue_an_abandoned_take_fails_reads_if_two_relays_that_were_not_its_homes_lose_their_disks`).
 So it does if the camera went on after the first loss, as long as the second relay was never heard in between. Relays end an abandoned take up to 3 s later.
 
 **What is left.** A relay that is removed never shows a new disk (`known_issue_a_take_ends_early_if_a_home_beyond_a_cut_is_removed_and_the_other_loses_its_disk`). Counting a removal as a lost disk would mend that, but a home that was stopped meanwhile cannot tell

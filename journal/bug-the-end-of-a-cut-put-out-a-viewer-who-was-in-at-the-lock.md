@@ -9,7 +9,8 @@ Reports: none; found while trying to break [the fix for kept tickets](bug-a-kept
 **Fix.** The ticket keeps its terms from before each of its last four such returns (`Terms::absences`). A relay that hears of the lock judges each return by those, as it would have had it known (`relay/src/place.rs`).
 So whoever had left before the lock is still put out, and so is a spare that a hidden removal would have ended, however long it has watched since.
 
-**Cost.** A ticket grows by about 100 bytes of terms for each absence of over 20 to 30 s, up to four. An earlier return counts as an entry, so five such absences after the lock, all within one cut, still put the viewer out.
+**Cost.** A ticket grows by about 100 bytes of terms for each absence of over 20 to 30 s, up to four. An earlier return counts as an entry, so five such absences after the lock, all within one cut, still put the viewer out
+(`known_issue_five_long_absences_after_a_lock_within_one_cut_put_a_viewer_out`).
 
 **Tests.** In `relay/tests/cluster/places.rs`: `whoever_was_in_at_the_lock_and_came_back_beyond_a_cut_stays_once_that_is_heard`. That it lets in nobody else:
 `a_long_stay_beyond_a_cut_does_not_save_a_spare_from_the_lock_and_the_removal_that_it_hid` and `no_number_of_returns_beyond_a_cut_hides_that_a_viewer_had_left_before_the_lock`.

@@ -46,6 +46,58 @@ fn a_relay_that_is_lost_after_another_has_left_in_order_fails_no_read_once_that_
     }
 }
 
+/// Relay 1 is lost in the course of `events`, after which the last is taken off the list.
+fn assert_a_removal_fails_no_read(events: impl FnOnce(&mut Site)) {
+    let (mut site, _) = recorded(5);
+    site.run(10.0);
+    events(&mut site);
+    site.run(20.0);
+    site.unlist_last();
+    site.run(60.0);
+    let fails = listing(&mut site).may_hide_takes();
+    site.start(1);
+    site.run(5.0);
+    assert!(!listing(&mut site).may_hide_takes() && site.verify().is_whole());
+    assert!(!fails, "one lost relay fails reads");
+}
+
+#[test]
+#[should_panic(expected = "one lost relay fails reads")]
+fn known_issue_reads_fail_if_a_static_list_is_cut_short_while_a_relay_is_down() {
+    assert_a_removal_fails_no_read(|site| {
+        site.kill(4);
+        site.run(5.0);
+        site.kill(1);
+    });
+}
+
+#[test]
+#[should_panic(expected = "one lost relay fails reads")]
+fn known_issue_reads_fail_if_a_relay_was_down_before_another_drained() {
+    assert_a_removal_fails_no_read(|site| {
+        site.kill(1);
+        site.run(5.0);
+        site.drain_last(true);
+    });
+}
+
+#[test]
+#[should_panic(expected = "one lost relay fails reads")]
+fn known_issue_reads_fail_if_one_relay_restarts_and_another_is_lost_before_a_drained_one_is_forgotten()
+ {
+    assert_a_removal_fails_no_read(|site| {
+        site.drain_last(true);
+        site.run(5.0);
+        site.start_unlisted(0);
+        // The list that it recalls has no `has_left`.
+        let mut recalled = site.members.to_vec();
+        recalled[4].has_left = false;
+        site.relays[0].recorder.as_mut().unwrap().set_members(recalled.into());
+        site.run(5.0);
+        site.kill(1);
+    });
+}
+
 #[test]
 fn what_a_draining_relay_saved_beyond_a_cut_is_missed_aloud_once_it_is_forgotten() {
     for has_left in [false, true] {

@@ -135,3 +135,21 @@ fn known_issue_a_take_ends_early_if_a_home_beyond_a_cut_is_removed_and_the_other
     assert!(site.saved().without(&account.present).len() > 150);
     assert!(!account.is_whole(), "saved frames are missing in silence");
 }
+
+/// To its homes, the camera may have turned to those two beyond a cut.
+#[test]
+#[should_panic(expected = "a take with all its frames is not read")]
+fn known_issue_an_abandoned_take_fails_reads_if_two_relays_that_were_not_its_homes_lose_their_disks()
+ {
+    let mut site = Site::new(4);
+    site.run(3.0);
+    site.kill_camera();
+    site.run(1.0);
+    assert!(site.verify().is_whole());
+    replace(&mut site, &[2, 3]);
+    site.run(600.0);
+    let account = site.verify();
+    assert!(account.manifest.is_closed() && site.saved().contains(0));
+    assert!(site.saved().without(&account.present).is_empty());
+    assert!(account.is_whole(), "a take with all its frames is not read");
+}

@@ -305,6 +305,15 @@ fn whoever_was_in_at_the_lock_and_came_back_beyond_a_cut_stays_once_that_is_hear
     }
 }
 
+/// A ticket tells of four absences.
+#[test]
+#[should_panic(expected = "a viewer who was in at the lock is put out")]
+fn known_issue_five_long_absences_after_a_lock_within_one_cut_put_a_viewer_out() {
+    assert_eq!(after_returns_beyond_a_cut(3000, [0, 4], false), None);
+    let refusal = after_returns_beyond_a_cut(3000, [0, 5], false);
+    assert_eq!(refusal, None, "a viewer who was in at the lock is put out");
+}
+
 #[test]
 fn a_long_stay_beyond_a_cut_does_not_save_a_spare_from_the_lock_and_the_removal_that_it_hid() {
     assert_eq!(after_returns_beyond_a_cut(3000, [0, 1], true), Some(Reason::Locked));
