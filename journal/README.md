@@ -250,10 +250,12 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 
 ### Found since the review
 
+- [A `chown` was taken for a backup](bug-a-chown-was-taken-for-a-backup.md)
 - [A backup passed for the relay's own disk](bug-a-backup-passed-for-the-relays-own-disk.md)
+- [A bundle of no voices was accepted](bug-a-bundle-of-no-voices-was-accepted.md)
 - [A camera stayed slow for good after its ingest had been throttled](bug-a-camera-stayed-slow-after-a-throttled-ingest.md)
-- [A camera takes a wide uplink for a thin one, and sends no tiles](bug-a-camera-takes-a-wide-uplink-for-a-thin-one.md)
 - [A camera that caught up was thrown out](bug-a-camera-that-caught-up-was-thrown-out.md)
+- [A camera took a wide uplink for a thin one, and sent no tiles](bug-a-camera-takes-a-wide-uplink-for-a-thin-one.md)
 - [A camera whose token was revoked said only that no relay answers](bug-a-revoked-camera-blamed-the-network.md)
 - [A deleted take stayed in an archive](bug-deleted-take-stayed-in-an-archive.md)
 - [A disk that had healed was slow to give its frames back](bug-a-healed-disk-was-slow-to-give-its-frames-back.md)
@@ -266,15 +268,21 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A flood of handshakes kept relays from linking](bug-a-flood-kept-relays-from-linking.md)
 - [A frame rate that was a little too low dropped pictures for the whole take](bug-a-frame-rate-too-low-dropped-pictures.md)
 - [A full archive could not delete a take that it kept apart](bug-a-full-archive-kept-a-take-that-was-apart.md)
+- [A gaze storm raised a small call's egress by over a half](bug-a-storm-raised-a-small-calls-egress.md)
+- [A guide was not told that a cut held up its decision](bug-a-guide-was-not-told-that-a-cut-held-up-its-decision.md)
 - [A herd was held back by a declared base](bug-a-herd-was-held-back-by-a-declared-base.md)
 - [A home that came back from isolation admitted newcomers to a locked call](bug-a-returning-home-admitted-past-the-lock.md)
 - [A hung disk hung every read](bug-a-hung-disk-hung-every-read.md)
+- [A jump or a long loss put sound that came far behind out of step](bug-a-jump-put-lagging-sound-out-of-step.md)
 - [A large cluster's archive gave a later take](bug-a-large-clusters-archive-gave-a-later-take.md)
 - [A later camera reached the archive first](bug-a-later-camera-reached-the-archive-first.md)
+- [A list that was edited while relays were stopped hid a take](bug-a-list-that-was-edited-while-relays-were-stopped-hid-a-take.md)
 - [A listing was newer in its standing than in its takes](bug-a-listing-was-newer-in-its-standing-than-its-takes.md)
 - [A log that was put back alone passed for the relay's own](bug-a-log-that-was-put-back-alone-passed-for-the-relays-own.md)
+- [A loss after a drain failed reads for good](bug-a-loss-after-a-drain-failed-reads-for-good.md)
 - [A lost first sector hid a whole log](bug-a-lost-first-sector-hid-a-log.md)
 - [A made-up take failed its call's reads](bug-a-made-up-take-failed-its-calls-reads.md)
+- [A new clock made some relays forget a running call's lock and removals](bug-a-new-clock-made-relays-forget-a-removal.md)
 - [A new home waited twice for the briefing of a dead relay](bug-a-new-home-waited-twice-for-a-briefing.md)
 - [A new take waited for a relay that had stopped](bug-a-new-take-waited-for-a-stopped-relay.md)
 - [A new take was never saved beside a sick relay](bug-a-new-take-was-never-saved-beside-a-sick-relay.md)
@@ -287,12 +295,15 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A relay that was cut off made a lapsed ticket pass the lock](bug-a-cut-off-relay-renewed-a-lapsed-ticket.md)
 - [A relay that was cut off obeyed a removed guide](bug-a-cut-off-relay-obeyed-a-removed-guide.md)
 - [A relay with a stopped thread said that it was ready](bug-ready-with-a-stopped-thread.md)
+- [A removed relay recorded where no read looked](bug-a-removed-relay-recorded-where-no-read-looked.md)
 - [A restarted local relay found its port taken](bug-a-restarted-local-relay-found-its-port-taken.md)
 - [A restored relay caught up with an old member list](bug-a-restored-relay-caught-up-with-an-old-member-list.md)
 - [A ruling was lost if the guide's connections both failed just after it](bug-ruling-died-with-its-relays.md)
 - [A second camera made a running take seem over](bug-a-second-camera-made-a-running-take-over.md)
 - [A shared policer left one viewer too little for a keyframe](bug-a-shared-policer-left-too-little-for-a-keyframe.md)
 - [A short jump in one track put the sound out of step](bug-a-short-jump-put-sound-out-of-step.md)
+- [A snapshot passed for the relay's own disk](bug-a-snapshot-passed-for-the-relays-own-disk.md)
+- [A speaker could put five times its share into bundles](bug-a-speaker-could-overfill-bundles.md)
 - [A stream that grew to 8K ran out of memory](bug-a-stream-that-grew-ran-out-of-memory.md)
 - [A take that was begun in a short cut was missed](bug-a-take-begun-in-a-short-cut-was-missed.md)
 - [A take that was set apart was never proven](bug-a-take-that-was-set-apart-was-never-proven.md)
@@ -300,7 +311,8 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A take whose manifests were missing from the archive was left out in silence](bug-archived-take-without-manifests.md)
 - [A take with damaged manifests could not be deleted](bug-a-take-with-damaged-manifests-could-not-be-deleted.md)
 - [A throttled home restarted the camera's patience](bug-a-throttled-home-restarted-the-cameras-patience.md)
-- [A throttled ingest freezes its viewers](bug-a-throttled-ingest-freezes-its-viewers.md)
+- [A throttled ingest froze its viewers](bug-a-throttled-ingest-freezes-its-viewers.md)
+- [A ticket that was kept from an earlier visit passed the lock for ten minutes](bug-a-kept-ticket-passed-a-later-lock.md)
 - [A viewer that had followed a lower take froze when the first camera came back](bug-returning-camera-was-ignored.md)
 - [A witness answered before it had synced](bug-a-witness-answered-before-it-had-synced.md)
 - [After a long sleep, a page said that its connection was lost when only the camera was](bug-lost-after-sleep-without-a-camera.md)
@@ -308,23 +320,31 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [An empty disk answered for a relay that was down](bug-an-empty-disk-answered-for-a-relay-that-was-down.md)
 - [An empty home called frames lost](bug-an-empty-home-called-frames-lost.md)
 - [An empty take passed for two lost disks](bug-an-empty-take-passed-for-two-lost-disks.md)
+- [An export left out the only copy of a picture](bug-an-export-left-out-the-only-copy-of-a-picture.md)
 - [An honest take lost its base to other calls](bug-an-honest-take-lost-its-base-to-other-calls.md)
 - [An ingest's first call could be thrown out by every relay](bug-a-first-frame-had-a-negative-time.md)
 - [Asking to move got a thief a ticket under the next key](bug-a-move-outlived-a-leaked-key.md)
 - [Bytes sent by WebSocket were not charged to the egress](bug-websocket-bytes-were-not-charged.md)
 - [Changing codecs kept an ingest busy](bug-changing-codecs-kept-an-ingest-busy.md)
 - [Collected tickets displaced viewers who were watching](bug-collected-tickets-displaced-viewers.md)
+- [Collected tickets took the room for a second failover, and of a viewer whose edge answered only relays](bug-collected-tickets-took-the-room-for-a-second-failover.md)
 - [During an upgrade, old relays refused the tickets of new ones](bug-old-relays-refused-new-tickets.md)
 - [Far viewers on twice the base froze when their edge paused](bug-far-viewers-on-twice-the-base-froze.md)
-- [Four voices do not fit beside the base on a thin link](bug-voices-do-not-fit-on-a-thin-link.md)
+- [Far viewers on wide links had a thin link's delay](bug-far-viewers-on-wide-links-had-a-thin-links-delay.md)
+- [Four voices did not fit beside the base on a thin link](bug-voices-do-not-fit-on-a-thin-link.md)
 - [Half a minute's absence put a viewer out of a locked call](bug-an-absence-cost-a-place-in-a-locked-call.md)
+- [Half of an office could not load the page](bug-half-of-an-office-could-not-load-the-page.md)
 - [Jitter made a newcomer cut its share, and a lone viewer was told of a crowd](bug-jitter-made-a-newcomer-cut-its-share.md)
 - [Jittery timestamps chopped the sound](bug-jittery-timestamps-chopped-the-sound.md)
 - [Long chains kept a core busy](bug-long-chains-kept-a-core-busy.md)
 - [Lost frames without a receipt were called never saved](bug-lost-frames-without-a-receipt-were-called-never-saved.md)
 - [Many addresses took every handshake](bug-many-addresses-took-every-handshake.md)
+- [Messages kept a very thin uplink's buffer full](bug-messages-kept-a-very-thin-uplink-full.md)
+- [Messages that were held up ended a camera's take](bug-held-up-messages-ended-a-cameras-take.md)
 - [No relay could start while its archive's share gave errors](bug-failing-share-stopped-a-start.md)
+- [Of two relays, the one whose link flapped kept becoming the ingest](bug-a-flapping-relay-kept-becoming-the-ingest.md)
 - [Old frames got past the base's limit](bug-old-frames-passed-the-bases-limit.md)
+- [On thin and crowded links the playout delay left no time for repairs](bug-the-delay-left-no-time-for-repairs.md)
 - [On twice the base a first picture was shown with nothing behind it](bug-a-first-picture-had-nothing-behind-it.md)
 - [One bad file in the archive put intact frames and takes out of reach](bug-one-bad-file-in-the-archive.md)
 - [One bad unit made a recording impossible to export](bug-one-bad-unit-failed-an-export.md)
@@ -332,12 +352,15 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [One call's snapshots stalled a shard](bug-snapshots-stalled-a-shard.md)
 - [One stray timestamp put the sound out of step for good](bug-one-stray-timestamp-put-sound-out-of-step.md)
 - [One survivor answered for four stopped relays](bug-one-survivor-answered-for-four.md)
+- [One take could change the export of another](bug-a-take-could-change-the-export-of-another.md)
 - [One ticket made a call too large to list anyone](bug-one-ticket-made-a-call-large.md)
 - [One token could flood a recorder](bug-one-token-could-flood-a-recorder.md)
 - [One unreadable disk kept takes from the archive](bug-one-unreadable-disk-kept-takes-from-the-archive.md)
 - [Other users of the machine could read recordings](bug-recordings-readable-by-other-users.md)
+- [Pictures that kept sharing their timestamps were dropped](bug-pictures-that-shared-timestamps-were-dropped.md)
 - [Pictures that were stamped late put the next out of step](bug-late-pictures-put-the-next-out-of-step.md)
 - [Pictures whose timestamps jitter were dropped](bug-odd-streams-lose-pictures.md)
+- [Probes hid an edge that could not hear its viewer](bug-probes-hid-an-edge-that-could-not-hear.md)
 - [RTMP set memory aside for sixteen long messages](bug-rtmp-set-memory-aside-for-sixteen-messages.md)
 - [Random loss was taken for an overload](bug-random-loss-was-taken-for-an-overload.md)
 - [Refilled homes vouched for a take's end](bug-refilled-homes-vouched-for-a-takes-end.md)
@@ -345,24 +368,37 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [Relays dropped frames for an archive in their own machine's memory](bug-archive-in-memory.md)
 - [Relays dropped frames for an archive that their own host served](bug-archive-on-a-relays-host.md)
 - [Relays dropped frames for an object's name](bug-frames-were-dropped-for-a-name.md)
+- [Rough uplinks freeze viewers](bug-rough-uplinks-freeze-viewers.md)
+- [Saving paused for over 4 s in a crowded cluster](bug-saving-pauses-in-a-crowded-cluster.md)
 - [Saving paused when a home failed in part](bug-saving-paused-when-a-home-failed-in-part.md)
-- [Saving pauses for over 4 s in a crowded cluster](bug-saving-pauses-in-a-crowded-cluster.md)
+- [Saving paused when a home of a camera on a swinging uplink lost what it sent](bug-saving-paused-at-a-lossy-home-of-a-swinging-uplink.md)
+- [Saving paused when ingests were throttled in turn](bug-saving-paused-when-ingests-were-throttled-in-turn.md)
+- [Saving pauses behind a full policer](bug-saving-pauses-behind-a-full-policer.md)
 - [Slow clocks gave a take to another camera](bug-slow-clocks-gave-a-take-to-another-camera.md)
 - [Sound far behind its picture was dropped in silence](bug-sound-far-behind-its-picture-was-dropped.md)
 - [The camera gave up frames too young](bug-the-camera-gave-up-frames-too-young.md)
 - [The decoder lost pictures in silence](bug-the-decoder-lost-pictures-in-silence.md)
+- [The end of a cut put out a viewer who had been in the call when it was locked](bug-the-end-of-a-cut-put-out-a-viewer-who-was-in-at-the-lock.md)
+- [The end of late sound stayed in the encoder](bug-the-end-of-late-sound-stayed-in-the-encoder.md)
 - [The first failed read called frames lost](bug-the-first-failed-read-called-frames-lost.md)
 - [The guide's list lacked people for a moment after a change of relay](bug-list-lacked-people-after-a-failover.md)
+- [The host's note could be another's](bug-the-hosts-note-could-be-anothers.md)
+- [The judge missed a voice that never returned](bug-the-judge-missed-a-voice-that-never-returned.md)
 - [The picture was slow to return after a viewer's or a camera's own outage](bug-the-picture-was-slow-to-return-after-an-outage.md)
+- [The player outgrew 200 kB](bug-the-player-outgrew-200-kb.md)
+- [Tickets that came later displaced a viewer who was watching](bug-tickets-that-came-later-displaced-a-viewer.md)
 - [Tickets that were collected took the room for a failover](bug-hoarded-tickets-took-the-room-for-a-failover.md)
+- [Timestamps that stood still cost pictures and sound](bug-timestamps-that-stood-still-cost-pictures.md)
 - [Two homes that were cut off together admitted newcomers to a locked call](bug-two-isolated-homes-admitted-past-the-lock.md)
 - [Viewers of long chains stalled a shard](bug-viewers-of-long-chains-stalled-a-shard.md)
 - [Viewers on one link took one another for downloads](bug-viewers-on-one-link-took-each-other-for-downloads.md)
 - [Viewers on thin links kept a delay for large frames that their camera never makes](bug-thin-links-waited-for-frames-that-never-came.md)
-- [Voices stop at a relay that loses half of what it sends](bug-voices-stop-at-a-lossy-relay.md)
+- [Viewers stayed at a relay that loses half of what it sends, and froze or fell a second behind](bug-thin-links-freeze-at-a-lossy-relay.md)
 - [Voices stopped at a relay that a failover had filled](bug-voices-stopped-at-a-relay-that-a-failover-filled.md)
+- [Voices stopped at a relay that lost half of what it sent](bug-voices-stop-at-a-lossy-relay.md)
 - [Voices stopped while a relay's packets to its peers came in bursts](bug-voices-stopped-when-a-relay-stuttered.md)
 - [Voices were left out on a jittery link that had room for them](bug-voices-were-left-out-on-a-jittery-link.md)
+- [Wild jitter stretched time](bug-wild-jitter-stretched-time.md)
 - [With too few decoders for the focus, tiles outside the view were the sharper](bug-few-decoders-left-the-outside-sharper.md)
 - [Word of a crowded link was ignored where it mattered most](bug-word-of-a-crowd-was-ignored.md)
 - [`delete` did not wait for an archive that relays do not rely on](bug-delete-did-not-wait-for-a-doubted-archive.md)

@@ -26,3 +26,17 @@ Far viewers of a fixed camera on 3 to 4 bases see a picture that is 453 ms old, 
 
 **Not mended.** Two relays of four bases [can still freeze a viewer](bug-small-relays-admitted-too-many.md). Phones still miss the `sacrifice` guard. Trials 5088000236, 5000820020, 5000002125 and 8002235 freeze
 after a client's own outage. The README's known issues name a test for each.
+
+## All the fixes, with real processes
+
+`scripts/cost.sh` on caaae12 and b07f250b in turn, three times each, on an otherwise idle machine of 32 cores, with recorded heads and links. The first three scenarios ran side by side, and `capacity` alone.
+No run broke a promise or failed a guard. Each cell has the median and the range.
+
+| | caaae12 | b07f250b |
+|---|---|---|
+| `swing`, % of turns in time | 98.3 (98.3 to 98.4) | 97.9 (97.9 to 98.0) |
+| `mobile` | 95.1 (94.8 to 95.1) | 93.9 (93.9 to 94.0) |
+| `failover` | 97.5 (97.3 to 97.6) | 97.0 (97.0 to 97.2) |
+| `capacity` | 98.2 (98.2 to 98.3) | 97.7 (97.7 to 97.9) |
+| `capacity`, the relay's CPU seconds | 60.1 (58.6 to 62.9) | 64.6 (63.4 to 67.5) |
+| `capacity`, viewers a core | 375 (358 to 384) | 348 (333 to 355) |

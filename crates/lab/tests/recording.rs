@@ -309,3 +309,16 @@ fn known_issue_of_two_relays_the_one_whose_link_flaps_keeps_becoming_the_ingest(
         assert_eq!(changes, 1, "the ingest keeps changing: {down} ms down, {homes:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "saving pauses for over 2 s")]
+fn known_issue_saving_pauses_when_homes_of_a_camera_on_a_swinging_uplink_lose_what_they_send() {
+    for rtt_ms in [60, 80, 100] {
+        for least_mbps in [3.0, 3.5] {
+            let uplink = format!("mbps = [{least_mbps}, 12], swing_s = [4, 9], rtt_ms = {rtt_ms}");
+            let faults = [(Target::Ingest(0), Ailment::Lossy, 6.0); 5];
+            let camera = ailing(("'fit'", 4, 58), &uplink, faults);
+            assert!(longest_pause(&camera) <= TimeDelta::ms(2000), "saving pauses for over 2 s");
+        }
+    }
+}

@@ -60,3 +60,23 @@ fn known_issue_far_phones_that_lose_many_packets_still_miss_the_order_of_sacrifi
     let far = PHONES.replace("[40, 150]", "150").replace("loss = 0.005", "loss = 0.04");
     assert_the_focus_is_favoured(&[1, 2, 3, 4, 5, 6], &far);
 }
+
+#[test]
+#[should_panic(expected = "the storm raised egress by over a half")]
+fn known_issue_a_storm_in_a_small_call_can_raise_its_egress_by_over_a_half() {
+    let scenario = "name = 'storm'
+        duration_s = 13
+        warmup_s = 4
+        cluster = { relays = 3, threads = 1, egress_mbps = 1000, floor = 'low' }
+        events = [{ at_s = 10.0, storm = { yaw_deg = 120, pitch_deg = 5, hold_s = 2 } }]
+        [[calls]]
+        viewers = 12
+        camera = { top_mbps = 60, uplink = { mbps = 150, rtt_ms = 20 } }
+        [[calls.audience]]
+        head = { model = 'wander' }
+        link = { mbps = [3, 25], swing_s = [2, 5], rtt_ms = [20, 150], jitter_ms = 5, loss = 0.002 }";
+    for seed in 1..=40 {
+        let failed = run_on(&[seed], scenario)[0].guards.failed();
+        assert!(!failed.contains(&"storm"), "the storm raised egress by over a half");
+    }
+}
