@@ -10,7 +10,7 @@ Reports: none; found while pushing odd streams at the ingest.
 If a camera's rate seems suddenly to more than double, to over 65 frames/s, its clock is slow, and time is counted by its pictures. A stream that has never had a possible rate is refused, with that reason.
 Arrival times are not used: a camera sends its buffer at once when it connects, and after that they show how fast we read.
 
-**Cost.** That refusal. A clock that is slow, but gives a possible rate, is believed, as it is when its timestamps all differ: the camera counts as a faster one, is thinned like one without a count of drops, and its sound runs apart.
+**Cost.** That refusal. A clock that is slow, but gives a possible rate, is believed, as it is when its timestamps all differ: the camera counts as a faster one, [is thinned like one](bug-a-slow-clock-cost-pictures-without-a-count.md), and its sound runs apart.
 A camera that truly doubles to over 65 frames/s, and only then begins to share timestamps, would fall behind.
 
 **What is left.** Only the decoder can count pictures in MPEG-TS without the delimiters that the standard demands, or in FLV whose units have lengths of under four bytes. Counting every packet instead would multiply the rate of a camera that sends each slice by itself.

@@ -75,6 +75,7 @@ impl Reader {
             let packet = self.packets.next(spare)?;
             if let Some(pump) = &self.pump {
                 self.timeline.losses.undecoded += pump.see(packet.as_ref());
+                self.timeline.losses.misfits += pump.take_thinned();
                 self.timeline.has_sequel = packet.is_none() && pump.has_sequel();
             }
             self.timeline.push(packet);

@@ -1,6 +1,7 @@
 //! What an input makes of real streams: colours, lenses, timing and sound.
 
 mod camera;
+mod changed_clock;
 mod late_sound;
 mod pushed;
 mod timing;

@@ -200,7 +200,7 @@ fn a_rate_that_rises_before_a_keyframe_is_recognised_costs_no_picture() {
 }
 
 /// A camera of 30 frames/s, so many of whose pictures from `from_ms` on have each timestamp, `step_ms` apart.
-fn shared(clip: &[Tag], from_ms: u32, pictures: u32, step_ms: u32) -> Vec<Tag> {
+pub fn shared(clip: &[Tag], from_ms: u32, pictures: u32, step_ms: u32) -> Vec<Tag> {
     let mut sent = repeated(clip, 2);
     let later =
         sent.iter_mut().filter(|it| it.kind == PICTURE && !it.is_header() && it.ms >= from_ms);

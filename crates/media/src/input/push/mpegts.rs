@@ -133,6 +133,10 @@ impl Demuxer for MpegTs {
         self.sound.is_some()
     }
 
+    fn seems_faster(&self) -> bool {
+        self.clock.spread.seems_faster()
+    }
+
     fn lacks_rate(&self) -> bool {
         self.clock.spread.lacks_rate()
     }

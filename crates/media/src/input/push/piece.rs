@@ -67,6 +67,9 @@ pub trait Demuxer: Send {
     /// Whether its pictures' timestamps give them no frame rate.
     fn lacks_rate(&self) -> bool;
 
+    /// Whether its pictures seem faster than they were, which a slow clock may feign.
+    fn seems_faster(&self) -> bool;
+
     /// What goes before the pieces of these tracks.
     fn header(&self, picture: &Codec, sound: Option<&Codec>) -> Vec<u8>;
 }

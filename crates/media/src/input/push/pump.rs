@@ -107,6 +107,11 @@ impl Pump {
         self.tally.lock().expect("nothing panics with it")
     }
 
+    /// How many pictures have been thinned out for a rate that is in doubt, since this was last asked.
+    pub fn take_thinned(&self) -> u64 {
+        std::mem::take(&mut self.tally().thinned_in_doubt)
+    }
+
     fn expect(&self, piece: &Piece) {
         if let Some(time) = piece.time_of(Kind::Picture) {
             self.tally().expect(time + piece.shown_after);
@@ -131,13 +136,15 @@ impl Pump {
             self.expect(piece);
             held.skip(piece);
         }
+        let doubt = |window: &Window| self.tally().is_in_doubt = window.seems_faster();
+        doubt(&window);
         let started = write(&start);
         drop(start);
         let mut feed = |piece: Option<&Piece>| {
             piece.inspect(|piece| self.expect(piece));
             write(piece.map_or(&[], |piece| &piece.bytes))
         };
-        let sequel = started.and_then(|()| pass_on(window, fps, &mut held, &mut feed));
+        let sequel = started.and_then(|()| pass_on(window, fps, &mut held, doubt, &mut feed));
         if sequel.is_none() {
             held.rest().try_for_each(|piece| feed(Some(&piece)));
         }
@@ -150,6 +157,7 @@ fn pass_on(
     mut window: Window,
     fps: f64,
     held: &mut Holdback,
+    doubt: impl Fn(&Window),
     mut feed: impl FnMut(Option<&Piece>) -> Option<()>,
 ) -> Option<Sequel> {
     let codecs = |window: &Window| [Kind::Picture, Kind::Sound].map(|kind| window.codec_id(kind));
@@ -160,6 +168,7 @@ fn pass_on(
     // The time of the first sound that has come after its picture had left.
     let (mut missed, mut spurt, mut faster) = (None, Spurt::default(), None);
     loop {
+        doubt(&window);
         let has_changed =
             codecs(&window).iter().zip(decoded).any(|(now, old)| now.is_some() && *now != old);
         let Some(piece) = window.next() else {

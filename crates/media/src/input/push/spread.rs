@@ -52,6 +52,13 @@ impl Spread {
         self.shared >= PROOF && !self.has_rate
     }
 
+    /// Whether pictures keep sharing timestamps, and seem faster than before they did. The clock may be slow.
+    pub fn seems_faster(&self) -> bool {
+        let is_believed = self.plan.0 > 0 && self.plan.1 < i64::MAX;
+        let is_faster = 5 * self.plan.0 * self.usual.1 < 4 * self.usual.0;
+        is_believed && is_faster && self.ticks.iter().all(|it| it.1 > 1)
+    }
+
     fn added(&self) -> i64 {
         ((self.pictures - 1).max(0) * self.plan.0).min(self.plan.1)
     }

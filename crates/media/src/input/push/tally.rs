@@ -27,6 +27,9 @@ pub struct Tally {
     /// If the decoder thins pictures, it leaves out those that are this near to another.
     spacing: Option<i64>,
     missing: u64,
+    /// Whether the rate that they are thinned for is in doubt, and how many have been left out while it was.
+    pub is_in_doubt: bool,
+    pub thinned_in_doubt: u64,
 }
 
 impl Tally {
@@ -85,6 +88,7 @@ impl Tally {
         let Some(time) = self.awaited.pop_first() else { return };
         let is_near = |spacing| self.decoded.iter().any(|it| (it - time).abs() <= spacing);
         let is_thinned = self.spacing.is_some_and(|spacing| is_near(spacing + ROUNDING));
+        self.thinned_in_doubt += u64::from(is_thinned && self.is_in_doubt);
         self.missing += u64::from(!is_thinned && !self.decoded.is_empty());
     }
 }

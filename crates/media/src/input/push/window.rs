@@ -226,6 +226,11 @@ impl Window {
         self.demuxer.lacks_rate()
     }
 
+    /// Whether the pictures seem faster than they were, which a slow clock may feign.
+    pub fn seems_faster(&self) -> bool {
+        self.demuxer.seems_faster()
+    }
+
     /// What is kept, as a stream of its own, and whether that has sound. None without a picture.
     pub fn replay(&mut self) -> Option<(Vec<u8>, bool)> {
         let from_first_packet = |kind| {
