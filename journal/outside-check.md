@@ -769,3 +769,40 @@ The first two were in no known issue when they were found.
 The judge's guards failed in 15 of the 19 runs of the driver's new seeds and of `bench`, and `age` in 11 of them. They all held in `brief`.
 
 Not covered: wrong clocks, the room, hostile peers under load, browsers' audits, the three other audits, `swing`, `tour`, and the remaining scripts.
+
+## The sixteenth round
+
+**Commit 83272acc**, and 1c125392, a little earlier. The checker again wrote none of the code. Most timed runs had four cores of a busy machine.
+**No saved frame was lost, no read or picture was wrong, and nobody froze at one relay's failure, not even at the throttled ingests of the last two rounds.** Commits after 83272acc were not run.
+
+| Runs | Commit | Seed | Breaches |
+|---|---|---|---|
+| The driver | 83272acc | 35611130 to 35611136 | **1**, in 35611131 |
+| Ten throttled relays in turn, in a full cluster of five | 83272acc | 567100910, 35611148 | **2**, in both. The longest gap in a picture was 325 ms |
+| Twelve scenarios for `bench` | 83272acc | 3956792 | **2**, **3**, **4** |
+| Failing disks, wrong clocks, both partitions, the room, hostile peers | 83272acc | 3956792 | none |
+| `swing` | 83272acc | 3956792 | none: 98.07% of turns |
+| Browsers, through failures of ingests; of relays | 83272acc | 3956792 | **5**; none. The relays' first run was **void**, as its load ran late |
+| New: one disk from a snapshot with another relay down; `chown` after a crash; collected tickets and two deaths; a guide whose relays are cut off from both homes. Each of these fails on the code before this round's fixes | both | 30689003, 3956792 | none |
+| New: a drain, or rolling restarts, and then a kill; tickets from before a lock and a removal | both | those, and 30689004 to 30689006 | **6**. One read **failed aloud** on three overloaded cores, with "no relay answered" |
+| The fourteenth round's backups, damaged objects, rivals, absences and random mixes | both | the same | none |
+| The three audits; a lock while one home is cut off, or both | 1c125392 | | none in 52 cases and two scripts |
+| All 123 scripts. Those of ingest ran only on 1c125392 | 83272acc | | freeze-2, in 1 run of 26: a known issue. Beside other work on three cores player-5 **failed** and player-6 gave **no result**; alone, both passed |
+
+The first guide in a cluster of three failed by the script's fault: it had no standby, as a real guide has. With one it held.
+After a drain for good and a kill, `list` and reads of whole calls fail aloud, as before: a drained relay counts as down while it is listed.
+
+### What the sixteenth round broke
+
+The first, the third and the fifth were in no known issue when they were found. "Before" is the same seed on the code before this round's fixes.
+
+1. **Saving paused for 2.1 s,** for a limit of 2, while a relay sent only small packets. Before: 2.5 s.
+2. **Voices stopped for 0.6 to 0.9 s** for 12 of 24 listeners in full clusters whose relays were throttled. On links of 2.5 times the base, one of 40 missed 0.8 s, where all had missed seconds.
+3. **A storm raised a call's egress 1.51 times** in `brief`, by the judge, for a limit of 1.5. Before: 1.56.
+4. On phones 1.06% of still frames had a sharper tile outside the view, by the judge. That is a known issue. Before: 0.79%.
+5. **A page froze, and heard no voice, for 0.8 s,** about a second after its picture had returned from an ingest's drain. Its own thread stalled for that long, so it may be the machine. Before, that run had a freeze and four silences.
+6. A removed viewer's second window got live frames in a locked call, also a minute later, when before it was refused. And a removed viewer watched on while the guide could reach neither home, which the guide was told. Both are known issues.
+
+The judge's guards failed in 17 of the 19 runs of the driver and of `bench`, and `age` in 9 of them.
+
+Not covered: `tour`, a camera that outruns the relays' egress, and a voice that never comes back, which no check here can see.
