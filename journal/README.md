@@ -257,6 +257,7 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A camera that caught up was thrown out](bug-a-camera-that-caught-up-was-thrown-out.md)
 - [A camera took a wide uplink for a thin one, and sent no tiles](bug-a-camera-takes-a-wide-uplink-for-a-thin-one.md)
 - [A camera whose token was revoked said only that no relay answers](bug-a-revoked-camera-blamed-the-network.md)
+- [A clock that turned coarse put sound out of step](bug-a-clock-that-turned-coarse-put-sound-out-of-step.md)
 - [A deleted take stayed in an archive](bug-deleted-take-stayed-in-an-archive.md)
 - [A disk that had healed was slow to give its frames back](bug-a-healed-disk-was-slow-to-give-its-frames-back.md)
 - [A distant stop overflowed frame numbers](bug-a-distant-stop-overflowed-frame-numbers.md)
@@ -287,6 +288,7 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A new take waited for a relay that had stopped](bug-a-new-take-waited-for-a-stopped-relay.md)
 - [A new take was never saved beside a sick relay](bug-a-new-take-was-never-saved-beside-a-sick-relay.md)
 - [A page dropped part of a slow camera's sound](bug-slow-cameras-sound-was-dropped.md)
+- [A page stalled for 0.8 s after an ingest's drain](bug-a-page-stalled-after-an-ingests-drain.md)
 - [A paused relay believed old heartbeats](bug-a-paused-relay-believed-old-heartbeats.md)
 - [A presumed end passed for the take's while its homes were away](bug-a-presumed-end-passed-while-its-homes-were-away.md)
 - [A relay closed a folder that all users share](bug-a-relay-closed-a-shared-folder.md)
@@ -302,6 +304,7 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A second camera made a running take seem over](bug-a-second-camera-made-a-running-take-over.md)
 - [A shared policer left one viewer too little for a keyframe](bug-a-shared-policer-left-too-little-for-a-keyframe.md)
 - [A short jump in one track put the sound out of step](bug-a-short-jump-put-sound-out-of-step.md)
+- [A slow clock cost pictures without a count](bug-a-slow-clock-cost-pictures-without-a-count.md)
 - [A snapshot passed for the relay's own disk](bug-a-snapshot-passed-for-the-relays-own-disk.md)
 - [A speaker could put five times its share into bundles](bug-a-speaker-could-overfill-bundles.md)
 - [A stream that grew to 8K ran out of memory](bug-a-stream-that-grew-ran-out-of-memory.md)

@@ -805,4 +805,6 @@ The first, the third and the fifth were in no known issue when they were found. 
 
 The judge's guards failed in 17 of the 19 runs of the driver and of `bench`, and `age` in 9 of them.
 
+After the last fixes, one of the developers repeated a part on 591947e5 with seed 75393822: one run of the driver, eight of the cases on backups, snapshots, restarts and damage, and eleven scripts on recording. None broke a promise.
+
 Not covered: `tour`, a camera that outruns the relays' egress, and a voice that never comes back, which no check here can see.
