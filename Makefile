@@ -3,7 +3,7 @@
 PANORELAY := target/release/panorelay
 WEB_SOURCES := $(shell find web -type f -not -path 'web/node_modules/*' -not -path 'web/dist/*' -not -path 'web/generated/*')
 WASM := web/generated/panorelay.wasm
-WASM_SOURCES := Cargo.lock $(shell find $(addprefix crates/,proto cc client wasm) -type f)
+WASM_SOURCES := Cargo.lock scripts/wasm.sh $(shell find $(addprefix crates/,proto cc client wasm) -type f)
 
 # COMMAND:DEBIAN_PACKAGE. OpenH264 is C++. Without nasm it still builds, silently, but takes twice the CPU.
 BUILD_TOOLS := c++:g++ nasm:nasm cmake:cmake perl:perl python3:python3

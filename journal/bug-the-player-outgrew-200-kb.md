@@ -2,20 +2,31 @@
 
 Reports: none; found while reading which tests the fixes had changed. **Open.**
 
-**How it showed.** The embedding guide said that the player is under 200 kB gzipped, and a test held it to that. The fixes to the viewer, which the page runs as WebAssembly, took it to 224 kB.
+**How it showed.** The embedding guide said that the player is under 200 kB gzipped, and a test held it to that. The fixes to the viewer, which the page runs as WebAssembly, took it to 224 kB, and later ones to 227.
 The test's limit was raised to 230 kB, and so nothing showed any more that the first limit was missed.
 
 **Cause.** The fixes' own code, and JSON code for their new fields. Of 512 kB of code, 209 read and write JSON.
+Also, the profile's `lto = true` had no effect: cargo leaves LTO out for a crate that is built as an rlib too, as this one is for its tests.
 
 **What was tried.** Each figure is the change in gzipped size.
 
-| Attempt | Change |
-|---|---|
-| `wasm-opt -Oz`, also with `--converge --gufa` | +0.4 to +0.7 kB |
-| `opt-level = "s"` | +8 kB |
-| Reading the page's inputs through the same buffer as messages | -0.7 kB |
-| The linker's `--compress-relocations` | -4 kB |
+| Attempt | Change | Kept |
+|---|---|---|
+| `wasm-opt -Oz`, also with `--converge --gufa` | +0.4 to +0.7 kB | |
+| `opt-level = "s"` | +8 kB | |
+| Reading the page's inputs through the same buffer as messages | -0.7 kB | |
+| Building only the cdylib, so that LTO runs | -11 kB | Yes |
+| Then the linker's `--compress-relocations` | -3.2 kB | Yes |
+| Then LLVM's `-inline-threshold` at 25, 0 and -15000 | +2.4, +1.0 and +9.1 kB | |
+| Then its function merging and outliner | 0 | |
+| Then tail calls, with its hoisting and sinking | +1.5 kB | |
 
-None comes near the 24 kB. What is left is a JSON reader of our own for browsers. That is new code between a peer and the page, for 64 ms of one download at 3 Mbit/s, so the fixes stay and this is their cost.
+The two that were kept took the player from 227 to 213 kB, and cost nothing that could be measured: 21,426 calls, recorded in Chromium through a new take and a failover,
+gave the same bytes in both builds, in 104 ms of CPU before and 102 after.
+
+A list of the functions that are left shows little that the page never calls. Messages that a browser does not send or get were left out already.
+About 15 kB before compression print floats for errors and panics, but the standard library and serde call those themselves.
+
+So 13 kB are still over. What is left is a JSON reader of our own for browsers. That is new code between a peer and the page, for 35 ms of one download at 3 Mbit/s, so the fixes stay and this is their cost.
 
 **Test.** `known issue: the player is at most 200 kB gzipped` in web/test/package.test.ts has the first limit again, and is expected to fail. The test beside it keeps the player from growing past 230 kB.

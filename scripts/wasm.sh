@@ -60,6 +60,9 @@ if ! has_target; then
 fi
 
 # In a directory of its own, so that it never waits for a native build's lock.
-cargo build --quiet --locked -p panorelay-wasm --profile wasm --target $target --target-dir target/wasm ${flags[@]+"${flags[@]}"}
+# Only the cdylib, since cargo leaves out LTO for a crate that is also built as an rlib.
+# Without --compress-relocations the linker pads every call's index and every address to five bytes.
+cargo rustc --quiet --locked -p panorelay-wasm --crate-type cdylib --profile wasm --target $target \
+  --target-dir target/wasm ${flags[@]+"${flags[@]}"} -- -Clink-arg=--compress-relocations
 mkdir -p "$(dirname "$output")"
 cp target/wasm/$target/wasm/panorelay_wasm.wasm "$output"
