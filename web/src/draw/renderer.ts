@@ -41,7 +41,7 @@ function shapesOf(layout: Layout) {
   return known;
 }
 
-/** Holds one picture of one layout. */
+/** Holds one picture at a time. */
 export class Renderer {
   /** The picture's frame, once there is one. */
   frame: number | undefined;
@@ -49,18 +49,33 @@ export class Renderer {
   levels: ReadonlyMap<number, Level> = new Map();
   private readonly programs = new Map<string, Program>();
   private readonly base: Textures;
-  private readonly tiles: Tile[];
+  private tiles: Tile[];
 
   constructor(
     private readonly gl: WebGL2RenderingContext,
-    layout: Layout,
+    private layout: Layout,
   ) {
     gl.pixelStorei(gl.UNPACK_ALIGNMENT, 1);
     gl.blendFunc(gl.SRC_ALPHA, gl.ONE_MINUS_SRC_ALPHA);
     this.base = new Textures(gl);
-    this.tiles = shapesOf(layout).map(({ mesh, seams, cell }) => {
-      return { patch: new Patch(gl, mesh, seams), textures: new Textures(gl), cell };
-    });
+    this.tiles = this.makeTiles();
+  }
+
+  /**
+   * Forgets the picture, for a new take. It keeps its programs, and its meshes if the layout is the
+   * same: making those holds up the page's thread, and with it the picture and every voice.
+   */
+  begin(layout: Layout): void {
+    const old = this.layout;
+    this.layout = layout;
+    this.frame = undefined;
+    this.levels = new Map();
+    if (JSON.stringify(layout) === JSON.stringify(old)) {
+      shapes.set(layout, shapesOf(old));
+      return;
+    }
+    this.freeTiles();
+    this.tiles = this.makeTiles();
   }
 
   /** Replaces the whole picture at once. A tile that it lacks is not drawn from an older one. */
@@ -101,8 +116,19 @@ export class Renderer {
   }
 
   free(): void {
-    const tiles = this.tiles.flatMap(({ patch, textures }) => [patch, textures]);
-    for (const part of [this.base, ...tiles, ...this.programs.values()]) part.free();
+    this.freeTiles();
+    for (const part of [this.base, ...this.programs.values()]) part.free();
+  }
+
+  private makeTiles(): Tile[] {
+    const { gl } = this;
+    return shapesOf(this.layout).map(({ mesh, seams, cell }) => {
+      return { patch: new Patch(gl, mesh, seams), textures: new Textures(gl), cell };
+    });
+  }
+
+  private freeTiles(): void {
+    for (const part of this.tiles.flatMap(({ patch, textures }) => [patch, textures])) part.free();
   }
 
   /**

@@ -54,8 +54,9 @@ export class Surface {
   /** Gets ready for a new take. The canvas keeps what it shows until that has a picture. */
   begin(layout: Layout): void {
     this.layout = layout;
-    this.renderer?.free();
-    this.rebuild();
+    this.drawn = "";
+    if (this.renderer) this.renderer.begin(layout);
+    else this.rebuild();
   }
 
   show(decoded: Decoded): void {
