@@ -23,14 +23,24 @@ export interface Invitation {
   readonly call: string;
   /** A token with the right to watch it, if the cluster asks for one. */
   readonly token?: string | undefined;
+  // Forcing one gains only a way to test it; no gain was measured. Off because the viewer then has
+  // no fallback. Turn it on to find out which one a network blocks. See journal/browser-outages.md.
   /** Use only this. If absent: WebTransport where it works, and else a WebSocket. */
   readonly transport?: Transport | undefined;
+  // `shortest` gains delay: a median of 109 ms from glass to glass, against 193, on a clean link
+  // (journal/earlier-versions.md). Off because it stutters sooner, and gains little on a full link.
+  // Turn it on for talking with the person at the camera. See journal/playout.md.
   /** `auto` if absent. */
   readonly delay?: Delay | undefined;
   /** What the others in the call see this viewer called. */
   readonly name?: string | undefined;
+  // Gains the guide's controls, which have no figure. Off because most tokens lack that right. Turn
+  // it on for whoever leads the call. See journal/room.md.
   /** Whether to act as the guide. The token must give that right. */
   readonly guide?: boolean | undefined;
+  // Voices alone spare the site's link the picture, whose base alone is 0.2 to 1 Mbit/s. That mode
+  // is off because viewers come to see. Turn it on for a guide beside the camera. See
+  // journal/room.md.
   /** With `false` it takes voices alone, as a guide does who shares the camera's uplink. */
   readonly video?: boolean | undefined;
 }

@@ -27,9 +27,14 @@ pub struct Args {
     /// Run this one seed, and print its scenario, its log and its report
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "from"])]
     replay: Option<u64>,
+    // Gains near misses, which are far more common than failures and so show sooner whether a
+    // change helps; the time saved was not measured. Off because they are no failures. Turn it on
+    // to compare two versions. See journal/random-trials.md.
     /// List the seeds that had gaps of over 300 ms too
     #[arg(long, conflicts_with = "replay")]
     gaps: bool,
+    // Gains the cause of a failure that the log alone hides, which has no figure. Off because it
+    // makes the log far longer. Turn it on to debug one seed. No journal entry covers it.
     /// Add every message that anyone sends to the log of a replay
     #[arg(long, requires = "replay")]
     messages: bool,

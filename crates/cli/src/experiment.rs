@@ -32,16 +32,28 @@ pub struct Experiment {
     /// Replaces the scenario's seed
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    // Gains only a comparison. Off because both baselines lose: on `swing`, 60.2% and 3.1% of turns
+    // were sharp in time, against 98.0% (docs/figures.md). Turn it on to take those figures again.
+    // See journal/ways-into-a-tile.md.
     /// Make the relays choose tiles as other systems do, for comparison
     #[arg(long)]
     baseline: Option<Baseline>,
+    // Gains shorter chains into a tile if it is short: 5.5 units on average at 32, and 17.5 at 128.
+    // Off because the best interval depends on the footage, and 8 costs up to 51% more bytes than
+    // 32. Turn it on to compare intervals. See journal/video-encoding.md.
     /// Frames between keyframes: one number, or four for the base and the low, middle and top levels
     /// [default: follows the footage]
     #[arg(long, value_name = "FRAMES", value_parser = intervals)]
     keyframe_interval: Option<[Frame; 4]>,
+    // Gains only a comparison, and the journal has no figure for it. Off because without layers a
+    // chain holds every frame since its keyframe. Turn it on to see what layers are worth. See
+    // journal/video-encoding.md for the layers' sizes.
     /// Encodes without temporal layers
     #[arg(long)]
     no_layers: bool,
+    // Gains a harder case: a camera whose keyframes are not cut. Turns differed by under a point.
+    // Off because ours keeps its base's keyframes small. Turn it on to try the promises with
+    // another camera. See journal/base-keyframes.md.
     /// Sends each keyframe of the base whole, however large, as other cameras may
     #[arg(long)]
     whole_keyframes: bool,

@@ -74,9 +74,15 @@ pub struct Cameras {
     /// The most pixels around the horizon [default: the camera's, if the cores allow]
     #[arg(long, value_name = "PIXELS", value_parser = clap::value_parser!(u16).range(768..))]
     width: Option<u16>,
+    // Gains a steady size, and so no new take in mid-call; the gain was not measured. Off because a
+    // slow machine then sends late: at 8K, 32 cores sent 23 to 28 frames/s of 30. Turn it on to
+    // measure, or if size matters more than delay. See journal/picture-ladder.md.
     /// Never lower a running call's size, even if the machine cannot keep up
     #[arg(long)]
     keep_size: bool,
+    // Gains a sphere from a camera that does not stitch; its quality and cost were not measured.
+    // Off because a picture does not tell its lenses' angle. Turn it on for such a camera. See
+    // journal/ingest.md.
     /// Stitch streams that are dual fisheye: each lens sees this much [default: refuse them]
     #[arg(long, value_name = "DEGREES", value_parser = options::lens_fov)]
     fisheye_fov: Option<f32>,

@@ -18,6 +18,9 @@ const LETS_ENCRYPT: &str = "https://acme-v02.api.letsencrypt.org/directory";
 /// Serve cameras and viewers from this machine, and print the link to a page that makes calls
 #[derive(clap::Args)]
 pub struct Args {
+    // Gains a certificate that browsers trust without a warning, which has no figure. Off because
+    // it needs a name in DNS, and accepts an authority's terms. Turn it on for viewers beyond the
+    // local network. See journal/ingest.md.
     /// This machine's name in DNS. It gets a certificate by ACME, and you accept the authority's
     /// terms [default: serve the local network, with a self-signed certificate]
     #[arg(long, value_parser = host_name)]
@@ -25,6 +28,9 @@ pub struct Args {
     /// Where keys, certificates, calls and recordings are kept [default: ~/.local/share/panorelay]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    // Gains a bound on the archive's size; that was not measured. Off because nothing should be
+    // erased unasked. Turn it on if space or a policy limits how long recordings are kept. See
+    // journal/bug-recording-expired-by-the-cameras-date.md for how their age is told.
     /// Delete each recording this long after its end, as in 12h or 30days [default: never]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     keep_recordings: Option<Duration>,

@@ -27,6 +27,8 @@ const MAX_LINES: usize = 20;
     entries.long("http").env("PANORELAY_HTTP").help(help)
 }))]
 pub struct Args {
+    // Gains output that a program can parse, which has no figure. Off because people read the usual
+    // form. Turn it on in scripts. No journal entry covers it.
     /// Print JSON, as GET /status does
     #[arg(long)]
     json: bool,

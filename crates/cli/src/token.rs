@@ -30,12 +30,21 @@ pub struct Args {
     #[arg(long, value_name = "TIME", default_value = "1h")]
     #[arg(value_parser = humantime::parse_duration)]
     valid: Duration,
+    // Gains a viewer whom a removal keeps out, and who cannot fill a relay; there is no figure for
+    // that. Off because one link for everyone is simpler to hand out. Turn it on for viewers whom
+    // you do not trust. See journal/bug-hoarded-tickets-took-the-room-for-a-failover.md.
     /// Make it for one viewer alone, who then cannot take more room than a few viewers do
     #[arg(long, value_name = "NAME")]
     viewer: Option<String>,
+    // Gains a key that can be typed into a camera, where a token has about 170 characters. Off
+    // because only `ingest` takes one. Turn it on for a camera that pushes by RTMP or SRT. See
+    // journal/ingest.md.
     /// Print a short stream key instead, for a camera to show to `ingest`. It lasts to a midnight
     #[arg(long, conflicts_with_all = ["right", "viewer"])]
     stream_key: bool,
+    // Gains a recording. Off because nobody should be recorded unasked, and for its cost, which is
+    // at `Args::record` in publish/args.rs. Turn it on for a call that is to be kept. See
+    // journal/archive.md.
     /// Have the stream key's call recorded
     #[arg(long, requires = "stream_key")]
     record: bool,

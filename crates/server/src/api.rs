@@ -59,6 +59,9 @@ impl From<io::Error> for Failure {
 #[serde(default, deny_unknown_fields)]
 struct NewCall {
     title: String,
+    // Gains a recording. Off because nobody should be recorded unasked, and for its cost, which is
+    // at `Args::record` in the cli crate's publish/args.rs. Turn it on for a call that is to be
+    // kept. See journal/archive.md.
     record: bool,
     valid_days: u64,
 }

@@ -71,6 +71,9 @@ export class ViewerElement extends HTMLElement {
     viewer.on("change", () => this.showStatus(viewer));
     viewer.on("draw", () => this.showHeading(viewer));
     this.showStatus(viewer);
+    // `details` gains a view of the tiles' levels and the link; its cost was not measured. Off
+    // because it covers part of the picture. Turn it on to see why a picture is soft. No journal
+    // entry covers it.
     if (this.hasAttribute("details")) this.find("#details").click();
   }
 

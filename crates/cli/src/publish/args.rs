@@ -29,6 +29,9 @@ pub struct Args {
     /// The call's name
     #[arg(long)]
     pub call: CallName,
+    // Gains a recording. Off because nobody should be recorded unasked, and for its cost: relays
+    // need disks, and took 2.25 times the CPU at best. Turn it on for a call that is to be kept.
+    // See journal/archive.md, and journal/recording-fit.md for the levels.
     /// Have the cluster record it: at the best level that the uplink carries (`fit`, the default),
     /// or at the `top` level however late that makes it
     #[arg(long, value_name = "LEVEL", num_args = 0..=1, require_equals = true)]
@@ -56,13 +59,21 @@ pub struct Args {
     /// The most pixels around the horizon [default: the input's, or 3840]
     #[arg(long, value_name = "PIXELS", value_parser = clap::value_parser!(u16).range(..=16_384))]
     pub width: Option<u16>,
+    // Gains a steady size, and so no new take in mid-call; the gain was not measured. Off because a
+    // slow machine then sends late: at 8K, 32 cores sent 23 to 28 frames/s of 30. Turn it on to
+    // measure, or if size matters more than delay. See journal/picture-ladder.md.
     /// Never lower the size, even if the machine cannot keep up
     #[arg(long)]
     pub keep_size: bool,
+    // Gains shorter chains into a tile if it is short: 5.5 units on average at 32, and 17.5 at 128.
+    // Off because the best interval depends on the footage, and 8 costs up to 51% more bytes than
+    // 32. Turn it on to compare intervals. See journal/video-encoding.md.
     /// Give each track a keyframe every so many frames [default: as the footage calls for]
     #[arg(long, value_name = "FRAMES")]
     #[arg(value_parser = clap::value_parser!(Frame).range(1..=i64::from(USUAL_CHAIN_FRAMES)))]
     pub keyframe_every: Option<Frame>,
+    // Gains an endless call from a short file, which has no figure. Off because a call should end
+    // with its input. Turn it on for demonstrations and soak tests. No journal entry covers it.
     /// Play a file over and over
     #[arg(long = "loop", requires = "input")]
     pub repeat: bool,
@@ -70,18 +81,30 @@ pub struct Args {
     #[arg(long, value_name = "OPTIONS", requires = "input", allow_hyphen_values = true)]
     #[arg(default_value = "", hide_default_value = true)]
     pub ffmpeg_options: String,
+    // Gains a sphere from a camera that does not stitch; its quality and cost were not measured.
+    // Off because a picture does not tell its lenses' angle. Turn it on for such a camera. See
+    // journal/ingest.md.
     /// If the input is dual fisheye, stitch it: each lens sees this much [default: refuse it]
     #[arg(long, value_name = "DEGREES", requires = "input", value_parser = options::lens_fov)]
     pub fisheye_fov: Option<f32>,
     /// Give up when the input has given no picture for so long
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = options::seconds)]
     pub input_timeout_s: TimeDelta,
+    // Lets a test read from the pixels which frame and level each tile shows; its cost was not
+    // measured. Off because viewers would see the stamps. Turn it on only in tests. See
+    // journal/browser-wasm.md.
     /// Burn the frame's number and the level into every tile, for tests
     #[arg(long)]
     pub stamp: bool,
+    // Gains CPU: 10 s of a call take 0.4 s of it. Off because the first run takes 240 s of CPU and
+    // 145 MB, and it plays only the built-in walk. Turn it on for a demonstration on a small
+    // machine. See journal/built-in-scene.md.
     /// Encode the built-in walk once, into this file, and replay it: then it takes almost no CPU
     #[arg(long, value_name = "FILE", conflicts_with_all = ["input", "stamp", "keyframe_every"])]
     pub pre_encoded: Option<PathBuf>,
+    // Gains a camera's load without an encoder; the CPU saved was not measured. Off because there
+    // is nothing to see. Turn it on to load relays. See journal/video-encoding.md for how its sizes
+    // compare with real ones.
     /// Send units without pictures, sized like footage that is: still, walk or busy
     #[arg(long, value_name = "MOTION", value_parser = options::word::<Motion>)]
     #[arg(conflicts_with_all = ["input", "stamp", "keyframe_every", "pre_encoded", "width"])]

@@ -21,6 +21,9 @@ pub struct Args {
     /// The file to write [default: CALL.panorec]
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
+    // Gains what is within reach when a read would fail; there is no figure for that. Off because a
+    // script would take a short recording for the whole. Turn it on once the relays that are
+    // missing cannot be brought back. See journal/bug-a-cut-off-relay-answered-for-the-cluster.md.
     /// Keep what can be had even if saved frames are missing. They are still listed
     #[arg(long)]
     partial: bool,

@@ -15,6 +15,8 @@ use crate::failure::Outcome;
 pub struct Args {
     /// Only this call's [default: all that the token may read]
     call: Option<CallName>,
+    // Gains output that a program can parse, which has no figure. Off because people read the usual
+    // form. Turn it on in scripts. No journal entry covers it.
     /// Print JSON
     #[arg(long)]
     json: bool,

@@ -28,6 +28,8 @@ pub(super) struct Target {
 #[derive(clap::Args)]
 #[command(mut_arg("entries", |relay| relay.required(false).required_unless_present("archive")))]
 pub(super) struct Source {
+    // Gains a read with no relay running; its speed was not measured. Off because only relays have
+    // the newest frames. Turn it on when every relay is gone. See journal/archive.md.
     /// Ask no relay, and use this archive alone, as when every relay is gone
     #[arg(long, value_name = "URL")]
     pub archive: Option<String>,

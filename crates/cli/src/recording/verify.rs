@@ -11,6 +11,10 @@ use crate::failure::Outcome;
 /// Read and check every copy of a recording. It fails if a saved frame is missing
 #[derive(clap::Args)]
 pub struct Args {
+    // Gains a failure while one more lost disk could still lose a frame; there is no figure for
+    // that. Off because a frame with one good copy can be read, and relays copy it again by
+    // themselves. Turn it on before taking a relay or a disk away. See
+    // journal/recording-two-copies.md.
     /// Fail also if a saved frame has only one good copy
     #[arg(long)]
     two_copies: bool,

@@ -14,6 +14,9 @@ use crate::failure::bad_input;
 #[command(next_help_heading = "Membership")]
 #[group(id = "membership")]
 pub struct Args {
+    // Lets relays join and leave without an edit to each one's list; no gain was measured, and no
+    // failover waits for it. Off because it is one more service to run. Turn it on if relays come
+    // and go often. See journal/membership.md.
     /// Meet the other relays in this etcd. Give all its members' URLs, with commas
     #[arg(long, value_name = "URL", value_delimiter = ',', value_parser = url)]
     etcd: Vec<Uri>,

@@ -74,20 +74,34 @@ pub struct Args {
     /// dial
     #[arg(long, default_value = "", hide_default_value = true)]
     region: String,
+    // Lets the relay hold recordings. Off because only the operator knows a disk that lasts, and
+    // recorded calls took 2.25 times the CPU at best. Turn it on, on at least two relays, before
+    // any call is to be recorded. See journal/recording-two-copies.md and journal/archive.md.
     /// Keep recordings in this folder, which no other relay may use [default: refuse to record]
     #[arg(long, value_name = "DIR")]
     recordings: Option<PathBuf>,
     /// Count the disk as full once they take this much [default: all but 64 MiB of the disk]
     #[arg(long, value_name = "GB", requires = "recordings", value_parser = options::gigabytes)]
     recordings_gb: Option<u64>,
+    // Gains disks that do not fill: at the target's size each gained 2.7 TB an hour for good. Off
+    // because it needs a store that all relays share. Turn it on if recordings would outgrow the
+    // relays' disks. See journal/archive.md.
     /// Move finished stretches of recordings to s3://BUCKET/PREFIX, gs://, az:// or a shared folder.
     /// Give all relays the same [default: keep them on the relays for good]
     #[arg(long, value_name = "URL")]
     archive: Option<String>,
+    // Lets relays drop what a share or a named endpoint holds; the space gained was not measured
+    // apart from that of `archive`. Off because no relay can see whose host the server is, and a
+    // wrong word loses recordings with that one machine. Turn it on once you know that it is apart.
+    // See journal/bug-archive-on-a-relays-host.md.
     /// Say that the archive's server shares no machine with any relay, not even as the host of a
     /// container or virtual machine. Only a cloud provider's own bucket is relied on without this
     #[arg(long, requires = "archive")]
     archive_is_apart: bool,
+    // Lets relays drop what such an archive holds; the space gained was not measured apart from
+    // that of `archive`. Off because that disk is then the only copy: losing it once lost all 270
+    // saved frames. Turn it on if all relays share that disk anyway. See
+    // journal/bug-archive-on-one-relays-disk.md.
     /// Rely on a shared archive although it is on this machine's own disk, as when all relays
     /// share that disk anyway, or although some relays do not use it
     #[arg(long, requires = "archive")]
@@ -95,6 +109,9 @@ pub struct Args {
     /// How many relays keep each recorded frame: 3, or 2 to save disk. Give all relays the same
     #[arg(long, value_name = "N", default_value = "3", value_parser = redundancy)]
     copies: Redundancy,
+    // Lets the judge check that no frame was called saved before its sync; its cost was not
+    // measured. Off because anyone can read the list. Turn it on only for `bench`. See
+    // journal/at-scale.md.
     /// List each frame in this file as it is synced, and serve that to anyone: evidence for `bench`
     #[arg(long, value_name = "FILE", hide = true)]
     sync_log: Option<PathBuf>,
@@ -109,9 +126,15 @@ pub struct Args {
     /// viewport at the low level) or base. Give all relays the same
     #[arg(long, default_value = "low", value_parser = options::word::<Floor>)]
     floor: Floor,
+    // The baselines gain only a comparison, and are off because they lose: see `baseline` in
+    // experiment.rs for the figures. `bench --baseline` turns them on. See
+    // journal/ways-into-a-tile.md.
     /// Feed viewers as a benchmark's baseline does: keyframe or sphere
     #[arg(long, hide = true, default_value = "chain", value_parser = options::word::<Strategy>)]
     strategy: Strategy,
+    // Gains a relay that cannot outlive the command that started it, which has no figure. Off
+    // because a service has no standard input, and would end at once. Only the commands that start
+    // relays as their children turn it on. No journal entry covers it.
     /// Obey a local cluster's supervisor on standard input, and end when it does
     #[arg(long, hide = true)]
     supervised: bool,

@@ -16,6 +16,9 @@ use crate::options::Roots;
 #[command(next_help_heading = "Access")]
 #[group(id = "secrets")]
 pub struct Args {
+    // Gains access control, which has no figure. Off so that a first try on loopback needs no
+    // setup. Turn it on before anyone else can reach the relay: off loopback it is required. See
+    // journal/access.md.
     /// The cluster's keys, one on each line, as `panorelay key` prints them. Edits take effect at
     /// once [default: anyone may do anything, on loopback only]
     #[arg(long, value_name = "FILE")]

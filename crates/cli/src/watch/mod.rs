@@ -46,6 +46,8 @@ pub struct Args {
     /// Stop after so long [default: when the call ends]
     #[arg(long, value_name = "SECONDS", value_parser = options::seconds)]
     duration_s: Option<TimeDelta>,
+    // Gains output that a program can parse, which has no figure. Off because people read the usual
+    // form. Turn it on in scripts. No journal entry covers it.
     /// Print a line of JSON each second, and one at the end
     #[arg(long)]
     json: bool,

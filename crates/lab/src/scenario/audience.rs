@@ -122,6 +122,9 @@ pub struct Link {
     pub buffer_ms: Range,
     /// How many viewers are behind each link, with one queue.
     pub shared: usize,
+    // Gains a harder link, which found a real fault: 28% of turns were sharp in time behind a
+    // policer, and 99% once that was mended. Off because most links queue. Turn it on after a
+    // change to congestion control. See journal/congestion-control.md.
     /// Whether the link is a token bucket of `buffer_ms` that drops, and never queues.
     pub policed: bool,
     /// The share of packets that are held 10 ms longer each way, so that others pass them.

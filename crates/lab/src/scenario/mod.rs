@@ -281,6 +281,9 @@ pub struct Storm {
     pub within_ms: f64,
     /// They stay for so long.
     pub hold_s: f64,
+    // Gives relays a warning of the turn; that gain was not measured apart. Off because a storm
+    // without warning is the harder case. Turn it on to measure a guide's turns. See
+    // journal/room.md.
     /// Whether it is a guide's "look here", which viewers hear of before their views turn.
     pub look_here: bool,
 }

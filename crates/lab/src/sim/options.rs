@@ -51,6 +51,9 @@ pub struct Options {
 pub struct ArchiveOptions {
     /// What is wrong with it, and when.
     pub faults: Vec<(std::ops::Range<Time>, ArchiveFault)>,
+    // Catches a store that confirms without keeping; there is no figure for that. Off because it
+    // leaves the relays' own copies unread. Half of the trials with an archive turn it on. See
+    // journal/archive.md.
     /// Whether every running relay is wiped once the archive has caught up, so that recordings are
     /// read back from it alone. The judge is not told, so this excuses nothing.
     pub wipe_before_reading: bool,

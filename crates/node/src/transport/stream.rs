@@ -20,8 +20,13 @@ pub(super) struct StreamLimits {
     pub window_bytes: u32,
     /// A peer that leaves more than this unread is dropped.
     pub unsent_bytes: usize,
+    // Saves copies of a growing buffer, which were not measured alone. Off because each of
+    // thousands of viewers would hold a buffer. Turn it on for streams that carry recordings. See
+    // journal/archive.md.
     /// Whether the receive buffer is kept while it is empty. Growing it anew copies all that it holds.
     pub keeps_buffer: bool,
+    // Keeps other sites' pages from a relay on loopback, which has no figure. Off because with keys
+    // any site may embed a call. A relay without keys turns it on. See journal/access.md.
     /// Whether a browser is refused unless its page is from this machine.
     pub local_pages_only: bool,
 }
