@@ -15,7 +15,8 @@ Keeping every relay that ever drained on the list was the other way. But each wo
 
 **Cost:** if etcd goes down between a relay's orderly stop and its next start, that relay records nothing until etcd is back, and says so. The others had it down as gone and gave it no calls anyway. A cluster that was stopped in order, and starts with neither etcd nor one of its relays,
 does not record until either returns. While one relay is down, the removal of another fails `list` and reads of whole calls until the first is back or removed too. Each removal has every relay dial every other once.
-[That is narrower after an orderly leave](bug-a-loss-after-a-drain-failed-reads-for-good.md). A new take with a newcomer that its partner has not heard of saves nothing while that partner reaches no other member.
+[That is narrower after an orderly leave](bug-a-loss-after-a-drain-failed-reads-for-good.md). A new take with a newcomer that its partner has not heard of saves nothing while that partner reaches no other member
+(`known_issue_nothing_is_saved_beyond_a_cut_with_a_partner_that_does_not_list_a_relay_yet`). With another in reach it saves (`a_relay_that_has_rejoined_saves_with_a_partner_that_does_not_list_it_yet`).
 `hello` has the new optional field `rejoining`, which is answered by the new note `counted`.
 
 **What is left.** Two relays that were both taken off the list by hand can run again with their old lists, and record with each other beyond a cut. To those two, that is in every bit a history in which nobody removed them, and they crashed

@@ -63,10 +63,19 @@ struct ArchivedCluster {
 
 impl ArchivedCluster {
     fn new(folder: TempDir, location: &str, variables: Vec<(String, String)>) -> Self {
-        let plan = Plan::new(PROGRAM.into(), folder.path().into(), 3);
-        let arguments = ["--archive", location, "--set", "recorder.archive_stretch=1000ms"];
         // The S3 server runs on the relays' own machine.
         let trust = location.starts_with("s3:").then_some("--trust-archive-disk");
+        Self::with(folder, location, variables, trust)
+    }
+
+    fn with(
+        folder: TempDir,
+        location: &str,
+        variables: Vec<(String, String)>,
+        trust: Option<&str>,
+    ) -> Self {
+        let plan = Plan::new(PROGRAM.into(), folder.path().into(), 3);
+        let arguments = ["--archive", location, "--set", "recorder.archive_stretch=1000ms"];
         let arguments = arguments.into_iter().chain(trust).map(Into::into).collect();
         let cluster =
             LocalCluster::start(Plan { threads: 1, arguments, variables, ..plan }).unwrap();
@@ -200,10 +209,24 @@ fn a_folder_on_the_relays_own_disk_makes_no_replica_needless() {
     let folder = TempDir::new().unwrap();
     let location = folder.path().join("archive").display().to_string();
     let site = ArchivedCluster::new(folder, &location, Vec::new());
+    assert_replicas_are_kept(&site, &location);
+}
+
+#[test]
+fn a_bucket_that_nobody_has_vouched_for_makes_no_replica_needless() {
+    let s3 = S3::new();
+    let site =
+        ArchivedCluster::with(TempDir::new().unwrap(), LOCATION, s3.variables("secret"), None);
+    assert_replicas_are_kept(&site, LOCATION);
+    let says_why = |relay| site.cluster.status(relay).unwrap().recorder.archive_doubt.is_some();
+    eventually("each relay says why", || (0..3).all(says_why));
+}
+
+fn assert_replicas_are_kept(site: &ArchivedCluster, location: &str) {
     let camera = site.publish(CAMERA);
     site.adds_to("/saved", 60);
     let frames = finish(camera);
-    eventually("the folder has it all", || {
+    eventually("the archive has it all", || {
         let output = site.run(&format!("verify hall --archive {location}"));
         output.status.success()
             && String::from_utf8_lossy(&output.stdout).contains(&format!(": {frames} frames ("))

@@ -149,6 +149,35 @@ fn a_relay_that_left_and_was_forgotten_takes_no_frames_until_it_has_rejoined() {
     }
 }
 
+/// Its partner may be out of etcd's reach, and so not list it yet.
+fn assert_a_relay_that_has_rejoined_saves(is_cut: bool) {
+    for relays in [3, 4] {
+        let (mut site, _) = recorded(relays);
+        let (all, last) = (site.members.clone(), relays - 1);
+        site.kill(last);
+        site.unlist_last();
+        site.run(3.0);
+        site.members = all.clone();
+        site.start_rejoining(last, &all);
+        site.apart = if is_cut { vec![0, last, CAMERA] } else { Vec::new() };
+        assert!(!saves(&mut site, "yard", [0, last]), "frames are saved where no read looks");
+        site.set_rejoining(last, false);
+        assert!(saves(&mut site, "lane", [0, last]), "a relay that has rejoined saves nothing");
+    }
+}
+
+#[test]
+fn a_relay_that_has_rejoined_saves_with_a_partner_that_does_not_list_it_yet() {
+    assert_a_relay_that_has_rejoined_saves(false);
+}
+
+/// To that partner it is a relay that was removed by hand, and a read beyond the cut would miss the take.
+#[test]
+#[should_panic(expected = "a relay that has rejoined saves nothing")]
+fn known_issue_nothing_is_saved_beyond_a_cut_with_a_partner_that_does_not_list_a_relay_yet() {
+    assert_a_relay_that_has_rejoined_saves(true);
+}
+
 #[test]
 fn relays_that_all_left_record_without_etcd_while_they_hear_each_other() {
     for relays in [2, 3, 40] {

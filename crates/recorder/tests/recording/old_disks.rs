@@ -5,7 +5,7 @@ use panorelay_recorder::{Finding, MemoryDisk, Task};
 use crate::reading::is_deleted;
 use crate::site::{CAMERA, Site};
 
-fn backup(site: &Site) -> Vec<MemoryDisk> {
+pub fn backup(site: &Site) -> Vec<MemoryDisk> {
     site.relays.iter().map(|relay| relay.disk.clone()).collect()
 }
 
@@ -29,9 +29,36 @@ fn is_listed_or_missed_aloud(site: &mut Site) -> bool {
     listing.kept().count() == 1 || listing.may_hide_takes()
 }
 
+/// Like [`restore`], with files that do not show that they are copies, on hosts that may have booted.
+fn roll_back(site: &mut Site, snapshots: &[MemoryDisk], relays: &[usize], has_booted: bool) {
+    for &relay in relays {
+        site.relays[relay].disk = snapshots[relay].clone();
+        site.relays[relay].disk.is_restored = false;
+        if has_booted {
+            site.power_off(relay);
+        }
+        site.start(relay);
+    }
+}
+
+type Return = fn(&mut Site, &[MemoryDisk], &[usize]);
+
+/// As backups, and as snapshots with and without a boot. Last, with no sign at all on their hosts.
+pub const RETURNS: [Return; 4] = [
+    restore,
+    |site, disks, relays| roll_back(site, disks, relays, false),
+    |site, disks, relays| roll_back(site, disks, relays, true),
+    |site, disks, relays| {
+        relays.iter().for_each(|&relay| site.relays[relay].remembered = Some(disks[relay].stamp));
+        roll_back(site, disks, relays, false)
+    },
+];
+
 #[test]
 fn no_three_relays_hide_a_take_in_silence_whichever_are_down_and_whichever_are_old() {
-    for relays in [3, 5] {
+    for (relays, (how, restore)) in
+        [3, 5].into_iter().flat_map(|it| RETURNS.iter().enumerate().map(move |how| (it, how)))
+    {
         let triples = (0..1u32 << relays).filter(|set| set.count_ones() == 3);
         for (set, down) in triples.flat_map(|set| (1..3).map(move |down| (set, down))) {
             let failed: Vec<_> = (0..relays).filter(|relay| set >> relay & 1 == 1).collect();
@@ -40,38 +67,42 @@ fn no_three_relays_hide_a_take_in_silence_whichever_are_down_and_whichever_are_o
             record(&mut site);
             failed[..down].iter().for_each(|&relay| site.kill(relay));
             restore(&mut site, &before, &failed[down..]);
-            assert!(is_listed_or_missed_aloud(&mut site), "{down} of {failed:?} are down");
+            assert!(is_listed_or_missed_aloud(&mut site), "{down} of {failed:?} are down: {how}");
         }
     }
 }
 
 #[test]
 fn both_holders_may_come_back_with_half_the_take() {
-    let mut site = Site::new(3);
-    site.run(3.0);
-    let half = backup(&site);
-    record(&mut site);
-    restore(&mut site, &half, &[0, 1]);
-    assert_eq!(site.verify().present, site.saved());
-    site.run(5.0);
-    assert_eq!((site.on_disk(0), site.on_disk(1)), (site.saved(), site.saved()));
+    for restore in RETURNS {
+        let mut site = Site::new(3);
+        site.run(3.0);
+        let half = backup(&site);
+        record(&mut site);
+        restore(&mut site, &half, &[0, 1]);
+        assert_eq!(site.verify().present, site.saved());
+        site.run(5.0);
+        assert_eq!((site.on_disk(0), site.on_disk(1)), (site.saved(), site.saved()));
+    }
 }
 
 #[test]
 fn a_deleted_take_stays_deleted_though_every_disk_is_replaced_before_two_old_ones_return() {
-    let mut site = Site::new(6);
-    record(&mut site);
-    let before = backup(&site);
-    site.operate(Task::Delete, "").unwrap();
-    for relay in 0..6 {
-        site.wipe(relay);
-        site.start(relay);
-        site.run(10.0);
+    for restore in RETURNS {
+        let mut site = Site::new(6);
+        record(&mut site);
+        let before = backup(&site);
+        site.operate(Task::Delete, "").unwrap();
+        for relay in 0..6 {
+            site.wipe(relay);
+            site.start(relay);
+            site.run(10.0);
+        }
+        restore(&mut site, &before, &[0, 1]);
+        assert!(is_deleted(&mut site));
+        site.run(5.0);
+        assert!((0..6).all(|relay| site.on_disk(relay).is_empty()));
     }
-    restore(&mut site, &before, &[0, 1]);
-    assert!(is_deleted(&mut site));
-    site.run(5.0);
-    assert!((0..6).all(|relay| site.on_disk(relay).is_empty()));
 }
 
 #[test]

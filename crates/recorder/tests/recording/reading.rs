@@ -11,6 +11,7 @@ use panorelay_proto::units::Rate;
 use panorelay_proto::wire::Reason;
 use panorelay_recorder::{AdminError, DiskRequest, Finding, Task, params};
 
+use crate::old_disks::{RETURNS, backup};
 use crate::repair::recorded;
 use crate::site::{FPS, KEYFRAME_EVERY, Site, take};
 
@@ -190,24 +191,25 @@ fn a_relay_with_almost_no_egress_to_spare_is_slow_and_not_taken_for_dead() {
 
 #[test]
 fn an_old_disk_is_not_passed_off_as_the_whole_take_while_the_other_holder_is_down() {
-    let mut site = Site::new(2);
-    site.run(3.0);
-    let backup = site.relays[0].disk.clone();
-    site.run(3.0);
-    site.finish();
-    site.kill_camera();
-    site.kill(1);
-    site.relays[0].disk = backup;
-    site.start(0);
-    site.run(200.0);
-    assert!(site.verify().tail_unknown);
+    for restore in RETURNS {
+        let mut site = Site::new(2);
+        site.run(3.0);
+        let backup = backup(&site);
+        site.run(3.0);
+        site.finish();
+        site.kill_camera();
+        site.kill(1);
+        restore(&mut site, &backup, &[0]);
+        site.run(200.0);
+        assert!(site.verify().tail_unknown);
 
-    site.start(1);
-    site.run(4.0);
-    site.kill(1);
-    let account = site.verify();
-    assert!(account.is_whole());
-    assert_eq!(account.present, site.saved());
+        site.start(1);
+        site.run(4.0);
+        site.kill(1);
+        let account = site.verify();
+        assert!(account.is_whole());
+        assert_eq!(account.present, site.saved());
+    }
 }
 
 #[test]
