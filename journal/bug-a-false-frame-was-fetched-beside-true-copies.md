@@ -17,7 +17,7 @@ If none can, they are *out of reach* and not *lost*, and the file is kept. Logs 
 
 That argument could still be defeated by a second damage, in a unit's header, that leaves no blank sector and whose very bits a camera has guessed. The file is then, byte for byte, that of an honest camera with one lost sector.
 So the frames beyond those 4 MiB are now *unconfirmed*: the relay does not claim them, copy them or archive them, and is sent them again by other holders. It lists them and lets them be read. A reader counts one only if another copy is the same.
-Otherwise the read fails and names them, and `--partial` keeps them as before.
+Otherwise the read fails and names them, and [`--partial` leaves them out](bug-a-partial-read-gave-a-forged-frame.md).
 
 **Cost:** next to none for a last copy, whose read had failed already for the frames of the lost sector. If two holders have both lost a sector of one 32 MiB file, a read can fail that their intact parts would have made up between them.
 The same holds for a log with marks that has lost its first sector, if neither [the directory's secret](bug-a-lost-first-sector-hid-a-log.md) nor another of its files shows the mark, since a forger could show one too.

@@ -318,7 +318,9 @@ impl AdminClient {
                     self.findings.push_back(Ok(Finding::Listed(self.listing.clone())));
                     self.queue = match self.request.task {
                         Task::List => VecDeque::new(),
-                        Task::Fetch | Task::Verify => self.listing.kept().cloned().collect(),
+                        Task::Fetch | Task::FetchUnconfirmed | Task::Verify => {
+                            self.listing.kept().cloned().collect()
+                        }
                         Task::Delete => self.listing.takes.values().cloned().collect(),
                     };
                 }
@@ -415,7 +417,9 @@ impl AdminClient {
                 .iter()
                 .filter_map(|connection| connection.relay)
                 .collect();
-            self.stage = Stage::Reading(Box::new(Reading::new(copies, every_copy, gateways)));
+            let mut reading = Reading::new(copies, every_copy, gateways);
+            reading.keeps_unconfirmed = self.request.task != Task::Fetch;
+            self.stage = Stage::Reading(Box::new(reading));
         }
     }
 

@@ -52,6 +52,8 @@ pub(super) struct Reading {
     pub copies: Copies,
     /// Whether every replica is sent whole and counted, as `recording verify` does.
     every_copy: bool,
+    /// Whether unconfirmed frames are handed on.
+    pub keeps_unconfirmed: bool,
     /// The relays through which the archive is read. The last is always tried first, so its cache stays warm.
     gateways: Vec<RelayId>,
     to_read: FrameSet,
@@ -91,6 +93,7 @@ impl Reading {
             key: copies.manifest.key(),
             copies,
             every_copy,
+            keeps_unconfirmed: false,
             gateways,
             to_read,
             next: 0,
@@ -159,11 +162,14 @@ impl Reading {
                 let is_mirrored = source.archived && self.copies.mirrored.contains(frame);
                 wanted.copies += usize::from(*first == copy && !is_mirrored);
                 let unconfirmed = self.copies.unconfirmed.get(&relay);
-                wanted.is_sure |=
-                    source.archived || !unconfirmed.is_some_and(|it| it.contains(frame));
+                let is_sure = source.archived || !unconfirmed.is_some_and(|it| it.contains(frame));
                 if *first != copy {
                     self.differing.insert(frame);
+                    if is_sure && !wanted.is_sure {
+                        (*first, wanted.copies) = (copy, usize::from(!is_mirrored));
+                    }
                 }
+                wanted.is_sure |= is_sure;
                 if source.archived && !is_mirrored {
                     // The archive is as good as two holders, who may have dropped theirs.
                     wanted.copies += 1;
@@ -205,6 +211,9 @@ impl Reading {
             self.twice.insert(number);
         } else if found.is_some() && !is_sure {
             self.unconfirmed.insert(number);
+            if !self.keeps_unconfirmed {
+                return None;
+            }
         }
         found.map(|frame| Finding::Frame { decodable: self.follow_chains(&frame), frame })
     }
@@ -276,7 +285,7 @@ pub fn read_archive_alone<E>(
         listing.choose(camera);
     }
     emit(Finding::Listed(listing.clone()))?;
-    for copies in listing.kept().filter(|_| matches!(task, Task::Fetch | Task::Verify)) {
+    for copies in listing.kept().filter(|_| !matches!(task, Task::List | Task::Delete)) {
         emit(Finding::Take(copies.manifest.clone()))?;
         let mut reading = Reading::new(copies.clone(), false, Vec::new());
         for number in copies.manifest.archived.frames.iter() {

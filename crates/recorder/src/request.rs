@@ -14,8 +14,10 @@ use crate::{Account, Listing};
 pub enum Task {
     /// Nothing more.
     List,
-    /// Read one copy of each frame.
+    /// Read one copy of each frame, apart from those that might be part of a payload.
     Fetch,
+    /// The same, with those too.
+    FetchUnconfirmed,
     /// Read every copy of each frame. A relay that finds its copy damaged has it replaced.
     Verify,
     /// Erase the takes for good.

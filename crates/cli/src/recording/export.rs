@@ -28,6 +28,9 @@ pub struct Args {
     /// Export what can be had even if saved frames are missing or cannot be decoded. They are still listed
     #[arg(long)]
     partial: bool,
+    /// Also export frames that follow damage to a log and that no other copy confirms. A camera could have forged them
+    #[arg(long, requires = "partial")]
+    unconfirmed: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -37,7 +40,7 @@ pub fn run(args: Args) -> Outcome {
     Export::check().map_err(bad_input)?;
     // All is fetched first: the size depends on every take, and relays need not wait for x264.
     let mut fetched = fetch::scratch_beside(&out)?.into_file();
-    let reading = fetch::fetch(&args.target, args.partial, &fetched, &out)?;
+    let reading = fetch::fetch(&args.target, args.partial, args.unconfirmed, &fetched, &out)?;
     fetched.rewind()?;
     let Exported { size, fps, frames, missing, cuts, sound, repeats, unplaced_s } =
         export(fetched, &reading.accounts, args.partial, &out)?;

@@ -27,6 +27,9 @@ pub struct Args {
     /// Keep what can be had even if saved frames are missing. They are still listed
     #[arg(long)]
     partial: bool,
+    /// Also keep frames that follow damage to a log and that no other copy confirms. A camera could have forged them
+    #[arg(long, requires = "partial")]
+    unconfirmed: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -38,7 +41,7 @@ pub fn run(args: Args) -> Outcome {
     let scratch = file.path().to_owned();
     // A read may wait long for its next frame, so the signal is heeded beside it.
     stop.exit_after(move || drop(fs::remove_file(scratch)));
-    fetch(&args.target, args.partial, file.as_file(), &out)?;
+    fetch(&args.target, args.partial, args.unconfirmed, file.as_file(), &out)?;
     file.as_file().sync_all().with_context(|| cannot_write(&out))?;
     file.persist(&out).with_context(|| cannot_write(&out))?;
     let synced = File::open(folder_of(&out)).and_then(|folder| folder.sync_all());
@@ -60,10 +63,17 @@ pub fn scratch_beside(out: &Path) -> anyhow::Result<NamedTempFile> {
 }
 
 /// Copies a recording into `file`, on its way to `out`, and tells the user what it holds.
-pub fn fetch(target: &Target, partial: bool, file: &File, out: &Path) -> anyhow::Result<Reading> {
+pub fn fetch(
+    target: &Target,
+    partial: bool,
+    unconfirmed: bool,
+    file: &File,
+    out: &Path,
+) -> anyhow::Result<Reading> {
     let mut writer = FetchedWriter::new(file);
     let keep = |record| writer.write(&record).with_context(|| cannot_write(out));
-    let reading = read::read(target, Task::Fetch, keep)?;
+    let task = if unconfirmed { Task::FetchUnconfirmed } else { Task::Fetch };
+    let reading = read::read(target, task, keep)?;
     read::print(&reading);
     if partial {
         reading.gaps.iter().for_each(|gap| eprintln!("WARNING: {gap}"));

@@ -157,7 +157,8 @@ pub fn gaps(account: &Account) -> Vec<String> {
     if !account.unconfirmed.is_empty() {
         let frames = &account.unconfirmed;
         gaps.push(format!(
-            "frames {frames} follow damage to a log, and no other copy confirms them"
+            "frames {frames} follow damage to a log, and no other copy confirms them: they are kept only with \
+             --partial --unconfirmed"
         ));
     }
     if manifest.is_outranked() {

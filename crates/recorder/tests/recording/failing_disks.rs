@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, RecordedFrame};
-use panorelay_proto::unit::{Header, Unit};
+use panorelay_proto::unit::{Frame, Header, Unit};
 use panorelay_recorder::{DiskEvent, DiskRequest, Finding, RecorderStatus, Task, Unread};
 
 use crate::repair::recorded;
-use crate::site::Site;
+use crate::site::{Site, unit};
 
 fn status(site: &Site, relay: usize) -> RecorderStatus {
     site.relays[relay].recorder.as_ref().unwrap().status()
@@ -73,16 +73,19 @@ fn relays_that_could_not_read_their_disks_at_the_start_say_so_until_they_have() 
     assert_eq!(site.verify().present, all);
 }
 
+/// Puts a false frame on the first relay's disk.
+fn forge(site: &mut Site, frame: Frame) {
+    let units = site.relays[0].disk.frame(&site.key, frame).unwrap().units.iter();
+    let forge = |unit: &Arc<Unit>| Unit::hollow(Header { checksum: 1234, ..unit.header });
+    let forged = RecordedFrame { frame, units: units.map(forge).map(Arc::new).collect() };
+    site.relays[0].disk.serve(DiskRequest::Write(site.key.clone(), forged));
+    site.relays[0].disk.serve(DiskRequest::Sync);
+}
+
 #[test]
 fn a_fetch_compares_every_copy_of_a_take_whose_log_may_have_a_frame_from_a_payload() {
     let (mut site, _) = recorded(2);
-    for frame in [40, 41] {
-        let units = site.relays[0].disk.frame(&site.key, frame).unwrap().units.iter();
-        let forge = |unit: &Arc<Unit>| Unit::hollow(Header { checksum: 1234, ..unit.header });
-        let forged = RecordedFrame { frame, units: units.map(forge).map(Arc::new).collect() };
-        site.relays[0].disk.serve(DiskRequest::Write(site.key.clone(), forged));
-    }
-    site.relays[0].disk.serve(DiskRequest::Sync);
+    [40, 41].into_iter().for_each(|frame| forge(&mut site, frame));
     let unread = Unread { doubtful: [site.key.clone()].into(), ..Unread::default() };
     tell(&mut site, 0, DiskEvent::Reloaded(Vec::new(), unread));
     let findings = site.operate(Task::Fetch, "").unwrap();
@@ -172,10 +175,10 @@ fn a_long_take_soon_comes_back_from_a_disk_that_has_healed() {
     assert_eq!(site.verify().present, site.saved());
 }
 
-#[test]
-fn frames_that_their_relay_is_not_sure_of_count_only_if_another_copy_is_the_same() {
+/// Both relays can read some frames of a take and do not claim them, as after damage to their logs.
+fn with_unconfirmed(unsure: &FrameSet) -> (Site, FrameSet) {
     let (mut site, all) = recorded(2);
-    let (key, unsure) = (site.key.clone(), FrameSet::from(40..60));
+    let key = site.key.clone();
     let frames: BTreeMap<_, _> = [(key.clone(), unsure.clone())].into();
     let unread = Unread {
         doubtful: [key.clone()].into(),
@@ -194,10 +197,42 @@ fn frames_that_their_relay_is_not_sure_of_count_only_if_another_copy_is_the_same
         tell(&mut site, relay, DiskEvent::Reloaded(Vec::new(), unread.clone()));
     }
     site.run(3.0);
+    (site, all)
+}
+
+#[test]
+fn frames_that_their_relay_is_not_sure_of_count_only_if_another_copy_is_the_same() {
+    let unsure = FrameSet::from(40..60);
+    let (mut site, all) = with_unconfirmed(&unsure);
     let account = site.verify();
     assert!(account.is_whole() && account.present == all, "{account:?}");
     site.kill(1);
     let account = site.verify();
     assert!(!account.is_whole());
     assert_eq!((account.present, account.unconfirmed), (all, unsure));
+}
+
+/// The frames that a task hands on, and those of them that the camera never made.
+fn read(site: &mut Site, task: Task) -> [FrameSet; 2] {
+    let [mut read, mut forged] = <[FrameSet; 2]>::default();
+    for finding in site.operate(task, "").unwrap() {
+        if let Finding::Frame { frame: RecordedFrame { frame, units }, .. } = finding {
+            read.insert(frame);
+            if units.iter().any(|it| *it != unit(it.header.track, frame)) {
+                forged.insert(frame);
+            }
+        }
+    }
+    [read, forged]
+}
+
+#[test]
+fn a_frame_that_may_be_from_a_payload_is_fetched_only_by_whoever_asks_for_such_frames() {
+    let (unsure, forged) = (FrameSet::from(40..60), FrameSet::from(50..52));
+    let (mut site, all) = with_unconfirmed(&unsure);
+    forged.iter().for_each(|frame| forge(&mut site, frame));
+    assert_eq!(read(&mut site, Task::Fetch), [all.without(&forged), FrameSet::default()]);
+    site.kill(1);
+    assert_eq!(read(&mut site, Task::Fetch), [all.without(&unsure), FrameSet::default()]);
+    assert_eq!(read(&mut site, Task::FetchUnconfirmed), [all, forged]);
 }
