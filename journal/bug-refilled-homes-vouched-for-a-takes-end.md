@@ -23,9 +23,8 @@ Making such takes second-hand instead would not do: a home that is refilled befo
 
 That costs the reads that look alike. If two candidates lose their disks together (or are put back from backups, or copied) while a take is open, and its camera never comes back to end it, it needs `--partial` for good, even if neither was its home
 (`known_issue_an_abandoned_take_fails_reads_if_two_relays_that_were_not_its_homes_lose_their_disks`).
-So it does if the camera went on after the first loss, as long as the second relay was never heard in between. Relays end an abandoned take up to 3 s later.
+No fix is possible for that: the relays that are left, and the two new disks, have the same bits as if the camera had saved more to those two beyond a cut. Relays end an abandoned take up to 3 s later.
 
-**What is left.** A relay that is removed never shows a new disk (`known_issue_a_take_ends_early_if_a_home_beyond_a_cut_is_removed_and_the_other_loses_its_disk`). Counting a removal as a lost disk would mend that, but a home that was stopped meanwhile cannot tell
-one from an orderly departure, so making a cluster smaller by two would fail open takes for good. That is not tried. Nor is a loss seen if the old home had never met the old disk in this release, or could not read the take at the time.
+A relay that is removed never shows a new disk. [That, and other losses that went unseen](bug-a-removed-home-took-a-takes-end-with-it.md), were mended later.
 
 **Tests.** `tails::` and `new_disks::` in the recorder's tests, and `a_take_fails_aloud_if_its_camera_changed_homes_beyond_a_cut_and_both_lose_their_disks`.

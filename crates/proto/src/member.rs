@@ -46,6 +46,9 @@ pub struct Member {
     /// Whether it has drained, and takes no frames until it has rejoined.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_left: bool,
+    /// Whether it is gone without having drained. To remove it then is to give up its disk.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_lost: bool,
     /// The name, certificate and HTTP port that a browser needs to reach the relay.
     #[serde(default)]
     pub web: Option<Web>,
@@ -74,6 +77,7 @@ impl Member {
             region,
             draining: false,
             has_left: false,
+            is_lost: false,
             web: None,
             proxy_port: None,
         }

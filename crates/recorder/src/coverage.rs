@@ -47,9 +47,12 @@ impl Listing {
             let disks = self.standings.get(&relay).map_or(&[][..], |standing| &standing.disks);
             disks.iter().any(|&(of, own)| of == relay && own != disk)
         };
+        let is_removed = |relay| !self.answered.contains(&relay) && !self.silent.contains(&relay);
         let would_doubt = |home: &Standing| {
             let replaced = Vec::from_iter(home.disks.iter().filter(is_replaced));
-            replaced.len() >= 2 && !manifest.is_closed()
+            let has_removed = home.disks.iter().any(|&(relay, _)| is_removed(relay));
+            replaced.len() + usize::from(has_removed) >= 2 && !manifest.is_closed()
+                || home.unheard_disks.iter().any(|&relay| is_removed(relay))
                 || replaced.iter().any(|(relay, _)| home.unheard_disks.contains(relay))
         };
         let mut homes = manifest.pair.relays.iter().filter_map(|home| self.standings.get(home));

@@ -77,6 +77,15 @@ pub struct KeptStamps {
     /// camera may have turned to, and that have not been heard since.
     #[serde(default)]
     pub exposed: Vec<(Key, BTreeSet<RelayId>)>,
+    /// The same for when a member was removed that was not known to be lost.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exposed_by_removal: Vec<(Key, BTreeSet<RelayId>)>,
+    /// Takes whose ends are in doubt, until their manifests on this disk say so.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub doubted: BTreeSet<Key>,
+    /// The members as they were last listed, and whether each was lost.
+    #[serde(default)]
+    pub listed: BTreeMap<RelayId, bool>,
 }
 
 /// Whether a disk is as its relay left it. It cannot show that itself, for a snapshot is just what a

@@ -7,7 +7,9 @@ use std::process::{Command, Stdio};
 use panorelay_node::local::{self, Plan};
 use panorelay_node::relay::{RelayStatus, read_members};
 use panorelay_node::tls::Trust;
+use panorelay_proto::recording::Manifest;
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::live_call::{LiveCall, PROGRAM, Process, ask, edge, eventually};
@@ -172,6 +174,56 @@ fn with_etcd_down_calls_go_on_fail_over_and_start_even_after_a_restart() {
     let start = |command| Process::start(&format!("{command} --call yard --relay {entry}"));
     let _camera = start("publish --synthetic walk --top-mbps 6");
     start("watch --json").sees_more(&Default::default());
+}
+
+#[test]
+fn a_take_fails_aloud_if_its_homes_beyond_a_cut_are_lost_and_return_with_new_disks() {
+    let etcd = Etcd::new();
+    let mut live = etcd.live(4);
+    let camera = live.start("publish --call yard --synthetic still --top-mbps 1 --record");
+    let run = |live: &LiveCall, relay: usize, arguments: &str| {
+        let entry = live.cluster.entries()[relay].to_string();
+        let mut command = Command::new(PROGRAM);
+        command.arg("recording").args(arguments.split(' ')).args(["--relay", &entry]);
+        command.current_dir(&etcd.folder).output().unwrap()
+    };
+    let saved = |live: &LiveCall, relay| {
+        let listed =
+            serde_json::from_slice::<Value>(&run(live, relay, "list --json").stdout).ok()?;
+        let manifest = listed["takes"][0]["account"]["manifest"].clone();
+        let Manifest { saved, pair, .. } = serde_json::from_value(manifest).ok()?;
+        Some((saved.end(), Vec::from_iter(pair.relays.iter().map(|it| it.0 as usize))))
+    };
+    eventually("it saves", || saved(&live, 0).is_some_and(|it| it.0 > 30));
+    let (before, old) = saved(&live, 0).unwrap();
+    let new = Vec::from_iter((0..4).filter(|relay| !old.contains(relay)));
+    old.iter().for_each(|&relay| live.cluster.isolate(relay).unwrap());
+    eventually("it saves beyond the cut", || {
+        let is_beyond = |pair: Vec<_>| pair.iter().all(|relay| new.contains(relay));
+        saved(&live, new[0]).is_some_and(|(end, pair)| end > before + 60 && is_beyond(pair))
+    });
+    drop(camera);
+    new.iter().for_each(|&relay| live.cluster.wipe(relay).unwrap());
+    old.iter().for_each(|&relay| live.cluster.rejoin(relay).unwrap());
+    agree(&live, old.clone(), 2);
+    for (returned, &relay) in new.iter().enumerate() {
+        live.cluster.restart(relay).unwrap();
+        agree(&live, old.clone(), 3 + returned);
+        let knows = |live: &LiveCall| {
+            let files = std::fs::read_dir(live.cluster.plan().recordings(relay)).unwrap().flatten();
+            files.into_iter().any(|it| it.path().extension().is_some_and(|it| it == "log"))
+        };
+        eventually("it has heard of the take", || knows(&live));
+    }
+    let is_behind = |&relay: &usize| live.cluster.plan().recordings(relay).join("behind").exists();
+    eventually("they have caught up", || !new.iter().any(is_behind));
+    let fetched = run(&live, old[0], "fetch yard");
+    assert!(
+        String::from_utf8_lossy(&fetched.stderr).contains("may have been saved"),
+        "{fetched:?}"
+    );
+    assert_eq!(fetched.status.code(), Some(1));
+    assert!(run(&live, old[0], "fetch yard --partial").status.success());
 }
 
 #[test]

@@ -58,7 +58,8 @@ impl MemberList {
         self.enter(false, Member { has_left: false, ..member });
     }
 
-    fn enter(&mut self, is_kept: bool, member: Member) {
+    fn enter(&mut self, is_kept: bool, mut member: Member) {
+        member.is_lost |= is_kept;
         if self.entries.len() < MAX_MEMBERS || self.entries.contains_key(&member.id) {
             let entry = Entry { member, absent: None, is_lost: false, is_kept };
             let before = self.entries.insert(entry.member.id, entry);
@@ -107,6 +108,7 @@ impl MemberList {
             let given_up = member.draining || (*ticks > GRACE_TICKS && settled);
             if given_up && !member.is_gone() {
                 (member.draining, member.capacity, changed) = (true, Rate::ZERO, true);
+                member.is_lost = *is_lost;
             }
             let is_forgotten = *ticks > FORGET_TICKS && !*is_lost;
             changed |= is_forgotten;
@@ -126,8 +128,12 @@ impl MemberList {
             let is_late = it.absent > Some(FORGET_TICKS / 2);
             it.is_lost && it.member.id != me && (is_first && it.member.is_gone() || is_late)
         };
-        let gone =
-            |it: &Entry| Member { draining: true, capacity: Rate::ZERO, ..it.member.clone() };
+        let gone = |it: &Entry| Member {
+            draining: true,
+            capacity: Rate::ZERO,
+            is_lost: true,
+            ..it.member.clone()
+        };
         entries().filter(is_due).map(gone).collect()
     }
 
@@ -217,6 +223,19 @@ mod tests {
         assert!(!list.members()[3].has_left);
         list.recall(left);
         assert!(!list.members()[3].has_left);
+    }
+
+    #[test]
+    fn a_member_that_is_gone_is_listed_as_lost_unless_it_has_drained() {
+        let lost = |list: &MemberList| Vec::from_iter(list.members().iter().map(|it| it.is_lost));
+        let mut list = list_missing(&[1]);
+        list.insert(Member { draining: true, ..member(2) });
+        list.mark_absent(RelayId(2));
+        pass(&mut list, 2 * GRACE_TICKS);
+        assert_eq!(lost(&list), [false, true, false, false]);
+        list.insert(Member { draining: true, capacity: Rate::ZERO, ..member(3) });
+        list.insert(member(1));
+        assert_eq!(lost(&list), [false, false, false, true]);
     }
 
     #[test]

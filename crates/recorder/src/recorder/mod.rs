@@ -137,6 +137,7 @@ impl Recorder {
     pub fn set_members(&mut self, members: Arc<[Member]>) {
         self.peers.has_members = true;
         if members != self.peers.members {
+            self.store.remember_candidates(&self.peers);
             self.archiver.reconsider(&members, &mut self.store);
             let (this, others): (Vec<_>, Vec<_>) =
                 members.iter().partition(|member| member.id == self.store.me);
@@ -447,7 +448,9 @@ impl Recorder {
 
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.ticked_at = now;
-        self.store.review_disks(now, &mut self.peers);
+        if self.is_loaded {
+            self.store.review_disks(now, &mut self.peers);
+        }
         if now >= self.next_heartbeat && self.is_loaded && self.store.tend_stamps(now) {
             self.hear_all_again();
         }

@@ -1,5 +1,8 @@
 //! Finding out what other relays hold of a take, and telling them its manifest.
 
+use std::collections::BTreeSet;
+
+use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::placement;
@@ -224,14 +227,18 @@ pub(super) fn close_if_abandoned(
         return;
     }
     rank_candidates(take, peers);
-    for &relay in take.manifest.pair.relays.iter().chain(&take.candidates) {
+    let homes = possible_homes(take, me, peers);
+    let homes = Vec::from_iter(peers.members.iter().filter(|it| homes.contains(&it.id)));
+    let undrained = homes.iter().filter(|it| !it.draining || it.is_lost).map(|it| &it.id);
+    for &relay in take.manifest.pair.relays.iter().chain(&take.candidates).chain(undrained) {
         if relay != me && !relays.contains(&relay) {
             relays.push(relay);
         }
     }
     let members = peers.members.iter().filter(|member| relays.contains(&member.id));
     let out_of_reach = members.filter(|member| status_at(take, member.id, peers).is_none());
-    if !peers.has_members || out_of_reach.count() >= 2 {
+    let has_one_left = homes.iter().any(|it| it.has_left && !relays.contains(&it.id));
+    if !peers.has_members || out_of_reach.count() + usize::from(has_one_left) >= 2 {
         // Those that come back must first have time to say whether their disks are new.
         take.closes_from = now + params().peer_timeout * 2.0;
     } else if now >= take.closes_from {
@@ -241,11 +248,37 @@ pub(super) fn close_if_abandoned(
 
 pub(super) fn rank_candidates(take: &mut TakeState, peers: &Peers) {
     if take.candidates.is_empty() {
-        // Half of them may be down or full.
-        let count = 2 * (2 + params().witnesses);
-        let ranked = placement::rank(&take.manifest.call, &peers.members, count);
+        let ranked = placement::rank(&take.manifest.call, &peers.members, candidate_count());
         take.candidates = ranked.into_iter().map(|member| member.id).collect();
     }
+}
+
+/// Half of them may be down or full.
+fn candidate_count() -> usize {
+    2 * (2 + params().witnesses)
+}
+
+/// The other relays that a take's camera may have turned to while it was open. It prefers
+/// its own region, and beyond a cut it goes by the member list from before.
+pub(super) fn possible_homes(take: &TakeState, me: RelayId, peers: &Peers) -> BTreeSet<RelayId> {
+    let mut homes = candidates_of(&take.manifest.call, me, peers, !take.has_met_camera);
+    homes.extend(take.manifest.pair.relays.iter().chain(&take.exposure.former_candidates));
+    homes.remove(&me);
+    homes
+}
+
+/// If a take `is_old`, it may be from before any member that is gone had stopped being a candidate.
+pub(super) fn candidates_of(
+    call: &CallName,
+    me: RelayId,
+    Peers { members, .. }: &Peers,
+    is_old: bool,
+) -> BTreeSet<RelayId> {
+    let region = members.iter().find(|it| it.id == me).map_or("", |it| &it.region);
+    let near = placement::rank_from(region, call, members, candidate_count());
+    let gone = members.iter().filter(|it| is_old && it.draining);
+    let all = placement::rank(call, members, candidate_count()).into_iter().chain(near).chain(gone);
+    all.map(|member| member.id).filter(|&relay| relay != me).collect()
 }
 
 /// What a peer has said that it holds of a take, if that is still to be believed.

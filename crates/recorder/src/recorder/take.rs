@@ -34,6 +34,21 @@ pub(super) struct Session {
     is_silent: bool,
 }
 
+/// What a home needs in order to tell whether a take's end may have been lost with two other disks.
+#[derive(Debug, Default)]
+pub(super) struct Exposure {
+    /// The relays that its camera may have turned to by earlier member lists.
+    pub former_candidates: BTreeSet<RelayId>,
+    /// Whether those whose disks are unknown have been dialled.
+    pub has_met_candidates: bool,
+    /// Whether one disk is lost, and others have yet to be heard of.
+    pub is_pending: bool,
+    /// Since when its camera has been heard without a break, after that loss.
+    pub attended_since: Option<Time>,
+    /// Whether the disk has been given the manifest with the latest doubt.
+    pub is_doubt_written: bool,
+}
+
 /// A conversation with a peer about one take. It is void once the connection is gone.
 #[derive(Debug)]
 pub(super) struct ManifestSync {
@@ -88,6 +103,7 @@ pub(super) struct TakeState {
     pub has_tail: bool,
     /// Before this it is not ended for its camera.
     pub closes_from: Time,
+    pub exposure: Exposure,
     pub announcement: Announcement,
     /// Whether it has had the camera's word since it started.
     pub has_met_camera: bool,
@@ -137,6 +153,7 @@ impl TakeState {
             owes_tombstone: false,
             has_tail: false,
             closes_from: now,
+            exposure: Exposure::default(),
             announcement: Announcement::default(),
             has_met_camera: false,
             provenance: Provenance::default(),
@@ -418,7 +435,8 @@ impl TakeState {
             late: is_late && session.is_some(),
             confirmed,
             erased: self.erased,
-            second_hand: self.provenance.is_second_hand(),
+            // The other home would take this one's word for the end, and not its misgivings.
+            second_hand: self.provenance.is_second_hand() || self.exposure.is_pending,
             unsynced: false,
             owes_archive: false,
             awaits_archive: false,

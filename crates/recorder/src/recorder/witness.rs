@@ -53,6 +53,8 @@ pub(super) struct Witness {
     put_off: BTreeSet<Key>,
     /// The disks that peers have named since the last tick.
     named_disks: BTreeMap<RelayId, u64>,
+    /// Whether the member list has been compared with the kept one since it last changed.
+    is_list_reviewed: bool,
 }
 
 impl Witness {

@@ -168,7 +168,7 @@ fn an_upload_that_overtakes_a_listing_is_not_taken_for_a_loss() {
     }
 }
 
-fn is_whole_in_archive_alone(site: &Site) -> bool {
+pub fn is_whole_in_archive_alone(site: &Site) -> bool {
     let (takes, mut is_whole) = (site.archive.takes(None), false);
     let read = |key: &_, _, frame| site.archive.frame(key, frame).cloned();
     let note = |finding| {

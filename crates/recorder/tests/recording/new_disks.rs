@@ -1,10 +1,55 @@
 //! Two disks that are lost together, to which a camera may have turned unknown to its old homes.
 
+use std::sync::Arc;
+
+use panorelay_proto::member::Member;
+use panorelay_proto::placement;
+use panorelay_proto::units::Rate;
+use panorelay_recorder::{DiskEvent, Unread};
+
 use crate::site::Site;
 
+/// Changes a relay's entry in every running relay's member list.
+pub fn relist(site: &mut Site, relay: usize, change: impl FnOnce(&mut Member)) {
+    let mut members = site.members.to_vec();
+    change(&mut members[relay]);
+    site.members = members.into();
+    let recorders = site.relays.iter_mut().flat_map(|relay| &mut relay.recorder);
+    recorders.for_each(|recorder| recorder.set_members(site.members.clone()));
+}
+
+/// As etcd has a relay whose lease has run out.
+pub fn list_as_lost(site: &mut Site, relay: usize) {
+    relist(site, relay, |it| (it.draining, it.capacity, it.is_lost) = (true, Rate::ZERO, true));
+}
+
+/// Now, and once relays have ended the take.
+#[track_caller]
+pub fn assert_fails_aloud(site: &mut Site) {
+    for wait_s in [10.0, 130.0] {
+        site.run(wait_s);
+        let account = site.verify();
+        assert!(site.saved().without(&account.present).len() > 150);
+        assert!(!account.is_whole(), "saved frames are missing in silence");
+    }
+}
+
+#[track_caller]
+pub fn assert_stays_whole(site: &mut Site) {
+    for wait_s in [10.0, 130.0] {
+        site.run(wait_s);
+        assert!(site.verify().is_whole(), "a take with all its frames is not read");
+    }
+    assert!(site.verify().manifest.is_closed());
+}
+
+pub fn lost_beyond_a_cut(relays: usize, homes: [usize; 2], cut_s: f64) -> Site {
+    lose_beyond_a_cut(Site::new(relays), homes, cut_s)
+}
+
 /// The camera saves to `homes` beyond a cut and dies. They lose their disks, and are left switched off.
-fn lost_beyond_a_cut(relays: usize, homes: [usize; 2], cut_s: f64) -> Site {
-    let mut site = Site::new(relays);
+pub fn lose_beyond_a_cut(mut site: Site, homes: [usize; 2], cut_s: f64) -> Site {
+    let relays = site.relays.len();
     site.run(3.0);
     site.apart = (0..relays).filter(|relay| !homes.contains(relay)).collect();
     site.set_homes(&homes);
@@ -17,7 +62,7 @@ fn lost_beyond_a_cut(relays: usize, homes: [usize; 2], cut_s: f64) -> Site {
     site
 }
 
-fn replace(site: &mut Site, relays: &[usize]) {
+pub fn replace(site: &mut Site, relays: &[usize]) {
     relays.iter().for_each(|&relay| site.wipe(relay));
     relays.iter().for_each(|&relay| site.start(relay));
 }
@@ -125,8 +170,7 @@ fn two_lost_disks_fail_no_take_that_had_ended_or_goes_on() {
 }
 
 #[test]
-#[should_panic(expected = "saved frames are missing in silence")]
-fn known_issue_a_take_ends_early_if_a_home_beyond_a_cut_is_removed_and_the_other_loses_its_disk() {
+fn a_take_fails_aloud_if_a_home_beyond_a_cut_is_removed_and_the_other_loses_its_disk() {
     let mut site = lost_beyond_a_cut(4, [0, 3], 0.0);
     site.unlist_last();
     site.start(0);
@@ -134,6 +178,181 @@ fn known_issue_a_take_ends_early_if_a_home_beyond_a_cut_is_removed_and_the_other
     let account = site.verify();
     assert!(site.saved().without(&account.present).len() > 150);
     assert!(!account.is_whole(), "saved frames are missing in silence");
+}
+
+#[test]
+fn new_disks_count_though_their_relays_had_long_been_listed_as_lost() {
+    for (down_s, restarts) in [(5.0, false), (5.0, true), (200.0, false), (200.0, true)] {
+        let mut site = lost_beyond_a_cut(5, [3, 4], 0.0);
+        let working = site.members.clone();
+        [3, 4].into_iter().for_each(|relay| list_as_lost(&mut site, relay));
+        (0..3).filter(|_| restarts).for_each(|relay| site.start(relay));
+        site.run(down_s);
+        for relay in [3, 4] {
+            relist(&mut site, relay, |it| *it = working[relay].clone());
+            site.start(relay);
+            site.run(10.0);
+        }
+        assert_fails_aloud(&mut site);
+    }
+}
+
+#[test]
+fn relays_that_were_lost_before_a_take_began_cast_no_doubt_on_it() {
+    let mut site = Site::new(5);
+    site.run(3.0);
+    site.finish();
+    let working = site.members.clone();
+    for relay in [3, 4] {
+        site.wipe(relay);
+        list_as_lost(&mut site, relay);
+    }
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
+    site.run(3.0);
+    site.kill_camera();
+    site.run(130.0);
+    for relay in [3, 4] {
+        relist(&mut site, relay, |it| *it = working[relay].clone());
+        site.start(relay);
+    }
+    assert_stays_whole(&mut site);
+}
+
+#[test]
+fn new_disks_count_in_the_cameras_region_whatever_their_rank_in_the_whole_cluster() {
+    let mut site = Site::new(16);
+    let ranked = placement::rank(&site.key.call, &site.members, 16);
+    let last = ranked.iter().rev().map(|member| member.id.0 as usize).filter(|&relay| relay > 1);
+    let homes: [usize; 2] = Vec::from_iter(last.take(2)).try_into().unwrap();
+    for relay in [0, 1, homes[0], homes[1]] {
+        relist(&mut site, relay, |it| it.region = "north".into());
+    }
+    (0..16).for_each(|relay| site.power_off(relay));
+    (0..16).for_each(|relay| site.start(relay));
+    site.run(3.0);
+    let mut site = lose_beyond_a_cut(site, homes, 0.0);
+    replace(&mut site, &homes);
+    assert_fails_aloud(&mut site);
+}
+
+/// In mid-take its homes start as after an upgrade: with no candidate's number, and without being behind.
+#[test]
+fn new_disks_count_of_candidates_that_had_shared_no_take_with_the_homes() {
+    let mut site = Site::new(8);
+    site.run(20.0);
+    for home in 0..2 {
+        site.kill(home);
+        site.relays[home].disk.stamps.disks.retain(|relay, _| relay.0 < 2);
+        site.start(home);
+        site.run(10.0);
+    }
+    let ranked = placement::rank(&site.key.call, &site.members, 8);
+    let last = ranked.iter().rev().map(|member| member.id.0 as usize).filter(|&relay| relay > 1);
+    let homes: [usize; 2] = Vec::from_iter(last.take(2)).try_into().unwrap();
+    let mut site = lose_beyond_a_cut(site, homes, 0.0);
+    replace(&mut site, &homes);
+    assert_fails_aloud(&mut site);
+}
+
+#[test]
+fn a_power_cut_at_any_moment_loses_no_doubt() {
+    for steps in 0..60 {
+        let mut site = lost_beyond_a_cut(3, [0, 2], 0.0);
+        replace(&mut site, &[0]);
+        site.run(10.0);
+        site.start(2);
+        site.run(f64::from(steps) * 0.01);
+        // The stamps are written, and the sync behind them is not.
+        site.relays.iter_mut().for_each(|relay| relay.syncs_stuck = true);
+        site.run(6.0);
+        (0..3).for_each(|relay| site.power_off(relay));
+        site.relays.iter_mut().for_each(|relay| relay.syncs_stuck = false);
+        (0..3).for_each(|relay| site.start(relay));
+        assert_fails_aloud(&mut site);
+    }
+}
+
+#[test]
+fn a_refilled_home_does_not_vouch_for_an_end_that_the_other_has_yet_to_doubt() {
+    let mut site = lost_beyond_a_cut(4, [0, 3], 0.0);
+    site.start(0);
+    site.run(20.0);
+    site.kill(1);
+    site.start(3);
+    site.run(10.0);
+    // Relays 0 and 3 have never heard it with their new disks, unless it returns. It is given up.
+    let members: Arc<[Member]> = [0, 2, 3].map(|relay| site.members[relay].clone()).into();
+    let recorders = site.relays.iter_mut().flat_map(|relay| &mut relay.recorder);
+    recorders.for_each(|recorder| recorder.set_members(members.clone()));
+    assert_fails_aloud(&mut site);
+}
+
+#[test]
+fn a_take_that_could_not_be_read_when_the_disks_were_lost_is_doubted_once_it_can() {
+    let mut site = lost_beyond_a_cut(3, [0, 2], 0.0);
+    site.kill(1);
+    let mut disk = std::mem::take(&mut site.relays[1].disk);
+    (site.relays[1].disk.stamps, site.relays[1].disk.stamp) = (disk.stamps.clone(), disk.stamp);
+    site.start(1);
+    let unread = Unread { takes: [site.key.clone()].into(), ..Unread::default() };
+    let net = &mut panorelay_proto::sample::Wire(0);
+    let recorder = site.relays[1].recorder.as_mut().unwrap();
+    recorder.on_disk(site.now, DiskEvent::Reloaded(Vec::new(), unread), net);
+    replace(&mut site, &[0, 2]);
+    site.run(10.0);
+    (disk.stamps, disk.stamp) = (site.relays[1].disk.stamps.clone(), site.relays[1].disk.stamp);
+    site.relays[1].disk = disk;
+    site.start(1);
+    assert_fails_aloud(&mut site);
+}
+
+#[test]
+fn a_take_that_goes_on_after_the_first_loss_is_not_doubted_at_the_second() {
+    let mut site = Site::new(4);
+    site.run(3.0);
+    site.wipe(3);
+    replace(&mut site, &[2]);
+    site.run(10.0);
+    site.kill_camera();
+    site.start(3);
+    assert_stays_whole(&mut site);
+}
+
+#[test]
+fn a_doubt_that_comes_after_a_take_was_archived_outlasts_its_homes() {
+    let mut site = Site::with_archive(5);
+    (3..5).for_each(|relay| site.relays[relay].archive_down = true);
+    let mut site = lose_beyond_a_cut(site, [3, 4], 0.0);
+    (3..5).for_each(|relay| site.relays[relay].archive_down = false);
+    site.start(3);
+    site.run(300.0);
+    assert!(site.on_disk(0).is_empty() && site.on_disk(1).is_empty());
+    site.start(4);
+    site.run(10.0);
+    assert!(!crate::doubt::is_whole_in_archive_alone(&site));
+    // Both homes leave the cluster.
+    (0..2).for_each(|relay| site.kill(relay));
+    let members: Arc<[Member]> = site.members[2..].into();
+    let recorders = site.relays.iter_mut().flat_map(|relay| &mut relay.recorder);
+    recorders.for_each(|recorder| recorder.set_members(members.clone()));
+    assert_fails_aloud(&mut site);
+}
+
+/// Nothing tells these two disks from any others that are lost at some time after a take was ended.
+#[test]
+#[should_panic(expected = "saved frames are missing in silence")]
+fn known_issue_a_take_ends_early_if_its_camera_came_back_to_other_homes_and_both_lose_their_disks()
+{
+    let mut site = Site::new(4);
+    site.run(3.0);
+    site.without_camera(|site| site.run(130.0));
+    site.apart = vec![0, 1];
+    site.set_homes(&[2, 3]);
+    site.run(8.0);
+    site.kill_camera();
+    replace(&mut site, &[2, 3]);
+    site.apart.clear();
+    assert_fails_aloud(&mut site);
 }
 
 /// To its homes, the camera may have turned to those two beyond a cut.

@@ -91,6 +91,8 @@ pub struct Relay {
     pub archive_down: bool,
     /// While set, requests wait for the disk.
     pub disk_stuck: bool,
+    /// While set, syncs never end, though the stamps are kept.
+    pub syncs_stuck: bool,
     /// While set, it hears no other relay, though they hear it.
     pub deaf: bool,
     /// What reaches it before this time waits until then, if it is from the operator.
@@ -587,14 +589,25 @@ impl Site {
         self.answer_probes();
         for (
             node,
-            Relay { recorder, disk, remembered, own_archive, archive_down, disk_stuck, .. },
+            Relay {
+                recorder,
+                disk,
+                remembered,
+                own_archive,
+                archive_down,
+                disk_stuck,
+                syncs_stuck,
+                ..
+            },
         ) in self.relays.iter_mut().enumerate()
         {
             let Some(recorder) = recorder else { continue };
             if recorder.deadline() <= now {
                 recorder.wake(now, self.wires.of(node));
             }
-            let requests = if *disk_stuck { vec![] } else { recorder.disk_requests().collect() };
+            let mut requests =
+                if *disk_stuck { vec![] } else { recorder.disk_requests().collect() };
+            requests.retain(|request| !*syncs_stuck || !matches!(request, DiskRequest::Sync));
             for event in requests.into_iter().filter_map(|request| disk.serve(request)) {
                 recorder.on_disk(now, event, self.wires.of(node));
             }

@@ -3,16 +3,22 @@
 //! A camera may have left its homes for those two, beyond a cut, and nothing else is left to show it.
 //! Either would have told the old homes. So there is no doubt if one was heard with its old disk after
 //! the other had its new one, nor for a relay that was never known to have another.
+//!
+//! A member that is removed takes its disk with it. But a cluster is made smaller that way too, so
+//! two removals count only if one of those members was known to be lost.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::Key;
 use panorelay_proto::units::Time;
 
-use super::{MAX_WITNESSED, Witness};
+use super::{HEARING, MAX_WITNESSED, Witness};
+use crate::KeptStamps;
 use crate::recorder::peers::Peers;
 use crate::recorder::store::Store;
-use crate::recorder::sync::rank_candidates;
+use crate::recorder::sync::{candidates_of, possible_homes};
+use crate::recorder::take::TakeState;
 
 impl Witness {
     pub fn disk_of(&self, relay: RelayId) -> Option<u64> {
@@ -25,14 +31,47 @@ impl Witness {
     }
 
     pub fn unheard_disks(&self) -> BTreeSet<RelayId> {
-        self.kept.exposed.iter().flat_map(|(_, unheard)| unheard).copied().collect()
+        let exposed = self.kept.exposed.iter().chain(&self.kept.exposed_by_removal);
+        exposed.flat_map(|(_, unheard)| unheard).copied().collect()
+    }
+
+    /// Returns the members that are no longer listed, and whether each was lost.
+    fn review_list(&mut self, peers: &Peers) -> BTreeMap<RelayId, bool> {
+        if std::mem::replace(&mut self.is_list_reviewed, true) {
+            return BTreeMap::new();
+        }
+        let listed = BTreeMap::from_iter(peers.members.iter().map(|it| (it.id, it.is_lost)));
+        self.has_news |= self.kept.listed != listed;
+        let mut removed = std::mem::replace(&mut self.kept.listed, listed);
+        removed.retain(|relay, _| !self.kept.listed.contains_key(relay));
+        removed
+    }
+}
+
+impl KeptStamps {
+    fn all_exposed(&mut self) -> impl Iterator<Item = &mut (Key, BTreeSet<RelayId>)> {
+        self.exposed.iter_mut().chain(&mut self.exposed_by_removal)
+    }
+}
+
+impl TakeState {
+    fn is_open_at(&self, me: RelayId) -> bool {
+        self.manifest.pair.relays.contains(&me) && !self.manifest.is_closed() && !self.erased
     }
 }
 
 impl Store {
+    /// Call it before the member list changes.
+    pub fn remember_candidates(&mut self, peers: &Peers) {
+        self.witness.is_list_reviewed = false;
+        for take in self.takes.values_mut().filter(|take| take.is_open_at(self.me)) {
+            take.exposure.former_candidates = possible_homes(take, self.me, peers);
+        }
+    }
+
     /// Takes in the disks that peers have named, and dials the peers that are yet to name theirs.
     pub fn review_disks(&mut self, now: Time, peers: &mut Peers) {
-        if !peers.has_members {
+        if !peers.has_members || !self.witness.is_on {
             return;
         }
         let mut replaced = Vec::new();
@@ -42,52 +81,137 @@ impl Store {
                 continue;
             }
             let before = kept.disks.insert(relay, disk);
-            *has_news |= before != Some(disk) || !kept.exposed.is_empty();
+            *has_news |= before != Some(disk);
             if before.is_some_and(|before| before != disk) {
-                replaced.push(relay);
+                replaced.push((relay, true));
             } else {
-                kept.exposed.iter_mut().for_each(|(_, unheard)| _ = unheard.remove(&relay));
+                kept.all_exposed().for_each(|(_, unheard)| *has_news |= unheard.remove(&relay));
             }
         }
-        for relay in replaced {
-            self.doubt_exposed(now, relay);
-            self.expose(relay, peers);
+        let removed = self.witness.review_list(peers);
+        for (relay, is_lost) in replaced.into_iter().chain(removed.clone()) {
+            self.doubt_exposed(relay, is_lost);
+            self.expose(relay, is_lost, &removed, peers);
         }
-        self.witness.kept.exposed.retain_mut(|(key, unheard)| {
-            unheard.retain(|relay| peers.members.iter().any(|member| member.id == *relay));
-            !unheard.is_empty() && self.takes.get(key).is_none_or(|take| take.may_go_on())
-        });
+        self.write_doubts(now);
+        self.forget_exposed(now);
+        self.meet_candidates(now, peers);
         self.witness.unheard_disks().into_iter().for_each(|relay| _ = peers.address(now, relay));
     }
 
-    /// A relay has lost its disk. That is the second for the takes that were waiting to hear it.
-    fn doubt_exposed(&mut self, now: Time, relay: RelayId) {
-        let exposed = self.witness.kept.exposed.iter_mut();
-        let keys = exposed.filter_map(|(key, unheard)| unheard.remove(&relay).then(|| key.clone()));
-        for key in Vec::from_iter(keys) {
-            let Some(take) = self.takes.get_mut(&key).filter(|it| it.may_go_on()) else { continue };
-            // It was given every frame that was saved until the camera left it.
-            let end = take.held.end().max(take.manifest.saved.end());
-            take.manifest.doubted_end = take.manifest.doubted_end.max(Some(end));
-            self.write_manifest(now, &key);
-            self.active.insert(key);
+    /// A disk can be seen to be new only if the old one was known. Relays that were upgraded, and have
+    /// shared no take, have yet to meet.
+    fn meet_candidates(&mut self, now: Time, peers: &mut Peers) {
+        for key in &self.active {
+            if let Some(take) = self.takes.get_mut(key)
+                && take.announcement.is_overdue
+                && take.is_open_at(self.me)
+                && !std::mem::replace(&mut take.exposure.has_met_candidates, true)
+            {
+                let homes = possible_homes(take, self.me, peers).into_iter();
+                let unknown = homes.filter(|&relay| self.witness.disk_of(relay).is_none());
+                unknown.for_each(|relay| peers.meet(now, relay));
+            }
         }
     }
 
-    /// It is the first for the open takes whose ends this relay would vouch for.
-    fn expose(&mut self, relay: RelayId, peers: &Peers) {
-        for (key, take) in &mut self.takes {
-            let is_home = take.manifest.pair.relays.contains(&self.me);
-            if !is_home || take.manifest.is_closed() || take.provenance.is_second_hand() {
-                continue;
+    /// A relay's disk has gone. That is the second for the takes that were waiting to hear it.
+    fn doubt_exposed(&mut self, relay: RelayId, is_lost: bool) {
+        let KeptStamps { exposed, exposed_by_removal, doubted, .. } = &mut self.witness.kept;
+        for (key, unheard) in
+            exposed.iter_mut().chain(exposed_by_removal.iter_mut().filter(|_| is_lost))
+        {
+            if unheard.remove(&relay) {
+                doubted.insert(key.clone());
+                self.takes.entry(key.clone()).and_modify(|it| it.exposure.is_doubt_written = false);
             }
-            rank_candidates(take, peers);
-            let homes = take.candidates.iter().chain(&take.manifest.pair.relays);
-            let mut others = BTreeSet::from_iter(homes.copied().filter(|&it| it != self.me));
+        }
+    }
+
+    /// It is the first for the open takes whose ends this relay would vouch for, or may once it can
+    /// read them.
+    fn expose(
+        &mut self,
+        relay: RelayId,
+        is_lost: bool,
+        removed: &BTreeMap<RelayId, bool>,
+        peers: &Peers,
+    ) {
+        let unread = self.unread.takes.iter().filter(|key| !self.takes.contains_key(key));
+        let with_removed = |mut homes: BTreeSet<_>, is_old: bool| {
+            homes.extend(removed.keys().filter(|_| is_old));
+            homes
+        };
+        let mut open = Vec::from_iter(unread.map(|key| {
+            (key.clone(), with_removed(candidates_of(&key.call, self.me, peers, true), true))
+        }));
+        for (key, take) in &mut self.takes {
+            if take.is_open_at(self.me) && !take.provenance.is_second_hand() {
+                let homes = possible_homes(take, self.me, peers);
+                open.push((key.clone(), with_removed(homes, !take.has_met_camera)));
+                take.exposure.attended_since = None;
+            }
+        }
+        let Witness { kept, stamped_at, .. } = &mut self.witness;
+        let exposed = if is_lost { &mut kept.exposed } else { &mut kept.exposed_by_removal };
+        for (key, mut others) in open {
             if others.remove(&relay) {
-                self.witness.kept.exposed.push((key.clone(), others));
+                exposed.push((key, others));
                 // A new stamp has every peer give its testimony again.
-                self.witness.stamped_at = None;
+                *stamped_at = None;
+            }
+        }
+    }
+
+    /// Puts each doubt into its manifest. It is kept beside the disks' numbers until that is synced.
+    fn write_doubts(&mut self, now: Time) {
+        for key in self.witness.kept.doubted.clone() {
+            let is_due = |take: &TakeState| take.may_go_on() && !take.exposure.is_doubt_written;
+            let is_done = match self.takes.get_mut(&key) {
+                None => !self.unread.takes.contains(&key) && !self.unread.hides_takes,
+                Some(take) if is_due(take) => {
+                    // It was given every frame that was saved until the camera left it.
+                    let end = take.held.end().max(take.manifest.saved.end());
+                    take.manifest.doubted_end = take.manifest.doubted_end.max(Some(end));
+                    take.exposure.is_doubt_written = true;
+                    self.write_manifest(now, &key);
+                    self.active.insert(key.clone());
+                    false
+                }
+                Some(take) => take.is_written() && !self.commit.has_manifest(&key),
+            };
+            if is_done {
+                self.witness.kept.doubted.remove(&key);
+                self.witness.has_news = true;
+            }
+        }
+    }
+
+    /// Stops waiting for disks that can no longer tell more of a take. Its camera says itself what it
+    /// has saved, if it is heard for a while.
+    fn forget_exposed(&mut self, now: Time) {
+        let Witness { kept, has_news, .. } = &mut self.witness;
+        let mut pending = BTreeMap::new();
+        for exposed in [&mut kept.exposed, &mut kept.exposed_by_removal] {
+            exposed.retain_mut(|(key, unheard)| {
+                unheard.retain(|relay| kept.listed.contains_key(relay));
+                let is_settled = self.takes.get_mut(key).is_some_and(|take| {
+                    let since =
+                        take.chains_from().map(|_| take.exposure.attended_since.unwrap_or(now));
+                    take.exposure.attended_since = since;
+                    !take.may_go_on() || since.is_some_and(|since| now - since > HEARING)
+                });
+                let is_pending = !is_settled && !unheard.is_empty();
+                *pending.entry(key.clone()).or_default() |= is_pending;
+                *has_news |= !is_pending;
+                is_pending
+            });
+        }
+        for (key, is_pending) in pending {
+            if let Some(take) = self.takes.get_mut(&key)
+                && std::mem::replace(&mut take.exposure.is_pending, is_pending) != is_pending
+            {
+                self.active.insert(key);
             }
         }
     }
