@@ -299,6 +299,10 @@ impl Source for Feed {
         self.catch_up.is_urgent()
     }
 
+    fn is_cut_off(&self) -> bool {
+        !self.is_connected
+    }
+
     fn prepare(&mut self, format: &Format) {
         self.format = Some(*format);
         self.stream.input.prepare(format);

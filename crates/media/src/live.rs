@@ -123,6 +123,7 @@ pub struct LiveEncoder {
     notices: VecDeque<Notice>,
     measured: bool,
     stalled: bool,
+    is_stopped: bool,
     losses: Losses,
     /// How the source ended, once it has. The frames that are pending still go out.
     ending: Option<Result<(), Error>>,
@@ -153,6 +154,7 @@ impl LiveEncoder {
             notices: VecDeque::new(),
             measured: false,
             stalled: false,
+            is_stopped: false,
             losses: Losses::default(),
             ending: None,
             slip_check: clock() + SLIP_WINDOW,
@@ -162,6 +164,11 @@ impl LiveEncoder {
     /// Its take, its catalog and its budget.
     pub fn encoder(&mut self) -> &mut SphereEncoder {
         &mut self.encoder
+    }
+
+    /// Takes no more from the source. The steps that are left give what has been taken, and then the end.
+    pub fn stop(&mut self) {
+        self.is_stopped = true;
     }
 
     /// Waits for whatever comes next, for a few seconds at most.
@@ -179,7 +186,10 @@ impl LiveEncoder {
             if let Some(ending) = &mut self.ending {
                 return std::mem::replace(ending, Ok(())).map(|()| Step::End);
             }
-            let advance = self.source.advance();
+            let advance = if self.is_stopped { Ok(Advance::Ended) } else { self.source.advance() };
+            if matches!(advance, Ok(Advance::Ended) | Err(_)) {
+                self.encoder.end();
+            }
             if !matches!(advance, Ok(Advance::Frame)) && self.encoder.holds_sound(&*self.source) {
                 // No other frame of that stream may come to carry it.
                 self.encoder.submit(&*self.source, (self.pace.clock)(), true)?;

@@ -19,9 +19,7 @@ use panorelay_proto::unit::TakeId;
 
 use crate::Error;
 use crate::lineage::{Lineage, Name};
-use crate::sound::{
-    self, DELAY_SAMPLES, LATE_FLAG, PACKET_SAMPLES, SAMPLE_RATE, Sample, VOICE_FLAG,
-};
+use crate::sound::{self, LATE_FLAG, PACKET_SAMPLES, SAMPLE_RATE, Sample, VOICE_FLAG};
 
 const TIME_BYTES: usize = 5;
 const PROOF: [u8; TIME_BYTES] = [0xff; TIME_BYTES];
@@ -137,9 +135,7 @@ impl Writer {
     }
 
     fn end_run(&mut self, unit: &mut Vec<u8>) -> Result<(), Error> {
-        let waiting = self.opus.waiting();
-        let silence = (waiting + DELAY_SAMPLES).next_multiple_of(PACKET_SAMPLES) - waiting;
-        self.encode(&vec![[0.0; 2]; silence], unit)?;
+        self.encode(&vec![[0.0; 2]; self.opus.padding(0)], unit)?;
         self.run = None;
         Ok(())
     }

@@ -70,6 +70,11 @@ pub(crate) fn entries(unit: &[u8]) -> impl Iterator<Item = Option<(u16, &[u8])>>
     })
 }
 
+/// Whether a sample would be more than nothing in 16 bits.
+pub(crate) fn is_audible(sample: &Sample) -> bool {
+    sample.iter().any(|it| it.abs() >= 1.0 / 32_768.0)
+}
+
 /// Decodes the packets of an [`Encoder`], or of any camera.
 pub(crate) struct Decoder(OpusDecoder);
 
@@ -99,6 +104,8 @@ pub(crate) struct Encoder {
     /// Less than a packet, left over from the last frame.
     waiting: Vec<Sample>,
     packets: u32,
+    /// How many samples of silence the sound so far ends with.
+    silent: usize,
 }
 
 impl Encoder {
@@ -106,18 +113,26 @@ impl Encoder {
         let opus = OpusEncoder::new(SAMPLE_RATE as i32, 2, Application::Audio);
         let mut opus = opus.expect("Opus has 48 kHz stereo");
         opus.bitrate_bps = BITRATE.0 as i32;
-        Self { opus, waiting: Vec::new(), packets: 0 }
+        Self { opus, waiting: Vec::new(), packets: 0, silent: usize::MAX }
     }
 
-    /// How many samples wait for the rest of their packet.
-    pub fn waiting(&self) -> usize {
-        self.waiting.len()
+    /// Whether anything audible has gone in, and is in no packet yet.
+    pub fn holds_sound(&self) -> bool {
+        self.silent < self.waiting.len() + DELAY_SAMPLES
+    }
+
+    /// How much silence brings out all that has gone in, after so many `more` samples.
+    pub fn padding(&self, more: usize) -> usize {
+        let held = self.waiting.len() + more;
+        (held + DELAY_SAMPLES).next_multiple_of(PACKET_SAMPLES) - held
     }
 
     /// The unit for a frame with this sound: every packet that it completes.
     pub fn encode(&mut self, sound: &[Sample]) -> Result<Bytes, Error> {
         let mut unit = self.packets.to_be_bytes().to_vec();
         self.waiting.extend_from_slice(sound);
+        let silent = sound.iter().rev().position(is_audible);
+        self.silent = silent.unwrap_or(self.silent.saturating_add(sound.len()));
         for samples in self.waiting.chunks_exact(PACKET_SAMPLES) {
             let mut packet = [0; MAX_PACKET_BYTES];
             let len = self.opus.encode(samples.as_flattened(), PACKET_SAMPLES, &mut packet);

@@ -82,6 +82,16 @@ pub trait Source: Send + Sync {
         false
     }
 
+    /// Whether the present frame is known to be the last. Nothing live can know that in time.
+    fn is_last(&self) -> bool {
+        false
+    }
+
+    /// Whether its stream has broken off, so that any frames to come are another's.
+    fn is_cut_off(&self) -> bool {
+        false
+    }
+
     /// What has been lost since this was last asked.
     fn take_losses(&mut self) -> Losses {
         Losses::default()

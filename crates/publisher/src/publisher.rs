@@ -93,7 +93,12 @@ impl Publisher {
         if self.voices.is_some() {
             live.encoder().record_origins();
         }
-        while self.wait_until(clock::now())? {
+        let mut is_stopped = false;
+        loop {
+            if !is_stopped && !self.wait_until(clock::now())? {
+                is_stopped = true;
+                live.stop();
+            }
             match live.step()? {
                 Step::Frame(units) => {
                     self.describe(live.encoder().catalog().clone())?;
@@ -107,13 +112,13 @@ impl Publisher {
                         self.config.notice(notice);
                     }
                 }
+                Step::End if is_stopped => return Ok(()),
                 Step::End => {
                     self.config.notice("The input has ended");
-                    break;
+                    return Ok(());
                 }
             }
         }
-        Ok(())
     }
 
     /// Goes on with a later take. Relays then refuse the last, so that one is first seen saved.

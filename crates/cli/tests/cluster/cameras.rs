@@ -111,6 +111,28 @@ fn a_drain_records_all_that_had_arrived() {
 }
 
 #[test]
+fn the_last_sound_of_a_camera_that_has_gone_is_saved_before_its_take_ends() {
+    let cluster = Cluster::start(2);
+    let ingest = cluster.ingest("--cores 2");
+    // Twelve seconds, of which only the last 5 ms are not silent.
+    let tone = "aevalsrc=gte(t\\,11.995)*sin(9000*t)/2:s=44100:d=12";
+    let inputs = format!("-f lavfi -i {} -f lavfi -i {tone} -t 12", shaded("80+N"));
+    let encoding = "-c:v libx264 -preset ultrafast -qp 0 -g 10 -c:a pcm_s16le";
+    ffmpeg(&format!("{inputs} {encoding} -f flv {}", ingest.url("rtmp", &cluster.key("hall"))));
+    ingest.saves_more("hall");
+    eventually("all is saved", || {
+        let call = call(&ingest, "hall");
+        call["state"] == "reconnecting" && call["saved"] == call["frames"]
+    });
+    eventually("the tone is recorded", || {
+        let (_folder, path) = exported(&cluster, "hall");
+        let samples = ffmpeg(&format!("-i {path} -ac 1 -ar 8000 -f s8 -"));
+        samples.iter().filter(|&&it| (it as i8).unsigned_abs() > 20).count() >= 24
+    });
+    assert_eq!(call(&ingest, "hall")["state"], "reconnecting");
+}
+
+#[test]
 fn a_drain_saves_all_of_a_camera_that_is_ahead_and_moves_to_another_ingest() {
     move_a_camera(&ahead_by(8), Duration::ZERO, true);
 }

@@ -90,6 +90,7 @@ pub struct SphereEncoder {
     sound: Option<sound::Encoder>,
     /// None unless the take is recorded.
     origins: Option<origin::Writer>,
+    has_ended: bool,
     catalog: Catalog,
     base_mse: Vec<Mean>,
     pending: VecDeque<Pending>,
@@ -155,6 +156,7 @@ impl SphereEncoder {
             controllers: std::array::from_fn(|rung| RateController::new(guess(rung))),
             sound: take.sound.then(sound::Encoder::new),
             origins: None,
+            has_ended: false,
             catalog: Catalog::nominal(&take),
             base_mse: vec![Mean::default(); take.layout.tile_count()],
             pending: VecDeque::new(),
@@ -204,9 +206,19 @@ impl SphereEncoder {
         Ok(self.finish(None)?.expect("a frame is pending"))
     }
 
-    /// Whether a source that has stopped leaves late sound behind, unless a still of it is submitted.
+    /// Notes that the source has given its last frame, so that a still's sound may outlast the still.
+    pub(crate) fn end(&mut self) {
+        self.has_ended = true;
+    }
+
+    /// Whether a recording may lack sound unless a still is submitted of a source that has stopped. Sound that
+    /// came in time waits through a mere stall, and joins what follows.
     pub(crate) fn holds_sound(&self, source: &dyn Source) -> bool {
-        self.origins.as_ref().zip(source.origin()).is_some_and(|(it, last)| it.holds_sound(last))
+        let is_over = self.has_ended || source.is_cut_off();
+        self.origins.as_ref().is_some_and(|late| {
+            source.origin().is_some_and(|last| late.holds_sound(last))
+                || (is_over && self.sound.as_ref().is_some_and(sound::Encoder::holds_sound))
+        })
     }
 
     /// Paints the source's present frame, and starts to encode it. A still of the last is silent.
@@ -240,9 +252,17 @@ impl SphereEncoder {
             }
         }
         let id = UnitId { track: Track::SOUND, frame };
-        let silence = is_still.then(|| vec![[0.0; 2]; source.sound().len()]);
-        let samples = silence.as_deref().unwrap_or(source.sound());
-        let mut sound = self.sound.as_mut().map(|it| it.encode(samples)).transpose()?;
+        let encode = |opus: &mut sound::Encoder| {
+            let len = source.sound().len();
+            let mut samples = if is_still { Vec::new() } else { source.sound().to_vec() };
+            let padded = match self.has_ended || source.is_last() {
+                true => samples.len() + opus.padding(samples.len()),
+                false => 0,
+            };
+            samples.resize(len.max(padded), [0.0; 2]);
+            opus.encode(&samples)
+        };
+        let mut sound = self.sound.as_mut().map(encode).transpose()?;
         if let Some((writer, origin)) = self.origins.as_mut().zip(source.origin()) {
             let mut unit = sound.map_or(sound::SILENT_UNIT.to_vec(), Vec::from);
             match is_still {

@@ -33,6 +33,8 @@ const BT709: [&str; 6] =
 const MAX_STILL_S: f64 = 3600.0;
 /// A gap that does not fit into that is cut to this.
 const CUT_GAP_S: f64 = 10.0;
+/// Opus delays sound, so a take's outlasts its pictures by this. The next take's begins as much later.
+const DELAY_S: f64 = sound::DELAY_SAMPLES as f64 / sound::SAMPLE_RATE as f64;
 
 /// A gap in a take that is shorter in the file than it was.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -172,7 +174,7 @@ impl Export {
         let heard = (bytes as f64 / sound::raw_offset(1.0) as f64 * fps) as u64;
         self.show_until(heard.min(self.written.frames + (CUT_GAP_S * fps) as u64))?;
         let start_s = self.written.frames as f64 / fps;
-        self.sound.set_len(bytes.min(sound::raw_offset(start_s)))?;
+        self.sound.set_len(bytes.min(sound::raw_offset(start_s + DELAY_S)))?;
         self.places.begin(take.id, start_s);
         let sound = SoundDecoder::new(start_s);
         self.part = Some(Part { fps: take.fps, stitcher, sound, shown: None });
@@ -221,9 +223,8 @@ impl Export {
                 &is_foreign,
             )? & self.places.write(unit, &self.sound)?;
             let next = Anchor { frame: frame.saturating_add(1), place: place(since).max(written) };
-            let delay_s = sound::DELAY_SAMPLES as f64 / f64::from(sound::SAMPLE_RATE);
             (part.shown, part.sound.from_s) =
-                (Some((frame, next)), next.place as f64 / file_fps + delay_s);
+                (Some((frame, next)), next.place as f64 / file_fps + DELAY_S);
             self.written.repeats += 1;
             return Ok(is_whole);
         }
@@ -266,7 +267,8 @@ impl Export {
         let mut whole = scratch.join("picture.mp4");
         self.written.sound = self.sound.metadata()?.len() > 0;
         if self.written.sound {
-            self.sound.set_len(sound::raw_offset(self.written.frames as f64 / self.written.fps))?;
+            let end_s = self.written.frames as f64 / self.written.fps + DELAY_S;
+            self.sound.set_len(sound::raw_offset(end_s))?;
             let mut command = Ffmpeg::command();
             command.arg("-i").arg(&whole).args(["-f", "f32le", "-ar", "48000", "-ac", "2", "-i"]);
             command.arg(scratch.join("sound.raw")).args(["-c:v", "copy", "-c:a", "aac"]);

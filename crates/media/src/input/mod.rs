@@ -63,6 +63,8 @@ struct Timing {
     fps: Option<f64>,
     /// Whether pictures are meant to be left out for that.
     is_thinned: bool,
+    /// Whether it is a file, whose next frame is always at hand.
+    is_file: bool,
     /// Since when the input has been sending, if it is live.
     live_since: Option<Instant>,
     /// The timestamp at which it takes over from another input, without skipping anything.
@@ -101,6 +103,7 @@ pub struct Input {
     due: Option<Instant>,
     /// Whether the frame is the first, which `advance` has yet to give.
     is_first: bool,
+    is_last: bool,
     backlog: Backlog,
     is_hurried: bool,
     has_caught_up: bool,
@@ -167,7 +170,8 @@ impl Input {
         let colours = probe.as_ref().map_or(COLOURS_BY_TAGS, |probe| &probe.colour_filter);
         output_options(command.args(options).args(["-i", name]), colours);
         let live_since = is_live(name).then(Instant::now);
-        let timing = Timing { fps, is_thinned: fps.is_some(), live_since, ..Timing::default() };
+        let timing =
+            Timing { fps, is_thinned: fps.is_some(), is_file, live_since, ..Timing::default() };
         Self::start(name, command, |_| (), None, timing, timeout)
     }
 
@@ -177,7 +181,7 @@ impl Input {
         mut command: Command,
         feed: impl FnOnce(&mut Ffmpeg),
         pump: Option<Arc<Pump>>,
-        Timing { fps, is_thinned, live_since, from_s, ledger }: Timing,
+        Timing { fps, is_thinned, is_file, live_since, from_s, ledger }: Timing,
         timeout: Duration,
     ) -> Result<Self, Error> {
         // A socket has a larger buffer than a pipe, and can time out.
@@ -211,7 +215,7 @@ impl Input {
         ours.set_read_timeout(None)?;
 
         let (queue, frames) = mpsc::sync_channel(QUEUED_FRAMES);
-        std::thread::spawn(move || reader.pass_on(&queue));
+        std::thread::spawn(move || reader.pass_on(&queue, is_file));
         let interval = Duration::from_secs_f64(1.0 / fps);
         Ok(Self {
             name: name.into(),
@@ -233,6 +237,7 @@ impl Input {
             arrived: live_since.unwrap_or_else(Instant::now),
             due: None,
             is_first: live_since.is_none() || from_s.is_some(),
+            is_last: false,
             backlog: Backlog::default(),
             is_hurried: false,
             has_caught_up: false,
@@ -333,6 +338,7 @@ impl Input {
             };
             let skip = self.is_live() && self.is_overdue(&decoded, asked.elapsed());
             (self.arrived, self.unanswered) = (decoded.arrived, Duration::ZERO);
+            self.is_last = decoded.is_last;
             (self.sound, self.origin) = (decoded.frame.sound, decoded.frame.origin);
             if let Some(picture) = decoded.frame.picture {
                 // The reader may have ended already.
@@ -421,6 +427,10 @@ impl Source for Input {
 
     fn due(&self) -> Option<Instant> {
         self.due
+    }
+
+    fn is_last(&self) -> bool {
+        self.is_last
     }
 
     fn take_losses(&mut self) -> Losses {

@@ -40,6 +40,8 @@ pub struct Decoded {
     pub arrived: Instant,
     /// The longest time since the last frame in which neither a picture nor sound came.
     pub silence: Duration,
+    /// Whether it is known that no other follows.
+    pub is_last: bool,
 }
 
 /// Makes frames of ffmpeg's output.
@@ -62,7 +64,8 @@ impl Reader {
             *self.losses.lock().expect("nothing panics with it") +=
                 std::mem::take(&mut self.timeline.losses);
             if let Some(frame) = frame {
-                return Ok(Some(Decoded { frame, arrived: Instant::now(), silence }));
+                let arrived = Instant::now();
+                return Ok(Some(Decoded { frame, arrived, silence, is_last: false }));
             }
             if self.timeline.has_ended() {
                 if let Some(pump) = &self.pump {
@@ -83,9 +86,13 @@ impl Reader {
         }
     }
 
-    /// Passes frames on until the stream or the input ends.
-    pub fn pass_on(mut self, queue: &SyncSender<Result<Decoded, Error>>) {
-        while let Some(decoded) = self.next().transpose() {
+    /// Passes frames on until the stream or the input ends. Those of a file wait until the next is known.
+    pub fn pass_on(mut self, queue: &SyncSender<Result<Decoded, Error>>, is_file: bool) {
+        let mut frames = std::iter::from_fn(|| self.next().transpose()).peekable();
+        while let Some(mut decoded) = frames.next() {
+            if let Ok(decoded) = &mut decoded {
+                decoded.is_last = is_file && frames.peek().is_none();
+            }
             let failed = decoded.is_err();
             if queue.send(decoded).is_err() || failed {
                 return;

@@ -30,6 +30,8 @@ const LOOKAHEAD: usize = 3;
 const HARMLESS_DELAY_S: f64 = 0.04;
 /// How much sound ffmpeg may hold until more comes, or until its end. That alone is not worth telling of.
 const FLUSHED_S: f64 = 0.02;
+/// The most that a codec adds to sound, to fill its last packet.
+const PADDING_S: f64 = 0.05;
 
 /// One picture with the sound that lasts until the next.
 pub struct Frame {
@@ -247,6 +249,13 @@ impl Timeline {
     fn is_complete(&self, end_s: f64) -> bool {
         let is_heard = self.sound.end_s().is_some_and(|heard_s| heard_s >= end_s);
         if self.pictures.is_empty() {
+            // The last sound need not fill its frame. That of a file may be only what pads its last packet.
+            let from_s = self.end_s.map(|it| it + if self.is_live { 0.0 } else { PADDING_S });
+            let is_rest = |from_s| {
+                self.sound.between(from_s, end_s).flat_map(|it| it.1).any(sound::is_audible)
+            };
+            let is_heard =
+                is_heard || (self.has_ended && !self.has_sequel && from_s.is_some_and(is_rest));
             return is_heard && (self.has_ended || self.sound.held_s() > self.wait_for_picture_s);
         }
         let steps = self.pictures.iter().zip(self.pictures.iter().skip(1));

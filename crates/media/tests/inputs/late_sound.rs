@@ -361,10 +361,10 @@ fn late_sound_that_lasts_until_the_end_of_a_take_is_recorded_to_its_last_sample(
 
 #[test]
 #[should_panic(expected = "the last frame's sound is whole")]
-fn known_issue_the_last_hundredths_of_a_second_of_a_takes_sound_are_not_saved() {
+fn known_issue_a_take_that_is_cut_short_lacks_the_last_hundredths_of_a_second_of_its_sound() {
     let tone = tags(30, &format!("{AAC} -af aeval=sin(2*PI*1500*t)/4:c=same"));
     let mut takes = delayed(tone, |_| 0);
-    // A take that ends here has made the same units.
+    // A publisher that dies here has saved the same units.
     takes[0].1.truncate(100);
     let powers = Played::exported(&takes, 30).0.powers;
     assert!(powers[99] > 0.9 * powers[30], "the last frame's sound is whole");

@@ -2,6 +2,7 @@
 
 mod camera;
 mod changed_clock;
+mod endings;
 mod late_sound;
 mod pushed;
 mod timing;

@@ -194,7 +194,8 @@ impl Push {
         };
         let from_s = from.map(|time| time as f64 / SECOND as f64);
         let is_thinned = spacing_s.is_some();
-        let timing = Timing { fps: Some(fps), is_thinned, live_since: Some(began), from_s, ledger };
+        let (fps, live_since) = (Some(fps), Some(began));
+        let timing = Timing { fps, is_thinned, is_file: false, live_since, from_s, ledger };
         let pump = Some(pump.clone());
         let mut input = Input::start("pipe:0", command, feed, pump, timing, START_TIMEOUT)?;
         input.timeout = Duration::MAX;
