@@ -21,6 +21,8 @@ mod smooth;
 mod spread;
 #[path = "../../crates/media/src/input/push/stall.rs"]
 mod stall;
+#[path = "../../crates/media/src/input/push/starts.rs"]
+mod starts;
 #[path = "../../crates/media/src/input/push/window.rs"]
 mod window;
 

@@ -2,7 +2,7 @@
 
 use panorelay_media::Container;
 
-use crate::camera::{AAC, Played, flv, tags};
+use crate::camera::{AAC, Played, clip, flv, tags};
 use crate::pushed::{each, play};
 use crate::timing::shared;
 
@@ -21,6 +21,30 @@ fn pictures_that_are_thinned_out_after_a_clock_turns_slow_are_counted() {
         // The last may have been cut short with its stream.
         let untold = untold(played);
         assert!((0..=1).contains(&untold), "{pictures} in {step_ms} ms: {untold}");
+    });
+}
+
+#[test]
+fn pictures_that_share_timestamps_in_mpeg_ts_without_delimiters_are_all_shown() {
+    // Each with its delimiter, and as many zeros, which may go before any unit.
+    let hevc = "-c:v libx265 -x265-params log-level=none:bframes=0";
+    let codecs: [(_, &[u8], &[u8]); 2] =
+        [("-slices 4", &[0, 0, 0, 1, 9], &[0; 6]), (hevc, &[0, 0, 0, 1, 0x46], &[0; 7])];
+    each(codecs, |(options, delimiter, filler)| {
+        let (mut stream, mut stamp) = (clip(30, &format!("-an {options} -f mpegts")), Vec::new());
+        let starts = stream.chunks_mut(188).filter(|packet| packet[1..3] == [0x41, 0]);
+        for (packet, nth) in starts.zip(0..) {
+            let find = |bytes: &[u8]| packet.windows(bytes.len()).position(|it| it == bytes);
+            let (at, unit) = (find(&[0, 0, 1, 0xe0]).unwrap() + 9, find(delimiter).unwrap());
+            packet[unit..unit + filler.len()].copy_from_slice(filler);
+            if nth % 6 == 0 {
+                stamp = packet[at..at + 5].to_vec();
+            }
+            packet[at..at + 5].copy_from_slice(&stamp);
+        }
+        let played = Played::pushed(Container::MpegTs, stream, 30);
+        assert!(played.rates == [30.0], "{played:?}");
+        played.shows(0..180);
     });
 }
 

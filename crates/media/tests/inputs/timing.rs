@@ -283,7 +283,7 @@ fn crowded_in_disguise() -> Played {
     for tag in sent.iter_mut().filter(|tag| tag.kind == PICTURE) {
         let units = &mut tag.body;
         if units[1] == 0 {
-            // The lengths of units take three bytes, so that only the decoder finds the pictures.
+            // The lengths of units take three bytes, where most cameras give them four.
             units[9] = 0xfe;
         } else {
             let (mut short, mut rest) = (units[..5].to_vec(), &units[5..]);
@@ -297,14 +297,25 @@ fn crowded_in_disguise() -> Played {
 }
 
 #[test]
-#[should_panic(expected = "every picture is shown")]
-fn known_issue_pictures_that_share_timestamps_are_dropped_if_only_a_decoder_can_count_them() {
+fn pictures_that_share_timestamps_are_all_shown_whatever_the_lengths_of_their_units() {
     assert!(crowded_in_disguise().losses.misfits == 0, "every picture is shown");
+}
+
+/// A clock that has always been coarse all but stops. The stream has no sound, and comes all at once.
+fn crowded_without_a_rate() -> Played {
+    let stamp = |tag: &Tag| tag.ms.min(1000) / 100 * 100 + tag.ms.saturating_sub(1000) / 400 * 33;
+    play(restamped(&repeated(&tags(30, "-an"), 2), stamp))
+}
+
+#[test]
+#[should_panic(expected = "every picture is shown")]
+fn known_issue_pictures_are_dropped_if_a_clock_that_was_always_coarse_all_but_stops() {
+    assert!(crowded_without_a_rate().losses.misfits == 0, "every picture is shown");
 }
 
 #[test]
 fn pictures_that_go_on_crowding_in_without_a_rate_are_dropped_and_counted() {
-    let mut shown = crowded_in_disguise();
+    let mut shown = crowded_without_a_rate();
     shown.pictures.dedup();
     assert!(
         shown.losses.misfits > 0 && shown.pictures.len() as u64 + shown.losses.misfits == 360,

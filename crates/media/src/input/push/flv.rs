@@ -6,6 +6,7 @@ use bytes::Buf;
 
 use super::clock::{Clock, SECOND};
 use super::piece::{Codec, Demuxer, Kind, Piece};
+use super::starts;
 
 const FILE_HEADER_BYTES: usize = 13;
 const TAG_HEADER_BYTES: usize = 11;
@@ -41,7 +42,9 @@ impl Flv {
         let stamp_ms = u32::from_be_bytes([tag[7], tag[4], tag[5], tag[6]]);
         // Cameras often stamp a setup 0, whatever their clock says.
         let is_setup = content == Content::Setup;
-        let (stamp, is_new) = (i64::from(stamp_ms) * TICKS_A_MS, begins_picture(id, body));
+        let stamp = i64::from(stamp_ms) * TICKS_A_MS;
+        let setup = codec.as_ref().filter(|it| it.id == id).map_or(&[][..], |it| &it.setup);
+        let is_new = kind == Kind::Picture && begins_picture(id, setup, body);
         let time = (!is_setup).then(|| self.clock.place(kind, stamp, is_new));
         let mut bytes = tag.to_vec();
         let time_ms = (time.unwrap_or(self.clock.now()) / TICKS_A_MS) as u32;
@@ -105,19 +108,22 @@ fn of_picture(body: &[u8]) -> Option<(u8, Content)> {
     }
 }
 
-/// Whether a tag of H.264 or HEVC has a picture's first slice, among units whose lengths take four bytes.
-fn begins_picture(id: u8, body: &[u8]) -> bool {
+/// Whether a tag of H.264 or HEVC has a picture's first slice. The tag of its `setup` says how many bytes
+/// the length of each unit takes (ISO/IEC 14496-15, 5.3.3.1 and 8.3.3.1).
+fn begins_picture(id: u8, setup: &[u8], body: &[u8]) -> bool {
+    let (is_hevc, length_at) = match id {
+        7 | b'a' => (false, 4),
+        12 | b'h' => (true, 21),
+        _ => return false,
+    };
+    let length_bytes = setup.get(TAG_HEADER_BYTES + 5 + length_at).map_or(4, |it| (it & 3) + 1);
     let has_composition = body[0] & 0x8f == 0x81;
     let mut units = body.get(if has_composition { 8 } else { 5 }..).unwrap_or_default();
     std::iter::from_fn(|| {
-        let len = units.try_get_u32().ok()?;
+        let len = units.try_get_uint(length_bytes.into()).ok()?;
         units.split_off(..len as usize)
     })
-    .any(|unit| match (id, unit) {
-        (7 | b'a', [header, 0x80..=0xff, ..]) => matches!(header & 0x1f, 1 | 5),
-        (12 | b'h', [header, _, 0x80..=0xff, ..]) => header >> 1 < 32,
-        _ => false,
-    })
+    .any(|unit| starts::is_first_slice(is_hevc, unit))
 }
 
 /// How long after its timestamp the picture in a tag is shown.

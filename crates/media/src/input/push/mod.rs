@@ -15,6 +15,7 @@ mod skew;
 mod smooth;
 mod spread;
 mod stall;
+mod starts;
 mod tally;
 mod window;
 

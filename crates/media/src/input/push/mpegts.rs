@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::clock::Clock;
 use super::piece::{Codec, Demuxer, Kind, Piece};
+use super::starts::Scanner;
 
 const PACKET_BYTES: usize = 188;
 const SYNC_BYTE: u8 = 0x47;
@@ -31,6 +32,7 @@ struct Track {
 #[derive(Default)]
 pub struct MpegTs {
     clock: Clock,
+    scanner: Scanner,
     map_pid: Option<u16>,
     /// What has come of the program association table, and of the program map.
     sections: [Vec<u8>; 2],
@@ -52,8 +54,13 @@ impl MpegTs {
         };
         [packet[1], packet[2]] = (u16::from(packet[1] & 0x40) << 8 | new_pid).to_be_bytes();
         let mut times = None;
+        let (is_coded, is_hevc) = (matches!(track.codec.id, H264 | HEVC), track.codec.id == HEVC);
+        if is_coded && !is_start {
+            self.scanner.scan(is_hevc, &packet[payload_at..]);
+        }
         if is_start {
-            let is_new = begins_picture(&packet[payload_at..], &track.codec);
+            let is_new =
+                is_coded && self.scanner.begin(is_hevc, pes_payload(&packet[payload_at..]));
             let stamped =
                 restamp(&mut packet[payload_at..], |it| self.clock.place(kind, it, is_new));
             (track.is_in_packet, times) = (stamped.is_some(), stamped.flatten());
@@ -207,10 +214,9 @@ fn restamp(pes: &mut [u8], place: impl FnOnce(i64) -> i64) -> Option<Option<(i64
     Some(Some((time, shown_after)))
 }
 
-/// Whether a PES packet begins with the delimiter that each picture has in MPEG-TS.
-fn begins_picture(pes: &[u8], codec: &Codec) -> bool {
-    let payload = pes.get(8).and_then(|&len| pes.get(9 + usize::from(len)..)).unwrap_or_default();
-    matches!((codec.id, payload), (H264, [0, 0, 0, 1, 9, ..]) | (HEVC, [0, 0, 0, 1, 0x46, ..]))
+/// What follows the header, in the first bytes of a PES packet.
+fn pes_payload(pes: &[u8]) -> &[u8] {
+    pes.get(8).and_then(|&len| pes.get(9 + usize::from(len)..)).unwrap_or_default()
 }
 
 /// Whether a sequence parameter set is among the first bytes of a PES packet.

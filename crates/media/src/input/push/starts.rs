@@ -1,0 +1,106 @@
+//! Finds where pictures begin among the units of H.264 (section 7.4.1.2.3) and HEVC (section 7.4.2.4.4).
+
+/// What a unit is to the pictures around it.
+#[derive(PartialEq)]
+enum Role {
+    Delimiter,
+    /// A parameter set or side data, which goes before a picture's slices.
+    Preface,
+    FirstSlice,
+    LaterSlice,
+    Other,
+}
+
+/// A picture's first slice begins with a set bit: `first_mb_in_slice` of 0, or `first_slice_segment_in_pic_flag`.
+fn role(is_hevc: bool, unit: &[u8]) -> Role {
+    let slice = |byte: u8| if byte >= 0x80 { Role::FirstSlice } else { Role::LaterSlice };
+    match (is_hevc, unit) {
+        (false, &[header, next, ..]) => match header & 0x1f {
+            1 | 5 => slice(next),
+            6..=8 => Role::Preface,
+            9 => Role::Delimiter,
+            _ => Role::Other,
+        },
+        (true, &[header, _, next, ..]) => match header >> 1 {
+            0..32 => slice(next),
+            32..=34 | 39 => Role::Preface,
+            35 => Role::Delimiter,
+            _ => Role::Other,
+        },
+        _ => Role::Other,
+    }
+}
+
+/// Whether a unit is the first slice of a picture.
+pub fn is_first_slice(is_hevc: bool, unit: &[u8]) -> bool {
+    role(is_hevc, unit) == Role::FirstSlice
+}
+
+/// Follows units that have start codes, in packets of which only the first bytes are known when they begin.
+#[derive(Default)]
+pub struct Scanner {
+    /// Whether a picture has begun, and has had no slice.
+    awaits_slice: bool,
+    /// Whether the rest of the present packet is of no interest.
+    has_slice: bool,
+    /// The latest bytes: room for a start code and three of its unit.
+    recent: u64,
+}
+
+impl Scanner {
+    /// Whether a packet with these first bytes begins a picture.
+    pub fn begin(&mut self, is_hevc: bool, bytes: &[u8]) -> bool {
+        (self.has_slice, self.recent) = (false, u64::MAX);
+        self.scan(is_hevc, bytes)
+    }
+
+    /// Notes more of the packet. Returns whether a picture begins in it, before any other's slice.
+    pub fn scan(&mut self, is_hevc: bool, bytes: &[u8]) -> bool {
+        let (mut bytes, mut has_begun) = (bytes.iter(), false);
+        while !self.has_slice
+            && let Some(&byte) = bytes.next()
+        {
+            self.recent = self.recent << 8 | u64::from(byte);
+            let [_, _, 0, 0, 1, unit @ ..] = self.recent.to_be_bytes() else { continue };
+            let role = role(is_hevc, &unit);
+            has_begun |= match role {
+                Role::Delimiter => true,
+                Role::Preface | Role::FirstSlice => !self.awaits_slice,
+                Role::LaterSlice => false,
+                Role::Other => continue,
+            };
+            self.has_slice = matches!(role, Role::FirstSlice | Role::LaterSlice);
+            self.awaits_slice = !self.has_slice;
+        }
+        has_begun
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_picture_begins_once_however_its_units_are_put_in_packets() {
+        let h264 = [[0x67, 66], [6, 5], [0x65, 0x88], [0x65, 0x40], [12, 0xff]].map(Vec::from);
+        let hevc =
+            [[64, 1, 0], [78, 1, 5], [38, 1, 0xaf], [38, 1, 0x20], [80, 1, 5]].map(Vec::from);
+        for (is_hevc, units) in [(false, h264), (true, hevc)] {
+            // Each bit says that a packet ends after that unit.
+            for (first, ends, seen) in (0..3 * 16 * 8).map(|it| (it % 3, it / 3 % 16, 6 + it / 48))
+            {
+                let (mut scanner, mut packet, mut begun) = (Scanner::default(), vec![], vec![]);
+                for (picture, nth) in (0..3).flat_map(|it| (first..5).map(move |nth| (it, nth))) {
+                    packet.extend([&[0, 0, 1], &units[nth][..], &[0x55; 2]].concat());
+                    if nth == 4 || ends >> nth & 1 == 1 {
+                        let (start, rest) = packet.split_at(packet.len().min(seen));
+                        begun.extend(scanner.begin(is_hevc, start).then_some(picture));
+                        scanner.scan(is_hevc, rest);
+                        packet.clear();
+                    }
+                }
+                assert_eq!(begun, [0, 1, 2], "{is_hevc} {first} {ends} {seen}");
+            }
+        }
+    }
+}
