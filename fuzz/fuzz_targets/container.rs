@@ -13,6 +13,8 @@ mod mpegts;
 mod nudge;
 #[path = "../../crates/media/src/input/push/piece.rs"]
 mod piece;
+#[path = "../../crates/media/src/input/push/rate.rs"]
+mod rate;
 #[path = "../../crates/media/src/input/push/skew.rs"]
 mod skew;
 #[path = "../../crates/media/src/input/push/smooth.rs"]
@@ -23,6 +25,8 @@ mod spread;
 mod stall;
 #[path = "../../crates/media/src/input/push/starts.rs"]
 mod starts;
+#[path = "../../crates/media/src/input/push/tempo.rs"]
+mod tempo;
 #[path = "../../crates/media/src/input/push/window.rs"]
 mod window;
 

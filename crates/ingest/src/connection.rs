@@ -2,9 +2,11 @@
 
 use std::io::{self, Read};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use panorelay_media::Container;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use crate::key::Admission;
@@ -15,9 +17,14 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// What each piece counts for at least, so that tiny pieces cannot use up memory either.
 const MIN_PIECE_BYTES: usize = 256;
 
+/// Bytes, the room that they take, and how long after the connection began they arrived. That is not known
+/// of those that had to wait for room.
+type Piece = (Bytes, Option<OwnedSemaphorePermit>, Option<Duration>);
+
 /// The network task's end. Dropping it ends the stream.
 pub struct Writer {
-    pieces: mpsc::UnboundedSender<(Bytes, Option<OwnedSemaphorePermit>)>,
+    pieces: mpsc::UnboundedSender<Piece>,
+    began: Instant,
     room: Arc<Semaphore>,
     closer: Closer,
 }
@@ -42,8 +49,9 @@ pub struct Gauge(Arc<Semaphore>);
 
 /// Blocks its thread until the camera sends more.
 pub struct Reader {
-    pieces: mpsc::UnboundedReceiver<(Bytes, Option<OwnedSemaphorePermit>)>,
+    pieces: mpsc::UnboundedReceiver<Piece>,
     piece: Bytes,
+    arrived: Arc<Mutex<Option<Duration>>>,
 }
 
 /// Cuts one connection off. Clones cut the same one.
@@ -54,9 +62,10 @@ pub struct Closer(watch::Sender<Option<String>>);
 pub fn pair(container: Container, admission: Admission) -> (Writer, Connection) {
     let ((sender, pieces), closer) = (mpsc::unbounded_channel(), Closer(watch::Sender::new(None)));
     let room = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-    let (reader, gauge) = (Reader { pieces, piece: Bytes::new() }, Gauge(room.clone()));
+    let reader = Reader { pieces, piece: Bytes::new(), arrived: Arc::default() };
+    let gauge = Gauge(room.clone());
     (
-        Writer { pieces: sender, room, closer: closer.clone() },
+        Writer { pieces: sender, began: Instant::now(), room, closer: closer.clone() },
         Connection { container, admission, reader, closer, gauge },
     )
 }
@@ -66,12 +75,13 @@ impl Writer {
     /// dropped, so the writer must then stop soon.
     pub async fn write(&self, bytes: Bytes) {
         let size = bytes.len().clamp(MIN_PIECE_BYTES, MAX_QUEUED_BYTES) as u32;
+        let arrived = (!Gauge(self.room.clone()).is_full()).then(|| self.began.elapsed());
         let permit = tokio::select! {
             permit = self.room.clone().acquire_many_owned(size) => permit.ok(),
             _ = self.closed() => None,
         };
         // If the decoder has gone, the call is about to close the connection.
-        let _ = self.pieces.send((bytes, permit));
+        let _ = self.pieces.send((bytes, permit, arrived));
     }
 
     /// Whether a drain has closed the connection. The call then plays whatever is still written.
@@ -106,11 +116,21 @@ impl Closer {
     }
 }
 
+impl Reader {
+    /// Tells when the bytes that were last read had arrived, unless the camera was being held up.
+    pub fn arrivals(&self) -> impl Fn() -> Option<Duration> + use<> {
+        let arrived = self.arrived.clone();
+        move || *arrived.lock()
+    }
+}
+
 impl Read for Reader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while self.piece.is_empty() {
             match self.pieces.blocking_recv() {
-                Some((piece, _permit)) => self.piece = piece,
+                Some((piece, _permit, arrived)) => {
+                    (self.piece, *self.arrived.lock()) = (piece, arrived)
+                }
                 None => return Ok(0),
             }
         }

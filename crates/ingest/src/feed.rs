@@ -63,7 +63,8 @@ impl Stream {
     ) -> Option<Self> {
         let Connection { container, admission, reader, closer, gauge } = connection;
         Self::start(registry, call, closer, gauge, admission, || {
-            let mut push = Push::probe(container, reader).map_err(unusable)?;
+            let arrivals = reader.arrivals();
+            let mut push = Push::probe_timed(container, reader, arrivals).map_err(unusable)?;
             let mut grant =
                 registry.reserve(call, push.found(), false).map_err(|why| ("busy", why))?;
             if let Some(fps) = fps.filter(|fps| (fps / grant.fps - 1.0).abs() < FPS_TOLERANCE) {

@@ -137,7 +137,11 @@ pub struct Played {
 impl Played {
     /// Plays a pushed stream whose camera takes `fps` pictures a second, halving any rate over 40.
     pub fn pushed(container: Container, stream: Vec<u8>, fps: u32) -> Self {
-        let mut push = Push::probe(container, Cursor::new(stream)).unwrap();
+        Self::of(Push::probe(container, Cursor::new(stream)).unwrap(), fps)
+    }
+
+    /// The same, for one that has been probed.
+    pub fn of(mut push: Push, fps: u32) -> Self {
         push.skip_nothing();
         let mut played = Self::default();
         loop {

@@ -1,10 +1,30 @@
 //! Cameras whose clock is slow, or turns coarse, so that pictures share timestamps.
 
-use panorelay_media::Container;
+use std::io::{self, Read};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use crate::camera::{AAC, Played, clip, flv, tags};
-use crate::pushed::{each, play};
-use crate::timing::shared;
+use panorelay_media::{Container, Push};
+
+use crate::camera::{AAC, PICTURE, Played, SOUND, Tag, clip, flv, tags};
+use crate::pushed::{each, play, restamped};
+use crate::timing::{repeated, shared};
+
+/// Plays the tags of a camera of `fps`, each of which is said to have arrived after so many milliseconds.
+pub fn timed(sent: Vec<Tag>, arrivals_ms: impl Iterator<Item = u32>, fps: u32) -> Played {
+    struct Arrivals(std::vec::IntoIter<(Tag, u32)>, Arc<Mutex<Option<Duration>>>);
+    impl Read for Arrivals {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            let Some((tag, ms)) = self.0.next() else { return Ok(0) };
+            *self.1.lock().unwrap() = Some(Duration::from_millis(ms.into()));
+            (&flv([tag])[flv([]).len()..]).read(buffer)
+        }
+    }
+    let (sent, now) = (Vec::from_iter(sent.into_iter().zip(arrivals_ms)), Arc::default());
+    let stream = io::Cursor::new(flv([])).chain(Arrivals(sent.into_iter(), Arc::clone(&now)));
+    let push = Push::probe_timed(Container::Flv, stream, move || *now.lock().unwrap());
+    Played::of(push.unwrap(), fps)
+}
 
 /// How many of 360 pictures are neither shown nor counted as dropped.
 fn untold(mut played: Played) -> i64 {
@@ -12,15 +32,136 @@ fn untold(mut played: Played) -> i64 {
     360 - played.pictures.len() as i64 - played.losses.misfits as i64
 }
 
+/// How many of the last eleven beeps are heard with their pictures.
+fn in_step(played: &Played) -> usize {
+    let last = &played.beeps[played.beeps.len().saturating_sub(11)..];
+    last.iter().filter(|(beep, lag_ms)| *beep > 0 && lag_ms.abs() <= 40).count()
+}
+
+/// Plays a clip twice, whose packets arrive when they are made, with other timestamps.
+fn in_real_time(clip: &[Tag], fps: u32, stamp: impl Fn(&Tag) -> u32) -> Played {
+    let made = repeated(clip, 2);
+    timed(restamped(&made, stamp), made.iter().map(|tag| tag.ms), fps)
+}
+
+/// The timestamp of a tag, if from `from_ms` on the pictures' clock moves by `step_ms` every `tick_ms`.
+fn ticking(tag: &Tag, from_ms: u32, tick_ms: u32, step_ms: u32) -> u32 {
+    match tag.ms.checked_sub(from_ms) {
+        Some(since_ms) if tag.kind == PICTURE => from_ms + since_ms / tick_ms * step_ms,
+        _ => tag.ms,
+    }
+}
+
 #[test]
-fn pictures_that_are_thinned_out_after_a_clock_turns_slow_are_counted() {
-    let clip = tags(30, "-an");
-    each([(3, 66), (2, 33), (6, 120)], |(pictures, step_ms)| {
-        let played = play(shared(&clip, 1000, pictures, step_ms));
+fn a_clock_that_turns_slow_costs_no_picture_and_leaves_sound_in_step() {
+    let clips = [tags(30, AAC), tags(30, "-an")];
+    let cases = [(3, 66), (2, 33), (6, 120)].into_iter().flat_map(|it| [(0, it), (1, it)]);
+    each(cases, |(nth, (pictures, step_ms))| {
+        let mut played = play(shared(&clips[nth], 1000, pictures, step_ms));
+        assert!(played.losses.is_empty() && played.rates == [30.0], "{played:?}");
+        assert!(nth == 1 || in_step(&played) == 11, "{:?}", played.beeps);
+        played.pictures.dedup();
+        assert_eq!(played.pictures, Vec::from_iter(0..180).repeat(2));
+    });
+}
+
+#[test]
+fn a_clock_that_is_slow_from_the_start_is_found_by_its_sound_or_its_arrivals() {
+    each([AAC, "-an"], |sound| {
+        let played = in_real_time(&tags(30, sound), 30, |tag| ticking(tag, 0, 100, 66));
+        assert!(sound != AAC || in_step(&played) == 11, "{:?}", played.beeps);
+        assert!(played.rates.ends_with(&[30.0]) && played.losses.misfits < 60, "{played:?}");
+        let mut shown = played.pictures.clone();
+        shown.dedup();
+        assert!(shown.ends_with(&Vec::from_iter((120..180).chain(0..180))), "{shown:?}");
+        // One may be missed each time that a decoder is left.
+        assert!((0..=3).contains(&untold(played)));
+    });
+}
+
+#[test]
+fn a_coarse_clock_that_all_but_stops_costs_no_picture_of_a_stream_that_comes_in_real_time() {
+    each([AAC, "-an"], |sound| {
+        let mut played = in_real_time(&tags(30, sound), 30, |tag| match tag.ms {
+            ..1000 => ticking(tag, 0, 100, 100),
+            _ => ticking(tag, 1000, 400, 33),
+        });
+        assert!(sound != AAC || in_step(&played) == 11, "{:?}", played.beeps);
+        played.pictures.dedup();
+        assert_eq!(played.pictures, Vec::from_iter(0..180).repeat(2));
+    });
+}
+
+/// A camera of 30 frames/s, each of whose pictures is stamped 20 ms after the last.
+fn slow_and_fine(sound: &str, is_sound_slow: bool) -> Played {
+    let is_slow = |tag: &Tag| tag.kind == PICTURE || is_sound_slow;
+    in_real_time(&tags(30, sound), 30, |tag| if is_slow(tag) { tag.ms * 3 / 5 } else { tag.ms })
+}
+
+#[test]
+fn pictures_that_are_thinned_out_for_a_slow_clock_are_counted() {
+    each([(AAC, false), (AAC, true), ("-an", false)], |(sound, is_sound_slow)| {
+        let played = slow_and_fine(sound, is_sound_slow);
         assert!(played.losses.misfits > 100 && played.losses.undecoded == 0, "{played:?}");
         // The last may have been cut short with its stream.
         let untold = untold(played);
-        assert!((0..=1).contains(&untold), "{pictures} in {step_ms} ms: {untold}");
+        assert!((0..=1).contains(&untold), "{sound} {is_sound_slow}: {untold}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "every picture is shown")]
+fn known_issue_a_slow_clock_that_gives_each_picture_its_own_timestamp_has_them_thinned_out() {
+    assert!(slow_and_fine(AAC, false).losses.misfits == 0, "every picture is shown");
+}
+
+#[test]
+fn a_fast_camera_is_thinned_without_a_count_however_its_stream_arrives() {
+    let clips = [tags(60, AAC), tags(60, "-an")].map(|clip| repeated(&clip, 2));
+    let arrivals: [fn(u32) -> u32; 5] = [
+        |ms| ms,
+        |ms| ms / 10,
+        |ms| ms.next_multiple_of(400),
+        |ms| if (2500..8500).contains(&ms) { 8500 } else { ms },
+        // The uplink is thin for a while.
+        |ms| ms + ms.saturating_sub(2500).min(3000).min(11_500u32.saturating_sub(ms) / 2),
+    ];
+    // Which clip, whether its clock is coarse, and how it arrives.
+    let fine = (0..10).map(|it| (it % 2, false, it / 2));
+    each(fine.chain([(0, true, 1), (0, true, 4), (1, true, 0)]), |case @ (nth, is_coarse, how)| {
+        let tick_ms = if is_coarse { 50 } else { 1 };
+        let sent = restamped(&clips[nth], |tag| ticking(tag, 0, tick_ms, tick_ms));
+        let played = timed(sent, clips[nth].iter().map(|tag| arrivals[how](tag.ms)), 60);
+        assert!(played.losses.is_empty() && played.rates == [30.0], "{case:?} {played:?}");
+        assert!(played.pictures.len().abs_diff(360) <= 2, "{case:?} {played:?}");
+    });
+}
+
+#[test]
+fn a_camera_that_truly_becomes_faster_as_its_clock_turns_coarse_is_soon_believed() {
+    each([AAC, "-an"], |sound| {
+        let slow =
+            "select=gt(t\\,1.99)+not(mod(n\\,2)) -fps_mode passthrough -enc_time_base:v 1:1000";
+        let mut made = repeated(&tags(60, &format!("{sound} -vf {slow}")), 1);
+        made.extend(repeated(&tags(60, sound), 2).into_iter().filter(|tag| tag.ms >= 6000));
+        let sent = restamped(&made, |tag| ticking(tag, 2000, 50, 50));
+        let played = timed(sent, made.iter().map(|tag| tag.ms), 60);
+        assert!(played.losses.is_empty() && played.pictures.len() < 440, "{played:?}");
+        assert!(sound != AAC || in_step(&played) == 11, "{:?}", played.beeps);
+    });
+}
+
+#[test]
+fn a_clock_that_turns_coarse_leaves_sound_in_step_whichever_way_it_rounds() {
+    let clip = tags(30, AAC);
+    each([(100, 0), (100, 99), (250, 0), (250, 249), (1000, 0)], |(tick_ms, up_ms)| {
+        let mut played = in_real_time(&clip, 30, |tag| match tag.kind {
+            PICTURE if tag.ms > 1230 => (tag.ms + up_ms) / tick_ms * tick_ms,
+            _ => tag.ms,
+        });
+        assert!(in_step(&played) == 11, "{tick_ms} {up_ms}: {:?}", played.beeps);
+        played.pictures.dedup();
+        assert_eq!(played.pictures, Vec::from_iter(0..180).repeat(2));
     });
 }
 
@@ -56,27 +197,85 @@ fn a_fast_camera_whose_clock_turns_coarse_is_thinned_without_a_count() {
 }
 
 #[test]
-#[should_panic(expected = "every picture is shown")]
-fn known_issue_a_clock_that_turns_slow_has_its_pictures_thinned_out() {
+fn a_clock_that_turns_slow_has_none_of_its_pictures_thinned_out() {
     let mut played = play(shared(&tags(30, "-an"), 1000, 3, 66));
     played.pictures.dedup();
     assert!(played.pictures.len() == 360, "every picture is shown");
 }
 
 #[test]
-#[should_panic(expected = "every picture is shown or counted")]
-fn known_issue_a_clock_that_is_slow_from_the_start_has_its_pictures_thinned_out_without_a_count() {
+fn a_clock_that_is_slow_from_the_start_has_each_picture_shown_or_counted() {
     let untold = untold(play(shared(&tags(30, "-an"), 0, 3, 66)));
     assert!(untold <= 1, "every picture is shown or counted, but {untold} are not");
 }
 
 #[test]
-#[should_panic(expected = "the sound is in step")]
-fn known_issue_a_clock_that_turns_coarse_puts_sound_out_of_step() {
+fn a_clock_that_turns_coarse_leaves_sound_in_step() {
     let played = play(shared(&tags(30, AAC), 1000, 12, 400));
     assert!(played.losses.is_empty(), "{played:?}");
     // The same check as for a clock that is coarse from the start.
     let last = &played.beeps[played.beeps.len().saturating_sub(11)..];
     let in_step = last.iter().filter(|(beep, lag_ms)| *beep > 0 && lag_ms.abs() <= 40);
     assert!(in_step.count() == 11, "the sound is in step: {:?}", played.beeps);
+}
+
+#[test]
+fn a_coarse_clock_of_sound_or_of_both_tracks_leaves_sound_whole_and_in_step() {
+    let clips = [AAC, &format!("{AAC} -bf 2")].map(|options| repeated(&tags(30, options), 2));
+    // Which clip, from when, the tick, and whether pictures have that clock too.
+    let cases = [(0, 0, 200, true), (1, 2000, 100, true), (0, 2000, 400, false)];
+    each(cases, |case @ (nth, from_ms, tick_ms, is_shared)| {
+        let played = play(restamped(&clips[nth], |tag| {
+            let is_coarse = tag.ms >= from_ms && (is_shared || tag.kind == SOUND);
+            if is_coarse { tag.ms / tick_ms * tick_ms } else { tag.ms }
+        }));
+        assert!(in_step(&played) == 11 && played.beeps.len() > 21, "{case:?} {:?}", played.beeps);
+    });
+}
+
+#[test]
+fn pictures_that_queue_behind_their_sound_are_not_taken_for_those_of_a_slow_clock() {
+    // The rate, the clock's tick, and when the queue begins to grow.
+    each([(30, 100, 2000), (30, 100, 0), (60, 1, 2500)], |case @ (fps, tick_ms, from_ms)| {
+        let mut made = repeated(&tags(fps, AAC), 4);
+        let queued_ms = |ms: u32| {
+            (ms.saturating_sub(from_ms) * 2 / 3).min(5000).min(17_000u32.saturating_sub(ms))
+        };
+        made.sort_by_key(|tag| tag.ms + if tag.kind == PICTURE { queued_ms(tag.ms) } else { 0 });
+        let sent = restamped(&made, |tag| ticking(tag, 0, tick_ms, tick_ms));
+        let played = Played::pushed(Container::Flv, flv(sent), fps);
+        assert!(played.losses.is_empty() && played.rates == [30.0], "{case:?} {played:?}");
+        assert!(in_step(&played) == 11, "{case:?} {:?}", played.beeps);
+    });
+}
+
+#[track_caller]
+fn ends_in_step(played: Played) {
+    assert!(in_step(&played) == 11, "the sound is in step: {:?}", played.beeps);
+}
+
+#[test]
+#[should_panic(expected = "the sound is in step")]
+fn known_issue_a_slow_clock_that_loses_pictures_puts_sound_out_of_step() {
+    let mut made = repeated(&tags(30, AAC), 2);
+    made.retain(|tag| tag.kind != PICTURE || !(4600..5000).contains(&tag.ms));
+    ends_in_step(play(restamped(&made, |tag| ticking(tag, 1000, 100, 66))));
+}
+
+#[test]
+#[should_panic(expected = "the sound is in step")]
+fn known_issue_a_clock_of_one_track_that_stops_for_under_half_a_second_puts_sound_out_of_step() {
+    ends_in_step(play(restamped(&repeated(&tags(30, AAC), 2), |tag| match tag.ms {
+        2200.. if tag.kind == PICTURE => tag.ms.max(2600) - 400,
+        _ => tag.ms,
+    })));
+}
+
+#[test]
+#[should_panic(expected = "the sound is in step")]
+fn known_issue_pictures_that_are_stamped_late_in_uneven_bursts_put_sound_out_of_step() {
+    ends_in_step(in_real_time(&tags(25, AAC), 25, |tag| match tag.ms {
+        1231.. if tag.kind == PICTURE => tag.ms.next_multiple_of(100),
+        _ => tag.ms,
+    }));
 }

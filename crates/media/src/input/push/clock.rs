@@ -5,11 +5,13 @@
 //! still belong together, so that they stay in step.
 
 use super::nudge::Nudge;
-use super::piece::Kind;
+use super::piece::{Kind, Slowness};
+use super::rate::rounded;
 use super::skew::Skew;
 use super::smooth::Smoother;
 use super::spread::Spread;
 use super::stall::Stall;
+use super::tempo::Now;
 
 /// Ticks in a second, as in MPEG-TS.
 pub const SECOND: i64 = 90_000;
@@ -27,6 +29,8 @@ const MAX_JITTER: i64 = SECOND / 4;
 const MAX_USUAL_STEP: i64 = SECOND / 2;
 /// The step that is assumed until one has been seen.
 const FIRST_STEP: i64 = SECOND / 30;
+/// Sound has stopped once so many pictures have come without any.
+const MAX_UNHEARD: u32 = 64;
 
 #[derive(Clone, Copy)]
 struct Track {
@@ -58,12 +62,21 @@ impl Track {
 pub struct Clock {
     tracks: [Option<Track>; 2],
     pub spread: Spread,
+    /// A camera's tracks often have one clock, and must then be spread alike.
+    sound_spread: Spread,
     stalls: [Stall; 2],
     smoother: Smoother,
     skews: [Skew; 2],
     nudge: Nudge,
     /// What is added to each track's timestamps first, for the short jumps of the other alone.
     biases: [i64; 2],
+    /// When the packets that are being placed had arrived, if that is known.
+    pub arrived: Option<i64>,
+    /// How many pictures have come since the last sound.
+    unheard: u32,
+    pub slowness: Slowness,
+    /// Up to when the pictures' rate has been found true.
+    trusted: i64,
 }
 
 impl Clock {
@@ -76,10 +89,18 @@ impl Clock {
     /// A packet of pictures `is_new` if it is known to begin one.
     pub fn place(&mut self, kind: Kind, stamp: i64, is_new: bool) -> i64 {
         let (own, other) = (kind as usize, 1 - kind as usize);
-        let stamp = if kind == Kind::Picture { self.spread.place(stamp, is_new) } else { stamp };
+        self.unheard =
+            if kind == Kind::Sound { 0 } else { self.unheard.saturating_add(is_new.into()) };
+        let stamp = match kind {
+            Kind::Picture => self.spread.place(stamp, is_new, self.other_time()),
+            Kind::Sound => self.sound_spread.place(stamp, true, None),
+        };
         let stamp = self.stalls[own].correct(stamp);
         let stamp = if kind == Kind::Picture { self.smoother.smooth(stamp) } else { stamp };
         let time = self.follow(kind, stamp + self.biases[own]);
+        if kind == Kind::Picture {
+            self.review_pace(time);
+        }
         if let Some(track) = self.tracks[other]
             && let Some(jump) = self.skews[own].note(time, track.last)
         {
@@ -96,6 +117,36 @@ impl Clock {
             self.biases = [0; 2];
         }
         time
+    }
+
+    /// What tells the time besides the pictures. Sound that is behind them may be catching up, and does not.
+    fn other_time(&self) -> Option<Now> {
+        let is_level = |(picture, sound): &(Track, Track)| {
+            let is_behind = sound.last < picture.last - MAX_STEP && self.slowness.counted.is_none();
+            !is_behind && self.unheard <= MAX_UNHEARD
+        };
+        let [picture, sound] = self.tracks;
+        let heard = picture.zip(sound).filter(is_level).map(|(_, sound)| Now::Sound(sound.last));
+        heard.or(self.arrived.map(Now::Arrival))
+    }
+
+    /// Takes in what has been found out about the pictures' clock by the one at `time`.
+    fn review_pace(&mut self, time: i64) {
+        let Slowness { doubted, counted } = &mut self.slowness;
+        match self.spread.is_doubted.take() {
+            Some(true) => *doubted = self.trusted..i64::MAX,
+            Some(false) => (doubted.end, self.trusted) = (doubted.end.min(time), time),
+            None => {}
+        }
+        let fps = self.spread.counted_step().map(|step| rounded(step as f64));
+        if fps.is_some() && counted.is_none() {
+            // The time that is made up now is no jump.
+            self.skews[Kind::Picture as usize] = Skew::default();
+        }
+        *counted = fps.map(|fps| counted.unwrap_or((time, fps)));
+        if let stretch @ 1.. = std::mem::take(&mut self.spread.stretch) {
+            self.follow_jump(Kind::Sound as usize, stretch);
+        }
     }
 
     /// Times that have been given cannot be taken back, so the track that is behind jumps too.

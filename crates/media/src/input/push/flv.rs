@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Buf;
 
 use super::clock::{Clock, SECOND};
-use super::piece::{Codec, Demuxer, Kind, Piece};
+use super::piece::{Codec, Demuxer, Kind, Piece, Slowness};
 use super::starts;
 
 const FILE_HEADER_BYTES: usize = 13;
@@ -60,7 +60,8 @@ impl Flv {
 }
 
 impl Demuxer for Flv {
-    fn split(&mut self, bytes: &mut &[u8], pieces: &mut Vec<Piece>) {
+    fn split(&mut self, bytes: &mut &[u8], arrived: Option<i64>, pieces: &mut Vec<Piece>) {
+        self.clock.arrived = arrived;
         self.has_begun = self.has_begun || bytes.split_off(..FILE_HEADER_BYTES).is_some();
         while self.has_begun
             && let &[_, high, middle, low, ..] = *bytes
@@ -75,8 +76,8 @@ impl Demuxer for Flv {
         self.sound.is_some()
     }
 
-    fn seems_faster(&self) -> bool {
-        self.clock.spread.seems_faster()
+    fn slowness(&self) -> Slowness {
+        self.clock.slowness.clone()
     }
 
     fn lacks_rate(&self) -> bool {

@@ -17,6 +17,7 @@ mod spread;
 mod stall;
 mod starts;
 mod tally;
+mod tempo;
 mod window;
 
 use std::io::Read;
@@ -93,7 +94,19 @@ pub struct Push {
 impl Push {
     /// Reads the start of a stream, to learn its size and frame rate.
     pub fn probe(container: Container, stream: impl Read + Send + 'static) -> Result<Self, Error> {
-        let mut push = Self::study(Window::new(container, Box::new(stream)), None)?;
+        Self::probe_timed(container, stream, || None)
+    }
+
+    /// Like `probe`, for a stream of which it is known when the bytes that were last read had `arrived`,
+    /// counted from any moment. That shows whether the clock of a camera without sound is slow.
+    pub fn probe_timed(
+        container: Container,
+        stream: impl Read + Send + 'static,
+        arrived: impl Fn() -> Option<Duration> + Send + 'static,
+    ) -> Result<Self, Error> {
+        let mut window = Window::new(container, Box::new(stream));
+        window.arrived = Box::new(arrived);
+        let mut push = Self::study(window, None)?;
         if push.window.lacks_rate() {
             let why =
                 "its pictures share timestamps that all but stand still: they have no frame rate";

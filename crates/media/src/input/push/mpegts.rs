@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::clock::Clock;
-use super::piece::{Codec, Demuxer, Kind, Piece};
+use super::piece::{Codec, Demuxer, Kind, Piece, Slowness};
 use super::starts::Scanner;
 
 const PACKET_BYTES: usize = 188;
@@ -125,7 +125,8 @@ impl MpegTs {
 }
 
 impl Demuxer for MpegTs {
-    fn split(&mut self, bytes: &mut &[u8], pieces: &mut Vec<Piece>) {
+    fn split(&mut self, bytes: &mut &[u8], arrived: Option<i64>, pieces: &mut Vec<Piece>) {
+        self.clock.arrived = arrived;
         while let Some((packet, rest)) = bytes.split_first_chunk() {
             if packet[0] == SYNC_BYTE {
                 self.take(*packet, pieces);
@@ -140,8 +141,8 @@ impl Demuxer for MpegTs {
         self.sound.is_some()
     }
 
-    fn seems_faster(&self) -> bool {
-        self.clock.spread.seems_faster()
+    fn slowness(&self) -> Slowness {
+        self.clock.slowness.clone()
     }
 
     fn lacks_rate(&self) -> bool {

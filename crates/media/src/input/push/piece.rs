@@ -1,5 +1,6 @@
 //! A pushed stream, cut down to one track of pictures and one of sound.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 /// What each piece counts for besides its bytes, so that tiny ones are bounded too.
@@ -56,10 +57,20 @@ impl Piece {
     }
 }
 
+/// What is known of a slow clock of pictures, which feigns a faster camera.
+#[derive(Clone, Default)]
+pub struct Slowness {
+    /// The times of the latest pictures whose rate is in doubt.
+    pub doubted: Range<i64>,
+    /// While pictures are timed by their count: since when, and at what rate.
+    pub counted: Option<(i64, f64)>,
+}
+
 /// Takes a container apart, and puts the tracks that are used in a new one of the same kind.
 pub trait Demuxer: Send {
     /// Takes what is whole from the start of `bytes`, and adds what is of use in it to `pieces`.
-    fn split(&mut self, bytes: &mut &[u8], pieces: &mut Vec<Piece>);
+    /// The last of them `arrived` at that time, if it is known.
+    fn split(&mut self, bytes: &mut &[u8], arrived: Option<i64>, pieces: &mut Vec<Piece>);
 
     /// Whether the camera has said that it will send sound.
     fn announces_sound(&self) -> bool;
@@ -67,8 +78,8 @@ pub trait Demuxer: Send {
     /// Whether its pictures' timestamps give them no frame rate.
     fn lacks_rate(&self) -> bool;
 
-    /// Whether its pictures seem faster than they were, which a slow clock may feign.
-    fn seems_faster(&self) -> bool;
+    /// What is known of a clock that is slow.
+    fn slowness(&self) -> Slowness;
 
     /// What goes before the pieces of these tracks.
     fn header(&self, picture: &Codec, sound: Option<&Codec>) -> Vec<u8>;

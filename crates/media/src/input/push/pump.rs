@@ -17,13 +17,16 @@ use super::window::Window;
 use crate::input::ledger::Ledger;
 use crate::input::nut::Packet;
 use crate::input::reader::{STALL, TIME_OFFSET_S};
+use crate::sound::SAMPLE_RATE;
 
 /// How far back a sequel starts to join the sound that has been heard. Earlier sound had stopped.
 const MAX_REWIND: i64 = 2 * SECOND;
 /// How much late sound may come before the decoder is left, if no picture begins.
 const MAX_UNFED: i64 = SECOND;
+/// A decoder is left if a slow clock has made its rate too high by more than this.
+const MAX_FEIGNED: f64 = 1.1;
 
-/// The rest of a stream that has gained sound, changed a codec, become faster or left its sound behind.
+/// The rest of a stream that has gained sound, changed a codec, changed its rate or left its sound behind.
 pub struct Sequel {
     pub(super) window: Window,
     pub(super) fps: f64,
@@ -97,7 +100,10 @@ impl Pump {
         let mut tally = self.tally();
         match packet {
             Some(Packet::Picture(time_s, _)) => tally.see_picture(time(time_s)),
-            Some(Packet::Sound(time_s, _)) => tally.see_sound(time(time_s)),
+            Some(Packet::Sound(time_s, samples)) => {
+                let length = samples.len() as i64 * SECOND / i64::from(SAMPLE_RATE);
+                tally.see_sound(time(time_s), length);
+            }
             None => tally.see_end(),
         }
         tally.take_missing()
@@ -109,7 +115,7 @@ impl Pump {
 
     /// How many pictures have been thinned out for a rate that is in doubt, since this was last asked.
     pub fn take_thinned(&self) -> u64 {
-        std::mem::take(&mut self.tally().thinned_in_doubt)
+        self.tally().take_thinned()
     }
 
     fn expect(&self, piece: &Piece) {
@@ -136,7 +142,7 @@ impl Pump {
             self.expect(piece);
             held.skip(piece);
         }
-        let doubt = |window: &Window| self.tally().is_in_doubt = window.seems_faster();
+        let doubt = |window: &Window| self.tally().doubted = window.slowness().doubted;
         doubt(&window);
         let started = write(&start);
         drop(start);
@@ -166,7 +172,7 @@ fn pass_on(
     let (mut first_key, mut tidied) = (window.first_key(), 0);
     window.owed = None;
     // The time of the first sound that has come after its picture had left.
-    let (mut missed, mut spurt, mut faster) = (None, Spurt::default(), None);
+    let (mut missed, mut spurt, mut new_fps) = (None, Spurt::default(), None);
     loop {
         doubt(&window);
         let has_changed =
@@ -181,8 +187,13 @@ fn pass_on(
         let can_rewind = |time: &i64| is_decoded && first_key.is_some_and(|key| key <= *time);
         missed = missed.or(sound_time.filter(|time| can_rewind(time) && held.has_missed(*time)));
         let is_reordered = is_decoded && held.is_reordered(piece);
-        faster = faster.or_else(|| {
+        new_fps = new_fps.or_else(|| {
             let time = picture_time?;
+            if let Some((since, counted)) = window.slowness().counted
+                && (time >= since && fps > MAX_FEIGNED * counted && first_key.is_some())
+            {
+                return Some(counted);
+            }
             // A decoder that is left before its first keyframe would be taken to have failed.
             let is_tight = spurt.note(time, fps) && first_key.is_some();
             let ahead = is_tight.then(|| Spurt::rate(time, fps, window.ahead()));
@@ -190,11 +201,12 @@ fn pass_on(
         });
         // The decoder is left between two pictures, so that its last is whole and has all before it.
         let is_between = picture_time.is_some() && !is_reordered;
-        if (is_between && (faster.is_some() || has_changed || missed.is_some()))
+        if (is_between && (new_fps.is_some() || has_changed || missed.is_some()))
             || sound_time.zip(missed).is_some_and(|(time, first)| time - first > MAX_UNFED)
         {
             std::iter::from_fn(|| held.release_reordered()).try_for_each(|it| feed(Some(&it)))?;
-            return Some(sequel(window, faster.unwrap_or(fps), held, heard));
+            doubt(&window);
+            return Some(sequel(window, new_fps.unwrap_or(fps), held, heard));
         }
         let piece = window.kept().next_back()?;
         if is_decoded && (piece.kind == Kind::Picture || missed.is_none()) {

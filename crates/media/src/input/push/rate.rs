@@ -122,9 +122,16 @@ impl Period {
 }
 
 /// The frame rate of pictures that are `step` apart: a whole number, if it is near one.
-fn rounded(step: f64) -> f64 {
+pub fn rounded(step: f64) -> f64 {
     let fps = (SECOND as f64 / step).clamp(1.0, MAX_FPS);
     if (fps.round() / fps - 1.0).abs() < 0.01 { fps.round() } else { fps }
+}
+
+/// The usual rate that is near one which is not known exactly.
+pub fn near_usual(found: f64) -> Option<f64> {
+    let doubt = |fps: &f64| (fps / found - 1.0).abs();
+    let nearest = USUAL_RATES.into_iter().min_by(|a, b| doubt(a).total_cmp(&doubt(b)));
+    nearest.filter(|fps| doubt(fps) < MAX_DOUBT)
 }
 
 /// The frame rate that ffprobe has `found`, which is exact, unless the pictures' `times` belie it.
@@ -144,9 +151,7 @@ pub fn frame_rate(found: f64, times: &[i64]) -> f64 {
     let step = sum / (0..steps.len()).map(weight).sum::<f64>();
     let fitted = rounded(step);
     if is_jittery {
-        let doubt = |fps: &f64| (fps / fitted - 1.0).abs();
-        let nearest = USUAL_RATES.into_iter().min_by(|a, b| doubt(a).total_cmp(&doubt(b)));
-        return nearest.filter(|fps| doubt(fps) < MAX_DOUBT).unwrap_or(fitted);
+        return near_usual(fitted).unwrap_or(fitted);
     }
     // Lost pictures make the fitted rate too low. A rate below it would drop more.
     let is_near = |fps: f64| (found / fps - 1.0).abs() < 0.1;

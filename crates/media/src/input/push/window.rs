@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::io::{ErrorKind, Read};
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::clock::{MAX_SKEW, SECOND};
 use super::flv::Flv;
 use super::mpegts::MpegTs;
-use super::piece::{Container, Demuxer, Kind, Piece};
+use super::piece::{Container, Demuxer, Kind, Piece, Slowness};
 
 /// The most that is kept: seconds of the fastest camera.
 const MAX_BYTES: usize = 64 << 20;
@@ -27,6 +28,8 @@ pub struct Window {
     pub lag: i64,
     /// From when sound is kept however far behind it is, since no decoder has had it.
     pub owed: Option<i64>,
+    /// When the bytes that were last read had arrived, if that is known.
+    pub arrived: Box<dyn Fn() -> Option<Duration> + Send>,
     stream: Box<dyn Read + Send>,
     /// What has been read of a tag or packet that is not yet whole.
     partial: Vec<u8>,
@@ -56,6 +59,7 @@ impl Window {
             container,
             lag: 0,
             owed: None,
+            arrived: Box::new(|| None),
             stream,
             partial,
             demuxer,
@@ -124,7 +128,8 @@ impl Window {
             Ok(0) | Err(_) => return None,
         }
         let (mut rest, mut pieces) = (&self.partial[..], Vec::new());
-        self.demuxer.split(&mut rest, &mut pieces);
+        let arrived = (self.arrived)().map(|it| (it.as_secs_f64() * SECOND as f64) as i64);
+        self.demuxer.split(&mut rest, arrived, &mut pieces);
         self.partial.drain(..self.partial.len() - rest.len());
         self.unread.extend(pieces);
         Some(())
@@ -226,9 +231,9 @@ impl Window {
         self.demuxer.lacks_rate()
     }
 
-    /// Whether the pictures seem faster than they were, which a slow clock may feign.
-    pub fn seems_faster(&self) -> bool {
-        self.demuxer.seems_faster()
+    /// What is known of a clock that is slow.
+    pub fn slowness(&self) -> Slowness {
+        self.demuxer.slowness()
     }
 
     /// What is kept, as a stream of its own, and whether that has sound. None without a picture.
