@@ -279,3 +279,25 @@ fn known_issue_pictures_that_are_stamped_late_in_uneven_bursts_put_sound_out_of_
         _ => tag.ms,
     }));
 }
+
+/// The timestamps of these `tracks` step back by 0.6 s, while sound comes `lag_ms` after its pictures.
+fn stepped_back(clip: &[Tag], lag_ms: u32, tracks: &[u8]) -> Played {
+    let mut made = repeated(clip, 3);
+    made.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 1300 { lag_ms } else { 0 });
+    let is_moved = |tag: &Tag| tag.ms >= 10_200 && tracks.contains(&tag.kind);
+    play(restamped(&made, |tag| if is_moved(tag) { tag.ms - 600 } else { tag.ms }))
+}
+
+#[test]
+fn sound_that_comes_seconds_behind_stays_in_step_when_a_clock_steps_back() {
+    let clip = tags(30, AAC);
+    each([&[PICTURE, SOUND][..], &[PICTURE], &[SOUND]], |tracks| {
+        ends_in_step(stepped_back(&clip, 3000, tracks));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the sound is in step")]
+fn known_issue_pictures_that_step_back_alone_put_sound_that_is_a_little_behind_out_of_step() {
+    ends_in_step(stepped_back(&tags(30, AAC), 700, &[PICTURE]));
+}

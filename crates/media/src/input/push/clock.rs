@@ -200,10 +200,19 @@ impl Clock {
             track.jitter = back.max(track.jitter - track.jitter / 64);
         }
         if back > most {
-            // The other track gets a gap for it, which its own step back will close.
             let shift = next - (stamp + track.offset);
             track.offset += shift;
-            other.iter_mut().for_each(|other| other.offset += shift);
+            match other {
+                // A track that comes far behind takes the same step that much later.
+                Some(other) if other.lag() > 0 => {}
+                Some(other) if lag > 0 => {
+                    let has_stepped_too = (other.offset - track.offset).abs() <= JITTER;
+                    track.offset = if has_stepped_too { other.offset } else { track.offset };
+                }
+                // The other track gets a gap for it, which its own step back will close.
+                Some(other) => other.offset += shift,
+                None => {}
+            }
         }
         let time = stamp + track.offset;
         if (1..=MAX_USUAL_STEP).contains(&(time - track.last)) {
