@@ -116,8 +116,6 @@ impl RecordedCall {
 
     fn bytes_on_disk(&self, relay: usize) -> u64 {
         let entries = fs::read_dir(self.cluster.plan().recordings(relay)).unwrap().flatten();
-        // The stamps grow with the cluster and its restarts, and are no part of any recording.
-        let entries = entries.filter(|it| !it.file_name().to_string_lossy().starts_with("stamps-"));
         entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
     }
 }
