@@ -44,6 +44,8 @@ pub(super) struct Origin {
     path: PathBuf,
     /// Open while it vouches for the directory, with when it was last touched.
     vouching: Option<(File, Instant)>,
+    /// When it last could not be written, if it is to vouch once it can.
+    failed_at: Option<Instant>,
     /// When it was last synced, and with what stamp.
     synced: (Instant, SystemTime),
     is_behind: bool,
@@ -109,6 +111,7 @@ impl Origin {
         let mut origin = Self {
             path: directory.join(NAME),
             vouching: None,
+            failed_at: None,
             synced: (Instant::now(), SystemTime::UNIX_EPOCH),
             is_behind: directory.join(BEHIND).exists(),
             memory: HostMemory::of(directory, relay),
@@ -160,7 +163,7 @@ impl Origin {
             "a peer or etcd shows that the recordings were rolled back: this relay vouches for no \
              open take's end, and answers for no relay that it has not heard since"
         );
-        self.vouching = None;
+        (self.vouching, self.failed_at) = (None, None);
         if let Err(error) = File::create(&self.path).and_then(|file| file.sync_all()) {
             tracing::warn!("cannot write {}: {error}", self.path.display());
         }
@@ -180,6 +183,7 @@ impl Origin {
     }
 
     fn vouch(&mut self) {
+        let is_new = self.path.try_exists().is_ok_and(|exists| !exists);
         let write = || -> io::Result<(File, SystemTime)> {
             let is_original = is_original(&self.path).unwrap_or(false);
             let mut options = File::options();
@@ -195,10 +199,17 @@ impl Origin {
         match write() {
             Ok((file, stamp)) => {
                 (self.vouching, self.synced.1) = (Some((file, Instant::now())), stamp);
+                self.failed_at = None;
                 self.move_on();
             }
             Err(error) => {
-                tracing::warn!("cannot write {}: {error}", self.path.display());
+                if self.failed_at.replace(Instant::now()).is_none() {
+                    tracing::warn!("cannot write {}: {error}", self.path.display());
+                }
+                // A full disk leaves it empty, which would make a copy of the directory.
+                if is_new {
+                    fs::remove_file(&self.path).ok();
+                }
                 self.memory.forget();
             }
         }
@@ -206,6 +217,9 @@ impl Origin {
 
     /// Call it before logs are changed.
     pub fn before_change(&mut self) {
+        if self.failed_at.is_some_and(|at| at.elapsed() >= TOUCH_EVERY) {
+            self.vouch();
+        }
         if self.vouching.as_ref().is_some_and(|it| it.1.elapsed() >= TOUCH_EVERY) {
             self.move_on();
         }

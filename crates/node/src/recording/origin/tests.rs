@@ -314,3 +314,28 @@ fn a_log_that_is_put_back_at_once_shows_beside_one_that_has_grown_unlike_one_tha
         assert_eq!(is_copy(folder.path()), !is_own_doing);
     }
 }
+
+#[test]
+fn an_upgrade_on_a_full_disk_makes_no_copy_of_the_directory() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+    // A limit on the size of files stands for the disk. It holds for a whole process.
+    if std::env::var_os("HAS_OWN_PROCESS").is_none() {
+        let mut alone = std::process::Command::new("sh");
+        alone.args(["-c", r#"trap '' XFSZ; exec "$0" an_upgrade_on_a_full_disk"#]);
+        let output = alone.arg(std::env::current_exe().unwrap()).env("HAS_OWN_PROCESS", "1");
+        let said = String::from_utf8(output.output().unwrap().stdout).unwrap();
+        return assert!(said.contains("ok. 1 passed"), "{said}");
+    }
+    let (folder, usual) = (tempfile::tempdir().unwrap(), getrlimit(Resource::Fsize));
+    fs::write(a_log(folder.path()), [0; 50]).unwrap();
+    setrlimit(Resource::Fsize, Rlimit { current: Some(0), ..usual }).unwrap();
+    let (_, (mut origin, [is_copy, _])) = (start(folder.path()), start(folder.path()));
+    setrlimit(Resource::Fsize, usual).unwrap();
+    assert!(origin.vouching.is_none() && !is_copy, "it is taken for a backup");
+
+    // The logs that it writes once there is room need the file.
+    std::thread::sleep(TOUCH_EVERY);
+    save(&mut origin, 100);
+    assert!(!Origin::open(folder.path(), ME, true).1, "it is taken for a backup later");
+}
