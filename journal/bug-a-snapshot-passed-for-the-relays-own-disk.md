@@ -45,9 +45,11 @@ Nothing outside the machine has a later stamp than the snapshot, or nothing that
 | Both homes saved more, were rolled back, and booted | The power failed at the time of the snapshots. Failing would fail every such take for good. The read says that the camera never ended it | `known_issue_a_take_ends_early_if_all_that_knew_of_its_end_is_rolled_back` |
 | Both saved more, and went on from snapshots of their memory | The camera died at that time, and both were suspended | `known_issue_a_take_ends_early_if_its_homes_are_rolled_back_with_their_memory` |
 | A machine saved a take with a relay that is now down, and went on from its snapshot, clock and all | That relay died at the time of the snapshot | `known_issue_a_machine_that_is_rolled_back_with_its_memory_and_clock_answers_for_a_relay_that_is_down` |
-| It saved such a take after its upgrade, and booted from a snapshot from before | This is its first start after the upgrade, and the other is stopped for its own | `known_issue_a_snapshot_from_before_the_upgrade_passes_after_a_boot` |
+| It saved such a take after its upgrade, and went back to a snapshot from before: in a new container, or the earlier release recorded on it again | This is its first start after the upgrade, and the other is stopped for its own | `known_issue_a_snapshot_from_before_the_upgrade_passes_if_a_log_has_changed_since_the_boot` |
 
-That first start cannot be behind, since relays of earlier releases never say that they have told all. For the same reason an upgraded relay that boots, or sees a removal, answers for none of those until they are upgraded too.
+Not every first start can be behind, since relays of earlier releases never say that they have told all: no upgrade could then do without the relay whose turn it is. For the same reason an upgraded relay that boots, or sees a removal, answers for none of those until they are upgraded too.
+But a host that has *booted* from such a snapshot has no log that changed since its boot, and that first start is behind (`a_snapshot_from_before_the_upgrade_is_behind_after_a_boot`).
+It costs the same for a relay that is upgraded with a boot, or has recorded nothing since its last.
 A witness's stamp also stops showing anything after 64 more gaps, or once a machine whose clock was never set has lived past it unseen: its stamps are then those of a machine that was only cut off.
 
 Tests: those of `crates/recorder/tests/recording/witnesses.rs`, `etcd_shows_a_relay_that_its_disk_has_lost_a_stamp_unlike_one_that_was_only_killed` with a real etcd,

@@ -22,6 +22,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use panorelay_proto::member::RelayId;
 use panorelay_recorder::Continuity;
+use rustix::time::{ClockId, clock_gettime};
 
 pub(crate) use self::memory::HostMemory;
 use self::memory::Note;
@@ -58,13 +59,13 @@ impl Origin {
     /// Empties the file if the directory has been rolled back, or a log has been put back without it.
     /// Call it before any log is changed.
     pub fn review(directory: &Path, relay: RelayId) {
-        Self::review_with(directory, relay, LOGS_LAG);
+        Self::review_with(directory, relay, LOGS_LAG, booted());
     }
 
-    fn review_with(directory: &Path, relay: RelayId, lag: Duration) {
+    fn review_with(directory: &Path, relay: RelayId, lag: Duration, booted: SystemTime) {
         let (path, memory) = (directory.join(NAME), HostMemory::of(directory, relay));
         let review = || -> io::Result<()> {
-            if !path.exists() && memory.recall().is_some() {
+            if !path.exists() && (memory.recall().is_some() || !has_log_since(directory, booted)) {
                 return mark_behind(directory);
             }
             if !is_original(&path)? {
@@ -121,7 +122,7 @@ impl Origin {
         if origin.path.exists() && origin.memory.recall().is_none() {
             origin.fall_behind();
         }
-        if !origin.path.exists() && !logs(directory).is_ok_and(|mut logs| logs.next().is_some()) {
+        if !origin.path.exists() && !has_log_since(directory, booted()) {
             origin.fall_behind();
         }
         let is_copy = match is_original(&origin.path) {
@@ -284,6 +285,16 @@ fn log_bytes(directory: &Path) -> io::Result<u64> {
 fn logs(directory: &Path) -> io::Result<impl Iterator<Item = PathBuf>> {
     let paths = fs::read_dir(directory)?.flatten().map(|entry| entry.path());
     Ok(paths.filter(|path| log::segment_of(path).is_some()))
+}
+
+/// Without one, an earlier release's directory may be a snapshot from which the host has booted.
+fn has_log_since(directory: &Path, booted: SystemTime) -> bool {
+    logs(directory).into_iter().flatten().flat_map(fs::metadata).any(|log| changed(&log) >= booted)
+}
+
+fn booted() -> SystemTime {
+    let uptime = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
+    SystemTime::now() - uptime
 }
 
 fn identity(metadata: &Metadata) -> String {

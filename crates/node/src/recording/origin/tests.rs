@@ -54,7 +54,7 @@ fn a_log_that_is_put_back_alone_shows() {
         while !log.exists() || changed(&log) <= changed(&path) {
             fs::write(&log, [0]).unwrap();
         }
-        Origin::review_with(folder.path(), ME, lag);
+        Origin::review_with(folder.path(), ME, lag, booted());
         assert_eq!(is_copy(folder.path()), is_put_back);
     }
     Origin::review(folder.path(), ME);
@@ -94,7 +94,7 @@ fn a_copy_shows_however_it_is_put_back_until_the_relay_has_caught_up() {
 
 /// As a relay starts: whether the directory is a copy, and whether it is behind.
 fn start(directory: &Path) -> (Origin, [bool; 2]) {
-    Origin::review_with(directory, ME, TOLERANCE);
+    Origin::review_with(directory, ME, TOLERANCE, booted());
     let (origin, is_copy) = Origin::open(directory, ME, false);
     let is_behind = origin.is_behind();
     (origin, [is_copy, is_behind])
@@ -265,10 +265,22 @@ fn known_issue_a_directory_that_was_copied_whole_is_taken_for_a_backup() {
     assert!(!start(&new).1[0], "it is taken for a backup");
 }
 
+#[test]
+fn a_snapshot_from_before_the_upgrade_is_behind_after_a_boot() {
+    for has_booted in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(a_log(folder.path()), [0; 50]).unwrap();
+        let booted = if has_booted { SystemTime::now() + TOLERANCE } else { booted() };
+        Origin::review_with(folder.path(), ME, LOGS_LAG, booted);
+        let (origin, is_copy) = Origin::open(folder.path(), ME, false);
+        assert_eq!((origin.is_behind(), is_copy), (has_booted, false));
+    }
+}
+
 /// It is just what the first start after the upgrade finds.
 #[test]
 #[should_panic(expected = "the snapshot passes")]
-fn known_issue_a_snapshot_from_before_the_upgrade_passes_after_a_boot() {
+fn known_issue_a_snapshot_from_before_the_upgrade_passes_if_a_log_has_changed_since_the_boot() {
     let folder = tempfile::tempdir().unwrap();
     in_use(folder.path());
     for name in [NAME, "seal"] {
