@@ -58,6 +58,8 @@ pub trait Listed: Send + Sync {
     fn stop_recording(&self) -> bool {
         false
     }
+    /// Hears whether it is about to be shown the stamps for the first time.
+    fn await_stamps(&self, _is_awaiting: bool) {}
     /// Is shown the disks' stamps that etcd has.
     fn set_stamps(&self, _stamps: BTreeMap<RelayId, u64>) {}
     /// The stamp that may take the place of its own, or 0.
@@ -88,6 +90,7 @@ pub struct Membership {
 impl Membership {
     /// Gives the relay the last known list, if there is one. Fails only on unreadable TLS files.
     pub fn new(config: Config, relay: Arc<dyn Listed>) -> io::Result<Self> {
+        relay.await_stamps(true);
         config.tls.load()?;
         let mut list = MemberList::default();
         let last_known = config.last_known.iter().flat_map(|path| read_members(path)).flatten();
@@ -102,8 +105,9 @@ impl Membership {
 
     /// Keeps the relay listed and its list current until `stop`, and then takes it out of etcd.
     pub async fn run(mut self, stop: impl Future) {
+        let first_stamps = stamps::read_first(self.config.clone(), self.relay.clone());
         tokio::select! {
-            _ = self.follow_with_retries() => {}
+            _ = async { tokio::join!(first_stamps, self.follow_with_retries()) } => {}
             _ = stop => {}
         }
         // Having last been seen draining, it is not waited for as one that may have lost touch.

@@ -158,6 +158,10 @@ impl Listed for Control {
         self.recorder.ask(|_, recorder, _| recorder.leave()).is_ok()
     }
 
+    fn await_stamps(&self, is_awaiting: bool) {
+        self.recorder.act(move |_, recorder, _| recorder.await_etcd_stamps(is_awaiting)).ok();
+    }
+
     fn set_stamps(&self, stamps: BTreeMap<RelayId, u64>) {
         self.recorder.act(move |_, recorder, _| recorder.set_etcd_stamps(stamps)).ok();
     }

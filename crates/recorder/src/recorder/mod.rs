@@ -194,6 +194,11 @@ impl Recorder {
         self.store.fall_behind();
     }
 
+    /// Says whether etcd's stamps are on their way. Listings wait for them meanwhile.
+    pub fn await_etcd_stamps(&mut self, is_awaiting: bool) {
+        self.store.witness.awaits_etcd = is_awaiting;
+    }
+
     /// Shows it the disks' stamps that etcd has.
     pub fn set_etcd_stamps(&mut self, stamps: BTreeMap<RelayId, u64>) {
         self.store.witness.in_etcd = Some(stamps);
@@ -297,7 +302,9 @@ impl Recorder {
             DiskEvent::StampsKept(has_succeeded) => self.store.witness.on_written(has_succeeded),
             DiskEvent::Loaded(takes) => {
                 self.is_loaded = true;
-                let is_new = takes.is_empty() && self.store.unread.is_empty();
+                let is_new = takes.is_empty()
+                    && self.store.unread.is_empty()
+                    && !self.store.witness.has_stamps();
                 if self.store.was_restored || is_new && self.store.was_behind {
                     self.store.witness.begin_anew(self.store.calendar_ms(now));
                 }
@@ -509,7 +516,9 @@ impl Recorder {
             peers: &self.peers,
             authority: &*self.authority,
         };
-        self.listings.tick(&source, &mut self.archiver, net);
+        if !self.store.witness.awaits_etcd {
+            self.listings.tick(&source, &mut self.archiver, net);
+        }
         self.server().forget_tombstones(now);
         self.server().serve_clients(net);
         self.store.end_tick(now);

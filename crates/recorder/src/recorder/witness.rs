@@ -46,6 +46,8 @@ pub(super) struct Witness {
     at_peers: BTreeMap<RelayId, u64>,
     /// What etcd had of every relay's, when it was last read.
     pub in_etcd: Option<BTreeMap<RelayId, u64>>,
+    /// Whether that is about to be read for the first time.
+    pub awaits_etcd: bool,
     /// The greatest stamp that has been shown to it and is not this disk's, until that is dealt with.
     disowned: Option<u64>,
     caught_at: Option<Time>,
@@ -60,6 +62,10 @@ pub(super) struct Witness {
 impl Witness {
     pub fn load(&mut self, kept: KeptStamps) {
         (self.is_on, self.synced, self.kept) = (true, kept.own.clone(), kept);
+    }
+
+    pub fn has_stamps(&self) -> bool {
+        self.kept.own.last > 0
     }
 
     /// No stamp up to this one is held against a disk that is known to be new or old.

@@ -476,12 +476,20 @@ impl Site {
         task: Task,
         token: &str,
     ) -> Result<Vec<Finding>, AdminError> {
+        self.begin_request(call, task, token);
+        self.end_request()
+    }
+
+    fn begin_request(&mut self, call: CallName, task: Task, token: &str) {
         let up = self.members.iter().zip(&self.relays).filter(|(_, it)| it.recorder.is_some());
         let up = up.filter(|(member, _)| self.reaches(OPERATOR, member.id.0 as usize));
         let entries = up.map(|(member, _)| member.recorder()).take(1).collect();
         let (call, token) = (Some(call), token.into());
         let request = Request { entries, token, call, take: None, camera: self.camera, task };
         self.operator = Some(AdminClient::new(self.now, request));
+    }
+
+    fn end_request(&mut self) -> Result<Vec<Finding>, AdminError> {
         let (mut findings, began) = (Vec::new(), self.now);
         while let Some(operator) = self.operator.as_mut().filter(|operator| !operator.is_done()) {
             findings
@@ -494,8 +502,15 @@ impl Site {
 
     /// Reads every copy of the take, and checks each frame against what the camera made.
     pub fn verify(&mut self) -> Account {
+        self.verify_while(|_| {})
+    }
+
+    /// Like [`Self::verify`], with something that happens once it has begun.
+    pub fn verify_while(&mut self, meanwhile: impl FnOnce(&mut Self)) -> Account {
+        self.begin_request(self.key.call.clone(), Task::Verify, "");
+        meanwhile(self);
         let (mut account, mut last) = (None, None);
-        for finding in self.operate(Task::Verify, "").unwrap() {
+        for finding in self.end_request().unwrap() {
             match finding {
                 Finding::Frame { frame: RecordedFrame { frame, units }, .. } => {
                     let tracks = recorded_tracks(&take(), Some(Level::Top));

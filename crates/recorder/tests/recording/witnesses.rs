@@ -216,3 +216,47 @@ fn an_idle_disk_has_no_new_stamp_for_etcd() {
     etcd.meet(&mut site, &[0, 1]);
     assert!(before.len() == 2 && etcd.0 == before);
 }
+
+#[test]
+fn snapshots_of_disks_that_had_no_takes_yet_count_as_lost_disks_too() {
+    let (mut site, mut etcd) = (Site::new(4), Etcd::default());
+    site.apart = vec![2, 3];
+    site.run(1.0);
+    let snapshots = [2, 3].map(|relay| snapshot(&site, relay));
+    site.apart.clear();
+    site.run(5.0);
+    site.apart = vec![0, 1];
+    site.set_homes(&[2, 3]);
+    site.run(8.0);
+    site.kill_camera();
+    etcd.meet(&mut site, &[2, 3]);
+    for (relay, snapshot) in [2, 3].into_iter().zip(snapshots) {
+        site.power_off(relay);
+        site.relays[relay].disk = snapshot;
+    }
+    site.run(10.0);
+    (2..4).for_each(|relay| site.start(relay));
+    etcd.meet(&mut site, &[2, 3]);
+    site.apart.clear();
+    site.run(10.0);
+    let account = site.verify();
+    assert!(site.saved().without(&account.present).len() > 150);
+    assert!(!account.is_whole(), "saved frames are missing in silence");
+}
+
+#[test]
+fn a_listing_waits_for_the_stamps_that_are_on_their_way_from_etcd() {
+    let (mut site, mut etcd) = both_homes_rolled_back();
+    let set_awaiting = |site: &mut Site, is_awaiting| {
+        let recorders = site.relays.iter_mut().flat_map(|relay| &mut relay.recorder);
+        recorders.for_each(|recorder| recorder.await_etcd_stamps(is_awaiting));
+    };
+    (0..2).for_each(|home| site.start(home));
+    set_awaiting(&mut site, true);
+    let read = site.verify_while(|site| {
+        site.run(2.0);
+        etcd.meet(site, &[0, 1]);
+        set_awaiting(site, false);
+    });
+    assert!(read.silent.is_empty() && !read.is_whole(), "the read has not waited");
+}
