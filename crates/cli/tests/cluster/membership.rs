@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 use panorelay_node::local::{self, Plan};
 use panorelay_node::relay::{RelayStatus, read_members};
 use panorelay_node::tls::Trust;
+use panorelay_proto::member::Member;
 use panorelay_proto::recording::Manifest;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -256,6 +257,37 @@ fn a_relay_that_has_drained_says_in_etcd_that_it_records_no_more() {
     live.cluster.kill(2).unwrap();
     live.cluster.restart(2).unwrap();
     eventually("they know that it is back", || !has_left());
+}
+
+#[test]
+fn a_relay_that_restarts_learns_from_etcd_that_one_which_had_left_has_not_been_back() {
+    let etcd = Etcd::new();
+    let mut live = etcd.live(3);
+    let last_known = live.cluster.plan().folder.join("members-0.jsonl");
+    let lists =
+        |holds: fn(Member) -> bool| read_members(&last_known).into_iter().flatten().any(holds);
+    live.cluster.drain(2).unwrap();
+    eventually("the others know that it has left", || lists(|it| it.has_left));
+    live.cluster.kill(0).unwrap();
+    live.cluster.restart(0).unwrap();
+    live.cluster.add(1).unwrap();
+    eventually("it has written its list anew", || lists(|it| it.id.0 == 3));
+    assert!(lists(|it| it.has_left), "a restart has made it forget");
+}
+
+#[test]
+fn a_relay_that_cannot_note_that_it_has_drained_does_not_say_that_it_records_no_more() {
+    let etcd = Etcd::new();
+    let mut live = etcd.live(3);
+    let folder = live.cluster.plan().folder.clone();
+    eventually("its list is stuck", || std::fs::create_dir(folder.join("members-2.draft")).is_ok());
+    live.cluster.drain(2).unwrap();
+    let gone = || {
+        let members = read_members(&folder.join("members-0.jsonl"));
+        members.into_iter().flatten().find(|it| it.id.0 == 2 && it.is_gone())
+    };
+    eventually("the others know that it has gone", || gone().is_some());
+    assert!(!gone().unwrap().has_left, "it would record again without etcd");
 }
 
 #[test]

@@ -18,7 +18,8 @@ pub(super) const TICKS_PER_LEASE: u32 = 20;
 /// Long enough for every relay to find a restored etcd again.
 const GRACE_TICKS: u32 = TICKS_PER_LEASE;
 /// Long enough for a reboot, and for other relays to copy its recordings.
-const FORGET_TICKS: u32 = 60 * TICKS_PER_LEASE;
+pub(super) const FORGET_LEASES: u32 = 60;
+const FORGET_TICKS: u32 = FORGET_LEASES * TICKS_PER_LEASE;
 /// Ten times the largest cluster that is planned for.
 const MAX_MEMBERS: usize = 10_000;
 
@@ -38,6 +39,8 @@ struct Entry {
     is_lost: bool,
     /// Whether that record was seen in etcd.
     is_kept: bool,
+    /// Whether it was seen to leave, though it may have been back since.
+    had_left: bool,
 }
 
 impl Entry {
@@ -48,20 +51,42 @@ impl Entry {
 }
 
 impl MemberList {
-    /// Enters a record of etcd's.
+    /// Enters a record of etcd's. One that says that its relay has left stands for none.
     pub fn insert(&mut self, member: Member) {
-        self.enter(member.is_gone(), member);
+        let Member { id, has_left, .. } = member;
+        self.enter(member.is_gone() && !has_left, member);
+        if has_left {
+            self.mark_absent(id);
+        }
+    }
+
+    /// A whole new list still says that a relay has left. That counts only if it was seen to: else it
+    /// may take this one for gone, and so record without etcd and without its word.
+    pub fn confirm_left(&mut self, relay: RelayId) {
+        self.entries.entry(relay).and_modify(|it| it.member.has_left = it.had_left);
+    }
+
+    /// For a relay that has left too. Until it has rejoined, its word lets those record without etcd.
+    pub fn forget_who_had_left(&mut self) {
+        self.entries.values_mut().for_each(|it| it.had_left = false);
+    }
+
+    pub fn has_left(&self, relay: RelayId) -> bool {
+        self.entries.get(&relay).is_some_and(|it| it.member.has_left)
     }
 
     /// Enters a record of the last known list, in which one that has drained is gone too.
     pub fn recall(&mut self, member: Member) {
-        self.enter(false, Member { has_left: false, ..member });
+        let id = member.id;
+        self.enter(false, member);
+        self.entries.entry(id).and_modify(|it| it.member.has_left = false);
     }
 
     fn enter(&mut self, is_kept: bool, mut member: Member) {
         member.is_lost |= is_kept;
         if self.entries.len() < MAX_MEMBERS || self.entries.contains_key(&member.id) {
-            let entry = Entry { member, absent: None, is_lost: false, is_kept };
+            let had_left = member.has_left;
+            let entry = Entry { member, absent: None, is_lost: false, is_kept, had_left };
             let before = self.entries.insert(entry.member.id, entry);
             if before.is_some_and(|it| it.absent.is_some() && !it.member.draining) {
                 self.quiet_ticks = 0;
@@ -236,6 +261,24 @@ mod tests {
         list.insert(Member { draining: true, capacity: Rate::ZERO, ..member(3) });
         list.insert(member(1));
         assert_eq!(lost(&list), [false, false, false, true]);
+    }
+
+    #[test]
+    fn a_record_that_stays_in_etcd_shows_that_a_member_which_was_seen_to_leave_has_not_been_back() {
+        let left =
+            |id| Member { draining: true, has_left: true, capacity: Rate::ZERO, ..member(id) };
+        let (mut running, mut restarted) = (list_missing(&[]), MemberList::default());
+        running.insert(left(3));
+        running.members().into_iter().for_each(|it| restarted.recall(it));
+        restarted.mark_all_absent();
+        (0..2).for_each(|id| restarted.insert(member(id)));
+        (2..5).for_each(|id| restarted.confirm_left(RelayId(id)));
+        assert_eq!([2, 3, 4].map(|id| restarted.has_left(RelayId(id))), [false, true, false]);
+        // It is forgotten no sooner or later for that record.
+        for mut list in [running, restarted] {
+            assert_eq!(pass(&mut list, FORGET_TICKS).1.len(), 4);
+            assert_eq!(pass(&mut list, 1).1.len(), 3);
+        }
     }
 
     #[test]

@@ -7,6 +7,8 @@ mod client;
 mod member_list;
 mod proto;
 mod stamps;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -17,11 +19,12 @@ use std::time::Duration;
 
 pub use client::{EtcdError, Tls};
 use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::units::Rate;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 pub use tonic::transport::Uri;
 
 use self::client::Client;
-use self::member_list::{MemberList, TICKS_PER_LEASE};
+use self::member_list::{FORGET_LEASES, MemberList, TICKS_PER_LEASE};
 use self::proto::Record;
 use self::stamps::Stamping;
 use crate::relay::{parse_member, read_members, write_members};
@@ -96,7 +99,11 @@ impl Membership {
         let last_known = config.last_known.iter().flat_map(|path| read_members(path)).flatten();
         last_known.for_each(|member| list.recall(member));
         let (members, me) = (list.members(), relay.member().id);
-        relay.set_rejoining(members.iter().any(|it| it.id == me && it.draining));
+        let is_rejoining = members.iter().any(|it| it.id == me && it.draining);
+        if is_rejoining {
+            list.forget_who_had_left();
+        }
+        relay.set_rejoining(is_rejoining);
         relay.set_members(members);
         let prefix = format!("/{}/members/", config.cluster);
         let (changed, client, lease, seen, written, stamping) = Default::default();
@@ -112,12 +119,25 @@ impl Membership {
         }
         // Having last been seen draining, it is not waited for as one that may have lost touch.
         let this = self.relay.member();
-        let has_left = this.draining && tokio::task::block_in_place(|| self.relay.stop_recording());
+        // Only its last known list keeps it from recording after its next start.
+        let has_left = this.draining
+            && tokio::task::block_in_place(|| self.relay.stop_recording())
+            && self.keep_list();
         if let Some(lease) = self.lease.filter(|_| self.client.is_some())
-            && self.register(Member { has_left, ..this }).await.is_ok()
+            && self.register(this.clone()).await.is_ok()
         {
+            if has_left {
+                self.say_has_left(this).await.ok();
+            }
             self.client().revoke(lease).await.ok();
         }
+    }
+
+    /// The record stays for as long as the others list the relay, unless that rejoins and so replaces it.
+    async fn say_has_left(&mut self, this: Member) -> Result<i64, EtcdError> {
+        let life = self.config.lease * FORGET_LEASES;
+        let lease = self.client().grant(life).await?;
+        self.put(&Member { has_left: true, capacity: Rate::ZERO, ..this }, lease).await
     }
 
     async fn follow_with_retries(&mut self) -> Infallible {
@@ -183,9 +203,17 @@ impl Membership {
     async fn load(&mut self) -> Result<i64, EtcdError> {
         let prefix = self.prefix.clone();
         let listing = self.client().list(&prefix).await?;
-        self.list.mark_all_absent();
-        listing.records.iter().for_each(|record| self.on_record(record));
+        self.on_listing(&listing.records);
         Ok(*self.seen.insert(listing.header.revision))
+    }
+
+    fn on_listing(&mut self, records: &[Record]) {
+        let had_left = self.list.members().iter().any(|it| it.has_left);
+        self.list.mark_all_absent();
+        if had_left {
+            self.relay.set_members(self.list.members());
+        }
+        records.iter().for_each(|record| self.on_record(record, true));
     }
 
     async fn register(&mut self, this: Member) -> Result<(), EtcdError> {
@@ -211,15 +239,17 @@ impl Membership {
         Ok(())
     }
 
-    /// Writes the last known list, with this relay as it is now.
-    fn keep_list(&self) {
-        let Some(path) = &self.config.last_known else { return };
+    /// Writes the last known list, with this relay as it is now. Returns false if that has failed.
+    fn keep_list(&self) -> bool {
+        let Some(path) = &self.config.last_known else { return true };
         let (mut members, this) = (self.list.members(), self.relay.member());
         members.retain(|it| it.id != this.id);
         members.insert(members.partition_point(|it| it.id < this.id), this);
-        if let Err(error) = tokio::task::block_in_place(|| write_members(path, &members)) {
+        let outcome = tokio::task::block_in_place(|| write_members(path, &members));
+        if let Err(error) = &outcome {
             tracing::warn!(%error, file = %path.display(), "cannot keep the member list");
         }
+        outcome.is_ok()
     }
 
     async fn put(&mut self, member: &Member, lease: i64) -> Result<i64, EtcdError> {
@@ -230,21 +260,29 @@ impl Membership {
 
     fn on_changes(&mut self, changes: proto::Changes) {
         for event in &changes.events {
-            self.on_record(&event.record);
+            self.on_record(&event.record, false);
             self.seen = self.seen.max(Some(event.record.revision));
         }
         self.seen.take_if(|_| changes.cancelled);
     }
 
-    fn on_record(&mut self, record: &Record) {
+    fn on_record(&mut self, record: &Record, is_listed: bool) {
         let number = str::from_utf8(&record.key).ok().and_then(|it| it.strip_prefix(&self.prefix));
         let Some(id) = number.and_then(|number| number.parse().ok()).map(RelayId) else { return };
+        let had_left = self.list.has_left(id);
         match parse_member(&record.value) {
+            Ok(member) if member.id == id && member.has_left && is_listed => {
+                self.list.confirm_left(id)
+            }
             Ok(member) if member.id == id => self.list.insert(member),
             _ if record.value.is_empty() => return self.list.mark_absent(id),
             _ => return tracing::warn!(relay = id.0, "ignoring a bad member record in etcd"),
         }
         self.changed = true;
+        // By the next tick it may have left again, and what was heard in between counts no more.
+        if had_left && !self.list.has_left(id) {
+            self.relay.set_members(self.list.members());
+        }
     }
 
     /// Changes reach the relay once a tick, because each new list has every call ranked anew.

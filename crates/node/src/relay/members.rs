@@ -39,5 +39,7 @@ pub fn write_members(path: &Path, members: &[Member]) -> io::Result<()> {
     let draft = path.with_extension("draft");
     fs::write(&draft, lines.collect::<io::Result<String>>()?)?;
     fs::File::open(&draft)?.sync_all()?;
-    fs::rename(draft, path)
+    fs::rename(draft, path)?;
+    fs::File::open(path.with_file_name(".")).and_then(|folder| folder.sync_all()).ok();
+    Ok(())
 }

@@ -403,6 +403,8 @@ impl Peers {
         let surplus = self.by_conn.len().saturating_sub(params().max_idle_peers);
         for peer in self.all.values_mut().filter(idle).take(surplus) {
             peer.parked = true;
+            // Its word lasts while it is parked, so it must be one that still holds.
+            peer.counted_at.take_if(|at| now - *at > params().peer_timeout);
             if let Some(conn) = peer.conn {
                 net.close(conn);
                 self.by_conn.remove(&conn);

@@ -82,6 +82,17 @@ fn known_issue_reads_fail_if_a_relay_was_down_before_another_drained() {
 }
 
 #[test]
+fn a_relay_that_crashes_after_a_drain_and_is_shown_it_again_does_without_one_that_is_lost_later() {
+    assert_a_removal_fails_no_read(|site| {
+        site.drain_last(true);
+        site.run(5.0);
+        site.start(0);
+        site.run(5.0);
+        site.kill(1);
+    });
+}
+
+#[test]
 #[should_panic(expected = "one lost relay fails reads")]
 fn known_issue_reads_fail_if_one_relay_restarts_and_another_is_lost_before_a_drained_one_is_forgotten()
  {
@@ -89,7 +100,7 @@ fn known_issue_reads_fail_if_one_relay_restarts_and_another_is_lost_before_a_dra
         site.drain_last(true);
         site.run(5.0);
         site.start_unlisted(0);
-        // The list that it recalls has no `has_left`.
+        // It left in order too, and so believes no `has_left`.
         let mut recalled = site.members.to_vec();
         recalled[4].has_left = false;
         site.relays[0].recorder.as_mut().unwrap().set_members(recalled.into());
@@ -115,6 +126,29 @@ fn what_a_draining_relay_saved_beyond_a_cut_is_missed_aloud_once_it_is_forgotten
         site.run(1.0);
         assert!(listing(&mut site).may_hide_takes(), "a take is missed in silence");
     }
+}
+
+#[test]
+fn having_heard_a_member_before_a_drain_does_not_answer_for_what_it_saved_with_the_drained_relay() {
+    let (mut site, _) = recorded(4);
+    site.relays.iter_mut().flat_map(|it| &mut it.recorder).for_each(|it| it.hear_all_again());
+    site.run(10.0);
+    assert!(site.relays.iter().all(|relay| !relay.disk.is_behind), "all have heard each other");
+    site.apart = vec![2, 3, CAMERA];
+    assert!(saves(&mut site, "yard", [2, 3]));
+    site.drain_last(true);
+    site.run(5.0);
+    site.unlist_last();
+    site.run(1.0);
+    assert!(listing(&mut site).may_hide_takes(), "a take is missed in silence");
+}
+
+#[test]
+fn a_relay_that_is_about_to_say_that_it_has_left_takes_no_frames() {
+    let mut site = Site::new(2);
+    site.run(2.0);
+    site.relays[1].recorder.as_mut().unwrap().leave();
+    assert!(!saves(&mut site, "yard", [0, 1]), "frames are saved where no read will look");
 }
 
 #[test]
@@ -190,6 +224,30 @@ fn relays_that_all_left_record_without_etcd_while_they_hear_each_other() {
         site.run(10.0);
         assert_eq!(saves(&mut site, "lane", [0, 1]), relays == 2);
     }
+}
+
+#[test]
+fn a_member_that_has_stopped_counting_a_relay_bars_it_also_while_their_connection_is_parked() {
+    let mut site = Site::new(40);
+    let all = site.members.clone();
+    (0..40).for_each(|relay| site.start_rejoining(relay, &all));
+    site.run(10.0);
+    let takes_frames =
+        |site: &Site| site.relays[39].recorder.as_ref().unwrap().status().refusal.is_none();
+    let ever_takes_frames = |site: &mut Site| {
+        (0..300).any(|_| {
+            site.run(0.1);
+            takes_frames(site)
+        })
+    };
+    assert!(ever_takes_frames(&mut site));
+    // Relay 0 alone is in etcd again, and will forget the others.
+    let mut listed = all.to_vec();
+    listed[1..].iter_mut().for_each(|it| it.draining = true);
+    site.set_rejoining(0, false);
+    site.relays[0].recorder.as_mut().unwrap().set_members(listed.into());
+    site.run(30.0);
+    assert!(!ever_takes_frames(&mut site), "frames are saved where no read looks");
 }
 
 /// The last relays are taken off the list by hand, and run again with the old one.
