@@ -68,8 +68,15 @@ fn read(path: &Path, relay: &Command, given: &ArgMatches) -> anyhow::Result<Vec<
             bail!("{key:?} is not a setting: they are named as the flags are (see --help)");
         };
         let source = given.value_source(flag.get_id().as_str());
-        if source.is_none_or(|source| source == ValueSource::DefaultValue) {
-            flags.push(format!("--{key}={}", text_of(value)).into());
+        if source.is_some_and(|source| source != ValueSource::DefaultValue) {
+            continue;
+        }
+        match value {
+            _ if flag.get_action().takes_values() => {
+                flags.push(format!("--{key}={}", text_of(value)).into());
+            }
+            Value::Boolean(is_on) => flags.extend(is_on.then(|| format!("--{key}").into())),
+            _ => bail!("{key:?} must be true or false, without quotes"),
         }
     }
     Ok(flags)

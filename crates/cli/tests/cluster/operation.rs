@@ -102,6 +102,26 @@ fn a_flag_outranks_a_variable_and_that_the_file() {
 }
 
 #[test]
+fn a_switch_can_be_set_in_the_file() {
+    // A switch that is on needs an archive, so the complaint shows that it was taken as on.
+    for switch in ["archive-is-apart", "trust-archive-disk"] {
+        let (mut command, _file) = relay(&format!("{switch} = true"), &[]);
+        let said = String::from_utf8(command.output().unwrap().stderr).unwrap();
+        assert!(said.contains("required arguments") && said.contains("--archive <URL>"), "{said}");
+
+        let (mut command, _file) = relay(&format!("{switch} = 'false'"), &[]);
+        let said = String::from_utf8(command.output().unwrap().stderr).unwrap();
+        assert!(said.contains("true or false"), "{said}");
+
+        let (mut command, _file) =
+            relay(&format!("{switch} = false\nport = 0\nhttp-port = 0"), &[]);
+        let mut relay = local::Process(command.stdout(Stdio::piped()).spawn().unwrap());
+        let printed = BufReader::new(relay.0.stdout.take().unwrap()).lines().next();
+        serde_json::from_str::<Member>(&printed.unwrap().unwrap()).unwrap();
+    }
+}
+
+#[test]
 fn unknown_and_wrong_settings_are_refused() {
     // Were the wrong setting ignored, the relay would still end, of its port.
     let example = fs::read_to_string(format!("{DEPLOY}/relay.toml")).unwrap();
