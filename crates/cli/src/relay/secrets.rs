@@ -94,9 +94,13 @@ impl Args {
 
     fn reload_identity(&self, identity: &Identity) -> anyhow::Result<()> {
         let latest = self.certificate.as_ref().map(|_| self.identity(None)).transpose()?;
-        if let Some(latest) = latest.filter(|it| it.fingerprint() != identity.fingerprint()) {
+        if let Some(latest) = latest.filter(|it| !it.has_chain_of(identity)) {
             let signed = self.roots.server_name.is_some();
-            ensure!(signed, "clients pin the certificate, so only a restart replaces it");
+            let keeps_pins = latest.fingerprint() == identity.fingerprint();
+            ensure!(
+                signed || keeps_pins,
+                "clients pin the certificate, so only a restart replaces it"
+            );
             identity.replace(&latest);
             tracing::info!(fingerprint = %latest.fingerprint(), "certificate reloaded");
         }

@@ -188,6 +188,24 @@ fn a_renewed_certificate_is_shown_without_a_restart() {
 }
 
 #[test]
+fn a_chain_that_is_mended_around_the_same_certificate_is_shown_without_a_restart() {
+    let folder = TempDir::new().unwrap();
+    let (root, file) = (Authority::new(folder.path().join("ca")), folder.path().join("pem"));
+    let intermediate = root.intermediate(folder.path().join("intermediate"));
+    intermediate.sign("relay.test", &file);
+    let roots = format!("--server-name relay.test --ca {}", root.file.display());
+    let (_relay, member) =
+        Process::relay(&format!("{roots} --name relay.test --certificate {}", file.display()));
+    let believed =
+        || ask(&member, "/health", Trust::roots("relay.test", Some(&root.file)).unwrap()).is_ok();
+    assert!(!believed());
+
+    let chain = [&file, &intermediate.file].map(|it| std::fs::read(it).unwrap());
+    std::fs::write(&file, chain.concat()).unwrap();
+    eventually("HTTPS shows the whole chain", believed);
+}
+
+#[test]
 fn a_relay_that_signs_its_own_certificate_has_the_same_after_a_restart() {
     let folder = TempDir::new().unwrap();
     let recordings = folder.path().join("recordings");

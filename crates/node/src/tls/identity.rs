@@ -66,6 +66,11 @@ impl Identity {
         *self.0.write().unwrap_or_else(PoisonError::into_inner) = certified;
     }
 
+    /// Whether both show the same certificates, those of intermediate authorities included.
+    pub fn has_chain_of(&self, other: &Self) -> bool {
+        self.current().cert == other.current().cert
+    }
+
     /// The hash by which clients can pin it.
     pub fn fingerprint(&self) -> Fingerprint {
         Fingerprint::of(&self.current().cert[0])
