@@ -194,8 +194,9 @@ impl Session {
         if !self.outbox.connections.contains_key(&conn) {
             return;
         }
-        if matches!(event, Event::Closed) {
-            self.outbox.close(conn);
+        match event {
+            Event::Closed => self.outbox.close(conn),
+            _ => self.tracker.on_heard(self.now),
         }
         if let Some(viewer) = &mut self.viewer {
             viewer.handle(self.now, conn, event, &mut self.outbox);
@@ -330,6 +331,20 @@ mod tests {
             session.on_stream(Time(0), ConnId(1), &[byte]);
         }
         assert_eq!(outputs(&mut session), [json!({ "type": "status", "status": "waiting" })]);
+    }
+
+    #[test]
+    fn a_viewer_that_waits_for_the_camera_is_lost_while_it_hears_no_relay() {
+        let (mut session, mut bytes) = (connected(), Vec::new());
+        Message::Waiting.encode(&mut bytes);
+        let mut status_at = |second: i64, is_heard: bool| {
+            let bytes = if is_heard { &bytes[..] } else { &[] };
+            session.on_stream(Time(second * 1_000_000), ConnId(1), bytes);
+            session.status
+        };
+        assert!((0..=60).all(|second| status_at(second, true) == Status::Waiting));
+        assert_eq!([69, 70].map(|at| status_at(at, false)), [Status::Waiting, Status::Lost]);
+        assert_eq!(status_at(71, true), Status::Waiting);
     }
 
     #[test]

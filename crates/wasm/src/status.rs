@@ -11,6 +11,9 @@ const FIRST_PICTURE_TIMEOUT: TimeDelta = TimeDelta::ms(6000);
 const NEXT_PICTURE_TIMEOUT: TimeDelta = TimeDelta::ms(2000);
 /// Once a relay has said that the camera is silent, the user is told when the next picture is this late.
 const CAMERA_TIMEOUT: TimeDelta = TimeDelta::ms(1000);
+/// A viewer that waits for the camera is lost after this long without a word from any relay. That
+/// is well over the longest pause between two tries to reach one.
+const RELAY_TIMEOUT: TimeDelta = TimeDelta::ms(10_000);
 
 /// How a viewer stands with its call. `web/src/status.ts` adds what only the page can know.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -51,6 +54,7 @@ pub(crate) struct StatusTracker {
     /// When the last picture was shown, and when a relay last said that the camera is silent.
     picture_at: Time,
     camera_silent_at: Option<Time>,
+    heard_at: Option<Time>,
 }
 
 impl StatusTracker {
@@ -63,11 +67,18 @@ impl StatusTracker {
         let is_explained =
             self.camera_silent_at.is_some_and(|at| at + CAMERA_TIMEOUT > self.picture_at);
         let is_late = now >= self.picture_at + self.frame_interval + CAMERA_TIMEOUT;
+        let is_alone = self.heard_at.is_some_and(|at| now >= at + RELAY_TIMEOUT);
         match self.status {
-            Status::Live if is_explained && is_late => Status::Reconnecting,
+            Status::Waiting if is_alone => Status::Lost,
+            Status::Live if is_explained && is_late && !is_alone => Status::Reconnecting,
             Status::Connecting | Status::Live if now >= self.lost_at => Status::Lost,
             status => status,
         }
+    }
+
+    /// Notes that something has come from a relay.
+    pub fn on_heard(&mut self, now: Time) {
+        self.heard_at = Some(now);
     }
 
     /// Notes that a viewer without video hears its edge, which is all that makes it live.
@@ -139,6 +150,15 @@ mod tests {
         );
         let full = Output::Refused(Refusal::new(Reason::Full, ""));
         assert_eq!(after(&[full], 60), Status::Full);
+    }
+
+    #[test]
+    fn a_silent_camera_explains_nothing_once_no_relay_is_heard() {
+        let mut tracker = StatusTracker::new(Time(0));
+        [picture(), Output::Waiting].iter().for_each(|output| tracker.note(Time(0), output));
+        tracker.on_heard(Time(30_000_000));
+        let statuses = [39, 40].map(|second| tracker.status(Time(second * 1_000_000)));
+        assert_eq!(statuses, [Status::Reconnecting, Status::Lost]);
     }
 
     #[test]
