@@ -1,6 +1,6 @@
 /** Shows a call on a canvas. It has no buttons and no words: those are the element's. */
 
-import { cleanInvitation, cleanLimits, cleanText } from "./clean";
+import { areFinite, cleanInvitation, cleanLimits, cleanText } from "./clean";
 import { release } from "./decode/image";
 import { imagesOf, type LivePicture } from "./decode/pipeline";
 import DecodeWorker from "./decode/worker?worker&inline";
@@ -202,7 +202,9 @@ export class Viewer {
 
   /** Plays a link of so many Mbit/s and a longer round trip. With no rate, ends that. */
   throttle(mbps?: number, delayMs = 0): void {
-    const rate = mbps === undefined ? Number.POSITIVE_INFINITY : mbps * 1e6;
+    const isFree = mbps === undefined || mbps === Number.POSITIVE_INFINITY;
+    if (!areFinite("throttle", isFree ? 0 : mbps, delayMs)) return;
+    const rate = isFree ? Number.POSITIVE_INFINITY : mbps * 1e6;
     this.net?.postMessage({ type: "throttle", rate, delayMs });
   }
 

@@ -7,8 +7,14 @@ import type { NetCommand } from "../messages";
 import { Driver } from "./driver";
 
 let driver: Driver | undefined;
-/** The latest command of each kind that came while the page was loading the viewer. */
+/** The latest command on each subject that came while the page was loading the viewer. */
 const early = new Map<string, NetCommand>();
+
+function subjectOf(command: NetCommand): string {
+  if (command.type !== "room") return command.type;
+  const { input } = command;
+  return "rule" in input ? `rule ${input.rule.participant}` : `room ${Object.keys(input)}`;
+}
 
 self.onmessage = ({ data: command }: MessageEvent<NetCommand>) => {
   if (command.type === "join") {
@@ -20,5 +26,9 @@ self.onmessage = ({ data: command }: MessageEvent<NetCommand>) => {
     );
     for (const waiting of early.values()) driver.onCommand(waiting);
   } else if (driver) driver.onCommand(command);
-  else early.set(command.type, command);
+  else {
+    // A map keeps the place of a key's first entry, and commands must keep their order.
+    early.delete(subjectOf(command));
+    early.set(subjectOf(command), command);
+  }
 };

@@ -10,6 +10,8 @@ const BITRATE = 16_000;
 const SILENCE = 0.003;
 /** How many packets are still sent after the last sound, so that words keep their ends. */
 const HANGOVER = 15;
+/** Indexes count from the last multiple of this before the page was loaded, which keeps them short. */
+const CLOCK_PERIOD_MS = 6 * 3600_000;
 
 /** Runs on the audio thread, and posts each 20 ms of samples. */
 const WORKLET = `registerProcessor("packets", class extends AudioWorkletProcessor {
@@ -61,8 +63,10 @@ export async function capture(
 
   await context.audioWorklet.addModule(`data:text/javascript,${encodeURIComponent(WORKLET)}`);
   const node = new AudioWorkletNode(context, "packets", { numberOfOutputs: 0 });
-  // By the page's clock, so that indexes go on rising when the microphone is turned on again.
-  let index = Math.round(performance.now() / 1000 / PACKET_S);
+  // By the clock, so that indexes go on rising when the microphone is turned on again or the page is
+  // reloaded: listeners drop an index that they have had from this participant.
+  const clockMs = (performance.timeOrigin % CLOCK_PERIOD_MS) + performance.now();
+  let index = Math.round(clockMs / 1000 / PACKET_S);
   let silent = HANGOVER;
   node.port.onmessage = ({ data }: MessageEvent<Float32Array<ArrayBuffer>>) => {
     if (encoder.state !== "configured") return;
