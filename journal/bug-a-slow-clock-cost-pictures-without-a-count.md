@@ -10,6 +10,8 @@ A first fix only counted the 161 of 360 pictures that went, and only if the cloc
 **Fix.** The pictures' timestamps are compared with those of the sound among them, or else with when they arrived (`input/push/tempo.rs`). If they are shared, and lose a second at over a tenth, pictures are timed by their count, at their true rate.
 A clock that turns slow is counted so at once, and believed again if it proves right within 2 s. That camera now has all 360 pictures and all 24 beeps in step. If it is slow from its start, 44 pictures go before that is known, and are counted.
 What is thinned out for a clock that is in doubt counts as dropped, back to when it was last found right. Sound that lasts longer than its timestamps say puts a clock of both tracks in doubt.
+A gap in a slow clock's pictures is stretched as its ticks are. Taken as it stood, a loss of 0.4 s left sound 0.2 s out of step (`a_slow_clock_that_loses_pictures_leaves_sound_in_step`).
+A step that is as long as all the time that was made up is no gap: the clock has been put right (`a_slow_clock_that_is_put_right_leaves_sound_in_step`).
 
 Pictures that queue at their sender fall behind their sound too. A first version took them for a slow clock's, and left 51 of 60 beeps out of step. So a clock is believed while it keeps a rate that was found right, for up to 30 s of lag, and if it has a usual rate from its start.
 
@@ -20,9 +22,6 @@ or if its clock is coarse, it has no sound and it is sent faster than it was mad
 We tried timing such pictures by their count too, once they were 4 s behind their sound. A slow clock then lost 149 of 900 pictures instead of 449, and was in step after 11 s. But a good camera whose pictures queued for 5 s,
 which loses nothing now, had 42 of 60 beeps out of step and stayed so. Thin uplinks are far more common, so we undid it (`known_issue_a_slow_clock_that_gives_each_picture_its_own_timestamp_has_them_thinned_out`).
 If the sound has the slow clock too it confirms the pictures, and only the decoder finds out, which is too late for all but the count. A clock that is under a tenth slow is believed, and nothing is counted.
-
-A long step of a slow clock is taken as it stands, so 0.4 s of lost pictures leave sound 0.2 s out of step (`known_issue_a_slow_clock_that_loses_pictures_puts_sound_out_of_step`).
-The same step comes from a clock that is put right, which must not be stretched. The sound could tell the two apart only if the pictures' lag in the stream were known to stay the same, as for [any short jump](bug-a-short-jump-put-sound-out-of-step.md).
 
 **Test.** `crates/media/tests/inputs/changed_clock.rs`, above all `a_clock_that_turns_slow_costs_no_picture_and_leaves_sound_in_step`, `a_clock_that_is_slow_from_the_start_is_found_by_its_sound_or_its_arrivals`,
 `pictures_that_are_thinned_out_for_a_slow_clock_are_counted` and `pictures_that_queue_behind_their_sound_are_not_taken_for_those_of_a_slow_clock`.

@@ -255,11 +255,20 @@ fn ends_in_step(played: Played) {
 }
 
 #[test]
-#[should_panic(expected = "the sound is in step")]
-fn known_issue_a_slow_clock_that_loses_pictures_puts_sound_out_of_step() {
-    let mut made = repeated(&tags(30, AAC), 2);
+fn a_slow_clock_that_loses_pictures_leaves_sound_in_step() {
+    let mut made = repeated(&tags(30, AAC), 3);
     made.retain(|tag| tag.kind != PICTURE || !(4600..5000).contains(&tag.ms));
     ends_in_step(play(restamped(&made, |tag| ticking(tag, 1000, 100, 66))));
+}
+
+#[test]
+fn a_slow_clock_that_is_put_right_leaves_sound_in_step() {
+    let made = repeated(&tags(30, AAC), 3);
+    each([1600, 2000, 3000, 9000], |until_ms| {
+        let stamp =
+            |tag: &Tag| if tag.ms < until_ms { ticking(tag, 1000, 100, 66) } else { tag.ms };
+        ends_in_step(play(restamped(&made, stamp)));
+    });
 }
 
 #[test]
@@ -300,4 +309,13 @@ fn sound_that_comes_seconds_behind_stays_in_step_when_a_clock_steps_back() {
 #[should_panic(expected = "the sound is in step")]
 fn known_issue_pictures_that_step_back_alone_put_sound_that_is_a_little_behind_out_of_step() {
     ends_in_step(stepped_back(&tags(30, AAC), 700, &[PICTURE]));
+}
+
+#[test]
+#[should_panic(expected = "the sound is in step")]
+fn known_issue_late_sound_that_is_lost_just_as_the_clock_steps_back_is_out_of_step() {
+    let mut clip = tags(30, AAC);
+    clip.retain(|tag| tag.kind != SOUND || !(3900..4600).contains(&tag.ms));
+    let played = stepped_back(&clip, 3000, &[PICTURE, SOUND]);
+    assert!(in_step(&played) > 5, "the sound is in step: {:?}", played.beeps);
 }

@@ -38,6 +38,8 @@ pub struct Spread {
     plan: (i64, i64),
     /// The time that a clock which is too slow for any camera has lost.
     offset: i64,
+    /// What that was before it last turned slow. It may be put right, and so make up the rest itself.
+    first_offset: i64,
     /// While pictures are counted though their clock may yet prove right: that time when they began to be.
     tentative: Option<i64>,
     /// By how much they were stretched, once it has. It is there to be taken.
@@ -87,9 +89,15 @@ impl Spread {
         let counted = self.counted_step();
         let was_slow = counted.is_some();
         let needed = self.added() + self.plan.0;
-        // A far longer step is a gap.
-        if was_slow && (1..=needed + needed / 2).contains(&step) {
+        let is_put_right = 2 * (step - needed - (self.offset - self.first_offset)).abs() <= needed;
+        if was_slow && (is_put_right || (1..=needed + needed / 2).contains(&step)) {
             self.offset += needed - step;
+        } else if let Some((step_each, &(tick, pictures))) = counted.zip(self.ticks.front())
+            && (1..=MAX_TICK).contains(&step)
+        {
+            // A far longer step is a gap, which was as much longer in truth as the last tick.
+            let gap = step * pictures * step_each / tick;
+            self.offset += if (step..=MAX_TICK).contains(&gap) { gap - step } else { 0 };
         }
         let pictures = std::mem::take(&mut self.pictures);
         self.has_rate |= pictures > 0 && step >= MIN_STEP * pictures;
@@ -160,7 +168,9 @@ impl Spread {
         };
         self.plan = match slow {
             Some((step, lost)) => {
-                self.offset += if was_slow { 0 } else { lost };
+                if !was_slow {
+                    (self.first_offset, self.offset) = (self.offset, self.offset + lost);
+                }
                 (step, i64::MAX)
             }
             // At the known rate they fill the gaps before them.
