@@ -174,10 +174,7 @@ pub struct Terms {
     /// Whether the bearer was also seen after its token was withdrawn.
     #[serde(skip_serializing_if = "is_default")]
     pub seen_withdrawn: bool,
-    /// When the bearer last came back for having been `seen`. A removal from before that puts it out.
-    #[serde(skip_serializing_if = "is_default")]
-    pub returned_ms: u64,
-    /// The bearer's latest absences that ended while the call seemed open, oldest first.
+    /// The absences through which the bearer has kept its place, oldest first.
     #[serde(skip_serializing_if = "is_default")]
     pub absences: Vec<Absence>,
     /// The one take that a camera's ticket is good for.
@@ -195,8 +192,9 @@ pub struct Terms {
     pub ruled: String,
 }
 
-/// A return, and the [`Terms`] as they were before it. A lock that its relay had not heard of is applied to these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A return, and the [`Terms`] as they were before it. A lock or a removal that its relay had not heard of is applied to these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Absence {
     /// [`Terms::inside_ms`].
     pub inside_ms: u64,
@@ -206,6 +204,15 @@ pub struct Absence {
     pub settled_ms: u64,
     /// When the bearer came back.
     pub returned_ms: u64,
+    /// Whether its token had been withdrawn by then.
+    #[serde(skip_serializing_if = "is_default")]
+    pub withdrawn: bool,
+    /// The version of the lock that its relay knew of.
+    #[serde(skip_serializing_if = "is_default")]
+    pub lock: u32,
+    /// The version of the last removal that its relay knew of.
+    #[serde(skip_serializing_if = "is_default")]
+    pub removal: u32,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

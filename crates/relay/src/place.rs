@@ -9,7 +9,7 @@
 
 use panorelay_proto::access::{Absence, Terms};
 use panorelay_proto::decisions::Decisions;
-use panorelay_proto::room::{Author, Role};
+use panorelay_proto::room::Role;
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::params::session::params;
@@ -20,8 +20,8 @@ const MARGIN_MS: u64 = 250;
 const LOST_CLOCK_MS: u64 = 1500;
 /// A viewer that has stayed this long has been on the guide's list.
 const GLIMPSE: TimeDelta = TimeDelta::ms(1500);
-/// How many absences a ticket tells of. The return from an earlier one counts as an entry.
-const MAX_ABSENCES: usize = 4;
+/// How many absences a ticket tells of. The earliest count as one, with the stays between them.
+const MAX_ABSENCES: usize = 5;
 
 pub(super) fn passes_lock(terms: &Terms) -> bool {
     terms.role == Role::Guide || terms.named
@@ -41,7 +41,7 @@ pub(super) fn is_kept(
     now_ms: u64,
 ) -> bool {
     (passes_lock(terms) || is_since_lock(terms.inside_ms, decisions, now_ms))
-        && !may_be_spare(terms, is_withdrawn, decisions, now_ms)
+        && !may_be_spare(terms, is_withdrawn, decisions.last_removal(), decisions, now_ms)
         && if is_withdrawn { terms.seen_withdrawn } else { terms.seen > 0 || terms.settled_ms > 0 }
 }
 
@@ -52,19 +52,22 @@ fn is_since_lock(ms: u64, decisions: &Decisions, now_ms: u64) -> bool {
     lock.is_none_or(|by| by.at_ms < ms || by.at_ms > now_ms + LOST_CLOCK_MS)
 }
 
-/// Whether a removal has ended the bearer's right to be away. One that is named has no spares.
-fn may_be_spare(terms: &Terms, is_withdrawn: bool, decisions: &Decisions, now_ms: u64) -> bool {
-    let (removal, _) = decisions.last_removal();
+/// Whether a `removal` has ended the bearer's right to be away. One that is named has no spares.
+fn may_be_spare(
+    terms: &Terms,
+    is_withdrawn: bool,
+    removal: u32,
+    decisions: &Decisions,
+    now_ms: u64,
+) -> bool {
     let is_settled = terms.settled_ms > 0 && is_since_lock(terms.settled_ms, decisions, now_ms);
     !terms.named && terms.seen <= removal && (is_withdrawn || !is_settled)
 }
 
 /// Forgets the times that were read from a clock which was ahead, and has been lost with its relays.
 pub(super) fn forget_lost_clock(terms: &mut Terms, now_ms: u64) {
-    for ms in [&mut terms.entered_ms, &mut terms.returned_ms] {
-        if *ms > now_ms + LOST_CLOCK_MS {
-            *ms = 0;
-        }
+    if terms.entered_ms > now_ms + LOST_CLOCK_MS {
+        terms.entered_ms = 0;
     }
     terms.absences.retain(|it| it.returned_ms <= now_ms + LOST_CLOCK_MS);
 }
@@ -82,35 +85,41 @@ pub(super) fn note_arrival(
     if !is_kept(terms, is_withdrawn, decisions, since_ms) {
         return enter(terms, since_ms);
     }
-    terms.returned_ms = since_ms;
-    if !decisions.is_locked() && !passes_lock(terms) {
-        let Terms { inside_ms, seen, settled_ms, returned_ms, .. } = *terms;
-        terms.absences.push(Absence { inside_ms, seen, settled_ms, returned_ms });
-        if terms.absences.len() > MAX_ABSENCES {
-            terms.entered_ms = terms.absences.remove(0).returned_ms;
-        }
+    if passes_lock(terms) && (terms.named || !is_withdrawn) {
+        return;
+    }
+    terms.absences.push(Absence {
+        inside_ms: terms.inside_ms,
+        seen: terms.seen,
+        settled_ms: terms.settled_ms,
+        returned_ms: since_ms,
+        withdrawn: is_withdrawn,
+        lock: decisions.lock_changes(),
+        removal: decisions.last_removal(),
+    });
+    // A guide's ticket has little room beside its rulings, and any missed removal ends its place.
+    if terms.absences.len() > if passes_lock(terms) { 1 } else { MAX_ABSENCES } {
+        let Absence { inside_ms, seen, settled_ms, .. } = terms.absences.remove(0);
+        terms.absences[0] = Absence { inside_ms, seen, settled_ms, ..terms.absences[0] };
     }
 }
 
 /// Whether the bearer was let in by a relay that had not heard of a lock or a removal.
 pub(super) fn is_mistaken(terms: &Terms, decisions: &Decisions, now_ms: u64) -> bool {
-    let is_before = |by: Option<Author>, ms: u64| {
-        by.is_some_and(|by| by.at_ms.saturating_add(MARGIN_MS) < ms) && ms <= now_ms + LOST_CLOCK_MS
+    let is_past = |ms: u64| ms <= now_ms + LOST_CLOCK_MS;
+    let lock = decisions.lock_author().filter(|_| decisions.is_locked() && !passes_lock(terms));
+    let was_locked = |ms: u64| lock.is_some_and(|by| by.at_ms < ms.saturating_sub(MARGIN_MS));
+    let had_no_place = |it: &Absence| {
+        let removal = decisions.last_removal_before(it.returned_ms.saturating_sub(MARGIN_MS));
+        let missed_lock = was_locked(it.returned_ms) && decisions.lock_changes() != it.lock;
+        let missed_removal = removal > it.removal && (it.withdrawn || was_locked(it.returned_ms));
+        let then = Terms { seen: it.seen, settled_ms: it.settled_ms, ..Terms::default() };
+        (missed_lock && !is_since_lock(it.inside_ms, decisions, now_ms))
+            || ((missed_lock || missed_removal)
+                && may_be_spare(&then, it.withdrawn, removal, decisions, now_ms))
     };
-    let was_locked = |ms| decisions.is_locked() && is_before(decisions.lock_author(), ms);
-    let (_, remover) = decisions.last_removal();
-    let was_suspect = is_before(remover, terms.returned_ms)
-        && may_be_spare(terms, terms.seen_withdrawn, decisions, now_ms);
-    let was_locked_out = |&Absence { inside_ms, seen, settled_ms, returned_ms }| {
-        let then = Terms { seen, settled_ms, ..Terms::default() };
-        was_locked(returned_ms)
-            && (!is_since_lock(inside_ms, decisions, now_ms)
-                || (is_before(remover, returned_ms)
-                    && may_be_spare(&then, false, decisions, now_ms)))
-    };
-    was_locked(terms.entered_ms)
-        || terms.absences.iter().any(was_locked_out)
-        || (was_suspect && (terms.seen_withdrawn || was_locked(terms.returned_ms)))
+    (is_past(terms.entered_ms) && was_locked(terms.entered_ms))
+        || terms.absences.iter().any(|it| is_past(it.returned_ms) && had_no_place(it))
 }
 
 /// How long a connection's viewer has been there without a break.
@@ -126,7 +135,7 @@ impl Stay {
     }
 
     pub fn note(&mut self, now: Time, is_present: bool, decisions: &Decisions) {
-        let (removal, _) = decisions.last_removal();
+        let removal = decisions.last_removal();
         if removal != self.removal.0 {
             self.removal = (removal, now);
         }

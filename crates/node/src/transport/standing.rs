@@ -62,7 +62,7 @@ fn has_too_many_values(json: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use panorelay_proto::access::{Open, Pass, Terms, Ticket, ViewerId};
+    use panorelay_proto::access::{Absence, Open, Pass, Terms, Ticket, ViewerId};
     use panorelay_proto::catalog::{CatalogUpdate, TrackInfo};
     use panorelay_proto::decisions::Decisions;
     use panorelay_proto::room::{ParticipantId, Role, Ruling};
@@ -103,8 +103,11 @@ mod tests {
         }
         let (lock, lock_by, ruled) = (u32::MAX, all.lock_author(), all.pack());
         let (role, seen, inside_ms, returned_ms) = (Role::Guide, u32::MAX, ms, ms);
-        let terms =
-            Terms { role, seen, inside_ms, returned_ms, lock, lock_by, ruled, ..Terms::default() };
+        let (settled_ms, withdrawn, removal) = (0, true, u32::MAX);
+        let absences =
+            vec![Absence { inside_ms, seen, settled_ms, returned_ms, withdrawn, lock, removal }];
+        let terms = Terms { role, seen, inside_ms, lock, lock_by, ruled, ..Terms::default() };
+        let terms = Terms { seen_withdrawn: true, absences, ..terms };
         let hello = Hello::new(&"x".repeat(64).parse().unwrap(), &"x".repeat(4096));
         let pass = Pass::new(&Open, ViewerId(u64::MAX), terms);
         let ticket = Some(Ticket::issue(&Open, &"hall".parse().unwrap(), "", &pass));

@@ -62,6 +62,8 @@ pub struct Decisions {
     /// The first removal of each participant that has not fallen, if it names its author.
     ousted: BTreeMap<ParticipantId, Author>,
     last_removal: Option<Act>,
+    /// When each removal that names its author was made, in order, and the highest version until then.
+    removal_times: Vec<(u64, u32)>,
 }
 
 impl Decisions {
@@ -113,9 +115,15 @@ impl Decisions {
         self.standing(None)?.by
     }
 
-    /// The version of the latest removal, which is above all before it, or else 0; and its author.
-    pub fn last_removal(&self) -> (u32, Option<Author>) {
-        self.last_removal.map_or((0, None), |it| (it.version, it.by))
+    /// The version of the latest removal, which is above all before it, or else 0.
+    pub fn last_removal(&self) -> u32 {
+        self.last_removal.map_or(0, |it| it.version)
+    }
+
+    /// Like [`Self::last_removal`], of those that were made before `ms` on the call's clock.
+    pub fn last_removal_before(&self, ms: u64) -> u32 {
+        let count = self.removal_times.partition_point(|&(at_ms, _)| at_ms < ms);
+        self.removal_times[..count].last().map_or(0, |&(_, version)| version)
     }
 
     /// The ruling that stands about a participant.
@@ -297,12 +305,14 @@ impl Decisions {
     fn review(&mut self) {
         let mut removals: Vec<_> = self.all().filter(|(_, act)| act.is_removal).collect();
         removals.sort_by_key(|(_, act)| act.by);
-        (self.ousted, self.last_removal) = Default::default();
+        (self.ousted, self.last_removal, self.removal_times) = Default::default();
         for (subject, act) in removals {
             if let Some(participant) = subject.filter(|_| !self.has_fallen(act)) {
                 self.last_removal = self.last_removal.max(Some(act));
                 if let Some(by) = act.by {
                     self.ousted.entry(participant).or_insert(by);
+                    let version = act.version.max(self.last_removal_before(u64::MAX));
+                    self.removal_times.push((by.at_ms, version));
                 }
             }
         }

@@ -8,6 +8,7 @@ mod browsers;
 mod calls;
 mod cuts;
 mod decisions;
+mod hidden;
 mod hoards;
 mod honest_takes;
 mod hostile;

@@ -305,12 +305,20 @@ fn whoever_was_in_at_the_lock_and_came_back_beyond_a_cut_stays_once_that_is_hear
     }
 }
 
-/// A ticket tells of four absences.
 #[test]
-#[should_panic(expected = "a viewer who was in at the lock is put out")]
-fn known_issue_five_long_absences_after_a_lock_within_one_cut_put_a_viewer_out() {
+fn five_long_absences_after_a_lock_within_one_cut_put_no_viewer_out() {
     assert_eq!(after_returns_beyond_a_cut(3000, [0, 4], false), None);
     let refusal = after_returns_beyond_a_cut(3000, [0, 5], false);
+    assert_eq!(refusal, None, "a viewer who was in at the lock is put out");
+    assert_eq!(after_returns_beyond_a_cut(3000, [0, 9], false), None);
+}
+
+/// A ticket tells of five absences, and the earliest count as one.
+#[test]
+#[should_panic(expected = "a viewer who was in at the lock is put out")]
+fn known_issue_one_long_absence_before_a_lock_and_five_after_it_within_one_cut_put_a_viewer_out() {
+    assert_eq!(after_returns_beyond_a_cut(3000, [3, 4], false), None);
+    let refusal = after_returns_beyond_a_cut(3000, [1, 5], false);
     assert_eq!(refusal, None, "a viewer who was in at the lock is put out");
 }
 
