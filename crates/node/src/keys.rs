@@ -304,6 +304,10 @@ impl Authority for Keys {
     fn calendar_s(&self) -> u64 {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
     }
+
+    fn calendar_ms(&self) -> u64 {
+        crate::clock::calendar_ms()
+    }
 }
 
 #[cfg(test)]

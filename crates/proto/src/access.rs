@@ -85,6 +85,10 @@ pub trait Authority: Send + Sync {
     fn secrets(&self) -> Vec<Secret>;
     /// Seconds since 1970. The relays' clocks need agree only to within minutes.
     fn calendar_s(&self) -> u64;
+    /// The same in milliseconds, for what relays can do better if their clocks agree better.
+    fn calendar_ms(&self) -> u64 {
+        self.calendar_s().saturating_mul(1000)
+    }
 }
 
 /// Lets anyone do anything: for a cluster on loopback, and for the simulator.

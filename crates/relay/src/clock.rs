@@ -26,8 +26,8 @@ impl CallClock {
     }
 
     /// A new clock, set by this relay's calendar.
-    pub fn start(now: Time, calendar_s: u64) -> Self {
-        Self::of(now, ClockReading { now_ms: calendar_s.saturating_mul(1000), age_ms: 0 })
+    pub fn start(now: Time, calendar_ms: u64) -> Self {
+        Self::of(now, ClockReading { now_ms: calendar_ms, age_ms: 0 })
     }
 
     pub fn ms(self, at: Time) -> u64 {
@@ -59,9 +59,9 @@ mod tests {
     fn two_clocks_come_to_agree_and_one_that_has_long_run_is_not_moved() {
         let (now, delay) = (Time(60_000_000), TimeDelta::ms(150));
         for younger_ms in (0..10_000).step_by(50) {
-            for calendar_s in [700, 1300] {
-                let old = CallClock::start(Time(0), 1000);
-                let mut clocks = [old, CallClock::start(Time(younger_ms * 1000), calendar_s)];
+            for calendar_ms in [700_000, 1_300_000] {
+                let old = CallClock::start(Time(0), 1_000_000);
+                let mut clocks = [old, CallClock::start(Time(younger_ms * 1000), calendar_ms)];
                 for _ in 0..3 {
                     let [a, b] = clocks.map(|it| CallClock::of(now, it.reading(now - delay)));
                     clocks = [clocks[0].merge(b), clocks[1].merge(a)];

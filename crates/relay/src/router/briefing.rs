@@ -68,7 +68,7 @@ impl CallRouter {
     /// Starts the call's clock, since what this relay knows is all that there is to know.
     pub(super) fn conclude_briefing(&mut self, cx: &mut Context<'_>) {
         if self.clock.is_none() {
-            self.set_clock(CallClock::start(cx.now, cx.shard.config.authority.calendar_s()), cx);
+            self.set_clock(CallClock::start(cx.now, cx.shard.config.authority.calendar_ms()), cx);
         }
     }
 

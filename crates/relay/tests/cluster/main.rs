@@ -5,6 +5,7 @@
 mod absences;
 mod assignments;
 mod browsers;
+mod calendars;
 mod calls;
 mod cuts;
 mod decisions;

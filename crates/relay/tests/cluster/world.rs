@@ -38,6 +38,8 @@ pub const TOKEN: &str = "good";
 pub struct Keys {
     pub expired: AtomicBool,
     pub calendar_s: AtomicU64,
+    /// The milliseconds beyond that.
+    pub calendar_part_ms: AtomicU64,
     pub revoked: Mutex<Vec<String>>,
     /// The key file, if it is not just [`FIRST_KEY`].
     pub file: Mutex<Vec<u8>>,
@@ -93,6 +95,9 @@ impl Authority for Keys {
     }
     fn calendar_s(&self) -> u64 {
         self.calendar_s.load(Ordering::Relaxed)
+    }
+    fn calendar_ms(&self) -> u64 {
+        self.calendar_s() * 1000 + self.calendar_part_ms.load(Ordering::Relaxed)
     }
 }
 
