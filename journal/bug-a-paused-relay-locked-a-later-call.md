@@ -27,4 +27,6 @@ Someone who was admitted before and is still heard would tell them apart, and a 
 So that would only have made the silent loss rarer. No calendar ends a lock now but the relay's own.
 
 **Tests.** In `relay/tests/cluster/later_calls.rs`: `a_relay_that_was_paused_for_long_brings_no_lock_into_a_later_call_of_that_name` and `a_call_that_begins_as_a_suspended_machine_wakes_is_locked_only_if_the_sleep_was_short`.
+That a real shard's loop tells it, in `node/src/relay/shard.rs`: `a_shard_has_forgotten_its_calls_one_turn_after_a_long_suspension`, `each_suspension_counts_once` and `a_shard_that_wakes_does_not_save_an_old_lock_with_a_new_date`.
+They are handed the time asleep: no test suspends a machine.
 For what is left, `known_issue_a_relay_whose_clocks_stood_still_brings_a_lock_into_a_later_call_of_that_name` (from its disk) and `known_issue_a_running_relay_whose_clocks_stood_still_brings_a_lock_into_a_later_call` (from its memory).

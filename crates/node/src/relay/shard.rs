@@ -64,10 +64,11 @@ pub(super) fn spawn_all(
     let runners = sockets.into_iter().enumerate().map(prepare).collect::<io::Result<Vec<_>>>()?;
     let shards: Vec<_> = runners.iter().map(Runner::handle).collect();
     let spawn = |(index, runner): (usize, Runner<Shard>)| {
-        let mut after_poll = AfterPoll::new(index, shards.clone(), outputs.clone());
+        let mut after_poll =
+            AfterPoll::new(index, shards.clone(), outputs.clone(), clock::suspended());
         runner.spawn(&format!("shard-{index}"), move |now, shard, _| {
             after_poll.forward_messages(shard);
-            after_poll.report_load(now, shard);
+            after_poll.report_load(now, clock::suspended(), shard);
             after_poll.report_events(now, shard);
             after_poll.outputs.tap.serve(shard);
         })
@@ -90,7 +91,12 @@ struct AfterPoll {
 }
 
 impl AfterPoll {
-    fn new(index: usize, shards: Vec<Handle<Shard>>, outputs: Outputs) -> Self {
+    fn new(
+        index: usize,
+        shards: Vec<Handle<Shard>>,
+        outputs: Outputs,
+        suspended: TimeDelta,
+    ) -> Self {
         let batches = shards.iter().map(|_| Vec::new()).collect();
         Self {
             index,
@@ -99,7 +105,7 @@ impl AfterPoll {
             window_start: clock::now(),
             busy_before: TimeDelta::ZERO,
             next_events_at: clock::now(),
-            suspended: clock::suspended(),
+            suspended,
             outputs,
         }
     }
@@ -127,11 +133,12 @@ impl AfterPoll {
         }
     }
 
-    fn report_load(&mut self, now: Time, shard: &mut Shard) {
+    /// `suspended` is as from [`clock::suspended`].
+    fn report_load(&mut self, now: Time, suspended: TimeDelta, shard: &mut Shard) {
         let sent_bytes = self.shards[self.index].stats().sent_bytes();
         shard.sync_egress(now, sent_bytes, &mut self.outputs.egress);
         // A shard that has woken must know that before another relay's link has asked for its decisions.
-        let span = clock::suspended() - self.suspended;
+        let span = suspended - self.suspended;
         if span >= LEAST_SUSPENSION {
             self.suspended += span;
             shard.note_suspension(span);
@@ -146,6 +153,123 @@ impl AfterPoll {
             for ms in shard.take_turns_ms() {
                 self.outputs.turns.observe(f64::from(ms) / 1e3);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::access::Open;
+    use panorelay_proto::call::CallName;
+    use panorelay_proto::decisions::Decisions;
+    use panorelay_proto::machine::{ConnId, Event, Machine};
+    use panorelay_proto::member::RelayId;
+    use panorelay_proto::room::ParticipantId;
+    use panorelay_proto::sample::Wire;
+    use panorelay_proto::units::Rate;
+    use panorelay_proto::wire::{Hello, Message};
+    use panorelay_recorder::Recorder;
+
+    use super::super::event_log::EventLog;
+    use super::super::metrics;
+    use super::*;
+    use crate::recording;
+    use crate::tls::Trust;
+
+    /// What the machine had slept before the relay started.
+    const BEFORE: TimeDelta = TimeDelta::ms(3_600_000);
+
+    fn hall() -> CallName {
+        "hall".parse().unwrap()
+    }
+
+    fn member() -> Member {
+        Member::new(RelayId(0), [127, 0, 0, 1].into(), vec![1], Rate::mbps(100.0))
+    }
+
+    fn new_shard(now: Time) -> Shard {
+        let (strategy, floor, authority) = (Strategy::default(), Floor::Base, Arc::new(Open));
+        Shard::new(
+            now,
+            relay::Config { member: member(), shard: 0, authority, strategy, floor, seed: 1 },
+        )
+    }
+
+    /// A shard that remembers a locked call, and what is done after its turns. The test tells both the time.
+    fn locked(file: Option<DecisionFile>) -> (Time, Shard, AfterPoll) {
+        let socket = || Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (transport, now) = (Config::client(Trust::loopback()), clock::now());
+        let egress = EgressBucket::new(now, member().capacity);
+        let recorder = Recorder::new(now, &member(), Arc::new(Open));
+        let (_, tap) =
+            recording::start(recorder, socket(), &transport, None, None, egress.clone()).unwrap();
+        let (log, events) = EventLog::start().unwrap();
+        // Dropping it would wait for the sink.
+        std::mem::forget(log);
+        let outputs = Outputs { tap, egress, turns: metrics::turns(), events, decisions: file };
+        let runner = Runner::new(socket(), Host::new(&transport, new_shard(now)), TICK).unwrap();
+        let after_poll = AfterPoll::new(0, vec![runner.handle()], outputs, BEFORE);
+        let now = after_poll.window_start;
+        let mut shard = new_shard(now);
+        let lock = Decisions::default().locking(true, ParticipantId(1), 1000);
+        shard.recall(now, &hall(), Arc::new(lock), TimeDelta::ZERO);
+        (now, shard, after_poll)
+    }
+
+    /// Has another relay ask for the call.
+    fn link(now: Time, conn: u64, shard: &mut Shard) {
+        let link = Message::Link { hello: Hello::new(&hall(), ""), relay: RelayId(1) };
+        shard.handle(now, ConnId(conn), Event::Opened, &mut Wire(0));
+        shard.handle(now, ConnId(conn), Event::Message(link), &mut Wire(0));
+    }
+
+    fn is_locked(now: Time, shard: &mut Shard) -> bool {
+        link(now, 2, shard);
+        shard.take_decisions(now).iter().any(|(_, it)| it.is_locked())
+    }
+
+    #[test]
+    fn a_shard_has_forgotten_its_calls_one_turn_after_a_long_suspension() {
+        for (asleep_s, is_running) in
+            [0.0, 590.0, 610.0].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let (now, mut shard, mut after_poll) = locked(None);
+            if is_running {
+                link(now, 1, &mut shard);
+            }
+            after_poll.report_load(now + TICK, BEFORE + TimeDelta::secs(asleep_s), &mut shard);
+            assert_eq!(is_locked(now + TICK * 2.0, &mut shard), asleep_s < 600.0, "{asleep_s} s");
+        }
+    }
+
+    #[test]
+    fn each_suspension_counts_once() {
+        for (totals_s, is_kept) in [([400.0; 3], true), ([400.0, 400.0, 800.0], false)] {
+            let (mut now, mut shard, mut after_poll) = locked(None);
+            for total_s in totals_s {
+                now += TICK;
+                after_poll.report_load(now, BEFORE + TimeDelta::secs(total_s), &mut shard);
+                shard.wake(now, &mut Wire(0));
+            }
+            assert_eq!(is_locked(now, &mut shard), is_kept, "{totals_s:?}");
+        }
+    }
+
+    #[test]
+    fn a_shard_that_wakes_does_not_save_an_old_lock_with_a_new_date() {
+        for (asleep_s, is_saved) in [(0.0, true), (700.0, false)] {
+            let folder = tempfile::tempdir().unwrap();
+            let file = DecisionFile::open(folder.path().join("decisions.json")).unwrap();
+            let (mut now, mut shard, mut after_poll) = locked(Some(file.clone()));
+            link(now, 1, &mut shard);
+            for _ in 0..2 {
+                now += LOAD_WINDOW;
+                shard.wake(now, &mut Wire(0));
+                after_poll.report_load(now, BEFORE + TimeDelta::secs(asleep_s), &mut shard);
+            }
+            let mut restarted = new_shard(now);
+            file.recall(now, &mut restarted);
+            assert_eq!(is_locked(now, &mut restarted), is_saved, "{asleep_s} s");
         }
     }
 }
