@@ -14,7 +14,8 @@ That breaks the promise that a viewer returns from its own outage, which held he
 need only go silent, so the packets are the same, and one promise must give. A stranger who watches a locked call is worse than a viewer who is told that it is locked.
 
 The two histories: Ann watches for a minute, enters a tunnel, and 35 s later the guide locks a list that she is not on; or Mallory watches for a minute, drops her own packets until she is off the list, and waits for the lock.
-Both then show the same ticket. Whether the viewer said goodbye does not help, since Mallory would not, nor does its address, which Mallory keeps and Ann may lose. A longer grace moves the limit for both.
+Both then show the same ticket. Whether the viewer said goodbye does not help, since Mallory would not, nor does its address, which Mallory keeps and Ann may lose. A longer grace moves the limit for both:
+one minute more was tried, which let Ann back in and failed four tests in which someone who had left must stay out.
 Only the guide could tell them apart, if it were shown who is absent or were asked about each return. Relays keep no such list, and a guide of a large call could not read it.
 
 **Tests.** In `relay/tests/cluster/places.rs`: `a_lock_keeps_out_whoever_had_left_the_call_though_it_has_kept_its_ticket` and `whoever_had_left_and_came_back_beyond_a_cut_after_the_lock_is_out_once_that_is_heard`.

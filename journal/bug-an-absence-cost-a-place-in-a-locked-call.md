@@ -26,6 +26,16 @@ A removal could also end the absent places that once shared an address with whoe
 or both windows are Mallory's. The addresses are the same in both, so Ann would lose her place. And Mallory need only open the second window on her phone, or from another address of her IPv6 prefix, to keep it.
 A mark that the page keeps in the browser is shed by a private window. Either would make the lock look final where it is not, so neither was built.
 
+**Tried and undone.** Each of these made one expected failure pass, and broke the other promise:
+
+| Attempt | Mended | Broke |
+|---|---|---|
+| A removal ends every absent place | The second window | Two tests: a viewer who had watched for a minute is locked out for somebody else's removal, also when a cut ends |
+| A place outlasts a removal for only two minutes of absence | The second window after five minutes, though the rule admits it sooner | One test: that viewer is locked out after five minutes |
+| A glimpse of 2 s outlasts a removal | Whoever has only just come | Four tests: each lets a removed viewer's spare back in |
+
+No rule can do better. The test of the second window does nothing that ties its two windows together, so it is also the history of two people, of whom the one who was not removed must get back in.
+
 Named tokens have neither problem.
 
 **Tests.** In `relay/tests/cluster/`: `half_a_minute_without_any_relay_puts_nobody_out_of_a_locked_call`, `minutes_away_cost_no_place_unless_the_link_was_replaced_meanwhile`, `a_removal_puts_out_nobody_else_who_is_away_from_a_locked_call`,

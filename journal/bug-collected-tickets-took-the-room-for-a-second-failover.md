@@ -31,8 +31,11 @@ When more relays are lost than admission allows for, those who freeze are the la
   Keeping only its age for 20 s did not make the test pass.
 - A stranger that has really been watching, since before a viewer came, can move those feeds to the last relay that the viewer could turn to. Three relays admit 63 viewers where one carries 45, so after two failures some must freeze, and the stranger's are admitted viewers like any other.
   With more relays it must fill all that are left, or move its seats within seconds of the failure. It needs as many as the firm feeds leave room for: 44% of one of three relays, or (by reasoning) 20% if it has posed as standbys of a member that was dead.
-  The same seats can displace a viewer from an edge to which it moved while that was fuller than admission makes it. It then turns to its standby, after 117 to 240 ms in nine runs. Before seats had ages, nothing displaced it.
+  The same seats can displace a viewer from an edge to which it moved while that was fuller than admission makes it. It then turns to its standby, after 117 to 240 ms in nine runs. Before seats had ages, nothing displaced it
+  (`known_issue_older_seats_push_a_viewer_who_has_moved_to_a_full_relay_on_to_its_standby`). Two fixes were tried and undone, since each turned a move into a freeze.
+  Making every feed firm after 3 s kept the viewer where it was, but made the stranger's firm too: five other tests failed, in four of which viewers had no room for 3.6 s, until the run ended.
+  Letting no seat displace another while its edge answers relays froze this viewer for 3 s, and left no room for one whose edge answers only relays.
 - A new standby at a full relay has no room for a tick and a round trip to the edge.
 
 **Tests.** In `relay/tests/cluster/hoards.rs`: `collected_tickets_leave_the_room_for_a_second_failover` and `collected_tickets_leave_the_room_of_a_viewer_whose_edge_answers_only_relays`.
-All of `relay/tests/cluster/seats.rs`, where the two `known_issue_` tests show what is left. `no_standby_gives_up_its_room_for_a_relay_that_is_overfull`, in `relay/src/admission/tests.rs`.
+All of `relay/tests/cluster/seats.rs`, where the three `known_issue_` tests show what is left. `no_standby_gives_up_its_room_for_a_relay_that_is_overfull`, in `relay/src/admission/tests.rs`.

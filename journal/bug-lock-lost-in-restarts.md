@@ -14,6 +14,8 @@ At first that was only the folder of `--recordings`, so a cluster that records n
 **Cost.** A call of the same name that begins within ten minutes is still locked. Such a ticket may be 11 KB long. A relay without recordings writes a small file once a guide decides something.
 If every relay's disk is lost with every process and every client, nothing is left of the call, and the next of that name is a new one
 (`known_issue_relays_without_a_folder_lose_the_lock_when_they_restart_with_the_camera`).
+No fix is possible among relays, cameras and viewers: each has the same memory, files and messages as at the first start of a call that nobody has locked, which must admit newcomers.
+Only another lasting disk could tell, such as etcd's, which a cluster need not have and no call waits for.
 
 **Tests.** The four `decisions_outlast_...` in `relay/tests/cluster/decisions.rs`. For the disk, `an_empty_call_stays_locked_when_its_camera_and_all_relays_restart`,
 `saved_decisions_outlast_a_restart_of_everything_but_not_the_call`, and with real processes `a_lock_outlasts_a_restart_of_the_camera_and_all_relays_in_an_empty_call`

@@ -313,3 +313,27 @@ fn known_issue_older_seats_that_crowd_onto_the_last_relay_take_the_room_for_a_se
         siege.assert_no_freeze();
     }
 }
+
+#[test]
+#[should_panic(expected = "it was displaced")]
+fn known_issue_older_seats_push_a_viewer_who_has_moved_to_a_full_relay_on_to_its_standby() {
+    let mut siege = behind_older_seats(RELAYS, 18);
+    let first = siege.edge().0;
+    let add = |siege: &mut Siege, relay, count| {
+        (0..count).for_each(|it| siege.show(80 + it, (relay, it), None, it as i64 * 100));
+    };
+    (0..RELAYS).filter(|&it| it != first).for_each(|relay| add(&mut siege, relay, 8));
+    siege.run(3000);
+    add(&mut siege, first, 22);
+    for _ in 0..60 {
+        siege.run(if siege.edge().0 == first { 500 } else { 50 });
+    }
+    let second = siege.edge().0;
+    assert_ne!(second, first, "it is moved off the full relay");
+    (0..RELAYS).filter(|&it| it != second).for_each(|relay| siege.fill(relay));
+    siege.run(5000);
+    assert_eq!(siege.edge().0, second, "it stays until the older seats come");
+    crowd_onto(&mut siege, second);
+    siege.assert_no_freeze();
+    assert_eq!(siege.edge().0, second, "it was displaced");
+}
