@@ -24,6 +24,10 @@ use crate::arrival::Arrival;
 use crate::params::params;
 use crate::{ArchiveMode, ArchiveRequest};
 
+/// How many holders a deletion may name that are neither members nor known to hold the take. They
+/// may have been removed, or made up, and every relay waits for them for good.
+const MAX_UNKNOWN_HOLDERS: usize = 8;
+
 /// The most inbound connections: enough for every relay of the largest cluster and the cameras of a full relay.
 const MAX_INBOUNDS: usize = 4096;
 /// The most reads that one connection may have waiting: twice a reader's window.
@@ -312,9 +316,17 @@ impl Server<'_> {
                 }
                 self.peers.in_touch = true;
             }
-            RecorderMessage::Delete { manifest } => {
+            RecorderMessage::Delete { mut manifest } => {
                 self.authorise_afresh(conn, Right::Administer, &manifest.call)?;
                 self.store.allow_delete(now, &manifest.key())?;
+                let known = self.store.takes.get(&manifest.key()).map(|it| &it.manifest.holders);
+                let mut unknown = 0;
+                manifest.holders.retain(|relay| {
+                    let is_known = known.is_some_and(|it| it.contains(relay))
+                        || self.peers.members.iter().any(|member| member.id == *relay);
+                    unknown += usize::from(!is_known);
+                    is_known || unknown <= MAX_UNKNOWN_HOLDERS
+                });
                 // A tombstone needs no list of frames, and its age decides when it may be forgotten.
                 let (saved, unproven, archived, provenance) = Default::default();
                 let heard_ms = Some(self.store.calendar_ms(now));

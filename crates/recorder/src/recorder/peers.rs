@@ -6,7 +6,7 @@ mod visits;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use panorelay_proto::access::Authority;
 use panorelay_proto::machine::{ConnId, Net};
@@ -22,6 +22,9 @@ use crate::params::params;
 
 /// The most frames under way to one peer, however small they are said to be.
 const MAX_IN_FLIGHT: usize = 256;
+/// How many peers there may be beyond the members. Clients can name relays that never were, and
+/// each peer costs time at every tick. Any further relay that is not listed counts as down.
+const MAX_UNLISTED: usize = 256;
 
 /// Another relay's recorder, as this one sees it.
 #[derive(Debug, Default)]
@@ -58,6 +61,10 @@ pub(super) struct Peer {
 }
 
 impl Peer {
+    fn stranger() -> Self {
+        Self { down: true, ..Self::default() }
+    }
+
     /// Whether it could be given a copy.
     pub fn is_willing(&self) -> bool {
         !self.down && !self.refusing
@@ -109,6 +116,8 @@ pub(super) struct Peers {
     /// Whether its hello has changed.
     pub must_greet: bool,
     all: BTreeMap<RelayId, Peer>,
+    /// Takes the changes to a stranger, which are not kept.
+    scratch: Peer,
     by_conn: BTreeMap<ConnId, RelayId>,
     visits: Visits,
     grace_until: Time,
@@ -185,7 +194,15 @@ impl Peers {
     }
 
     pub fn get(&self, relay: RelayId) -> Option<&Peer> {
-        self.all.get(&relay)
+        static STRANGER: LazyLock<Peer> = LazyLock::new(Peer::stranger);
+        self.all.get(&relay).or_else(|| self.is_stranger(relay).then(|| &*STRANGER))
+    }
+
+    /// Whether a relay is neither a member nor a peer, and there is no room for it to become a peer.
+    fn is_stranger(&self, relay: RelayId) -> bool {
+        self.all.len() >= self.members.len() + MAX_UNLISTED
+            && !self.all.contains_key(&relay)
+            && self.members.iter().all(|member| member.id != relay)
     }
 
     /// Whether a relay is a member that is not draining, and whose disk takes frames.
@@ -196,6 +213,10 @@ impl Peers {
 
     /// A peer, which is dialled at the next tick if it is new.
     pub fn entry(&mut self, now: Time, relay: RelayId) -> &mut Peer {
+        if self.is_stranger(relay) {
+            self.scratch = Peer::stranger();
+            return &mut self.scratch;
+        }
         let new = || Peer {
             heard: now,
             used: now,
@@ -417,5 +438,28 @@ impl Peers {
                 self.address(now, relay);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::units::Rate;
+
+    use super::*;
+
+    #[test]
+    fn made_up_relays_are_few_as_peers_and_keep_no_member_out() {
+        let mut peers = Peers::default();
+        for id in 1000..5000 {
+            peers.address(Time(0), RelayId(id));
+        }
+        assert_eq!(peers.all.len(), MAX_UNLISTED);
+        assert!(peers.get(RelayId(4999)).is_some_and(|it| it.down), "no take may wait for it");
+
+        peers.members =
+            [Member::new(RelayId(4999), [10, 0, 0, 1].into(), vec![0], Rate::mbps(1.0))].into();
+        assert!(peers.get(RelayId(4999)).is_none());
+        peers.address(Time(0), RelayId(4999));
+        assert!(peers.accepts_replicas(RelayId(4999)));
     }
 }

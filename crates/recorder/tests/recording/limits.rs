@@ -1,5 +1,7 @@
 //! No call uses up what all calls share, and neither does a long life.
 
+use std::collections::BTreeSet;
+
 use panorelay_proto::access::Right;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::*;
@@ -96,6 +98,21 @@ fn deleting_takes_that_never_were_stops_no_other_call_and_displaces_no_other_tom
         let kept = on_disk(&site, relay);
         assert!(kept.len() <= MAX_TAKES / 3, "relay {relay} keeps {}", kept.len());
         assert!(kept.iter().any(|it| it.call.as_str() == "old"));
+    }
+}
+
+#[test]
+fn a_tombstone_keeps_few_of_the_holders_that_only_its_sender_knows_of() {
+    let known = BTreeSet::from_iter((10..40).map(RelayId));
+    let mut site = cramped(2, &[Manifest { holders: known.clone(), ..manifest("yard", 1) }]);
+    let holders = (100..300).chain([1]).map(RelayId).chain(known.clone()).collect();
+    let delete = RecorderMessage::Delete { manifest: Manifest { holders, ..manifest("yard", 1) } };
+    site.pester(0, 1, &[hello(Right::Administer), delete]);
+    site.run(1.0);
+    for relay in 0..2 {
+        let Manifest { deleted, holders, .. } = &on_disk(&site, relay)[0];
+        assert!(*deleted && holders.contains(&RelayId(1)) && holders.is_superset(&known));
+        assert_eq!(holders.range(RelayId(100)..).count(), 8);
     }
 }
 
