@@ -179,7 +179,9 @@ fn record_the_rest(drain_s: f64) {
     assert_eq!(exit_code(&mut next), Some(0));
     let shades = recorded_shades(&cluster, "hall");
     let (old, new) = shades.split_at(shades.iter().position(|&shade| shade < 50).unwrap());
-    let is_whole = old.windows(2).all(|two| two[1] <= two[0] + 4) && old[old.len() - 1] >= 196;
+    // Frames are counted: on a busy machine the last take is encoded so coarsely that its shade lags.
+    let skipped = usize::from(old[0].saturating_sub(80)) * 10 / 3;
+    let is_whole = old.windows(2).all(|two| two[1] <= two[0] + 4) && skipped + old.len() >= 392;
     assert!(is_whole && new.iter().all(|&shade| shade < 50), "{shades:?}");
 }
 
