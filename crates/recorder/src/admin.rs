@@ -305,7 +305,10 @@ impl AdminClient {
                 Stage::Collecting
                     if self.connections.iter().all(|connection| connection.relay.is_some()) =>
                 {
-                    if self.lists_archive_again(now, net) || self.lists_holders_again(now, net) {
+                    if self.lists_archive_elsewhere(now, net)
+                        || self.lists_archive_again(now, net)
+                        || self.lists_holders_again(now, net)
+                    {
                         return;
                     }
                     self.listing.doubt_rolled_back(now - self.began);
@@ -410,7 +413,7 @@ impl AdminClient {
                 ArchiveAnswer::NotAsked => !copies.manifest.archived.is_empty(),
                 answer => answer == ArchiveAnswer::Listed,
             };
-            // The entry is the last connection, and has just listed the archive.
+            // The last connection is the one that has just listed the archive.
             let skipped =
                 self.connections.len().saturating_sub(if has_archive { GATEWAYS } else { 0 });
             let gateways = self.connections[skipped..]

@@ -22,6 +22,8 @@ pub struct Age {
     /// Whether it has ended, or by the word of its last homes its camera has long been gone, or
     /// has been gone since before a later take began.
     pub is_over: bool,
+    /// Whether it is not over, though by all that the relays know its camera has long been gone.
+    pub is_stuck: bool,
 }
 
 impl Listing {
@@ -55,14 +57,16 @@ impl Listing {
                 .skip(1);
             later.any(|(_, it)| it.manifest.owner.began_ms() > Some(heard_ms))
         };
+        let has_camera = self.has_camera.contains(&manifest.key());
+        let is_long_gone = quiet.as_secs_f64() > params().abandon_timeout.as_secs();
+        // A home that has been removed will never answer, and the other heard all that it saved.
+        let homes = &manifest.pair.relays;
+        let has_heard_homes = homes.iter().all(|relay| self.answered.contains(relay))
+            || self.unheard().is_empty() && homes.iter().any(|relay| self.answered.contains(relay));
         // The archive's manifest of an open take is that of its first seconds, and so is its stamp.
-        let is_abandoned = || {
-            *is_on_relays
-                && !self.has_camera.contains(&manifest.key())
-                && manifest.pair.relays.iter().all(|relay| self.answered.contains(relay))
-                && (quiet.as_secs_f64() > params().abandon_timeout.as_secs() || is_superseded())
-        };
+        let is_abandoned =
+            || *is_on_relays && !has_camera && has_heard_homes && (is_long_gone || is_superseded());
         let is_over = (manifest.is_closed() || is_abandoned()) && !manifest.is_outranked();
-        Age { began_ms, end_ms, quiet, is_over }
+        Age { began_ms, end_ms, quiet, is_over, is_stuck: !is_over && !has_camera && is_long_gone }
     }
 }

@@ -265,7 +265,12 @@ async fn export_recording(
     site: Shared,
     Path((name, id)): Path<(CallName, u64)>,
 ) -> Answer<Json<Export>> {
-    Ok(Json(site.exports.start(&find_ended(&site, &name, id, QUIET_TO_EXPORT)?, &site.origin())?))
+    let recording = find_ended(&site, &name, id, QUIET_TO_EXPORT)?;
+    // The export is told its takes, and so looks for no others.
+    if let Some(why) = &recording.doubt {
+        return Err(io::Error::other(format!("a part of it may be missing: {why}")).into());
+    }
+    Ok(Json(site.exports.start(&recording, &site.origin())?))
 }
 
 async fn delete_recording(

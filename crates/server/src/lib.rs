@@ -24,6 +24,7 @@ use anyhow::Context;
 use panorelay_ingest::{Ingest, Ports, bind_tcp};
 use panorelay_node::keys::{Keys, READ_EVERY};
 use panorelay_node::tls::{Identity, Trust, self_signed_pem};
+use panorelay_proto::unit::TakeId;
 use tokio::runtime::Runtime;
 
 pub use self::acme::Acme;
@@ -32,6 +33,7 @@ pub use self::config::Config;
 use self::data::Folder;
 use self::exports::Exports;
 use self::links::Links;
+use self::recordings::Recording;
 use self::relays::{Cluster, Relays};
 use self::site::{OWNER_RIGHTS, Site};
 
@@ -170,14 +172,14 @@ async fn clean_up(site: Arc<Site>) {
         // The next turn tries again, and a download fails meanwhile.
         let _ = tokio::task::block_in_place(|| site.exports.remove_deleted(None));
         let Some(keep) = site.keep_recordings else { continue };
-        match tokio::task::block_in_place(|| site.recordings().expire(keep)) {
-            Ok(expired) => {
-                for recording in expired {
-                    tracing::info!(call = %recording.call, id = recording.id, "recording expired");
-                    site.exports.remove(&recording);
-                }
-            }
-            Err(error) => tracing::warn!(%error, "cannot expire recordings"),
+        let on_deleted = |recording: &Recording, TakeId(take)| {
+            tracing::info!(call = %recording.call, id = recording.id, take, "recording expired");
+            site.exports.remove(recording);
+        };
+        if let Err(error) =
+            tokio::task::block_in_place(|| site.recordings().expire(keep, on_deleted))
+        {
+            tracing::warn!(%error, "cannot expire recordings");
         }
     }
 }

@@ -80,13 +80,15 @@ function showOwner(): () => Promise<void> {
     const listed = (await api.request<{ calls: Call[] }>("GET", "calls")).calls;
     cards.show(listed);
     form.hidden = false;
-    type Listing = { recordings: Recording[]; keep_s: number | null };
-    const { recordings, keep_s } = await api.request<Listing>("GET", "recordings");
+    type Listing = { recordings: Recording[]; may_be_short: boolean; keep_s: number | null };
+    const { recordings, may_be_short, keep_s } = await api.request<Listing>("GET", "recordings");
     // A recording that a crash cut short has no end, and yet no camera adds to it.
     const running = listed.filter(({ camera }) => camera && camera.state !== "ended");
     const isOver = (it: Recording) => it.ended || !running.some(({ name }) => name === it.call);
     rows.show(recordings.map((it) => ({ ...it, ended: isOver(it) })));
-    section.hidden = recordings.length === 0;
+    section.hidden = recordings.length === 0 && !may_be_short;
+    const warning = "Recordings, or parts of them, may be missing: the archive is down or damaged.";
+    setText(section, "#short", may_be_short ? warning : "");
     setText(section, ".hint", keep_s ? `Each is deleted ${period(keep_s)} after its end.` : "");
   };
 }

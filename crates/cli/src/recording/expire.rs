@@ -21,10 +21,7 @@ pub struct Args {
 pub fn run(Args { keep, cluster }: Args) -> Outcome {
     let recordings =
         Recordings { trust: cluster.trust()?, entries: cluster.entries, token: cluster.token };
-    for recording in recordings.expire(keep)? {
-        for take in recording.takes {
-            println!("Deleted {} take {}", recording.call, take.0);
-        }
-    }
+    recordings
+        .expire(keep, |recording, take| println!("Deleted {} take {}", recording.call, take.0))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -28,9 +28,7 @@ pub fn run(args: Args) -> Outcome {
     let mut is_whole = true;
     for finding in super::target::start(&args.source, args.call, (None, None), Task::List)? {
         if let Finding::Listed(listing) = finding? {
-            // Relays keep the manifests of what they have archived, unless they are all new.
-            let is_blind = listing.may_hide_takes() && listing.takes.is_empty();
-            is_whole = !listing.relays_may_hide_takes() && !is_blind;
+            is_whole = !listing.may_hide_takes();
             if args.json { print_json(&listing) } else { print_table(&listing) }
         }
     }

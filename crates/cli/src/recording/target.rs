@@ -1,5 +1,7 @@
 //! Which recording a subcommand is about, and the connection through which it is reached.
 
+use std::collections::BTreeSet;
+
 use panorelay_node::recording::{Archive, Findings, operate, operate_on_archive};
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::CameraId;
@@ -40,7 +42,9 @@ pub(super) struct Source {
 impl Target {
     /// Starts a task, and yields its findings for each take in turn, or for the whole call.
     pub(super) fn start(&self, task: Task) -> impl Iterator<Item = anyhow::Result<Finding>> {
-        let takes = self.take.iter().map(|&take| Some(TakeId(take)));
+        let mut seen = BTreeSet::new();
+        let takes = self.take.iter().filter(move |&&take| seen.insert(take));
+        let takes = takes.map(|&take| Some(TakeId(take)));
         takes.chain(self.take.is_empty().then_some(None)).flat_map(move |take| {
             let (findings, error) =
                 match start(&self.source, Some(self.call.clone()), (take, self.camera), task) {

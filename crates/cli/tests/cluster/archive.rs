@@ -108,7 +108,12 @@ impl ArchivedCluster {
     }
 
     fn listed(&self) -> Value {
-        serde_json::from_str::<Value>(&self.says("list --json")).unwrap()["takes"][0].clone()
+        let output = self.run("list --json");
+        let listed = serde_json::from_slice::<Value>(&output.stdout);
+        let listed = listed.unwrap_or_else(|_| panic!("{output:?}"));
+        let is_down = listed["warning"] == "whole takes may be missing: the archive did not answer";
+        assert_eq!(output.status.success(), !is_down, "{output:?}");
+        listed["takes"][0].clone()
     }
 
     /// A set of frames in the take's manifest.
@@ -237,4 +242,24 @@ fn assert_replicas_are_kept(site: &ArchivedCluster, location: &str) {
             site.listed()["held"][relay.to_string()] == serde_json::json!([[0, frames]])
         })
     });
+}
+
+#[test]
+fn list_and_expire_fail_while_the_archive_is_down_and_a_take_that_is_named_twice_is_read_once() {
+    let mut s3 = S3::new();
+    let site = ArchivedCluster::new(TempDir::new().unwrap(), LOCATION, s3.variables("secret"));
+    let camera = site.publish(CAMERA);
+    site.adds_to("/saved", 10);
+    finish(camera);
+    let take = site.listed()["account"]["manifest"]["take"]["id"].clone();
+
+    s3.server = None;
+    assert!(site.complains("list").contains("the archive did not answer"));
+    assert!(site.complains("expire --keep 30days").contains("the archive did not answer"));
+    assert!(site.complains("expire --keep 0s").contains("the archive did not answer"));
+    s3.start();
+    eventually("the take is still there", || site.run("verify hall").status.success());
+
+    let fetched = site.says(&format!("fetch hall --take {take} --take {take}"));
+    assert_eq!(fetched.matches(" frames (").count(), 1, "{fetched}");
 }

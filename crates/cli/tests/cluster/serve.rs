@@ -222,6 +222,32 @@ fn an_orderly_stop_leaves_every_saved_frame_in_the_archive_and_no_other_archive_
     assert_eq!(Server::start(folder.path(), "-k", &more).recordings()[0]["whole"], true);
 }
 
+fn add_damaged_take(data: &Path, call: &str) {
+    let folder = data.join(format!("archive/manifests/{call}/7"));
+    fs::create_dir_all(&folder).unwrap();
+    fs::write(folder.join("0000000000-00000000.json"), "?").unwrap();
+}
+
+#[test]
+fn a_visit_that_a_damaged_take_may_be_part_of_is_neither_exported_nor_deleted_as_if_whole() {
+    let folder = TempDir::new().unwrap();
+    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/unsigned-archive");
+    let data = folder.path().join("data");
+    assert!(Command::new("cp").arg("-R").arg(old).arg(&data).status().unwrap().success());
+    let server = Server::start(folder.path(), "-k", "--address 127.0.0.1");
+    eventually("it is whole", || server.recordings()[0]["whole"] == true);
+    add_damaged_take(&data, "hall");
+
+    let [recording] = &server.recordings()[..] else { panic!("not one recording") };
+    let path = format!("/api/recordings/hall/{}", recording["id"]);
+    for (method, path) in [("POST", &format!("{path}/export")), ("DELETE", &path)] {
+        let (status, answer) = server.request(&server.token, method, path, &Value::Null);
+        assert!(status == 503 && text(&answer["error"]).contains("damaged"), "{status} {answer}");
+    }
+    assert_eq!(recording["whole"], false);
+    assert!(server.recordings().is_empty(), "what can be erased is");
+}
+
 #[test]
 fn a_data_folder_from_before_archives_had_identities_is_listed_and_exported() {
     let folder = TempDir::new().unwrap();
@@ -241,8 +267,7 @@ fn a_data_folder_from_before_archives_had_identities_is_listed_and_exported() {
     let [recording] = &server.recordings()[..] else { panic!("not one recording") };
     assert!(recording["whole"] == true && recording["seconds"] == 1.1, "{recording}");
     assert_eq!(server.ask("GET", "/api/recordings")["may_be_short"], false);
-    fs::create_dir(data.join("archive/manifests/hall/7")).unwrap();
-    fs::write(data.join("archive/manifests/hall/7/0000000000-00000000.json"), "?").unwrap();
+    add_damaged_take(&data, "yard");
     assert_eq!(server.ask("GET", "/api/recordings")["may_be_short"], true);
     let path = format!("/api/recordings/hall/{}", recording["id"]);
     eventually("it is exported", || {

@@ -214,6 +214,9 @@ pub struct Standing {
     /// The members whose disks it has yet to hear of since another lost its own.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unheard_disks: BTreeSet<RelayId>,
+    /// Whether it has an archive, and so can list that for a client whose entry has none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_archive: bool,
 }
 
 /// What came of asking the archive for its takes.

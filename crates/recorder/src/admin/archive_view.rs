@@ -22,6 +22,8 @@ pub(super) struct ArchiveView {
     /// What relays had said is archived, and the first listing lacked.
     doubted: BTreeMap<Key, FrameSet>,
     has_looked_again: bool,
+    /// Whether it was listed in the entry's place, by the only relay that has any.
+    is_the_only_one: bool,
     /// The takes of which the relay that listed it holds frames.
     held_by_entry: BTreeSet<Key>,
 }
@@ -80,7 +82,8 @@ impl ArchiveView {
         };
         listing.damaged = self.report.damaged.iter().filter(is_hidden).cloned().collect();
         // Relays that are too old to tell their standing do not sign in either.
-        listing.has_other_archives = self.report.is_unshared && listing.standings.len() > 1;
+        listing.has_other_archives =
+            self.report.is_unshared && listing.standings.len() > 1 && !self.is_the_only_one;
     }
 
     /// Whether relays do not rely on it, and so each erases its own view of it in its own time.
@@ -102,21 +105,39 @@ impl ArchiveView {
 }
 
 impl AdminClient {
+    /// Has another relay list the archive, if the entry has none. It may have takes that no relay knows of.
+    pub(super) fn lists_archive_elsewhere(&mut self, now: Time, net: &mut dyn Net) -> bool {
+        let standings = &self.listing.standings;
+        if self.listing.archive != ArchiveAnswer::NotAsked
+            || !standings.values().any(|standing| standing.has_archive)
+        {
+            return false;
+        }
+        let has_archive = |relay| standings.get(&relay).is_some_and(|it| it.has_archive);
+        self.connections.sort_by_key(|connection| connection.relay.is_some_and(has_archive));
+        let is_in_reach = self.connections.last().and_then(|it| it.relay).is_some_and(has_archive);
+        self.archive.is_the_only_one = standings.values().filter(|it| it.has_archive).count() == 1;
+        self.listing.archive = ArchiveAnswer::Silent;
+        is_in_reach && self.lists_archive(now, net)
+    }
+
     /// Has the archive listed once more if it seems to lack something. Reads find that out anyway.
     pub(super) fn lists_archive_again(&mut self, now: Time, net: &mut dyn Net) -> bool {
-        if matches!(self.request.task, Task::List | Task::Delete)
-            && let Some(entry) = self.connections.last_mut()
-            && let Some((conn, relay)) = entry.conn.zip(entry.relay)
+        matches!(self.request.task, Task::List | Task::Delete)
             && self.archive.must_look_again(&self.listing)
-        {
-            (entry.relay, entry.heard) = (None, now);
-            self.listing.answered.remove(&relay);
-            self.listing.silent.insert(relay);
-            self.listing.archive = ArchiveAnswer::Silent;
-            let call = self.request.call.clone();
-            RecorderMessage::List { call, members: true }.send(conn, net);
-            return true;
-        }
-        false
+            && self.lists_archive(now, net)
+    }
+
+    /// Asks the last connection. The archive counts as silent until that has answered.
+    fn lists_archive(&mut self, now: Time, net: &mut dyn Net) -> bool {
+        let Some(entry) = self.connections.last_mut() else { return false };
+        let Some((conn, relay)) = entry.conn.zip(entry.relay) else { return false };
+        (entry.relay, entry.heard) = (None, now);
+        self.listing.answered.remove(&relay);
+        self.listing.silent.insert(relay);
+        self.listing.archive = ArchiveAnswer::Silent;
+        let call = self.request.call.clone();
+        RecorderMessage::List { call, members: true }.send(conn, net);
+        true
     }
 }

@@ -145,6 +145,7 @@ pub(super) struct Source<'a> {
     pub store: &'a Store,
     pub peers: &'a Peers,
     pub authority: &'a dyn Authority,
+    pub has_archive: bool,
 }
 
 impl Source<'_> {
@@ -161,6 +162,7 @@ impl Source<'_> {
             remembers: self.store.remembers.clone(),
             hides_takes: self.store.unread.hides_takes,
             is_restored: self.peers.restored.is_some(),
+            has_archive: self.has_archive,
         }
     }
 

@@ -515,6 +515,7 @@ impl Recorder {
             store: &self.store,
             peers: &self.peers,
             authority: &*self.authority,
+            has_archive: self.archiver.mode != ArchiveMode::Off,
         };
         if !self.store.witness.awaits_etcd {
             self.listings.tick(&source, &mut self.archiver, net);

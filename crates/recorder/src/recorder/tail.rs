@@ -54,8 +54,11 @@ impl TakeState {
         // nothing may both have lost their frames.
         let has_saved_nothing = !pair.relays.iter().all(|relay| holders.contains(relay))
             || self.manifest.may_name_empty_holders();
+        // Neither holds a frame of what the archive has to its end. The other has the take first-hand.
+        let Manifest { archived, ended, .. } = &self.manifest;
+        let is_archived = is_second_hand && self.manifest.is_closed() && archived.ended == *ended;
         if others.all(|relay| answer(relay).is_some_and(is_level))
-            && (!self.held.is_empty() || has_saved_nothing)
+            && (!self.held.is_empty() || has_saved_nothing || is_archived)
             && (!is_second_hand || pair.relays.len() > 1)
         {
             self.set_second_hand(false);

@@ -295,7 +295,8 @@ impl TakeState {
     /// Whether it has anything to look after: frames, their camera, the tombstone, the end of a
     /// take whose last home it was, or the proof that the archive lacks of one that it has held.
     pub fn has_something(&self, me: RelayId) -> bool {
-        let is_home = !self.manifest.is_closed() && self.manifest.pair.relays.contains(&me);
+        let is_unsure = !self.manifest.is_closed() || self.manifest.is_end_presumed();
+        let is_home = is_unsure && self.manifest.pair.relays.contains(&me);
         let Manifest { owner, rival, holders, archived, deleted, .. } = &self.manifest;
         let owes_proof = owner.claim().is_some_and(|claim| claim.went_early())
             && !archived.has_late_proof

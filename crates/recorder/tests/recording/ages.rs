@@ -191,3 +191,43 @@ fn an_empty_take_from_before_the_upgrade_fails_no_read() {
     assert!(age(&mut site, 0).is_over, "it does expire");
     assert!(site.verify().is_whole(), "an empty take passes for two lost disks");
 }
+
+#[test]
+fn takes_are_read_in_the_order_in_which_they_began_whatever_their_cameras_dates() {
+    let mut site = Site::new(2);
+    set_calendars(&mut site, (0, 0));
+    record(&mut site, 3.0);
+    let mut later = Manifest::new(site.key.call.clone(), Take { id: TakeId(6), ..take() });
+    later.owner = Owner::camera(CameraId::of(None, "set back"));
+    later.owner.add_sighting(true_ms(&site), RelayId(0));
+    later.close(0);
+    site.relays[0].disk.serve(DiskRequest::WriteManifest(later.into()));
+    site.relays[0].disk.serve(DiskRequest::Sync);
+    site.start(0);
+    set_calendars(&mut site, (0, 0));
+    site.run(5.0);
+    let begun = |finding| match finding {
+        Finding::Take(manifest) => Some(manifest.take.id.0),
+        _ => None,
+    };
+    let findings = site.operate(Task::Fetch, "").unwrap();
+    assert_eq!(Vec::from_iter(findings.into_iter().filter_map(begun)), [7, 6]);
+}
+
+#[test]
+fn a_take_is_over_by_the_word_of_one_home_once_the_other_is_removed_and_not_before() {
+    let mut site = Site::new(4);
+    site.set_homes(&[0, 3]);
+    site.run(5.0);
+    site.kill_camera();
+    site.kill(3);
+    site.run(12.0);
+    site.start(0);
+    site.run(30.0);
+    assert!(matches!(age(&mut site, 0), Age { is_over: false, is_stuck: false, .. }));
+    site.run(120.0);
+    assert!(matches!(age(&mut site, 0), Age { is_over: false, is_stuck: true, .. }));
+    site.unlist_last();
+    site.run(5.0);
+    assert!(matches!(age(&mut site, 0), Age { is_over: true, is_stuck: false, .. }));
+}

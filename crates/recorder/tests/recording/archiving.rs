@@ -1,7 +1,7 @@
 //! Finished stretches move to the archive, and leave the relays' disks.
 
 use panorelay_proto::recording::FrameSet;
-use panorelay_recorder::{AdminError, Task};
+use panorelay_recorder::{AdminError, ArchiveMode, Finding, Task};
 
 use crate::old_disks::{RETURNS, backup};
 use crate::site::{FPS, Site};
@@ -116,4 +116,36 @@ fn a_frame_that_the_archive_loses_before_it_is_dropped_is_uploaded_again() {
     site.run(20.0);
     assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
     assert_eq!(site.verify().present, (0..site.frames).into());
+}
+
+/// Only the archive knows of the take any more, and relay 0, which readers enter by, has none.
+fn forgotten_beside_an_entry_without_an_archive() -> Site {
+    let mut site = Site::with_archive(4);
+    site.run(10.0);
+    site.finish();
+    site.kill_camera();
+    site.run(10.0);
+    (0..4).for_each(|relay| site.wipe(relay));
+    (1..4).for_each(|relay| site.start(relay));
+    site.archive_mode = ArchiveMode::Off;
+    site.start(0);
+    site.run(5.0);
+    site
+}
+
+#[test]
+fn a_take_that_only_the_archive_has_is_read_and_deleted_through_a_relay_without_one() {
+    let mut site = forgotten_beside_an_entry_without_an_archive();
+    let account = site.verify();
+    assert!(account.is_whole() && account.present == (0..site.frames).into(), "{account:?}");
+    site.operate(Task::Delete, "").unwrap();
+    assert!(archived(&site).is_empty());
+}
+
+#[test]
+fn a_reader_that_enters_by_a_relay_without_an_archive_is_told_that_the_others_is_down() {
+    let mut site = forgotten_beside_an_entry_without_an_archive();
+    site.archive_down = true;
+    let findings = site.operate(Task::List, "").unwrap();
+    assert!(matches!(&findings[0], Finding::Listed(listing) if listing.may_hide_takes()));
 }

@@ -87,3 +87,22 @@ fn a_dead_cameras_take_is_whole_after_a_restart_and_with_any_one_relay_down() {
         }
     }
 }
+
+#[test]
+fn a_dead_cameras_archived_take_is_whole_after_its_homes_disks_are_replaced_in_turn() {
+    for is_in_turn in [true, false] {
+        let mut site = Site::with_archive(3);
+        site.run(9.0);
+        site.kill_camera();
+        site.run(150.0);
+        assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
+        for relay in 0..2 {
+            site.wipe(relay);
+            site.start(relay);
+            site.run(if is_in_turn { 15.0 } else { 0.0 });
+        }
+        site.run(15.0);
+        // Two that go together may have saved more while the archive was down.
+        assert_eq!(site.verify().is_whole(), is_in_turn);
+    }
+}
