@@ -89,6 +89,7 @@ fn describe(mut status: ClusterStatus, out: &mut impl Write) -> io::Result<()> {
 fn describe_relay(relay: &RelayLine, out: &mut impl Write) -> io::Result<()> {
     let state = match relay.health {
         Health::Ready => style("ready").green(),
+        Health::Starting => style("starting").yellow(),
         Health::Draining => style("draining").yellow(),
         Health::Silent => style("silent").red(),
         Health::Gone => style("gone").red(),
@@ -99,7 +100,7 @@ fn describe_relay(relay: &RelayLine, out: &mut impl Write) -> io::Result<()> {
     write!(out, "  {id:>5}  {state:<8}  {address:<21}  {zone:<10}  ")?;
     match relay.health {
         Health::Silent | Health::Gone => writeln!(out, "{}", relay.troubles.join("; ")),
-        Health::Ready | Health::Draining => {
+        Health::Ready | Health::Starting | Health::Draining => {
             writeln!(out, "{viewers:>7}  {standbys:>8}  {room_mbps:>11.0}  {version}")?;
             let mut troubles = relay.troubles.iter();
             troubles.try_for_each(|trouble| writeln!(out, "         {}", style(trouble).yellow()))

@@ -26,6 +26,6 @@ pub use archive::{
 pub use disk::{Continuity, DiskEvent, DiskRequest, KeptStamps, MemoryDisk, Unread};
 pub use listing::{Account, Copies, Listing};
 pub use reading::read_archive_alone;
-pub use recorder::{EgressGates, Need, Recorder, RecorderStatus, Redundancy};
+pub use recorder::{EgressGates, Handover, Need, Recorder, RecorderStatus, Redundancy};
 pub use request::{Finding, Request, Task};
 pub use rivals::Claimant;

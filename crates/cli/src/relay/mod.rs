@@ -4,7 +4,7 @@ pub mod config;
 mod membership;
 mod secrets;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
 use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{env, io, thread};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use panorelay_media::test_clip;
 use panorelay_node::http::Page;
 use panorelay_node::recording::{Archive, ArchiveError, ArchiveUser, Store, StoreConfig};
@@ -32,6 +32,9 @@ use crate::{logging, options};
 const PAGE: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/page.rs"));
 
 const UNARCHIVED: &str = "stopping while the archive lacks some of what is on this relay's disk";
+
+/// How long it may take after both waits of a drain, within the 50 s of `deploy/panorelay.service`.
+const TIME_TO_LEAVE: TimeDelta = TimeDelta::ms(9000);
 
 const SOURCES: &str = "Every flag is also a variable and a key in the file: --http-port 443 is \
     PANORELAY_HTTP_PORT=443 and http-port = 443. Flags outrank variables, and those the file.";
@@ -304,28 +307,58 @@ pub fn run(args: Args) -> Outcome {
         thread::sleep(ASK_EVERY);
     }
     tracing::info!("draining; a second signal ends the relay at once");
+    end_within(args.drain_s * 2.0 + TIME_TO_LEAVE);
     relay.control().drain();
     let is_drained = wait_until(|| relay.is_drained(), args.drain_s);
     // Frames of cameras that have moved keep coming, so once is enough for the archive to be level.
     let is_archived = Cell::new(false);
+    let handover = RefCell::new(None);
     let is_safe = || {
         is_archived.set(is_archived.get() || relay.flush_archive());
-        is_archived.get() && relay.is_replicated()
+        handover.replace(args.recordings.as_ref().and_then(|_| relay.hand_over()));
+        is_archived.get() && handover.borrow().as_ref().is_none_or(|it| it.is_over)
     };
-    if !wait_until(is_safe, args.drain_s) && !relay.is_replicated() {
+    wait_until(is_safe, args.drain_s);
+    let handover = handover.into_inner();
+    if handover.as_ref().is_some_and(|it| !it.is_over) {
         tracing::warn!("stopping while recorded frames are short of replicas");
+    }
+    let stranded = match handover.as_ref().filter(|it| !it.may_have_more).map(|it| &it.stranded[..])
+    {
+        Some([]) => None,
+        Some([take]) => Some(format!("all of {take}")),
+        Some([take, more @ ..]) => Some(format!("all of {take}, or of {} more takes", more.len())),
+        None => args.recordings.as_ref().map(|_| "its recordings".into()),
+    };
+    if stranded.is_some() {
+        relay.control().leave_as_lost();
     }
     if !is_archived.get() {
         tracing::warn!("{UNARCHIVED}");
     }
     leave();
     drop(relay);
+    if let Some(what) = stranded {
+        bail!(
+            "no relay that stays is known to have {what}: keep this relay's disk, and start it again"
+        );
+    }
     if is_drained {
         tracing::info!("drained");
     } else {
         tracing::warn!("stopped before everyone had left");
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Ends the process with a failure if it still runs after `limit`. A disk that hangs holds up every
+/// orderly way out.
+fn end_within(limit: TimeDelta) {
+    thread::spawn(move || {
+        thread::sleep(clock::duration(limit));
+        tracing::error!("cannot stop in order, as when a disk hangs");
+        std::process::exit(1);
+    });
 }
 
 /// Returns whether `is_done` came true within `timeout`.

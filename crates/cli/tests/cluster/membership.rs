@@ -247,6 +247,41 @@ fn a_relay_that_left_in_order_takes_no_frames_until_it_is_in_etcd_again() {
 }
 
 #[test]
+fn a_relay_that_drains_with_the_only_copy_fails_and_stays_listed_as_lost() {
+    let etcd = Etcd::new();
+    let mut live = etcd.live(2);
+    let camera = live.start("publish --call yard --synthetic still --top-mbps 1 --record");
+    all_say(&live, 0..2, "both relays record", |status| status.recorder.takes == 1);
+    drop(camera);
+    live.cluster.isolate(0).unwrap();
+    live.cluster.drain(1).unwrap();
+    eventually("the relay ends", || !live.cluster.is_running(1));
+    let log = live.cluster.log(1);
+    assert!(log.lines().last().unwrap().contains("panorelay: no relay that stays"), "{log}");
+    let last_known = live.cluster.plan().folder.join("members-0.jsonl");
+    let members = || read_members(&last_known).into_iter().flatten();
+    eventually("it is listed as lost", || members().any(|it| it.is_lost && it.is_gone()));
+    live.cluster.rejoin(0).unwrap();
+    live.cluster.restart(1).unwrap();
+    agree(&live, 0..2, 2);
+}
+
+#[test]
+fn a_drain_ends_although_the_disk_hangs() {
+    let etcd = Etcd::new();
+    let arguments = (etcd.arguments() + " --drain-s 1").split(' ').map(Into::into).collect();
+    let mut live = LiveCall::with(2, |plan| Plan { etcd: Some(etcd.url()), arguments, ..plan });
+    agree(&live, 0..2, 2);
+    // To open a pipe that nobody reads never returns.
+    let draft = live.cluster.plan().folder.join("members-1.draft");
+    let make_pipe = || Command::new("mkfifo").arg(&draft).status().unwrap().success();
+    eventually("the member list cannot be written", make_pipe);
+    live.cluster.drain(1).unwrap();
+    eventually("the relay ends", || !live.cluster.is_running(1));
+    assert!(live.cluster.log(1).contains("cannot stop in order"));
+}
+
+#[test]
 fn a_relay_that_has_drained_says_in_etcd_that_it_records_no_more() {
     let etcd = Etcd::new();
     let mut live = etcd.live(3);

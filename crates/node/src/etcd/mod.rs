@@ -119,6 +119,9 @@ impl Membership {
         }
         // Having last been seen draining, it is not waited for as one that may have lost touch.
         let this = self.relay.member();
+        if this.is_lost {
+            return self.stay_listed(this).await;
+        }
         // Only its last known list keeps it from recording after its next start.
         let has_left = this.draining
             && tokio::task::block_in_place(|| self.relay.stop_recording())
@@ -138,6 +141,13 @@ impl Membership {
         let life = self.config.lease * FORGET_LEASES;
         let lease = self.client().grant(life).await?;
         self.put(&Member { has_left: true, capacity: Rate::ZERO, ..this }, lease).await
+    }
+
+    /// Leaves the record of a lost relay, for one that has recordings which no other has.
+    async fn stay_listed(&mut self, this: Member) {
+        if self.lease.is_some() && self.client.is_some() {
+            self.put(&Member { capacity: Rate::ZERO, ..this }, NO_LEASE).await.ok();
+        }
     }
 
     async fn follow_with_retries(&mut self) -> Infallible {

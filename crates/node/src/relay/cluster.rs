@@ -42,6 +42,8 @@ pub struct ClusterStatus {
 pub enum Health {
     /// It answers and takes new work.
     Ready,
+    /// It takes calls, but is still reading its recordings and saves nothing yet.
+    Starting,
     /// It is sending everyone away.
     Draining,
     /// It is listed, but does not answer.
@@ -201,7 +203,11 @@ impl RelayLine {
     }
 
     fn answering(status: &RelayStatus) -> Self {
-        let health = if status.member.draining { Health::Draining } else { Health::Ready };
+        let health = match (status.member.draining, status.recorder.is_loading) {
+            (true, _) => Health::Draining,
+            (false, true) => Health::Starting,
+            (false, false) => Health::Ready,
+        };
         let troubles = [
             status.etcd_trouble.as_ref().map(|why| format!("not following etcd: {why}")),
             status.recorder.refusal.as_ref().map(|why| format!("not recording: {why}")),

@@ -95,6 +95,11 @@ impl Control {
         }
     }
 
+    /// Has it stay listed as lost once it has left etcd, so that reads miss it aloud.
+    pub fn leave_as_lost(&self) {
+        self.member.send_modify(|member| member.is_lost = true);
+    }
+
     /// Whether newcomers should be sent here: it has heard who the members are, is staying, and
     /// has all its threads.
     pub fn is_ready(&self) -> bool {

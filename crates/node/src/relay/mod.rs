@@ -173,9 +173,10 @@ impl Relay {
         self.threads.iter().any(Running::has_failed) || self.recorder.has_failed()
     }
 
-    /// Whether the recorded frames that it holds have all the replicas that they can get.
-    pub fn is_replicated(&self) -> bool {
-        self.recorder.ask(|_, recorder, _| recorder.is_drained()).unwrap_or(true)
+    /// From now on gives its recordings to relays that stay. Returns how far that has got, if the
+    /// recorder answers.
+    pub fn hand_over(&self) -> Option<panorelay_recorder::Handover> {
+        self.recorder.ask(|now, recorder, net| recorder.hand_over(now, net)).ok()
     }
 
     /// From now on uploads at once all that its archive lacks. Returns whether nothing is left.

@@ -353,6 +353,9 @@ pub struct ReplicaStatus {
     /// To an operator: whether it relies on an archive, and has not heard that this has erased the take.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_archive: bool,
+    /// Whether it is about to stop, so that another relay which is too must not count on it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub draining: bool,
 }
 
 /// The saved frames that one relay lacks, and that are short of copies elsewhere too.

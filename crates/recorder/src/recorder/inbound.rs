@@ -193,7 +193,10 @@ impl Server<'_> {
                 continue;
             }
             let mut status = take.status(self.store.me, conn, follower.confirmed, self.is_late);
-            status.unsynced = unsynced;
+            // One that drains asks to be told all, and must know who keeps the take for good.
+            let is_asked = || self.inbounds.get(&conn)?.hello.as_ref()?.restored;
+            status.unsynced = unsynced || !take.is_synced && is_asked().is_some();
+            status.draining = self.peers.is_draining;
             if self.store.commit.is_hung {
                 status.coming = FrameSet::default();
             }

@@ -12,6 +12,7 @@ mod claim;
 mod clients;
 mod commit;
 mod contact;
+mod handover;
 mod inbound;
 mod listings;
 mod outbox;
@@ -47,6 +48,7 @@ use self::archiver::Archiver;
 use self::claim::Claim;
 pub use self::claim::Need;
 use self::clients::Clients;
+pub use self::handover::Handover;
 use self::inbound::{Inbound, Server};
 use self::listings::Listings;
 pub use self::outbox::EgressGates;
@@ -69,6 +71,9 @@ pub struct RecorderStatus {
     pub takes: usize,
     /// Takes with frames that no other relay is known to hold, and how many frames.
     pub lacking_copy: Vec<(Key, usize)>,
+    /// Whether it is still reading its disk after a start, and so answers nobody.
+    #[serde(default)]
+    pub is_loading: bool,
     /// Why it takes no frames at present, if it takes none.
     pub refusal: Option<String>,
     /// Bytes of frames synced since it started.
@@ -96,6 +101,7 @@ pub struct Recorder {
     is_loaded: bool,
     has_calendar: bool,
     has_left: bool,
+    draining_since: Option<Time>,
     store: Store,
     inbounds: BTreeMap<ConnId, Inbound>,
     clients: Clients,
@@ -119,6 +125,7 @@ impl Recorder {
             is_loaded: false,
             has_calendar: false,
             has_left: false,
+            draining_since: None,
             store: Store::new(member.id),
             inbounds: BTreeMap::new(),
             clients: Clients::default(),
@@ -240,8 +247,27 @@ impl Recorder {
         self.claim.need
     }
 
-    /// Whether every frame that it holds has all the replicas that it can get. Peers count a
-    /// draining relay's replicas until it exits, so it should not exit before.
+    /// From now on it gives its frames and manifests to relays that stay. Returns how far it has got.
+    pub fn hand_over(&mut self, now: Time, net: &mut dyn Net) -> Handover {
+        if self.draining_since.is_none() {
+            self.peers.begin_drain(now, net);
+            self.store.stale.extend(self.store.takes.keys().cloned());
+        }
+        let waited = now - *self.draining_since.get_or_insert(now);
+        let stranded = self.store.takes.iter().filter(|(_, take)| take.handover.is_stranded);
+        let stranded = Vec::from_iter(stranded.map(|(key, _)| key.clone()));
+        // A relay that has only just come back may still be listed as gone, or be taken for down.
+        let may_give_up = stranded.is_empty() || waited > params().peer_timeout * 2.0;
+        let has_read_all = self.store.rereads.is_empty() && self.store.unread.is_empty();
+        let is_over = self.store.takes.values().all(|take| take.handover.is_over);
+        Handover {
+            is_over: self.is_loaded && has_read_all && is_over && may_give_up,
+            stranded,
+            may_have_more: !self.is_loaded || self.store.unread.hides_takes,
+        }
+    }
+
+    /// Whether every frame that it holds has all the replicas that it can get, its own among them.
     pub fn is_drained(&self) -> bool {
         let has_read_all = self.store.rereads.is_empty() && self.store.unread.is_empty();
         has_read_all && !self.store.takes.values().any(|take| take.is_needed)
@@ -391,6 +417,7 @@ impl Recorder {
         RecorderStatus {
             takes: takes.values().filter(|take| !take.held.is_empty()).count(),
             lacking_copy: lacking.map(|(key, take)| (key.clone(), take.lacking_copy)).collect(),
+            is_loading: !self.is_loaded,
             refusal: commit.refusal(),
             synced_bytes: commit.synced_bytes,
             sent_bytes: self.outbox.sent_bytes,

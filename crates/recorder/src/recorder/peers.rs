@@ -46,6 +46,8 @@ pub(super) struct Peer {
     pub down: bool,
     /// Whether its disk takes no frames.
     pub refusing: bool,
+    /// Whether another relay has answered at its address, and it has not named itself since.
+    is_displaced: bool,
     /// Frames ordered for it that it has not confirmed, with their likely sizes.
     in_flight: BTreeMap<(Key, Frame), usize>,
     in_flight_bytes: usize,
@@ -113,6 +115,8 @@ pub(super) struct Peers {
     pub rejoining: Option<RelayId>,
     /// This relay, while some member has yet to tell it all since another left.
     asking: Option<RelayId>,
+    /// Whether this relay is handing its takes over.
+    pub is_draining: bool,
     /// Whether its hello has changed.
     pub must_greet: bool,
     all: BTreeMap<RelayId, Peer>,
@@ -273,6 +277,18 @@ impl Peers {
     pub fn heard(&mut self, now: Time, conn: ConnId, message: &RecorderMessage) -> Option<RelayId> {
         let &relay = self.by_conn.get(&conn)?;
         let peer = self.all.get_mut(&relay)?;
+        let speaker = match message {
+            RecorderMessage::Status(status) => Some(status.relay),
+            RecorderMessage::Alive { testimony, .. } => testimony.map(|it| it.relay),
+            _ => None,
+        };
+        peer.is_displaced = speaker.map_or(peer.is_displaced, |speaker| speaker != relay);
+        if peer.is_displaced {
+            if !std::mem::replace(&mut peer.down, true) {
+                self.changed.insert(relay);
+            }
+            return Some(relay);
+        }
         if peer.down || matches!(message, RecorderMessage::Alive { .. }) {
             peer.heard = now;
         }

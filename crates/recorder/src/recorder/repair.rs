@@ -12,7 +12,7 @@ use panorelay_proto::units::Time;
 
 use super::peers::Peers;
 use super::queue::{Class, ReplicationJob, ReplicationQueue};
-use super::sync::status_at;
+use super::sync::{is_leaving, status_at};
 use super::take::TakeState;
 use crate::params::params;
 
@@ -55,13 +55,19 @@ impl Planner<'_> {
         if take.manifest.pair.relays.first() == Some(&self.me) {
             queue.ingest_bitrate += take.bitrate();
         }
-        // What is on its way to a peer's disk need not be sent again, but is no replica yet.
-        let Some(ReplicaCounts { single, shared }) = self.replica_counts(take, ReplicaStatus::has)
-        else {
-            return;
-        };
-        let at_risk = take.on_replica_counts(self.now, single);
         self.count_synced(take);
+        if !self.awaits_holder(take) {
+            self.repair(take, queue);
+        }
+        if self.peers.is_draining {
+            self.hand_over(take, queue);
+        }
+    }
+
+    fn repair(&self, take: &mut TakeState, queue: &mut ReplicationQueue) {
+        // What is on its way to a peer's disk need not be sent again, but is no replica yet.
+        let ReplicaCounts { single, shared } = self.replica_counts(take, ReplicaStatus::has);
+        let at_risk = take.on_replica_counts(self.now, single);
         let before = queue.jobs.len();
         let began_at = *take.rescue.began_at.get_or_insert(self.now);
         let rescue = self.job(take, Class::Rescue, at_risk, None);
@@ -76,13 +82,17 @@ impl Planner<'_> {
         take.is_replicating = queue.jobs.len() > before;
     }
 
-    /// Notes what is short of replicas that have been synced.
+    /// Notes what is short of replicas that have been synced. A holder that has yet to answer has none.
     fn count_synced(&self, take: &mut TakeState) {
-        let counts = self.replica_counts(take, |status| status.held.clone());
-        let Some(ReplicaCounts { single, shared }) = counts else { return };
+        let staying = |status: &ReplicaStatus| match is_leaving(take, status.relay, self.peers) {
+            true => FrameSet::default(),
+            false => status.held.clone(),
+        };
+        let ReplicaCounts { single, shared } = self.replica_counts(take, staying);
         take.lacking_copy = single.len();
-        let has_target = |(other, frames): &(_, _)| self.target(frames, Some(*other)).is_some();
-        take.is_needed = self.target(&take.at_risk(single), None).is_some()
+        let has_target =
+            |(other, frames): &(_, _)| self.target(take, frames, Some(*other)).is_some();
+        take.is_needed = self.target(take, &take.at_risk(single), None).is_some()
             || self.redundancy == Redundancy::Three && shared.iter().any(has_target);
     }
 
@@ -162,22 +172,23 @@ impl Planner<'_> {
         self.job(take, Class::Third { other, is_helping: true }, overdue, Some(other))
     }
 
-    /// None while a peer that may hold frames has yet to answer.
+    /// Whether a peer that may hold frames has yet to answer, or to time out.
+    fn awaits_holder(&self, take: &TakeState) -> bool {
+        self.relays.iter().filter(|relay| take.manifest.holders.contains(relay)).any(|&relay| {
+            status_at(take, relay, self.peers).is_none()
+                && self.peers.get(relay).is_none_or(|peer| !peer.down)
+        })
+    }
+
     fn replica_counts(
         &self,
         take: &TakeState,
         counted: impl Fn(&ReplicaStatus) -> FrameSet,
-    ) -> Option<ReplicaCounts> {
+    ) -> ReplicaCounts {
         let mut single = take.copyable(self.now).without(&take.manifest.archived.frames);
         let mut shared = Vec::<(RelayId, FrameSet)>::new();
         for &relay in self.relays {
-            let Some(status) = status_at(take, relay, self.peers) else {
-                let is_down = self.peers.get(relay).is_some_and(|peer| peer.down);
-                if take.manifest.holders.contains(&relay) && !is_down {
-                    return None;
-                }
-                continue;
-            };
+            let Some(status) = status_at(take, relay, self.peers) else { continue };
             let has = counted(status);
             for (_, frames) in &mut shared {
                 *frames = frames.without(&has);
@@ -185,7 +196,7 @@ impl Planner<'_> {
             shared.push((relay, single.common(&has)));
             single = single.without(&has);
         }
-        Some(ReplicaCounts { single, shared })
+        ReplicaCounts { single, shared }
     }
 
     /// A job that sends frames, if there are any, to the best relay but the one that `has` them.
@@ -196,15 +207,16 @@ impl Planner<'_> {
         frames: FrameSet,
         has: Option<RelayId>,
     ) -> Option<ReplicationJob> {
-        let to = self.target(&frames, has)?;
+        let to = self.target(take, &frames, has)?;
         status_at(take, to, self.peers)?;
         Some(ReplicationJob::new(take, class, to, frames))
     }
 
-    fn target(&self, frames: &FrameSet, has: Option<RelayId>) -> Option<RelayId> {
+    fn target(&self, take: &TakeState, frames: &FrameSet, has: Option<RelayId>) -> Option<RelayId> {
         if frames.is_empty() {
             return None;
         }
-        self.relays.iter().copied().find(|&it| Some(it) != has && self.peers.accepts_replicas(it))
+        let accepts = |it| self.peers.accepts_replicas(it) && !is_leaving(take, it, self.peers);
+        self.relays.iter().copied().find(|&it| Some(it) != has && accepts(it))
     }
 }

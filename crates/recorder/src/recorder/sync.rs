@@ -96,7 +96,7 @@ pub(super) fn revisit_changed_peers(store: &mut Store, peers: &mut Peers) {
     if changed.is_empty() {
         return;
     }
-    for (key, take) in store.takes.iter().filter(|(_, take)| take.has_something(store.me)) {
+    for (key, take) in store.takes.iter().filter(|(_, take)| looks_after(take, store.me, peers)) {
         let concerned = take.manifest.holders.iter().chain(&take.candidates);
         if concerned
             .chain(take.syncs.keys())
@@ -181,9 +181,9 @@ fn is_looked_for(take: &TakeState, me: RelayId, peers: &Peers) -> bool {
 
 /// The other relays that hold a take or its manifest, those first that are best given a replica:
 /// the camera's pair, then earlier holders and witnesses as the camera would choose among them.
-/// A relay that is only a witness itself talks to none.
+/// A relay that is only a witness itself talks to none, until it drains.
 pub(super) fn relays_of(take: &mut TakeState, me: RelayId, peers: &Peers) -> Vec<RelayId> {
-    if !take.has_something(me) {
+    if !looks_after(take, me, peers) {
         return Vec::new();
     }
     let manifest_keepers = 2 + params().witnesses;
@@ -196,11 +196,13 @@ pub(super) fn relays_of(take: &mut TakeState, me: RelayId, peers: &Peers) -> Vec
     }
     let is_other = |relay: &RelayId| *relay != me && !take.rivals.contains(relay);
     let mut witnesses = Vec::new();
-    let mut wanted = params().witnesses;
+    // Both homes may be leaving too, and three replicas must stay.
+    let mut wanted = params().witnesses + usize::from(peers.is_draining);
     for &relay in take.candidates.iter().filter(|&relay| is_other(relay) && !pair.contains(relay)) {
         if wanted > 0 {
             witnesses.push(relay);
-            wanted -= usize::from(peers.get(relay).is_none_or(|peer| peer.is_willing()));
+            let is_willing = peers.get(relay).is_none_or(|peer| peer.is_willing());
+            wanted -= usize::from(is_willing && !is_leaving(take, relay, peers));
         }
     }
     let mut relays = Vec::new();
@@ -212,6 +214,16 @@ pub(super) fn relays_of(take: &mut TakeState, me: RelayId, peers: &Peers) -> Vec
     let rank = |relay| take.candidates.iter().position(|&it| it == relay).unwrap_or(usize::MAX);
     relays.sort_by_key(|&relay| (!pair.contains(&relay)).then(|| rank(relay)));
     relays
+}
+
+fn looks_after(take: &TakeState, me: RelayId, peers: &Peers) -> bool {
+    take.has_something(me) || peers.is_draining && !take.is_wholly_archived()
+}
+
+/// Whether a relay drains, by the member list or by its own word. A static list never says so.
+pub(super) fn is_leaving(take: &TakeState, relay: RelayId, peers: &Peers) -> bool {
+    status_at(take, relay, peers).is_some_and(|status| status.draining)
+        || peers.members.iter().any(|member| member.id == relay && member.draining)
 }
 
 /// Ends a take whose camera has long been gone, unless two of the relays that it may have turned to

@@ -12,6 +12,7 @@ use panorelay_proto::recording::{
 use panorelay_proto::unit::{Frame, Unit};
 use panorelay_proto::units::{Rate, Time};
 
+use super::handover::Progress;
 use super::proof::Inquiry;
 use super::rescue::Rescue;
 use super::sync::Announcement;
@@ -132,6 +133,8 @@ pub(super) struct TakeState {
     /// Whether it holds frames that are short of replicas, and some peer could take them. Unlike
     /// `is_replicating`, this stays set while a peer has yet to answer.
     pub is_needed: bool,
+    /// Of use only while the relay drains.
+    pub handover: Progress,
     /// The turn at which a frame of it was last ordered.
     pub served_turn: usize,
 }
@@ -170,6 +173,7 @@ impl TakeState {
             rescue: Rescue::default(),
             is_replicating: false,
             is_needed: false,
+            handover: Progress::UNKNOWN,
             served_turn: 0,
         }
     }
@@ -181,7 +185,8 @@ impl TakeState {
         let held = if erased { FrameSet::default() } else { held };
         let owes_tombstone = erased && !manifest.archived.erased;
         let synced = Self { is_synced: true, written, ..Self::new(now, manifest) };
-        Self { held, erased, owes_tombstone, provenance, ..synced }
+        let lacking_copy = held.without(&synced.manifest.archived.frames).len();
+        Self { held, erased, owes_tombstone, provenance, lacking_copy, ..synced }
     }
 
     /// A take that this relay has only just heard of.
@@ -441,6 +446,7 @@ impl TakeState {
             unsynced: false,
             owes_archive: false,
             awaits_archive: false,
+            draining: false,
         }
     }
 }

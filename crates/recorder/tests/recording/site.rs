@@ -352,6 +352,18 @@ impl Site {
         self.relays[relay].recorder = recorder;
     }
 
+    /// Has a relay hand its takes over, and says how far it has got.
+    pub fn hand_over(&mut self, relay: usize) -> Handover {
+        self.relays[relay].recorder.as_mut().unwrap().hand_over(self.now, self.wires.of(relay))
+    }
+
+    /// A relay's process ends in order, and closes its connections.
+    pub fn exit(&mut self, relay: usize) {
+        let ends = self.wires.ends.iter().filter(|(_, node)| **node == relay);
+        Vec::from_iter(ends.map(|it| *it.0)).into_iter().for_each(|conn| self.wires.close(conn));
+        self.kill(relay);
+    }
+
     pub fn kill(&mut self, relay: usize) {
         self.relays[relay].recorder = None;
         self.wires.forget(relay);

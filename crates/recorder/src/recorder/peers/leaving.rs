@@ -38,7 +38,21 @@ impl Peers {
     pub fn ask_awaited(&mut self, now: Time, me: RelayId) {
         let awaited = BTreeSet::from_iter(self.contacts.awaited());
         awaited.iter().for_each(|&relay| self.meet(now, relay));
-        self.asking = (!awaited.is_empty()).then_some(me);
+        // That also wakes those that have parked this relay, which then hear that it drains.
+        self.asking = (!awaited.is_empty() || self.is_draining).then_some(me);
+    }
+
+    /// Forgets all that peers have said before this relay began to drain, and has them dialled.
+    pub fn begin_drain(&mut self, now: Time, net: &mut dyn Net) {
+        self.is_draining = true;
+        for conn in Vec::from_iter(self.by_conn.keys().copied()) {
+            net.close(conn);
+            self.hang_up(conn);
+        }
+        for relay in Vec::from_iter(self.all.iter().filter(|it| it.1.parked).map(|it| *it.0)) {
+            self.address(now, relay);
+        }
+        self.all.values_mut().for_each(|peer| peer.dialled = now - params().redial_interval);
     }
 
     /// Says hello again on every connection, because that has changed.

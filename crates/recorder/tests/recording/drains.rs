@@ -1,0 +1,222 @@
+//! Relays that stop in order, and what the status says meanwhile.
+
+use std::sync::Arc;
+
+use panorelay_proto::access::Open;
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::recording::FrameSet;
+use panorelay_proto::units::{Rate, TimeDelta};
+use panorelay_recorder::{DiskEvent, Recorder};
+
+use crate::new_disks::{assert_fails_aloud, list_as_lost, relist};
+use crate::repair::recorded;
+use crate::site::Site;
+
+const NONE: [usize; 0] = [];
+
+fn on_three(relays: usize) -> (Site, FrameSet) {
+    let mut site = Site::new(relays);
+    site.run(10.0);
+    site.finish();
+    site.kill_camera();
+    site.run(5.0);
+    let all = site.saved();
+    assert_eq!(holders(&site, &all).len(), relays.min(3));
+    (site, all)
+}
+
+fn running(site: &Site) -> impl Iterator<Item = usize> {
+    (0..site.relays.len()).filter(|&relay| site.relays[relay].recorder.is_some())
+}
+
+fn holders(site: &Site, frames: &FrameSet) -> Vec<usize> {
+    running(site).filter(|&relay| frames.without(&site.on_disk(relay)).is_empty()).collect()
+}
+
+fn witnesses(site: &mut Site) -> Vec<usize> {
+    let running = Vec::from_iter(running(site));
+    let knows = |relay: &usize| {
+        let loaded = site.relays[*relay].disk.boot();
+        matches!(loaded, DiskEvent::Loaded(takes) if !takes.is_empty())
+    };
+    running.into_iter().filter(knows).collect()
+}
+
+fn lacking_copy(site: &Site) -> usize {
+    let statuses = site.relays.iter().flat_map(|it| &it.recorder).map(|it| it.status());
+    statuses.flat_map(|it| it.lacking_copy).map(|(_, frames)| frames).sum()
+}
+
+/// Each exits as soon as it may, which must be `within_s`. Returns those that leave something stranded.
+fn drain(site: &mut Site, relays: &[usize], within_s: f64) -> Vec<usize> {
+    let (mut left, mut failed) = (relays.to_vec(), Vec::new());
+    let deadline = site.now + TimeDelta::secs(within_s);
+    while !left.is_empty() {
+        assert!(site.now < deadline, "{left:?} do not end");
+        site.run(0.01);
+        left.retain(|&relay| {
+            let handover = site.hand_over(relay);
+            if handover.is_over {
+                site.exit(relay);
+                failed.extend((!handover.stranded.is_empty()).then_some(relay));
+            }
+            !handover.is_over
+        });
+    }
+    failed
+}
+
+#[test]
+fn relays_that_are_removed_in_turn_without_a_pause_each_leave_every_replica_behind() {
+    for (copies, (mut site, all)) in [(3, on_three(6)), (2, recorded(6)), (3, on_three(40))] {
+        for relay in holders(&site, &all) {
+            assert_eq!(drain(&mut site, &[relay], 4.0), NONE);
+            assert_eq!(holders(&site, &all).len(), copies, "after {relay}");
+        }
+    }
+}
+
+#[test]
+fn relays_that_drain_together_hand_all_to_those_that_stay() {
+    for is_listed in [false, true] {
+        let (mut site, all) = on_three(7);
+        let leaving = witnesses(&mut site);
+        for &relay in leaving.iter().filter(|_| is_listed) {
+            relist(&mut site, relay, |it| it.draining = true);
+        }
+        assert_eq!(drain(&mut site, &leaving, 5.0), NONE);
+        assert_eq!((leaving.len(), holders(&site, &all).len()), (5, 2));
+    }
+}
+
+#[test]
+fn four_holders_that_drain_together_do_not_count_on_each_other() {
+    let (mut site, all) = on_three(7);
+    site.kill(0);
+    site.run(10.0);
+    site.start(0);
+    site.run(10.0);
+    let leaving = holders(&site, &all);
+    assert_eq!(leaving.len(), 4);
+    assert_eq!(drain(&mut site, &leaving, 5.0), NONE);
+    assert_eq!(holders(&site, &all).len(), 3);
+}
+
+#[test]
+fn a_witness_that_drains_hands_over_a_take_whose_holders_are_down() {
+    let (mut site, _) = recorded(7);
+    (0..2).for_each(|home| site.kill(home));
+    let leaving = witnesses(&mut site);
+    assert_eq!(drain(&mut site, &leaving, 5.0), NONE);
+    site.run(0.1);
+    assert!(!witnesses(&mut site).is_empty());
+}
+
+#[test]
+fn a_rolling_restart_of_two_relays_strands_nothing_and_does_not_wait() {
+    let (mut site, _) = on_three(2);
+    for relay in [0, 1, 0, 1] {
+        assert_eq!(drain(&mut site, &[relay], 0.5), NONE);
+        site.run(3.0);
+        site.start(relay);
+    }
+}
+
+#[test]
+fn a_whole_cluster_stops_within_seconds_and_says_that_it_has_the_only_copies() {
+    let (mut site, _) = on_three(3);
+    assert_eq!(drain(&mut site, &[0, 1, 2], 5.0).len(), 3);
+    let (mut site, _) = on_three(3);
+    assert_eq!([0, 1, 2].map(|relay| drain(&mut site, &[relay], 5.0).len()), [0, 0, 1]);
+}
+
+#[test]
+fn a_drain_that_is_cut_short_names_the_take_that_it_alone_has() {
+    let (mut site, _) = recorded(2);
+    site.grant(Rate::mbps(0.1));
+    site.wipe(1);
+    site.start(1);
+    site.hand_over(0);
+    site.run(5.0);
+    let handover = site.hand_over(0);
+    assert_eq!((handover.is_over, handover.stranded), (false, vec![site.key.clone()]));
+}
+
+#[test]
+fn a_holder_that_has_yet_to_answer_is_no_copy_in_the_status() {
+    let (mut site, all) = recorded(2);
+    site.exit(1);
+    site.run(0.3);
+    assert_eq!(lacking_copy(&site), all.len());
+    site.start(0);
+    assert_eq!(lacking_copy(&site), all.len());
+    site.start(1);
+    site.run(1.0);
+    assert_eq!(lacking_copy(&site), 0);
+}
+
+#[test]
+fn repair_does_not_wait_for_a_lost_relay_at_whose_address_another_answers() {
+    let (mut site, all) = on_three(3);
+    site.wipe(2);
+    site.run(3.0);
+    let lost = Member { draining: true, ..site.members[2].clone() };
+    relist(&mut site, 2, |it| it.id = RelayId(3));
+    site.members = site.members.iter().cloned().chain([lost]).collect();
+    site.start(2);
+    relist(&mut site, 2, |_| {});
+    site.grant(Rate::mbps(1.0));
+    site.run(8.0);
+    assert_eq!(site.on_disk(2), all);
+}
+
+#[test]
+fn a_relay_that_still_reads_its_disk_says_so_and_has_handed_nothing_over() {
+    let mut site = Site::new(2);
+    let recorder = Recorder::new(site.now, &site.members[0], Arc::new(Open));
+    assert!(recorder.status().is_loading);
+    site.relays[0].recorder = Some(recorder);
+    let handover = site.hand_over(0);
+    assert!(!handover.is_over && handover.may_have_more);
+}
+
+/// Both homes drain beyond a cut, in these groups. Those that fail stay listed as lost.
+fn drain_beyond_a_cut(groups: &[&[usize]]) -> Site {
+    let mut site = Site::new(4);
+    site.run(3.0);
+    site.apart = vec![0, 1];
+    site.set_homes(&[2, 3]);
+    site.run(8.0);
+    site.kill_camera();
+    for &group in groups {
+        let failed = drain(&mut site, group, 10.0);
+        group.iter().for_each(|&relay| match failed.contains(&relay) {
+            true => list_as_lost(&mut site, relay),
+            false => relist(&mut site, relay, |it| (it.draining, it.has_left) = (true, true)),
+        });
+    }
+    site.apart.clear();
+    site.run(600.0);
+    while site.members.last().unwrap().has_left {
+        site.unlist_last();
+    }
+    site
+}
+
+#[test]
+fn a_take_fails_aloud_if_both_homes_beyond_a_cut_drain_together() {
+    let mut site = drain_beyond_a_cut(&[&[2, 3]]);
+    assert_fails_aloud(&mut site);
+    (0..2).for_each(|_| site.unlist_last());
+    assert_fails_aloud(&mut site);
+}
+
+/// The first hands all to the second, and so leaves in order.
+#[test]
+#[should_panic(expected = "saved frames are missing in silence")]
+fn known_issue_a_take_ends_early_if_both_homes_beyond_a_cut_drain_in_turn() {
+    let mut site = drain_beyond_a_cut(&[&[3], &[2]]);
+    assert_fails_aloud(&mut site);
+    site.unlist_last();
+    assert_fails_aloud(&mut site);
+}
