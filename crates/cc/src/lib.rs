@@ -37,7 +37,7 @@ pub use assembler::{Assembler, BadUnit};
 pub use fec::{FecDecoder, Restored};
 pub use history::Run;
 pub use meter::Meter;
-pub use receiver::Receiver;
+pub use receiver::{FeedbackGaps, Receiver};
 pub use sender::Sender;
 
 /// What IP, UDP and QUIC add to each datagram. Links count it, so rates here do too.

@@ -8,6 +8,8 @@ use panorelay_proto::wire::{Media, TransportFeedback};
 
 /// Each packet is described this many times, so that losing feedback seldom costs a resend.
 const REPEATS: usize = 3;
+/// The weight of one feedback in [`FeedbackGaps::share`].
+const GAP_WEIGHT: f64 = 0.1;
 
 /// Receives media on one connection.
 #[derive(Debug, Default)]
@@ -68,5 +70,62 @@ impl Receiver {
         let surplus = number.saturating_sub(self.first);
         self.times.drain(..surplus.min(self.times.len() as u64) as usize);
         self.first += surplus;
+    }
+}
+
+/// Finds out at the sending end how much of a [`Receiver`]'s feedback is lost.
+///
+/// Feedback has no numbers of its own, but each begins where the third before it ended.
+#[derive(Debug, Default)]
+pub struct FeedbackGaps {
+    /// Where each of the last few that came ended, newest first.
+    ends: [u64; REPEATS],
+    share: f64,
+}
+
+impl FeedbackGaps {
+    /// Notes feedback that has come.
+    pub fn on_feedback(&mut self, feedback: &TransportFeedback) {
+        // One that is full has left out its oldest packets for want of room.
+        let is_full = feedback.times.len() >= TransportFeedback::MAX_PACKETS;
+        let follows_gap = feedback.first > self.ends[REPEATS - 1] && !is_full;
+        self.share += (f64::from(follows_gap) - self.share) * GAP_WEIGHT;
+        self.ends.rotate_right(1);
+        self.ends[0] = feedback.first.saturating_add(feedback.times.len() as u64);
+    }
+
+    /// The share of recent feedback that came soon after some was lost. It is about 0.2 if 7% is lost,
+    /// and 0.6 if a quarter is. An outage counts as one loss.
+    pub fn share(&self) -> f64 {
+        self.share
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The greatest share of gaps, with so many `packets` between two feedbacks.
+    fn gaps(packets: u64, is_lost: impl Fn(u64) -> bool) -> f64 {
+        let (mut receiver, mut gaps, mut most) =
+            (Receiver::default(), FeedbackGaps::default(), 0.0);
+        for round in 0..100 {
+            for number in round * packets..(round + 1) * packets {
+                receiver.on_media(Time(0), &Media::new(number, Default::default()));
+            }
+            let feedback = receiver.arrivals(Time(0));
+            if !is_lost(round) {
+                gaps.on_feedback(&feedback);
+            }
+            most = gaps.share().max(most);
+        }
+        most
+    }
+
+    #[test]
+    fn scattered_loss_of_feedback_shows_but_not_an_outage_or_a_fast_link() {
+        assert!(gaps(5, |round| round % 2 == 0) > 0.9);
+        assert!(gaps(5, |round| (20..70).contains(&round)) < 0.3);
+        assert_eq!([1, 5, 200].map(|packets| gaps(packets, |_| false)), [0.0; 3]);
     }
 }

@@ -288,9 +288,8 @@ fn a_camera_finds_its_wide_uplink_again_after_its_ingest_was_throttled() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the ingest keeps changing")]
-fn known_issue_of_two_relays_the_one_whose_link_flaps_keeps_becoming_the_ingest() {
+/// The camera's homes over time, if the link of one of two relays is down and up for so many ms in turn.
+fn homes_beside_a_flapping_link(down: i64, up: i64) -> Vec<(Time, Vec<usize>)> {
     let text = "name = 'flapping'
         duration_s = 12
         cluster = { relays = 2, threads = 1, egress_mbps = 200 }
@@ -299,24 +298,54 @@ fn known_issue_of_two_relays_the_one_whose_link_flaps_keeps_becoming_the_ingest(
         audience = [{ head = { model = 'snap' }, link = { mbps = 3 } }]
         camera = { grid = [4, 2], top_mbps = 4, uplink = { mbps = 20, rtt_ms = 120 } }";
     let population = Population::new(Scenario::parse(text).unwrap(), None).unwrap();
-    for (down, up) in [(333, 76), (250, 50), (380, 150)] {
-        let ailment = Ailment::Flapping { down: TimeDelta::ms(down), up: TimeDelta::ms(up) };
-        let (relay, span) = (Target::Ingest(0), TimeDelta::secs(6.0));
-        let injected_faults = vec![(moment(4.0), InjectedFault::Ail { relay, ailment, span })];
-        let options = Options { injected_faults, ..Options::default() };
-        let homes = sim::run(&population, &options, |_| {}).run.cameras.remove(0).homes;
+    let ailment = Ailment::Flapping { down: TimeDelta::ms(down), up: TimeDelta::ms(up) };
+    let (relay, span) = (Target::Ingest(0), TimeDelta::secs(6.0));
+    let injected_faults = vec![(moment(4.0), InjectedFault::Ail { relay, ailment, span })];
+    let options = Options { injected_faults, ..Options::default() };
+    sim::run(&population, &options, |_| {}).run.cameras.remove(0).homes
+}
+
+const FLAPS: [(i64, i64); 3] = [(333, 76), (250, 50), (380, 150)];
+
+#[test]
+fn of_two_relays_the_sound_one_stays_the_ingest_once_the_others_link_has_flapped_twice() {
+    for (down, up) in FLAPS {
+        let homes = homes_beside_a_flapping_link(down, up);
+        let (first, (at, last)) = (&homes[0].1, homes.last().unwrap());
+        assert!(first[0] != last[0] && *at < moment(5.5), "{down} ms down: {homes:?}");
+    }
+}
+
+/// Its first lapse looks like a pause.
+#[test]
+#[should_panic(expected = "the ingest keeps changing")]
+fn known_issue_of_two_relays_the_one_whose_link_flaps_keeps_becoming_the_ingest() {
+    for (down, up) in FLAPS {
+        let homes = homes_beside_a_flapping_link(down, up);
         let changes = homes.windows(2).filter(|it| it[0].1.first() != it[1].1.first()).count();
         assert_eq!(changes, 1, "the ingest keeps changing: {down} ms down, {homes:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "saving pauses for over 2 s")]
-fn known_issue_saving_pauses_when_homes_of_a_camera_on_a_swinging_uplink_lose_what_they_send() {
+fn saving_goes_on_when_homes_of_a_camera_on_a_swinging_uplink_lose_what_they_send() {
     for rtt_ms in [60, 80, 100] {
         for least_mbps in [3.0, 3.5] {
             let uplink = format!("mbps = [{least_mbps}, 12], swing_s = [4, 9], rtt_ms = {rtt_ms}");
             let faults = [(Target::Ingest(0), Ailment::Lossy, 6.0); 5];
+            let camera = ailing(("'fit'", 4, 58), &uplink, faults);
+            assert!(longest_pause(&camera) <= TimeDelta::ms(2000), "saving pauses for over 2 s");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "saving pauses for over 2 s")]
+fn known_issue_saving_pauses_when_homes_of_a_camera_on_a_swinging_uplink_can_send_little() {
+    for rtt_ms in [60, 80, 100] {
+        for mbps in [0.1, 0.3] {
+            let uplink = format!("mbps = [3, 12], swing_s = [4, 9], rtt_ms = {rtt_ms}");
+            let faults = [(Target::Ingest(0), Ailment::ThrottledOut(Rate::mbps(mbps)), 6.0); 5];
             let camera = ailing(("'fit'", 4, 58), &uplink, faults);
             assert!(longest_pause(&camera) <= TimeDelta::ms(2000), "saving pauses for over 2 s");
         }

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
+use panorelay_cc::FeedbackGaps;
 use panorelay_cc::filter::TrunkFilter;
 use panorelay_cc::trunk::Priority;
 use panorelay_proto::cache::Cache;
@@ -15,6 +16,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 use panorelay_proto::wire::{SwitchCause, TransportFeedback};
 
+use super::lapses::Lapses;
 use super::params::params;
 use super::probe::Prober;
 
@@ -53,6 +55,8 @@ pub(super) struct Home {
     peak_loss: WindowedMin<Reverse<u8>>,
     /// Its trunk's highest recent rate.
     peak_rate: WindowedMin<Reverse<Rate>>,
+    feedback_gaps: FeedbackGaps,
+    lapses: Lapses,
     /// When it was given the first unit since its last answer.
     unanswered_since: Option<Time>,
     /// Its silence is counted from no earlier than this.
@@ -82,6 +86,8 @@ impl Home {
             peak_queue: WindowedMin::new(params().congestion_memory),
             peak_rate: WindowedMin::new(params().congestion_memory),
             peak_loss: WindowedMin::new(params().congestion_memory),
+            feedback_gaps: FeedbackGaps::default(),
+            lapses: Lapses::default(),
             unanswered_since: None,
             silence_reset: now,
             leaving_since: None,
@@ -105,6 +111,7 @@ impl Home {
         }
         self.unanswered_since = None;
         self.last_feedback_at = now;
+        self.feedback_gaps.on_feedback(feedback);
         self.filter.on_feedback(now, feedback);
         let (queue, loss) = (self.filter.trunk.last_queue(), self.filter.trunk.recent_loss());
         self.peak_queue.push(now, Reverse(queue));
@@ -173,6 +180,19 @@ impl Home {
         is_witness
             && loss(other) < params().starved_loss * 0.75
             && (is_queued || (is_lossy && queue(other) <= params().yield_queue))
+    }
+
+    /// Whether much of what it sends is lost, and little of what the `other` home does, which clears the downlink.
+    pub fn is_faint_alone(&self, now: Time, other: &Self) -> bool {
+        self.feedback_gaps.share() > params().faint_gaps
+            && other.feedback_gaps.share() < params().faint_gaps / 3.0
+            && other.is_answering(now)
+    }
+
+    /// Notes whether it is silent or late while the `other` home answers.
+    pub fn watch_lapses(&mut self, now: Time, other: &Self) {
+        let is_lapsing = self.is_silent(now) || self.is_overtaken(now, other);
+        self.lapses.update(now, is_lapsing, other.is_answering(now));
     }
 
     /// Goes back to the rate that it had before a congested ingest's estimate was taken for the uplink's.
@@ -282,8 +302,9 @@ impl Home {
             }
         }
         // An ingest that was the only relay alive is alone until this one has linked with it.
-        let is_early =
-            ingest.health(now) == Health::Partitioned && now - self.adopted < params().link_timeout;
+        // Nor is it to blame for losing a peer whose link flaps.
+        let is_early = ingest.health(now) == Health::Partitioned
+            && (now - self.adopted < params().link_timeout || self.lapses.is_flapping(now));
         let is_quicker = self.health(now) == Health::Good
             && if ingest.is_thin(take) {
                 now < ingest.steps_aside_until && !self.is_behind(take)

@@ -11,6 +11,7 @@ mod backoff;
 mod catalog;
 mod home;
 mod interface;
+mod lapses;
 pub mod params;
 mod probe;
 mod recording;
@@ -237,6 +238,10 @@ impl Camera {
             self.cache.take(),
         );
         if let [ingest, second] = &mut self.homes[..] {
+            if !self.search.has_choice() {
+                ingest.watch_lapses(now, second);
+                second.watch_lapses(now, ingest);
+            }
             if second.outranks(now, ingest, &self.cache) {
                 let (is_thin, trunk) = (ingest.is_thin(self.cache.take()), &ingest.filter.trunk);
                 let uplink = if is_thin { trunk.capacity() } else { trunk.rate() };

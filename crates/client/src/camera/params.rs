@@ -56,6 +56,8 @@ panorelay_proto::params! {
         congestion_memory: TimeDelta = TimeDelta::ms(2000),
         /// A path that has lately lost under this share of its bytes is sound.
         sound_loss: f64 = 0.05,
+        /// A home is faint if this share of its feedback follows a loss, and under a third as much of the other's.
+        faint_gaps: f64 = 0.6,
         /// A starved ingest is left once a sound second home has this much more of the base.
         starved_lag: TimeDelta = TimeDelta::ms(150),
         /// How long a train of padding takes on an uplink that is as thin as it seems.

@@ -86,7 +86,9 @@ impl Recording {
     /// A home to whose path alone it is due that saving has stopped.
     pub fn congested_home(&mut self, now: Time, homes: &[Home]) -> Option<RelayId> {
         let is_suspect = |home: &Home, other: &Home| {
-            home.is_congested_alone(now, other) || (home.is_starved && other.is_sound())
+            home.is_congested_alone(now, other)
+                || (home.is_starved && other.is_sound())
+                || home.is_faint_alone(now, other)
         };
         let suspect = match homes {
             [home, other] | [other, home] if is_suspect(home, other) => Some(home.endpoint.relay),
