@@ -18,8 +18,11 @@ So the viewer asked its standby only when the edge counted as failed, after 800 
 
 **Cost.** None that showed, with starved or shaped ingests, on thin uplinks, or in 600 random trials. Of 140 runs of far viewers on twice the base that lose 8%, 34 freeze for 33.
 
-**What is left.** The one freeze, of 604 ms, has another cause. The edge heard the start but few reports after it, and kept repeating frames that the viewer had. Any part of the base counts as progress
-while the link is busy, so the standby was not asked. Counting only frames that are not yet decoded should mend that. It has not been tried: on a thin link, a second relay beside such repeats may overflow the buffer.
+**An edge that only repeats.** The one freeze, of 604 ms, had another cause. The edge heard the start but few reports after it, and kept repeating frames that the viewer had. Any part of the base counted as progress
+while the link was busy, so the standby was not asked. Now only parts of frames newer than the newest that can be decoded count, as progress or as a unit that is under way.
+In 500 more fresh runs, this and [the fix for a flapping relay](bug-a-flapping-relay-kept-becoming-the-ingest.md) took the runs with a freeze from 2 to 0, and those with a gap of over 400 ms from 3 to 1.
+So few can be chance. With only the rule for progress, 500 others had 1 freeze with it and without, which was not traced, and gaps of over 300 ms in 1 run for 4.
+Thin links were no worse for that rule: 19 freezes for 20 in 40 runs of far viewers who lose 8%, and 4 for 4 in 80 at a lossy relay.
 
 **Tests.** `a_new_edge_that_answers_no_start_is_silent_although_probes_come`, in `crates/client/src/viewer/pool.rs`.
-What is left: `known_issue_a_viewer_stays_with_an_edge_that_only_repeats_frames_that_it_has`.
+`the_standby_is_asked_if_the_edge_only_repeats_frames_that_the_viewer_has` is beside it.

@@ -47,8 +47,19 @@ Failovers, outages and jitter on wide links did not lengthen the delay. [A lossy
 `known_issue_viewers_who_all_need_a_chain_at_once_on_one_thin_link_now_and_then_freeze`, which has the camera return to a crowd.
 With 15% loss there is `known_issue_far_viewers_on_twice_the_base_freeze_in_pauses_and_very_heavy_loss`.
 
-The last row's freeze is `known_issue_a_far_viewer_now_and_then_gets_a_keyframe_from_two_relays_after_a_pause`. On seed 1023 the edge wakes just after the standby has been asked, and the viewer turns from one to the other three times within
-200 ms. Each start names the gaps of its moment, so the same part of the keyframe is sent three times, and the buffer overflows. The last feed then repeats packets that were only queued. No fix has been tried.
+The last row's freeze is `known_issue_a_far_viewer_now_and_then_gets_a_keyframe_from_two_relays_after_a_pause`. Before the fix below, on seed 1023, the edge wakes just after the standby has been asked, and the viewer turns from one to the other three times within
+200 ms. Each start names the gaps of its moment, so the same part of the keyframe is sent three times, and the buffer overflows. The last feed then repeats packets that were only queued.
+
+**Fix for that seed.** The standby's silence was counted from a check before its start, so it could seem silent before it can have answered. While the edge is stopped, it now has an RTT and 60 ms from the start.
+In 240 fresh runs, gaps of over 300 ms fell from 15 to 5, and those of over 400 from 6 to none. On twice the base with 8% of loss, 11 runs of 50 froze for 16.
+Of the test's 977 seeds, two still have a freeze: 1853 and 1989, which are not traced. The cost: if the standby has failed as well, the edge is asked again up to that much later.
+The tests are `a_far_viewer_keeps_to_its_standby_until_that_can_have_answered`, and `a_stopped_edge_is_not_asked_again_before_the_standby_can_have_answered_its_start` in `viewer/pool.rs`.
+
+**Tried for the rest, and not kept.**
+
+- Keeping a new edge that says it is cut off for two RTTs after a switch: 5 gaps of over 300 ms in 80 runs, with it and without.
+- At 15% of loss, up to 1,200 ms of delay for repairs, and not 600: 11 runs of 16 froze for 15, and the picture was 1.8 s old, not 1.4.
+- For the crowd on twice its bases whose camera returns, where 33 runs of 40 freeze: a slower start (a gain of 1.2) had 33, no hurry for a late base 36, and a limit of 900 ms on a thin link's delay 37. These only changed constants.
 
 **Tests.** `viewers_who_join_a_thin_link_together_seldom_freeze` and `far_viewers_on_twice_the_base_seldom_freeze_in_pauses_and_heavy_loss` in `crates/lab/tests/freezes.rs`. One for each rule:
 `the_delay_covers_repairs_on_a_link_that_is_both_scarce_and_lossy`, `a_newcomer_takes_its_link_for_crowded_after_many_losses_and_not_after_one_outage`,

@@ -21,7 +21,11 @@ Simulated with one relay's loss for 3 s, once or twice. The two sides of a row h
 | 2.25 times, 150 ms away | 4 of 20, both | 2,100, both | 1,037, both |
 
 **Cost.** A viewer whose own link loses a tenth of its packets now and then changes edges for nothing, which costs about a point of sharp viewport. 300 trials on rough links and with ailing relays were as before.
-Losses of large packets alone, as behind a policer, no longer clear the edge (`known_issue_an_edge_is_blamed_for_a_policer_that_drops_half_of_the_large_packets`).
+Losses of large packets alone, as behind a policer, then no longer cleared the edge.
+
+**Voices clear it again.** No test begins while the last eight packets of voice came without a loss, and the newest is among the last 16 of media. With eight policed viewers and two voices, moves for nothing fell from 3.2 a run to 0.5,
+and stall from 109 ms a minute to 85 (60 runs). At a lossy relay, 4 runs of 150 froze with that and without, and at a throttled one 3 of 70 for 2. The test is `an_edge_whose_voices_all_come_is_not_blamed_for_a_policer_that_drops_large_packets`.
+While nobody talks, there are no such small packets to go by (`known_issue_an_edge_is_blamed_for_a_viewers_policer_while_nobody_talks`).
 
 **Tried.** Five gaps without voices: four points of viewport on that link. Leaving from twice the base, so on crowded links too: up to 12% more stall behind a shared policer.
 

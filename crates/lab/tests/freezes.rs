@@ -296,7 +296,13 @@ fn known_issue_far_viewers_on_twice_the_base_freeze_in_pauses_and_very_heavy_los
     assert!(freezes_on(1..=4, &farthest_and_thinnest("0.15")) == 0, "viewers froze");
 }
 
-/// One seed in a hundred has a freeze, and the first of these is one.
+/// The standby misses a check just before it is asked, and the edge wakes before the standby has answered.
+#[test]
+fn a_far_viewer_keeps_to_its_standby_until_that_can_have_answered() {
+    assert!(freezes_on(1023..=1023, &far_and_thin("pause")) == 0, "viewers froze");
+}
+
+/// One seed in a few hundred has a freeze.
 #[test]
 #[should_panic(expected = "viewers froze")]
 fn known_issue_a_far_viewer_now_and_then_gets_a_keyframe_from_two_relays_after_a_pause() {

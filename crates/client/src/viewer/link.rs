@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use panorelay_cc::Meter;
 use panorelay_proto::take::Take;
+use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 use panorelay_proto::wire::{Media, RelayHeartbeat};
@@ -31,6 +32,8 @@ pub(super) struct Timeouts {
     pub patience: TimeDelta,
     /// When a frame of the base last became decodable, if one has.
     pub decoded_at: Option<Time>,
+    /// The newest such frame.
+    pub decoded: Option<(TakeId, Frame)>,
     /// No relay is to blame for a stall before this time.
     pub blameless_until: Time,
     /// Whether one relay keeps the link busy, so that any part of the base counts as progress.
@@ -161,6 +164,7 @@ impl Link {
                 .max(TimeDelta::ZERO)
                 * 0.5,
             decoded_at: playout.last_base_at(),
+            decoded: playout.decoded(),
             blameless_until: self.upstream_late_at,
             is_busy: is_busy && !is_shared,
             is_thin: take.is_some_and(|it| {

@@ -12,7 +12,9 @@ const MEDIA_GAPS: u32 = 5;
 const VOICE_GAPS: u32 = 2;
 /// So many of media are enough by themselves. A link that loses a tenth at random seldom has them.
 const MEDIA_GAPS_ALONE: u32 = 6;
-/// The standby is then sent so many reports, and must answer all but one.
+/// After so many packets of voice in a row without a loss, it is the link that drops the large ones.
+const WHOLE_VOICES: u32 = 8;
+/// The standby of an edge that is doubted is sent so many reports, and must answer all but one.
 const CHECKS: u32 = 10;
 /// The edge must lose so many more after the first answer. By then it has backed off for a policer.
 const LATER_GAPS: u64 = 4;
@@ -28,6 +30,9 @@ pub(super) struct Gaps {
     next_number: u64,
     /// Counts the losses of media.
     losses: u64,
+    /// How many packets of voice have come since the last loss of one, and of media since the last of those.
+    whole_voices: u32,
+    media_since_voice: u32,
 }
 
 impl Gaps {
@@ -39,15 +44,23 @@ impl Gaps {
             self.media = self.media << 1 | u16::from(number > self.next_number);
             self.losses += u64::from(number > self.next_number);
             self.next_number = number + 1;
+            self.media_since_voice = self.media_since_voice.saturating_add(1);
         }
     }
 
     pub fn on_voice(&mut self, follows_loss: bool) {
         self.voice = self.voice << 1 | u16::from(follows_loss);
+        self.whole_voices = if follows_loss { 0 } else { self.whole_voices.saturating_add(1) };
+        self.media_since_voice = 0;
     }
 
     pub fn forget(&mut self) {
         (self.media, self.voice) = (0, 0);
+    }
+
+    /// Whether small packets have been coming without loss beside the last ones of media.
+    fn spare_voices(&self) -> bool {
+        self.whole_voices >= WHOLE_VOICES && self.media_since_voice < u16::BITS
     }
 
     fn are_many(&self) -> bool {
@@ -82,7 +95,11 @@ impl LossWatch {
         if edge.media.count_ones() <= 1 && self.test.is_none() {
             self.clean_rate = rate;
         }
-        if self.test.is_none() && edge.are_many() && self.clean_rate > crowded {
+        if self.test.is_none()
+            && edge.are_many()
+            && !edge.spare_voices()
+            && self.clean_rate > crowded
+        {
             self.test = Some(Test { began: now, sent: 0, sent_at: now, answered: 0, losses: 0 });
         }
         if let Some(test) = self.test.as_mut().filter(|test| test.answered == 0) {
@@ -161,8 +178,16 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a policer drops the large ones")]
-    fn known_issue_an_edge_is_blamed_for_a_policer_that_drops_half_of_the_large_packets() {
+    fn an_edge_whose_voices_all_come_is_not_blamed_for_a_policer_that_drops_large_packets() {
         assert!(!blames((0..64).step_by(2), 99, 10), "a policer drops the large ones");
+    }
+
+    #[test]
+    fn voices_that_have_stopped_do_not_clear_the_edge() {
+        let mut gaps = Gaps::default();
+        (0..16).for_each(|_| gaps.on_voice(false));
+        assert!(gaps.spare_voices());
+        (0..32).step_by(2).for_each(|number| gaps.on_media(number));
+        assert!(!gaps.spare_voices());
     }
 }

@@ -1,5 +1,6 @@
 //! What is done for crowded and very thin links is done where it is needed, and only there.
 
+use panorelay_lab::history::Note;
 use panorelay_lab::population::ClientId;
 use panorelay_lab::scenario::{Target, moment};
 use panorelay_lab::sim::{Ailment, InjectedFault};
@@ -125,5 +126,28 @@ fn known_issue_far_viewers_on_thin_links_freeze_at_a_relay_that_loses_half_of_wh
     for seed in 1..=400 {
         let report = at_a_lossy_relay(seed, "still", "mbps = 0.4, rtt_ms = 150");
         assert!(report.violations.freeze == 0, "viewers froze");
+    }
+}
+
+/// No relay fails, so nobody has a reason to move.
+#[test]
+#[should_panic(expected = "a viewer moved")]
+fn known_issue_an_edge_is_blamed_for_a_viewers_policer_while_nobody_talks() {
+    let text = "name = 'policed'
+        duration_s = 16
+        cluster = { relays = 3, threads = 1, egress_mbps = 2000 }
+        [[calls]]
+        viewers = 8
+        join_over_s = 2
+        camera = { top_mbps = 12, grid = [4, 2] }
+        audience = [{ link = { mbps = [1, 6], swing_s = [2, 4], rtt_ms = [20, 150], policed = true } }]";
+    for seed in 1..=10 {
+        let scenario = Scenario::parse(&format!("seed = {seed}\n{text}")).unwrap();
+        let population = Population::new(scenario, None).unwrap();
+        for viewer in sim::run(&population, &Options::default(), |_| {}).viewers {
+            let notes = viewer.unpack(&population).notes;
+            let edges = notes.iter().filter(|it| matches!(it.1, Note::Relay(_))).count();
+            assert!(edges == 1, "a viewer moved");
+        }
     }
 }
