@@ -29,7 +29,8 @@ That left freezes of up to 12 s on two to three times the base, and some on up t
 **What is left.** A fixed camera's keyframe of 0.7 s' worth takes 370 ms on twice the base, headers included. Both homes cannot have it by then. If the ingest dies as the last packet reaches it, the camera learns so an RTT and 90 ms later,
 and sends it again: at an RTT of 140 ms, 970 ms pass between two frames' arrivals. Sending both copies at once makes that 740 ms at every keyframe. So only a playout delay of about half a second would hide it, or relays that pass on parts of a unit.
 On under 0.35 Mbit/s, the probes and the acknowledgements of the recorders' reports also take a quarter of the link. That could still be cut.
-So it is not shown that no system could meet 500 ms here: a viewer that allowed twice for the largest unit on the camera's uplink might, at the price of that delay. That has not been tried.
+So it is not shown that no system could meet 500 ms here: a viewer that allowed twice for the largest unit on the camera's uplink might, at the price of that delay. Adding twice what that unit takes beyond 120 ms, up to 450 ms, did not:
+on 2.1 times the base, 140 ms away and with three ingests killed, 61 runs of 150 froze for 69, and the picture was 857 ms old, not 604. It was not kept.
 
 **Tests.** In `crates/lab/tests`: `a_recording_and_a_second_copy_leave_a_thin_uplink_to_the_base`, `a_new_second_home_leaves_an_uplink_of_twice_the_base_to_the_ingest`, `a_recorded_camera_far_away_on_twice_its_base_freezes_nobody` and
 `a_camera_does_not_flood_a_thin_uplink_before_it_has_measured_it`. In `crates/cc`: `an_old_unit_of_the_base_is_dropped_only_if_later_ones_do_without_it`, `what_is_lost_of_the_base_goes_again_oldest_first` and

@@ -1,6 +1,6 @@
 # Rough uplinks freeze viewers
 
-Reports: none; found while testing [the fix for a throttled ingest](bug-a-throttled-ingest-freezes-its-viewers.md). **Open.** No fix has been tried.
+Reports: none; found while testing [the fix for a throttled ingest](bug-a-throttled-ingest-freezes-its-viewers.md). **Open.**
 
 **How it shows.** With no relay failing, on uplinks of 5 to 80 Mbit/s, viewers froze in 2 runs of 150 with jitter, batches and reordering, and in 4 of 150 with 5 to 15% of loss.
 Three of those links were then run on other seeds. Release 0.1.0 freezes on all of them too.
@@ -21,6 +21,21 @@ The last two may have become worse, though differences of that size can be chanc
   With `thin_bases` at 0, 28 runs of 200 freeze and not 41, against 31 in 0.1.0. That is no fix, since thin uplinks need the rule. The lead is to call an uplink thin only once the estimate has stayed low.
   Neither leaving a starved ingest nor trying the other home is the cause: without them 45 and 41 runs freeze.
 - *Jitter and reordering.* Not found. In one trace the estimate rose to 24 Mbit/s on a link of 20, the buffer was full, and one frame of the base came 0.75 s late to every viewer. No home changed.
+
+**Tried, and not kept.** Each row has the same fresh seeds on both sides.
+
+| Link | Change | Runs with a freeze |
+|---|---|---|
+| Batches, at the start | The estimate may grow only from eight times the base, or from what the first train showed | 20 to 21 of 300 |
+| | A first train that came mostly in one batch shows eight times the base | 20 to 24 of 300 |
+| | It shows four times the base | 20 to 12 of 300, and 48 to 24 of 600 others |
+| 15% lost in bursts | An uplink is thin only once its estimate has been low for 500 ms | 40 to 36 of 150 |
+| | The same, only while over 5% is lost | 40 to 31 of 150, and the longest 1.8 s for 1.4 |
+| Jitter and reordering | The estimate may exceed its peak by a fifth, not a half | 9 to 6 of 150 |
+| | 70 ms of waiting for a packet that was overtaken, not 30 | 9 to 7 of 150, with a tenth more stall |
+
+Only the third is beyond chance, and it is the lead. It leaves half of the freezes, and starts every camera whose packets come in batches as on a thin uplink.
+In 60 runs on wider jittery uplinks that cost one pause in saving of over 2 s, and little else. It has not been through the random trials or the other tests.
 
 **Changes of home.** On these links a camera that is recorded at the level that fits changes homes about once in a run of 20 s. Half to three quarters of that is [the one try of the other home](bug-the-camera-stayed-with-a-slow-home.md)
 after 15 s, which a steady uplink does not repeat. Without it, the changes in a run fall from 0.86 to 0.43 with jitter, and from 0.60 to 0.16 behind a policer, and as many runs freeze.

@@ -24,4 +24,19 @@ Reports: none; found while testing [the fix for a throttled ingest](bug-a-thrott
 None was kept. None ends the pauses, and the last has not been measured on other links as a whole. B alone, in 600 runs on other policed, lossy and failing uplinks, had 5 runs with a freeze for 3, and 17 with a pause for 15.
 The last step, with urgency for 8 s, had 11 runs of 48 freeze at 15% of loss, for 8. The lead is to measure all four together more widely, and to keep a share of the uplink for resending even when every level is whole.
 
+**Tried since,** on 200 more fresh seeds:
+
+| Change | Pauses over 2 s | Over 3 s | View at the base |
+|---|---|---|---|
+| None | 10 | 4 | 12.3% |
+| C: all four of the above | 7 | 2 | 7.4% |
+| D: C, and the second home's backlog goes ahead of its tiles when it alone lacks the frame | 11 | 1 | 7.4% |
+| E: no unit of a frame is sent again before all its others have been | 8 | 1 | 12.3% |
+| F: a second home is not blamed for losses while the ingest's trunk is policed | 7 | 2 | 12.9% |
+| Resending is urgent whenever saving is over 2 s behind | 18 | 14 | 19.2% |
+| D and E | 7 | 0 | 7.3% |
+| D, E and F | 9 | 0 | 7.2% |
+
+None was kept. Together they shorten the longest pauses, but as many runs break the limit of 2 s, within chance.
+
 **Test.** `known_issue_saving_pauses_behind_a_policer_that_the_live_tracks_just_fill`, in `crates/lab/tests/uplink.rs`.

@@ -21,6 +21,8 @@ Runs with a gap of over 500 ms fell from 81 of 100 to none with one or two voice
 On 40 other seeds each, it was 1 run with one voice, in which a whole relay's listeners had 579 ms, and 5 with four. Voices still give way to bases that have been queuing for that long.
 With real processes, a seed that had left five listeners gaps of up to 962 ms had none over 224.
 
+Letting bundles go by the rate that the viewer reports, if that is over three times the base's room and the link lately had room, changed nothing: 4 runs of 40 with it and without. It was not kept.
+
 **Cost.** A keyframe that goes to all of a full relay's viewers takes up to 45 ms longer. Stalls rose from 205 to 219 ms a minute, and nobody froze in 220 runs, nor in 90 in which admission had reserved nothing for voices.
 
 **Tests.** `voices_go_on_at_a_relay_that_a_failover_has_filled` and `voices_go_on_through_failures_in_a_full_cluster_where_everyone_listens`, in `crates/lab/tests/freezes/voices.rs`. The last case of `voices_that_begin_in_a_full_relay_get_only_what_the_bases_leave_and_tiles_make_way` had asserted that they get nothing.
