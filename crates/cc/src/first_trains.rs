@@ -78,9 +78,14 @@ impl FirstTrains {
             || is_short_train
             || (before.is_some() && follows.is_none() && !self.has_lost && self.gaps == 0)
             || packet.arrived - first_arrival > TIMEOUT;
+        is_over.then(|| self.verdict())
+    }
+
+    /// The most that the link is to be taken to carry, by what it has shown so far.
+    pub fn verdict(&self) -> Rate {
         let busy = self.busy - params().jitter;
         let shown = (busy > TimeDelta::ZERO).then(|| Rate::of(self.bytes, busy));
         let thin = shown.filter(|&rate| rate < self.ample);
-        is_over.then(|| thin.map_or(Rate::UNLIMITED, |rate| rate.max(self.safe)))
+        thin.map_or(Rate::UNLIMITED, |rate| rate.max(self.safe))
     }
 }

@@ -98,6 +98,11 @@ impl Writer {
 }
 
 impl Gauge {
+    /// The room that is taken by what waits.
+    pub fn bytes(&self) -> usize {
+        MAX_QUEUED_BYTES - self.0.available_permits()
+    }
+
     /// Whether the camera is being held up, or nearly.
     pub fn is_full(&self) -> bool {
         self.0.available_permits() < MAX_QUEUED_BYTES / 16

@@ -17,7 +17,7 @@ use crate::catch_up::CatchUp;
 use crate::connection::{Closer, Connection, Gauge};
 use crate::key::Admission;
 use crate::params::params;
-use crate::registry::{Refusal, Registry, Stop};
+use crate::registry::{LOSS_NOTICE, Refusal, Registry, Stop};
 use crate::status::CallState;
 
 /// How long `advance` waits for a connection before it lets the publisher do its other work.
@@ -26,8 +26,8 @@ const CONNECTION_WAIT: Duration = Duration::from_secs(1);
 const FIRST_PICTURE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long what has arrived on a connection may go on playing, once a newer one is waiting.
 const PLAY_OUT: Duration = Duration::from_secs(10);
-/// How long the status tells of pictures or sound that were dropped.
-const LOSS_NOTICE: Duration = Duration::from_secs(60);
+/// How long is then spent on counting the pictures that are left.
+const COUNT_WITHIN: Duration = Duration::from_secs(1);
 /// The least rate at which a drain plays the rest of a camera that it has cut off: that of any stream.
 const LEAVING_FPS: f64 = 30.0;
 /// Frame rates are estimated, so two that are this close are taken to be the same.
@@ -70,7 +70,8 @@ impl Stream {
             if let Some(fps) = fps.filter(|fps| (fps / grant.fps - 1.0).abs() < FPS_TOLERANCE) {
                 grant.fps = fps;
             }
-            if registry.stop_of(call) == Some(Stop::HandOver) {
+            // Skipping would gain nothing for a connection that is only being played out.
+            if registry.stop_of(call) == Some(Stop::HandOver) || registry.has_connection(call) {
                 push.skip_nothing();
             }
             Ok((push, grant))
@@ -200,7 +201,11 @@ impl Feed {
                 stream.grant.width = self.stream.grant.width;
                 (self.stream, self.is_connected) = (stream, true);
             }
-            Some(stream) => return self.successor.send(stream).is_err(),
+            Some(mut stream) => {
+                // The time that this take needs to end is not to be cut from the next.
+                stream.input.skip_no_further();
+                return self.successor.send(stream).is_err();
+            }
             None => {}
         }
         self.registry.restore(&self.call, self.stream.grant);
@@ -233,9 +238,15 @@ impl Feed {
             // Not sooner: once the camera has begun a take elsewhere, the rest of this is only recorded.
             self.stream.closer.close(&Refusal::Draining.to_string());
         } else if is_overdue {
-            let why = "a newer connection has taken over before all of the last had been played";
-            tracing::warn!(call = %self.call, "{why}");
-            self.registry.note_loss(&self.call, why);
+            let (pictures, has_more) = self.stream.input.skip_rest(COUNT_WITHIN);
+            if pictures > 0 || has_more {
+                let why = format!(
+                    "a newer connection has taken over before all of the last had been played: \
+                     {}{pictures} pictures are dropped",
+                    if has_more { "at least " } else { "" }
+                );
+                self.registry.note_dropped(&self.call, pictures, &why);
+            }
             self.is_connected = false;
         }
     }

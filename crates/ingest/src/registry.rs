@@ -1,12 +1,12 @@
 //! The calls of one ingest: whom to admit, which call a connection joins, and how many cores it gets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use panorelay_media::{Container, Probe};
+use panorelay_media::{Container, Probe, Push};
 use panorelay_proto::call::CallName;
 use panorelay_publisher::Report;
 use parking_lot::{Condvar, Mutex};
@@ -21,6 +21,11 @@ use crate::status::{CallState, CallStatus, Status};
 const KEEP_ENDED: Duration = Duration::from_secs(3600);
 /// With fewer free cores than this, no stream is worth probing.
 const MIN_FREE_CORES: f64 = 0.25;
+/// How many connections may wait for a call's thread, and how much they may hold beside the newest.
+const MAX_PENDING: usize = 16;
+const MAX_PENDING_BYTES: usize = 128 << 20;
+/// How long the status tells of pictures or sound that were dropped.
+pub const LOSS_NOTICE: Duration = Duration::from_secs(60);
 const NO_RELAY: &str = "no relay answers: viewers have no picture, and nothing is being saved";
 
 /// How a camera connects.
@@ -73,10 +78,28 @@ struct State {
     losses: Vec<String>,
 }
 
+impl State {
+    fn note_loss(&mut self, call: &CallName, why: &str) {
+        let loss = format!("{call}: {why}");
+        if self.status.draining && !self.losses.contains(&loss) {
+            self.losses.push(loss);
+        }
+    }
+
+    fn note_dropped(&mut self, call: &CallName, pictures: u64, why: &str) {
+        tracing::warn!(%call, "{why}");
+        self.note_loss(call, why);
+        self.status.calls.entry(call.clone()).or_default().dropped += pictures;
+        if let Some(running) = self.running.get_mut(call) {
+            running.loss = Some((Instant::now(), why.into()));
+        }
+    }
+}
+
 /// A call that has a thread.
 struct Running {
-    /// The newest connection, until the thread takes it.
-    pending: Option<Connection>,
+    /// The connections that the thread has yet to take, oldest first. Only the last may still be open.
+    pending: VecDeque<Connection>,
     /// Closes the newest connection.
     closer: Closer,
     stop: Option<Stop>,
@@ -84,6 +107,17 @@ struct Running {
     is_carried: Option<bool>,
     /// What is wrong with the recording, until frames are saved again.
     warning: Option<String>,
+    /// When pictures were last dropped with their connection, and why. A new decoder does not put that right.
+    loss: Option<(Instant, String)>,
+}
+
+impl Running {
+    /// Takes the oldest connection that waits, if there is no room for all.
+    fn take_excess(&mut self) -> Option<Connection> {
+        let bytes: usize = self.pending.iter().rev().skip(1).map(|it| it.gauge.bytes()).sum();
+        let is_full = self.pending.len() > MAX_PENDING || bytes > MAX_PENDING_BYTES;
+        is_full.then(|| self.pending.pop_front())?
+    }
 }
 
 impl Registry {
@@ -145,12 +179,16 @@ impl Registry {
         key: StreamKey,
         connection: Connection,
     ) -> Result<CallName, Refusal> {
-        let (call, closer, pending) = (key.call, connection.closer.clone(), Some(connection));
+        let (call, closer) = (key.call, connection.closer.clone());
         match state.running.get_mut(&call) {
             _ if state.is_handing_over => return Err(Refusal::Draining),
             Some(old) => {
                 old.closer.close("a newer connection has taken over the call");
-                (old.pending, old.closer) = (pending, closer);
+                old.closer = closer;
+                old.pending.push_back(connection);
+                for excess in Vec::from_iter(std::iter::from_fn(|| old.take_excess())) {
+                    self.discard(state, &call, excess);
+                }
                 state.status.calls.entry(call.clone()).or_default().reconnects += 1;
                 self.changed.notify_all();
             }
@@ -172,27 +210,49 @@ impl Registry {
                 let status = CallStatus { state: CallState::Starting, ..CallStatus::default() };
                 state.status.calls.insert(call.clone(), status);
                 state.ended.remove(&call);
-                let running =
-                    Running { pending, closer, stop: None, is_carried: None, warning: None };
+                let (pending, (stop, is_carried, warning, loss)) =
+                    ([connection].into(), Default::default());
+                let running = Running { pending, closer, stop, is_carried, warning, loss };
                 state.running.insert(call.clone(), running);
             }
         }
         Ok(call)
     }
 
-    /// The call's newest connection, if it has one that it has not taken or gets one within `wait`.
+    /// Drops a connection that has been closed and never played. Its pictures are counted a little later.
+    fn discard(self: &Arc<Self>, state: &mut State, call: &CallName, connection: Connection) {
+        let why =
+            "the camera has connected more often than its streams could be played: one is dropped";
+        if connection.gauge.bytes() > 0 {
+            state.note_dropped(call, 0, why);
+            let (registry, call) = (self.clone(), call.clone());
+            let count = move || {
+                let pictures = Push::count_pictures(connection.container, connection.reader);
+                registry.update(&call, |status| status.dropped += pictures);
+            };
+            // Without a thread, the loss has still been told of.
+            let _ = std::thread::Builder::new().name("count".into()).spawn(count);
+        }
+    }
+
+    /// The oldest connection that the call has not taken, if it has one or gets one within `wait`.
     pub fn next_connection(&self, call: &CallName, wait: Duration) -> Option<Connection> {
         let mut state = self.state.lock();
         let is_quiet = |state: &mut State| {
-            state.running.get(call).is_some_and(|it| it.pending.is_none() && it.stop.is_none())
+            state.running.get(call).is_some_and(|it| it.pending.is_empty() && it.stop.is_none())
         };
         self.changed.wait_while_for(&mut state, is_quiet, wait);
-        state.running.get_mut(call).filter(|it| it.stop != Some(Stop::End))?.pending.take()
+        let running = state.running.get_mut(call).filter(|it| it.stop != Some(Stop::End))?;
+        // One that was replaced before it had sent anything need not be opened.
+        while running.pending.len() > 1 && running.pending[0].gauge.bytes() == 0 {
+            running.pending.pop_front();
+        }
+        running.pending.pop_front()
     }
 
     /// Whether the call has a connection that it has not taken.
     pub fn has_connection(&self, call: &CallName) -> bool {
-        self.state.lock().running.get(call).is_some_and(|it| it.pending.is_some())
+        self.state.lock().running.get(call).is_some_and(|it| !it.pending.is_empty())
     }
 
     /// Sets cores aside for a call's stream, in place of any that it had.
@@ -240,11 +300,12 @@ impl Registry {
 
     /// Notes that some of what a camera sent will never be saved, which makes a drain fail.
     pub fn note_loss(&self, call: &CallName, why: &str) {
-        let mut state = self.state.lock();
-        let loss = format!("{call}: {why}");
-        if state.status.draining && !state.losses.contains(&loss) {
-            state.losses.push(loss);
-        }
+        self.state.lock().note_loss(call, why);
+    }
+
+    /// Logs, counts and tells of pictures that are dropped with their connection.
+    pub fn note_dropped(&self, call: &CallName, pictures: u64, why: &str) {
+        self.state.lock().note_dropped(call, pictures, why);
     }
 
     /// Notes that the drain has cut a camera off without reading all that had come from it.
@@ -287,7 +348,7 @@ impl Registry {
         let status = state.status.calls.entry(call.clone()).or_default();
         status.cores = 0.0;
         if let Some(running) = state.running.get_mut(call) {
-            if running.pending.is_some() {
+            if !running.pending.is_empty() {
                 running.stop = state.is_handing_over.then_some(Stop::HandOver);
                 (running.is_carried, running.warning) = (None, None);
                 status.state = CallState::Starting;
@@ -303,7 +364,8 @@ impl Registry {
 
     pub fn end(&self, call: &CallName) {
         if let Some(running) = self.state.lock().running.get_mut(call) {
-            (running.stop, running.pending) = (Some(Stop::End), None);
+            running.stop = Some(Stop::End);
+            running.pending.clear();
             running.closer.close("the call has been ended");
         }
         self.changed.notify_all();
@@ -325,7 +387,7 @@ impl Registry {
             // A live call cuts its camera off itself, once it has caught up with it.
             let is_live =
                 state.status.calls.get(call).is_some_and(|it| it.state == CallState::Live);
-            if !is_live || running.pending.is_some() {
+            if !is_live || !running.pending.is_empty() {
                 running.closer.close(&Refusal::Draining.to_string());
             }
         }
@@ -338,11 +400,52 @@ impl Registry {
         for (name, running) in &state.running {
             let call = status.calls.entry(name.clone()).or_default();
             let outage = (running.is_carried == Some(false)).then(|| NO_RELAY.into());
-            call.problem = outage.or(call.problem.take()).or(running.warning.clone());
+            let loss = running.loss.clone().filter(|(at, _)| at.elapsed() <= LOSS_NOTICE);
+            let own = call.problem.take().or(running.warning.clone());
+            call.problem = outage.or(own).or(loss.map(|(_, why)| why));
             if call.state == CallState::Live && running.is_carried.is_none() {
                 call.state = CallState::Starting;
             }
         }
         status
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use super::*;
+    use crate::testing;
+
+    /// Connects so many times, and sends each connection's number on it. Returns what can then be played.
+    async fn flap(registry: &Arc<Registry>, key: &str, times: u8) -> Vec<u8> {
+        for number in 0..times {
+            let writer = registry.admit(key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into()).unwrap();
+            writer.write(vec![number].into()).await;
+            registry.drain();
+        }
+        let next = || registry.next_connection(&"site".parse().unwrap(), Duration::ZERO);
+        let (connections, mut bytes) = (Vec::from_iter(std::iter::from_fn(next)), Vec::new());
+        let read = move || {
+            connections.into_iter().for_each(|mut it| _ = it.reader.read_to_end(&mut bytes));
+            bytes
+        };
+        std::thread::spawn(read).join().unwrap()
+    }
+
+    #[tokio::test]
+    async fn connections_that_wait_are_all_played_in_order() {
+        let (registry, key) = testing::registry();
+        assert_eq!(flap(&registry, &key, 3).await, [0, 1, 2]);
+        assert_eq!(registry.losses(), [""; 0]);
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_there_is_no_room_for_is_a_problem_and_fails_a_drain() {
+        let (registry, key) = testing::registry();
+        assert_eq!(flap(&registry, &key, 17).await, Vec::from_iter(1..17));
+        let problem = registry.status().calls.into_values().next().unwrap().problem;
+        assert!(problem.is_some_and(|it| it.contains("dropped")) && registry.losses().len() == 1);
     }
 }

@@ -15,18 +15,22 @@ use bytes::{Buf, BufMut, Bytes};
 use opus_rs::OpusDecoder;
 use panorelay_proto::room::Voice;
 use panorelay_proto::unit::{Track, Unit, UnitId};
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::Error;
 use crate::sound::{self, LATE_FLAG, PACKET_S, PACKET_SAMPLES, SAMPLE_RATE, VOICE_FLAG};
 
 /// The bytes of an entry that come before its Opus packet.
 const HEADER_BYTES: usize = 10;
-/// While the source makes no frames, only this many packets are kept: two seconds of four voices.
-const MAX_WAITING: usize = 400;
-/// A packet that arrived longer than this before a frame's capture came while the source made no frames.
-/// The recording has no time for that gap, so the packet would be mixed over what came before.
-const MAX_EARLY_MS: i16 = 200;
+/// The packets in a second of four voices, with room to spare.
+const PACKETS_A_SECOND: f64 = 250.0;
+/// A frame that is later than this comes after a gap, for which the recording has no time. What was said
+/// in it would be mixed over what came before. A live input skips what is overdue a little sooner.
+const MAX_HICCUP: TimeDelta = TimeDelta::ms(2500);
+/// What arrived up to this long before the first frame after a gap is kept.
+const GAP_MARGIN: TimeDelta = TimeDelta::ms(200);
+/// Frames that have not made up for a hiccup in this long never will.
+const CATCH_UP_WITHIN: TimeDelta = TimeDelta::ms(40_000);
 /// Up to this many missing packets in a row are concealed. A longer gap is a silence.
 const MAX_CONCEALED: u32 = 5;
 /// A voice is placed anew when its packets arrive this far from where its own clock puts them.
@@ -35,16 +39,57 @@ const MAX_DRIFT_S: f64 = 0.3;
 const MAX_APART_S: f64 = 60.0;
 
 /// The voices that a camera has heard since its last frame.
-#[derive(Debug, Default)]
-pub struct VoiceQueue(VecDeque<(Time, Voice)>);
+///
+/// Frames that are late after a hiccup still follow each other evenly in the recording. Voices that go on
+/// meanwhile are put that much later, so that they do too, until the frames catch up or nobody speaks.
+#[derive(Debug)]
+pub struct VoiceQueue {
+    waiting: VecDeque<(Time, Voice)>,
+    interval: TimeDelta,
+    last_captured: Option<Time>,
+    /// When the last packet that was recorded had arrived.
+    last_heard: Time,
+    /// How much later than their arrival voices are put, and when that was last next to nothing.
+    lag: TimeDelta,
+    in_step_at: Time,
+}
 
 impl VoiceQueue {
+    /// One for a take whose frames are `interval` apart.
+    pub fn new(interval: TimeDelta) -> Self {
+        Self {
+            waiting: VecDeque::new(),
+            interval,
+            last_captured: None,
+            last_heard: Time(0),
+            lag: TimeDelta::ZERO,
+            in_step_at: Time(0),
+        }
+    }
+
     /// Keeps a packet that arrived at `at`, on the clock of the frames' capture times.
     pub fn push(&mut self, at: Time, voice: Voice) {
-        if self.0.len() == MAX_WAITING {
-            self.0.pop_front();
+        if self.waiting.len() as f64 >= (self.interval + MAX_HICCUP).as_secs() * PACKETS_A_SECOND {
+            self.waiting.pop_front();
         }
-        self.0.push_back((at, voice));
+        self.waiting.push_back((at, voice));
+    }
+
+    /// Notes the next frame. Returns how late it is by the last, unless it follows a gap.
+    fn note_frame(&mut self, captured: Time) -> Option<TimeDelta> {
+        let slip = self.last_captured.replace(captured).map(|last| captured - last - self.interval);
+        let slip = slip.filter(|&slip| slip <= MAX_HICCUP);
+        let is_quiet =
+            self.waiting.is_empty() && captured - self.last_heard > self.lag + GAP_MARGIN;
+        if is_quiet || captured - self.in_step_at > CATCH_UP_WITHIN + self.interval {
+            self.lag = TimeDelta::ZERO;
+        }
+        if self.lag <= GAP_MARGIN {
+            self.in_step_at = captured;
+        }
+        let lag = slip.filter(|_| !is_quiet).map_or(TimeDelta::ZERO, |slip| self.lag + slip);
+        self.lag = lag.clamp(TimeDelta::ZERO, MAX_HICCUP);
+        slip
     }
 
     /// Moves the voices into one frame's unit of sound. A frame without that unit is given one.
@@ -53,9 +98,15 @@ impl VoiceQueue {
         let Some(base) = find(Track::BASE) else { return };
         let (header, sound) = (units[base].header, find(Track::SOUND));
         let mut bytes = sound.map_or(sound::SILENT_UNIT.to_vec(), |at| units[at].bytes.to_vec());
-        for (at, voice) in self.0.drain(..) {
-            let late_ms = i16::try_from((at - header.captured).as_ms() as i64);
-            let Some(late_ms) = late_ms.ok().filter(|&ms| ms >= -MAX_EARLY_MS) else { continue };
+        let follows_gap = self.note_frame(header.captured).is_none();
+        for (at, voice) in self.waiting.drain(..) {
+            let late = at - header.captured + self.lag;
+            let is_in_gap = follows_gap && header.captured - at > GAP_MARGIN;
+            let Some(late_ms) = i16::try_from(late.as_ms() as i64).ok().filter(|_| !is_in_gap)
+            else {
+                continue;
+            };
+            self.last_heard = at;
             bytes.put_u16(VOICE_FLAG | (HEADER_BYTES + voice.packet.len()) as u16);
             bytes.put_u32(voice.from.0 as u32);
             bytes.put_u32(voice.index);
@@ -204,13 +255,14 @@ mod tests {
     use opus_rs::{Application, OpusEncoder};
     use panorelay_proto::room::ParticipantId;
     use panorelay_proto::unit::TakeId;
-    use panorelay_proto::units::TimeDelta;
 
     use super::*;
 
+    const INTERVAL: TimeDelta = TimeDelta::ms(40);
+
     /// Records two seconds at 25 frames/s, and returns the loudness of each 20 ms of the result.
     fn record(mut arrivals: Vec<(Time, Voice)>) -> Vec<f32> {
-        let (mut queue, mut decoder) = (VoiceQueue::default(), SoundDecoder::new(0.0));
+        let (mut queue, mut decoder) = (VoiceQueue::new(INTERVAL), SoundDecoder::new(0.0));
         let mut file = tempfile::tempfile().unwrap();
         for frame in 0..50 {
             let captured = Time(0) + TimeDelta::ms(40 * i64::from(frame));
@@ -253,9 +305,59 @@ mod tests {
         assert_eq!(loud, (50..75).collect::<Vec<_>>(), "{peaks:?}");
     }
 
+    /// Where in a recording, in ms, each packet is put that arrives at the given ms. Frames are captured at theirs.
+    fn places(interval_ms: i64, frames_ms: &[i64], arrivals_ms: &[i64]) -> Vec<i64> {
+        let time = |ms| Time(0) + TimeDelta::ms(ms);
+        let (mut queue, mut places) = (VoiceQueue::new(TimeDelta::ms(interval_ms)), Vec::new());
+        let mut arrivals = arrivals_ms.iter().peekable();
+        for (frame, &ms) in (0..).zip(frames_ms) {
+            while let Some(&at) = arrivals.next_if(|&&at| at <= ms) {
+                queue
+                    .push(time(at), Voice { from: ParticipantId(1), index: 0, packet: "a".into() });
+            }
+            let id = UnitId { track: Track::BASE, frame };
+            let mut units = vec![Unit::seal(TakeId(1), id, None, time(ms), "base".into())];
+            queue.add_to(&mut units);
+            for (_, entry) in sound::entries(&units[1].bytes).flatten() {
+                let late_ms = i16::from_be_bytes([entry[8], entry[9]]);
+                places.push(i64::from(frame) * interval_ms + i64::from(late_ms));
+            }
+        }
+        places
+    }
+
+    #[test]
+    fn four_voices_are_recorded_in_their_place_at_any_frame_rate() {
+        let arrivals = Vec::from_iter((0..20_000).step_by(5));
+        for interval_ms in [40, 200, 500, 10_000] {
+            let frames = Vec::from_iter((0..=20_000).step_by(interval_ms as usize));
+            assert!(places(interval_ms, &frames, &arrivals) == arrivals, "{interval_ms}");
+        }
+    }
+
+    #[test]
+    fn a_voice_goes_on_evenly_through_a_hiccup_for_which_the_frames_make_up() {
+        // The 26th frame is 1.5 s late, and those after it come a tenth faster until they are in time.
+        let late = |frame: i64| if frame < 25 { 0 } else { (1500 - 4 * (frame - 25)).max(0) };
+        let frames = Vec::from_iter((0..=500).map(|frame| 40 * frame + late(frame)));
+        let arrivals = Vec::from_iter((0..20_000).step_by(20));
+        assert_eq!(places(40, &frames, &arrivals), arrivals);
+    }
+
+    #[test]
+    fn voices_return_to_their_pictures_if_frames_never_make_up_for_a_hiccup() {
+        let frames = Vec::from_iter((0..1500).map(|it| 40 * it + if it < 25 { 0 } else { 1500 }));
+        let with_pause = Vec::from_iter((0..4000).step_by(20).chain([8000]));
+        let placed = places(40, &frames, &with_pause);
+        assert_eq!(placed[..200], with_pause[..200]);
+        assert_eq!(placed[200..], [6500]);
+        let placed = places(40, &frames, &Vec::from_iter((0..=50_000).step_by(20)));
+        assert_eq!((placed.len(), placed.last()), (2501, Some(&48_500)));
+    }
+
     #[test]
     fn what_is_said_while_the_source_makes_no_frames_is_not_recorded() {
-        let (mut queue, captured) = (VoiceQueue::default(), Time(0) + TimeDelta::ms(5000));
+        let (mut queue, captured) = (VoiceQueue::new(INTERVAL), Time(0) + TimeDelta::ms(5000));
         for (before_ms, packet) in [(3000, "gap"), (500, "gap"), (30, "now")] {
             let voice = Voice { from: ParticipantId(1), index: 0, packet: packet.into() };
             queue.push(captured - TimeDelta::ms(before_ms), voice);

@@ -15,15 +15,19 @@ use panorelay_proto::catalog::Catalog;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::recording::TakeSecret;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Level, Track, Unit};
+use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::config::{Config, Progress, Report};
 
 /// The camera's outputs that may queue while the source stalls: over half an hour of acknowledgements.
 const MAX_OUTPUTS: usize = 1 << 16;
-/// How long a relay has to answer at the start, and the last frames to be delivered at the end.
+/// How long a relay has to answer at the start, and to take the last frames once it is back.
 const RELAY_TIMEOUT: TimeDelta = TimeDelta::secs(10.0);
+/// How long a new take waits for the last to end. After that, the last is saved beside it.
+const TAKE_WAIT: TimeDelta = TimeDelta::secs(1.0);
+/// How long the end may take before the user is told what it waits for.
+const WAIT_NOTICE: TimeDelta = TimeDelta::secs(3.0);
 /// How often an ending take is polled. It is short because viewers wait between two takes.
 const END_POLL: Duration = Duration::from_millis(10);
 const PROGRESS_EVERY: TimeDelta = TimeDelta::secs(1.0);
@@ -35,10 +39,20 @@ const ALONE_WARNING: TimeDelta = TimeDelta::secs(1.0);
 const REVIEW_EVERY: TimeDelta = TimeDelta::ms(200);
 const OUTAGE_WARNING: TimeDelta = TimeDelta::ms(500);
 
-/// Publishes one take after another, whatever makes their units.
-pub struct Publisher {
+/// The camera of a take that a later one has followed, and that still has frames to save.
+struct Earlier {
+    id: TakeId,
     camera: Running<Camera>,
     outputs: Receiver<Output>,
+    gives_up: Time,
+}
+
+/// Publishes one take after another, whatever makes their units.
+pub struct Publisher {
+    id: TakeId,
+    camera: Running<Camera>,
+    outputs: Receiver<Output>,
+    earlier: Vec<Earlier>,
     /// None unless the take is recorded and has pictures.
     voices: Option<VoiceQueue>,
     config: Config,
@@ -57,6 +71,8 @@ pub struct Publisher {
     /// The newest saved frame, and its level.
     newest_saved: Option<(Frame, Option<Level>)>,
     lost: u64,
+    /// Whether a relay has said why it does not save, since a frame was last saved.
+    is_refused: bool,
     bytes: usize,
     next_progress: Time,
 }
@@ -65,10 +81,12 @@ impl Publisher {
     /// Starts dialling.
     pub fn start(config: Config, mut take: Take) -> anyhow::Result<Self> {
         let voices = prepare_for_voices(&config, &mut take);
-        let (now, (camera, outputs)) = (clock::now(), dial(&config, take)?);
+        let (now, id, (camera, outputs)) = (clock::now(), take.id, dial(&config, take)?);
         Ok(Self {
+            id,
             camera,
             outputs,
+            earlier: Vec::new(),
             voices,
             config,
             started: now,
@@ -82,6 +100,7 @@ impl Publisher {
             saved: 0,
             newest_saved: None,
             lost: 0,
+            is_refused: false,
             bytes: 0,
             next_progress: now + PROGRESS_EVERY,
         })
@@ -121,13 +140,22 @@ impl Publisher {
         }
     }
 
-    /// Goes on with a later take. Relays then refuse the last, so that one is first seen saved.
+    /// Goes on with a later take. What is not soon saved of the last is kept for as long as any frame,
+    /// and relays record it beside the new one.
     pub fn begin(&mut self, mut take: Take, record: RecordMode) -> anyhow::Result<()> {
         self.camera.act(|now, camera, _| camera.hand_over(now))?;
-        self.wait_until_done(RELAY_TIMEOUT)?;
+        let until = clock::now() + TAKE_WAIT;
+        while !self.poll()? && clock::now() < until {}
+        self.camera.act(|_, camera, _| camera.drain())?;
         (self.config.record, self.warn_one_home_at) = (record, Time::NEVER);
         self.voices = prepare_for_voices(&self.config, &mut take);
-        (self.camera, self.outputs) = dial(&self.config, take)?;
+        let (id, (camera, outputs)) = (take.id, dial(&self.config, take)?);
+        self.earlier.push(Earlier {
+            id: std::mem::replace(&mut self.id, id),
+            camera: std::mem::replace(&mut self.camera, camera),
+            outputs: std::mem::replace(&mut self.outputs, outputs),
+            gives_up: clock::now() + patience(),
+        });
         Ok(())
     }
 
@@ -162,6 +190,8 @@ impl Publisher {
 
     /// Sends units of one frame.
     pub fn push(&mut self, mut units: Vec<Unit>) -> anyhow::Result<()> {
+        // Voices have come while the frame was awaited. It is counted even if the camera has been refused.
+        let heard = self.handle_outputs();
         if let Some(voices) = &mut self.voices {
             voices.add_to(&mut units);
         }
@@ -169,25 +199,33 @@ impl Publisher {
         self.frames += frames;
         self.recorded += if self.config.record.is_on() { frames } else { 0 };
         self.bytes += units.iter().map(|unit| unit.bytes.len()).sum::<usize>();
+        heard?;
         Ok(self.camera.act(|now, camera, _| camera.push(now, units.into_iter().map(Arc::new)))?)
     }
 
-    /// Ends the call. It is an error if any frame that should be saved is not.
+    /// Ends the call. Relays that are away are awaited for as long as the camera keeps unsaved frames.
+    /// It is an error if any frame that should be saved is not.
     pub fn finish(self) -> anyhow::Result<()> {
         self.camera.act(|now, camera, _| camera.finish(now))?;
-        self.conclude(RELAY_TIMEOUT)
+        self.conclude()
     }
 
-    /// Like [`Self::finish`], but viewers are left waiting for another publisher, and relays that
-    /// are away are awaited for as long as the camera keeps unsaved frames.
+    /// Like [`Self::finish`], but viewers are left waiting for another publisher.
     pub fn hand_over(self) -> anyhow::Result<()> {
         self.camera.act(|now, camera, _| camera.hand_over(now))?;
-        self.conclude(camera::params::params().max_unsaved + RELAY_TIMEOUT)
+        self.conclude()
     }
 
-    fn conclude(mut self, patience: TimeDelta) -> anyhow::Result<()> {
+    fn conclude(mut self) -> anyhow::Result<()> {
         let ended = clock::now();
-        self.wait_until_done(patience)?;
+        let waited = self.wait_until_done();
+        // Whatever has become of this take, the earlier ones may still be saved.
+        while !self.earlier.is_empty() {
+            std::thread::sleep(END_POLL);
+            self.review_earlier()?;
+        }
+        self.give_up()?;
+        waited?;
         ensure!(self.live, "no relay answered");
         self.config.notice(format!("Ended after {}", self.progress(ended)));
         let unsaved = self.recorded.saturating_sub(self.saved);
@@ -195,20 +233,80 @@ impl Publisher {
         Ok(())
     }
 
-    /// Waits for a camera that is ending its take, until it has saved nothing for `patience`.
-    fn wait_until_done(&mut self, patience: TimeDelta) -> anyhow::Result<()> {
-        let mut gives_up = clock::now() + patience;
-        loop {
-            let (done, saved) = (self.camera.ask(|_, camera, _| camera.is_done())?, self.saved);
-            std::thread::sleep(END_POLL);
-            self.handle_outputs()?;
+    /// Waits for a camera that is ending its take, until it has saved nothing for long.
+    fn wait_until_done(&mut self) -> anyhow::Result<()> {
+        let (mut saved, mut since, mut has_told) = (self.saved, clock::now(), false);
+        while !self.poll()? {
+            let now = clock::now();
+            if std::mem::replace(&mut saved, self.saved) < self.saved {
+                since = now;
+            }
+            // A user who has been told why nothing is saved, and stops it, is not kept waiting.
+            let is_futile = self.is_refused && (self.config.should_stop)();
+            if now - since >= if self.live && !is_futile { patience() } else { RELAY_TIMEOUT } {
+                break;
+            }
+            let unsaved = self.recorded.saturating_sub(self.saved + self.lost);
+            if now - since >= WAIT_NOTICE && unsaved > 0 && !std::mem::replace(&mut has_told, true)
+            {
+                self.config.notice(format!("Waiting for relays to save {unsaved} frames"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits a moment for a camera that is ending its take, and says whether it is done.
+    fn poll(&mut self) -> anyhow::Result<bool> {
+        let done = self.camera.ask(|_, camera, _| camera.is_done())?;
+        std::thread::sleep(END_POLL);
+        self.handle_outputs()?;
+        self.review()?;
+        Ok(done)
+    }
+
+    /// Stops the camera, and names the frames that it still had.
+    fn give_up(&mut self) -> anyhow::Result<()> {
+        for output in last_outputs(&self.camera, &self.outputs)? {
+            self.account(None, output);
+        }
+        Ok(())
+    }
+
+    /// Takes in what the cameras of earlier takes say, and lets go of those that are done or overdue.
+    fn review_earlier(&mut self) -> anyhow::Result<()> {
+        for mut earlier in std::mem::take(&mut self.earlier) {
+            let (now, saved) = (clock::now(), self.saved);
+            let is_over =
+                now >= earlier.gives_up || earlier.camera.ask(|_, camera, _| camera.is_done())?;
+            let outputs = match is_over {
+                true => last_outputs(&earlier.camera, &earlier.outputs)?,
+                false => earlier.outputs.try_iter().collect(),
+            };
+            outputs.into_iter().for_each(|output| self.account(Some(earlier.id), output));
             if self.saved > saved {
-                gives_up = clock::now() + patience;
+                earlier.gives_up = now + patience();
             }
-            if done || clock::now() >= gives_up {
-                return Ok(());
+            self.earlier.extend((!is_over).then_some(earlier));
+        }
+        Ok(())
+    }
+
+    /// Takes in what a camera says of its recording. Its take is named if it is an `earlier` one.
+    fn account(&mut self, earlier: Option<TakeId>, output: Output) {
+        let of_take = || earlier.map_or(String::new(), |id| format!(" of take {}", id.0));
+        match output {
+            Output::Saved { .. } => self.saved += 1,
+            Output::GaveUp(frames) => {
+                self.lost += frames.len() as u64;
+                let (first, last) = (frames.start, frames.end - 1);
+                self.config.warn(format!("frames {first} to {last}{} are lost unsaved", of_take()));
             }
-            self.review()?;
+            Output::NotSaving { relay, why } => {
+                let take = of_take();
+                self.is_refused |= earlier.is_none();
+                self.config.warn(format!("relay {relay} is not saving the recording{take}: {why}"));
+            }
+            _ => {}
         }
     }
 
@@ -220,11 +318,16 @@ impl Publisher {
         }
         if let Some(token) = (self.config.renew_token)() {
             self.config.token.clone_from(&token);
+            for earlier in &self.earlier {
+                let token = token.clone();
+                earlier.camera.act(|_, camera, _| camera.set_token(token))?;
+            }
             self.camera.act(|_, camera, _| camera.set_token(token))?;
         }
         if (self.config.is_draining)() {
             self.camera.act(|_, camera, _| camera.drain())?;
         }
+        self.review_earlier()?;
         let is_heard = self.camera.ask(|now, camera, _| camera.is_heard(now))?;
         self.unheard_since = (!is_heard).then(|| self.unheard_since.unwrap_or(now));
         let is_sure = self.unheard_since.is_none_or(|since| now - since >= OUTAGE_WARNING);
@@ -236,7 +339,7 @@ impl Publisher {
     }
 
     fn handle_outputs(&mut self) -> anyhow::Result<()> {
-        for output in self.outputs.try_iter() {
+        while let Ok(output) = self.outputs.try_recv() {
             match output {
                 Output::Homes { ingest, second } => {
                     self.live = true;
@@ -250,7 +353,7 @@ impl Publisher {
                 }
                 Output::Uplink(uplink) => self.config.notice(format!("Uplink: {uplink}")),
                 Output::Saved { frame, level, .. } => {
-                    self.saved += 1;
+                    (self.saved, self.is_refused) = (self.saved + 1, false);
                     let is_newest = self.newest_saved.is_none_or(|(newest, _)| frame > newest);
                     let before = is_newest.then(|| self.newest_saved.replace((frame, level)));
                     if before.is_some_and(|it| it.is_none_or(|(_, before)| before != level)) {
@@ -260,14 +363,7 @@ impl Publisher {
                         });
                     }
                 }
-                Output::GaveUp(frames) => {
-                    self.lost += frames.len() as u64;
-                    let (first, last) = (frames.start, frames.end - 1);
-                    self.config.warn(format!("frames {first} to {last} are lost unsaved"));
-                }
-                Output::NotSaving { relay, why } => {
-                    self.config.warn(format!("relay {relay} is not saving the recording: {why}"));
-                }
+                Output::GaveUp(_) | Output::NotSaving { .. } => self.account(None, output),
                 Output::Voice(at, voice) => {
                     if let Some(voices) = &mut self.voices {
                         voices.push(at, voice);
@@ -303,7 +399,21 @@ impl Config {
 fn prepare_for_voices(config: &Config, take: &mut Take) -> Option<VoiceQueue> {
     let records_voices = config.record.is_on() && take.pictures.is_some();
     take.sound |= records_voices;
-    records_voices.then(VoiceQueue::default)
+    records_voices.then(|| VoiceQueue::new(take.frame_interval()))
+}
+
+/// How long a take that has ended may go without saving a frame. Its camera gives them up before that.
+fn patience() -> TimeDelta {
+    camera::params::params().max_unsaved + RELAY_TIMEOUT
+}
+
+/// Stops a camera, and returns all that it has still had to say.
+fn last_outputs(camera: &Running<Camera>, sent: &Receiver<Output>) -> anyhow::Result<Vec<Output>> {
+    let last = camera.ask(|_, camera, net| {
+        camera.stop(net);
+        Vec::from_iter(camera.outputs())
+    })?;
+    Ok(sent.try_iter().chain(last).collect())
 }
 
 /// Starts a camera for one take, on a thread of its own.

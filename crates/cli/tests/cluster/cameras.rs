@@ -257,6 +257,92 @@ fn a_drain_waits_for_a_relay_while_frames_are_kept_and_then_fails() {
     assert_eq!(exit_code(&mut patient), Some(0));
 }
 
+#[test]
+fn a_take_of_a_few_frames_is_saved() {
+    let (cluster, folder) = (Cluster::start(2), TempDir::new().unwrap());
+    for frames in [1, 5] {
+        let path = folder.path().join(format!("{frames}.mp4")).display().to_string();
+        ffmpeg(&format!("-f lavfi -i {PATTERN} -f lavfi -i sine -t 0.{frames} {path}"));
+        let mut command = cluster.command();
+        command.env("PANORELAY_TOKEN", cluster.relays.token(&[Right::Publish]).unwrap());
+        let arguments = ["publish", &path, "--call", &format!("hall{frames}"), "--record"];
+        assert!(command.args(arguments).status().unwrap().success(), "{frames}");
+        assert!(recorded_shades(&cluster, &format!("hall{frames}")).len() >= frames);
+    }
+}
+
+#[test]
+fn a_publish_that_ends_in_an_outage_waits_while_frames_are_kept_and_then_names_them() {
+    let mut cluster = Cluster::start(2);
+    let [mut patient, mut hasty] = ["hall", "yard --set camera.max_unsaved=2000ms"].map(|more| {
+        let mut command = cluster.command();
+        command.env("PANORELAY_TOKEN", cluster.relays.token(&[Right::Publish]).unwrap());
+        let arguments = format!("publish --synthetic still --top-mbps 1 --record --call {more}");
+        let mut publish =
+            crate::live_call::Process::spawn(command.stderr(Stdio::piped()), &arguments);
+        while !publish.line().starts_with("Recording") {}
+        publish
+    });
+    (0..2).for_each(|relay| cluster.relays.pause(relay).unwrap());
+    thread::sleep(Duration::from_secs(1));
+    [&patient, &hasty].iter().for_each(|publish| publish.signal(Signal::TERM));
+    assert!(!hasty.succeeds());
+    let said = std::io::read_to_string(hasty.child.stderr.take().unwrap()).unwrap();
+    // Longer than a relay has to answer at the start.
+    thread::sleep(Duration::from_secs(11));
+    (0..2).for_each(|relay| cluster.relays.resume(relay).unwrap());
+    assert!(said.contains("are lost unsaved"), "{said}");
+    assert!(patient.succeeds());
+}
+
+#[test]
+fn takes_that_begin_in_an_outage_cost_no_frame_of_their_own_or_of_the_last() {
+    let mut cluster = Cluster::start(2);
+    let mut ingest = cluster.ingest("--cores 2 --drain-s 0.1");
+    let url = ingest.url("rtmp", &cluster.key("hall"));
+    send_ahead(&url);
+    ingest.saves_more("hall");
+    (0..2).for_each(|relay| cluster.relays.pause(relay).unwrap());
+    // Two more of other sizes, of which no relay hears before they have ended. Each ends in its own shade.
+    for (luma, size, pixels) in [("20+N*0.1", "512x256", 512), ("50+N*0.1", "384x192", 384)] {
+        let picture = format!("{},scale={size}", shaded(luma));
+        let encoding = "-c:v libx264 -preset ultrafast -qp 0 -g 10";
+        ffmpeg(&format!("-f lavfi -i {picture} -t 10 {encoding} -f flv {url}"));
+        eventually("it opens", || call(&ingest, "hall")["width"] == pixels);
+    }
+    eventually("all has played", || {
+        let call = call(&ingest, "hall");
+        call["frames"].as_u64() > Some(200) && call["state"] == "reconnecting"
+    });
+    (0..2).for_each(|relay| cluster.relays.resume(relay).unwrap());
+    eventually("all is saved", || {
+        let call = call(&ingest, "hall");
+        call["saved"] == call["frames"]
+    });
+    ingest.process.signal(Signal::TERM);
+    assert_eq!(exit_code(&mut ingest), Some(0));
+    let shades = recorded_shades(&cluster, "hall");
+    let count = |range: std::ops::Range<u8>| shades.iter().filter(|it| range.contains(it)).count();
+    assert!(count(196..255) > 0 && count(0..40) >= 50 && count(40..70) >= 50, "{shades:?}");
+}
+
+#[test]
+fn what_a_newer_connection_leaves_unplayed_is_counted_and_told_of() {
+    let cluster = Cluster::start(2);
+    let ingest = cluster.ingest("--cores 2");
+    let url = ingest.url("rtmp", &cluster.key("hall"));
+    ffmpeg(&format!(
+        "-f lavfi -i {} -t 90 -c:v libx264 -preset ultrafast -f flv {url}",
+        shaded("80")
+    ));
+    ingest.saves_more("hall");
+    let _again = camera(&shaded("30"), &url);
+    ingest.finds_problem("hall", "pictures are dropped");
+    publishes_more(&ingest, "hall");
+    let status = call(&ingest, "hall");
+    assert!(status["dropped"].as_u64() > Some(0) && status["problem"].is_string(), "{status}");
+}
+
 /// Rewrites the key file, and waits until the ingest has read it.
 fn set_keys(cluster: &Cluster, ingest: &mut Ingest, keys: &[&str]) {
     let (path, probe) = (cluster.relays.plan().keys_file().unwrap(), Keys::generate());

@@ -31,7 +31,7 @@ use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::unit::{Tracks, Unit};
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Reason, Refusal, SwitchCause};
 
 use self::home::Home;
@@ -42,6 +42,9 @@ use self::search::{Found, Search};
 use self::selector::TrackSelector;
 use self::sharing::Precedence;
 pub use self::uploader::Uploader;
+
+/// What a take's sound needs of the uplink, with its headers.
+const SOUND_RATE: Rate = Rate(80_000);
 
 /// One take's publisher.
 pub struct Camera {
@@ -66,6 +69,8 @@ pub struct Camera {
     /// Each packet of voice comes from both homes.
     voices: DuplicateFilter,
     review_at: Time,
+    /// When it was last given a frame.
+    pushed_at: Time,
     finish_by: Option<Time>,
     /// Whether the call ends with this take.
     last: bool,
@@ -98,6 +103,7 @@ impl Camera {
             watched: Tracks::default(),
             voices: DuplicateFilter::default(),
             review_at: now,
+            pushed_at: Time::NEVER,
             finish_by: None,
             last: true,
             draining: false,
@@ -111,6 +117,7 @@ impl Camera {
     /// Takes all the units of one frame. They leave at the next wake. A tile track that has no unit
     /// among them is left out until it has one again, which must then be a keyframe.
     pub fn push(&mut self, now: Time, units: impl IntoIterator<Item = Arc<Unit>>) {
+        self.pushed_at = now;
         let mut encoded = Tracks::default();
         for unit in units {
             if (2..self.cache.take().track_count()).contains(&unit.header.track.index()) {
@@ -209,7 +216,9 @@ impl Camera {
         let base = self.cache.take().base_rate;
         if self.homes.first().is_none_or(|first| first.filter.trunk.is_testing()) {
             let (safe, ample) = (base * params().min_rate_bases, base * params().ample_bases);
-            home.filter.trunk.test_guess(now, safe, ample);
+            // Sound may be many times a small base. Held back, it would make the home seem silent.
+            let sound = if self.cache.take().sound { SOUND_RATE } else { Rate::ZERO };
+            home.filter.trunk.test_guess(now, safe + sound, ample);
         }
         home.filter.trunk.set_min_rate(base * params().min_rate_bases);
         home.filter.watch(self.watched);
@@ -426,6 +435,11 @@ impl Camera {
     /// One relay that is being upgraded, lacks a key or has a wrong clock turns no camera away, and
     /// no number of them ends a take that is running.
     fn on_refused(&mut self, now: Time, conn: ConnId, refusal: Refusal, net: &mut dyn Net) {
+        // A relay may have heard of the later take first, as after an outage. It is told again on a new connection.
+        if refusal.reason == Reason::Superseded && self.draining && self.recording.is_some() {
+            net.close(conn);
+            return self.handle(now, conn, Event::Closed, net);
+        }
         let may_retry = refusal.retry_ms.is_some();
         if may_retry || matches!(refusal.reason, Reason::Version | Reason::Denied) {
             let stands = self.search.on_refused(now, conn, &refusal);
@@ -441,7 +455,8 @@ impl Camera {
         self.stop(net);
     }
 
-    fn stop(&mut self, net: &mut dyn Net) {
+    /// Hangs up now, and gives up whatever is unsaved.
+    pub fn stop(&mut self, net: &mut dyn Net) {
         self.homes.drain(..).for_each(|home| net.close(home.conn));
         self.search.stop(net);
         if let Some(uploader) = self.uploader() {
@@ -499,6 +514,11 @@ impl Machine for Camera {
             self.select_tracks(now);
             self.review(now, net);
             self.publish_catalog(now, net);
+            if now - params().idle_after > self.pushed_at {
+                for home in &mut self.homes {
+                    home.filter.trunk.do_without_base(now, home.conn, net);
+                }
+            }
             self.review_recording(now, net);
         }
         sharing::send(now, &mut self.homes, self.precedence.is_draining(), self.cache.take(), net);

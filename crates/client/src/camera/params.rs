@@ -188,6 +188,8 @@ panorelay_proto::params! {
         second_share: f64 = 0.5,
         /// After an outage this long, a trunk starts from the newest frame and does not catch up.
         long_outage: TimeDelta = TimeDelta::ms(400),
+        /// After this long without a frame, a new trunk no longer waits for the base to measure its path.
+        idle_after: TimeDelta = TimeDelta::ms(250),
         /// How long a draining ingest is kept, while the second home pulls every track's chain from
         /// it.
         drain_notice: TimeDelta = TimeDelta::ms(600),

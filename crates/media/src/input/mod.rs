@@ -101,6 +101,8 @@ pub struct Input {
     /// When the frame left the decoder, and when it is due if the input is live.
     arrived: Instant,
     due: Option<Instant>,
+    /// How much is skipped at its start, if not all the time until it is first played.
+    opening: Option<Duration>,
     /// Whether the frame is the first, which `advance` has yet to give.
     is_first: bool,
     is_last: bool,
@@ -235,6 +237,7 @@ impl Input {
             losses,
             unanswered: Duration::ZERO,
             arrived: live_since.unwrap_or_else(Instant::now),
+            opening: None,
             due: None,
             is_first: live_since.is_none() || from_s.is_some(),
             is_last: false,
@@ -271,6 +274,29 @@ impl Input {
         }
         self.is_hurried = true;
         self.has_caught_up
+    }
+
+    /// Has a live input that has yet to play skip only the time that has passed so far. What it waits from
+    /// now on is a delay, which it makes up for later.
+    pub fn skip_no_further(&mut self) {
+        self.opening = Some(self.arrived.elapsed());
+    }
+
+    /// Passes over all that is left, for up to `limit`. Returns how many pictures that was, and whether
+    /// there may be more.
+    pub fn skip_rest(&mut self, limit: Duration) -> (u64, bool) {
+        let (until, mut pictures) = (Instant::now() + limit, 0);
+        let frames = self.frames.get_mut().expect("never locked");
+        while let Some(left) = until.checked_duration_since(Instant::now()) {
+            match frames.recv_timeout(left) {
+                Ok(Ok(decoded)) => pictures += u64::from(decoded.frame.picture.is_some()),
+                Err(RecvTimeoutError::Disconnected) => {
+                    return (pictures, self.pump.as_ref().is_some_and(|pump| pump.has_sequel()));
+                }
+                _ => break,
+            }
+        }
+        (pictures, true)
     }
 
     /// Whether its decoder has had no room for a picture.
@@ -362,7 +388,8 @@ impl Input {
             decoded.silence > STALL && self.pump.as_ref().is_none_or(|pump| pump.was_silent());
         let is_starting = self.due.is_none() && !self.backlog.is_stale;
         if is_starting {
-            self.backlog = Backlog { length: self.arrived.elapsed(), is_stale: true };
+            let length = self.opening.unwrap_or_else(|| self.arrived.elapsed());
+            self.backlog = Backlog { length, is_stale: true };
         } else if has_stalled || awaited > GAP {
             let length = decoded.arrived - self.arrived;
             self.backlog = Backlog { length, is_stale: has_stalled };

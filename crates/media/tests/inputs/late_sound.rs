@@ -8,7 +8,7 @@ use panorelay_proto::room::{ParticipantId, Voice};
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{TakeId, Unit};
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::SIZE;
 use crate::camera::{
@@ -257,7 +257,7 @@ fn two_takes_of_one_stream_put_no_sound_in_a_take_between_them() {
     let mut takes = delayed(sent, |ms| if ms > 0 { 1500 } else { 0 });
     let stranger = forged(7, &delayed(tags(30, "-an"), |_| 0)[0]);
     // A frame that is shown again has a voice of two seconds later.
-    let mut queue = VoiceQueue::default();
+    let mut queue = VoiceQueue::new(TimeDelta::secs(1.0 / 30.0));
     speak(&mut queue, Time(2_000_000));
     let mut voiced = takes.clone();
     voiced[1].1[5].iter_mut().for_each(|unit| unit.header.captured = Time(0));
@@ -387,7 +387,7 @@ fn speak(queue: &mut VoiceQueue, arrived: Time) {
 fn what_is_said_while_pictures_are_shown_again_is_heard_with_them() {
     let silence = tags(30, &format!("{AAC} -af volume=0"));
     let mut takes = delayed(silence, |ms| if ms > 1300 { 3000 } else { 0 });
-    let mut queue = VoiceQueue::default();
+    let mut queue = VoiceQueue::new(TimeDelta::secs(1.0 / 30.0));
     // By then the pictures of 1.3 to 4.3 s have been shown once.
     speak(&mut queue, Time(0));
     queue.add_to(&mut takes[0].1[160]);

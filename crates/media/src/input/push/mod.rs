@@ -118,6 +118,13 @@ impl Push {
         Ok(push)
     }
 
+    /// Reads a stream to its end without decoding it, and counts its pictures.
+    pub fn count_pictures(container: Container, stream: impl Read + Send + 'static) -> u64 {
+        let mut window = Window::new(container, Box::new(stream));
+        let pieces = std::iter::from_fn(|| Some(window.next()?.time_of(Kind::Picture)));
+        pieces.flatten().count() as u64
+    }
+
     /// Probes the rest of a stream whose input has ended. Nothing of it is skipped.
     pub fn resume(sequel: Sequel) -> Result<Self, Error> {
         let mut push = Self::study(sequel.window, Some(sequel.from))?;
