@@ -86,6 +86,9 @@ pub struct KeptStamps {
     /// The members as they were last listed, and whether each was lost.
     #[serde(default)]
     pub listed: BTreeMap<RelayId, bool>,
+    /// If its relay has no archive, the others that had one when they were last heard.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub with_archive: BTreeSet<RelayId>,
 }
 
 /// Whether a disk is as its relay left it. It cannot show that itself, for a snapshot is just what a

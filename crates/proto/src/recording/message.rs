@@ -217,6 +217,9 @@ pub struct Standing {
     /// Whether it has an archive, and so can list that for a client whose entry has none.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_archive: bool,
+    /// If it has none, the members that had one when it last heard them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub with_archive: BTreeSet<RelayId>,
 }
 
 /// What came of asking the archive for its takes.

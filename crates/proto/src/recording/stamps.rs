@@ -51,4 +51,7 @@ pub struct Testimony {
     /// What tells the sender's disk from those that it had before.
     #[serde(default)]
     pub disk: u64,
+    /// Whether the sender has an archive.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_archive: bool,
 }

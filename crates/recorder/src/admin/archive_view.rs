@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::machine::Net;
 use panorelay_proto::recording::{
-    ArchiveAnswer, ArchiveReport, FrameSet, Key, Mirrored, RecorderMessage,
+    ArchiveAnswer, ArchiveReport, FrameSet, Key, Mirrored, RecorderMessage, Standing,
 };
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
@@ -107,10 +107,9 @@ impl ArchiveView {
 impl AdminClient {
     /// Has another relay list the archive, if the entry has none. It may have takes that no relay knows of.
     pub(super) fn lists_archive_elsewhere(&mut self, now: Time, net: &mut dyn Net) -> bool {
-        let standings = &self.listing.standings;
-        if self.listing.archive != ArchiveAnswer::NotAsked
-            || !standings.values().any(|standing| standing.has_archive)
-        {
+        let Listing { standings, silent, archive, .. } = &self.listing;
+        let knows_of_one = |it: &Standing| it.has_archive || !it.with_archive.is_disjoint(silent);
+        if *archive != ArchiveAnswer::NotAsked || !standings.values().any(knows_of_one) {
             return false;
         }
         let has_archive = |relay| standings.get(&relay).is_some_and(|it| it.has_archive);

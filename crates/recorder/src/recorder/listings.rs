@@ -145,7 +145,6 @@ pub(super) struct Source<'a> {
     pub store: &'a Store,
     pub peers: &'a Peers,
     pub authority: &'a dyn Authority,
-    pub has_archive: bool,
 }
 
 impl Source<'_> {
@@ -162,7 +161,10 @@ impl Source<'_> {
             remembers: self.store.remembers.clone(),
             hides_takes: self.store.unread.hides_takes,
             is_restored: self.peers.restored.is_some(),
-            has_archive: self.has_archive,
+            has_archive: witness.has_archive,
+            with_archive: (self.peers.members.iter().map(|member| member.id))
+                .filter(|&it| witness.had_archive(it))
+                .collect(),
         }
     }
 

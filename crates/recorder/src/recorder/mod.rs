@@ -229,6 +229,7 @@ impl Recorder {
     /// Says how to use the archive until it has been surveyed. Call it before the disk has loaded.
     pub fn set_archive(&mut self, mode: ArchiveMode) {
         self.archiver.mode = mode;
+        self.store.witness.has_archive = mode != ArchiveMode::Off;
     }
 
     /// From now on uploads all that the archive lacks at once. Returns whether nothing is left.
@@ -542,7 +543,6 @@ impl Recorder {
             store: &self.store,
             peers: &self.peers,
             authority: &*self.authority,
-            has_archive: self.archiver.mode != ArchiveMode::Off,
         };
         if !self.store.witness.awaits_etcd {
             self.listings.tick(&source, &mut self.archiver, net);

@@ -29,6 +29,8 @@ const MAX_WITNESSED: usize = 10_000;
 pub(super) struct Witness {
     /// Whether the disk keeps stamps.
     is_on: bool,
+    /// Whether its relay has an archive.
+    pub has_archive: bool,
     kept: KeptStamps,
     /// Its own stamps as the disk has synced them, and as it is writing them.
     synced: Stamps,
@@ -91,11 +93,25 @@ impl Witness {
         let (own, checked) = (self.synced.last, checked.unwrap_or(0));
         let in_etcd = self.etcd_stamp(peer).unwrap_or(0);
         let disk = self.disk_of(me).unwrap_or(0);
-        self.is_on.then_some(Testimony { relay: me, own, yours, in_etcd, checked, disk })
+        let has_archive = self.has_archive;
+        self.is_on.then_some(Testimony {
+            relay: me,
+            own,
+            yours,
+            in_etcd,
+            checked,
+            disk,
+            has_archive,
+        })
     }
 
     pub fn on_testimony(&mut self, testimony: Testimony) {
-        let Testimony { relay, own, yours, in_etcd, checked, disk } = testimony;
+        let Testimony { relay, own, yours, in_etcd, checked, disk, has_archive } = testimony;
+        let with_archive = &mut self.kept.with_archive;
+        self.has_news |= match has_archive && !self.has_archive {
+            true => with_archive.len() < MAX_WITNESSED && with_archive.insert(relay),
+            false => with_archive.remove(&relay),
+        };
         if self.is_on && disk != 0 && self.named_disks.len() < MAX_WITNESSED {
             self.named_disks.insert(relay, disk);
         }
@@ -131,6 +147,11 @@ impl Witness {
         let stamps =
             self.kept.others.get(&relay).copied().into_iter().chain(self.etcd_stamp(relay));
         stamps.filter(|&stamp| stamp > 0).map(move |stamp| (relay, stamp))
+    }
+
+    /// Whether a relay had an archive when it was last heard, if this one has none.
+    pub fn had_archive(&self, relay: RelayId) -> bool {
+        self.kept.with_archive.contains(&relay)
     }
 
     fn check(&mut self, stamp: u64) {

@@ -231,3 +231,22 @@ fn a_take_is_over_by_the_word_of_one_home_once_the_other_is_removed_and_not_befo
     site.run(5.0);
     assert!(matches!(age(&mut site, 0), Age { is_over: true, is_stuck: false, .. }));
 }
+
+#[test]
+#[should_panic(expected = "nobody ends it")]
+fn known_issue_a_dead_cameras_take_stays_open_if_both_its_homes_are_removed_within_two_minutes() {
+    let mut site = Site::new(5);
+    site.set_homes(&[3, 4]);
+    site.run(5.0);
+    site.kill_camera();
+    for _ in 0..2 {
+        site.run(15.0);
+        site.drain_last(true);
+        site.run(5.0);
+        site.unlist_last();
+    }
+    site.run(150.0);
+    let (account, Age { is_over, is_stuck, .. }) = (site.verify(), age(&mut site, 0));
+    assert!(site.saved().without(&account.present).is_empty() && (is_over || is_stuck));
+    assert!(is_over && account.is_whole(), "nobody ends it");
+}

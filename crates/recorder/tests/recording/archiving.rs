@@ -1,6 +1,6 @@
 //! Finished stretches move to the archive, and leave the relays' disks.
 
-use panorelay_proto::recording::FrameSet;
+use panorelay_proto::recording::{ArchiveAnswer, FrameSet};
 use panorelay_recorder::{AdminError, ArchiveMode, Finding, Task};
 
 use crate::old_disks::{RETURNS, backup};
@@ -148,4 +148,28 @@ fn a_reader_that_enters_by_a_relay_without_an_archive_is_told_that_the_others_is
     site.archive_down = true;
     let findings = site.operate(Task::List, "").unwrap();
     assert!(matches!(&findings[0], Finding::Listed(listing) if listing.may_hide_takes()));
+}
+
+#[test]
+fn a_reader_is_told_if_the_only_relays_with_an_archive_are_down() {
+    let is_archive_down = |site: &mut Site| {
+        let findings = site.operate(Task::List, "").unwrap();
+        matches!(&findings[0], Finding::Listed(listing) if listing.archive == ArchiveAnswer::Silent)
+    };
+    let mut site = forgotten_beside_an_entry_without_an_archive();
+    (1..3).for_each(|relay| site.start(relay));
+    site.run(10.0);
+    assert!(site.verify().is_whole() && !is_archive_down(&mut site));
+    site.kill(3);
+    site.run(5.0);
+    assert!(is_archive_down(&mut site));
+    (0..3).for_each(|relay| site.start(relay));
+    site.run(10.0);
+    assert!(is_archive_down(&mut site), "a restart does not make them forget it");
+
+    site.wipe(3);
+    site.start(3);
+    site.run(10.0);
+    site.kill(3);
+    assert!(!is_archive_down(&mut site), "it has none any more");
 }
