@@ -194,6 +194,9 @@ pub struct Terms {
     /// In a guide's or a camera's ticket likewise the newest rulings, [packed](crate::decisions::Decisions::pack).
     #[serde(skip_serializing_if = "is_default")]
     pub ruled: String,
+    /// [Their turns](crate::decisions::Decisions::pack_turns).
+    #[serde(skip_serializing_if = "is_default")]
+    pub turns: String,
 }
 
 /// A return, and the [`Terms`] as they were before it. A lock or a removal that its relay had not heard of is applied to these.

@@ -111,7 +111,15 @@ pub struct Author {
     pub at_ms: u64,
     /// Who made it.
     pub guide: ParticipantId,
+    /// Where it comes among that guide's own. A guide or a relay of an earlier release does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turn: Option<Turn>,
 }
+
+/// A guide's own count of its decisions: a random number for its page, and one that grows with each.
+/// A relay may read a decision long after it was made, so only this tells which is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Turn(pub u32, pub u32);
 
 /// A guide's locking or unlocking of the call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -111,7 +111,7 @@ impl Credentials {
     /// Takes out the decisions that the ticket has brought.
     pub fn take_decisions(&mut self) -> Decisions {
         let decisions = Decisions::unpack(&self.terms);
-        self.terms.ruled = String::new();
+        (self.terms.ruled, self.terms.turns) = Default::default();
         decisions
     }
 
@@ -342,8 +342,9 @@ impl Credentials {
     /// A ticket that lasts no longer than the one before.
     pub fn ticket(&self, call: &CallName, decisions: &Decisions, cx: &Context<'_>) -> Ticket {
         let (lock, lock_by) = (decisions.lock_changes(), decisions.lock_author());
-        let ruled = if self.keeps_rulings() { decisions.pack() } else { String::new() };
-        let terms = Terms { lock, lock_by, ruled, ..self.terms.clone() };
+        let packed = self.keeps_rulings().then(|| (decisions.pack(), decisions.pack_turns()));
+        let (ruled, turns) = packed.unwrap_or_default();
+        let terms = Terms { lock, lock_by, ruled, turns, ..self.terms.clone() };
         // Without terms a ticket admits, which one to wait with must not.
         let terms = (terms.waiting || !cx.shard.has_old_relay(cx.now)).then_some(terms);
         let pass = Pass { viewer: self.viewer, expiry_s: self.expiry_s, terms };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::room::{ParticipantId, Ruling};
+use panorelay_proto::room::{ParticipantId, Ruling, Turn};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Reason, Refusal};
 
@@ -22,8 +22,8 @@ const MAX_HELD: usize = 256;
 /// What a guide asks for.
 #[derive(Clone, Copy)]
 pub(super) enum Request {
-    Rule(ParticipantId, Ruling),
-    Lock(bool),
+    Rule { participant: ParticipantId, ruling: Ruling, turn: Option<Turn> },
+    Lock { locked: bool, turn: Option<Turn>, undoes: bool },
 }
 
 #[derive(Default)]
@@ -104,11 +104,17 @@ impl Decided {
             known.to_mut().adopt(&self.withheld);
         }
         let decision = match request {
-            Request::Lock(locked) if is_current && locked == known.is_locked() => return Ok(()),
-            Request::Lock(locked) => known.locking(locked, guide, now_ms),
+            Request::Lock { locked, turn, undoes } => {
+                let is_known = known.lock_author().is_some_and(|by| by.turn == turn);
+                if is_current && locked == known.is_locked() && (is_known || !undoes) {
+                    return Ok(());
+                }
+                known.locking(locked, guide, now_ms).in_turn(turn, &known)
+            }
             // The guide's view of the room says when no more rulings are taken.
-            Request::Rule(participant, ruling) => {
-                known.ruling_on(participant, ruling, guide, now_ms).unwrap_or_default()
+            Request::Rule { participant, ruling, turn } => {
+                let decision = known.ruling_on(participant, ruling, guide, now_ms);
+                decision.unwrap_or_default().in_turn(turn, &known)
             }
         };
         if is_current {

@@ -319,11 +319,11 @@ impl ViewerSession {
             Message::Presence(presence) => {
                 room.on_presence(conn, &self.credentials, presence, cx);
             }
-            Message::Rule { participant, ruling } => {
-                room.on_request(conn, &self.call, Request::Rule(participant, ruling), cx)?;
+            Message::Rule { participant, ruling, turn } => {
+                room.on_request(conn, &self.call, Request::Rule { participant, ruling, turn }, cx)?;
             }
-            Message::Lock { locked } => {
-                room.on_request(conn, &self.call, Request::Lock(locked), cx)?
+            Message::Lock { locked, turn, undoes } => {
+                room.on_request(conn, &self.call, Request::Lock { locked, turn, undoes }, cx)?
             }
             Message::Snapshot(request) => {
                 self.snapshot = snapshots.ask(conn, request, cache.as_ref(), cx);

@@ -44,7 +44,7 @@ fn lock(relay: &Member, hello: Hello) -> Fallback {
     let is_welcome = |message| matches!(message, Message::Welcome { .. }).then_some(());
     guide.join(&Message::Join { hello, ticket }, is_welcome);
     let presence = Message::Presence(Presence { guide: true, ..Presence::default() });
-    for message in [presence, Message::Lock { locked: true }] {
+    for message in [presence, Message::Lock { locked: true, turn: None, undoes: false }] {
         guide.send(0, &serde_json::to_vec(&message).unwrap());
     }
     guide

@@ -6,7 +6,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::room::{Participant, ParticipantId, Presence, RoomUpdate, RoomView, Voice};
+use panorelay_proto::room::{
+    Participant, ParticipantId, Presence, RoomUpdate, RoomView, Ruling, Turn, Voice,
+};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Signal, SignalBody};
@@ -40,19 +42,47 @@ pub enum RoomEvent {
     LookHere(ParticipantId, Gaze),
 }
 
-/// A decision that would be lost if all the relays that it was sent to failed now.
-struct Sent {
-    decision: Message,
-    at: Time,
-    conns: SmallVec<[ConnId; 2]>,
+/// What a guide decides.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Decision {
+    Rule(ParticipantId, Ruling),
+    Lock(bool),
 }
 
-/// Whom a decision is about. None for the lock.
-fn subject(decision: &Message) -> Option<ParticipantId> {
-    match *decision {
-        Message::Rule { participant, .. } => Some(participant),
-        _ => None,
+impl Decision {
+    /// Whom it is about. None for the lock.
+    fn subject(self) -> Option<ParticipantId> {
+        match self {
+            Self::Rule(participant, _) => Some(participant),
+            Self::Lock(_) => None,
+        }
     }
+}
+
+/// A decision, and its place among the guide's others.
+#[derive(Clone, Copy)]
+struct Made {
+    decision: Decision,
+    turn: Turn,
+    /// Whether it takes back one that was not yet safe.
+    undoes: bool,
+}
+
+impl Made {
+    fn message(self) -> Message {
+        let turn = Some(self.turn);
+        match self.decision {
+            Decision::Rule(participant, ruling) => Message::Rule { participant, ruling, turn },
+            Decision::Lock(locked) => Message::Lock { locked, turn, undoes: self.undoes },
+        }
+    }
+}
+
+/// A decision that would be lost if all the relays that it was sent to failed now.
+struct Sent {
+    made: Made,
+    at: Time,
+    conns: SmallVec<[ConnId; 2]>,
 }
 
 /// The viewer's own part in the room.
@@ -70,7 +100,9 @@ pub(super) struct Room {
     /// The "look here" being repeated, how many copies are left, and when the next is due.
     looking: Option<(SignalBody, u8, Time)>,
     /// A guide's decisions that have yet to be sent, the oldest first.
-    decisions: VecDeque<Message>,
+    decisions: VecDeque<Made>,
+    /// The turn of its last decision.
+    turn: Turn,
     /// The latest that was sent about each subject, until it is safe.
     sent: Vec<Sent>,
     updated_at: Time,
@@ -80,8 +112,10 @@ pub(super) struct Room {
 
 impl Room {
     /// Numbers start at random, so that a viewer who returns under its old name is not a duplicate.
-    pub fn new(seed: u64) -> Self {
-        Self { number: seed as u32 >> 12, ..Self::default() }
+    pub fn new(now: Time, seed: u64) -> Self {
+        // One page may make several viewers from one seed.
+        let turn = Turn((seed ^ now.0 as u64) as u32, 0);
+        Self { number: seed as u32 >> 12, turn, ..Self::default() }
     }
 
     pub fn speak(&mut self, index: u32, packet: Bytes, pool: &Pool, net: &mut dyn Net) {
@@ -102,10 +136,15 @@ impl Room {
     }
 
     /// Sends a guide's decision, as soon as a relay answers and the protocol's limit allows.
-    pub fn decide(&mut self, decision: Message, pool: &mut Pool, net: &mut dyn Net) {
-        let latest = self.decisions.iter().rev().find(|it| subject(it) == subject(&decision));
-        if latest != Some(&decision) && self.decisions.len() < MAX_DECISIONS {
-            self.decisions.push_back(decision);
+    pub fn decide(&mut self, decision: Decision, pool: &mut Pool, net: &mut dyn Net) {
+        let is_rival = |it: &&Made| it.decision.subject() == decision.subject();
+        let waiting = self.decisions.iter().rev().find(is_rival);
+        if waiting.is_none_or(|it| it.decision != decision) && self.decisions.len() < MAX_DECISIONS
+        {
+            let last = waiting.or(self.sent.iter().map(|it| &it.made).find(is_rival));
+            let undoes = last.is_some_and(|it| it.decision != decision || it.undoes);
+            self.turn.1 += 1;
+            self.decisions.push_back(Made { decision, turn: self.turn, undoes });
         }
         self.send_decisions(pool, net);
     }
@@ -117,16 +156,16 @@ impl Room {
         while !self.decisions.is_empty()
             && pool.candidates.iter().any(|it| listens(it) && it.state.is_answering())
             && pool.candidates.iter().all(|it| !listens(it) || it.allowance.has_spare(now))
-            && let Some(decision) = self.decisions.pop_front()
+            && let Some(made) = self.decisions.pop_front()
         {
             let mut conns = SmallVec::new();
             for candidate in pool.candidates.iter_mut().filter(|it| listens(it)) {
                 candidate.allowance.take(now);
-                net.send(candidate.conn, decision.clone());
+                net.send(candidate.conn, made.message());
                 conns.push(candidate.conn);
             }
-            self.sent.retain(|it| subject(&it.decision) != subject(&decision));
-            self.sent.push(Sent { decision, at: now, conns });
+            self.sent.retain(|it| it.made.decision.subject() != made.decision.subject());
+            self.sent.push(Sent { made, at: now, conns });
         }
     }
 
@@ -138,7 +177,7 @@ impl Room {
                 continue;
             }
             if relays().all(|it| it.state == State::Failed) {
-                self.decisions.push_front(sent.decision);
+                self.decisions.push_front(sent.made);
             } else {
                 self.sent.insert(0, sent);
             }

@@ -65,7 +65,7 @@ mod tests {
     use panorelay_proto::access::{Absence, Open, Pass, Terms, Ticket, ViewerId};
     use panorelay_proto::catalog::{CatalogUpdate, TrackInfo};
     use panorelay_proto::decisions::Decisions;
-    use panorelay_proto::room::{ParticipantId, Role, Ruling};
+    use panorelay_proto::room::{ParticipantId, Role, Ruling, Turn};
     use panorelay_proto::unit::{Frame, TakeId, Track};
     use panorelay_proto::units::Rate;
     use panorelay_proto::wire::{Hello, SnapshotRequest};
@@ -107,6 +107,29 @@ mod tests {
         let absences =
             vec![Absence { inside_ms, seen, settled_ms, returned_ms, withdrawn, lock, removal }];
         let terms = Terms { role, seen, inside_ms, lock, lock_by, ruled, ..Terms::default() };
+        let terms = Terms { seen_withdrawn: true, absences, ..terms };
+        let hello = Hello::new(&"x".repeat(64).parse().unwrap(), &"x".repeat(4096));
+        let pass = Pass::new(&Open, ViewerId(u64::MAX), terms);
+        let ticket = Some(Ticket::issue(&Open, &"hall".parse().unwrap(), "", &pass));
+        assert!(passes(Standing::Stranger, &Message::Join { hello, ticket }));
+    }
+
+    #[test]
+    fn so_it_does_with_their_turns() {
+        let (mut all, ms, turn) = (Decisions::default(), 1 << 42, Some(Turn(u32::MAX, u32::MAX)));
+        for id in (0..300).map(|it| ParticipantId((1 << 48) - 1 - it)) {
+            all.adopt(&all.ruling_on(id, Ruling::Allowed, id, ms).unwrap().in_turn(turn, &all));
+            all.adopt(&all.locking(true, id, ms).in_turn(turn, &all));
+        }
+        assert!(all.parts().iter().all(|it| serde_json::to_vec(it).unwrap().len() < 12_000));
+        let (lock, lock_by, ruled, turns) =
+            (u32::MAX, all.lock_author(), all.pack(), all.pack_turns());
+        let (role, seen, inside_ms, returned_ms) = (Role::Guide, u32::MAX, ms, ms);
+        let (settled_ms, withdrawn, removal) = (0, true, u32::MAX);
+        let absences =
+            vec![Absence { inside_ms, seen, settled_ms, returned_ms, withdrawn, lock, removal }];
+        let terms =
+            Terms { role, seen, inside_ms, lock, lock_by, ruled, turns, ..Terms::default() };
         let terms = Terms { seen_withdrawn: true, absences, ..terms };
         let hello = Hello::new(&"x".repeat(64).parse().unwrap(), &"x".repeat(4096));
         let pass = Pass::new(&Open, ViewerId(u64::MAX), terms);

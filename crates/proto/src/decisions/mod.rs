@@ -3,13 +3,17 @@
 //! Any two accounts merge to the same in any order, so relays pass on what is new to them and never
 //! have to agree. Beyond a cut a guide may be obeyed after its removal. So each decision names its
 //! author and falls once that removal is known, and the last few that it replaced are kept.
+//!
+//! A guide sends a decision to two relays, and each gives it a version when it reads it. One that was
+//! paused or cut off reads it late. So a decision also names its [`Turn`], and is void once a later one
+//! of that guide's is known, or a much earlier reading of the same.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use crate::access::Terms;
 use crate::room::{
-    Author, LockChange, MAX_RULINGS, ParticipantId, RoomState, Ruling, VersionedRuling,
+    Author, LockChange, MAX_RULINGS, ParticipantId, RoomState, Ruling, Turn, VersionedRuling,
 };
 
 /// The most participants that guides may rule on in one call. No ruling is ever forgotten, so one
@@ -18,7 +22,13 @@ pub const MAX_RULED: usize = 4096;
 /// Relays that cannot reach each other may each take rulings up to [`MAX_RULED`].
 const MAX_MERGED: usize = 4 * MAX_RULED;
 /// How many decisions are kept about one subject. Relays on the other side of a cut have the rest.
+/// As many void ones are kept besides, so that a copy without its turn is known for what it is.
 const KEPT: usize = 4;
+/// A relay that reads a decision this many milliseconds after another has read it late. Versions count
+/// seconds, so after less the two readings rank alike.
+const LATE_MS: u64 = 1000;
+/// So many of a ticket's rulings have their turns, the newest first. One that was read late is among those.
+const PACKED_TURNS: usize = 8;
 /// So many rulings fit in a message that may follow a link's hello before that has been accepted.
 const RULINGS_PER_PART: usize = 64;
 /// The hexadecimal digits of a packed ruling's participant, version, kind, time and guide. In JSON a
@@ -44,9 +54,23 @@ impl Act {
         Self { is_removal: ruling == Some(Ruling::Removed), version, ruling, by }
     }
 
-    /// Whether `other` says no more. A relay of an earlier release passes it on without its author.
+    /// Whether `other` says no more. A relay of an earlier release passes it on without its author,
+    /// or without its turn.
     fn includes(self, other: Self) -> bool {
-        other == self || other == Self { by: None, ..self }
+        let without_turn = self.by.map(|by| Author { turn: None, ..by });
+        [self.by, without_turn, None].into_iter().any(|by| other == Self { by, ..self })
+    }
+
+    /// Whether `other`, about the same subject, is its guide's earlier word or a late reading of this.
+    fn voids(self, other: Self) -> bool {
+        let (Some(own), Some(by)) = (self.by, other.by) else { return false };
+        let (Some(Turn(own_page, later)), Some(Turn(page, number))) = (own.turn, by.turn) else {
+            return false;
+        };
+        let is_late = later == number && by.at_ms.saturating_sub(own.at_ms) >= LATE_MS;
+        !other.is_removal
+            && (own.guide, own_page) == (by.guide, page)
+            && (later > number || is_late)
     }
 
     fn about(self, subject: Subject) -> Option<VersionedRuling> {
@@ -185,20 +209,37 @@ impl Decisions {
         self.summary().rulings.into_iter().filter_map(pack).collect()
     }
 
+    /// The turns of the first of those rulings that are no removals, likewise.
+    pub fn pack_turns(&self) -> String {
+        let rulings = self.summary().rulings.into_iter();
+        let turns = rulings.filter(|it| it.ruling != Ruling::Removed && it.participant.0 < 1 << 48);
+        let turns = turns.take(PACKED_TURNS).map(|it| match it.by.and_then(|by| by.turn) {
+            Some(Turn(page, number)) => format!("{page:x}-{number:x}"),
+            None => String::new(),
+        });
+        turns.collect::<Vec<_>>().join("/").trim_end_matches('/').to_owned()
+    }
+
     /// The decisions that a ticket carries.
     pub fn unpack(terms: &Terms) -> Self {
         let mut rest = terms.ruled.as_str();
+        let mut turns = terms.turns.split('/').map(|turn| {
+            let (page, number) = turn.split_once('-')?;
+            Some(Turn(u32::from_str_radix(page, 16).ok()?, u32::from_str_radix(number, 16).ok()?))
+        });
         let next = || {
             let [participant, version, kind, at_ms, guide] = PACKED.map(|width| {
                 let (digits, after) = rest.split_at_checked(width)?;
                 rest = after;
                 u64::from_str_radix(digits, 16).ok()
             });
-            let by = Author { at_ms: at_ms?, guide: ParticipantId(guide?) };
+            let ruling = *KINDS.get(kind? as usize)?;
+            let turn = if ruling == Ruling::Removed { None } else { turns.next().flatten() };
+            let by = Author { at_ms: at_ms?, guide: ParticipantId(guide?), turn };
             Some(VersionedRuling {
                 participant: ParticipantId(participant?),
                 version: version? as u32,
-                ruling: *KINDS.get(kind? as usize)?,
+                ruling,
                 by: (by.at_ms > 0).then_some(by),
             })
         };
@@ -217,9 +258,13 @@ impl Decisions {
             self.review();
         }
         news.acts.retain(|subject, new| {
-            let mut acts = self.acts.remove(subject).unwrap_or_default();
-            acts.sort_by_key(|&act| Reverse(self.rank(act)));
-            acts.truncate(KEPT);
+            let mut all = self.acts.remove(subject).unwrap_or_default();
+            all.sort_by_key(|&act| Reverse(self.rank(act)));
+            let kept = |is_void| {
+                let (this, all) = (&*self, &all);
+                all.iter().copied().filter(move |&it| this.is_void(it, all) == is_void).take(KEPT)
+            };
+            let acts: Vec<_> = kept(false).chain(kept(true)).collect();
             new.retain(|act| acts.contains(act));
             self.acts.insert(*subject, acts);
             !new.is_empty()
@@ -257,9 +302,20 @@ impl Decisions {
             .then(|| Self::new([VersionedRuling { participant, version, ruling, by }], []))
     }
 
+    /// This new decision, as made in that turn of its guide's. Nothing, if what is `known` makes it void.
+    pub fn in_turn(mut self, turn: Option<Turn>, known: &Self) -> Self {
+        self.acts.retain(|subject, acts| {
+            acts.iter_mut().filter_map(|act| act.by.as_mut()).for_each(|by| by.turn = turn);
+            let others = known.acts.get(subject).map_or(&[][..], |it| it);
+            !acts.iter().any(|&act| known.is_void(act, others))
+        });
+        self.review();
+        self
+    }
+
     fn author(&self, guide: ParticipantId, now_ms: u64) -> Author {
         let latest = self.all().filter_map(|(_, act)| act.by).max().map_or(0, |it| it.at_ms);
-        Author { at_ms: now_ms.max(latest.saturating_add(1)), guide }
+        Author { at_ms: now_ms.max(latest.saturating_add(1)), guide, turn: None }
     }
 
     fn all(&self) -> impl Iterator<Item = (Subject, Act)> + '_ {
@@ -270,6 +326,10 @@ impl Decisions {
         act.by.is_some_and(|by| self.ousted.get(&by.guide).is_some_and(|&removal| removal < by))
     }
 
+    fn is_void(&self, act: Act, others: &[Act]) -> bool {
+        others.iter().any(|&other| other.voids(act) && !self.has_fallen(other))
+    }
+
     /// Which decisions about a subject are kept. A guide's first removal is, since it fells the most.
     fn rank(&self, act: Act) -> impl Ord + use<> {
         let age = act.by.filter(|_| act.is_removal).map(Reverse);
@@ -277,7 +337,7 @@ impl Decisions {
     }
 
     fn best(&self, acts: &[Act]) -> Option<Act> {
-        acts.iter().copied().filter(|&act| !self.has_fallen(act)).max()
+        acts.iter().copied().filter(|&act| !self.has_fallen(act) && !self.is_void(act, acts)).max()
     }
 
     fn standing(&self, subject: Subject) -> Option<Act> {

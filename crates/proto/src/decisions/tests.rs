@@ -105,3 +105,54 @@ fn a_tickets_rulings_leave_room_for_the_longest_token_and_a_part_fits_before_a_l
     assert!((11_000..11_500).contains(&all.pack().len()));
     assert!(all.parts().iter().all(|it| serde_json::to_vec(it).unwrap().len() < 10_000));
 }
+
+/// What a relay that has heard of nothing makes, at `ms`, of Eve's turn about the lock and participant 1.
+fn read(number: u32, is_strict: bool, ms: u64) -> Decisions {
+    let (none, turn) = (Decisions::default(), Some(Turn(u32::MAX, number)));
+    let ruling = if is_strict { Ruling::Muted } else { Ruling::Allowed };
+    let mut all = none.locking(is_strict, EVE, ms).in_turn(turn, &none);
+    all.adopt(&none.ruling_on(ParticipantId(1), ruling, EVE, ms).unwrap().in_turn(turn, &none));
+    all
+}
+
+fn is_strict(all: &Decisions) -> [bool; 2] {
+    [all.is_locked(), all.ruling(ParticipantId(1)) == Some(Ruling::Muted)]
+}
+
+#[test]
+fn a_guides_latest_turn_stands_in_any_order_however_many_were_read_late() {
+    let mut readings: Vec<_> = (1..12).map(|it| read(it, false, 9000 * u64::from(it))).collect();
+    readings.push(read(12, true, 2000));
+    let mut first = None;
+    for _ in 0..readings.len() {
+        readings.rotate_left(1);
+        let mut all = Decisions::default();
+        readings.iter().for_each(|it| hear(&mut all, it));
+        assert_eq!(is_strict(&all), [true; 2]);
+        assert_eq!(first.get_or_insert(all.clone()), &all);
+    }
+}
+
+#[test]
+fn neither_a_ticket_nor_an_earlier_release_brings_back_a_decision_that_was_read_late() {
+    let (mut late, mut all) = (read(1, false, 9000), read(2, true, 2000));
+    (2..300).for_each(|id| rule_at(&mut late, ParticipantId(id / 2 + 1), Ruling::Removed, GUS, 0));
+    let (lock, lock_by, ruled, turns) =
+        (late.lock_changes(), late.lock_author(), late.pack(), late.pack_turns());
+    all.adopt(&Decisions::unpack(&Terms { lock, lock_by, ruled, turns, ..Terms::default() }));
+    assert_eq!(is_strict(&all), [true; 2]);
+    let mut old = late.summary();
+    old.rulings.iter_mut().flat_map(|it| &mut it.by).for_each(|by| by.turn = None);
+    old.locks[0].by.turn = None;
+    assert!(all.adopt(&Decisions::of(&old)).is_empty());
+}
+
+#[test]
+fn a_turn_that_has_fallen_voids_nothing() {
+    let mut all = read(1, true, 2000);
+    hear(&mut all, &read(2, false, 9000));
+    let mut near = Decisions::default();
+    rule_at(&mut near, EVE, Ruling::Removed, GUS, 5000);
+    hear(&mut all, &near);
+    assert_eq!(is_strict(&all), [true; 2]);
+}

@@ -10,7 +10,7 @@ use crate::catalog::{CatalogUpdate, UplinkSummary};
 use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
 use crate::recording::{RecorderMessage, TakeSecret};
-use crate::room::{ParticipantId, Presence, RoomState, RoomUpdate, Ruling};
+use crate::room::{ParticipantId, Presence, RoomState, RoomUpdate, Ruling, Turn};
 use crate::take::Take;
 use crate::unit::{Frame, TakeId, Track};
 use crate::units::Rate;
@@ -170,12 +170,21 @@ pub enum Message {
         participant: ParticipantId,
         /// What it says.
         ruling: Ruling,
+        /// The same at each relay, and when it is sent again.
+        #[serde(default)]
+        turn: Option<Turn>,
     },
     /// From a guide, to each of its relays: whether to keep newcomers out.
     #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
     Lock {
         /// Whether to.
         locked: bool,
+        /// The same at each relay, and when it is sent again.
+        #[serde(default)]
+        turn: Option<Turn>,
+        /// Whether it takes back a decision that may still be on its way, and so counts even if it changes nothing.
+        #[serde(default)]
+        undoes: bool,
     },
     /// To a viewer that has sent its presence: who is in the call.
     #[cfg_attr(target_family = "wasm", serde(skip_serializing))]

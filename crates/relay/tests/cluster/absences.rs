@@ -34,7 +34,7 @@ fn a_relay_that_was_isolated_while_the_call_was_locked_admits_nobody_on_its_retu
             guide.watch(&mut world, 2000);
             world.isolated = Some(away);
             guide.watch(&mut world, away_ms - 300);
-            world.wires.send(guide.conn, Message::Lock { locked: true });
+            world.wires.send(guide.conn, Message::Lock { locked: true, turn: None, undoes: false });
             guide.watch(&mut world, 300);
             // Clients get through a little sooner than its peers do.
             world.isolated = None;
@@ -114,7 +114,9 @@ fn a_relay_that_is_cut_off_gives_a_removed_viewer_none_of_the_frames_that_it_had
     world.is_cut = Box::new(move |from, to| from == away || to == away);
     guide.watch(&mut world, 1000);
     let participant = ViewerId::named("eve").into();
-    world.wires.send(guide.conn, Message::Rule { participant, ruling: Ruling::Removed });
+    world
+        .wires
+        .send(guide.conn, Message::Rule { participant, ruling: Ruling::Removed, turn: None });
     guide.watch(&mut world, 500);
     for shard in shards(&world).into_iter().filter(|it| it.ip() == address.ip()) {
         let again = Puppet::join(&mut world, shard, token, ticket.clone());
@@ -133,7 +135,7 @@ fn a_relay_that_is_cut_off_does_not_make_a_lapsed_ticket_good_for_a_call_that_is
         let away = relays[0];
         world.isolated = Some(away);
         guide.watch(&mut world, 1000);
-        world.wires.send(guide.conn, Message::Lock { locked });
+        world.wires.send(guide.conn, Message::Lock { locked, turn: None, undoes: false });
         guide.watch(&mut world, 3000);
         world.isolated = None;
         world.is_cut = Box::new(move |from, to| from == away || to == away);
@@ -172,7 +174,7 @@ fn two_homes_that_were_isolated_together_admit_nobody_on_their_return() {
         guide.watch(&mut world, 2000);
         world.island = away.into();
         guide.watch(&mut world, 3000);
-        world.wires.send(guide.conn, Message::Lock { locked: true });
+        world.wires.send(guide.conn, Message::Lock { locked: true, turn: None, undoes: false });
         guide.watch(&mut world, 700);
         let address = door(&world, relays[second % 4 + 1].0);
         let control = Puppet::join(&mut world, address, LINK, None);

@@ -73,9 +73,10 @@ fn no_shard_feeds_renews_or_obeys_a_removed_guide_that_has_kept_its_ticket() {
         let again = Puppet::join(&mut world, shard, token, ticket.clone());
         let presence = Presence { guide: true, ..Presence::default() };
         world.wires.send(again.conn, Message::Presence(presence));
-        world
-            .wires
-            .send(again.conn, Message::Rule { participant: guide_id, ruling: Ruling::Removed });
+        world.wires.send(
+            again.conn,
+            Message::Rule { participant: guide_id, ruling: Ruling::Removed, turn: None },
+        );
         again.watch(&mut world, 1000);
         assert_eq!(again.refusal(&world), Some(Reason::Removed));
         assert!(!again.was_fed(&world) && again.ticket(&world).is_none());
@@ -91,7 +92,7 @@ fn a_relay_that_had_not_heard_of_the_call_obeys_its_guide_once_it_has() {
         let guide = Puppet::join(&mut world, address, "good guide", ticket);
         let presence = Presence { guide: true, ..Presence::default() };
         world.wires.send(guide.conn, Message::Presence(presence));
-        world.wires.send(guide.conn, Message::Lock { locked: true });
+        world.wires.send(guide.conn, Message::Lock { locked: true, turn: None, undoes: false });
         world.run(1500);
         assert_eq!(knock(&mut world, 0, LINK).refusal(&world), Some(Reason::Locked));
     }

@@ -70,7 +70,9 @@ impl Story {
     }
 
     fn lock_anew(&mut self) -> &mut Self {
-        self.world.wires.send(self.guides[0].conn, Message::Lock { locked: false });
+        self.world
+            .wires
+            .send(self.guides[0].conn, Message::Lock { locked: false, turn: None, undoes: false });
         self.wait(1000).lock()
     }
 

@@ -14,6 +14,7 @@ mod hoards;
 mod honest_takes;
 mod hostile;
 mod hostile_cameras;
+mod late_decisions;
 mod later_calls;
 mod outages;
 mod places;

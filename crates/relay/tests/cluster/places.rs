@@ -37,11 +37,13 @@ fn visit(world: &mut World, guide: Puppet, ticket: Option<Ticket>, ms: i64) -> O
 }
 
 pub fn remove(world: &mut World, guide: Puppet, participant: ParticipantId) {
-    world.wires.send(guide.conn, Message::Rule { participant, ruling: Ruling::Removed });
+    world
+        .wires
+        .send(guide.conn, Message::Rule { participant, ruling: Ruling::Removed, turn: None });
 }
 
 pub fn lock(world: &mut World, guide: Puppet) {
-    world.wires.send(guide.conn, Message::Lock { locked: true });
+    world.wires.send(guide.conn, Message::Lock { locked: true, turn: None, undoes: false });
 }
 
 /// What the bearer of a ticket is told after five minutes away.

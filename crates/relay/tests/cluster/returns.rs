@@ -43,10 +43,12 @@ fn is_obeyed_beyond_a_cut(
     eve.watch(&mut world, 3000);
     if is_removed {
         let participant = ViewerId::named("eve").into();
-        world.wires.send(gus.conn, Message::Rule { participant, ruling: Ruling::Removed });
+        world
+            .wires
+            .send(gus.conn, Message::Rule { participant, ruling: Ruling::Removed, turn: None });
     }
     eve.watch(&mut world, 1000);
-    world.wires.send(eve.conn, Message::Lock { locked: true });
+    world.wires.send(eve.conn, Message::Lock { locked: true, turn: None, undoes: false });
     eve.watch(&mut world, 1000);
     world.is_cut = Box::new(|_, _| false);
     eve.watch(&mut world, 10_000);

@@ -181,6 +181,8 @@ pub struct Wires {
     packets: VecDeque<(Time, ConnId, Packet)>,
     /// By shard, its handle on its relay's egress and the datagram bytes that it has sent.
     egress: BTreeMap<usize, (EgressBucket, u64)>,
+    /// A relay that does not run, and the messages that wait for it.
+    paused: Option<(RelayId, Vec<(ConnId, Packet)>)>,
 }
 
 impl Wires {
@@ -344,6 +346,21 @@ impl World {
         }
     }
 
+    /// Stops a relay until [`Self::resume`].
+    pub fn pause(&mut self, relay: RelayId) {
+        self.wires.paused = Some((relay, Vec::new()));
+    }
+
+    /// Lets it go on. It reads what has waited, from viewers first or last.
+    pub fn resume(&mut self, viewers_first: bool) {
+        let (_, mut waiting) = self.wires.paused.take().expect("a relay is paused");
+        waiting.sort_by_key(|(conn, _)| {
+            let sender = self.wires.owners[conn.0 as usize ^ 1].map(|it| &self.nodes[it]);
+            matches!(sender, Some(Node::Shard(..))) == viewers_first
+        });
+        waiting.into_iter().for_each(|(conn, packet)| self.deliver(conn, packet));
+    }
+
     /// Does something to each shard of a relay.
     pub fn each_shard(
         &mut self,
@@ -471,6 +488,12 @@ impl World {
 
     fn deliver(&mut self, conn: ConnId, packet: Packet) {
         let Some(owner) = self.wires.owners[conn.0 as usize] else { return };
+        if let Some((relay, waiting)) = &mut self.wires.paused
+            && matches!(self.nodes[owner], Node::Shard(id, _) if id == *relay)
+        {
+            let is_kept = !matches!(packet, Packet::Datagram(_));
+            return waiting.extend(is_kept.then_some((conn, packet)));
+        }
         let sender = self.wires.owners[conn.0 as usize ^ 1].map(|it| &self.nodes[it]);
         if let (Some(&Node::Shard(from, _)), &Node::Shard(to, _)) = (sender, &self.nodes[owner])
             && (self.is_cut)(from, to)
@@ -520,6 +543,10 @@ impl World {
 
     fn step(&mut self, index: usize) {
         let (now, net) = (self.wires.now, &mut self.wires);
+        let paused = net.paused.as_ref().map(|it| it.0);
+        if matches!(self.nodes[index], Node::Shard(id, _) if Some(id) == paused) {
+            return;
+        }
         net.sender = index;
         let mut wake = |machine: &mut dyn Machine| {
             if machine.deadline() <= now {
