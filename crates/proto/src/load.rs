@@ -35,6 +35,9 @@ pub struct Load {
     /// Whether the call links the sender with a relay of a release that reads no ticket's terms.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_old_peer: bool,
+    /// The sender's calendar, in seconds since 1970. A relay of an earlier release does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub calendar_s: Option<u64>,
 }
 
 impl Load {
@@ -79,6 +82,7 @@ mod tests {
             work: vec![u32::MAX],
             viewers: vec![u32::MAX],
             has_old_peer: false,
+            calendar_s: None,
         };
         assert!(!load.is_valid() && load.clamped().is_valid());
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use panorelay_proto::access::Secret;
+use panorelay_proto::access::{Secret, Ticket};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Member, RelayId};
@@ -14,6 +14,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, Refusal};
 
 use super::Counters;
+use super::calendars::Calendars;
 use super::claim::Answer;
 use super::config::Config;
 use super::egress::Summary;
@@ -37,6 +38,7 @@ pub(super) struct ShardState {
     pub secrets: Vec<Secret>,
     /// When a relay that reads no ticket's terms was last heard of.
     pub old_relay_at: Option<Time>,
+    pub calendars: Calendars,
     pub pacer: Pacer,
     /// The bitrate of its viewers' bases at the last tick, and of those that have started since.
     pub bases: Rate,
@@ -90,6 +92,7 @@ impl ShardState {
             summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),
             secrets: config.authority.secrets(),
             old_relay_at: None,
+            calendars: Calendars::default(),
             pacer: Pacer::new(now, config.member.capacity, shards),
             moves: RateLimit::new(now, params().move_burst),
             bases: Rate::ZERO,
@@ -134,6 +137,19 @@ impl ShardState {
             (0..self.config.member.ports.len())
                 .for_each(|it| self.post(it, ShardMessage::OldRelay));
         }
+    }
+
+    /// Tells every shard of another relay's calendar, if that is news.
+    pub fn note_calendar(&mut self, now: Time, relay: RelayId, calendar_s: u64) {
+        if self.calendars.note(now, relay, calendar_s) {
+            (0..self.config.member.ports.len())
+                .for_each(|it| self.post(it, ShardMessage::Calendar(relay, calendar_s)));
+        }
+    }
+
+    /// When a ticket that is issued now expires.
+    pub fn ticket_expiry_s(&self, now: Time) -> u64 {
+        self.calendars.read(now, self.config.authority.calendar_s()) + Ticket::LIFE_S
     }
 
     /// The most that a call may send, if it is greedy and has the relay not to itself.

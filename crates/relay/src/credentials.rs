@@ -12,6 +12,7 @@ use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Message, Reason, Refusal};
 
+use super::calendars::TOLERANCE_S;
 use super::clock::CallClock;
 use super::context::Context;
 use super::place::{self, Stay};
@@ -213,7 +214,8 @@ impl Credentials {
 
     /// Sends a newcomer that is kept waiting a ticket that stands for its token, if that is due.
     pub fn renew_waiting(&mut self, call: &CallName, conn: ConnId, cx: &mut Context<'_>) {
-        if cx.now >= self.renew_at && cx.now - self.since >= LONG_WAIT {
+        let is_due = cx.now >= self.renew_at || self.was_dated_early(cx);
+        if is_due && cx.now - self.since >= LONG_WAIT {
             (self.terms.waiting, self.renew_at) = (true, cx.now + SLOW_RENEWAL);
             self.send(call, conn, &Decisions::default(), cx);
         }
@@ -295,7 +297,7 @@ impl Credentials {
             self.renewed_at = cx.now;
             self.review(Right::Publish, cx)?;
         }
-        let is_due = cx.now >= self.renew_at || self.has_wrong_form(cx);
+        let is_due = cx.now >= self.renew_at || self.has_wrong_form(cx) || self.was_dated_early(cx);
         match self.withdrawal {
             // No guide can remove a camera, so revoking its token does.
             Some(why) if why == Withdrawal::Revoked || take.is_none() => return Err(denial(why)),
@@ -335,8 +337,14 @@ impl Credentials {
         cx.net.send(conn, Message::Ticket { ticket, pass_on: self.pass_on });
     }
 
+    /// Whether the last ticket has less time left than it should, since the calendar that dated it was behind.
+    fn was_dated_early(&self, cx: &Context<'_>) -> bool {
+        self.expiry_s + Ticket::LIFE_S / 4 + TOLERANCE_S < cx.shard.ticket_expiry_s(cx.now)
+    }
+
+    /// The bearer keeps only its latest ticket, so that expires no sooner than the one before.
     fn extend(&mut self, cx: &Context<'_>) {
-        self.expiry_s = cx.shard.config.authority.calendar_s() + Ticket::LIFE_S;
+        self.expiry_s = self.expiry_s.max(cx.shard.ticket_expiry_s(cx.now));
     }
 
     /// A ticket that lasts no longer than the one before.

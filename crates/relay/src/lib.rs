@@ -8,6 +8,7 @@
 pub mod admission;
 mod bucket;
 mod bundle;
+mod calendars;
 mod claim;
 mod clock;
 mod config;
@@ -369,6 +370,9 @@ impl Shard {
                 }
             }
             ShardMessage::Summary(summary) => cx.shard.summary = summary,
+            ShardMessage::Calendar(relay, calendar_s) => {
+                _ = cx.shard.calendars.note(now, relay, calendar_s)
+            }
             ShardMessage::OldRelay => cx.shard.old_relay_at = Some(now),
             ShardMessage::Interest(call, shard, interest) => {
                 let interest = interest.map(|interest| *interest);

@@ -30,6 +30,8 @@ pub(super) enum ShardMessage {
     Summary(Arc<Summary>),
     /// To every shard: a relay that reads no ticket's terms has been heard of.
     OldRelay,
+    /// To every shard: what another relay's calendar reads, in seconds.
+    Calendar(RelayId, u64),
     /// To a call's router: what a shard's subscribers watch; none once the last has gone.
     Interest(CallName, usize, Option<Box<Interest>>),
     /// To a call's router: a viewer needs an edge or a standby.

@@ -29,6 +29,7 @@ impl Home {
             demand: Rate::ZERO,
             strained: false,
             has_old_peer: false,
+            calendar_s: None,
             work: vec![0; 3],
             viewers: vec![0; 3],
         };

@@ -378,6 +378,9 @@ impl CallRouter {
                 if link.is_old() || load.has_old_peer {
                     cx.shard.note_old_relay(cx.now);
                 }
+                if let Some(calendar_s) = load.calendar_s {
+                    cx.shard.note_calendar(cx.now, link.relay, calendar_s);
+                }
                 self.links.meet(&load.member);
                 if self.links.is_sought(load.member.id)
                     || self.admissions.load_table.has_use_for(&load)

@@ -230,6 +230,7 @@ impl CallRouter {
             work: summary.work.clone(),
             viewers: (0..summary.work.len()).map(viewers).collect(),
             has_old_peer: self.links.open.values().any(|it| it.is_old() && it.is_alive(cx.now)),
+            calendar_s: Some(cx.shard.config.authority.calendar_s()).filter(|&it| it > 0),
         }
         .clamped()
     }

@@ -23,6 +23,7 @@ mod returns;
 mod room;
 mod seats;
 mod shares;
+mod slow_calendars;
 mod stale_homes;
 mod status;
 mod tickets;

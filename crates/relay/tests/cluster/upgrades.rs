@@ -16,6 +16,7 @@ fn old_relay(world: &mut World, to: u32) -> impl Fn(&mut World, i64) + use<> {
     let member = Member::new(RelayId(9), [10, 0, 0, 9].into(), vec![1], Rate::ZERO);
     let first = Message::Link { hello: hello("peer"), relay: member.id };
     let load = Load {
+        calendar_s: None,
         member,
         committed: Rate::ZERO,
         firm: Rate::ZERO,

@@ -43,6 +43,38 @@ pub struct Keys {
     pub revoked: Mutex<Vec<String>>,
     /// The key file, if it is not just [`FIRST_KEY`].
     pub file: Mutex<Vec<u8>>,
+    /// By how many seconds the calendars of some relays are behind.
+    pub behind_s: Mutex<BTreeMap<RelayId, u64>>,
+}
+
+/// The keys as one relay has them, with its own calendar.
+struct KeysOf(RelayId, Arc<Keys>);
+
+impl Authority for KeysOf {
+    fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String> {
+        self.1.check(token, call, right)
+    }
+    fn withdrawal(&self, token: &str, right: Right) -> Option<Withdrawal> {
+        self.1.withdrawal(token, right)
+    }
+    fn viewer(&self, token: &str) -> Option<String> {
+        self.1.viewer(token)
+    }
+    fn role(&self, token: &str) -> Role {
+        self.1.role(token)
+    }
+    fn peer_token(&self) -> String {
+        self.1.peer_token()
+    }
+    fn secrets(&self) -> Vec<Secret> {
+        self.1.secrets()
+    }
+    fn calendar_s(&self) -> u64 {
+        self.calendar_ms() / 1000
+    }
+    fn calendar_ms(&self) -> u64 {
+        self.1.calendar_ms() - self.1.behind_s.lock().unwrap().get(&self.0).unwrap_or(&0) * 1000
+    }
 }
 
 /// The key that has signed every token but the relays' later ones.
@@ -323,7 +355,8 @@ impl World {
         let bucket = EgressBucket::new(self.now(), self.members[relay.0 as usize].capacity);
         for shard in 0..SHARDS {
             self.wires.egress.insert(self.nodes.len(), (bucket.clone(), 0));
-            let (member, authority) = (self.members[relay.0 as usize].clone(), self.keys.clone());
+            let member = self.members[relay.0 as usize].clone();
+            let authority = Arc::new(KeysOf(relay, self.keys.clone()));
             self.wires.listeners.insert(member.endpoint(shard).address, self.nodes.len());
             let (strategy, seed) = (Default::default(), self.nodes.len() as u64);
             let config =

@@ -1,0 +1,57 @@
+//! The tickets of one relay whose calendar is behind are good at the others.
+
+use std::sync::atomic::Ordering;
+
+use panorelay_proto::member::RelayId;
+
+use crate::calls::ranked;
+use crate::decisions::restart;
+use crate::places::stay;
+use crate::tickets::{LINK, Puppet, door, knock, shards};
+use crate::world::{World, take};
+
+/// A call at three relays, of which the one of this rank is 11 minutes behind.
+fn call(rank: usize, entry: usize) -> (World, RelayId) {
+    let mut world = World::new(3, 1000.0);
+    let slow = ranked(&world.members)[rank];
+    world.keys.calendar_s.store(1_000_000, Ordering::Relaxed);
+    world.keys.behind_s.lock().unwrap().insert(slow, 660);
+    world.add_camera(entry, take(1));
+    world.run(3000);
+    (world, slow)
+}
+
+#[test]
+fn a_camera_and_a_viewer_whose_tokens_have_expired_come_back_after_a_calendar_was_behind() {
+    for (rank, entry) in (0..3).flat_map(|rank| (0..3).map(move |entry| (rank, entry))) {
+        let (mut world, _) = call(rank, entry);
+        world.add_viewer(entry);
+        world.run(3000);
+        world.keys.expired.store(true, Ordering::Relaxed);
+        world.keys.behind_s.lock().unwrap().clear();
+        restart(&mut world, &[0, 1, 2]);
+        world.run(5000);
+        world.assert_all_well(12_000);
+    }
+}
+
+#[test]
+fn every_ticket_that_it_gives_a_viewer_is_good_at_another_relay() {
+    for rank in 0..3 {
+        let (mut world, slow) = call(rank, 0);
+        let first = knock(&mut world, slow.0, LINK).ticket(&world);
+        world.keys.expired.store(true, Ordering::Relaxed);
+        let mut tickets = vec![first.clone()];
+        for address in shards(&world) {
+            let viewer = Puppet::join(&mut world, address, LINK, first.clone());
+            stay(&mut world, &[viewer], 3000);
+            tickets.push(viewer.ticket(&world));
+        }
+        for ticket in tickets {
+            let address = door(&world, (slow.0 + 1) % 3);
+            let viewer = Puppet::join(&mut world, address, LINK, ticket);
+            viewer.watch(&mut world, 500);
+            assert_eq!(viewer.refusal(&world), None, "{rank}");
+        }
+    }
+}
