@@ -1,6 +1,6 @@
 /** Shows a call on a canvas. It has no buttons and no words: those are the element's. */
 
-import { areFinite, cleanInvitation, cleanLimits, cleanText } from "./clean";
+import { areFinite, cleanInvitation, cleanLimits, cleanText, complain } from "./clean";
 import { release } from "./decode/image";
 import { imagesOf, type LivePicture } from "./decode/pipeline";
 import DecodeWorker from "./decode/worker?worker&inline";
@@ -31,6 +31,8 @@ import { Headset } from "./xr/headset";
 const WASM_URL = new URL("../generated/panorelay.wasm?no-inline", import.meta.url);
 /** If it cannot be loaded, that is tried again after this long. */
 const RELOAD_MS = 2000;
+/** On a slower link one packet would take so long that it outlasted the throttle. */
+const MIN_THROTTLE_MBPS = 0.01;
 
 /** A picture that has stood for a frame and this long is frozen, and so not sharp. */
 const FROZEN_MS = 150;
@@ -204,6 +206,10 @@ export class Viewer {
   throttle(mbps?: number, delayMs = 0): void {
     const isFree = mbps === undefined || mbps === Number.POSITIVE_INFINITY;
     if (!areFinite("throttle", isFree ? 0 : mbps, delayMs)) return;
+    if (!isFree && mbps < MIN_THROTTLE_MBPS) {
+      complain(`throttle is ignored, since it needs at least ${MIN_THROTTLE_MBPS} Mbit/s`);
+      return;
+    }
     const rate = isFree ? Number.POSITIVE_INFINITY : mbps * 1e6;
     this.net?.postMessage({ type: "throttle", rate, delayMs });
   }

@@ -148,16 +148,17 @@ test("bad values from the page are named in the console, and the viewer goes on"
     eye.gaze = { yawDeg: Number.NaN, pitchDeg: 0 };
     room.rule(-1.5, "muted");
     viewer.throttle(5, Number.NaN);
+    viewer.throttle(0);
     room.setName(null as never);
     room.setName("Bea \u{1F44B}".slice(0, 5));
   });
   await guide.waitForFunction(() =>
     viewer.room.view?.participants.some((it) => it.name.trim() === "Bea"),
   );
-  await expect.poll(() => errors.length, { timeout: PATIENCE_MS }).toBeGreaterThanOrEqual(4);
+  await expect.poll(() => errors.length, { timeout: PATIENCE_MS }).toBeGreaterThanOrEqual(5);
   await settled(other);
   expect(errors.sort()).toEqual(
-    ["a bad rule", "a gaze", "the limit decoders", "throttle"].map((it) =>
+    ["a bad rule", "a gaze", "the limit decoders", "throttle", "throttle"].map((it) =>
       expect.stringContaining(it),
     ),
   );
