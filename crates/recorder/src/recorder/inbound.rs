@@ -56,6 +56,14 @@ pub(super) struct Inbound {
     arrival: Option<(Key, Arrival)>,
 }
 
+impl Inbound {
+    /// The relay at the other end, if it has asked to be told all.
+    pub fn asker(&self) -> Option<RelayId> {
+        let hello = self.hello.as_ref().filter(|it| it.right == Right::Peer)?;
+        hello.restored.filter(|_| self.granted.is_some())
+    }
+}
+
 /// Stands for the call in checks of rights that are not about one call.
 fn any_call() -> CallName {
     "cluster".parse().expect("it is a valid name")
@@ -322,11 +330,14 @@ impl Server<'_> {
             RecorderMessage::Delete { mut manifest } => {
                 self.authorise_afresh(conn, Right::Administer, &manifest.call)?;
                 self.store.allow_delete(now, &manifest.key())?;
-                let known = self.store.takes.get(&manifest.key()).map(|it| &it.manifest.holders);
-                let mut unknown = 0;
-                manifest.holders.retain(|relay| {
-                    let is_known = known.is_some_and(|it| it.contains(relay))
-                        || self.peers.members.iter().any(|member| member.id == *relay);
+                let own = self.store.takes.get(&manifest.key()).map(|it| &it.manifest);
+                let is_member = |relay| self.peers.members.iter().any(|it| it.id == relay);
+                // Those of an earlier deletion count too.
+                let earlier = own.filter(|it| it.deleted).into_iter().flat_map(|it| &it.holders);
+                let mut unknown = earlier.filter(|&&relay| !is_member(relay)).count();
+                manifest.holders.retain(|&relay| {
+                    let is_known =
+                        is_member(relay) || own.is_some_and(|it| it.holders.contains(&relay));
                     unknown += usize::from(!is_known);
                     is_known || unknown <= MAX_UNKNOWN_HOLDERS
                 });

@@ -19,6 +19,10 @@ use super::store::Store;
 use crate::params::params;
 use crate::{ArchiveMode, ArchiveRequest, ArchivedTakes};
 
+/// How many relays a listing names as known to the disk, beyond the members. Clients can make up more
+/// than a message holds.
+const MAX_REMEMBERED: usize = 1024;
+
 /// The most listings that a relay has the archive make at once.
 const MAX_ARCHIVE_LISTINGS: usize = 4;
 
@@ -151,6 +155,8 @@ impl Source<'_> {
     fn standing(&self) -> Standing {
         let witness = &self.store.witness;
         let ids = self.peers.members.iter().map(|member| member.id);
+        let remembered = &self.store.remembers;
+        let listed = ids.clone().filter(|relay| remembered.contains(relay));
         Standing {
             stamps: witness.stamps(self.store.calendar_ms(self.now)),
             witnessed: self.peers.members.iter().flat_map(|it| witness.witnessed(it.id)).collect(),
@@ -158,7 +164,7 @@ impl Source<'_> {
             unheard_disks: witness.unheard_disks(),
             caught_up_with: self.peers.contacts.caught_up_with.clone(),
             stopped: self.peers.contacts.stopped(self.now),
-            remembers: self.store.remembers.clone(),
+            remembers: listed.chain(remembered.iter().copied().take(MAX_REMEMBERED)).collect(),
             hides_takes: self.store.unread.hides_takes,
             is_restored: self.peers.restored.is_some(),
             has_archive: witness.has_archive,

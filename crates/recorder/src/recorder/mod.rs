@@ -161,7 +161,14 @@ impl Recorder {
                 self.store.fall_behind();
             }
             self.peers.must_greet |= self.peers.contacts.note_who_has_left(self.store.me, &members);
+            // One that asked to be told all before it was listed could not be dialled, and asks only once.
+            let is_new = |relay: &RelayId| {
+                listed.contains(relay) && self.peers.members.iter().all(|it| it.id != *relay)
+            };
+            let askers =
+                Vec::from_iter(self.inbounds.values().filter_map(Inbound::asker).filter(is_new));
             self.peers.members = members;
+            askers.into_iter().for_each(|relay| self.peers.tell_all(self.ticked_at, relay));
             for (key, take) in &mut self.store.takes {
                 take.candidates.clear();
                 self.store.stale.insert(key.clone());

@@ -7,7 +7,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::*;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
-use panorelay_recorder::{DiskEvent, DiskRequest};
+use panorelay_recorder::{DiskEvent, DiskRequest, Task};
 
 use crate::site::{FPS, Site, take};
 
@@ -113,6 +113,64 @@ fn a_tombstone_keeps_few_of_the_holders_that_only_its_sender_knows_of() {
         let Manifest { deleted, holders, .. } = &on_disk(&site, relay)[0];
         assert!(*deleted && holders.contains(&RelayId(1)) && holders.is_superset(&known));
         assert_eq!(holders.range(RelayId(100)..).count(), 8);
+    }
+}
+
+#[test]
+fn deleting_a_take_again_adds_no_more_made_up_holders() {
+    let mut site = cramped(2, &[]);
+    for round in 1..20 {
+        let holders = (100 * round..100 * round + 8).map(RelayId).collect();
+        let manifest = Manifest { holders, ..manifest("yard", 1) };
+        site.pester(0, 1, &[hello(Right::Administer), RecorderMessage::Delete { manifest }]);
+        site.run(0.5);
+    }
+    assert_eq!(on_disk(&site, 0)[0].holders.len(), 8);
+}
+
+#[test]
+fn made_up_holders_on_a_disk_fail_no_read_of_another_call() {
+    let made_up = |id: u32| Manifest {
+        deleted: true,
+        holders: (0..250).map(|it| RelayId(4_000_000_000 + 250 * id + it)).collect(),
+        ..manifest("yard", id as usize)
+    };
+    let mut site = cramped(2, &Vec::from_iter((0..420).map(made_up)));
+    site.relays.iter_mut().flat_map(|it| &mut it.recorder).for_each(|it| it.set_max_takes(1 << 16));
+    assert_records(&mut site);
+    site.finish();
+    site.check_lengths();
+    site.operate(Task::List, "").unwrap();
+}
+
+#[test]
+fn a_relay_that_is_listed_long_after_its_start_catches_up() {
+    let crowd = Manifest {
+        deleted: true,
+        holders: (1000..1250).map(RelayId).collect(),
+        ..manifest("yard", 1)
+    };
+    let crowds = [
+        Manifest { holders: (2000..2250).map(RelayId).collect(), ..crowd.clone() },
+        Manifest { take: manifest("yard", 2).take, ..crowd },
+    ];
+    // With made-up relays, there is no room for it as a peer before it is listed.
+    for (late_s, tombstones) in [(10.0, &[][..]), (1.0, &crowds)] {
+        let mut site = cramped(7, tombstones);
+        let all = site.members.clone();
+        site.wipe(6);
+        site.unlist_last();
+        (0..6).for_each(|relay| site.start(relay));
+        site.run(10.0);
+        site.members = all.clone();
+        site.start(6);
+        site.run(late_s);
+        assert!(site.relays[6].disk.is_behind);
+        for recorder in site.relays.iter_mut().flat_map(|it| &mut it.recorder) {
+            recorder.set_members(all.clone());
+        }
+        site.run(10.0);
+        assert!(!site.relays[6].disk.is_behind, "listed {late_s} s late");
     }
 }
 

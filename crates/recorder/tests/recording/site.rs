@@ -30,6 +30,8 @@ pub const OPERATOR: usize = 60_001;
 /// Connections, and what is on its way along them.
 #[derive(Default)]
 struct Wires {
+    /// Whether each message must be short enough to be decoded.
+    checks_lengths: bool,
     /// Who is acting.
     node: usize,
     /// Each open end's node. A connection's ends have an even number and the next.
@@ -55,6 +57,11 @@ impl Net for Wires {
     }
 
     fn send(&mut self, conn: ConnId, message: Message) {
+        if self.checks_lengths {
+            let mut bytes = Vec::new();
+            message.encode(&mut bytes);
+            Message::decode(&bytes).expect("a real connection would end here");
+        }
         self.flying.push_back((ConnId(conn.0 ^ 1), Event::Message(message)));
     }
 
@@ -285,6 +292,10 @@ impl Site {
     /// The home that the camera would replace now.
     pub fn stuck_home(&mut self) -> Option<RelayId> {
         self.uploader.as_mut().unwrap().stuck_home(self.now)
+    }
+
+    pub fn check_lengths(&mut self) {
+        self.wires.checks_lengths = true;
     }
 
     pub fn kill_camera(&mut self) {
