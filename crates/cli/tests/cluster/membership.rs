@@ -58,6 +58,15 @@ impl Etcd {
         kill_process(Pid::from_child(&self.process.as_ref().unwrap().0), signal).unwrap();
     }
 
+    /// Asks for something about one key, which is in Base64.
+    fn ask(&self, what: &str, key: &str) -> Value {
+        let tls = "--noproxy * --cacert ca.pem --cert relay.pem";
+        let arguments = format!(r#"{tls} -d {{"key":"{key}"}} {}/v3/kv/{what}"#, self.url());
+        let output =
+            Command::new("curl").args(arguments.split(' ')).current_dir(&self.folder).output();
+        serde_json::from_slice(&output.unwrap().stdout).unwrap_or_default()
+    }
+
     fn arguments(&self) -> String {
         let folder = self.folder.path().display();
         format!("--etcd-lease-s 2 --etcd-ca {folder}/ca.pem --etcd-certificate {folder}/relay.pem")
@@ -155,6 +164,59 @@ fn one_lost_relay_is_missed_even_by_one_that_joins_later() {
         let output = Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap();
         String::from_utf8(output.stderr).unwrap().contains("relay 2")
     });
+}
+
+/// The keys /panorelay/members/2 and /panorelay/members/roll/2.
+const RECORD_OF_2: &str = "L3Bhbm9yZWxheS9tZW1iZXJzLzI=";
+const ROLL_OF_2: &str = "L3Bhbm9yZWxheS9tZW1iZXJzL3JvbGwvMg==";
+
+/// Asserts that a listing through a relay fails for want of relays 1 and 2.
+fn assert_misses_two(live: &LiveCall, relay: usize) {
+    all_say(live, [relay], "it is ready", |it| it.etcd_trouble.is_none() && it.working_members > 0);
+    let arguments = format!("recording list --relay {}", live.cluster.entries()[relay]);
+    let output = Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("1, 2"), "{output:?}");
+}
+
+#[test]
+fn relays_that_were_all_lost_at_once_are_missed_by_one_that_joins_later() {
+    let etcd = Etcd::new();
+    let mut live = etcd.live(3);
+    (0..3).for_each(|relay| live.cluster.kill(relay).unwrap());
+    eventually("the last lease has run out", || etcd.ask("range", RECORD_OF_2)["kvs"].is_null());
+    live.cluster.add(1).unwrap();
+    assert_misses_two(&live, 3);
+}
+
+#[test]
+fn lost_relays_are_put_on_the_roll_of_an_etcd_that_has_lost_its_data() {
+    let mut etcd = Etcd::new();
+    let mut live = etcd.live(3);
+    (1..3).for_each(|relay| live.cluster.kill(relay).unwrap());
+    etcd.process = None;
+    etcd.start("empty");
+    eventually("it is on the roll", || !etcd.ask("range", ROLL_OF_2)["kvs"].is_null());
+    assert!(etcd.ask("range", RECORD_OF_2)["kvs"].is_null(), "most are missing");
+}
+
+#[test]
+fn a_relay_that_was_down_does_not_undo_the_deletion_of_a_lost_one() {
+    let etcd = Etcd::new();
+    let mut live = etcd.live(4);
+    let folder = live.cluster.plan().folder.clone();
+    let lists = |relay: usize, holds: fn(&Member) -> bool| {
+        let members = read_members(&folder.join(format!("members-{relay}.jsonl"))).unwrap();
+        members.iter().any(|it| it.id.0 == 2 && holds(it))
+    };
+    [0, 2].into_iter().for_each(|relay| live.cluster.kill(relay).unwrap());
+    eventually("it is lost", || lists(1, |it| it.is_lost));
+    eventually("it is deleted", || !etcd.ask("deleterange", RECORD_OF_2)["deleted"].is_null());
+    eventually("it is removed", || !lists(1, |_| true));
+    assert!(lists(0, |it| !it.draining));
+    live.cluster.restart(0).unwrap();
+    eventually("it stays removed", || !lists(0, |_| true));
+    assert!(etcd.ask("range", RECORD_OF_2)["kvs"].is_null());
 }
 
 #[test]

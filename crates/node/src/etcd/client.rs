@@ -1,4 +1,4 @@
-//! The six calls of etcd's gRPC API that membership needs.
+//! The seven calls of etcd's gRPC API that membership needs.
 
 use std::error::Error;
 use std::path::PathBuf;
@@ -83,6 +83,17 @@ impl Client {
     pub async fn put(&mut self, key: String, value: Vec<u8>, lease: i64) -> Result<i64, EtcdError> {
         let put = Put { key: key.into(), value, lease };
         Ok(self.ask::<Done>("/etcdserverpb.KV/Put", put).await?.header.revision)
+    }
+
+    /// Writes all keys or none, and none unless the conditions hold. Returns etcd's revision.
+    pub async fn put_all(
+        &mut self,
+        puts: Vec<Put>,
+        conditions: Vec<Unchanged>,
+    ) -> Result<i64, EtcdError> {
+        let steps = puts.into_iter().map(|put| Step { put }).collect();
+        let transaction = Transaction { conditions, steps };
+        Ok(self.ask::<Done>("/etcdserverpb.KV/Txn", transaction).await?.header.revision)
     }
 
     pub async fn grant(&mut self, life: Duration) -> Result<i64, EtcdError> {

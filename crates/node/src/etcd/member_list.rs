@@ -45,8 +45,13 @@ struct Entry {
 
 impl Entry {
     fn mark_absent(&mut self) {
-        self.is_lost |= !self.member.draining;
+        self.is_lost |= !self.member.draining || self.member.is_lost;
         self.absent.get_or_insert(0);
+    }
+
+    /// Has the next tick forget it.
+    fn remove(&mut self) {
+        (self.absent, self.is_lost, self.is_kept) = (Some(FORGET_TICKS), false, false);
     }
 }
 
@@ -99,8 +104,46 @@ impl MemberList {
         let Some(entry) = self.entries.get_mut(&relay) else { return };
         entry.mark_absent();
         if std::mem::take(&mut entry.is_kept) {
-            (entry.absent, entry.is_lost) = (Some(FORGET_TICKS), false);
+            entry.remove();
         }
+    }
+
+    /// The roll has a relay that has neither left nor been kept. Returns whether that is news.
+    pub fn note_lost(&mut self, member: Member) -> bool {
+        let id = member.id;
+        let was_working = !member.draining || member.is_lost;
+        let is_news = self
+            .entries
+            .get(&id)
+            .is_none_or(|it| it.absent.is_some() && !it.is_lost && was_working);
+        if is_news {
+            self.enter(false, Member { is_lost: true, ..member });
+            self.mark_absent(id);
+        }
+        is_news
+    }
+
+    /// The roll says that a relay has drained. Returns whether that is news.
+    pub fn note_drained(&mut self, relay: RelayId) -> bool {
+        let Some(entry) = self.lost_entry(relay) else { return false };
+        (entry.is_lost, entry.is_kept) = (false, false);
+        (entry.member.draining, entry.member.is_lost) = (true, false);
+        true
+    }
+
+    /// The roll says that a relay's last record was kept, so only an operator can have taken it
+    /// away. Returns whether that is news.
+    pub fn note_deleted(&mut self, relay: RelayId) -> bool {
+        self.lost_entry(relay).map(Entry::remove).is_some()
+    }
+
+    fn lost_entry(&mut self, relay: RelayId) -> Option<&mut Entry> {
+        self.entries.get_mut(&relay).filter(|it| it.absent.is_some() && it.is_lost)
+    }
+
+    /// The members that etcd lacks, and that have not drained.
+    pub fn missing(&self) -> impl Iterator<Item = &Member> {
+        self.entries.values().filter(|it| it.absent.is_some() && it.is_lost).map(|it| &it.member)
     }
 
     /// Comes before entering a whole new list, which may be that of an etcd that has lost its data.
@@ -112,6 +155,10 @@ impl MemberList {
             // It may have been back meanwhile.
             entry.member.has_left = false;
         }
+    }
+
+    pub fn has(&self, relay: RelayId) -> bool {
+        self.entries.contains_key(&relay)
     }
 
     /// What etcd holds for a relay.

@@ -6,6 +6,7 @@
 mod client;
 mod member_list;
 mod proto;
+mod roll;
 mod stamps;
 #[cfg(test)]
 mod tests;
@@ -25,7 +26,8 @@ pub use tonic::transport::Uri;
 
 use self::client::Client;
 use self::member_list::{FORGET_LEASES, MemberList, TICKS_PER_LEASE};
-use self::proto::Record;
+use self::proto::{Put, Record};
+use self::roll::Roll;
 use self::stamps::Stamping;
 use crate::relay::{parse_member, read_members, write_members};
 
@@ -88,6 +90,7 @@ pub struct Membership {
     /// The revision at which its own record was last written.
     written: i64,
     stamping: Stamping,
+    roll: Roll,
 }
 
 impl Membership {
@@ -106,8 +109,20 @@ impl Membership {
         relay.set_rejoining(is_rejoining);
         relay.set_members(members);
         let prefix = format!("/{}/members/", config.cluster);
-        let (changed, client, lease, seen, written, stamping) = Default::default();
-        Ok(Self { config, relay, prefix, list, changed, client, lease, seen, written, stamping })
+        let (changed, client, lease, seen, written, stamping, roll) = Default::default();
+        Ok(Self {
+            config,
+            relay,
+            prefix,
+            list,
+            changed,
+            client,
+            lease,
+            seen,
+            written,
+            stamping,
+            roll,
+        })
     }
 
     /// Keeps the relay listed and its list current until `stop`, and then takes it out of etcd.
@@ -220,6 +235,8 @@ impl Membership {
     fn on_listing(&mut self, records: &[Record]) {
         let had_left = self.list.members().iter().any(|it| it.has_left);
         self.list.mark_all_absent();
+        self.roll.names.clear();
+        self.roll.draining.clear();
         if had_left {
             self.relay.set_members(self.list.members());
         }
@@ -265,7 +282,8 @@ impl Membership {
     async fn put(&mut self, member: &Member, lease: i64) -> Result<i64, EtcdError> {
         let key = format!("{}{}", self.prefix, member.id);
         let value = serde_json::to_vec(member).expect("a member has only string keys");
-        self.client().put(key, value, lease).await
+        let puts = vec![Put { key: key.into(), value, lease }, self.roll_entry(member)];
+        self.client().put_all(puts, Vec::new()).await
     }
 
     fn on_changes(&mut self, changes: proto::Changes) {
@@ -278,7 +296,12 @@ impl Membership {
 
     fn on_record(&mut self, record: &Record, is_listed: bool) {
         let number = str::from_utf8(&record.key).ok().and_then(|it| it.strip_prefix(&self.prefix));
-        let Some(id) = number.and_then(|number| number.parse().ok()).map(RelayId) else { return };
+        let Some(id) = number.and_then(|number| number.parse().ok()).map(RelayId) else {
+            return self.on_roll(record);
+        };
+        if !record.value.is_empty() {
+            self.roll.revisions.insert(id, record.revision);
+        }
         let had_left = self.list.has_left(id);
         match parse_member(&record.value) {
             Ok(member) if member.id == id && member.has_left && is_listed => {
@@ -318,6 +341,7 @@ impl Membership {
                 self.prefix
             );
         }
+        self.tend_roll().await?;
         if renewed.elapsed() >= self.config.lease / RENEWALS_PER_LEASE {
             *renewed = Instant::now();
             self.renew().await?;

@@ -31,6 +31,40 @@ pub(super) struct Put {
     pub lease: i64,
 }
 
+/// `TxnRequest`.
+#[derive(Message)]
+pub(super) struct Transaction {
+    #[prost(message, repeated, tag = "1")]
+    pub conditions: Vec<Unchanged>,
+    #[prost(message, repeated, tag = "2")]
+    pub steps: Vec<Step>,
+}
+
+/// `Compare`, of the revision at which a key last changed. That is 0 if there is no such key.
+#[derive(Message)]
+pub(super) struct Unchanged {
+    #[prost(int32, tag = "2")]
+    target: i32,
+    #[prost(bytes = "vec", tag = "3")]
+    key: Vec<u8>,
+    #[prost(int64, tag = "6")]
+    revision: i64,
+}
+
+impl Unchanged {
+    pub fn since(key: Vec<u8>, revision: i64) -> Self {
+        const MOD: i32 = 2;
+        Self { target: MOD, key, revision }
+    }
+}
+
+/// `RequestOp`.
+#[derive(Message)]
+pub(super) struct Step {
+    #[prost(message, required, tag = "2")]
+    pub put: Put,
+}
+
 /// Any request about a lease: its life when it is granted, and afterwards its number.
 #[derive(Message)]
 pub(super) struct Number {
@@ -51,7 +85,7 @@ pub(super) struct Header {
     pub revision: i64,
 }
 
-/// `PutResponse` and `LeaseRevokeResponse`.
+/// `PutResponse`, `TxnResponse` and `LeaseRevokeResponse`.
 #[derive(Message)]
 pub(super) struct Done {
     #[prost(message, required, tag = "1")]

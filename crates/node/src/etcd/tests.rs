@@ -96,3 +96,85 @@ async fn a_relay_stops_awaiting_the_stamps_of_an_etcd_that_is_down_or_silent() {
         tokio::time::timeout(Duration::from_secs(60), membership.run(stop)).await.unwrap();
     }
 }
+
+/// A record and its key on the roll, as they are written at `revision`.
+fn written(membership: &Membership, member: &Member, revision: i64) -> [Record; 2] {
+    let Put { key, value, .. } = membership.roll_entry(member);
+    let own = (format!("/c/members/{}", member.id).into(), serde_json::to_vec(member).unwrap());
+    [own, (key, value)].map(|(key, value)| Record { key, value, revision })
+}
+
+fn gone(is_lost: bool) -> Member {
+    Member { draining: true, capacity: Rate::ZERO, is_lost, ..member(1) }
+}
+
+fn left() -> Member {
+    Member { has_left: true, ..gone(false) }
+}
+
+/// Starts with a last known list that has relay 0 and these.
+fn knowing(others: &[Member]) -> Membership {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("members.jsonl");
+    write_members(&path, &[&[member(0)], others].concat()).unwrap();
+    recalling("http://127.0.0.1:1", Some(path)).0
+}
+
+/// Whether relay 1 is still listed, and due to be written back, long after this listing.
+fn is_missed_after(mut membership: Membership, listing: &[Record]) -> bool {
+    membership.on_listing(listing);
+    membership.list.insert(member(0));
+    (0..2 * FORGET_LEASES * TICKS_PER_LEASE).for_each(|_| _ = membership.list.tick());
+    let is_listed = membership.list.members().len() == 2;
+    assert_eq!(membership.list.to_keep(RelayId(0)).len(), usize::from(is_listed));
+    is_listed
+}
+
+#[test]
+fn the_roll_shows_who_is_lost_whatever_the_last_known_list_says() {
+    for known in [&[][..], &[member(1)], &[gone(false)], &[gone(true)]] {
+        for (last, is_lost) in [(member(1), true), (left(), false), (gone(true), false)] {
+            let membership = knowing(known);
+            let [_, on_roll] = written(&membership, &last, 5);
+            assert_eq!(is_missed_after(membership, &[on_roll]), is_lost, "{known:?} {last:?}");
+        }
+        let mut membership = knowing(known);
+        membership.on_listing(&written(&membership, &gone(true), 5));
+        assert_eq!(membership.list.present(RelayId(1)), Some(&gone(true)));
+    }
+}
+
+#[test]
+fn a_relay_that_was_known_to_be_lost_is_still_missed_in_an_empty_etcd() {
+    assert!(is_missed_after(knowing(&[gone(true)]), &[]));
+    assert!(!is_missed_after(knowing(&[gone(false)]), &[]));
+}
+
+#[test]
+fn an_etcd_from_a_snapshot_does_not_remove_a_relay_that_has_been_back_since() {
+    for last in [left(), gone(true)] {
+        let mut membership = knowing(&[]);
+        let ([_, old], back) =
+            (written(&membership, &last, 5), written(&membership, &member(1), 9));
+        membership.on_listing(&back);
+        assert!(is_missed_after(membership, &[old]));
+    }
+}
+
+#[test]
+fn a_relay_that_died_in_its_drain_is_missed_until_one_that_saw_the_drain_has_forgotten_it() {
+    let draining = Member { draining: true, ..member(1) };
+    let on_roll = || [written(&knowing(&[]), &draining, 5).into_iter().last().unwrap()];
+    assert!(is_missed_after(knowing(&[]), &on_roll()));
+    assert!(is_missed_after(knowing(&[member(1)]), &on_roll()));
+
+    let mut witness = knowing(&[gone(false)]);
+    witness.on_listing(&on_roll());
+    witness.list.insert(member(0));
+    assert!(witness.roll_lacks().is_empty());
+    (0..=FORGET_LEASES * TICKS_PER_LEASE).for_each(|_| _ = witness.list.tick());
+    let [(Put { key, value, .. }, 5)] = <[_; 1]>::try_from(witness.roll_lacks()).unwrap() else {
+        panic!("it would replace a later key");
+    };
+    assert!(!is_missed_after(knowing(&[]), &[Record { key, value, revision: 6 }]));
+}

@@ -156,6 +156,11 @@ impl Recorder {
             if self.store.was_restored && members.iter().any(is_new) {
                 self.store.fall_behind();
             }
+            // A new disk has caught up with too few, if it hears of a member only once that is lost.
+            let has_missed = members.iter().any(|it| it.is_lost && is_new(it));
+            if self.store.was_behind && has_missed && !self.peers.members.is_empty() {
+                self.store.fall_behind();
+            }
             // Any member may have saved a take with one that is no longer looked for.
             if self.peers.forget_removed(&listed) {
                 self.store.fall_behind();
