@@ -95,6 +95,20 @@ impl Member {
         self.draining && self.capacity == Rate::ZERO
     }
 
+    /// Whether it is gone after a drain, in which it has handed on what it had.
+    pub fn has_drained(&self) -> bool {
+        self.is_gone() && !self.is_lost
+    }
+
+    /// Stands for who is on a list, but for those that have drained.
+    pub fn digest(members: &[Self]) -> u64 {
+        let mut hasher = blake3::Hasher::new();
+        for member in members.iter().filter(|it| !it.has_drained()) {
+            hasher.update(&member.id.0.to_le_bytes());
+        }
+        hasher.finalize().as_bytes().first_chunk().map_or(0, |&bytes| u64::from_le_bytes(bytes))
+    }
+
     /// Whether the two relays' addresses say that they run on one host.
     pub fn shares_host_with(&self, other: &Self) -> bool {
         self.host == other.host || self.host.is_loopback() && other.host.is_loopback()

@@ -1,7 +1,7 @@
 //! The client that lists, reads and deletes recordings, through any relay.
 //!
 //! It learns the member list from the relay that it enters by, and asks every member what it
-//! holds. No relay keeps an index of others' disks, so there is none to be stale or lost.
+//! holds, and every other that one of those lists. No relay keeps an index of others' disks, so there is none to be stale or lost.
 
 mod archive_view;
 mod erasure;
@@ -95,6 +95,8 @@ pub struct AdminClient {
     stage: Stage,
     connections: Vec<Connection>,
     listing: Listing,
+    /// The digest of the entry's member list.
+    known: Option<u64>,
     /// Whether all relays have been asked again, because they could not answer for the silent ones.
     has_relisted: bool,
     first_round: Option<FirstRound>,
@@ -131,6 +133,7 @@ impl AdminClient {
             request,
             stage: Stage::Entering,
             listing: Listing::default(),
+            known: None,
             has_relisted: false,
             first_round: None,
             refusal: None,
@@ -214,6 +217,8 @@ impl AdminClient {
                 self.listing.silent.remove(&relay);
                 if matches!(self.stage, Stage::Entering) {
                     self.ask_all(now, at, &members, net);
+                } else if self.first_round.is_none() {
+                    self.ask_unknown(now, &members);
                 }
             }
             (RecorderMessage::Frame { key, units }, Stage::Reading(reading), _)
@@ -263,6 +268,20 @@ impl AdminClient {
         }
         self.connections.push(entry);
         (self.stage, self.next_tick) = (Stage::Collecting, now);
+        self.known = Some(Member::digest(members));
+    }
+
+    /// The entry's list may be old, so whoever is on another relay's list is asked too.
+    fn ask_unknown(&mut self, now: Time, members: &[Member]) {
+        for member in members.iter().filter(|member| !member.has_drained()) {
+            if !self.listing.answered.contains(&member.id) && self.listing.silent.insert(member.id)
+            {
+                let connection = Connection::new(now, member.recorder());
+                self.listing.disputed.insert(member.id);
+                self.connections.insert(0, Connection { member: Some(member.id), ..connection });
+                self.next_tick = now;
+            }
+        }
     }
 
     /// One relay's refusal may be its own fault, as with a wrong clock. The request fails with it only
@@ -506,7 +525,8 @@ impl Machine for AdminClient {
                 ))
                 .send(conn, net);
                 let members = matches!(self.stage, Stage::Entering);
-                RecorderMessage::List { call: call.clone(), members }.send(conn, net);
+                RecorderMessage::List { call: call.clone(), members, known: self.known }
+                    .send(conn, net);
             }
         }
         self.drop_connections(net, |_, connection| now - connection.heard > TIMEOUT);

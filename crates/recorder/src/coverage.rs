@@ -47,7 +47,10 @@ impl Listing {
             let disks = self.standings.get(&relay).map_or(&[][..], |standing| &standing.disks);
             disks.iter().any(|&(of, own)| of == relay && own != disk)
         };
-        let is_removed = |relay| !self.answered.contains(&relay) && !self.silent.contains(&relay);
+        let is_removed = |relay| {
+            !self.answered.contains(&relay)
+                && (!self.silent.contains(&relay) || self.disputed.contains(&relay))
+        };
         let would_doubt = |home: &Standing| {
             let replaced = Vec::from_iter(home.disks.iter().filter(is_replaced));
             let has_removed = home.disks.iter().any(|&(relay, _)| is_removed(relay));
@@ -91,6 +94,11 @@ impl Listing {
         others.filter(move |(_, standing)| is_behind(standing)).map(|(&relay, _)| relay)
     }
 
+    /// Whether none that answered follows etcd, so that a silent relay may have a new partner there.
+    pub fn may_lack_members(&self) -> bool {
+        !self.standings.is_empty() && self.standings.values().all(|it| it.has_old_list)
+    }
+
     /// Believes no relay whose disk disowns a stamp that another keeps of it, for the two may not have
     /// met yet. Any may have been given new stamps in the time that the listing `took`.
     pub(super) fn doubt_rolled_back(&mut self, took: TimeDelta) {
@@ -115,7 +123,7 @@ impl Listing {
     fn can_answer_for(&self, unheard: RelayId) -> bool {
         let others = || self.answered.iter().filter(move |&&relay| relay != unheard);
         let standings = || others().filter_map(|relay| self.standings.get(relay));
-        if self.restored_without(unheard).next().is_some() {
+        if self.restored_without(unheard).next().is_some() || self.may_lack_members() {
             return false;
         }
         if standings().any(|standing| standing.caught_up_with.contains(&unheard)) {

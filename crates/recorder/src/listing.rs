@@ -19,6 +19,8 @@ pub struct Listing {
     pub answered: BTreeSet<RelayId>,
     /// Members that did not.
     pub silent: BTreeSet<RelayId>,
+    /// Members that only others than the entry list. They have been added, or else removed.
+    pub disputed: BTreeSet<RelayId>,
     /// Those of them that refused to, and why.
     pub refused: BTreeMap<RelayId, Refusal>,
     /// How far each relay has caught up, if it said.

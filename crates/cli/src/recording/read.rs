@@ -105,8 +105,12 @@ pub fn hidden_takes(listing: &Listing) -> Option<String> {
              and has not heard every member"
         )
     });
+    let unsure = listing.may_lack_members().then(|| {
+        "no relay that answered reaches etcd, where others may have been added".to_owned()
+    });
     let refusals = unread
         .chain(restored)
+        .chain(unsure)
         .chain(refusals(listing))
         .map(|refusal| format!("; {refusal}"))
         .collect::<String>();

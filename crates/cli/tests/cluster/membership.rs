@@ -220,6 +220,24 @@ fn a_relay_that_was_down_does_not_undo_the_deletion_of_a_lost_one() {
 }
 
 #[test]
+fn a_listing_does_without_a_silent_relay_only_while_another_follows_etcd() {
+    let mut etcd = Etcd::new();
+    let mut live = etcd.live(3);
+    let arguments = format!("recording list --relay {}", live.cluster.entries()[0]);
+    let list = || Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap();
+    let folders = [0, 1, 2].map(|relay| live.cluster.plan().recordings(relay));
+    eventually("they have caught up", || !folders.iter().any(|it| it.join("behind").exists()));
+    etcd.process = None;
+    all_say(&live, 0..3, "etcd is missed", |status| status.etcd_trouble.is_some());
+    assert!(list().status.success());
+    live.cluster.isolate(2).unwrap();
+    let output = list();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("reaches etcd"), "{output:?}");
+    etcd.start("data");
+    eventually("it lists", || list().status.success());
+}
+
+#[test]
 fn with_etcd_down_calls_go_on_fail_over_and_start_even_after_a_restart() {
     let mut etcd = Etcd::new();
     let mut live = etcd.live(3);

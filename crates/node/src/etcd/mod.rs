@@ -57,6 +57,8 @@ pub trait Listed: Send + Sync {
     fn member(&self) -> Member;
     /// Takes a new member list.
     fn set_members(&self, members: Vec<Member>);
+    /// Hears whether etcd may have members that it has not been given.
+    fn set_list_is_old(&self, _is_old: bool) {}
     /// Hears whether it left in order before this start, and so may be forgotten until it is in etcd again.
     fn set_rejoining(&self, _is_rejoining: bool) {}
     /// Takes no more frames. Returns whether that is so.
@@ -97,6 +99,7 @@ impl Membership {
     /// Gives the relay the last known list, if there is one. Fails only on unreadable TLS files.
     pub fn new(config: Config, relay: Arc<dyn Listed>) -> io::Result<Self> {
         relay.await_stamps(true);
+        relay.set_list_is_old(true);
         config.tls.load()?;
         let mut list = MemberList::default();
         let last_known = config.last_known.iter().flat_map(|path| read_members(path)).flatten();
@@ -169,8 +172,14 @@ impl Membership {
         let mut urls = self.config.urls.clone();
         // Relays spread over etcd's members, and over time when they all have to come back.
         fastrand::shuffle(&mut urls);
+        let mut failures = 0;
         loop {
-            let Err(error) = self.follow(&urls[0]).await;
+            let Err(error) = self.follow(&urls[0], &mut failures).await;
+            failures += 1;
+            // The loss of one of etcd's members is not to fail reads.
+            if failures == urls.len() {
+                self.relay.set_list_is_old(true);
+            }
             self.client = None;
             self.relay.set_etcd_trouble(Some(error.to_string()));
             urls.rotate_left(1);
@@ -180,11 +189,12 @@ impl Membership {
     }
 
     /// Follows one of etcd's members until something fails.
-    async fn follow(&mut self, url: &Uri) -> Result<Infallible, EtcdError> {
+    async fn follow(&mut self, url: &Uri, failures: &mut usize) -> Result<Infallible, EtcdError> {
         self.client = Some(Client::connect(url, &self.config.tls).await?);
         self.renew().await?;
         self.stamping = Stamping::default();
         self.tend_stamps().await;
+        let is_resumed = self.seen.is_some();
         let seen = match self.seen {
             Some(seen) => seen,
             None => self.load().await?,
@@ -198,10 +208,19 @@ impl Membership {
         let mut ticks = interval(self.config.lease / TICKS_PER_LEASE);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut renewed = Instant::now();
+        // A watch that resumes has not brought what was missed by the first tick, which is at once.
+        let (mut ticked, current_at) = (0, 1 + u64::from(is_resumed));
         while self.seen.is_some() {
             tokio::select! {
                 changes = watch.next() => self.on_changes(changes?),
-                _ = ticks.tick() => self.tick(&mut renewed).await?,
+                _ = ticks.tick() => {
+                    self.tick(&mut renewed).await?;
+                    ticked += 1;
+                    if ticked == current_at {
+                        *failures = 0;
+                        self.relay.set_list_is_old(false);
+                    }
+                }
             }
         }
         Err(EtcdError("the lease has expired, or changes were missed".into()))

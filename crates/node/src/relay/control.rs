@@ -155,6 +155,10 @@ impl Listed for Control {
         self.set_members(members);
     }
 
+    fn set_list_is_old(&self, is_old: bool) {
+        self.recorder.act(move |_, recorder, _| recorder.set_list_is_old(is_old)).ok();
+    }
+
     fn set_rejoining(&self, is_rejoining: bool) {
         self.recorder.act(move |_, recorder, net| recorder.set_rejoining(is_rejoining, net)).ok();
     }

@@ -68,6 +68,10 @@ pub enum RecorderMessage {
         call: Option<CallName>,
         /// Whether to name the cluster's other relays, and to list the archive too.
         members: bool,
+        /// The [`Member::digest`] of the list that the operator goes by. A relay with another names
+        /// its members too.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        known: Option<u64>,
     },
     /// From an operator: asks for one frame. Answered by `Frame` or `Missing`, not always in the
     /// order asked.
@@ -202,6 +206,9 @@ pub struct Standing {
     /// Whether its disk is new or from the past, and it has yet to catch up with some member.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_restored: bool,
+    /// Whether it is out of touch with etcd, and so would not know of a relay that has been added.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_old_list: bool,
     /// Its disk's stamps, as of this answer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stamps: Option<Stamps>,

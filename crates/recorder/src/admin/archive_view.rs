@@ -136,7 +136,7 @@ impl AdminClient {
         self.listing.silent.insert(relay);
         self.listing.archive = ArchiveAnswer::Silent;
         let call = self.request.call.clone();
-        RecorderMessage::List { call, members: true }.send(conn, net);
+        RecorderMessage::List { call, members: true, known: self.known }.send(conn, net);
         true
     }
 }

@@ -81,7 +81,7 @@ impl AdminClient {
                 self.listing.answered.remove(&relay);
                 self.listing.silent.insert(relay);
                 let call = self.request.call.clone();
-                RecorderMessage::List { call, members: false }.send(conn, net);
+                RecorderMessage::List { call, members: false, known: self.known }.send(conn, net);
             }
         }
         has_asked

@@ -382,14 +382,14 @@ impl Server<'_> {
                 }
             }
             RecorderMessage::Alive { .. } => {}
-            RecorderMessage::List { call, members } => {
+            RecorderMessage::List { call, members, known } => {
                 self.authorise_afresh(conn, Right::Read, call.as_ref().unwrap_or(&any_call()))?;
                 if members && !self.peers.has_members {
                     let detail = "the relay has yet to learn who the cluster's members are";
                     return Err(Refusal::new(Reason::Full, detail));
                 }
                 let hello = self.hello(conn)?.clone();
-                self.listings.begin((conn, hello), call, members, self.archiver.mode)?;
+                self.listings.begin((conn, hello), call, (members, known), self.archiver.mode)?;
             }
             RecorderMessage::Read { key, frame, archived, apart, digest } => {
                 let source = if archived { Source::Archive(apart) } else { Source::Disk };

@@ -6,6 +6,7 @@ use std::ops::Bound;
 use panorelay_proto::access::{Authority, Right};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::member::Member;
 use panorelay_proto::recording::{
     ArchiveAnswer, ArchiveReport, FrameSet, Key, Manifest, RecorderHello, RecorderMessage, Standing,
 };
@@ -41,6 +42,8 @@ struct PendingListing {
     call: Option<CallName>,
     /// Whether the client entered by this relay, which then names the members and lists the archive.
     is_entry: bool,
+    /// The digest of the member list that the client goes by.
+    known: Option<u64>,
     archive: ArchiveListing,
     archive_report: Option<ArchiveReport>,
     /// How far the relay had caught up when it began. What it learns later may not be listed.
@@ -77,7 +80,7 @@ impl Listings {
         &mut self,
         (conn, hello): (ConnId, RecorderHello),
         call: Option<CallName>,
-        is_entry: bool,
+        (is_entry, known): (bool, Option<u64>),
         archive: ArchiveMode,
     ) -> Result<(), Refusal> {
         if self.has(conn) {
@@ -93,6 +96,7 @@ impl Listings {
             hello,
             call,
             is_entry,
+            known,
             archive,
             archive_report: None,
             standing: None,
@@ -171,6 +175,7 @@ impl Source<'_> {
             with_archive: (self.peers.members.iter().map(|member| member.id))
                 .filter(|&it| witness.had_archive(it))
                 .collect(),
+            has_old_list: self.peers.has_old_list,
         }
     }
 
@@ -209,7 +214,10 @@ impl Source<'_> {
                 *after = Some(key.clone());
                 (take.own_manifest(), take.held.clone(), take.has_tail)
             } else {
-                let members = if is_entry { self.peers.members.to_vec() } else { Vec::new() };
+                let differs =
+                    listing.known.is_some_and(|it| it != Member::digest(&self.peers.members));
+                let members =
+                    if is_entry || differs { self.peers.members.to_vec() } else { Vec::new() };
                 let (relay, archive) = (self.store.me, *archive);
                 let archive_report =
                     listing.archive_report.take().map(|it| self.visible(it, hello));

@@ -181,6 +181,11 @@ impl Recorder {
         }
     }
 
+    /// Says whether relays may have been added that it has not been told of.
+    pub fn set_list_is_old(&mut self, is_old: bool) {
+        self.peers.has_old_list = is_old;
+    }
+
     /// Says whether the relay left the cluster in order before this start, and has yet to rejoin it.
     pub fn set_rejoining(&mut self, is_rejoining: bool, net: &mut dyn Net) {
         if self.peers.rejoining.is_some() != is_rejoining {

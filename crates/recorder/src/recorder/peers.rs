@@ -108,6 +108,8 @@ pub(super) struct Peers {
     pub neighbours: Vec<Member>,
     /// Whether it has been given that list. Until then it knows only of itself.
     pub has_members: bool,
+    /// Whether it is out of touch with etcd, from which that list comes.
+    pub has_old_list: bool,
     pub contacts: Contacts,
     /// This relay, while its disk may lack whole takes and some member has yet to tell it all.
     pub restored: Option<RelayId>,

@@ -259,7 +259,11 @@ fn listings_share_a_bounded_part_of_each_tick_and_one_call_costs_only_its_own_ta
     let listing = |call: Option<&str>| {
         [
             hello.clone(),
-            RecorderMessage::List { call: call.map(|it| it.parse().unwrap()), members: false },
+            RecorderMessage::List {
+                call: call.map(|it| it.parse().unwrap()),
+                members: false,
+                known: None,
+            },
         ]
     };
 

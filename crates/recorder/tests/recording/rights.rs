@@ -153,7 +153,10 @@ fn an_expired_token_finishes_reading_but_lists_and_deletes_nothing_and_reads_no_
     };
     assert!(desk.accepts(reader, read(1)));
     assert!(!desk.accepts(reader, read(2)));
-    assert!(!desk.accepts(lister, RecorderMessage::List { call: Some(hall()), members: false }));
+    assert!(!desk.accepts(
+        lister,
+        RecorderMessage::List { call: Some(hall()), members: false, known: None }
+    ));
     assert!(!desk.accepts(deleter, RecorderMessage::Delete { manifest: manifest(1) }));
 }
 
