@@ -16,6 +16,7 @@ for as long as frames are kept, as a drain did. A camera is stopped before it is
 Each earlier take has a thread and its own limit of 512 MiB meanwhile.
 
 **What is left as it was.** A publisher that its user stops after a relay has said why it does not save, as with a full disk, waits 10 s. It now names the frames.
+At first, any frame that was saved after the refusal made it wait the minute, and those from just before a refusal often are: `a_full_disk_is_refused_aloud_and_the_call_goes_on` failed 3 runs of 4. Now saving must have got past the refusal.
 
 **Tests.** `takes_that_begin_in_an_outage_cost_no_frame_of_their_own_or_of_the_last`,
 `a_publish_that_ends_in_an_outage_waits_while_frames_are_kept_and_then_names_them`.

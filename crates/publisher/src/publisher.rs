@@ -71,8 +71,8 @@ pub struct Publisher {
     /// The newest saved frame, and its level.
     newest_saved: Option<(Frame, Option<Level>)>,
     lost: u64,
-    /// Whether a relay has said why it does not save, since a frame was last saved.
-    is_refused: bool,
+    /// How many frames had been recorded when a relay said why it cannot save, until saving has got past those.
+    refused_at: Option<u64>,
     bytes: usize,
     next_progress: Time,
 }
@@ -100,7 +100,7 @@ impl Publisher {
             saved: 0,
             newest_saved: None,
             lost: 0,
-            is_refused: false,
+            refused_at: None,
             bytes: 0,
             next_progress: now + PROGRESS_EVERY,
         })
@@ -242,7 +242,7 @@ impl Publisher {
                 since = now;
             }
             // A user who has been told why nothing is saved, and stops it, is not kept waiting.
-            let is_futile = self.is_refused && (self.config.should_stop)();
+            let is_futile = self.refused_at.is_some() && (self.config.should_stop)();
             if now - since >= if self.live && !is_futile { patience() } else { RELAY_TIMEOUT } {
                 break;
             }
@@ -303,7 +303,9 @@ impl Publisher {
             }
             Output::NotSaving { relay, why } => {
                 let take = of_take();
-                self.is_refused |= earlier.is_none();
+                if earlier.is_none() {
+                    self.refused_at = Some(self.recorded);
+                }
                 self.config.warn(format!("relay {relay} is not saving the recording{take}: {why}"));
             }
             _ => {}
@@ -353,7 +355,9 @@ impl Publisher {
                 }
                 Output::Uplink(uplink) => self.config.notice(format!("Uplink: {uplink}")),
                 Output::Saved { frame, level, .. } => {
-                    (self.saved, self.is_refused) = (self.saved + 1, false);
+                    self.saved += 1;
+                    // Frames from before a refusal are still saved after it.
+                    self.refused_at.take_if(|recorded| self.saved + self.lost >= *recorded);
                     let is_newest = self.newest_saved.is_none_or(|(newest, _)| frame > newest);
                     let before = is_newest.then(|| self.newest_saved.replace((frame, level)));
                     if before.is_some_and(|it| it.is_none_or(|(_, before)| before != level)) {
