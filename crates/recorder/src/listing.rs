@@ -180,12 +180,9 @@ impl Account {
 }
 
 impl Listing {
-    /// The takes that have not been deleted, each call's in the order in which relays first saw them.
-    /// Their numbers are only cameras' dates. Those from before relays noted that come first.
+    /// The takes that have not been deleted.
     pub fn kept(&self) -> impl Iterator<Item = &Copies> {
-        let mut kept = Vec::from_iter(self.takes.values().filter(|it| !it.manifest.deleted));
-        kept.sort_by_key(|&Copies { manifest, .. }| (&manifest.call, manifest.owner.began_ms()));
-        kept.into_iter()
+        self.takes.values().filter(|copies| !copies.manifest.deleted)
     }
 
     /// Whether a saved take could exist of which no relay that answered has heard.

@@ -235,6 +235,7 @@ impl Recording {
     fn add(&mut self, next: Self) {
         self.id = self.id.min(next.id);
         self.takes.extend(next.takes);
+        self.takes.sort();
         self.stuck.extend(next.stuck);
         self.end_ms = self.end_ms.max(next.end_ms);
         self.seconds += next.seconds;
@@ -282,10 +283,10 @@ mod tests {
     }
 
     #[test]
-    fn a_visits_takes_stay_in_the_order_in_which_they_began() {
+    fn a_visits_takes_are_in_order_although_relays_saw_the_later_one_first() {
         let mut visit = take(9);
         visit.add(take(5));
-        assert_eq!(visit.takes, [TakeId(9), TakeId(5)]);
+        assert_eq!(visit.takes, [TakeId(5), TakeId(9)]);
     }
 
     #[test]
