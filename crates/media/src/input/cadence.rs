@@ -60,7 +60,7 @@ impl Cadence {
 
     /// Notes the next picture's timestamp.
     pub fn note(&mut self, time_s: f64) {
-        if let Some(last_s) = self.last_s.replace(time_s).filter(|_| !self.is_thinned) {
+        if let Some(last_s) = self.last_s.replace(time_s) {
             self.shortfalls.push_front(self.interval_s - (time_s - last_s));
             self.shortfalls.truncate((MEMORY_S / self.interval_s).ceil() as usize);
         }
@@ -74,6 +74,8 @@ impl Cadence {
     /// How long before its timestamp a picture may be shown, and how long after.
     pub fn tolerances_s(&self) -> (f64, f64) {
         let jitter_s = self.shortfalls.iter().copied().fold(0.0, f64::max).min(MAX_JITTER_S);
+        // Short steps are no jitter where pictures are meant to be left out.
+        let jitter_s = if self.is_thinned { 0.0 } else { jitter_s };
         let even_s = self.interval_s / 2.0 + HYSTERESIS_S.min(self.interval_s / 4.0);
         (even_s + jitter_s / 2.0, even_s + 2.0 * jitter_s)
     }

@@ -121,6 +121,16 @@ struct Backlog {
     is_stale: bool,
 }
 
+impl Backlog {
+    /// Notes a frame whose time is a `step` after the last one's. Returns whether it is part of the backlog.
+    fn pass(&mut self, step: Duration, interval: Duration, is_filler: bool) -> bool {
+        // The wait for a gap that was left out has held nothing up.
+        self.length = self.length.saturating_sub(step.max(interval));
+        // A picture is overdue only once the next frame is due.
+        if is_filler { !self.length.is_zero() } else { self.length >= interval }
+    }
+}
+
 /// What is done about dual fisheye.
 enum Lenses {
     /// No picture has been bright enough to tell. If it is fisheye it is stitched with this field of
@@ -397,9 +407,11 @@ impl Input {
             // Frames come at their own pace again.
             self.backlog.length = Duration::ZERO;
         }
-        self.backlog.length = self.backlog.length.saturating_sub(interval);
         let is_stale = self.backlog.is_stale && !self.is_hurried;
-        !self.backlog.length.is_zero() && (is_stale || decoded.frame.is_filler)
+        let step_s = decoded.frame.origin.time_s - self.origin.time_s;
+        let step = Duration::try_from_secs_f64(step_s).ok().filter(|_| !is_starting);
+        self.backlog.pass(step.unwrap_or(interval), interval, decoded.frame.is_filler)
+            && (is_stale || decoded.frame.is_filler)
     }
 }
 
@@ -529,6 +541,37 @@ mod tests {
         let mut command = Command::new("sh");
         command.args(["-c", script]).stderr(std::process::Stdio::piped());
         Input::start("input", command, |_| (), None, Timing::default(), timeout).err()
+    }
+
+    /// Which frames are skipped, at one a second. Each has the seconds for which it was awaited, those by
+    /// which its time follows the last one's, and whether it only fills a gap.
+    fn skipped(frames: &[(f64, f64, bool)]) -> Vec<usize> {
+        let options = ["-f", "lavfi"].map(String::from);
+        let mut input = Input::open("color=s=128x64:r=1:d=1", &options, None, HUNG * 6).unwrap();
+        input.due = Some(Instant::now());
+        let is_skipped = |&nth: &usize| {
+            let (wait_s, step_s, is_filler) = frames[nth];
+            let origin = Origin { time_s: input.origin.time_s + step_s, ..input.origin.clone() };
+            let frame = timeline::Frame { picture: None, sound: Vec::new(), is_filler, origin };
+            let silence = Duration::from_secs_f64(wait_s);
+            let decoded =
+                Decoded { frame, arrived: input.arrived + silence, silence, is_last: false };
+            let is_overdue = input.is_overdue(&decoded, silence);
+            (input.arrived, input.origin) = (decoded.arrived, decoded.frame.origin);
+            is_overdue
+        };
+        (0..frames.len()).filter(is_skipped).collect()
+    }
+
+    #[test]
+    fn a_picture_that_comes_on_time_after_seconds_is_not_skipped() {
+        assert_eq!(skipped(&[(2.01, 1.0, true), (0.0, 1.0, false)]), [0]);
+        assert_eq!(skipped(&[(2.6, 1.0, true), (0.0, 1.0, false)]), [0]);
+        // A longer gap has been left out.
+        assert!(skipped(&[(5.01, 5.0, false), (5.01, 5.0, false)]).is_empty());
+        // These were held up.
+        let next = (0.0, 1.0, false);
+        assert_eq!(skipped(&[(4.01, 1.0, false), next, next, next]), [0, 1, 2]);
     }
 
     #[test]

@@ -28,6 +28,8 @@ const MAX_GAP_S: f64 = 1.0;
 const LOOKAHEAD: usize = 3;
 /// A picture that is no later than this leaves those after it in step with their sound.
 const HARMLESS_DELAY_S: f64 = 0.04;
+/// No camera's pictures are this close, unless they were held up.
+const HELD_UP_S: f64 = 0.004;
 /// How much sound ffmpeg may hold until more comes, or until its end. That alone is not worth telling of.
 const FLUSHED_S: f64 = 0.02;
 /// The most that a codec adds to sound, to fill its last packet.
@@ -169,7 +171,8 @@ impl Timeline {
         // A picture is due whatever its own timestamp says, if those after it need the next frames.
         let mut upcoming = self.pictures.iter().take(self.burst().max(LOOKAHEAD) + 1).zip(0..);
         let is_due = upcoming.any(|((at_s, _), nth)| {
-            let is_counted = nth == 0 || !self.cadence.is_thinned;
+            let is_held_up = self.is_live && at_s - picture_s.unwrap_or(0.0) < HELD_UP_S;
+            let is_counted = nth == 0 || !self.cadence.is_thinned || is_held_up;
             self.frames == 0
                 || (is_counted && *at_s <= time_s + f64::from(nth) * interval_s + early_s)
         });

@@ -319,3 +319,105 @@ fn known_issue_late_sound_that_is_lost_just_as_the_clock_steps_back_is_out_of_st
     let played = stepped_back(&clip, 3000, &[PICTURE, SOUND]);
     assert!(in_step(&played) > 5, "the sound is in step: {:?}", played.beeps);
 }
+
+/// A clip whose `tracks` leave, and are stamped, in uneven bursts from 2 to 8 s. At `at_ms` the whole clock steps
+/// back by `back_ms`.
+fn stepped_among_bursts(
+    clip: &[Tag],
+    tracks: &[u8],
+    (seed, at_ms, back_ms): (u64, u32, u32),
+) -> Played {
+    let (mut sent, mut random, mut end_ms) =
+        (repeated(clip, 3), fastrand::Rng::with_seed(seed), 2000);
+    for tag in
+        sent.iter_mut().filter(|it| tracks.contains(&it.kind) && (2000..8000).contains(&it.ms))
+    {
+        while tag.ms > end_ms {
+            end_ms = 8000.min(end_ms + 10 + random.u32(..20).pow(2));
+        }
+        tag.ms = end_ms;
+    }
+    sent.sort_by_key(|tag| tag.ms);
+    let stamp = |tag: &Tag| if tag.ms >= at_ms { tag.ms - back_ms } else { tag.ms };
+    timed(restamped(&sent, stamp), sent.iter().map(|tag| tag.ms), 30)
+}
+
+#[test]
+fn a_step_back_among_packets_that_were_held_up_leaves_sound_in_step() {
+    let clip = tags(30, AAC);
+    let cases = [(1, 3000, 200), (2, 5000, 500), (3, 2300, 800)];
+    each([&[PICTURE, SOUND][..], &[PICTURE], &[SOUND]], |tracks| {
+        each(cases, |case| {
+            let played = stepped_among_bursts(&clip, tracks, case);
+            assert!(in_step(&played) == 11, "{tracks:?} {case:?} {:?}", played.beeps);
+            // Three times 180 pictures, and no second of stills.
+            assert!(played.pictures.len() < 570, "{tracks:?} {case:?} {}", played.pictures.len());
+        });
+    });
+}
+
+/// From 2 s on pictures leave, and are stamped, every 200 ms. At `at_ms` the whole clock steps back by `back_ms`.
+fn stepped_among_even_bursts(at_ms: u32, back_ms: u32) -> Played {
+    let mut sent = repeated(&tags(30, AAC), 2);
+    for tag in sent.iter_mut().filter(|tag| tag.kind == PICTURE && tag.ms > 2000) {
+        tag.ms = tag.ms.next_multiple_of(200);
+    }
+    sent.sort_by_key(|tag| tag.ms);
+    let stamp = |tag: &Tag| if tag.ms >= at_ms { tag.ms - back_ms } else { tag.ms };
+    timed(restamped(&sent, stamp), sent.iter().map(|tag| tag.ms), 30)
+}
+
+#[test]
+fn a_step_back_among_even_bursts_is_not_taken_for_a_clock_that_turns_coarse() {
+    each([2100, 2500], |at_ms| ends_in_step(stepped_among_even_bursts(at_ms, 600)));
+}
+
+#[test]
+#[should_panic(expected = "the sound is in step")]
+fn known_issue_a_step_back_that_hides_the_gap_before_the_first_burst_puts_sound_out_of_step() {
+    ends_in_step(stepped_among_even_bursts(2100, 170));
+}
+
+#[test]
+#[should_panic(expected = "the sound is in step")]
+fn known_issue_a_clock_of_both_tracks_that_turns_very_coarse_can_put_sound_out_of_step() {
+    let stamp = |tag: &Tag| if tag.ms >= 4444 { tag.ms / 1000 * 1000 } else { tag.ms };
+    ends_in_step(in_real_time(&tags(30, AAC), 30, stamp));
+}
+
+#[test]
+fn a_clock_whose_tick_is_a_little_longer_than_a_frame_gives_the_true_rate() {
+    each([(30, 40), (24, 50), (30, 36)], |case @ (fps, tick_ms)| {
+        let made = repeated(&tags(fps, AAC), 3);
+        let sent = restamped(&made, |tag| ticking(tag, 0, tick_ms, tick_ms));
+        let mut played = timed(sent, made.iter().map(|tag| tag.ms), fps);
+        let is_true =
+            played.rates.last().is_some_and(|it| (it / f64::from(fps) - 1.0).abs() < 0.05);
+        assert!(played.losses.is_empty() && is_true, "{case:?} {played:?}");
+        assert!(in_step(&played) == 11, "{case:?} {:?}", played.beeps);
+        played.pictures.dedup();
+        assert!(played.pictures.len() >= 18 * fps as usize, "{case:?} {played:?}");
+    });
+}
+
+#[test]
+fn a_fast_camera_whose_pictures_are_stamped_in_bursts_has_one_in_each_frame() {
+    let clip = tags(60, AAC);
+    // How often they leave, and whether they are stamped then or with the clock's last tick.
+    each([(200, true), (1000, true), (40, false)], |case @ (every_ms, is_held_up)| {
+        let mut sent = repeated(&clip, 2);
+        for tag in sent.iter_mut().filter(|tag| tag.kind == PICTURE) {
+            tag.ms = match tag.ms {
+                2001..8000 if is_held_up => tag.ms.next_multiple_of(every_ms),
+                ms if is_held_up => ms,
+                ms => ms / every_ms * every_ms,
+            };
+        }
+        sent.sort_by_key(|tag| tag.ms);
+        let mut played = Played::pushed(Container::Flv, flv(sent), 60);
+        assert!(played.losses.is_empty() && played.rates == [30.0], "{case:?} {played:?}");
+        assert!(in_step(&played) == 11, "{case:?} {:?}", played.beeps);
+        played.pictures.dedup();
+        assert!(played.pictures.len() >= 355, "{case:?} {} {played:?}", played.pictures.len());
+    });
+}

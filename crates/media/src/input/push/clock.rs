@@ -93,7 +93,10 @@ impl Clock {
             if kind == Kind::Sound { 0 } else { self.unheard.saturating_add(is_new.into()) };
         let stamp = match kind {
             Kind::Picture => self.spread.place(stamp, is_new, self.other_time()),
-            Kind::Sound => self.sound_spread.place(stamp, true, None),
+            Kind::Sound => {
+                self.sound_spread.is_led_slow = Some(self.spread.counted_step().is_some());
+                self.sound_spread.place(stamp, true, None)
+            }
         };
         let stamp = self.stalls[own].correct(stamp);
         let stamp = if kind == Kind::Picture { self.smoother.smooth(stamp) } else { stamp };

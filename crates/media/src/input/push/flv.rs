@@ -55,7 +55,8 @@ impl Flv {
         }
         let shown_after = if kind == Kind::Picture { composition_ms(body) * TICKS_A_MS } else { 0 };
         let is_key = content == Content::Key;
-        Some(Piece { kind, codec: codec.clone()?, time, shown_after, is_key, bytes })
+        let is_twin = is_new && self.clock.spread.has_twin();
+        Some(Piece { kind, codec: codec.clone()?, time, shown_after, is_key, is_twin, bytes })
     }
 }
 

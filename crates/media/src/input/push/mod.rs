@@ -30,7 +30,7 @@ pub use self::piece::Container;
 use self::piece::Kind;
 pub(super) use self::pump::Pump;
 pub use self::pump::Sequel;
-use self::rate::{MAX_USUAL_STEP, frame_rate};
+use self::rate::{MAX_USUAL_STEP, frame_rate, picture_times};
 use self::window::Window;
 use super::ledger::Ledger;
 use super::probe::Prober;
@@ -112,7 +112,7 @@ impl Push {
                 "its pictures share timestamps that all but stand still: they have no frame rate";
             return Err(Error::Unreadable(why.into()));
         }
-        let times: Vec<_> = push.window.times(Kind::Picture).collect();
+        let times = picture_times(push.window.kept());
         push.probe.fps = frame_rate(push.probe.fps, &times);
         check_shape(push.probe.size, push.probe.fps)?;
         Ok(push)
@@ -199,7 +199,10 @@ impl Push {
         // Pictures that would only be dropped are not converted, nor sent down the pipe.
         let ratio = probe.fps / fps;
         let spacing_s = (ratio >= 1.5).then(|| 1.0 / fps - 0.5 / probe.fps);
-        let thinning = spacing_s.map(|it| format!("select=not(lt(t-prev_selected_t\\,{it})),"));
+        // Their count goes too, for those that were held up and are stamped alike.
+        let by_count = format!("gte(n-prev_selected_n\\,{})", ratio.round());
+        let thinning =
+            spacing_s.map(|it| format!("select=not(lt(t-prev_selected_t\\,{it}))+{by_count},"));
         let thinning = thinning.unwrap_or_default();
         // A camera that returns a little faster goes on at its take's rate, until that proves too low.
         let most_fps =

@@ -58,12 +58,14 @@ impl MpegTs {
         if is_coded && !is_start {
             self.scanner.scan(is_hevc, &packet[payload_at..]);
         }
+        let mut is_twin = false;
         if is_start {
             let is_new =
                 is_coded && self.scanner.begin(is_hevc, pes_payload(&packet[payload_at..]));
             let stamped =
                 restamp(&mut packet[payload_at..], |it| self.clock.place(kind, it, is_new));
             (track.is_in_packet, times) = (stamped.is_some(), stamped.flatten());
+            is_twin = is_new && times.is_some() && self.clock.spread.has_twin();
         }
         match pieces.last_mut() {
             _ if !track.is_in_packet => {}
@@ -72,7 +74,7 @@ impl MpegTs {
                 let (time, shown_after) = (times.map(|it| it.0), times.map_or(0, |it| it.1));
                 let is_key = time.is_some() && starts_keyframe(&packet[payload_at..], &track.codec);
                 let (codec, bytes) = (track.codec.clone(), packet.into());
-                pieces.push(Piece { kind, codec, time, shown_after, is_key, bytes });
+                pieces.push(Piece { kind, codec, time, shown_after, is_key, is_twin, bytes });
             }
         }
         Some(())

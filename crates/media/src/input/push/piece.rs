@@ -42,6 +42,8 @@ pub struct Piece {
     pub shown_after: i64,
     /// Whether that packet is known to be a keyframe.
     pub is_key: bool,
+    /// Whether it is the second picture with that time, and not more of the first.
+    pub is_twin: bool,
     pub bytes: Vec<u8>,
 }
 

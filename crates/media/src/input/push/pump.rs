@@ -186,7 +186,7 @@ fn pass_on(
         let is_decoded = decoded[piece.kind as usize] == Some(piece.codec.id);
         let can_rewind = |time: &i64| is_decoded && first_key.is_some_and(|key| key <= *time);
         missed = missed.or(sound_time.filter(|time| can_rewind(time) && held.has_missed(*time)));
-        let is_reordered = is_decoded && held.is_reordered(piece);
+        let (is_reordered, is_twin) = (is_decoded && held.is_reordered(piece), piece.is_twin);
         new_fps = new_fps.or_else(|| {
             let time = picture_time?;
             if let Some((since, counted)) = window.slowness().counted
@@ -197,7 +197,7 @@ fn pass_on(
             // A decoder that is left before its first keyframe would be taken to have failed.
             let is_tight = spurt.note(time, fps) && first_key.is_some();
             let ahead = is_tight.then(|| Spurt::rate(time, fps, window.ahead()));
-            meter.note(time, fps).or(ahead.flatten())
+            meter.note(time, is_twin, fps).or(ahead.flatten())
         });
         // The decoder is left between two pictures, so that its last is whole and has all before it.
         let is_between = picture_time.is_some() && !is_reordered;

@@ -1,7 +1,7 @@
 //! A stream's frame rate, from its pictures' timestamps.
 
 use super::clock::SECOND;
-use super::piece::Kind;
+use super::piece::{Kind, Piece};
 
 /// No frame rate is taken to be higher.
 const MAX_FPS: f64 = 240.0;
@@ -96,9 +96,9 @@ struct Period {
 
 impl RateMeter {
     /// Notes a picture, and gives the frame rate once that is sure to be above `fps`.
-    pub fn note(&mut self, time: i64, fps: f64) -> Option<f64> {
+    pub fn note(&mut self, time: i64, is_twin: bool, fps: f64) -> Option<f64> {
         let rates = self.0.iter_mut().zip(RISES).map(|(period, (rise, length))| {
-            let (one, next) = period.note(time, length)?;
+            let (one, next) = period.note(time, is_twin, length)?;
             let (least, most) = (one.min(next), one.max(next));
             (least > rise * fps && most < ALIKE * least).then_some(most)
         });
@@ -108,9 +108,9 @@ impl RateMeter {
 
 impl Period {
     /// The rates of the last two periods, at the end of each.
-    fn note(&mut self, time: i64, length: i64) -> Option<(f64, f64)> {
+    fn note(&mut self, time: i64, is_twin: bool, length: i64) -> Option<(f64, f64)> {
         let (first, last) = self.span.unwrap_or((time, time));
-        self.steps += usize::from(time != last);
+        self.steps += usize::from(time != last || is_twin);
         self.span = Some((first, time));
         if time - first < length {
             return None;
@@ -132,6 +132,15 @@ pub fn near_usual(found: f64) -> Option<f64> {
     let doubt = |fps: &f64| (fps / found - 1.0).abs();
     let nearest = USUAL_RATES.into_iter().min_by(|a, b| doubt(a).total_cmp(&doubt(b)));
     nearest.filter(|fps| doubt(fps) < MAX_DOUBT)
+}
+
+/// The times of the pictures among `pieces`. The second of only two with one time is put just after the first:
+/// the clock's tick is a little longer than a frame. More than two were held up.
+pub fn picture_times<'a>(pieces: impl Iterator<Item = &'a Piece>) -> Vec<i64> {
+    let all =
+        Vec::from_iter(pieces.filter_map(|it| Some((it.time_of(Kind::Picture)?, it.is_twin))));
+    let is_last = |nth: usize| all.get(nth + 1).is_some_and(|next| next.0 != all[nth].0);
+    (0..all.len()).map(|nth| all[nth].0 + i64::from(all[nth].1 && is_last(nth))).collect()
 }
 
 /// The frame rate that ffprobe has `found`, which is exact, unless the pictures' `times` belie it.

@@ -32,6 +32,12 @@ pub struct Spread {
     pictures: i64,
     /// The latest earlier ones, newest first: the step to the next, and how many pictures had it.
     ticks: VecDeque<(i64, i64)>,
+    /// The step to this timestamp, and how much longer the pictures of each of the latest needed than the step
+    /// to theirs, newest first. Pictures that were held up need no longer, however uneven their bursts.
+    before: i64,
+    losses: VecDeque<i64>,
+    /// For sound: whether the pictures' clock is slow. Nothing else could tell that its own is, or put that right.
+    pub is_led_slow: Option<bool>,
     /// The time that pictures with timestamps of their own have spanned, and how many they were.
     usual: (i64, i64),
     /// How far apart the pictures of this timestamp are put, and the most that is added to it.
@@ -81,6 +87,11 @@ impl Spread {
         (self.plan.1 == i64::MAX).then_some(self.plan.0)
     }
 
+    /// Whether the newest picture is the second of its timestamp, and has been left at the time of the first.
+    pub fn has_twin(&self) -> bool {
+        self.pictures == 2 && self.added() == 0
+    }
+
     fn added(&self) -> i64 {
         ((self.pictures - 1).max(0) * self.plan.0).min(self.plan.1)
     }
@@ -103,13 +114,17 @@ impl Spread {
         self.has_rate |= pictures > 0 && step >= MIN_STEP * pictures;
         self.plan = (0, 0);
         let (tentative, usual) = (self.tentative.take(), self.usual.0.checked_div(self.usual.1));
+        let before = std::mem::replace(&mut self.before, step);
+        let loss = usual.map_or(0, |usual| pictures * usual - before);
+        // A far longer step is a gap, which says nothing of the clock.
+        self.losses.push_front(if loss < -2 * usual.unwrap_or(0) { 0 } else { loss });
+        self.losses.truncate(MEMORY);
         if pictures == 0 || !(1..=MAX_TICK).contains(&step) {
-            // A clock that turns coarse first steps back to its last tick.
-            self.debt += if (-MAX_TICK / 2..0).contains(&step) {
-                pictures * usual.unwrap_or(0) - step
-            } else {
-                0
-            };
+            // A clock that turns coarse first steps back to its last tick, before any timestamp is shared.
+            let is_first = pictures <= 1 && self.ticks.iter().all(|it| it.1 == 1);
+            if is_first && (-MAX_TICK / 2..0).contains(&step) {
+                self.debt += pictures * usual.unwrap_or(0) - step;
+            }
             return self.tempo.skip(now);
         }
         let shared = self.remember(step, pictures);
@@ -128,8 +143,10 @@ impl Spread {
         if shared < self.ticks.len().min(2) && !self.is_coarse {
             return;
         }
+        // A slow clock loses time at each timestamp, and one that steps back only at one.
+        let lost = self.losses.iter().sum::<i64>() - self.losses.iter().max().unwrap_or(&0);
         // Otherwise the gap that a burst has filled may just have been forgotten.
-        let is_short = self.debt >= MIN_DEBT;
+        let is_short = self.debt >= MIN_DEBT && lost >= 2 * usual.unwrap_or(0);
         let goes_on = was_slow || (is_short && self.ticks.iter().take(2).all(|it| it.1 > 1));
         let is_likely = was_slow || (is_short && shared == MEMORY);
         let fits = usual.is_some_and(|usual| 10 * mean >= 9 * usual || !is_short);
@@ -140,6 +157,7 @@ impl Spread {
         };
         // The pictures' true step if their clock is slow, and the time that it lost before this was known.
         let slow = match (usual, self.tempo.verdict) {
+            _ if self.is_led_slow == Some(false) => None,
             (Some(usual), _) if goes_on && mean < MIN_SUDDEN_STEP.min(usual / 2) => {
                 Some((usual, all * usual - span))
             }
@@ -162,7 +180,9 @@ impl Spread {
             }
             (Some(usual), _) if is_likely && is_faster(usual) && mean < MIN_KEPT_STEP => {
                 self.tentative = if was_slow { tentative } else { Some(self.offset) };
-                Some((usual, self.debt.min(all * usual - span)))
+                // Sound has had to wait for the pictures to be found slow.
+                let most = if self.is_led_slow.is_some() { MAX_TICK } else { all * usual - span };
+                Some((usual, self.debt.min(most)))
             }
             _ => None,
         };
@@ -200,7 +220,13 @@ impl Spread {
         let needed = (pictures - 1) * usual;
         // By their count the last of them is well after its timestamp, and the gap has room for it.
         let is_after = 2 * (self.debt + needed) > 3 * usual && 2 * (step - usual) > needed;
-        self.is_coarse |= is_after && self.age <= MAX_AGE;
+        // If it has none for all that they seem late, the clock has stepped back.
+        let is_within = self.debt + needed <= step + usual;
+        if pictures > 1 && 2 * self.debt < -3 * usual {
+            // These fill the gap before them, and no later step makes a coarse clock of that.
+            self.age = u32::MAX;
+        }
+        self.is_coarse |= is_after && is_within && self.age <= MAX_AGE;
         self.is_coarse &= shared > usize::from(pictures == 1);
         self.debt = match shared {
             0 => self.ticks.iter().map(|it| usual - it.0).sum::<i64>().min(0),

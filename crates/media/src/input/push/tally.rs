@@ -59,7 +59,11 @@ impl Tally {
 
     /// Notes a picture that has come out. ffmpeg moves one whose timestamp goes back to that of the last.
     pub fn see_picture(&mut self, time: i64) {
-        let own = self.awaited.range(..=time + ROUNDING).next_back().or(self.awaited.first());
+        // A second one with the same time must not stand in for a later one that is thinned out.
+        let is_again = self.spacing.is_some()
+            && self.decoded.front().is_some_and(|it| (it - time).abs() <= ROUNDING);
+        let later = self.awaited.first().filter(|_| !is_again);
+        let own = self.awaited.range(..=time + ROUNDING).next_back().or(later);
         if let Some(&own) = own {
             self.awaited.remove(&own);
         }
