@@ -37,3 +37,8 @@ Both came with the fix for coarse clocks. We kept that, since more streams are o
 by 0.1 s for one start in six with ticks of 250 ms, and by up to 0.8 s with ticks of a second (`known_issue_a_clock_of_both_tracks_that_turns_very_coarse_can_put_sound_out_of_step`).
 We tried taking any long step after a stop for a clock that has caught up. That mended 3 of the 23 streams in the fourth and fifth rows, and none of those that the fix had made worse.
 Not spreading sound at all put 35 more of the 108 out of step. We undid both.
+
+## Also seen
+
+**Sound that was held up is heard at its timestamps,** with or without a step, and does not fill the gap before them as pictures do. With bursts of up to 400 ms it is distorted and that late while they last, and in step within 2 s of their end. So it was before those fixes.
+No fix has been tried (`known_issue_sound_that_is_stamped_late_in_bursts_is_heard_late_while_they_last`).

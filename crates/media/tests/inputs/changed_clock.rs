@@ -421,3 +421,11 @@ fn a_fast_camera_whose_pictures_are_stamped_in_bursts_has_one_in_each_frame() {
         assert!(played.pictures.len() >= 355, "{case:?} {} {played:?}", played.pictures.len());
     });
 }
+
+#[test]
+#[should_panic(expected = "the sound is in step")]
+fn known_issue_sound_that_is_stamped_late_in_bursts_is_heard_late_while_they_last() {
+    let played = stepped_among_bursts(&tags(30, AAC), &[SOUND], (1, 0, 0));
+    let is_in_step = played.beeps.iter().all(|(_, lag_ms)| lag_ms.abs() <= 100);
+    assert!(is_in_step, "the sound is in step: {:?}", played.beeps);
+}
