@@ -52,11 +52,16 @@ impl Listing {
                 && (!self.silent.contains(&relay) || self.disputed.contains(&relay))
         };
         let would_doubt = |home: &Standing| {
-            let replaced = Vec::from_iter(home.disks.iter().filter(is_replaced));
+            let mut replaced = Vec::from_iter(home.disks.iter().filter(is_replaced).map(|it| it.0));
+            let is_unmet =
+                |relay| !home.disks.is_empty() && home.disks.iter().all(|it| it.0 != relay);
+            let unmet =
+                self.standings.iter().filter(|(relay, it)| it.is_replaced && is_unmet(**relay));
+            replaced.extend(unmet.map(|(relay, _)| relay));
             let has_removed = home.disks.iter().any(|&(relay, _)| is_removed(relay));
             replaced.len() + usize::from(has_removed) >= 2 && !manifest.is_closed()
                 || home.unheard_disks.iter().any(|&relay| is_removed(relay))
-                || replaced.iter().any(|(relay, _)| home.unheard_disks.contains(relay))
+                || replaced.iter().any(|relay| home.unheard_disks.contains(relay))
         };
         let mut homes = manifest.pair.relays.iter().filter_map(|home| self.standings.get(home));
         (!manifest.is_closed() || manifest.is_end_presumed())

@@ -73,6 +73,12 @@ pub struct KeptStamps {
     /// A number for each relay's disk, which changes when that is replaced or put back.
     #[serde(default)]
     pub disks: BTreeMap<RelayId, u64>,
+    /// The relays that are known to have had another disk before that one.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub replaced: BTreeSet<RelayId>,
+    /// If this disk was new, the stamp up to which all are an earlier one's.
+    #[serde(default)]
+    pub new_since: u64,
     /// Takes that were open when a relay was seen to have lost its disk, each with the others that its
     /// camera may have turned to, and that have not been heard since.
     #[serde(default)]

@@ -218,6 +218,9 @@ pub struct Standing {
     /// The disk that it last saw each member have, itself included.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub disks: Vec<(RelayId, u64)>,
+    /// Whether it knows that it had another disk before its own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_replaced: bool,
     /// The members whose disks it has yet to hear of since another lost its own.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unheard_disks: BTreeSet<RelayId>,

@@ -51,6 +51,12 @@ pub struct Testimony {
     /// What tells the sender's disk from those that it had before.
     #[serde(default)]
     pub disk: u64,
+    /// Whether it knows that it had any.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_replaced: bool,
+    /// Whether a witness may yet show that the disk is a snapshot, or not its first.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_on_trial: bool,
     /// Whether the sender has an archive.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_archive: bool,

@@ -165,6 +165,7 @@ impl Source<'_> {
             stamps: witness.stamps(self.store.calendar_ms(self.now)),
             witnessed: self.peers.members.iter().flat_map(|it| witness.witnessed(it.id)).collect(),
             disks: ids.filter_map(|relay| Some((relay, witness.disk_of(relay)?))).collect(),
+            is_replaced: witness.is_replaced(self.store.me),
             unheard_disks: witness.unheard_disks(),
             caught_up_with: self.peers.contacts.caught_up_with.clone(),
             stopped: self.peers.contacts.stopped(self.now),

@@ -221,6 +221,7 @@ impl Recorder {
     /// Says whether etcd's stamps are on their way. Listings wait for them meanwhile.
     pub fn await_etcd_stamps(&mut self, is_awaiting: bool) {
         self.store.witness.awaits_etcd = is_awaiting;
+        self.store.witness.has_etcd = true;
     }
 
     /// Shows it the disks' stamps that etcd has.
@@ -354,6 +355,9 @@ impl Recorder {
                 }
                 if self.store.was_restored || self.store.witness.disk_of(self.store.me).is_none() {
                     self.store.witness.name_disk(self.store.me, self.store.calendar_ms(now));
+                }
+                if self.store.was_behind {
+                    self.store.witness.begin_trial(self.store.me, is_new, self.store.was_restored);
                 }
                 self.peers.allow_for_restart(now, !takes.is_empty());
                 self.store.load(now, takes);
@@ -505,6 +509,9 @@ impl Recorder {
         }
         if now >= self.next_heartbeat && self.is_loaded && self.store.tend_stamps(now) {
             self.hear_all_again();
+        }
+        if now >= self.next_heartbeat && self.is_loaded {
+            self.store.witness.tend_trial(now, self.store.me, &mut self.peers);
         }
         if std::mem::take(&mut self.store.must_catch_up) {
             (self.peers.restored, self.peers.must_greet) = (Some(self.store.me), true);

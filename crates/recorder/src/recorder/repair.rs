@@ -79,7 +79,28 @@ impl Planner<'_> {
                 queue.jobs.extend(self.third_replica_job(take, other, frames));
             }
         }
+        if let Some((other, frames)) = self.lacking_tail(take) {
+            queue.shared_bytes.entry(other).or_default();
+            let class = Class::Third { other, is_helping: false };
+            queue.jobs.push(ReplicationJob::new(take, class, other, frames));
+        }
         take.is_replicating = queue.jobs.len() > before;
+    }
+
+    /// What the other home needs in order to vouch for the end again, however many replicas that has.
+    fn lacking_tail(&self, take: &TakeState) -> Option<(RelayId, FrameSet)> {
+        let (manifest, pair) = (&take.manifest, &take.manifest.pair.relays);
+        let &to = pair.iter().find(|&&relay| relay != self.me && pair.contains(&self.me))?;
+        let other = status_at(take, to, self.peers).filter(|it| it.second_hand)?;
+        if !take.may_go_on() || take.chains_from().is_some() || take.provenance.is_second_hand() {
+            return None;
+        }
+        let from = manifest.settled.min(take.held.end().saturating_sub(1));
+        let mut frames = take.held.since(from).without(&other.has());
+        if manifest.is_closed() {
+            frames = frames.without(&manifest.archived.frames);
+        }
+        (!frames.is_empty() && self.peers.accepts_replicas(to)).then_some((to, frames))
     }
 
     /// Notes what is short of replicas that have been synced. A holder that has yet to answer has none.

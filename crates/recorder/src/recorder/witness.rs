@@ -12,6 +12,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{Key, Stamps, Testimony};
 use panorelay_proto::units::{Time, TimeDelta};
 
+use self::losses::NamedDisk;
 use super::store::Store;
 use crate::{DiskRequest, KeptStamps};
 
@@ -50,13 +51,21 @@ pub(super) struct Witness {
     pub in_etcd: Option<BTreeMap<RelayId, u64>>,
     /// Whether that is about to be read for the first time.
     pub awaits_etcd: bool,
+    /// Whether there is an etcd to be read.
+    pub has_etcd: bool,
     /// The greatest stamp that has been shown to it and is not this disk's, until that is dealt with.
     disowned: Option<u64>,
     caught_at: Option<Time>,
     /// The takes whose tails are yet to be compared.
     put_off: BTreeSet<Key>,
     /// The disks that peers have named since the last tick.
-    named_disks: BTreeMap<RelayId, u64>,
+    named_disks: BTreeMap<RelayId, NamedDisk>,
+    /// Whether its host has booted or its disk is new, and the witnesses of that have yet to be heard.
+    is_on_trial: bool,
+    /// When it first had a peer's testimony.
+    first_heard_at: Option<Time>,
+    /// Whether a witness has a stamp of an earlier disk of this relay's, until that is dealt with.
+    is_shown_earlier: bool,
     /// Whether the member list has been compared with the kept one since it last changed.
     is_list_reviewed: bool,
 }
@@ -101,26 +110,31 @@ impl Witness {
             in_etcd,
             checked,
             disk,
+            is_replaced: self.is_replaced(me),
+            is_on_trial: self.is_on_trial || self.disowned.is_some(),
             has_archive,
         })
     }
 
     pub fn on_testimony(&mut self, testimony: Testimony) {
-        let Testimony { relay, own, yours, in_etcd, checked, disk, has_archive } = testimony;
+        let Testimony { relay, own, yours, in_etcd, checked, disk, has_archive, .. } = testimony;
         let with_archive = &mut self.kept.with_archive;
         self.has_news |= match has_archive && !self.has_archive {
             true => with_archive.len() < MAX_WITNESSED && with_archive.insert(relay),
             false => with_archive.remove(&relay),
         };
+        let is_checked = self.kept.others.get(&relay).is_none_or(|&known| known <= checked);
         if self.is_on && disk != 0 && self.named_disks.len() < MAX_WITNESSED {
-            self.named_disks.insert(relay, disk);
+            let is_sure = is_checked && !testimony.is_on_trial;
+            let is_replaced = testimony.is_replaced;
+            self.named_disks.insert(relay, NamedDisk { disk, is_replaced, is_sure });
         }
         if self.at_peers.len() < MAX_WITNESSED || self.at_peers.contains_key(&relay) {
             self.at_peers.insert(relay, yours);
         }
         self.check(yours);
         self.check(in_etcd);
-        if self.kept.others.get(&relay).is_none_or(|&known| known <= checked) {
+        if is_checked {
             self.keep(relay, own);
         }
     }
@@ -155,6 +169,7 @@ impl Witness {
     }
 
     fn check(&mut self, stamp: u64) {
+        self.is_shown_earlier |= (1..=self.kept.new_since).contains(&stamp);
         if self.is_on && self.kept.own.disowns(stamp) {
             self.disowned = self.disowned.max(Some(stamp));
         }
@@ -202,6 +217,7 @@ impl Store {
         if let Some(stamp) = disowned {
             self.witness.begin_anew(stamp.max(calendar_ms));
             self.witness.name_disk(self.me, calendar_ms);
+            self.witness.note_replaced(self.me);
             (self.was_restored, self.witness.caught_at) = (true, Some(now));
             // This is on the disk before the stamps that no longer show it.
             self.requests.push(DiskRequest::RolledBack);

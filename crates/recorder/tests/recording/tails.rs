@@ -101,6 +101,25 @@ fn homes_that_are_refilled_from_each_other_in_turn_still_know_the_end() {
     }
 }
 
+/// Each is away for so long that every frame has three replicas without it.
+#[test]
+fn homes_whose_disks_are_replaced_in_turn_still_know_the_end_among_spare_relays() {
+    for (ended_s, away_s) in [(0.0, 5.0), (130.0, 5.0), (0.0, 130.0)] {
+        for mut site in [Site::new(5), Site::with_archive(5), Site::with_two_copies(5)] {
+            site.run(7.0);
+            site.kill_camera();
+            site.run(ended_s);
+            for home in 0..2 {
+                site.wipe(home);
+                site.run(away_s);
+                site.start(home);
+                site.run(10.0);
+            }
+            assert_whole_and_ended(&mut site);
+        }
+    }
+}
+
 #[test]
 fn homes_that_restart_once_the_archive_has_every_frame_still_know_the_end() {
     for relays in [2, 3, 5] {

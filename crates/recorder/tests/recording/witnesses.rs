@@ -1,10 +1,12 @@
 //! Disks and machines that are rolled back, and the peers and the etcd that know how far they had come.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use panorelay_proto::member::RelayId;
+use panorelay_proto::member::{Member, RelayId};
 use panorelay_recorder::MemoryDisk;
 
+use crate::new_disks::{assert_fails_aloud, assert_stays_whole, list_as_lost, relist, replace};
 use crate::partitions::listing;
 use crate::site::Site;
 
@@ -259,4 +261,198 @@ fn a_listing_waits_for_the_stamps_that_are_on_their_way_from_etcd() {
         set_awaiting(site, false);
     });
     assert!(read.silent.is_empty() && !read.is_whole(), "the read has not waited");
+}
+
+/// Starts a relay that has an etcd, and has waited for its stamps in vain.
+fn start_before_etcd(site: &mut Site, relay: usize) {
+    site.start(relay);
+    let recorder = site.relays[relay].recorder.as_mut().unwrap();
+    recorder.await_etcd_stamps(true);
+    recorder.await_etcd_stamps(false);
+}
+
+/// The camera saves to relays 2 and 3 beyond a cut, which are then switched off.
+fn save_beyond_a_cut(site: &mut Site, etcd: &mut Etcd) {
+    site.apart = vec![0, 1];
+    site.set_homes(&[2, 3]);
+    site.run(8.0);
+    site.kill_camera();
+    etcd.meet(site, &[2, 3]);
+    (2..4).for_each(|relay| site.power_off(relay));
+}
+
+#[test]
+fn a_snapshot_that_is_yet_to_be_caught_out_does_not_pass_for_the_disk_that_outlived_another() {
+    for etcd_after_s in [0.01, 1.0, 30.0] {
+        let (mut site, mut etcd) = (Site::new(4), Etcd::default());
+        site.run(3.0);
+        let old = snapshot(&site, 3);
+        save_beyond_a_cut(&mut site, &mut etcd);
+        site.apart.clear();
+        replace(&mut site, &[2]);
+        site.run(8.0);
+        site.relays[3].disk = old;
+        start_before_etcd(&mut site, 3);
+        site.run(etcd_after_s);
+        etcd.meet(&mut site, &[3]);
+        assert_fails_aloud(&mut site);
+    }
+}
+
+#[test]
+fn nor_does_a_snapshot_that_the_old_homes_themselves_catch_out() {
+    for cut_off_s in [0.0, 20.0] {
+        let mut site = Site::new(4);
+        site.run(3.0);
+        let old = snapshot(&site, 3);
+        site.run(12.0);
+        save_beyond_a_cut(&mut site, &mut Etcd::default());
+        site.apart.clear();
+        replace(&mut site, &[2]);
+        site.run(8.0);
+        site.relays[3].disk = old;
+        site.start(3);
+        site.cuts = vec![[0, 3], [1, 3]];
+        site.run(cut_off_s);
+        site.cuts.clear();
+        assert_fails_aloud(&mut site);
+    }
+}
+
+#[test]
+fn a_disk_that_etcd_has_found_no_fault_with_after_a_boot_has_outlived_another() {
+    let (mut site, mut etcd) = (Site::new(4), Etcd::default());
+    site.run(3.0);
+    site.kill_camera();
+    etcd.meet(&mut site, &[0, 1, 2, 3]);
+    site.power_off(3);
+    replace(&mut site, &[2]);
+    site.run(8.0);
+    start_before_etcd(&mut site, 3);
+    etcd.meet(&mut site, &[2, 3]);
+    site.run(9.0);
+    replace(&mut site, &[3]);
+    assert_stays_whole(&mut site);
+}
+
+/// Relays 2 and 3 join while the homes are cut off for so long, and are switched off before those
+/// list them, as lost. The camera saves to them, or else dies first. Returns their entries.
+fn join_beyond_a_cut(cut_s: f64, is_saved_to: bool) -> (Site, Etcd, Arc<[Member]>) {
+    let (mut site, mut etcd) = (Site::new(4), Etcd::default());
+    let all = site.members.clone();
+    (0..4).for_each(|relay| site.wipe(relay));
+    site.members = all[..2].into();
+    (0..2).for_each(|home| site.start(home));
+    site.run(3.0);
+    (site.members, site.apart) = (all.clone(), vec![0, 1]);
+    (2..4).for_each(|relay| site.start(relay));
+    if is_saved_to {
+        save_beyond_a_cut(&mut site, &mut etcd);
+    } else {
+        site.kill_camera();
+        site.run(1.0);
+        etcd.meet(&mut site, &[2, 3]);
+        (2..4).for_each(|relay| site.power_off(relay));
+    }
+    site.run(cut_s);
+    site.apart.clear();
+    (2..4).for_each(|relay| list_as_lost(&mut site, relay));
+    site.run(5.0);
+    (site, etcd, all)
+}
+
+/// The others still list it as lost.
+fn return_before_etcd(site: &mut Site, relay: usize, all: &Arc<[Member]>) {
+    let listed = std::mem::replace(&mut site.members, all.clone());
+    start_before_etcd(site, relay);
+    site.members = listed;
+}
+
+#[test]
+fn new_disks_count_of_relays_that_joined_beyond_the_cut() {
+    for (cut_s, etcd_after_s, between_s) in
+        [(0.0, 0.0, 0.0), (0.0, 0.0, 8.0), (0.0, 30.0, 0.0), (130.0, 0.0, 8.0)]
+    {
+        let (mut site, mut etcd, all) = join_beyond_a_cut(cut_s, true);
+        (2..4).for_each(|relay| site.wipe(relay));
+        for relay in 2..4 {
+            return_before_etcd(&mut site, relay, &all);
+            site.run(etcd_after_s);
+            etcd.meet(&mut site, &[relay]);
+            relist(&mut site, relay, |it| *it = all[relay].clone());
+            site.run(between_s);
+        }
+        assert_fails_aloud(&mut site);
+    }
+}
+
+#[test]
+fn a_reader_sees_those_new_disks_though_the_old_homes_have_not() {
+    let (mut site, mut etcd, _) = join_beyond_a_cut(0.0, true);
+    site.cuts = vec![[0, 2], [0, 3], [1, 2], [1, 3]];
+    replace(&mut site, &[2, 3]);
+    etcd.meet(&mut site, &[2, 3]);
+    assert!(!site.verify().is_whole());
+}
+
+#[test]
+fn relays_that_joined_beyond_a_cut_cast_no_doubt_if_one_has_kept_its_disk() {
+    for wiped in [None, Some(2), Some(3)] {
+        let (mut site, mut etcd, all) = join_beyond_a_cut(0.0, false);
+        wiped.into_iter().for_each(|relay| site.wipe(relay));
+        for relay in 2..4 {
+            return_before_etcd(&mut site, relay, &all);
+            etcd.meet(&mut site, &[relay]);
+            relist(&mut site, relay, |it| *it = all[relay].clone());
+        }
+        assert_stays_whole(&mut site);
+    }
+}
+
+/// The homes end the take, since only one of the members that they know is out of reach.
+fn lose_a_known_home_and_one_that_joined(order: [usize; 2], do_homes_restart: bool) {
+    let (mut site, mut etcd) = (Site::new(4), Etcd::default());
+    let all = site.members.clone();
+    (0..4).for_each(|relay| site.wipe(relay));
+    site.members = all[..3].into();
+    (0..3).for_each(|relay| site.start(relay));
+    site.run(3.0);
+    (site.members, site.apart) = (all.clone(), vec![0, 1]);
+    site.relays[2].recorder.as_mut().unwrap().set_members(all.clone());
+    site.start(3);
+    save_beyond_a_cut(&mut site, &mut etcd);
+    site.run(130.0);
+    site.apart.clear();
+    list_as_lost(&mut site, 3);
+    (0..2).filter(|_| do_homes_restart).for_each(|home| site.start(home));
+    for relay in order {
+        site.wipe(relay);
+        return_before_etcd(&mut site, relay, &all);
+        etcd.meet(&mut site, &[relay]);
+        relist(&mut site, relay, |it| *it = all[relay].clone());
+        site.run(8.0);
+    }
+    assert_fails_aloud(&mut site);
+}
+
+#[test]
+fn a_take_that_was_ended_before_one_of_its_last_homes_was_listed_is_doubted_too() {
+    lose_a_known_home_and_one_that_joined([2, 3], false);
+    lose_a_known_home_and_one_that_joined([3, 2], false);
+}
+
+#[test]
+#[should_panic(expected = "saved frames are missing in silence")]
+fn known_issue_a_take_ends_early_if_homes_that_ended_it_without_listing_its_last_ones_restart() {
+    lose_a_known_home_and_one_that_joined([2, 3], true);
+}
+
+/// On a static list, say. Nothing tells them from two relays that are listed before their first start.
+#[test]
+#[should_panic(expected = "saved frames are missing in silence")]
+fn known_issue_a_take_ends_early_if_nothing_else_knew_of_the_first_disks_of_its_homes() {
+    let (mut site, _, all) = join_beyond_a_cut(0.0, true);
+    (2..4).for_each(|relay| relist(&mut site, relay, |it| *it = all[relay].clone()));
+    replace(&mut site, &[2, 3]);
+    assert_fails_aloud(&mut site);
 }

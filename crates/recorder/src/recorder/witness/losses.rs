@@ -4,6 +4,9 @@
 //! Either would have told the old homes. So there is no doubt if one was heard with its old disk after
 //! the other had its new one, nor for a relay that was never known to have another.
 //!
+//! A snapshot has the old disk's number until it is caught out, and a new disk may take itself for its
+//! relay's first. So after a boot a disk is on trial, and hearing it lifts no doubt.
+//!
 //! A member that is removed takes its disk with it. But a cluster is made smaller that way too, so
 //! two removals count only if one of those members was known to be lost.
 
@@ -20,7 +23,51 @@ use crate::recorder::store::Store;
 use crate::recorder::sync::{candidates_of, possible_homes};
 use crate::recorder::take::TakeState;
 
+/// What a peer has said of its disk.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct NamedDisk {
+    pub disk: u64,
+    pub is_replaced: bool,
+    /// Whether it is past its trial, and owns the stamp that this relay keeps of it.
+    pub is_sure: bool,
+}
+
 impl Witness {
+    pub fn is_replaced(&self, relay: RelayId) -> bool {
+        self.kept.replaced.contains(&relay)
+    }
+
+    /// Its own disk is not its first, which leaves nothing to be found out.
+    pub(super) fn note_replaced(&mut self, me: RelayId) {
+        self.is_on_trial = false;
+        self.has_news |= self.kept.replaced.insert(me);
+    }
+
+    /// Call it once a disk that is behind has loaded.
+    pub fn begin_trial(&mut self, me: RelayId, is_new: bool, is_restored: bool) {
+        self.is_on_trial = true;
+        if is_restored {
+            self.note_replaced(me);
+        } else if is_new {
+            self.kept.new_since = self.kept.own.last;
+        }
+    }
+
+    /// Call it at each heartbeat, after the stamps have been checked.
+    pub fn tend_trial(&mut self, now: Time, me: RelayId, peers: &mut Peers) {
+        if std::mem::take(&mut self.is_shown_earlier) && !self.is_replaced(me) {
+            self.note_replaced(me);
+            let others = peers.members.iter().map(|it| it.id).filter(|&relay| relay != me);
+            Vec::from_iter(others).into_iter().for_each(|relay| peers.tell_all(now, relay));
+        }
+        if !self.at_peers.is_empty()
+            && now - *self.first_heard_at.get_or_insert(now) >= HEARING
+            && (self.in_etcd.is_some() || !self.has_etcd)
+        {
+            self.is_on_trial = false;
+        }
+    }
+
     pub fn disk_of(&self, relay: RelayId) -> Option<u64> {
         self.kept.disks.get(&relay).copied()
     }
@@ -58,6 +105,12 @@ impl TakeState {
     fn is_open_at(&self, me: RelayId) -> bool {
         self.manifest.pair.relays.contains(&me) && !self.manifest.is_closed() && !self.erased
     }
+
+    /// Or if it was ended since this relay started, which could not wait for members that it did not know.
+    fn is_open_to_strangers_at(&self, me: RelayId) -> bool {
+        let is_home = self.manifest.pair.relays.contains(&me);
+        self.is_open_at(me) || is_home && self.may_go_on() && self.has_met_camera
+    }
 }
 
 impl Store {
@@ -74,29 +127,54 @@ impl Store {
         if !peers.has_members || !self.witness.is_on {
             return;
         }
-        let mut replaced = Vec::new();
-        for (relay, disk) in std::mem::take(&mut self.witness.named_disks) {
-            let Witness { kept, has_news, .. } = &mut self.witness;
+        self.remember_unmet(peers);
+        let (mut replaced, mut strangers) = (Vec::new(), BTreeSet::new());
+        for (relay, named) in std::mem::take(&mut self.witness.named_disks) {
+            let NamedDisk { disk, is_replaced, is_sure } = named;
+            let Witness { kept, has_news, named_disks, .. } = &mut self.witness;
             if kept.disks.len() >= MAX_WITNESSED && !kept.disks.contains_key(&relay) {
                 continue;
             }
             let before = kept.disks.insert(relay, disk);
             *has_news |= before != Some(disk);
             if before.is_some_and(|before| before != disk) {
+                kept.replaced.insert(relay);
                 replaced.push((relay, true));
-            } else {
+            } else if is_replaced && !kept.replaced.contains(&relay) {
+                if peers.members.iter().any(|it| it.id == relay) {
+                    *has_news |= kept.replaced.insert(relay);
+                    strangers.insert(relay);
+                    replaced.push((relay, true));
+                } else {
+                    // It is no candidate until it is listed.
+                    named_disks.insert(relay, named);
+                }
+            } else if is_sure {
                 kept.all_exposed().for_each(|(_, unheard)| *has_news |= unheard.remove(&relay));
             }
         }
         let removed = self.witness.review_list(peers);
         for (relay, is_lost) in replaced.into_iter().chain(removed.clone()) {
             self.doubt_exposed(relay, is_lost);
-            self.expose(relay, is_lost, &removed, peers);
+            self.expose(relay, (is_lost, strangers.contains(&relay)), &removed, peers);
         }
         self.write_doubts(now);
         self.forget_exposed(now);
         self.meet_candidates(now, peers);
         self.witness.unheard_disks().into_iter().for_each(|relay| _ = peers.address(now, relay));
+    }
+
+    /// A member that is gone when it is first listed was a candidate by a list that never came here.
+    fn remember_unmet(&mut self, peers: &Peers) {
+        if self.witness.is_list_reviewed {
+            return;
+        }
+        let listed = &self.witness.kept.listed;
+        let unmet = peers.members.iter().filter(|it| it.draining && !listed.contains_key(&it.id));
+        let unmet = Vec::from_iter(unmet.map(|it| it.id));
+        for take in self.takes.values_mut().filter(|it| it.is_open_to_strangers_at(self.me)) {
+            take.exposure.former_candidates.extend(&unmet);
+        }
     }
 
     /// A disk can be seen to be new only if the old one was known. Relays that were upgraded, and have
@@ -129,11 +207,11 @@ impl Store {
     }
 
     /// It is the first for the open takes whose ends this relay would vouch for, or may once it can
-    /// read them.
+    /// read them. Of a stranger, it never met the disk that has gone.
     fn expose(
         &mut self,
         relay: RelayId,
-        is_lost: bool,
+        (is_lost, is_stranger): (bool, bool),
         removed: &BTreeMap<RelayId, bool>,
         peers: &Peers,
     ) {
@@ -146,8 +224,18 @@ impl Store {
             (key.clone(), with_removed(candidates_of(&key.call, self.me, peers, true), true))
         }));
         for (key, take) in &mut self.takes {
-            if take.is_open_at(self.me) && !take.provenance.is_second_hand() {
-                let homes = possible_homes(take, self.me, peers);
+            if take.is_open_to_strangers_at(self.me) && !take.provenance.is_second_hand() {
+                let mut homes = possible_homes(take, self.me, peers);
+                if take.manifest.is_closed() && !is_stranger {
+                    let is_unmet = |it: &RelayId| {
+                        take.exposure.former_candidates.contains(it)
+                            && self.witness.disk_of(*it).is_none()
+                    };
+                    homes.retain(|it| *it == relay || is_unmet(it));
+                    if homes.iter().all(|it| *it == relay) {
+                        continue;
+                    }
+                }
                 open.push((key.clone(), with_removed(homes, !take.has_met_camera)));
                 take.exposure.attended_since = None;
             }
