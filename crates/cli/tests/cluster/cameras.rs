@@ -292,7 +292,7 @@ fn a_publish_that_ends_in_an_outage_waits_while_frames_are_kept_and_then_names_t
     thread::sleep(Duration::from_secs(11));
     (0..2).for_each(|relay| cluster.relays.resume(relay).unwrap());
     assert!(said.contains("are lost unsaved"), "{said}");
-    assert!(patient.succeeds());
+    assert!(patient.succeeds(), "{:?}", patient.child.stderr.take().map(std::io::read_to_string));
 }
 
 #[test]
