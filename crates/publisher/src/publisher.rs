@@ -71,8 +71,8 @@ pub struct Publisher {
     /// The newest saved frame, and its level.
     newest_saved: Option<(Frame, Option<Level>)>,
     lost: u64,
-    /// How many frames had been recorded when a relay said why it cannot save, until saving has got past those.
-    refused_at: Option<u64>,
+    /// When a relay said why it cannot save, and how many frames had been recorded, until saving has got past those.
+    refused_at: Option<(Time, u64)>,
     bytes: usize,
     next_progress: Time,
 }
@@ -242,8 +242,8 @@ impl Publisher {
                 since = now;
             }
             // A user who has been told why nothing is saved, and stops it, is not kept waiting.
-            let is_futile = self.refused_at.is_some() && (self.config.should_stop)();
-            if now - since >= if self.live && !is_futile { patience() } else { RELAY_TIMEOUT } {
+            let refused_at = self.refused_at.filter(|_| (self.config.should_stop)());
+            if now >= gives_up_at(since, self.live, refused_at.map(|(at, _)| at)) {
                 break;
             }
             let unsaved = self.recorded.saturating_sub(self.saved + self.lost);
@@ -304,7 +304,7 @@ impl Publisher {
             Output::NotSaving { relay, why } => {
                 let take = of_take();
                 if earlier.is_none() {
-                    self.refused_at = Some(self.recorded);
+                    self.refused_at = Some((clock::now(), self.recorded));
                 }
                 self.config.warn(format!("relay {relay} is not saving the recording{take}: {why}"));
             }
@@ -357,7 +357,7 @@ impl Publisher {
                 Output::Saved { frame, level, .. } => {
                     self.saved += 1;
                     // Frames from before a refusal are still saved after it.
-                    self.refused_at.take_if(|recorded| self.saved + self.lost >= *recorded);
+                    self.refused_at.take_if(|(_, recorded)| self.saved + self.lost >= *recorded);
                     let is_newest = self.newest_saved.is_none_or(|(newest, _)| frame > newest);
                     let before = is_newest.then(|| self.newest_saved.replace((frame, level)));
                     if before.is_some_and(|it| it.is_none_or(|(_, before)| before != level)) {
@@ -397,6 +397,13 @@ impl Config {
     fn warn(&self, text: impl ToString) {
         (self.report)(Report::Warning(text.to_string()));
     }
+}
+
+/// When to stop waiting for a take that has saved nothing `since`. A refusal has time to pass: a relay
+/// that was paused during a sync says at first that its disk does not answer.
+fn gives_up_at(since: Time, is_live: bool, refused_at: Option<Time>) -> Time {
+    let latest = since + if is_live { patience() } else { RELAY_TIMEOUT };
+    refused_at.map_or(latest, |at| latest.min(at.max(since) + RELAY_TIMEOUT))
 }
 
 /// Voices are recorded in the sound track, so a recorded take has one even if its source is silent.
@@ -453,4 +460,17 @@ fn dial(args: &Config, take: Take) -> anyhow::Result<(Running<Camera>, Receiver<
         camera.outputs().for_each(|output| drop(sender.try_send(output)));
     })?;
     Ok((camera, outputs))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_at_the_end_of_an_outage_has_time_to_pass() {
+        let at = |seconds| Time(0) + TimeDelta::secs(seconds);
+        assert_eq!(gives_up_at(at(5.0), true, Some(at(17.0))), at(27.0));
+        assert_eq!(gives_up_at(at(5.0), true, Some(at(1.0))), at(15.0));
+        assert_eq!(gives_up_at(at(5.0), true, Some(at(500.0))), at(5.0) + patience());
+    }
 }
