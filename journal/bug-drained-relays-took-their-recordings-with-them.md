@@ -20,6 +20,6 @@ If a frame or a take is on no staying relay at the end, or its disk is unread, i
 **Cost.** A drain copies for up to `drain-s` where it used to end at once, and a mere restart leaves those spare replicas behind. One that finds nobody to take over waits 3 s.
 A cluster with unarchived recordings that is stopped as a whole exits with 1, and its relays are listed as lost until they return or are removed. `lacking_copy` can show a take for a round trip while a peer is dialled again.
 
-**Not covered.** A relay that is killed while it drains, or loses etcd just then, was last seen draining and is forgotten as before. The simulator's relays drain without this handover.
+**Not covered.** A relay that is killed while it drains [has a fix of its own](bug-a-drain-that-was-cut-short-passed-for-an-orderly-one.md). The simulator's relays drain without this handover.
 
 **Tests.** `drains::` in the recorder's tests, and with a real etcd `a_relay_that_drains_with_the_only_copy_fails_and_stays_listed_as_lost`.

@@ -43,6 +43,10 @@ pub struct Member {
     /// Whether the relay is sending its cameras and viewers away, before it stops.
     #[serde(default)]
     pub draining: bool,
+    /// In etcd: whether it drains, and has yet to say that others have its recordings. If its record
+    /// ends so, it is lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_handing_over: bool,
     /// Whether it has drained, and takes no frames until it has rejoined.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_left: bool,
@@ -76,6 +80,7 @@ impl Member {
             zone,
             region,
             draining: false,
+            is_handing_over: false,
             has_left: false,
             is_lost: false,
             web: None,

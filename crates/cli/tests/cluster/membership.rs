@@ -346,6 +346,43 @@ fn a_relay_that_drains_with_the_only_copy_fails_and_stays_listed_as_lost() {
     agree(&live, 0..2, 2);
 }
 
+/// A relay drains with the only copy of a take, and `cut_short` keeps it from telling etcd so.
+fn assert_is_lost_after(cut_short: impl FnOnce(&mut LiveCall, &mut Etcd)) {
+    let mut etcd = Etcd::new();
+    let mut live = etcd.live(2);
+    let camera = live.start("publish --call yard --synthetic still --top-mbps 1 --record");
+    all_say(&live, 0..2, "both relays record", |status| status.recorder.takes == 1);
+    drop(camera);
+    let last_known = live.cluster.plan().folder.join("members-0.jsonl");
+    let listed = || read_members(&last_known).into_iter().flatten().find(|it| it.id.0 == 1);
+    live.cluster.isolate(0).unwrap();
+    live.cluster.drain(1).unwrap();
+    eventually("it is seen to drain", || listed().is_some_and(|it| it.draining));
+    cut_short(&mut live, &mut etcd);
+    eventually("it is gone", || listed().is_some_and(|it| it.is_gone()));
+    assert!(listed().unwrap().is_lost, "it will be forgotten with its recordings");
+
+    live.cluster.rejoin(0).unwrap();
+    live.cluster.restart(1).unwrap();
+    agree(&live, 0..2, 2);
+    live.cluster.drain(1).unwrap();
+    eventually("it has left in order", || listed().is_some_and(|it| it.has_drained()));
+}
+
+#[test]
+fn a_relay_that_is_killed_while_it_drains_stays_listed_as_lost() {
+    assert_is_lost_after(|live, _| live.cluster.kill(1).unwrap());
+}
+
+#[test]
+fn a_relay_that_loses_etcd_while_it_drains_stays_listed_as_lost() {
+    assert_is_lost_after(|live, etcd| {
+        etcd.process = None;
+        eventually("the relay ends", || !live.cluster.is_running(1));
+        etcd.start("data");
+    });
+}
+
 #[test]
 fn a_drain_ends_although_the_disk_hangs() {
     let etcd = Etcd::new();

@@ -43,9 +43,14 @@ struct Entry {
     had_left: bool,
 }
 
+/// Whether a relay whose last record this is may have recordings that no other has.
+fn must_be_missed(member: &Member) -> bool {
+    !member.draining || member.is_handing_over || member.is_lost
+}
+
 impl Entry {
     fn mark_absent(&mut self) {
-        self.is_lost |= !self.member.draining || self.member.is_lost;
+        self.is_lost |= must_be_missed(&self.member);
         self.absent.get_or_insert(0);
     }
 
@@ -111,7 +116,7 @@ impl MemberList {
     /// The roll has a relay that has neither left nor been kept. Returns whether that is news.
     pub fn note_lost(&mut self, member: Member) -> bool {
         let id = member.id;
-        let was_working = !member.draining || member.is_lost;
+        let was_working = must_be_missed(&member);
         let is_news = self
             .entries
             .get(&id)
@@ -128,6 +133,7 @@ impl MemberList {
         let Some(entry) = self.lost_entry(relay) else { return false };
         (entry.is_lost, entry.is_kept) = (false, false);
         (entry.member.draining, entry.member.is_lost) = (true, false);
+        entry.member.is_handing_over = false;
         true
     }
 

@@ -135,7 +135,7 @@ impl Membership {
             _ = async { tokio::join!(first_stamps, self.follow_with_retries()) } => {}
             _ = stop => {}
         }
-        // Having last been seen draining, it is not waited for as one that may have lost touch.
+        // Only this last record says that its drain has ended, so that it may be forgotten.
         let this = self.relay.member();
         if this.is_lost {
             return self.stay_listed(this).await;
@@ -152,6 +152,12 @@ impl Membership {
             }
             self.client().revoke(lease).await.ok();
         }
+    }
+
+    /// Its record until it stops. It may be killed or lose etcd at any moment of a drain.
+    fn running(&self) -> Member {
+        let this = self.relay.member();
+        Member { is_handing_over: this.draining, ..this }
     }
 
     /// The record stays for as long as the others list the relay, unless that rejoins and so replaces it.
@@ -200,7 +206,7 @@ impl Membership {
             None => self.load().await?,
         };
         if self.lease.is_none() {
-            self.register(self.relay.member()).await?;
+            self.register(self.running()).await?;
         }
         let prefix = self.prefix.clone();
         let mut watch = self.client().watch(&prefix, seen).await?;
@@ -343,11 +349,11 @@ impl Membership {
             self.keep_list();
             self.relay.set_members(self.list.members());
         }
-        let this = self.relay.member();
+        let this = self.running();
         if self.seen >= Some(self.written) && self.list.present(this.id) != Some(&this) {
             self.renew().await?;
             if self.lease.is_some() {
-                self.register(self.relay.member()).await?;
+                self.register(self.running()).await?;
             }
         }
         // One at each tick, so that no record is written long after it was seen to be missing.

@@ -24,7 +24,8 @@ const KEPT: &[u8] = b"kept";
 pub(super) struct Roll {
     /// Who is on it.
     pub names: BTreeSet<RelayId>,
-    /// Those of them that have begun a drain and not ended it, and at which revision.
+    /// Those of them that last said that they drain, with nothing left to hand over or in an earlier
+    /// release, and at which revision.
     pub draining: BTreeMap<RelayId, i64>,
     /// The revision at which each relay's record was last seen to change.
     pub revisions: BTreeMap<RelayId, i64>,
@@ -61,7 +62,8 @@ impl Membership {
                 let Some(member) = parse_member(value).ok().filter(|it| it.id == id) else {
                     return;
                 };
-                self.roll.draining.extend(member.draining.then_some((id, record.revision)));
+                let may_be_forgotten = member.draining && !member.is_handing_over;
+                self.roll.draining.extend(may_be_forgotten.then_some((id, record.revision)));
                 self.list.note_lost(member)
             }
         };

@@ -178,3 +178,21 @@ fn a_relay_that_died_in_its_drain_is_missed_until_one_that_saw_the_drain_has_for
     };
     assert!(!is_missed_after(knowing(&[]), &[Record { key, value, revision: 6 }]));
 }
+
+#[test]
+fn a_relay_that_was_still_handing_over_is_missed_unless_it_has_said_that_it_is_done() {
+    let handing_over = Member { draining: true, is_handing_over: true, ..member(1) };
+    let ended = || Record { key: "/c/members/1".into(), revision: 7, ..Record::default() };
+    for (last, is_lost) in [(handing_over.clone(), true), (left(), false)] {
+        let mut watching = knowing(&[member(1)]);
+        let records = [written(&watching, &handing_over, 5), written(&watching, &last, 6)];
+        records.iter().flatten().chain([&ended()]).for_each(|it| watching.on_record(it, false));
+        (0..2 * FORGET_LEASES * TICKS_PER_LEASE).for_each(|_| _ = watching.list.tick());
+        assert_eq!(watching.list.has(RelayId(1)), is_lost);
+
+        for known in [&[][..], &[member(1)], std::slice::from_ref(&handing_over), &[gone(false)]] {
+            assert_eq!(is_missed_after(knowing(known), &records[1][1..]), is_lost, "{known:?}");
+        }
+    }
+    assert!(is_missed_after(knowing(&[handing_over]), &[]), "in an etcd that has lost its data");
+}
