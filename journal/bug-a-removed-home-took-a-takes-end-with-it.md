@@ -31,10 +31,10 @@ In both cases a second history leaves every relay that runs, and the reader, wit
 
 | What happened | What looks the same | Test |
 |---|---|---|
-| Both homes beyond the cut were taken off a static list, or drained there one after the other and the first was forgotten | The camera died, and the cluster was made smaller by two | `known_issue_a_take_ends_early_if_both_homes_beyond_a_cut_are_taken_off_a_static_list`, `known_issue_a_take_ends_early_if_both_homes_beyond_a_cut_drain_in_turn` |
+| Both homes beyond the cut were taken off a static list | The camera died, and the cluster was made smaller by two | `known_issue_a_take_ends_early_if_both_homes_beyond_a_cut_are_taken_off_a_static_list` |
 | Relays had ended the take. Its camera came back to two other homes beyond a cut, and both lost their disks | The camera never came back, and any two of its candidates lost their disks, even years later | `known_issue_a_take_ends_early_if_its_camera_came_back_to_other_homes_and_both_lose_their_disks` |
 
-Two that drain there *together* [now stay listed as lost](bug-drained-relays-took-their-recordings-with-them.md), so that read fails aloud. In turn, the first hands all to the second and leaves in order.
+Two that drain there *together* [now stay listed as lost](bug-drained-relays-took-their-recordings-with-them.md), so that read fails aloud. So does one [after they have drained in turn](bug-a-forgotten-home-let-a-take-be-ended-early.md).
 
 **Tried.** Counting every removal as a loss makes the first read fail. It also fails an abandoned take for good after ordinary shrinking (`making_a_cluster_smaller_fails_no_abandoned_take`).
 Doubting takes that relays have ended makes the second fail. Two lost disks then fail nearly every take that a crash has ever cut off, and with it each read of its call (`two_lost_disks_fail_no_take_that_had_ended_or_goes_on`). Both were undone.

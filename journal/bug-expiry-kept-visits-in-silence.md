@@ -15,5 +15,7 @@ So `expire` keeps such a visit, and once it seems old enough, names the take and
 
 **Still open:** homes that are both removed in order leave the take open too, so it needs `--partial` (`known_issue_a_dead_cameras_take_stays_open_if_both_its_homes_are_removed_within_two_minutes`).
 The last home would have to end it before it leaves, but a drain has 20 s and a camera two minutes to come back. To end it sooner has not been tried.
+The same holds if one home is removed and the other restarts, since a home that has restarted ends a take only once it has compared it with the other's
+(`known_issue_a_dead_cameras_take_stays_open_if_one_home_is_removed_and_the_other_restarts`). A developer found that while testing two drains in turn. No fix has been tried.
 
 Tests: `a_take_is_over_by_the_word_of_one_home_once_the_other_is_removed_and_not_before`, `expiry_keeps_and_names_an_old_visit_with_a_take_that_nobody_can_end`, `expiry_goes_on_after_an_error_and_names_all_that_it_has_deleted`.

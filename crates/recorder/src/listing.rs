@@ -293,7 +293,12 @@ impl Listing {
         let has_no_home = || !is_on_relays || manifest.pair.relays.iter().any(is_member);
         // It takes two relays to save a frame.
         let has_other_pair = || {
-            self.unheard().len() > 1 || self.answered.iter().any(|it| !first_hand.contains_key(it))
+            let unheard = self.unheard();
+            // Its partner may be one that has been removed since a home last heard it.
+            let homes = manifest.pair.relays.iter().filter_map(|home| self.standings.get(home));
+            unheard.len() > 1
+                || self.answered.iter().any(|it| !first_hand.contains_key(it))
+                || homes.flat_map(|home| &home.unheard_disks).any(|it| unheard.contains(it))
         };
         manifest.is_end_presumed()
             && (first_hand.is_empty() && has_no_home()

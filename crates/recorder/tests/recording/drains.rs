@@ -8,7 +8,7 @@ use panorelay_proto::recording::FrameSet;
 use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_recorder::{DiskEvent, Recorder};
 
-use crate::new_disks::{assert_fails_aloud, list_as_lost, relist};
+use crate::new_disks::{assert_fails_aloud, assert_stays_whole, list_as_lost, relist};
 use crate::repair::recorded;
 use crate::site::Site;
 
@@ -213,10 +213,33 @@ fn a_take_fails_aloud_if_both_homes_beyond_a_cut_drain_together() {
 
 /// The first hands all to the second, and so leaves in order.
 #[test]
-#[should_panic(expected = "saved frames are missing in silence")]
-fn known_issue_a_take_ends_early_if_both_homes_beyond_a_cut_drain_in_turn() {
+fn a_take_fails_aloud_if_both_homes_beyond_a_cut_drain_in_turn() {
     let mut site = drain_beyond_a_cut(&[&[3], &[2]]);
     assert_fails_aloud(&mut site);
     site.unlist_last();
     assert_fails_aloud(&mut site);
+}
+
+fn with_the_second_back() -> Site {
+    let mut site = drain_beyond_a_cut(&[&[3], &[2]]);
+    site.run(200.0);
+    relist(&mut site, 2, |it| {
+        (it.draining, it.is_lost, it.capacity) = (false, false, Rate::mbps(1e3))
+    });
+    site.start(2);
+    site.run(140.0);
+    site
+}
+
+#[test]
+fn every_frame_is_found_once_the_second_of_those_homes_is_back() {
+    let mut site = with_the_second_back();
+    assert!(site.saved().without(&site.verify().present).is_empty());
+}
+
+/// A home that has restarted ends a take only once it has compared it with the other's.
+#[test]
+#[should_panic(expected = "a take with all its frames is not read")]
+fn known_issue_a_dead_cameras_take_stays_open_if_one_home_is_removed_and_the_other_restarts() {
+    assert_stays_whole(&mut with_the_second_back());
 }

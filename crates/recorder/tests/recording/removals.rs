@@ -45,6 +45,18 @@ fn a_take_fails_aloud_if_both_homes_beyond_a_cut_are_lost_and_deleted_from_etcd(
 }
 
 #[test]
+fn a_take_fails_aloud_while_only_one_of_two_lost_homes_beyond_a_cut_has_been_deleted() {
+    for relays in [4, 5] {
+        let homes = [relays - 2, relays - 1];
+        let mut site = lost_beyond_a_cut(relays, homes, 0.0);
+        homes.into_iter().for_each(|relay| list_as_lost(&mut site, relay));
+        site.run(200.0);
+        site.unlist_last();
+        assert_fails_aloud(&mut site);
+    }
+}
+
+#[test]
 fn a_take_fails_aloud_if_one_home_drains_beyond_a_cut_and_the_other_loses_its_disk() {
     for down_s in [5.0, 200.0] {
         let mut site = lost_beyond_a_cut(4, [2, 3], 0.0);
