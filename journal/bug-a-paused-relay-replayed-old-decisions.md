@@ -14,6 +14,6 @@ A decision whose relays have both failed is sent again as before, in its old tur
 Dating decisions by the guide's word was considered and not built: a removed guide could have dated its own before its removal.
 
 **Cost.** New optional fields: `turn` in `rule`, `lock` and each `by`, `undoes` in `lock`, and `turns` in a ticket, which grows by up to 190 bytes. Up to four void decisions are kept about each subject.
-It works once the guide's page and the relays are upgraded. As after a cut, a relay that goes on may hold the old decision until it hears from another. Two guides who decide within a second of each other are in no certain order, as before.
+It works once the guide's page and the relays are upgraded. As after a cut, a relay that goes on may hold the old decision until it hears from another. A test found that it admits nobody on the strength of that. Two guides who decide within a second of each other are in no certain order, as before.
 
 **Tests.** `relay/tests/cluster/late_decisions.rs`, and the last three of `proto/src/decisions/tests.rs`.

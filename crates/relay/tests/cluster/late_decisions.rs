@@ -74,6 +74,29 @@ fn a_paused_relay_does_not_put_a_guides_old_decisions_over_those_of_another_guid
 }
 
 #[test]
+fn a_relay_that_wakes_with_an_old_unlocking_admits_no_stranger_before_it_hears_the_others() {
+    for (paused, viewers_first) in [(0, true), (0, false), (1, true), (1, false)] {
+        let (mut world, [gus, _, bob]) = call(true);
+        let paused = relays(&world, gus)[paused].unwrap();
+        world.pause(paused);
+        decide(&mut world, gus, bob, false);
+        world.run(1500);
+        decide(&mut world, gus, bob, true);
+        world.run(1000);
+        let mut strangers = vec![knock(&mut world, paused.0, LINK)];
+        world.is_cut = Box::new(move |_, to| to == paused);
+        world.resume(viewers_first);
+        strangers.extend((0..5).map(|_| knock(&mut world, paused.0, LINK)));
+        world.is_cut = Box::new(|_, _| false);
+        world.run(5000);
+        for stranger in strangers {
+            assert!(!stranger.is_assigned(&world));
+            assert_eq!(stranger.refusal(&world), Some(Reason::Locked));
+        }
+    }
+}
+
+#[test]
 fn a_decision_outlives_both_relays_and_the_later_one_a_paused_relays_return() {
     let (mut world, [gus, _, bob]) = call(true);
     let [edge, standby] = relays(&world, gus).map(Option::unwrap);

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use panorelay_proto::member::RelayId;
+use panorelay_proto::wire::Reason;
 
 use crate::calls::ranked;
 use crate::decisions::restart;
@@ -54,4 +55,30 @@ fn every_ticket_that_it_gives_a_viewer_is_good_at_another_relay() {
             assert_eq!(viewer.refusal(&world), None, "{rank}");
         }
     }
+}
+
+/// It is in every bit a relay whose calendar is right, 11 minutes earlier.
+#[test]
+#[should_panic(expected = "its ticket is good at no other relay")]
+fn known_issue_a_relay_that_has_heard_no_other_dates_tickets_by_a_calendar_that_is_behind() {
+    let mut world = World::new(3, 1000.0);
+    let slow = ranked(&world.members)[0];
+    world.keys.calendar_s.store(1_000_000, Ordering::Relaxed);
+    world.keys.behind_s.lock().unwrap().insert(slow, 660);
+    world.is_cut = Box::new(move |from, to| from == slow || to == slow);
+    world.add_camera(slow.0 as usize, take(1));
+    world.run(8000);
+    let first = knock(&mut world, slow.0, LINK);
+    stay(&mut world, &[first], 3000);
+    let ticket = first.ticket(&world).expect("it is admitted");
+    world.keys.expired.store(true, Ordering::Relaxed);
+    world.kill(slow);
+    let address = door(&world, (slow.0 + 1) % 3);
+    let viewer = Puppet::join(&mut world, address, LINK, Some(ticket));
+    viewer.watch(&mut world, 500);
+    assert_ne!(
+        viewer.refusal(&world),
+        Some(Reason::Denied),
+        "its ticket is good at no other relay"
+    );
 }
