@@ -34,6 +34,9 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", requires = "entries", conflicts_with = "follow")]
     #[arg(value_parser = unix_time)]
     start_at: Option<SystemTime>,
+    // Gains checks that need the relays' own evidence, such as that no frame was called saved
+    // before its sync; there is no figure for that. Off because only the operator knows those
+    // addresses. Turn it on when driving a running cluster. See journal/at-scale.md.
     /// The HTTP address of each running relay: for gaze lag, and with its --sync-log for recordings
     #[arg(long, value_name = "HOST:PORT", requires = "entries", value_delimiter = ',')]
     #[arg(value_parser = address)]

@@ -27,9 +27,9 @@ pub struct Args {
     /// Run this one seed, and print its scenario, its log and its report
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "from"])]
     replay: Option<u64>,
-    // Gains near misses, which are far more common than failures and so show sooner whether a
-    // change helps; the time saved was not measured. Off because they are no failures. Turn it on
-    // to compare two versions. See journal/random-trials.md.
+    // Gains near misses, which show sooner whether a change helps: there were ten to a hundred gaps
+    // of over 330 ms for each failure. The time saved was not measured. Off because they are no
+    // failures. Turn it on to compare two versions. See journal/random-trials.md.
     /// List the seeds that had gaps of over 300 ms too
     #[arg(long, conflicts_with = "replay")]
     gaps: bool,

@@ -13,6 +13,8 @@ use crate::failure::{Outcome, bad_input};
 pub struct Args {
     /// The folder that `sim` or `bench` was given as `--out`. Its reports are written anew.
     dir: PathBuf,
+    // Gains the cause of a late turn, which has no figure. Off because it takes the place of the
+    // verdict. Turn it on to debug one viewer. No journal entry covers it.
     /// Instead, tell this viewer's late turns frame by frame; with @SECONDS, its turn at that time.
     #[arg(long, value_name = "NUMBER[@SECONDS]", value_parser = parse_viewer)]
     viewer: Option<(usize, Option<f64>)>,

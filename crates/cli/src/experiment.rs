@@ -19,10 +19,16 @@ use crate::failure::{Outcome, bad_input};
 pub struct Experiment {
     /// The scenario file
     scenario: PathBuf,
+    // Gains real heads and links in place of modelled ones; that gain was not measured. Off because
+    // the traces are not part of the repository. Turn it on to take the published figures again.
+    // See journal/planner.md.
     /// The folder that holds the head and link traces which the scenario names
     /// [default: modelled heads and links]
     #[arg(long, value_name = "DIR")]
     traces: Option<PathBuf>,
+    // Gains real units and a figure for the picture's quality; that gain was not measured. Off
+    // because the footage must first be encoded. Turn it on for a scenario that names footage. See
+    // journal/footage.md.
     /// The folder that holds the footage which the scenario names: see `panorelay footage`
     #[arg(long, value_name = "DIR")]
     footage: Option<PathBuf>,
@@ -32,15 +38,17 @@ pub struct Experiment {
     /// Replaces the scenario's seed
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
-    // Gains only a comparison. Off because both baselines lose: on `swing`, 60.2% and 3.1% of turns
-    // were sharp in time, against 98.0% (docs/figures.md). Turn it on to take those figures again.
-    // See journal/ways-into-a-tile.md.
+    // Gains only a comparison. Off because both baselines lose: on `swing`, 60.2% (keyframe) and
+    // 3.1% (sphere) of turns were sharp in time, against 98.0% (docs/figures.md). Turn it on to
+    // take those figures again. See journal/ways-into-a-tile.md for the first; no entry covers the
+    // second.
     /// Make the relays choose tiles as other systems do, for comparison
     #[arg(long)]
     baseline: Option<Baseline>,
     // Gains shorter chains into a tile if it is short: 5.5 units on average at 32, and 17.5 at 128.
-    // Off because the best interval depends on the footage, and 8 costs up to 51% more bytes than
-    // 32. Turn it on to compare intervals. See journal/video-encoding.md.
+    // Off because the best interval depends on the footage: 8 costs 4 to 158% more bytes than 32
+    // with the synthetic source, and up to 51% with real clips. Turn it on to compare intervals.
+    // See journal/video-encoding.md.
     /// Frames between keyframes: one number, or four for the base and the low, middle and top levels
     /// [default: follows the footage]
     #[arg(long, value_name = "FRAMES", value_parser = intervals)]
@@ -51,9 +59,10 @@ pub struct Experiment {
     /// Encodes without temporal layers
     #[arg(long)]
     no_layers: bool,
-    // Gains a harder case: a camera whose keyframes are not cut. Turns differed by under a point.
-    // Off because ours keeps its base's keyframes small. Turn it on to try the promises with
-    // another camera. See journal/base-keyframes.md.
+    // Gains a harder case: the synthetic source no longer cuts its base's keyframes. Turns differed
+    // by under a point, but 4 of 8 runs of `audit-still` at 15 frames/s froze, against none. Off
+    // because the real encoder's base is so cheap that it has no such keyframes. Turn it on to try
+    // the promises with another camera. See journal/base-keyframes.md.
     /// Sends each keyframe of the base whole, however large, as other cameras may
     #[arg(long)]
     whole_keyframes: bool,

@@ -75,7 +75,7 @@ pub struct Cameras {
     #[arg(long, value_name = "PIXELS", value_parser = clap::value_parser!(u16).range(768..))]
     width: Option<u16>,
     // Gains a steady size, and so no new take in mid-call; the gain was not measured. Off because a
-    // slow machine then sends late: at 8K, 32 cores sent 23 to 28 frames/s of 30. Turn it on to
+    // slow machine then falls behind: at 8K, 32 cores sent 28 frames/s of 30. Turn it on to
     // measure, or if size matters more than delay. See journal/picture-ladder.md.
     /// Never lower a running call's size, even if the machine cannot keep up
     #[arg(long)]

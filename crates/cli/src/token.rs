@@ -30,9 +30,11 @@ pub struct Args {
     #[arg(long, value_name = "TIME", default_value = "1h")]
     #[arg(value_parser = humantime::parse_duration)]
     valid: Duration,
-    // Gains a viewer whom a removal keeps out, and who cannot fill a relay; there is no figure for
-    // that. Off because one link for everyone is simpler to hand out. Turn it on for viewers whom
-    // you do not trust. See journal/bug-hoarded-tickets-took-the-room-for-a-failover.md.
+    // Gains a viewer whom a removal keeps out, and who can take only a few viewers' room; there is
+    // no figure for that. Off because one link for everyone is simpler to hand out. Turn it on for
+    // viewers whom you do not trust. See journal/bug-an-absence-cost-a-place-in-a-locked-call.md,
+    // and journal/bug-hoarded-tickets-took-the-room-for-a-failover.md for what a shared link
+    // allows.
     /// Make it for one viewer alone, who then cannot take more room than a few viewers do
     #[arg(long, value_name = "NAME")]
     viewer: Option<String>,

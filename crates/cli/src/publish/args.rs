@@ -60,7 +60,7 @@ pub struct Args {
     #[arg(long, value_name = "PIXELS", value_parser = clap::value_parser!(u16).range(..=16_384))]
     pub width: Option<u16>,
     // Gains a steady size, and so no new take in mid-call; the gain was not measured. Off because a
-    // slow machine then sends late: at 8K, 32 cores sent 23 to 28 frames/s of 30. Turn it on to
+    // slow machine then falls behind: at 8K, 32 cores sent 28 frames/s of 30. Turn it on to
     // measure, or if size matters more than delay. See journal/picture-ladder.md.
     /// Never lower the size, even if the machine cannot keep up
     #[arg(long)]

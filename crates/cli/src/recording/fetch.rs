@@ -27,6 +27,9 @@ pub struct Args {
     /// Keep what can be had even if saved frames are missing. They are still listed
     #[arg(long)]
     partial: bool,
+    // Gains the frames that follow damage in a log's last copy, up to 32 MiB of them. Off because a
+    // camera could have forged one, and nothing tells it from a true one. Turn it on if you trust
+    // the camera and no other copy is left. See journal/bug-a-partial-read-gave-a-forged-frame.md.
     /// Also keep frames that follow damage to a log and that no other copy confirms. A camera could have forged them
     #[arg(long, requires = "partial")]
     unconfirmed: bool,

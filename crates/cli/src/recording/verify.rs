@@ -13,8 +13,8 @@ use crate::failure::Outcome;
 pub struct Args {
     // Gains a failure while one more lost disk could still lose a frame; there is no figure for
     // that. Off because a frame with one good copy can be read, and relays copy it again by
-    // themselves. Turn it on before taking a relay or a disk away. See
-    // journal/recording-two-copies.md.
+    // themselves. Turn it on before taking a relay or a disk away. No journal entry covers the
+    // switch; journal/recording-two-copies.md has how copies are kept.
     /// Fail also if a saved frame has only one good copy
     #[arg(long)]
     two_copies: bool,

@@ -61,6 +61,8 @@ pub struct Args {
     /// The TCP port for the page, status and WebSockets. 0: as in the member list, or any
     #[arg(long, value_name = "PORT", default_value_t = 8080)]
     http_port: u16,
+    // Lets WebSockets pass a reverse proxy, which has no figure. Off because browsers usually reach
+    // a relay directly. Turn it on behind such a proxy. See journal/ingest.md.
     /// The TCP port that browsers dial instead, if a reverse proxy stands before --http-port
     #[arg(long, value_name = "PORT")]
     proxy_port: Option<u16>,
@@ -83,6 +85,8 @@ pub struct Args {
     /// Keep recordings in this folder, which no other relay may use [default: refuse to record]
     #[arg(long, value_name = "DIR")]
     recordings: Option<PathBuf>,
+    // Gains room for whatever else uses the disk, which has no figure. Off because a full relay
+    // refuses frames. Turn it on if the disk is shared. No journal entry covers it.
     /// Count the disk as full once they take this much [default: all but 64 MiB of the disk]
     #[arg(long, value_name = "GB", requires = "recordings", value_parser = options::gigabytes)]
     recordings_gb: Option<u64>,
