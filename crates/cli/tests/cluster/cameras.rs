@@ -38,8 +38,13 @@ fn exported(cluster: &Cluster, call: &str) -> (TempDir, String) {
 }
 
 fn shades_of(path: &str) -> Vec<u8> {
+    samples_of(path, 0)
+}
+
+/// One sample of each frame: 0 to 3 are its shades, 4 its blue and 5 its red.
+fn samples_of(path: &str, nth: usize) -> Vec<u8> {
     let pixels = ffmpeg(&format!("-i {path} -vf scale=2x2 -pix_fmt yuv420p -f rawvideo -"));
-    pixels.into_iter().step_by(6).collect()
+    pixels.into_iter().skip(nth).step_by(6).collect()
 }
 
 /// The shade of each frame of a call's recording.
@@ -164,7 +169,9 @@ fn record_the_rest(drain_s: f64) {
         [drain_s, 0.1].map(|it| cluster.ingest(&format!("--cores 2 --drain-s {it}")));
     let key = cluster.key("hall");
     // The shade rises with each frame. Sound begins near the end, and with it another take.
-    let inputs = format!("-f lavfi -i {} -itsoffset 36 -f lavfi -i sine -t 40", shaded("80+N*0.3"));
+    // The last ten pictures are blue, which shows however coarsely they are encoded.
+    let picture = shaded("80+N*0.3").replace("cb=128", "cb=128+48*trunc(N/390)");
+    let inputs = format!("-f lavfi -i {picture} -itsoffset 36 -f lavfi -i sine -t 40");
     let encoding = "-c:v libx264 -preset ultrafast -qp 0 -g 10 -c:a aac -max_interleave_delta 1";
     ffmpeg(&format!("{inputs} {encoding} -f flv {}", drained.url("rtmp", &key)));
     drained.saves_more("hall");
@@ -177,12 +184,16 @@ fn record_the_rest(drain_s: f64) {
     assert!(moved.is_running() && call(&next, "hall")["problem"].is_null());
     next.process.signal(Signal::TERM);
     assert_eq!(exit_code(&mut next), Some(0));
-    let shades = recorded_shades(&cluster, "hall");
+    let (_folder, path) = exported(&cluster, "hall");
+    let shades = shades_of(&path);
     let (old, new) = shades.split_at(shades.iter().position(|&shade| shade < 50).unwrap());
     // Frames are counted: on a busy machine the last take is encoded so coarsely that its shade lags.
     let skipped = usize::from(old[0].saturating_sub(80)) * 10 / 3;
     let is_whole = old.windows(2).all(|two| two[1] <= two[0] + 4) && skipped + old.len() >= 392;
     assert!(is_whole && new.iter().all(|&shade| shade < 50), "{shades:?}");
+    // A count alone would pass if one picture were repeated in place of the rest.
+    let blues = samples_of(&path, 4);
+    assert!(blues[old.len() - 1] > 144, "the last pictures are missing: {blues:?}");
 }
 
 /// So many seconds come at once, and the rest at their own pace. Any machine can hurry so few frames.

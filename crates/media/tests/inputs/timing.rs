@@ -298,7 +298,9 @@ fn crowded_in_disguise() -> Played {
 
 #[test]
 fn pictures_that_share_timestamps_are_all_shown_whatever_the_lengths_of_their_units() {
-    assert!(crowded_in_disguise().losses.misfits == 0, "every picture is shown");
+    let mut shown = crowded_in_disguise();
+    shown.pictures.dedup();
+    assert!(shown.losses.misfits == 0 && shown.pictures.len() == 360, "{shown:?}");
 }
 
 /// A clock that has always been coarse all but stops. The stream has no sound, and comes all at once.
