@@ -219,12 +219,13 @@ mod tests {
     use panorelay_proto::units::Rate;
 
     use super::*;
+    use crate::etcd::Listed;
 
-    #[test]
-    fn a_relay_is_not_ready_while_a_shard_is_stuck() {
+    fn start() -> Relay {
         let listen = [127, 0, 0, 1].into();
+        let member = Member::new(RelayId(0), listen, vec![0, 0], Rate::mbps(100.0));
         let settings = Settings {
-            member: Member::new(RelayId(0), listen, vec![0, 0], Rate::mbps(100.0)),
+            member: Member { recorder_port: 0, ..member },
             listen,
             http_port: 0,
             identity: Identity::self_signed(),
@@ -240,7 +241,23 @@ mod tests {
             archive: None,
             sync_log: None,
         };
-        let relay = Relay::start(settings).unwrap();
+        Relay::start(settings).unwrap()
+    }
+
+    #[test]
+    fn a_relay_that_tells_etcd_that_it_has_stopped_recording_takes_no_frames() {
+        let relay = start();
+        let has_left = || {
+            let status = relay.control.recorder.ask(|_, recorder, _| recorder.status());
+            status.unwrap().refusal.is_some_and(|why| why.contains("has left"))
+        };
+        assert!(!has_left());
+        assert!(Listed::stop_recording(&*relay.control) && has_left());
+    }
+
+    #[test]
+    fn a_relay_is_not_ready_while_a_shard_is_stuck() {
+        let relay = start();
         let becomes = |is_ready| {
             let began = Instant::now();
             while relay.control.is_ready() != is_ready {

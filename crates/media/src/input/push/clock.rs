@@ -231,3 +231,23 @@ impl Clock {
         time
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A packet is lost at the step, so the sound's own timestamps tell its size only roughly.
+    #[test]
+    fn late_sound_takes_exactly_the_step_back_that_its_pictures_took() {
+        let made = (0..15 * SECOND).step_by(SECOND as usize / 30);
+        let mut sent = Vec::from_iter(made.clone().map(|at| (at, Kind::Picture, at)));
+        let late = |at| if at > SECOND { at + 3 * SECOND } else { at };
+        sent.extend(made.filter(|&at| at != 8 * SECOND).map(|at| (late(at), Kind::Sound, at)));
+        sent.sort_by_key(|it| it.0);
+        let mut clock = Clock::default();
+        for (_, kind, at) in sent {
+            let stamp = if at < 8 * SECOND { at } else { at - SECOND * 6 / 10 };
+            assert_eq!(clock.follow(kind, stamp), START + at);
+        }
+    }
+}
