@@ -15,6 +15,10 @@ So whoever had left before the lock is still put out, and so is a spare that a h
 Any number after the lock costs nothing if there was none before it. But if the lock falls into a stay that has been merged so, the viewer counts as having been away. That takes one absence before the lock, and five after it within the cut
 (`known_issue_one_long_absence_before_a_lock_and_five_after_it_within_one_cut_put_a_viewer_out`).
 
+**During an upgrade.** A tester found that a relay of commit b86cdd2 refuses such a viewer with no cut, in 2 runs of 2. Only its field `lock` excuses the merged absence, and that relay does not read it
+(`known_issue_a_relay_that_is_not_yet_upgraded_refuses_a_viewer_after_six_absences_around_a_lock`). Two ways to hide it from that relay were thought through, and not built, since each misjudges among upgraded relays.
+Merging a later pair can swallow the stay in which a hidden second lock falls. Dating the merged absence from the known lock lets in whoever was away at an earlier one that a cut hides.
+
 **What cannot be fixed.** Beyond the cut nobody knows when the lock was made, and relays keep nothing about an absent viewer, so the ticket must answer for every moment whether its bearer was in. A ticket is of bounded length and the absences are not,
 so two viewers must get the same terms of whom one was in at some moment and the other not. Erring the other way would let whoever had left get past the lock by coming and going. A longer list only moves the limit, and is sent every 10 s.
 

@@ -19,6 +19,8 @@ Each earlier take has a thread and its own limit of 512 MiB meanwhile.
 At first, any frame that was saved after the refusal made it wait the minute, and those from just before a refusal often are: `a_full_disk_is_refused_aloud_and_the_call_goes_on` failed 3 runs of 4. Now saving must have got past the refusal.
 And the 10 s ran from the last save, so a refusal after a longer outage ended the wait at once. A relay that was paused during a sync refuses for a moment, which is the likely cause of one failure of
 `a_publish_that_ends_in_an_outage_waits_while_frames_are_kept_and_then_names_them` in 117 runs. With slowed syncs, real processes lost 50 frames so in three runs of three, and none since. The 10 s now run from the refusal (`a_refusal_at_the_end_of_an_outage_has_time_to_pass`).
+Waiting the whole minute there too was tried, and mends `known_issue_a_publish_that_is_stopped_on_a_full_disk_keeps_its_frames_for_ten_seconds`. It was not kept, since the older test of a full disk
+demands an end within 45 s of one Ctrl-C, and then fails.
 
 **Tests.** `takes_that_begin_in_an_outage_cost_no_frame_of_their_own_or_of_the_last`,
 `a_publish_that_ends_in_an_outage_waits_while_frames_are_kept_and_then_names_them`.

@@ -16,5 +16,8 @@ with a silence of 0.7 s. The voice itself may have been held up there, which was
 
 **Cost.** Until then voices are up to 2.5 s later than the picture that the speakers saw. If frames never catch up and somebody speaks for all of 40 s, that much is mixed over itself once.
 
+**What is left.** Voices in a gap of over 2.5 s are still dropped (`known_issue_voices_are_not_recorded_in_a_gap_of_over_two_and_a_half_seconds`). A take's time is its frames' numbers, and none is spent on such a gap.
+So those voices could only be mixed over other speech, or put all that follows as much later than its pictures. Filling the gap with still frames would keep them, and was not tried.
+
 **Tests.** `four_voices_are_recorded_in_their_place_at_any_frame_rate`, `a_voice_goes_on_evenly_through_a_hiccup_for_which_the_frames_make_up`,
 `voices_return_to_their_pictures_if_frames_never_make_up_for_a_hiccup`.

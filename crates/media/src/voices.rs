@@ -356,6 +356,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "every packet is recorded")]
+    fn known_issue_voices_are_not_recorded_in_a_gap_of_over_two_and_a_half_seconds() {
+        let frames = Vec::from_iter((0..=250).map(|it| 40 * it + if it < 25 { 0 } else { 3000 }));
+        let arrivals = Vec::from_iter((0..10_000).step_by(20));
+        assert_eq!(places(40, &frames, &arrivals).len(), 500, "every packet is recorded");
+    }
+
+    #[test]
     fn what_is_said_while_the_source_makes_no_frames_is_not_recorded() {
         let (mut queue, captured) = (VoiceQueue::new(INTERVAL), Time(0) + TimeDelta::ms(5000));
         for (before_ms, packet) in [(3000, "gap"), (500, "gap"), (30, "now")] {

@@ -158,3 +158,38 @@ impl Stay {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::room::ParticipantId;
+
+    use super::*;
+
+    /// Whether a relay of commit b86cdd2 refuses a viewer who was away once before the lock, in at it,
+    /// and away so many times after it. That relay judges every absence, whatever its `lock`.
+    fn is_refused_by_an_earlier_relay(absences: u64) -> bool {
+        let (mut terms, mut decisions) =
+            (Terms { seen: 1, ..Terms::default() }, Decisions::default());
+        let (lock_ms, now_ms) = (150_000, 1_000_000);
+        for returned_ms in (1..=1 + absences).map(|nth| nth * 100_000) {
+            if returned_ms == 200_000 {
+                decisions.adopt(&decisions.locking(true, ParticipantId(1), lock_ms));
+            }
+            terms.inside_ms = returned_ms - 5000;
+            note_arrival(&mut terms, false, &decisions, returned_ms);
+        }
+        assert!(!terms.absences.is_empty() && !is_mistaken(&terms, &decisions, now_ms));
+        let spans_lock = |it: &Absence| {
+            it.returned_ms > lock_ms && !is_since_lock(it.inside_ms, &decisions, now_ms)
+        };
+        terms.absences.iter().any(spans_lock)
+    }
+
+    #[test]
+    #[should_panic(expected = "a viewer who was in at the lock is refused")]
+    fn known_issue_a_relay_that_is_not_yet_upgraded_refuses_a_viewer_after_six_absences_around_a_lock()
+     {
+        assert!(!is_refused_by_an_earlier_relay(4));
+        assert!(!is_refused_by_an_earlier_relay(5), "a viewer who was in at the lock is refused");
+    }
+}
