@@ -262,3 +262,30 @@ fn known_issue_saving_pauses_behind_a_policer_that_the_live_tracks_just_fill() {
         assert!(pause <= TimeDelta::secs(2.0), "saving paused for {pause:?}");
     }
 }
+
+/// Runs a camera behind a shaper of 400 kbit/s with this bucket.
+fn assert_a_shaper_is_not_flooded(bucket_ms: u32) {
+    let camera = format!(
+        "top_mbps = 0.6
+        motion = 'still'
+        uplink = {{ mbps = 0.4, rtt_ms = 2, buffer_ms = 300, bucket_ms = {bucket_ms} }}"
+    );
+    for (camera, report) in faultless(1..6, (40, 3, "'fit'", 5), &camera) {
+        let offered = camera.sent.rate(Time(20_000_000), TimeDelta::secs(15.0));
+        let freeze = report.longest_freeze_ms;
+        assert!(freeze <= 500, "viewers froze for {freeze} ms, and {offered:?} was offered");
+        assert!(offered.as_mbps() < 0.44, "{offered:?} was offered");
+    }
+}
+
+#[test]
+fn a_camera_does_not_flood_a_thin_shaper_without_a_bucket() {
+    assert_a_shaper_is_not_flooded(0);
+}
+
+/// The bucket holds 16 kB, and what fits in it arrives at the line rate.
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_a_camera_floods_a_thin_shaper_with_a_large_bucket() {
+    assert_a_shaper_is_not_flooded(320);
+}

@@ -7,7 +7,7 @@ use super::profile::{HEADER_BYTES, Link, MTU_BYTES};
 
 /// A packet that would wait this long for the link to come back is as good as lost.
 const HORIZON: TimeDelta = TimeDelta::ms(120_000);
-/// The line rate of a policed link.
+/// The line rate of a link with a token bucket.
 const POLICED_LINE: Rate = Rate(100_000_000);
 
 /// What limits a link's rate. Viewers on a shared link send through the same one.
@@ -16,18 +16,25 @@ pub struct Bottleneck {
     policer: Option<Policer>,
     /// Behind a policer, this only spaces packets out at the line rate.
     queue: Queue,
+    /// A shaper's bucket lets packets leave this much sooner than `queue` would, but not before `line_free`.
+    bucket: TimeDelta,
+    line_free: Time,
 }
 
 impl Bottleneck {
     /// An idle bottleneck for a link.
     pub fn new(link: &Link) -> Self {
+        let (bucket, line_free) = (link.bucket, Time(0));
         if !link.policed {
-            return Self { policer: None, queue: Queue::new(link.rate.clone(), link.buffer) };
+            let queue = Queue::new(link.rate.clone(), link.buffer + bucket);
+            return Self { policer: None, queue, bucket, line_free };
         }
         let (rate, depth) = (link.rate.clone(), link.buffer);
         Self {
             policer: Some(Policer { rate, depth, bits: f64::INFINITY, filled: Time(0) }),
             queue: Queue::new(Curve::steady(POLICED_LINE), link.buffer),
+            bucket: TimeDelta::ZERO,
+            line_free,
         }
     }
 
@@ -37,12 +44,18 @@ impl Bottleneck {
         if bytes > MTU_BYTES || self.policer.as_mut().is_some_and(|it| !it.conforms(now, bytes)) {
             return Err(Dropped::Overflow);
         }
-        self.queue.admit(now, bytes).ok_or(Dropped::Overflow)
+        let leaves = self.queue.admit(now, bytes).ok_or(Dropped::Overflow)?;
+        if self.bucket == TimeDelta::ZERO {
+            return Ok(leaves);
+        }
+        let unshaped = self.line_free.max(now) + POLICED_LINE.time_for(bytes);
+        self.line_free = unshaped.max(leaves - self.bucket);
+        Ok(self.line_free)
     }
 
     /// How long a packet that enters `now` would wait.
     pub fn wait(&self, now: Time) -> TimeDelta {
-        (Time(self.queue.empty_us as i64) - now).max(TimeDelta::ZERO)
+        (Time(self.queue.empty_us as i64) - self.bucket - now).max(TimeDelta::ZERO)
     }
 }
 

@@ -34,6 +34,8 @@ pub struct Link {
     pub buffer: TimeDelta,
     /// Whether it is a token bucket of `buffer` that drops, in place of a queue.
     pub policed: bool,
+    /// What it carries in this time passes at the line rate after a lull, and only the rest is queued.
+    pub bucket: TimeDelta,
     /// The share of packets that are held longer each way, so that others pass them.
     pub reorder: f64,
     /// Each way, packets are handed over only at multiples of this time, unless it is zero.
@@ -54,6 +56,7 @@ impl Default for Link {
             loss_burst: 1.0,
             buffer: TimeDelta::ms(200),
             policed: false,
+            bucket: TimeDelta::ZERO,
             reorder: 0.0,
             batch: TimeDelta::ZERO,
             seed: 1,
@@ -111,6 +114,7 @@ impl Link {
             loss_burst,
             buffer,
             policed,
+            bucket: TimeDelta::ms(spec.bucket_ms.into()),
             reorder,
             batch,
             seed,

@@ -67,6 +67,13 @@ fn a_policer_passes_its_bucket_at_the_line_rate_and_then_only_its_rate() {
 }
 
 #[test]
+fn a_shaper_passes_its_bucket_at_the_line_rate_and_queues_the_rest() {
+    let mut way = Link { bucket: TimeDelta::ms(10), ..link(&[(0, 10.0)]) }.forward();
+    let burst: Vec<_> = (0..200).flat_map(|_| way.send(Time(0), PAYLOAD)).collect();
+    assert_eq!((burst.len(), burst[9], burst[109]), (110, Time(11_000), Time(110_000)));
+}
+
+#[test]
 fn a_new_route_changes_the_delay_and_keeps_order() {
     let spec = scenario::Link {
         rtt_ms: Range { low: 20.0, high: 120.0 },

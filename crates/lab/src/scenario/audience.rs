@@ -127,6 +127,8 @@ pub struct Link {
     // change to congestion control. See journal/congestion-control.md.
     /// Whether the link is a token bucket of `buffer_ms` that drops, and never queues.
     pub policed: bool,
+    /// What the link carries in this time passes at once after a lull, as through a shaper's token bucket.
+    pub bucket_ms: u32,
     /// The share of packets that are held 10 ms longer each way, so that others pass them.
     pub reorder: Range,
     /// Each way, packets are handed over only at multiples of this time.
@@ -147,6 +149,7 @@ impl Default for Link {
             rtt_swing_s: None,
             shared: 1,
             policed: false,
+            bucket_ms: 0,
             reorder: Range::exactly(0.0),
             batch_ms: Range::exactly(0.0),
         }
