@@ -253,6 +253,9 @@ impl std::fmt::Debug for Ticket {
 impl Ticket {
     /// How long a ticket is good for. A viewer's relay renews it long before that.
     pub const LIFE_S: u64 = 600;
+    /// How much longer a camera's is, since a relay whose calendar is ahead may be the only one left
+    /// to save to. It covers a wrong time zone, and lets the camera go on with its own take alone.
+    pub const CAMERA_GRACE_S: u64 = 24 * 3600;
 
     /// A ticket for the bearer of `token`.
     pub fn issue(keys: &dyn Authority, call: &CallName, token: &str, pass: &Pass) -> Self {
@@ -271,7 +274,12 @@ impl Ticket {
 
     /// What the ticket says, if it is genuine, unexpired, and for this call and token.
     pub fn check(&self, keys: &dyn Authority, call: &CallName, token: &str) -> Option<Pass> {
-        self.open(keys, call, token).filter(|pass| pass.expiry_s > keys.calendar_s())
+        self.open(keys, call, token).filter(|pass| {
+            let is_for_one_take = pass.viewer == ViewerId::CAMERA
+                && pass.terms.as_ref().is_some_and(|terms| terms.take.is_some());
+            let grace_s = if is_for_one_take { Self::CAMERA_GRACE_S } else { 0 };
+            pass.expiry_s.saturating_add(grace_s) > keys.calendar_s()
+        })
     }
 
     /// Like [`Self::check`], but the ticket may have expired.

@@ -82,3 +82,28 @@ fn known_issue_a_relay_that_has_heard_no_other_dates_tickets_by_a_calendar_that_
         "its ticket is good at no other relay"
     );
 }
+
+/// Whether a camera whose token has expired gets a new second home, of which the calendar is so far ahead.
+fn replaces_a_home(ahead_s: u64) -> bool {
+    let mut world = World::new(3, 1000.0);
+    let ranks = ranked(&world.members);
+    world.keys.calendar_s.store(1_000_000, Ordering::Relaxed);
+    world.keys.behind_s.lock().unwrap().extend([(ranks[0], ahead_s), (ranks[1], ahead_s)]);
+    world.add_camera(ranks[0].0 as usize, take(1));
+    world.run(3000);
+    world.keys.expired.store(true, Ordering::Relaxed);
+    world.kill(ranks[0]);
+    world.run(10_000);
+    world.hall().iter().any(|(relay, call)| *relay == ranks[2] && call.camera)
+}
+
+#[test]
+fn a_relay_whose_calendar_is_hours_ahead_takes_a_camera_whose_token_has_expired() {
+    assert_eq!([0, 660, 14 * 3600].map(replaces_a_home), [true; 3]);
+}
+
+#[test]
+#[should_panic(expected = "it has one home")]
+fn known_issue_a_relay_whose_calendar_is_days_ahead_takes_no_camera_whose_token_has_expired() {
+    assert!(replaces_a_home(2 * 24 * 3600), "it has one home");
+}
