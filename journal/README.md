@@ -252,11 +252,14 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 
 - [A `chown` was taken for a backup](bug-a-chown-was-taken-for-a-backup.md)
 - [A backup passed for the relay's own disk](bug-a-backup-passed-for-the-relays-own-disk.md)
+- [A bad value for `throttle` stopped the picture](bug-a-bad-throttle-stopped-the-picture.md)
 - [A bundle of no voices was accepted](bug-a-bundle-of-no-voices-was-accepted.md)
+- [A call's two clocks put a lock and an entry in the wrong order](bug-two-clocks-misordered-a-lock-and-an-entry.md)
 - [A camera stayed slow for good after its ingest had been throttled](bug-a-camera-stayed-slow-after-a-throttled-ingest.md)
 - [A camera that caught up was thrown out](bug-a-camera-that-caught-up-was-thrown-out.md)
 - [A camera took a wide uplink for a thin one, and sent no tiles](bug-a-camera-takes-a-wide-uplink-for-a-thin-one.md)
 - [A camera whose token was revoked said only that no relay answers](bug-a-revoked-camera-blamed-the-network.md)
+- [A certificate's mended chain was not reloaded](bug-a-mended-chain-was-not-reloaded.md)
 - [A clock that turned coarse put sound out of step](bug-a-clock-that-turned-coarse-put-sound-out-of-step.md)
 - [A deleted take stayed in an archive](bug-deleted-take-stayed-in-an-archive.md)
 - [A disk that had healed was slow to give its frames back](bug-a-healed-disk-was-slow-to-give-its-frames-back.md)
@@ -264,6 +267,7 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A drain discarded a camera's last pictures, and reported success](bug-a-drain-discarded-a-cameras-last-pictures.md)
 - [A drain gave up on a camera that was far ahead](bug-a-drain-gave-up-on-a-camera-far-ahead.md)
 - [A false frame was fetched beside true copies](bug-a-false-frame-was-fetched-beside-true-copies.md)
+- [A fast camera's bursts were thinned to one picture](bug-a-fast-cameras-bursts-were-thinned-to-one-picture.md)
 - [A fetch mixed copies that differ](bug-a-fetch-mixed-copies-that-differ.md)
 - [A firewall made relays seem stopped](bug-a-firewall-made-relays-seem-stopped.md)
 - [A flood of handshakes kept relays from linking](bug-a-flood-kept-relays-from-linking.md)
@@ -274,49 +278,74 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A herd was held back by a declared base](bug-a-herd-was-held-back-by-a-declared-base.md)
 - [A home that came back from isolation admitted newcomers to a locked call](bug-a-returning-home-admitted-past-the-lock.md)
 - [A hung disk hung every read](bug-a-hung-disk-hung-every-read.md)
+- [A hung disk kept a drain from ending](bug-a-hung-disk-kept-a-drain-from-ending.md)
 - [A jump or a long loss put sound that came far behind out of step](bug-a-jump-put-lagging-sound-out-of-step.md)
 - [A large cluster's archive gave a later take](bug-a-large-clusters-archive-gave-a-later-take.md)
 - [A later camera reached the archive first](bug-a-later-camera-reached-the-archive-first.md)
 - [A list that was edited while relays were stopped hid a take](bug-a-list-that-was-edited-while-relays-were-stopped-hid-a-take.md)
+- [A listing came before etcd's stamps](bug-a-listing-came-before-etcds-stamps.md)
 - [A listing was newer in its standing than in its takes](bug-a-listing-was-newer-in-its-standing-than-its-takes.md)
+- [A lock was dropped while the player loaded](bug-a-lock-was-dropped-while-the-player-loaded.md)
 - [A log that was put back alone passed for the relay's own](bug-a-log-that-was-put-back-alone-passed-for-the-relays-own.md)
 - [A loss after a drain failed reads for good](bug-a-loss-after-a-drain-failed-reads-for-good.md)
 - [A lost first sector hid a whole log](bug-a-lost-first-sector-hid-a-log.md)
 - [A made-up take failed its call's reads](bug-a-made-up-take-failed-its-calls-reads.md)
 - [A new clock made some relays forget a running call's lock and removals](bug-a-new-clock-made-relays-forget-a-removal.md)
 - [A new home waited twice for the briefing of a dead relay](bug-a-new-home-waited-twice-for-a-briefing.md)
+- [A new relay at a lost one's address slowed repair](bug-a-new-relay-at-an-old-address-slowed-repair.md)
 - [A new take waited for a relay that had stopped](bug-a-new-take-waited-for-a-stopped-relay.md)
 - [A new take was never saved beside a sick relay](bug-a-new-take-was-never-saved-beside-a-sick-relay.md)
 - [A page dropped part of a slow camera's sound](bug-slow-cameras-sound-was-dropped.md)
 - [A page stalled for 0.8 s after an ingest's drain](bug-a-page-stalled-after-an-ingests-drain.md)
+- [A partial read gave a forged frame](bug-a-partial-read-gave-a-forged-frame.md)
 - [A paused relay believed old heartbeats](bug-a-paused-relay-believed-old-heartbeats.md)
+- [A paused relay held up every page of `serve`](bug-a-paused-relay-held-up-every-page.md)
+- [A paused relay put a guide's old decisions over its newer ones](bug-a-paused-relay-replayed-old-decisions.md)
 - [A presumed end passed for the take's while its homes were away](bug-a-presumed-end-passed-while-its-homes-were-away.md)
+- [A reader went by an old member list](bug-a-reader-went-by-an-old-member-list.md)
 - [A relay closed a folder that all users share](bug-a-relay-closed-a-shared-folder.md)
 - [A relay that had been paused locked a later call of the same name](bug-a-paused-relay-locked-a-later-call.md)
+- [A relay that had left could record again unseen](bug-a-relay-that-had-left-could-record-again-unseen.md)
 - [A relay that was cut off fed a removed viewer](bug-a-cut-off-relay-fed-a-removed-viewer.md)
 - [A relay that was cut off made a lapsed ticket pass the lock](bug-a-cut-off-relay-renewed-a-lapsed-ticket.md)
 - [A relay that was cut off obeyed a removed guide](bug-a-cut-off-relay-obeyed-a-removed-guide.md)
+- [A relay that was listed late never caught up](bug-a-relay-that-was-listed-late-never-caught-up.md)
+- [A relay was "ready" before it had read its disk](bug-a-relay-was-ready-before-it-had-read-its-disk.md)
+- [A relay whose calendar was ahead took no camera](bug-a-relay-that-was-ahead-took-no-camera.md)
 - [A relay with a stopped thread said that it was ready](bug-ready-with-a-stopped-thread.md)
+- [A removed home took a take's end with it](bug-a-removed-home-took-a-takes-end-with-it.md)
 - [A removed relay recorded where no read looked](bug-a-removed-relay-recorded-where-no-read-looked.md)
+- [A replaced home was not given its take's end](bug-a-replaced-home-was-not-given-its-takes-end.md)
 - [A restarted local relay found its port taken](bug-a-restarted-local-relay-found-its-port-taken.md)
 - [A restored relay caught up with an old member list](bug-a-restored-relay-caught-up-with-an-old-member-list.md)
+- [A return to a call that was known to be locked was not judged again when a cut ended](bug-a-return-to-a-locked-call-was-not-judged-again.md)
 - [A ruling was lost if the guide's connections both failed just after it](bug-ruling-died-with-its-relays.md)
 - [A second camera made a running take seem over](bug-a-second-camera-made-a-running-take-over.md)
 - [A shared policer left one viewer too little for a keyframe](bug-a-shared-policer-left-too-little-for-a-keyframe.md)
 - [A short jump in one track put the sound out of step](bug-a-short-jump-put-sound-out-of-step.md)
+- [A short take was never saved](bug-a-short-take-was-never-saved.md)
 - [A slow clock cost pictures without a count](bug-a-slow-clock-cost-pictures-without-a-count.md)
+- [A snapshot lifted a doubt before it was caught out](bug-a-snapshot-lifted-a-doubt-before-it-was-caught-out.md)
 - [A snapshot passed for the relay's own disk](bug-a-snapshot-passed-for-the-relays-own-disk.md)
+- [A snapshot without takes passed for a new disk](bug-a-snapshot-without-takes-passed-for-a-new-disk.md)
 - [A speaker could put five times its share into bundles](bug-a-speaker-could-overfill-bundles.md)
+- [A step back among held-up pictures put sound out of step](bug-a-step-back-among-held-up-pictures-put-sound-out-of-step.md)
+- [A step back put late sound out of step](bug-a-step-back-put-late-sound-out-of-step.md)
 - [A stream that grew to 8K ran out of memory](bug-a-stream-that-grew-ran-out-of-memory.md)
+- [A switch in the settings file stopped the relay](bug-a-switch-in-the-file-stopped-the-relay.md)
 - [A take that was begun in a short cut was missed](bug-a-take-begun-in-a-short-cut-was-missed.md)
 - [A take that was set apart was never proven](bug-a-take-that-was-set-apart-was-never-proven.md)
 - [A take was called deleted while an archive in doubt kept it](bug-deleted-while-an-archive-in-doubt-kept-it.md)
 - [A take whose manifests were missing from the archive was left out in silence](bug-archived-take-without-manifests.md)
 - [A take with damaged manifests could not be deleted](bug-a-take-with-damaged-manifests-could-not-be-deleted.md)
+- [A third connection discarded the second](bug-a-third-connection-discarded-the-second.md)
 - [A throttled home restarted the camera's patience](bug-a-throttled-home-restarted-the-cameras-patience.md)
 - [A throttled ingest froze its viewers](bug-a-throttled-ingest-freezes-its-viewers.md)
+- [A tick a little longer than a frame cost pictures](bug-a-tick-a-little-longer-than-a-frame-cost-pictures.md)
+- [A ticket from a relay whose calendar was behind kept a camera from failing over](bug-a-slow-calendar-dated-tickets-early.md)
 - [A ticket that was kept from an earlier visit passed the lock for ten minutes](bug-a-kept-ticket-passed-a-later-lock.md)
 - [A viewer that had followed a lower take froze when the first camera came back](bug-returning-camera-was-ignored.md)
+- [A viewer that waited for the camera never said that it was lost](bug-a-waiting-viewer-was-never-lost.md)
 - [A witness answered before it had synced](bug-a-witness-answered-before-it-had-synced.md)
 - [After a long sleep, a page said that its connection was lost when only the camera was](bug-lost-after-sleep-without-a-camera.md)
 - [After eighty rulings no relay read the guide's ticket, nor the camera's](bug-eighty-rulings-made-tickets-unreadable.md)
@@ -326,21 +355,26 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [An export left out the only copy of a picture](bug-an-export-left-out-the-only-copy-of-a-picture.md)
 - [An honest take lost its base to other calls](bug-an-honest-take-lost-its-base-to-other-calls.md)
 - [An ingest's first call could be thrown out by every relay](bug-a-first-frame-had-a-negative-time.md)
+- [An upgrade on a full disk was taken for a backup](bug-an-upgrade-on-a-full-disk-was-taken-for-a-backup.md)
 - [Asking to move got a thief a ticket under the next key](bug-a-move-outlived-a-leaked-key.md)
 - [Bytes sent by WebSocket were not charged to the egress](bug-websocket-bytes-were-not-charged.md)
 - [Changing codecs kept an ingest busy](bug-changing-codecs-kept-an-ingest-busy.md)
 - [Collected tickets displaced viewers who were watching](bug-collected-tickets-displaced-viewers.md)
 - [Collected tickets took the room for a second failover, and of a viewer whose edge answered only relays](bug-collected-tickets-took-the-room-for-a-second-failover.md)
+- [Drained relays took their recordings with them](bug-drained-relays-took-their-recordings-with-them.md)
 - [During an upgrade, old relays refused the tickets of new ones](bug-old-relays-refused-new-tickets.md)
+- [Expiry kept visits in silence](bug-expiry-kept-visits-in-silence.md)
 - [Far viewers on twice the base froze when their edge paused](bug-far-viewers-on-twice-the-base-froze.md)
 - [Far viewers on wide links had a thin link's delay](bug-far-viewers-on-wide-links-had-a-thin-links-delay.md)
 - [Four voices did not fit beside the base on a thin link](bug-voices-do-not-fit-on-a-thin-link.md)
 - [Half a minute's absence put a viewer out of a locked call](bug-an-absence-cost-a-place-in-a-locked-call.md)
 - [Half of an office could not load the page](bug-half-of-an-office-could-not-load-the-page.md)
+- [Homes that joined beyond a cut lost their disks unseen](bug-homes-that-joined-beyond-a-cut-lost-their-disks-unseen.md)
 - [Jitter made a newcomer cut its share, and a lone viewer was told of a crowd](bug-jitter-made-a-newcomer-cut-its-share.md)
 - [Jittery timestamps chopped the sound](bug-jittery-timestamps-chopped-the-sound.md)
 - [Long chains kept a core busy](bug-long-chains-kept-a-core-busy.md)
 - [Lost frames without a receipt were called never saved](bug-lost-frames-without-a-receipt-were-called-never-saved.md)
+- [Made-up relays swamped the recorders](bug-made-up-relays-swamped-the-recorders.md)
 - [Many addresses took every handshake](bug-many-addresses-took-every-handshake.md)
 - [Messages kept a very thin uplink's buffer full](bug-messages-kept-a-very-thin-uplink-full.md)
 - [Messages that were held up ended a camera's take](bug-held-up-messages-ended-a-cameras-take.md)
@@ -364,6 +398,7 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [Pictures that were stamped late put the next out of step](bug-late-pictures-put-the-next-out-of-step.md)
 - [Pictures whose timestamps jitter were dropped](bug-odd-streams-lose-pictures.md)
 - [Probes hid an edge that could not hear its viewer](bug-probes-hid-an-edge-that-could-not-hear.md)
+- [Punctual pictures were skipped after a long wait](bug-punctual-pictures-were-skipped-after-a-long-wait.md)
 - [RTMP set memory aside for sixteen long messages](bug-rtmp-set-memory-aside-for-sixteen-messages.md)
 - [Random loss was taken for an overload](bug-random-loss-was-taken-for-an-overload.md)
 - [Refilled homes vouched for a take's end](bug-refilled-homes-vouched-for-a-takes-end.md)
@@ -371,6 +406,8 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [Relays dropped frames for an archive in their own machine's memory](bug-archive-in-memory.md)
 - [Relays dropped frames for an archive that their own host served](bug-archive-on-a-relays-host.md)
 - [Relays dropped frames for an object's name](bug-frames-were-dropped-for-a-name.md)
+- [Relays that were lost together were forgotten](bug-relays-that-were-lost-together-were-forgotten.md)
+- [Relays were trusted to remember archived takes](bug-relays-were-trusted-to-remember-archived-takes.md)
 - [Rough uplinks freeze viewers](bug-rough-uplinks-freeze-viewers.md)
 - [Saving paused for over 4 s in a crowded cluster](bug-saving-pauses-in-a-crowded-cluster.md)
 - [Saving paused when a home failed in part](bug-saving-paused-when-a-home-failed-in-part.md)
@@ -379,9 +416,13 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [Saving pauses behind a full policer](bug-saving-pauses-behind-a-full-policer.md)
 - [Slow clocks gave a take to another camera](bug-slow-clocks-gave-a-take-to-another-camera.md)
 - [Sound far behind its picture was dropped in silence](bug-sound-far-behind-its-picture-was-dropped.md)
+- [Speech after a reload passed for copies](bug-speech-after-a-reload-passed-for-copies.md)
+- [Takes are read in the order of the camera's clock](bug-takes-were-read-in-the-order-of-the-cameras-clock.md)
 - [The camera gave up frames too young](bug-the-camera-gave-up-frames-too-young.md)
 - [The decoder lost pictures in silence](bug-the-decoder-lost-pictures-in-silence.md)
 - [The end of a cut put out a viewer who had been in the call when it was locked](bug-the-end-of-a-cut-put-out-a-viewer-who-was-in-at-the-lock.md)
+- [The end of a take gave up its unsaved frames after ten seconds](bug-the-end-of-a-take-gave-up-frames-after-ten-seconds.md)
+- [The end of a take's sound stayed in the encoder](bug-the-end-of-a-takes-sound-stayed-in-the-encoder.md)
 - [The end of late sound stayed in the encoder](bug-the-end-of-late-sound-stayed-in-the-encoder.md)
 - [The first failed read called frames lost](bug-the-first-failed-read-called-frames-lost.md)
 - [The guide's list lacked people for a moment after a change of relay](bug-list-lacked-people-after-a-failover.md)
@@ -389,6 +430,7 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [The judge missed a voice that never returned](bug-the-judge-missed-a-voice-that-never-returned.md)
 - [The picture was slow to return after a viewer's or a camera's own outage](bug-the-picture-was-slow-to-return-after-an-outage.md)
 - [The player outgrew 200 kB](bug-the-player-outgrew-200-kb.md)
+- [The stamp files kept a deleted call's name](bug-the-stamp-files-kept-a-deleted-calls-name.md)
 - [Tickets that came later displaced a viewer who was watching](bug-tickets-that-came-later-displaced-a-viewer.md)
 - [Tickets that were collected took the room for a failover](bug-hoarded-tickets-took-the-room-for-a-failover.md)
 - [Timestamps that stood still cost pictures and sound](bug-timestamps-that-stood-still-cost-pictures.md)
@@ -397,6 +439,7 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [Viewers on one link took one another for downloads](bug-viewers-on-one-link-took-each-other-for-downloads.md)
 - [Viewers on thin links kept a delay for large frames that their camera never makes](bug-thin-links-waited-for-frames-that-never-came.md)
 - [Viewers stayed at a relay that loses half of what it sends, and froze or fell a second behind](bug-thin-links-freeze-at-a-lossy-relay.md)
+- [Voices between slow or late frames were not recorded](bug-voices-between-slow-frames-were-not-recorded.md)
 - [Voices stopped at a relay that a failover had filled](bug-voices-stopped-at-a-relay-that-a-failover-filled.md)
 - [Voices stopped at a relay that lost half of what it sent](bug-voices-stop-at-a-lossy-relay.md)
 - [Voices stopped while a relay's packets to its peers came in bursts](bug-voices-stopped-when-a-relay-stuttered.md)
@@ -406,3 +449,4 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [Word of a crowded link was ignored where it mattered most](bug-word-of-a-crowd-was-ignored.md)
 - [`delete` did not wait for an archive that relays do not rely on](bug-delete-did-not-wait-for-a-doubted-archive.md)
 - [`export` believed any width that a take declared](bug-export-believed-any-width.md)
+- [`serve` passed half a visit for the whole](bug-serve-passed-half-a-visit-for-the-whole.md)
