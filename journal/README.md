@@ -266,11 +266,13 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A distant stop overflowed frame numbers](bug-a-distant-stop-overflowed-frame-numbers.md)
 - [A drain discarded a camera's last pictures, and reported success](bug-a-drain-discarded-a-cameras-last-pictures.md)
 - [A drain gave up on a camera that was far ahead](bug-a-drain-gave-up-on-a-camera-far-ahead.md)
+- [A drain that was cut short passed for an orderly one](bug-a-drain-that-was-cut-short-passed-for-an-orderly-one.md)
 - [A false frame was fetched beside true copies](bug-a-false-frame-was-fetched-beside-true-copies.md)
 - [A fast camera's bursts were thinned to one picture](bug-a-fast-cameras-bursts-were-thinned-to-one-picture.md)
 - [A fetch mixed copies that differ](bug-a-fetch-mixed-copies-that-differ.md)
 - [A firewall made relays seem stopped](bug-a-firewall-made-relays-seem-stopped.md)
 - [A flood of handshakes kept relays from linking](bug-a-flood-kept-relays-from-linking.md)
+- [A forgotten home let a take be ended early](bug-a-forgotten-home-let-a-take-be-ended-early.md)
 - [A frame rate that was a little too low dropped pictures for the whole take](bug-a-frame-rate-too-low-dropped-pictures.md)
 - [A full archive could not delete a take that it kept apart](bug-a-full-archive-kept-a-take-that-was-apart.md)
 - [A gaze storm raised a small call's egress by over a half](bug-a-storm-raised-a-small-calls-egress.md)

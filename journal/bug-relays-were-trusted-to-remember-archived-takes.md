@@ -19,4 +19,4 @@ If only one relay has an archive, reads of whole calls fail while that is down.
 
 Tests: `a_take_that_only_the_archive_has_is_read_and_deleted_through_a_relay_without_one`, `a_reader_that_enters_by_a_relay_without_an_archive_is_told_that_the_others_is_down`,
 `a_reader_is_told_if_the_only_relays_with_an_archive_are_down`, `list_and_expire_fail_while_the_archive_is_down_and_a_take_that_is_named_twice_is_read_once`, `a_dead_cameras_archived_take_is_whole_after_its_homes_disks_are_replaced_in_turn`.
-The cluster tests' helper that lists takes expected status 0 while the archive was down. It now expects 1 then, and 0 otherwise.
+The cluster tests' function that lists takes expected status 0 while the archive was down. It now expects 1 then, and 0 otherwise.

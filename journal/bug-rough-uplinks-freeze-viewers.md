@@ -34,7 +34,7 @@ The last two may have become worse, though differences of that size can be chanc
 | Jitter and reordering | The estimate may exceed its peak by a fifth, not a half | 9 to 6 of 150 |
 | | 70 ms of waiting for a packet that was overtaken, not 30 | 9 to 7 of 150, with a tenth more stall |
 
-Only the third is beyond chance, and it is the lead. It leaves half of the freezes, and starts every camera whose packets come in batches as on a thin uplink.
+Only the third is beyond chance. It leaves half of the freezes, and starts every camera whose packets come in batches as on a thin uplink.
 In 60 runs on wider jittery uplinks that cost one pause in saving of over 2 s, and little else. It has not been through the random trials or the other tests.
 
 **Changes of home.** On these links a camera that is recorded at the level that fits changes homes about once in a run of 20 s. Half to three quarters of that is [the one try of the other home](bug-the-camera-stayed-with-a-slow-home.md)
