@@ -20,7 +20,7 @@ In that list it took a lost relay for one that had drained.
 | `kept`, with a record that has no lease | Was deleted by an operator, so `etcdctl del` of the record is still all that it takes |
 | `drained` | Has left in order |
 
-A relay believes the last two only if it has seen no later record, since etcd may be from a snapshot. Relays put the missing members that they know on a roll that lacks them, and a last known list keeps who was lost.
+A relay believes the last two only if it has seen no later record, since etcd may be from a snapshot ([at first, only until it restarted](bug-an-old-entry-on-the-roll-was-believed.md)). Relays put the missing members that they know on a roll that lacks them, and a last known list keeps who was lost.
 A new disk that hears of a member only once that is lost is behind again. The roll is below the records' prefix, so it needs no new right in etcd, and earlier releases ignore it.
 
 **Cost.** One more key for each relay that has ever joined. If most relays are lost, a newcomer now counts them as working for five minutes, as a survivor always did, and their records can be deleted only after that.

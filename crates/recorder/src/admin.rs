@@ -97,6 +97,8 @@ pub struct AdminClient {
     listing: Listing,
     /// The digest of the entry's member list.
     known: Option<u64>,
+    /// Whether the entry is out of touch with etcd.
+    entry_has_old_list: bool,
     /// Whether all relays have been asked again, because they could not answer for the silent ones.
     has_relisted: bool,
     first_round: Option<FirstRound>,
@@ -134,6 +136,7 @@ impl AdminClient {
             stage: Stage::Entering,
             listing: Listing::default(),
             known: None,
+            entry_has_old_list: false,
             has_relisted: false,
             first_round: None,
             refusal: None,
@@ -215,9 +218,12 @@ impl AdminClient {
                 self.listing.answered.insert(relay);
                 self.listing.is_in_touch |= in_touch;
                 self.listing.silent.remove(&relay);
+                let is_old = self.listing.standings.get(&relay).is_some_and(|it| it.has_old_list);
                 if matches!(self.stage, Stage::Entering) {
+                    self.entry_has_old_list = is_old;
                     self.ask_all(now, at, &members, net);
-                } else if self.first_round.is_none() {
+                } else if self.first_round.is_none() && (self.entry_has_old_list || !is_old) {
+                    // What an old list has beyond a current one has been removed.
                     self.ask_unknown(now, &members);
                 }
             }

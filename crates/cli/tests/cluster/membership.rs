@@ -220,6 +220,18 @@ fn a_relay_that_was_down_does_not_undo_the_deletion_of_a_lost_one() {
 }
 
 #[test]
+fn a_relay_that_cannot_write_its_list_is_on_the_roll_as_drained_all_the_same() {
+    let etcd = Etcd::new();
+    let mut live = etcd.live(3);
+    let draft = live.cluster.plan().folder.join("members-2.draft");
+    eventually("its list cannot be written", || std::fs::create_dir(&draft).is_ok());
+    live.cluster.drain(2).unwrap();
+    eventually("it has left", || etcd.ask("range", RECORD_OF_2)["kvs"].is_null());
+    // That is `drained`.
+    assert_eq!(etcd.ask("range", ROLL_OF_2)["kvs"][0]["value"], "ZHJhaW5lZA==");
+}
+
+#[test]
 fn a_listing_does_without_a_silent_relay_only_while_another_follows_etcd() {
     let mut etcd = Etcd::new();
     let mut live = etcd.live(3);

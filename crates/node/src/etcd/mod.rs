@@ -29,7 +29,7 @@ use self::member_list::{FORGET_LEASES, MemberList, TICKS_PER_LEASE};
 use self::proto::{Put, Record};
 use self::roll::Roll;
 use self::stamps::Stamping;
-use crate::relay::{parse_member, read_members, write_members};
+use crate::relay::{parse_member, read_members};
 
 /// Two renewals in a row may then be lost.
 const RENEWALS_PER_LEASE: u32 = 3;
@@ -112,7 +112,8 @@ impl Membership {
         relay.set_rejoining(is_rejoining);
         relay.set_members(members);
         let prefix = format!("/{}/members/", config.cluster);
-        let (changed, client, lease, seen, written, stamping, roll) = Default::default();
+        let roll = config.last_known.as_deref().map(Roll::recall).unwrap_or_default();
+        let (changed, client, lease, seen, written, stamping) = Default::default();
         Ok(Self {
             config,
             relay,
@@ -149,6 +150,8 @@ impl Membership {
         {
             if has_left {
                 self.say_has_left(this).await.ok();
+            } else if this.draining {
+                self.say_has_drained(this.id).await.ok();
             }
             self.client().revoke(lease).await.ok();
         }
@@ -260,12 +263,12 @@ impl Membership {
     fn on_listing(&mut self, records: &[Record]) {
         let had_left = self.list.members().iter().any(|it| it.has_left);
         self.list.mark_all_absent();
-        self.roll.names.clear();
-        self.roll.draining.clear();
+        self.begin_roll(records);
         if had_left {
             self.relay.set_members(self.list.members());
         }
         records.iter().for_each(|record| self.on_record(record, true));
+        self.roll.end_listing();
     }
 
     async fn register(&mut self, this: Member) -> Result<(), EtcdError> {
@@ -297,7 +300,7 @@ impl Membership {
         let (mut members, this) = (self.list.members(), self.relay.member());
         members.retain(|it| it.id != this.id);
         members.insert(members.partition_point(|it| it.id < this.id), this);
-        let outcome = tokio::task::block_in_place(|| write_members(path, &members));
+        let outcome = tokio::task::block_in_place(|| self.roll.write(path, &members));
         if let Err(error) = &outcome {
             tracing::warn!(%error, file = %path.display(), "cannot keep the member list");
         }
@@ -324,11 +327,15 @@ impl Membership {
         let Some(id) = number.and_then(|number| number.parse().ok()).map(RelayId) else {
             return self.on_roll(record);
         };
-        if !record.value.is_empty() {
-            self.roll.revisions.insert(id, record.revision);
+        let member = parse_member(&record.value);
+        match &member {
+            Ok(member) if member.id == id => {
+                self.roll.on_record(member, record.revision, is_listed)
+            }
+            _ => self.roll.on_record_ended(id),
         }
         let had_left = self.list.has_left(id);
-        match parse_member(&record.value) {
+        match member {
             Ok(member) if member.id == id && member.has_left && is_listed => {
                 self.list.confirm_left(id)
             }

@@ -3,6 +3,7 @@
 use std::sync::Mutex;
 
 use super::*;
+use crate::relay::write_members;
 
 /// Whether relay 1 had left in each list that it was given, and whether it was to await the stamps.
 #[derive(Default)]
@@ -112,8 +113,16 @@ fn left() -> Member {
     Member { has_left: true, ..gone(false) }
 }
 
-/// Starts with a last known list that has relay 0 and these.
+/// Starts with a last known list that has relay 0 and these, from before any revision.
 fn knowing(others: &[Member]) -> Membership {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("members.jsonl");
+    Roll::default().write(&path, &[&[member(0)], others].concat()).unwrap();
+    recalling("http://127.0.0.1:1", Some(path)).0
+}
+
+/// Starts with such a list from an earlier release.
+fn inheriting(others: &[Member]) -> Membership {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("members.jsonl");
     write_members(&path, &[&[member(0)], others].concat()).unwrap();
@@ -177,6 +186,106 @@ fn a_relay_that_died_in_its_drain_is_missed_until_one_that_saw_the_drain_has_for
         panic!("it would replace a later key");
     };
     assert!(!is_missed_after(knowing(&[]), &[Record { key, value, revision: 6 }]));
+}
+
+/// Starts again after it has seen this listing.
+fn restarted_after(listing: &[Record]) -> Membership {
+    let folder = tempfile::tempdir().unwrap();
+    let start = || recalling("http://127.0.0.1:1", Some(folder.path().join("members.jsonl"))).0;
+    let mut first = start();
+    first.on_listing(listing);
+    assert!(first.keep_list());
+    start()
+}
+
+fn on_roll(member: &Member, revision: i64) -> Record {
+    written(&knowing(&[]), member, revision).into_iter().last().unwrap()
+}
+
+/// A record as an earlier release writes it.
+fn alone(member: &Member, revision: i64) -> Record {
+    written(&knowing(&[]), member, revision).into_iter().next().unwrap()
+}
+
+/// The entries that it would write, as of revision 20.
+fn mended(membership: &Membership) -> Vec<Record> {
+    let mends = membership.roll_mends().into_iter().map(|it| it.0);
+    let puts = mends.chain(membership.roll_lacks().into_iter().map(|it| it.0));
+    let puts = puts.filter(|it| it.key.ends_with(b"/1"));
+    puts.map(|Put { key, value, .. }| Record { key, value, revision: 20 }).collect()
+}
+
+#[test]
+fn a_removal_from_before_a_relays_return_is_not_believed_after_a_restart_either() {
+    let back = || restarted_after(&[alone(&member(1), 9)]);
+    for last in [left(), gone(true)] {
+        assert!(is_missed_after(back(), &[on_roll(&last, 5)]));
+        assert!(is_missed_after(inheriting(&[member(1)]), &[on_roll(&last, 5)]));
+        assert!(!is_missed_after(back(), &[on_roll(&last, 10)]));
+
+        let mut witness = back();
+        witness.on_listing(&[on_roll(&last, 5)]);
+        assert!(is_missed_after(knowing(&[]), &mended(&witness)), "to one that joins later");
+    }
+    assert!(is_missed_after(back(), &[alone(&left(), 5), on_roll(&left(), 5)]));
+}
+
+#[test]
+fn the_roll_is_mended_after_the_records_of_an_earlier_release() {
+    let ended = Record { key: "/c/members/1".into(), revision: 10, ..Record::default() };
+    let draining = Member { draining: true, ..member(1) };
+    for (entry, record, is_lost) in [
+        (gone(true), member(1), true),
+        (left(), member(1), true),
+        (member(1), gone(true), false),
+        (member(1), gone(false), false),
+        (member(1), left(), false),
+        (member(1), draining, false),
+    ] {
+        let mut watching = knowing(&[]);
+        watching.on_listing(&[on_roll(&entry, 5)]);
+        [&alone(&record, 9), &ended].into_iter().for_each(|it| watching.on_record(it, false));
+        let mut starting = knowing(&[]);
+        starting.on_listing(&[alone(&record, 9), on_roll(&entry, 5)]);
+        for mut membership in [watching, starting] {
+            let entries = mended(&membership);
+            assert_eq!(entries.len(), 1, "{entry:?} {record:?}");
+            assert_eq!(is_missed_after(knowing(&[]), &entries), is_lost, "{entry:?} {record:?}");
+            membership.on_record(&entries[0], false);
+            assert!(mended(&membership).is_empty());
+        }
+    }
+}
+
+#[test]
+fn a_removal_that_only_an_earlier_release_has_seen_outlasts_the_upgrade() {
+    let listing =
+        |left_at| [alone(&Member { id: RelayId(0), ..left() }, left_at), on_roll(&member(1), 5)];
+    assert!(!is_missed_after(inheriting(&[]), &listing(9)));
+    assert!(is_missed_after(inheriting(&[]), &listing(3)), "it may never have known that one");
+    assert!(is_missed_after(inheriting(&[member(1)]), &listing(9)));
+    assert!(is_missed_after(knowing(&[]), &listing(9)));
+
+    for (running_since, is_missed) in [(3, false), (9, true)] {
+        let mut membership = inheriting(&[]);
+        membership.on_listing(&[alone(&member(2), running_since), on_roll(&member(1), 5)]);
+        assert_eq!(membership.list.has(RelayId(1)), is_missed);
+    }
+
+    let mut upgraded = inheriting(&[]);
+    upgraded.on_listing(&listing(9));
+    let entries = mended(&upgraded);
+    assert_eq!(entries.len(), 1);
+    assert!(!is_missed_after(knowing(&[]), &entries));
+    assert!(is_missed_after(knowing(&[member(1)]), &entries), "that is no proof of a removal");
+}
+
+/// It finds just the same if that relay was added, and lost, while it was down.
+#[test]
+#[should_panic(expected = "a deleted relay is back")]
+fn known_issue_a_deletion_that_no_upgraded_relay_saw_is_undone_if_all_stop_for_the_upgrade() {
+    let is_missed = is_missed_after(inheriting(&[]), &[on_roll(&member(1), 5)]);
+    assert!(!is_missed, "a deleted relay is back");
 }
 
 #[test]

@@ -35,6 +35,11 @@ pub fn read_members(path: &Path) -> Result<Vec<Member>, MembersError> {
 
 /// Replaces a member list, so that no reader sees half of it.
 pub fn write_members(path: &Path, members: &[Member]) -> io::Result<()> {
+    write_member_lines(path, members)
+}
+
+/// The same, for lines that may have more fields than a member.
+pub(crate) fn write_member_lines(path: &Path, members: &[impl serde::Serialize]) -> io::Result<()> {
     let lines = members.iter().map(|member| Ok(serde_json::to_string(member)? + "\n"));
     let draft = path.with_extension("draft");
     fs::write(&draft, lines.collect::<io::Result<String>>()?)?;

@@ -17,6 +17,7 @@ use std::sync::Arc;
 pub use cluster::{CallLine, ClusterStatus, Health, LoneCopy, RelayLine};
 pub use control::Control;
 use control::authority;
+pub(crate) use members::write_member_lines;
 pub use members::{MembersError, parse_member, read_members, write_members};
 
 use panorelay_proto::member::{Member, Web};

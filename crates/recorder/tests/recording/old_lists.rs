@@ -99,3 +99,17 @@ fn a_new_disk_does_not_answer_for_a_member_that_it_hears_of_only_once_that_is_lo
 fn known_issue_two_relays_that_are_added_while_no_other_reaches_etcd_are_not_missed() {
     assert_misses_the_take_aloud(&mut saved_by_newcomers(5, &[0, 1, 2]));
 }
+
+#[test]
+fn an_old_list_does_not_bring_back_a_relay_that_the_entry_has_seen_removed() {
+    let mut site = Site::new(4);
+    site.run(3.0);
+    site.finish();
+    site.kill(3);
+    start_knowing(&mut site, 0, 3, false);
+    start_knowing(&mut site, 1, 4, true);
+    start_knowing(&mut site, 2, 3, false);
+    site.run(10.0);
+    let listing = list(&mut site);
+    assert_eq!((listing.answered.len(), listing.silent.len()), (3, 0));
+}
