@@ -274,12 +274,17 @@ impl Ticket {
 
     /// What the ticket says, if it is genuine, unexpired, and for this call and token.
     pub fn check(&self, keys: &dyn Authority, call: &CallName, token: &str) -> Option<Pass> {
-        self.open(keys, call, token).filter(|pass| {
-            let is_for_one_take = pass.viewer == ViewerId::CAMERA
-                && pass.terms.as_ref().is_some_and(|terms| terms.take.is_some());
-            let grace_s = if is_for_one_take { Self::CAMERA_GRACE_S } else { 0 };
-            pass.expiry_s.saturating_add(grace_s) > keys.calendar_s()
-        })
+        let (pass, calendar_s) = (self.open(keys, call, token)?, keys.calendar_s());
+        if pass.expiry_s > calendar_s {
+            return Some(pass);
+        }
+        let Terms { role, named, take, .. } = pass.terms?;
+        let has_grace = pass.viewer == ViewerId::CAMERA
+            && take.is_some()
+            && calendar_s - pass.expiry_s < Self::CAMERA_GRACE_S;
+        // The guide's decisions lapse with the ticket's date.
+        let terms = Some(Terms { role, named, take, ..Terms::default() });
+        has_grace.then_some(Pass { terms, viewer: pass.viewer, expiry_s: pass.expiry_s })
     }
 
     /// Like [`Self::check`], but the ticket may have expired.
@@ -355,5 +360,18 @@ mod tests {
         let old = Ticket(format!("7.640.{}", blake3::keyed_hash(&[1; 32], b"hall 7.640 token")));
         let pass = Pass { viewer: ViewerId(7), expiry_s: 1600, terms: None };
         assert_eq!(old.check(&keys, &hall, "token"), Some(pass));
+    }
+
+    #[test]
+    fn a_cameras_ticket_outlasts_its_date_but_the_decisions_in_it_do_not() {
+        let (keys, hall) = (|late_s| Keys(vec![[1; 32]], 1000 + late_s), "hall".parse().unwrap());
+        let bare = Terms { take: Some(TakeId(5)), ..Terms::default() };
+        let terms = Terms { lock: 1, ruled: "1".into(), turns: "1-1".into(), ..bare.clone() };
+        let pass = Pass::new(&keys(0), ViewerId::CAMERA, terms.clone());
+        let ticket = Ticket::issue(&keys(0), &hall, "token", &pass);
+        let terms_after = |late_s| ticket.check(&keys(late_s), &hall, "token")?.terms;
+        assert_eq!(terms_after(Ticket::LIFE_S - 1), Some(terms));
+        assert_eq!(terms_after(Ticket::LIFE_S), Some(bare));
+        assert_eq!(terms_after(Ticket::LIFE_S + Ticket::CAMERA_GRACE_S), None);
     }
 }
