@@ -104,10 +104,14 @@ impl Membership {
         let mut list = MemberList::default();
         let last_known = config.last_known.iter().flat_map(|path| read_members(path)).flatten();
         last_known.for_each(|member| list.recall(member));
-        let (members, me) = (list.members(), relay.member().id);
+        let (mut members, me) = (list.members(), relay.member().id);
         let is_rejoining = members.iter().any(|it| it.id == me && it.draining);
         if is_rejoining {
             list.forget_who_had_left();
+            // Those that drained along with it may be back too, and it saves nothing until they say so.
+            for member in members.iter_mut().filter(|it| it.id != me && !it.is_gone()) {
+                member.draining = false;
+            }
         }
         relay.set_rejoining(is_rejoining);
         relay.set_members(members);
@@ -299,6 +303,13 @@ impl Membership {
         let Some(path) = &self.config.last_known else { return true };
         let (mut members, this) = (self.list.members(), self.relay.member());
         members.retain(|it| it.id != this.id);
+        // One whose drain fails while this relay drains is no more gone than this one will be.
+        let before = this.draining.then(|| read_members(path).ok()).flatten().unwrap_or_default();
+        for was in before.iter().filter(|it| it.draining && !it.is_gone()) {
+            if let Some(member) = members.iter_mut().find(|it| it.id == was.id && it.is_lost) {
+                member.capacity = was.capacity;
+            }
+        }
         members.insert(members.partition_point(|it| it.id < this.id), this);
         let outcome = tokio::task::block_in_place(|| self.roll.write(path, &members));
         if let Err(error) = &outcome {

@@ -10,6 +10,8 @@ use crate::relay::write_members;
 struct Told {
     has_left: Mutex<Vec<bool>>,
     awaits: Mutex<Vec<bool>>,
+    members: Mutex<Vec<Member>>,
+    is_draining: Mutex<bool>,
 }
 
 fn member(id: u32) -> Member {
@@ -18,11 +20,12 @@ fn member(id: u32) -> Member {
 
 impl Listed for Told {
     fn member(&self) -> Member {
-        member(0)
+        Member { draining: *self.is_draining.lock().unwrap(), ..member(0) }
     }
 
     fn set_members(&self, members: Vec<Member>) {
         self.has_left.lock().unwrap().extend(members.iter().map(|it| it.has_left));
+        *self.members.lock().unwrap() = members;
     }
 
     fn await_stamps(&self, is_awaiting: bool) {
@@ -79,6 +82,32 @@ fn a_relay_that_has_left_too_does_not_believe_that_another_has_recorded_nothing_
         let mut membership = recalling("http://127.0.0.1:1", Some(path)).0;
         membership.on_listing(&[record(true)]);
         assert_eq!(membership.list.has_left(RelayId(1)), !draining);
+    }
+}
+
+#[test]
+fn relays_that_drained_together_are_given_work_when_they_start_before_etcd() {
+    for has_drained in [true, false] {
+        let folder = tempfile::tempdir().unwrap();
+        let start = || recalling("http://127.0.0.1:1", Some(folder.path().join("members.jsonl")));
+        let (mut membership, told) = start();
+        let draining = |id| Member { draining: true, ..member(id) };
+        let lost = |id| Member { capacity: Rate::ZERO, is_lost: true, ..draining(id) };
+        *told.is_draining.lock().unwrap() = has_drained;
+        // Relay 2 ends its drain first, and relay 3 was lost before.
+        for member in [draining(1), draining(2), lost(3), lost(2)] {
+            membership.list.insert(member);
+            assert!(membership.keep_list());
+        }
+
+        let (mut membership, told) = start();
+        let members = told.members.lock().unwrap().clone();
+        let working = Vec::from_iter(members.iter().filter(|it| !it.draining).map(|it| it.id.0));
+        assert_eq!(working, if has_drained { vec![1, 2] } else { vec![0] });
+        // One that etcd then lacks has still drained.
+        membership.on_listing(&[]);
+        let missing = membership.list.missing().map(|it| it.id.0).filter(|&id| id != 0);
+        assert_eq!(Vec::from_iter(missing), [2, 3]);
     }
 }
 
