@@ -11,3 +11,5 @@ Reports: found by a tester of the operator's tools.
 **Cost.** `health` in `GET /status` has a new value, which the `status` command of an earlier release cannot read.
 
 **Test.** `a_relay_that_still_reads_its_disk_says_so_and_has_handed_nothing_over`.
+
+**During the upgrade.** A tester of this fix found that a relay of the last release, which knows nothing of `is_loading`, still reports an upgraded one as `ready`. Released relays cannot be changed, so the guide and the changelog say to ask an upgraded one.

@@ -17,7 +17,7 @@ stayed as they had been: "not known" read as "nothing lacks a copy". A drain tha
 A static list does not say who drains, so each `status` between recorders does. A relay says so *before* it dials its peers anew: of two that leave together, at least one then knows of the other.
 If a frame or a take is on no staying relay at the end, or its disk is unread, it exits with 1 and leaves the record of a lost relay in etcd.
 
-**Cost.** A drain copies for up to `drain-s` where it used to end at once, and a mere restart leaves those spare replicas behind. One that finds nobody to take over waits 3 s.
+**Cost.** A drain copies for up to `drain-s` where it used to end at once. At first [each restart left spare replicas behind](bug-restarts-filled-the-disks.md). One that finds nobody to take over waits 3 s.
 A cluster with unarchived recordings that is stopped as a whole exits with 1, and its relays are listed as lost until they return or are removed. `lacking_copy` can show a take for a round trip while a peer is dialled again.
 
 **Not covered.** A relay that is killed while it drains [has a fix of its own](bug-a-drain-that-was-cut-short-passed-for-an-orderly-one.md). The simulator's relays drain without this handover.

@@ -2,6 +2,9 @@
 //!
 //! It counts neither its own replica nor that of a relay which drains too. Each says that it drains
 //! before it asks the others anew, so of two that leave together, at least one knows of the other.
+//!
+//! It leaves the last replica to repair. It cannot tell a restart from a removal, and nothing would drop
+//! the spare that each restart left.
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Key, ReplicaStatus};
@@ -18,7 +21,7 @@ pub struct Handover {
     pub is_over: bool,
     /// The takes whose manifest, or some of whose frames, no staying relay is known to have.
     pub stranded: Vec<Key>,
-    /// Whether its disk may have takes that it has not read.
+    /// Whether its disk may have takes or logs that it has not read.
     pub may_have_more: bool,
 }
 
@@ -56,11 +59,13 @@ impl Planner<'_> {
         let is_willing = |status: &ReplicaStatus| self.peers.accepts_replicas(status.relay);
         let is_known = answers.iter().any(|it| !it.unsynced);
 
-        // The frames that no staying relay has synced, those that one has, and so on.
+        // The frames that no staying relay has synced, and those that one has.
         let mut short =
-            vec![FrameSet::default(); 2 + usize::from(self.redundancy == Redundancy::Three)];
+            vec![FrameSet::default(); 1 + usize::from(self.redundancy == Redundancy::Three)];
         short[0] = take.at_risk(take.held.without(&take.manifest.archived.frames));
+        let mut unreadable = take.unreadable.without(&take.manifest.archived.frames);
         for status in &answers {
+            unreadable = unreadable.without(&status.held);
             let mut promoted = FrameSet::default();
             for frames in &mut short {
                 let held = frames.common(&status.held);
@@ -74,12 +79,12 @@ impl Planner<'_> {
             Some((copies, to.relay, frames.without(&to.has())))
         });
         let is_safe = is_known || take.manifest.deleted || take.is_wholly_archived();
-        let is_stranded = !short[0].is_empty() || !is_safe;
+        let is_stranded = !short[0].is_empty() || !unreadable.is_empty() || !is_safe;
         take.handover = Progress { is_over: !is_awaited && gap.is_none(), is_stranded };
-        if let Some((copies, to, frames)) = gap {
+        if let Some((copies, to, frames)) = gap.filter(|_| !self.awaits_holder(take)) {
             let class = match copies {
                 0 => Class::Rescue,
-                _ => Class::Third { other: self.me, is_helping: copies > 1 },
+                _ => Class::Third { other: self.me, is_helping: false },
             };
             queue.shared_bytes.entry(self.me).or_default();
             queue.jobs.push(ReplicationJob::new(take, class, to, frames));

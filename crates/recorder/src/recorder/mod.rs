@@ -282,7 +282,7 @@ impl Recorder {
         Handover {
             is_over: self.is_loaded && has_read_all && is_over && may_give_up,
             stranded,
-            may_have_more: !self.is_loaded || self.store.unread.hides_takes,
+            may_have_more: !self.is_loaded || !self.store.unread.is_empty(),
         }
     }
 
@@ -363,6 +363,8 @@ impl Recorder {
                 self.store.load(now, takes);
             }
             DiskEvent::Reloaded(takes, unread) => {
+                let changed = self.store.unread.takes.symmetric_difference(&unread.takes);
+                self.store.stale.extend(changed.cloned());
                 self.store.unread = unread;
                 self.store.load(now, takes);
             }
@@ -580,6 +582,7 @@ impl Recorder {
         let (me, redundancy) = (self.store.me, self.redundancy);
         let (mut relays, has_more) = (Vec::new(), self.store.has_more(key));
         let is_put_off = self.store.puts_off_comparing(now, key);
+        self.store.note_unreadable(key);
         if let Some(take) = self.store.takes.get_mut(key) {
             relays = sync::relays_of(take, me, &self.peers);
             if !has_more && !is_put_off {

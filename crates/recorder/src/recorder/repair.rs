@@ -110,7 +110,11 @@ impl Planner<'_> {
             false => status.held.clone(),
         };
         let ReplicaCounts { single, shared } = self.replica_counts(take, staying);
-        take.lacking_copy = single.len();
+        let mut unreadable = take.unreadable.without(&take.manifest.archived.frames);
+        for status in self.relays.iter().filter_map(|&it| status_at(take, it, self.peers)) {
+            unreadable = unreadable.without(&staying(status));
+        }
+        take.lacking_copy = single.len() + unreadable.len();
         let has_target =
             |(other, frames): &(_, _)| self.target(take, frames, Some(*other)).is_some();
         take.is_needed = self.target(take, &take.at_risk(single), None).is_some()
@@ -194,7 +198,7 @@ impl Planner<'_> {
     }
 
     /// Whether a peer that may hold frames has yet to answer, or to time out.
-    fn awaits_holder(&self, take: &TakeState) -> bool {
+    pub fn awaits_holder(&self, take: &TakeState) -> bool {
         self.relays.iter().filter(|relay| take.manifest.holders.contains(relay)).any(|&relay| {
             status_at(take, relay, self.peers).is_none()
                 && self.peers.get(relay).is_none_or(|peer| !peer.down)

@@ -32,6 +32,10 @@ impl Rereads {
         self.frames.contains_key(key)
     }
 
+    pub fn of(&self, key: &Key) -> FrameSet {
+        self.frames.get(key).cloned().unwrap_or_default()
+    }
+
     pub fn insert(&mut self, key: &Key, frame: Frame) {
         self.frames.entry(key.clone()).or_default().insert(frame);
     }

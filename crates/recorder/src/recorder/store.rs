@@ -196,6 +196,7 @@ impl Store {
     pub fn on_damaged(&mut self, now: Time, key: &Key, frame: Frame) {
         if self.disclaim(key, frame) | self.rereads.remove(key, frame) {
             self.damaged_frames += 1;
+            self.active.insert(key.clone());
         }
         self.rereads.on_answer(now, key, frame, false);
         self.requests.extend(self.rereads.due(now));
@@ -219,6 +220,16 @@ impl Store {
         }
         self.rereads.on_answer(now, key, frame, false);
         self.requests.extend(self.rereads.due(now));
+    }
+
+    /// Notes the frames of a take that may be on the disk though it does not claim them.
+    pub fn note_unreadable(&mut self, key: &Key) {
+        let Some(take) = self.takes.get_mut(key) else { return };
+        take.unreadable = match (take.manifest.deleted, self.unread.takes.contains(key)) {
+            (true, _) => FrameSet::default(),
+            (false, true) => take.manifest.saved.without(&take.held),
+            (false, false) => self.rereads.of(key),
+        };
     }
 
     /// Returns whether the frame was held.

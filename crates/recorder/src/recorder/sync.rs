@@ -217,7 +217,9 @@ pub(super) fn relays_of(take: &mut TakeState, me: RelayId, peers: &Peers) -> Vec
 }
 
 fn looks_after(take: &TakeState, me: RelayId, peers: &Peers) -> bool {
-    take.has_something(me) || peers.is_draining && !take.is_wholly_archived()
+    take.has_something(me)
+        || !take.unreadable.is_empty()
+        || peers.is_draining && !take.is_wholly_archived()
 }
 
 /// Whether a relay drains, by the member list or by its own word. A static list never says so.

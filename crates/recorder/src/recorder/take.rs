@@ -125,6 +125,8 @@ pub(super) struct TakeState {
     pub inquiries: BTreeMap<RelayId, Inquiry>,
     /// The relays that rank first for the call. Empty until needed.
     pub candidates: Vec<RelayId>,
+    /// The frames that its disk may have, but cannot read for now.
+    pub unreadable: FrameSet,
     /// How many frames no peer is known to have synced.
     pub lacking_copy: usize,
     pub rescue: Rescue,
@@ -169,6 +171,7 @@ impl TakeState {
             is_on_old_relay: false,
             inquiries: BTreeMap::new(),
             candidates: Vec::new(),
+            unreadable: FrameSet::default(),
             lacking_copy: 0,
             rescue: Rescue::default(),
             is_replicating: false,

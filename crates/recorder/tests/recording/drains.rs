@@ -6,8 +6,9 @@ use panorelay_proto::access::Open;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::recording::FrameSet;
 use panorelay_proto::units::{Rate, TimeDelta};
-use panorelay_recorder::{DiskEvent, Recorder};
+use panorelay_recorder::{DiskEvent, Recorder, Unread};
 
+use crate::failing_disks::tell;
 use crate::new_disks::{assert_fails_aloud, assert_stays_whole, list_as_lost, relist};
 use crate::repair::recorded;
 use crate::site::Site;
@@ -67,13 +68,82 @@ fn drain(site: &mut Site, relays: &[usize], within_s: f64) -> Vec<usize> {
 }
 
 #[test]
-fn relays_that_are_removed_in_turn_without_a_pause_each_leave_every_replica_behind() {
+fn relays_that_are_removed_in_turn_without_a_pause_leave_at_most_one_replica_to_repair() {
     for (copies, (mut site, all)) in [(3, on_three(6)), (2, recorded(6)), (3, on_three(40))] {
         for relay in holders(&site, &all) {
             assert_eq!(drain(&mut site, &[relay], 4.0), NONE);
-            assert_eq!(holders(&site, &all).len(), copies, "after {relay}");
+            assert_eq!(holders(&site, &all).len(), copies - 1, "after {relay}");
         }
+        site.run(10.0);
+        assert_eq!(holders(&site, &all).len(), copies);
     }
+}
+
+#[test]
+fn rolling_restarts_leave_no_spare_replicas() {
+    for (copies, (mut site, all)) in [(3, on_three(6)), (2, recorded(6))] {
+        for relay in (0..6).chain(0..6) {
+            assert_eq!(drain(&mut site, &[relay], 4.0), NONE);
+            site.start(relay);
+            site.run(3.0);
+        }
+        let frames: usize = running(&site).map(|relay| site.on_disk(relay).len()).sum();
+        assert_eq!(frames, copies * all.len());
+    }
+}
+
+#[test]
+fn a_drain_makes_no_replica_while_a_holder_has_yet_to_answer() {
+    let (mut site, _) = recorded(4);
+    site.pause(1, |site| {
+        site.hand_over(0);
+        site.run(0.8);
+    });
+    assert_eq!(drain(&mut site, &[0], 2.0), NONE);
+    assert!(site.on_disk(2).is_empty() && site.on_disk(3).is_empty());
+}
+
+fn fail_reads(site: &mut Site, relay: usize, frames: &FrameSet) {
+    site.relays[relay].disk.failing = true;
+    for frame in frames.iter() {
+        tell(site, relay, DiskEvent::Unreadable(site.key.clone(), frame, "EIO".into()));
+    }
+}
+
+#[test]
+fn frames_whose_reads_fail_lack_a_copy_and_are_stranded_until_they_are_handed_over() {
+    let (mut site, all) = recorded(4);
+    fail_reads(&mut site, 0, &all);
+    site.kill(1);
+    site.run(5.0);
+    assert_eq!(lacking_copy(&site), all.len());
+    site.hand_over(0);
+    site.run(5.0);
+    assert_eq!(site.hand_over(0).stranded, [site.key.clone()]);
+
+    site.relays[0].disk.failing = false;
+    assert_eq!(drain(&mut site, &[0], 15.0), NONE);
+    assert_eq!(holders(&site, &all).len(), 1);
+}
+
+#[test]
+fn frames_whose_reads_fail_are_not_stranded_if_staying_relays_have_them() {
+    let (mut site, all) = on_three(3);
+    fail_reads(&mut site, 0, &all);
+    site.run(5.0);
+    assert_eq!(lacking_copy(&site), 0);
+    site.hand_over(0);
+    site.run(5.0);
+    let handover = site.hand_over(0);
+    assert!(handover.stranded.is_empty() && !handover.may_have_more);
+}
+
+#[test]
+fn a_relay_that_cannot_read_a_log_may_have_more_than_it_has_handed_over() {
+    let (mut site, _) = recorded(2);
+    let unread = Unread { takes: [site.key.clone()].into(), ..Unread::default() };
+    tell(&mut site, 0, DiskEvent::Reloaded(Vec::new(), unread));
+    assert!(site.hand_over(0).may_have_more);
 }
 
 #[test]
@@ -99,6 +169,8 @@ fn four_holders_that_drain_together_do_not_count_on_each_other() {
     let leaving = holders(&site, &all);
     assert_eq!(leaving.len(), 4);
     assert_eq!(drain(&mut site, &leaving, 5.0), NONE);
+    assert_eq!(holders(&site, &all).len(), 2);
+    site.run(10.0);
     assert_eq!(holders(&site, &all).len(), 3);
 }
 

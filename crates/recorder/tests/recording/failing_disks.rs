@@ -15,7 +15,7 @@ fn status(site: &Site, relay: usize) -> RecorderStatus {
     site.relays[relay].recorder.as_ref().unwrap().status()
 }
 
-fn tell(site: &mut Site, relay: usize, event: DiskEvent) {
+pub fn tell(site: &mut Site, relay: usize, event: DiskEvent) {
     let (now, net) = (site.now, &mut panorelay_proto::sample::Wire(0));
     site.relays[relay].recorder.as_mut().unwrap().on_disk(now, event, net);
 }
