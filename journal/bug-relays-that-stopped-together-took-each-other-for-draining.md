@@ -8,7 +8,8 @@ Reports: found by a tester who tried to break [the fix of drains](bug-drained-re
 
 **Fix.** A relay that had drained itself starts by taking those that drained along with it for working, also one whose drain failed meanwhile. It saves nothing until each of them has answered that it counts this relay, or etcd is back.
 Its own record of them is unchanged, so one that etcd then lacks is not taken for lost.
+Relays that stopped in turn list each other as gone. The status counts the copy of such a relay if it answers, and does not say that it drains.
 
 **Cost.** If one of them does not return while etcd is down, it is tried as a home like any relay that has crashed, and saving waits for etcd.
 
-**Test.** `relays_that_drained_together_are_given_work_when_they_start_before_etcd`.
+**Tests.** `relays_that_drained_together_are_given_work_when_they_start_before_etcd`, `a_holder_that_is_listed_as_gone_but_answers_is_a_copy_in_the_status`.

@@ -110,11 +110,17 @@ impl Planner<'_> {
             false => status.held.clone(),
         };
         let ReplicaCounts { single, shared } = self.replica_counts(take, staying);
-        let mut unreadable = take.unreadable.without(&take.manifest.archived.frames);
+        let mut lacking = take.unreadable.without(&take.manifest.archived.frames);
+        lacking.add(&single);
         for status in self.relays.iter().filter_map(|&it| status_at(take, it, self.peers)) {
-            unreadable = unreadable.without(&staying(status));
+            // One that is listed as gone, yet answers, is back. Without etcd the list cannot say so.
+            let is_back = !status.draining
+                && self.peers.members.iter().any(|it| it.id == status.relay && it.is_gone());
+            if is_back || !is_leaving(take, status.relay, self.peers) {
+                lacking = lacking.without(&status.held);
+            }
         }
-        take.lacking_copy = single.len() + unreadable.len();
+        take.lacking_copy = lacking.len();
         let has_target =
             |(other, frames): &(_, _)| self.target(take, frames, Some(*other)).is_some();
         take.is_needed = self.target(take, &take.at_risk(single), None).is_some()

@@ -103,6 +103,17 @@ fn a_drain_makes_no_replica_while_a_holder_has_yet_to_answer() {
     assert!(site.on_disk(2).is_empty() && site.on_disk(3).is_empty());
 }
 
+#[test]
+fn a_holder_that_is_listed_as_gone_but_answers_is_a_copy_in_the_status() {
+    for is_gone in [false, true] {
+        let (mut site, all) = recorded(2);
+        let capacity = if is_gone { Rate::ZERO } else { site.members[1].capacity };
+        relist(&mut site, 1, |it| (it.draining, it.capacity) = (true, capacity));
+        site.run(3.0);
+        assert_eq!(lacking_copy(&site), if is_gone { 0 } else { all.len() });
+    }
+}
+
 fn fail_reads(site: &mut Site, relay: usize, frames: &FrameSet) {
     site.relays[relay].disk.failing = true;
     for frame in frames.iter() {
