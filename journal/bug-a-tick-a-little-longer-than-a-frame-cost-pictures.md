@@ -8,6 +8,6 @@ Reports: none; found by a tester who tried to break the fixes for [shared timest
 
 **Fix.** The container already tells where a picture begins. A second picture with one time now counts towards the rate, at the start and later. The timeline treats the rest as jitter.
 
-**Cost.** None is known.
+**Cost.** At first [one such pair gave a good camera a wrong rate](bug-one-shared-timestamp-gave-a-wrong-rate.md). At the start it now takes two.
 
 **Test.** `a_clock_whose_tick_is_a_little_longer_than_a_frame_gives_the_true_rate`, in `crates/media/tests/inputs/changed_clock.rs`.

@@ -429,3 +429,44 @@ fn known_issue_sound_that_is_stamped_late_in_bursts_is_heard_late_while_they_las
     let is_in_step = played.beeps.iter().all(|(_, lag_ms)| lag_ms.abs() <= 100);
     assert!(is_in_step, "the sound is in step: {:?}", played.beeps);
 }
+
+#[test]
+fn one_pair_with_one_timestamp_at_the_start_leaves_the_rate() {
+    each([(10, 1), (10, 2), (24, 6), (40, 9)], |case @ (fps, nth)| {
+        let mut sent = tags(fps, "-an");
+        let pictures = sent.iter_mut().filter(|tag| tag.kind == PICTURE && !tag.is_header());
+        for (tag, place) in pictures.zip(0u32..).skip(nth) {
+            tag.ms = ((place - 1) * 1000 + fps / 2) / fps;
+        }
+        let push = Push::probe(Container::Flv, io::Cursor::new(flv(sent))).unwrap();
+        assert!((push.found().fps - f64::from(fps)).abs() < 0.1, "{case:?} {}", push.found().fps);
+    });
+}
+
+#[test]
+#[should_panic(expected = "nothing is counted")]
+fn known_issue_a_fast_camera_with_a_coarse_clock_can_have_its_thinning_counted_as_dropped() {
+    let mut stream = clip(60, &format!("{AAC} -pes_payload_size 0 -f mpegts"));
+    for packet in stream.chunks_mut(188).filter(|it| it[1..3] == [0x41, 0]) {
+        let start = if packet[3] & 0x20 == 0 { 4 } else { 5 + usize::from(packet[4]) };
+        let stamp = &mut packet[start + 10..start + 14];
+        let bits = u32::from_be_bytes(stamp.try_into().unwrap());
+        // A tick of 40 ms.
+        let time = ((bits >> 17) << 15 | (bits >> 1) & 0x7fff) / 3600 * 3600;
+        stamp
+            .copy_from_slice(&((time >> 15) << 17 | (time & 0x7fff) << 1 | 0x1_0001).to_be_bytes());
+    }
+    let played = Played::pushed(Container::MpegTs, stream, 60);
+    assert!(played.rates == [30.0] && played.pictures.len() >= 178, "{played:?}");
+    assert!(played.losses.is_empty(), "nothing is counted: {:?}", played.losses);
+}
+
+#[test]
+#[should_panic(expected = "nothing is counted")]
+fn known_issue_a_fast_camera_with_a_coarse_clock_that_starts_in_a_burst_is_said_to_drop_pictures() {
+    let made = repeated(&tags(60, "-an"), 2);
+    let sent = restamped(&made, |tag| ticking(tag, 0, 40, 40));
+    let played = timed(sent, made.iter().map(|tag| tag.ms.max(1000)), 60);
+    assert!(played.rates == [30.0] && played.pictures.len() >= 358, "{played:?}");
+    assert!(played.losses.is_empty(), "nothing is counted: {:?}", played.losses);
+}

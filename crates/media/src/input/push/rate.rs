@@ -135,12 +135,14 @@ pub fn near_usual(found: f64) -> Option<f64> {
 }
 
 /// The times of the pictures among `pieces`. The second of only two with one time is put just after the first:
-/// the clock's tick is a little longer than a frame. More than two were held up.
+/// the clock's tick is a little longer than a frame. More than two were held up, and one pair alone is a slip.
 pub fn picture_times<'a>(pieces: impl Iterator<Item = &'a Piece>) -> Vec<i64> {
     let all =
         Vec::from_iter(pieces.filter_map(|it| Some((it.time_of(Kind::Picture)?, it.is_twin))));
     let is_last = |nth: usize| all.get(nth + 1).is_some_and(|next| next.0 != all[nth].0);
-    (0..all.len()).map(|nth| all[nth].0 + i64::from(all[nth].1 && is_last(nth))).collect()
+    let is_second = |nth: usize| all[nth].1 && is_last(nth);
+    let recurs = (0..all.len()).filter(|&nth| is_second(nth)).count() > 1;
+    (0..all.len()).map(|nth| all[nth].0 + i64::from(recurs && is_second(nth))).collect()
 }
 
 /// The frame rate that ffprobe has `found`, which is exact, unless the pictures' `times` belie it.
