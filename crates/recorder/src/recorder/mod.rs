@@ -606,6 +606,7 @@ impl Recorder {
             Planner { now, me, redundancy, peers: &self.peers, relays }.plan(take, queue);
         }
         self.server().report(now, key, net);
+        self.store.watch_lone_end(key);
         self.archiver.watch(key);
     }
 }

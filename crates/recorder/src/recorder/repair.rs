@@ -14,6 +14,7 @@ use super::peers::Peers;
 use super::queue::{Class, ReplicationJob, ReplicationQueue};
 use super::sync::{is_leaving, status_at};
 use super::take::TakeState;
+use super::witness::HEARING;
 use crate::params::params;
 
 /// How many relays a recorder sees to it that each frame is on.
@@ -62,6 +63,33 @@ impl Planner<'_> {
         if self.peers.is_draining {
             self.hand_over(take, queue);
         }
+        self.count_lone_end(take);
+    }
+
+    /// A take lacks a copy, and holds up a drain, until a replaced home can vouch for its end again.
+    /// That home first hears its witnesses. One that still cannot is not waited for without end.
+    fn count_lone_end(&self, take: &mut TakeState) {
+        if self.lacking_tail(take).is_some() {
+            take.tail_lacked_at = self.now;
+        }
+        take.is_end_lone = self.second_hand_home(take).is_some_and(|other| {
+            let met_at = take.syncs.get(&other.relay).map(|sync| sync.since);
+            met_at.into_iter().chain([take.tail_lacked_at]).any(|at| self.now - at < HEARING * 3.0)
+        });
+        if take.is_end_lone {
+            take.lacking_copy = take.lacking_copy.max(1);
+            take.handover.is_over = false;
+        }
+    }
+
+    /// The other home, if it needs this one's word for the end of a take whose camera is away.
+    fn second_hand_home<'t>(&self, take: &'t TakeState) -> Option<&'t ReplicaStatus> {
+        if !take.may_go_on() || take.chains_from().is_some() || take.provenance.is_second_hand() {
+            return None;
+        }
+        let pair = &take.manifest.pair.relays;
+        let &to = pair.iter().find(|&&relay| relay != self.me && pair.contains(&self.me))?;
+        status_at(take, to, self.peers).filter(|it| it.second_hand)
     }
 
     fn repair(&self, take: &mut TakeState, queue: &mut ReplicationQueue) {
@@ -89,12 +117,8 @@ impl Planner<'_> {
 
     /// What the other home needs in order to vouch for the end again, however many replicas that has.
     fn lacking_tail(&self, take: &TakeState) -> Option<(RelayId, FrameSet)> {
-        let (manifest, pair) = (&take.manifest, &take.manifest.pair.relays);
-        let &to = pair.iter().find(|&&relay| relay != self.me && pair.contains(&self.me))?;
-        let other = status_at(take, to, self.peers).filter(|it| it.second_hand)?;
-        if !take.may_go_on() || take.chains_from().is_some() || take.provenance.is_second_hand() {
-            return None;
-        }
+        let other = self.second_hand_home(take)?;
+        let (manifest, to) = (&take.manifest, other.relay);
         let from = manifest.settled.min(take.held.end().saturating_sub(1));
         let mut frames = take.held.since(from).without(&other.has());
         if manifest.is_closed() {

@@ -135,6 +135,10 @@ pub(super) struct TakeState {
     /// Whether it holds frames that are short of replicas, and some peer could take them. Unlike
     /// `is_replicating`, this stays set while a peer has yet to answer.
     pub is_needed: bool,
+    /// When the other home was last seen to lack frames that it needs to vouch for the end.
+    pub tail_lacked_at: Time,
+    /// Whether only this home can vouch for the end, and the other is about to.
+    pub is_end_lone: bool,
     /// Of use only while the relay drains.
     pub handover: Progress,
     /// The turn at which a frame of it was last ordered.
@@ -176,6 +180,8 @@ impl TakeState {
             rescue: Rescue::default(),
             is_replicating: false,
             is_needed: false,
+            tail_lacked_at: now,
+            is_end_lone: false,
             handover: Progress::UNKNOWN,
             served_turn: 0,
         }

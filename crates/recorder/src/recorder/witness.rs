@@ -22,7 +22,7 @@ const IDLE_INTERVAL: TimeDelta = TimeDelta::ms(60_000);
 /// A longer step between two heartbeats is time that the relay has not lived through.
 const MAX_STEP: TimeDelta = TimeDelta::ms(5000);
 /// How long a running relay needs to hear the witnesses that are within its reach.
-const HEARING: TimeDelta = TimeDelta::ms(5000);
+pub(super) const HEARING: TimeDelta = TimeDelta::ms(5000);
 /// The most relays whose stamps are kept: ten times the largest cluster.
 const MAX_WITNESSED: usize = 10_000;
 
@@ -228,6 +228,13 @@ impl Store {
         }
         self.requests.extend(self.witness.request(now, calendar_ms));
         disowned.is_some()
+    }
+
+    /// Has a take looked at again at the next heartbeat, while its wait for the other home may run out.
+    pub fn watch_lone_end(&mut self, key: &Key) {
+        if self.takes.get(key).is_some_and(|take| take.is_end_lone) {
+            self.witness.put_off.insert(key.clone());
+        }
     }
 
     /// Whether the rest of a pair may yet find that it was rolled back too. Until then its word must

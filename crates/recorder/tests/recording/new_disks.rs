@@ -116,6 +116,27 @@ fn backups_that_are_put_back_count_as_lost_disks() {
     assert!(!site.verify().is_whole());
 }
 
+/// The homes' earlier build kept the numbers of the new disks, but not that it had seen them change.
+#[test]
+#[should_panic(expected = "a take with all its frames is not read")]
+fn known_issue_disks_that_were_replaced_in_turn_fail_reads_once_the_homes_are_upgraded() {
+    let mut site = Site::new(4);
+    site.run(7.0);
+    site.kill_camera();
+    for relay in 2..4 {
+        replace(&mut site, &[relay]);
+        site.run(12.0);
+    }
+    assert!(site.verify().is_whole());
+    for home in 0..2 {
+        site.kill(home);
+        site.relays[home].disk.stamps.replaced.clear();
+        site.start(home);
+        site.run(2.0);
+    }
+    assert_stays_whole(&mut site);
+}
+
 #[test]
 fn disks_that_are_replaced_one_after_another_fail_no_read() {
     for relays in [3, 4, 12] {

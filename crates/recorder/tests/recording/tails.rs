@@ -120,6 +120,56 @@ fn homes_whose_disks_are_replaced_in_turn_still_know_the_end_among_spare_relays(
     }
 }
 
+/// Waits as the guide says, which must not be for long.
+fn await_clean_status(site: &mut Site) {
+    for _ in 0..40 {
+        site.run(0.5);
+        let mut recorders = site.relays.iter().flat_map(|it| &it.recorder);
+        if recorders.all(|it| it.status().lacking_copy.is_empty()) {
+            return;
+        }
+    }
+    panic!("the take lacks a copy for good");
+}
+
+#[test]
+fn homes_whose_disks_are_replaced_as_soon_as_no_copy_is_lacking_still_know_the_end() {
+    for ended_s in [30.0, 130.0] {
+        for mut site in [Site::new(3), Site::new(5), Site::with_archive(5)] {
+            site.run(7.0);
+            site.kill_camera();
+            site.run(ended_s);
+            for home in 0..2 {
+                site.wipe(home);
+                site.start(home);
+                site.run(1.5);
+                await_clean_status(&mut site);
+            }
+            assert_whole_and_ended(&mut site);
+        }
+    }
+}
+
+/// Until the two have met, neither knows that only one can vouch for the end.
+#[test]
+#[should_panic(expected = "the end was lost with a clean status")]
+fn known_issue_no_copy_is_lacking_until_a_replaced_home_has_met_the_other() {
+    let mut site = Site::new(3);
+    site.run(7.0);
+    site.kill_camera();
+    site.run(30.0);
+    for home in 0..2 {
+        site.wipe(home);
+        site.start(home);
+        let mut recorders = site.relays.iter().flat_map(|it| &it.recorder).map(|it| it.status());
+        if !recorders.all(|it| it.lacking_copy.is_empty() && !it.is_loading) {
+            site.run(20.0);
+        }
+    }
+    site.run(20.0);
+    assert!(site.verify().is_whole(), "the end was lost with a clean status");
+}
+
 #[test]
 fn homes_that_restart_once_the_archive_has_every_frame_still_know_the_end() {
     for relays in [2, 3, 5] {
