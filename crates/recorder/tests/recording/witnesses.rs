@@ -456,3 +456,26 @@ fn known_issue_a_take_ends_early_if_nothing_else_knew_of_the_first_disks_of_its_
     replace(&mut site, &[2, 3]);
     assert_fails_aloud(&mut site);
 }
+
+/// Etcd still has the stamps of the relays that once had those numbers.
+#[test]
+#[should_panic(expected = "a take with all its frames is not read")]
+fn known_issue_an_ended_take_fails_reads_once_two_relays_are_added_under_used_numbers() {
+    let (mut earlier, mut etcd) = (Site::new(4), Etcd::default());
+    earlier.run(3.0);
+    etcd.meet(&mut earlier, &[2, 3]);
+    let mut site = Site::new(4);
+    let all = site.members.clone();
+    (0..4).for_each(|relay| site.wipe(relay));
+    site.members = all[..2].into();
+    (0..2).for_each(|home| site.start(home));
+    site.run(7.0);
+    site.kill_camera();
+    site.run(130.0);
+    assert!(site.verify().is_whole());
+    site.members = all;
+    (2..4).for_each(|relay| start_before_etcd(&mut site, relay));
+    relist(&mut site, 2, |_| ());
+    etcd.meet(&mut site, &[2, 3]);
+    assert_stays_whole(&mut site);
+}
