@@ -9,6 +9,6 @@ A camera of 40 frames/s was taken for 43, and so halved, with nothing counted.
 
 **Fix.** Pairs count at the start only if there are at least two. A clock whose tick is too long keeps making them.
 
-**Cost.** A clock that makes only one pair in that time starts at the rate of its ticks, until the true one has been measured. A good camera that slips twice in that time is still taken for such a clock.
+**Cost.** A clock that makes only one pair in that time starts at the rate of its ticks, until the true one has been measured. A good camera that slips twice in that time is still taken for such a clock, whose first half second is just the same (`known_issue_two_pairs_that_share_timestamps_at_the_start_give_too_high_a_rate`).
 
 **Test.** `one_pair_with_one_timestamp_at_the_start_leaves_the_rate`, in `crates/media/tests/inputs/changed_clock.rs`.

@@ -431,6 +431,18 @@ fn known_issue_sound_that_is_stamped_late_in_bursts_is_heard_late_while_they_las
 }
 
 #[test]
+#[should_panic(expected = "its rate is")]
+fn known_issue_two_pairs_that_share_timestamps_at_the_start_give_too_high_a_rate() {
+    let mut sent = tags(24, "-an");
+    let pictures = sent.iter_mut().filter(|tag| tag.kind == PICTURE && !tag.is_header());
+    for (tag, place) in pictures.zip(0u32..) {
+        tag.ms = ((place - u32::from(place >= 3) - u32::from(place >= 7)) * 1000 + 12) / 24;
+    }
+    let push = Push::probe(Container::Flv, io::Cursor::new(flv(sent))).unwrap();
+    assert!((push.found().fps - 24.0).abs() < 0.1, "its rate is {}", push.found().fps);
+}
+
+#[test]
 fn one_pair_with_one_timestamp_at_the_start_leaves_the_rate() {
     each([(10, 1), (10, 2), (24, 6), (40, 9)], |case @ (fps, nth)| {
         let mut sent = tags(fps, "-an");
