@@ -255,6 +255,7 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A bad value for `throttle` stopped the picture](bug-a-bad-throttle-stopped-the-picture.md)
 - [A bundle of no voices was accepted](bug-a-bundle-of-no-voices-was-accepted.md)
 - [A call's two clocks put a lock and an entry in the wrong order](bug-two-clocks-misordered-a-lock-and-an-entry.md)
+- [A camera floods a shaper with a large bucket](bug-a-camera-floods-a-shaper-with-a-large-bucket.md)
 - [A camera stayed slow for good after its ingest had been throttled](bug-a-camera-stayed-slow-after-a-throttled-ingest.md)
 - [A camera that caught up was thrown out](bug-a-camera-that-caught-up-was-thrown-out.md)
 - [A camera took a wide uplink for a thin one, and sent no tiles](bug-a-camera-takes-a-wide-uplink-for-a-thin-one.md)
@@ -269,6 +270,7 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A drain that was cut short passed for an orderly one](bug-a-drain-that-was-cut-short-passed-for-an-orderly-one.md)
 - [A false frame was fetched beside true copies](bug-a-false-frame-was-fetched-beside-true-copies.md)
 - [A fast camera's bursts were thinned to one picture](bug-a-fast-cameras-bursts-were-thinned-to-one-picture.md)
+- [A fast camera's thinning was counted as dropped](bug-a-fast-cameras-thinning-was-counted-as-dropped.md)
 - [A fetch mixed copies that differ](bug-a-fetch-mixed-copies-that-differ.md)
 - [A firewall made relays seem stopped](bug-a-firewall-made-relays-seem-stopped.md)
 - [A flood of handshakes kept relays from linking](bug-a-flood-kept-relays-from-linking.md)
@@ -314,6 +316,7 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A relay that was listed late never caught up](bug-a-relay-that-was-listed-late-never-caught-up.md)
 - [A relay was "ready" before it had read its disk](bug-a-relay-was-ready-before-it-had-read-its-disk.md)
 - [A relay whose calendar was ahead took no camera](bug-a-relay-that-was-ahead-took-no-camera.md)
+- [A relay whose reads failed said "drained"](bug-a-relay-whose-reads-failed-said-drained.md)
 - [A relay with a stopped thread said that it was ready](bug-ready-with-a-stopped-thread.md)
 - [A removed home took a take's end with it](bug-a-removed-home-took-a-takes-end-with-it.md)
 - [A removed relay recorded where no read looked](bug-a-removed-relay-recorded-where-no-read-looked.md)
@@ -357,7 +360,9 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [An export left out the only copy of a picture](bug-an-export-left-out-the-only-copy-of-a-picture.md)
 - [An honest take lost its base to other calls](bug-an-honest-take-lost-its-base-to-other-calls.md)
 - [An ingest's first call could be thrown out by every relay](bug-a-first-frame-had-a-negative-time.md)
+- [An old entry on the roll was believed](bug-an-old-entry-on-the-roll-was-believed.md)
 - [An upgrade on a full disk was taken for a backup](bug-an-upgrade-on-a-full-disk-was-taken-for-a-backup.md)
+- [An upgraded home counted old disk changes again](bug-an-upgraded-home-counted-old-disk-changes-again.md)
 - [Asking to move got a thief a ticket under the next key](bug-a-move-outlived-a-leaked-key.md)
 - [Bytes sent by WebSocket were not charged to the egress](bug-websocket-bytes-were-not-charged.md)
 - [Changing codecs kept an ingest busy](bug-changing-codecs-kept-an-ingest-busy.md)
@@ -389,6 +394,8 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [One bad unit made a recording impossible to export](bug-one-bad-unit-failed-an-export.md)
 - [One call took the egress of all](bug-one-call-took-the-egress-of-all.md)
 - [One call's snapshots stalled a shard](bug-snapshots-stalled-a-shard.md)
+- [One old member list failed every read](bug-one-old-member-list-failed-every-read.md)
+- [One shared timestamp gave a wrong rate](bug-one-shared-timestamp-gave-a-wrong-rate.md)
 - [One stray timestamp put the sound out of step for good](bug-one-stray-timestamp-put-sound-out-of-step.md)
 - [One survivor answered for four stopped relays](bug-one-survivor-answered-for-four.md)
 - [One take could change the export of another](bug-a-take-could-change-the-export-of-another.md)
@@ -404,12 +411,15 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [RTMP set memory aside for sixteen long messages](bug-rtmp-set-memory-aside-for-sixteen-messages.md)
 - [Random loss was taken for an overload](bug-random-loss-was-taken-for-an-overload.md)
 - [Refilled homes vouched for a take's end](bug-refilled-homes-vouched-for-a-takes-end.md)
+- [Relays added under used numbers passed for lost disks](bug-relays-added-under-used-numbers-passed-for-lost-disks.md)
 - [Relays beyond a long cut were forgotten](bug-relays-beyond-a-long-cut-were-forgotten.md)
 - [Relays dropped frames for an archive in their own machine's memory](bug-archive-in-memory.md)
 - [Relays dropped frames for an archive that their own host served](bug-archive-on-a-relays-host.md)
 - [Relays dropped frames for an object's name](bug-frames-were-dropped-for-a-name.md)
+- [Relays that had stopped together took each other for draining](bug-relays-that-stopped-together-took-each-other-for-draining.md)
 - [Relays that were lost together were forgotten](bug-relays-that-were-lost-together-were-forgotten.md)
 - [Relays were trusted to remember archived takes](bug-relays-were-trusted-to-remember-archived-takes.md)
+- [Restarts filled the disks](bug-restarts-filled-the-disks.md)
 - [Rough uplinks freeze viewers](bug-rough-uplinks-freeze-viewers.md)
 - [Saving paused for over 4 s in a crowded cluster](bug-saving-pauses-in-a-crowded-cluster.md)
 - [Saving paused when a home failed in part](bug-saving-paused-when-a-home-failed-in-part.md)
@@ -452,3 +462,4 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [`delete` did not wait for an archive that relays do not rely on](bug-delete-did-not-wait-for-a-doubted-archive.md)
 - [`export` believed any width that a take declared](bug-export-believed-any-width.md)
 - [`serve` passed half a visit for the whole](bug-serve-passed-half-a-visit-for-the-whole.md)
+- [`status` was clean before a replaced home knew the end](bug-status-was-clean-before-a-replaced-home-knew-the-end.md)
