@@ -142,7 +142,8 @@ impl<M: Machine + Send + 'static> Runner<M> {
     /// For a camera or a viewer that will dial `relay`, or others of its address family.
     pub fn client(relay: SocketAddr, trust: Trust, machine: M) -> io::Result<Self> {
         Self::new(
-            Socket::towards(relay)?,
+            // A camera measures its uplink by how far apart the packets of a burst arrive.
+            Socket::towards(relay)?.without_offload(),
             Host::new(&Config::client(trust), machine),
             TimeDelta::ZERO,
         )
@@ -314,6 +315,21 @@ pub(crate) mod tests {
 
     pub fn idle_runner() -> Runner<Idle> {
         Runner::client("127.0.0.1:1".parse().unwrap(), Trust::loopback(), Idle).unwrap()
+    }
+
+    /// On loopback, what leaves in one system call arrives as one, as it would leave a shaper.
+    #[test]
+    fn a_camera_hands_the_kernel_each_packet_of_a_burst_by_itself() {
+        let relay = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        // This has the socket take joined packets as they are.
+        quinn_udp::UdpSocketState::new((&relay).into()).unwrap();
+        relay.set_nonblocking(false).unwrap();
+        let to = relay.local_addr().unwrap();
+        let burst = Burst { to, local_ip: None, bytes: &[1; 3500], packet_bytes: 1000 };
+        idle_runner().socket.send(burst);
+        for bytes in [1000, 1000, 1000, 500] {
+            assert_eq!(relay.recv(&mut [0; 4000]).unwrap(), bytes);
+        }
     }
 
     #[test]

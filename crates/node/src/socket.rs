@@ -88,6 +88,12 @@ impl Socket {
         Self { gate: Some(gate), ..self }
     }
 
+    /// Has it hand the kernel one packet at a time. A shaper on this machine passes or drops an
+    /// offloaded burst whole, and its packets then arrive at the line rate, however thin the link.
+    pub fn without_offload(self) -> Self {
+        Self { segments: 1.into(), ..self }
+    }
+
     /// All that it has sent, headers included.
     pub fn sent_bytes(&self) -> u64 {
         self.sent_bytes.load(Ordering::Relaxed)
