@@ -189,6 +189,31 @@ fn a_relay_that_was_known_to_be_lost_is_still_missed_in_an_empty_etcd() {
 }
 
 #[test]
+fn a_relay_with_a_list_from_an_earlier_release_misses_the_lost_all_the_same() {
+    let draining = Member { draining: true, ..member(1) };
+    let handing_over = Member { is_handing_over: true, ..draining.clone() };
+    for known in [&[][..], &[member(1)], &[gone(false)], &[gone(true)]] {
+        for last in [&member(1), &handing_over] {
+            assert!(is_missed_after(inheriting(known), &[on_roll(last, 5)]), "{known:?} {last:?}");
+        }
+        let mut membership = inheriting(known);
+        membership.on_listing(&written(&membership, &gone(true), 5));
+        assert_eq!(membership.list.present(RelayId(1)), Some(&gone(true)));
+    }
+    for known in [&[][..], &[member(1)]] {
+        assert!(is_missed_after(inheriting(known), &[on_roll(&draining, 5)]), "{known:?}");
+    }
+    for known in [&[][..], &[gone(false)]] {
+        for last in [left(), gone(true)] {
+            let is_missed = is_missed_after(inheriting(known), &[on_roll(&last, 5)]);
+            assert!(!is_missed, "{known:?} {last:?}");
+        }
+    }
+    assert!(is_missed_after(inheriting(&[gone(true)]), &[]));
+    assert!(!is_missed_after(inheriting(&[gone(false)]), &[]));
+}
+
+#[test]
 fn an_etcd_from_a_snapshot_does_not_remove_a_relay_that_has_been_back_since() {
     for last in [left(), gone(true)] {
         let mut membership = knowing(&[]);
