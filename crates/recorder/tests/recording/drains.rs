@@ -185,6 +185,23 @@ fn four_holders_that_drain_together_do_not_count_on_each_other() {
     assert_eq!(holders(&site, &all).len(), 3);
 }
 
+/// The last to exit could otherwise make up for the others, unless it is killed.
+#[test]
+fn the_first_of_four_holders_that_drain_together_waits_for_two_replicas_that_stay() {
+    let (mut site, all) = on_three(7);
+    site.kill(0);
+    site.run(10.0);
+    site.start(0);
+    site.run(10.0);
+    let leaving = holders(&site, &all);
+    let deadline = site.now + TimeDelta::secs(5.0);
+    while !leaving.iter().any(|&relay| site.hand_over(relay).is_over) {
+        assert!(site.now < deadline, "none ends");
+        site.run(0.01);
+    }
+    assert_eq!((leaving.len(), holders(&site, &all).len()), (4, 6));
+}
+
 #[test]
 fn a_witness_that_drains_hands_over_a_take_whose_holders_are_down() {
     let (mut site, _) = recorded(7);
