@@ -27,6 +27,8 @@ gave the same bytes in both builds, in 104 ms of CPU before and 102 after.
 A list of the functions that are left shows little that the page never calls. Messages that a browser does not send or get were left out already.
 About 15 kB before compression print floats for errors and panics, but the standard library and serde call those themselves.
 
-So 13 kB are still over. What is left is a JSON reader of our own for browsers. That is new code between a peer and the page, for 35 ms of one download at 3 Mbit/s, so the fixes stay and this is their cost.
+A later build, on another machine and with more fixes in it, is 204 kB. The cause of that difference was not looked for.
+
+So 4 to 13 kB are still over. What is left is a JSON reader of our own for browsers. That is new code between a peer and the page, for 35 ms of one download at 3 Mbit/s, so the fixes stay and this is their cost.
 
 **Test.** `known issue: the player is at most 200 kB gzipped` in web/test/package.test.ts has the first limit again, and is expected to fail. The test beside it keeps the player from growing past 230 kB.
