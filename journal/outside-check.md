@@ -808,3 +808,72 @@ The judge's guards failed in 17 of the 19 runs of the driver and of `bench`, and
 After the last fixes, one of the developers repeated a part on 591947e5 with seed 75393822: one run of the driver, eight of the cases on backups, snapshots, restarts and damage, and eleven scripts on recording. None broke a promise.
 
 Not covered: `tour`, a camera that outruns the relays' egress, and a voice that never comes back, which no check here can see.
+
+## The seventeenth round
+
+**Commit 5fdcc5cd**, after the last fixes, and three commits a little earlier. The checker again wrote none of the code. Timed runs had four cores each, and browsers eight; the earlier commits ran on an overloaded machine. No run of the driver or of `bench` was void.
+**No saved frame was lost, no picture was wrong, no read left a frame out in silence, and nobody froze at one relay's failure.** The page that stalled in the last round did so again, and once a third replica was not made.
+
+| Runs | Commit | Seed | Breaches |
+|---|---|---|---|
+| The driver | 5fdcc5cd | 357144068 to 357144074 | **2**, in 357144070; **3**, in 357144071 (full). The longest gap in a picture was 233 ms |
+| Twelve scenarios for `bench` | 5fdcc5cd | 39682674 | **3**, **4** |
+| The driver, with five kinds of failing disk | 5fdcc5cd | 39682681 | none |
+| Browsers, through failures of ingests | 5fdcc5cd | 3956792 | **1** |
+| | | 3956792 again, when the machine was quieter | none |
+| | | 39682674 | none |
+| Browsers, through failures of relays | 5fdcc5cd | 39682674 | none |
+| New, a tester's *storms*: reads, listings, deletions and expiry on both sides of cuts, through power cuts, failing disks, backups and wrong clocks. Those marked * overlap their faults | 5fdcc5cd | 39682675, 39682677\*, 39682678, 39682680\* | **9**, in 39682680 |
+| | 5fdcc5cd; d495e69c | 39682680\* again, five times on each | none |
+| | 99fb5b25 | 170101, 170103\* | none |
+| New: locks, removals, and revoked and expired tokens, while relays and the camera fail | 5fdcc5cd; 99fb5b25 | 39682676, 39682679; 170102 | none |
+| 51 cases from the testers' scripts, below: most of those on lost data and wrong answers | 5fdcc5cd | | **5**, **6**, **7**. The others pass |
+| 49 such cases | 99f86b1a | | **8**. Three more **failed** whose fix came later, two by a silent short read; they pass on 99fb5b25 and 5fdcc5cd. One gave **no result** |
+| Those three, and four with made-up relays and holders | 99fb5b25 | | none |
+| The 55 scripts of access, archive, cluster and recording | 99f86b1a, 5fdcc5cd | | none. Four gave **no result**, below |
+| Those of freeze and promises | 5fdcc5cd | | none in 17 |
+| Those of relay and ingest; of player | 99fb5b25; 4a825d47 | | none. ingest-13 gave **no result**, since its own sender raises an error as it ends; on 4a825d47 it did so again, and its verdict was a pass |
+| `audit_calls.py`; the other two audits, four cases at a time | 99fb5b25; 4a825d47 | | none in 52 cases |
+
+archive-3, -9, -17 and -19 gave **no result** as they are. They wait for relays to drop what is archived, which relays no longer do for a folder on their own machine. Copies that add `--trust-archive-disk`, and change nothing else, pass on 99fb5b25 and 5fdcc5cd.
+A first try with `--archive-is-apart` gave no result either. The tester's case that gave none waited for an MP4 of half a visit, which `serve` now refuses. A copy that takes a refusal for an answer passes on 4a825d47 and 5fdcc5cd.
+
+### What the seventeenth round broke
+
+The second, the seventh and the ninth were in no known issue when they were found.
+
+1. **A page froze for 0.9 s, and voices stopped for 0.7 to 0.8 s,** a second after the camera had returned from an ingest's drain. Its thread stalled for 801 ms, and for 739 ms after the camera was killed. The MP4 has both silences.
+   That is [the last round's stall](bug-a-page-stalled-after-an-ingests-drain.md) on the same seed, so d495e69c, which keeps shaders across takes, has not cured it.
+   A second run of that seed on a quieter machine had no freeze, and that page stalled for at most 119 ms. So load may matter, but the first run stands.
+   In all three runs the two pages that read their pixels back stalled for up to 1.1 s while the camera was away or only just back, which no check counts.
+2. **Saving paused for 2.2 s,** for a limit of 2, while a relay sent only small packets. The last round had 2.1 s at the same kind of fault.
+3. Voices stopped for 0.5 to 0.8 s for 4 of 12 listeners in a full cluster, and for 511 ms for 1 of 40 on links of 2.5 times the base.
+4. On phones 1.11% of still frames had a sharper tile outside the view, by the judge.
+5. An abandoned take needed `--partial` after two disks were replaced in turn during an upgrade from d495e69c.
+6. A camera of 60 frames/s with a coarse clock was said to have dropped 94 pictures, and had lost none.
+7. During an upgrade, `status` through a relay of d495e69c calls a relay ready that still reads its disk, and that commit's own `status` fails on the word `starting`. The guide says to ask an upgraded relay.
+8. Takes were exported out of order after a camera's clock was set back, and `expire` failed, aloud, on a take whose homes had both been removed. Both are known issues, and were not run again.
+9. **79 saved frames had no third replica** 30 s after the last fault, among six relays with spare egress. They were the end of a take whose camera had changed homes three times during overlapping cuts, and both of its last homes had them.
+   The cause was not found. It was one run in six of that seed, and none in five on d495e69c, which is too few to say whether it is new.
+
+The judge's guards failed in 17 of the 19 runs of the driver and of `bench`, and `age` in 9 of them. They all held in `brief` and `voices`.
+
+### The testers before this round
+
+Ten testers who had written none of the code attacked real processes, and made 63 reports, a few of them of one bug. The [journal](README.md) has the bugs, and the README has those that are still open.
+
+| Tester of | Commit | Reports | The worst |
+|---|---|---|---|
+| Every promise, with drivers of its own | d495e69c | 9 | `status` was clean too early, so replacing disks by the guide lost 75% of the saved frames |
+| The operator's tools | d495e69c | 12 | Removing relays in turn by the guide lost every saved frame |
+| Cameras, pages and `serve` | d495e69c | 10 | A paused relay put a guide's old decisions over newer, and opened the lock |
+| The fixes to cameras; to their clocks again | 4436b2aa; 99fb5b25 | 5; 2 | A clock that stepped back put sound out of step for good |
+| The fixes to reads; to lost disks | 4436b2aa; 99fb5b25 and later | 7; 4 | A home from a snapshot ended a take early in silence; a camera that woke brought back a lapsed lock |
+| The fixes to drains | 51037fca | 5 | Rolling restarts filled the disks with spare replicas |
+| The fixes to member lists | 736c8b90 | 6 | During an upgrade a lost relay was forgotten, and a read left its take out in silence |
+| The fixes to publishing | b4a7aad2 | 3 | A camera flooded a thin shaper for good, and gave frames up |
+
+Many of the later seven testers' finds were caused by the fixes for the first three's. The driver and `bench` had shown none of the worst, so their passing says little of an operator's procedures.
+The first tester also ran the driver (7101 to 7104) and eleven scenarios (7103) on d495e69c. Voices stopped for up to 764 ms on thin links, and in `returns` frames waited up to 26 s to be saved, in both runs of that seed and not with 7105.
+
+Not covered: `swing`, `tour`, hostile peers under load, throttled relays in turn in a full cluster, Firefox under faults, and a voice that never comes back. The last fixes, from 932e02f7 on, were run by these scripts but hardly attacked anew.
