@@ -344,6 +344,7 @@ What is still open is in the README's [known issues](../README.md#known-issues).
 - [A take whose manifests were missing from the archive was left out in silence](bug-archived-take-without-manifests.md)
 - [A take with damaged manifests could not be deleted](bug-a-take-with-damaged-manifests-could-not-be-deleted.md)
 - [A third connection discarded the second](bug-a-third-connection-discarded-the-second.md)
+- [A third copy was not made after overlapping cuts](bug-a-third-copy-was-not-made-after-overlapping-cuts.md)
 - [A throttled home restarted the camera's patience](bug-a-throttled-home-restarted-the-cameras-patience.md)
 - [A throttled ingest froze its viewers](bug-a-throttled-ingest-freezes-its-viewers.md)
 - [A tick a little longer than a frame cost pictures](bug-a-tick-a-little-longer-than-a-frame-cost-pictures.md)

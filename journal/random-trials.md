@@ -288,3 +288,15 @@ met c38eaf7, which has all three, on `panorelay chaos --gaps --from FIRST --seed
 They stay. This compares them together, and with the changes to the planner and to congestion control of the same commits, so it does not say
 what each is worth alone. One of the new failures, 5088000085, lost two saved frames, and has been mended.
 [The promises at their limits](limits-of-the-promises.md) has the others.
+
+## After the review's fixes
+
+The same new seeds, from 141000000 in each family and in the proportions of the review, on caaae12 and on 99f86b1a. The later fixes to drains, member lists and lost disks were not in that build.
+
+| | Trials | Failed | Saved frames lost |
+|---|---|---|---|
+| caaae12 | 20,000 | 7: six with freezes, and one with a pause in saving | None |
+| 99f86b1a | 20,000, and 960 of the family that reads while relays fail | 4, all with freezes: 141001300, 141007023, 141008420 and 5141000528 | None |
+
+So few cannot tell the two apart. The first of those seeds fails on both, and none of the four has been traced.
+The review's six scenarios of freezes ran in `sim` on seeds 770001 to 770300, on 4a825d47. Five had no freeze. That of viewers on an office's shared link had freezes on two seeds, of up to 680 ms, where caaae12 had them on 19 of 300 others.
