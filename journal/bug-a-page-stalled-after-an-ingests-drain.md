@@ -8,6 +8,6 @@ That audit had a freeze on earlier code too.
 **Cause.** Not found. The page's own thread stood still for as long, on a busy machine, so it may not be the player's fault.
 
 **What was tried.** Each new take compiled the shaders and made the meshes again, on the page's thread. They are now kept (`web/test/surface.test.ts`). That did not cure it:
-in [the next round](outside-check.md#what-the-seventeenth-round-broke) the same seed stalled the same page for 801 ms at the same place.
+in [the next round](outside-check.md#what-the-seventeenth-round-broke) the same seed stalled the same page for 801 ms at the same place. A second run of it, on a quieter machine, passed.
 
 **Test.** None in `make test`. The audit above shows it, but not on every seed.
