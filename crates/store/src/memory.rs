@@ -1,0 +1,61 @@
+//! A store in memory, for the simulator and for tests.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::Bound;
+
+use crate::evaluate::{Table, evaluate};
+use crate::limits::check_limits;
+use crate::transaction::{Applied, Entry, Op, Reply, Request, Revision, StoreError};
+
+/// A store that answers at once. A clone is a backup, and a new one is a store that was lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MemoryStore {
+    revision: Revision,
+    entries: BTreeMap<String, Entry>,
+}
+
+impl MemoryStore {
+    /// Runs a transaction.
+    pub fn transact(&mut self, ops: &[Op]) -> Result<Applied, StoreError> {
+        check_limits(ops)?;
+        let Ok(applied) = evaluate(&mut self.entries, self.revision, ops);
+        self.revision = applied.revision;
+        Ok(applied)
+    }
+
+    /// Runs a request's transaction.
+    pub fn answer(&mut self, request: &Request) -> Reply {
+        Reply { id: request.id, result: self.transact(&request.ops) }
+    }
+
+    /// All that it holds, by ascending key.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values()
+    }
+}
+
+impl Table for BTreeMap<String, Entry> {
+    type Error = Infallible;
+
+    fn get(&self, key: &str) -> Result<Option<Entry>, Infallible> {
+        Ok(BTreeMap::get(self, key).cloned())
+    }
+
+    fn scan(
+        &self,
+        start: &str,
+    ) -> Result<impl Iterator<Item = Result<Entry, Infallible>>, Infallible> {
+        let entries = self.range::<str, _>((Bound::Included(start), Bound::Unbounded));
+        Ok(entries.map(|(_, entry)| Ok(entry.clone())))
+    }
+
+    fn put(&mut self, entry: Entry) -> Result<(), Infallible> {
+        self.insert(entry.key.clone(), entry);
+        Ok(())
+    }
+
+    fn delete(&mut self, key: &str) -> Result<bool, Infallible> {
+        Ok(self.remove(key).is_some())
+    }
+}
