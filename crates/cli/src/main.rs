@@ -1,6 +1,7 @@
 //! The `panorelay` command. Each subcommand has a file of its own.
 
 mod bench;
+mod catalog;
 mod chaos;
 mod check;
 mod demo;
@@ -52,6 +53,7 @@ enum Command {
     Publish(publish::Args),
     Watch(watch::Args),
     Recording(recording::Args),
+    Catalog(catalog::Args),
     Status(status::Args),
     /// Print a new key, for a line of the file of keys
     Key,
@@ -82,6 +84,7 @@ impl Command {
             Self::Publish(args) => publish::run(args),
             Self::Watch(args) => watch::run(args),
             Self::Recording(args) => recording::run(args),
+            Self::Catalog(args) => catalog::run(args),
             Self::Status(args) => status::run(args),
             Self::Key => token::print_key(),
             Self::Token(args) => token::run(args),

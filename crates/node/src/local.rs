@@ -14,11 +14,12 @@ use panorelay_proto::access::Right;
 use panorelay_proto::member::Member;
 use panorelay_proto::units::Rate;
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::net::TcpSocket;
 
 use crate::http::Client;
 use crate::keys::Keys;
+use crate::ports;
 use crate::relay::{RelayStatus, write_members};
+use crate::store::StoreServer;
 use crate::tls::{Trust, self_signed_pem};
 
 /// What a supervised relay reads on its standard input, to start losing all its packets.
@@ -54,7 +55,8 @@ pub struct Plan {
     pub egress: Rate,
     /// Whether the cluster makes itself a key, and so asks for tokens.
     pub keyed: bool,
-    /// The URL of an etcd for them to meet in. Without one, they share a static list.
+    /// The URL of an etcd for them to meet in. Without one, they share a static list, and this
+    /// process keeps their catalog.
     pub etcd: Option<String>,
     /// More arguments for every `panorelay relay`.
     pub arguments: Vec<OsString>,
@@ -90,6 +92,11 @@ impl Plan {
         self.keyed.then(|| self.folder.join("keys"))
     }
 
+    /// Where its catalog is, unless that is in etcd.
+    pub fn catalog(&self) -> Option<PathBuf> {
+        self.etcd.is_none().then(|| self.folder.join("catalog"))
+    }
+
     fn certificate_file(&self) -> PathBuf {
         self.folder.join("certificate.pem")
     }
@@ -114,8 +121,10 @@ pub struct LocalCluster {
     plan: Plan,
     members: Vec<Member>,
     processes: Vec<Process>,
-    /// Each relay's TCP port, bound but not listening, so that no connection takes it while the relay is down.
-    http_ports: Vec<TcpSocket>,
+    /// Each relay's first UDP port, which is also the number of its TCP port.
+    first_ports: Vec<u16>,
+    /// None with etcd, and while it is stopped.
+    catalog: Option<StoreServer>,
 }
 
 /// A child that is killed when this is dropped.
@@ -147,8 +156,9 @@ impl LocalCluster {
         if let Some(path) = plan.keys_file() {
             write_secret(&path, &(Keys::generate() + "\n"))?;
         }
-        let mut cluster =
-            Self { plan, members: Vec::new(), processes: Vec::new(), http_ports: Vec::new() };
+        let (members, processes, first_ports, catalog) = Default::default();
+        let mut cluster = Self { plan, members, processes, first_ports, catalog };
+        cluster.start_catalog()?;
         cluster.list()?;
         cluster.add(cluster.plan.relays)?;
         Ok(cluster)
@@ -158,13 +168,7 @@ impl LocalCluster {
     pub fn add(&mut self, count: usize) -> io::Result<()> {
         let mut added = self.members.len()..self.members.len() + count;
         for relay in added.clone() {
-            // Elsewhere the relay could not bind a port that is held.
-            if cfg!(target_os = "linux") && self.http_ports.len() == relay {
-                let socket = TcpSocket::new_v4()?;
-                socket.set_reuseaddr(true)?;
-                socket.bind(([127, 0, 0, 1], 0).into())?;
-                self.http_ports.push(socket);
-            }
+            self.first_ports.push(ports::reserve(self.plan.threads as u16 + 1)?);
             let (process, member) = self.launch(relay)?;
             self.processes.push(process);
             self.members.push(member);
@@ -183,15 +187,15 @@ impl LocalCluster {
     fn launch(&self, relay: usize) -> io::Result<(Process, Member)> {
         let plan = &self.plan;
         let log = File::options().create(true).append(true).open(plan.log_file(relay))?;
-        let held = self.http_ports.get(relay).map(TcpSocket::local_addr).transpose()?;
-        let http_port = held.map_or(0, |address| address.port()).to_string();
+        let port = self.first_ports[relay].to_string();
         let mut command = Command::new(&plan.program);
         command
-            .args(["relay", "--supervised", "--port", "0", "--http-port", &http_port])
+            .args(["relay", "--supervised", "--port", &port, "--http-port", &port])
             .args(["--id", &relay.to_string(), "--threads", &plan.threads.to_string()])
             .args(["--egress-mbps", &plan.egress.as_mbps().to_string()])
             .args(["--members".into(), plan.members_file(relay)])
             .args(plan.etcd.iter().flat_map(|url| ["--etcd", url]))
+            .args(plan.catalog().into_iter().flat_map(|path| ["--catalog".into(), path]))
             .args(["--certificate".into(), plan.certificate_file()])
             .args(["--recordings".into(), plan.recordings(relay)])
             .args(["--sync-log".into(), plan.sync_log(relay)])
@@ -325,6 +329,18 @@ impl LocalCluster {
         self.kill(relay)?;
         (self.processes[relay], self.members[relay]) = self.launch(relay)?;
         self.await_ready(relay)
+    }
+
+    /// Puts the embedded catalog out of reach.
+    pub fn stop_catalog(&mut self) {
+        self.catalog = None;
+    }
+
+    /// Serves the embedded catalog from whatever its folder now holds.
+    pub fn start_catalog(&mut self) -> io::Result<()> {
+        self.stop_catalog();
+        self.catalog = self.plan.catalog().map(|it| StoreServer::start(&it)).transpose()?;
+        Ok(())
     }
 
     fn order(&mut self, relay: usize, order: &str) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -13,8 +13,10 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use panorelay_node::keys::Keys;
 use panorelay_node::local::{FLUSH, Process, VARIABLE_PREFIX};
+use panorelay_node::ports;
 use panorelay_node::recording::{Archive, ArchiveUser};
 use panorelay_node::relay::write_members;
+use panorelay_node::store::StoreServer;
 use panorelay_node::tls::Trust;
 use panorelay_proto::access::Right;
 use panorelay_proto::member::{Member, RelayId};
@@ -39,6 +41,8 @@ pub struct Relays {
     program: PathBuf,
     relays: Vec<Relay>,
     first_port: u16,
+    /// Dropped after the relays, which use it to the last.
+    _catalog: StoreServer,
 }
 
 struct Relay {
@@ -79,24 +83,30 @@ impl Relays {
         https_port: u16,
     ) -> anyhow::Result<Self> {
         let first_port = match config.relay_port {
-            0 => free_ports(config.listen).context("found no free UDP ports")?,
+            0 => ports::reserve(RELAYS * PORTS_EACH)?,
             port => port.min(u16::MAX - RELAYS * PORTS_EACH),
         };
         let members_file = folder.path("members.jsonl");
         write_members(&members_file, &[])?;
+        let catalog = folder.path("catalog");
+        let _catalog = StoreServer::start(&catalog)
+            .with_context(|| format!("cannot open the catalog {}", catalog.display()))?;
+        let first_http_port = ports::reserve(RELAYS)?;
         let mut relays = Vec::new();
         for id in 0..RELAYS {
             let flags = format!(
                 "relay --supervised --log warn --copies 2 --id {id} --threads {SHARDS} --port {} \
-                 --http-port 0 --proxy-port {https_port} --listen {} --advertise {} \
+                 --http-port {} --proxy-port {https_port} --listen {} --advertise {} \
                  --trust-archive-disk",
                 first_port + id * PORTS_EACH,
+                first_http_port + id,
                 config.listen,
                 config.address
             );
             let mut arguments: Vec<OsString> = flags.split(' ').map(Into::into).collect();
             let mut add = |flag: &str, value: OsString| arguments.extend([flag.into(), value]);
             add("--members", members_file.clone().into());
+            add("--catalog", catalog.clone().into());
             add("--keys", folder.path("keys").into());
             add("--certificate", certificate.into());
             let recordings = folder.path(&format!("recordings-{id}"));
@@ -117,7 +127,7 @@ impl Relays {
         }
         let members: Vec<_> = relays.iter().map(|relay| relay.member.clone()).collect();
         write_members(&members_file, &members)?;
-        Ok(Self { program: config.program.clone(), relays, first_port })
+        Ok(Self { program: config.program.clone(), relays, first_port, _catalog })
     }
 
     pub fn supervise(&mut self) {
@@ -202,13 +212,4 @@ fn launch(program: &Path, arguments: &[OsString]) -> anyhow::Result<(Process, Me
     let (mut process, mut line) = (Process(child.context("cannot run a relay")?), String::new());
     BufReader::new(process.0.stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
     Ok((process, serde_json::from_str(&line).ok().context("a relay did not start")?))
-}
-
-/// The first of a run of UDP ports that are free now.
-fn free_ports(listen: IpAddr) -> Option<u16> {
-    (0..100).find_map(|_| {
-        let first = UdpSocket::bind((listen, 0)).ok()?.local_addr().ok()?.port();
-        let mut ports = first..first.checked_add(RELAYS * PORTS_EACH)?;
-        ports.all(|port| UdpSocket::bind((listen, port)).is_ok()).then_some(first)
-    })
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use panorelay_node::etcd::{self, Membership, Tls, Uri};
 use panorelay_node::relay::{Relay, read_members};
+use panorelay_node::store::StoreClient;
 use panorelay_proto::member::{Member, RelayId};
 use tokio::sync::oneshot;
 
@@ -14,12 +15,17 @@ use crate::failure::bad_input;
 #[command(next_help_heading = "Membership")]
 #[group(id = "membership")]
 pub struct Args {
-    // Lets relays join and leave without an edit to each one's list; no gain was measured, and no
-    // failover waits for it. Off because it is one more service to run. Turn it on if relays come
-    // and go often. See journal/membership.md.
-    /// Meet the other relays in this etcd. Give all its members' URLs, with commas
+    // Lets relays on several machines record, and join and leave without an edit to each one's list.
+    // No failover waits for it. Off because it is one more service to run. Turn it on for any cluster
+    // of several machines that records. See journal/membership.md and journal/catalog.md.
+    /// Meet the other relays in this etcd, and keep the catalog there. Give all its members' URLs, with commas
     #[arg(long, value_name = "URL", value_delimiter = ',', value_parser = url)]
     etcd: Vec<Uri>,
+    // Lets relays on one machine record without etcd, which has no figure. Off because only the
+    // operator knows a disk that lasts. Turn it on with --recordings. See journal/catalog-stores.md.
+    /// Without etcd: keep the catalog in this folder. Give all relays the same, on one machine
+    #[arg(long, value_name = "DIR", conflicts_with = "etcd")]
+    catalog: Option<PathBuf>,
     /// Without etcd: the static list, with each relay's line; edits take effect at once [default:
     /// alone]. With etcd: where it keeps the last known list [default: beside its recordings]
     #[arg(long, value_name = "FILE")]
@@ -55,6 +61,19 @@ impl Args {
             members => members.into_iter().flatten().flatten(),
         };
         Ok(members.into_iter().find(|member| member.id == relay))
+    }
+
+    /// The store that holds the catalog, if one is named. A supervisor serves its relays' own.
+    pub fn catalog(&self, is_supervised: bool) -> anyhow::Result<Option<StoreClient>> {
+        let Some(folder) = &self.catalog else {
+            return Ok((!self.etcd.is_empty()).then(|| StoreClient::etcd(&self.config(None))));
+        };
+        let client = match is_supervised {
+            true => StoreClient::local(folder, || ()),
+            false => StoreClient::local(folder, crate::catalog::server_starter(folder)?),
+        };
+        let blame = |error| format!("cannot keep the catalog in {}: {error}", folder.display());
+        client.map(Some).map_err(|error| bad_input(blame(error)))
     }
 
     /// Starts following the member list. Returns what to call when the relay leaves for good.

@@ -178,6 +178,7 @@ impl Args {
         let (ports, recorder_port) = self.ports(listed.as_ref())?;
         let member = Member::new(RelayId(self.id), host, ports, self.egress_mbps);
         let listed_http = listed.and_then(|member| member.web).filter(|_| self.http_port == 0);
+        let catalog = self.membership.catalog(self.supervised)?;
         let store = self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?;
         Ok(Settings {
             member: Member {
@@ -198,6 +199,7 @@ impl Args {
             page: self.page()?,
             sync_log: self.sync_log.clone(),
             redundancy: self.copies,
+            catalog,
             store,
             decisions: self.decisions_file()?,
             archive: self.archive.as_deref().map(|location| self.archive(location)).transpose()?,

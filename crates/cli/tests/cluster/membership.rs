@@ -1,7 +1,6 @@
 //! Relays meet in a real etcd, and nothing waits on it.
 
 use std::fs::DirEntry;
-use std::net::TcpListener;
 use std::process::{Command, Stdio};
 
 use panorelay_node::local::{self, Plan};
@@ -30,8 +29,7 @@ impl Etcd {
         let authority = Authority::new(folder.path().join("ca.pem"));
         authority.sign("127.0.0.1", &folder.path().join("etcd.pem"));
         authority.sign("relay", &folder.path().join("relay.pem"));
-        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+        let ports = [(); 2].map(|()| panorelay_node::ports::reserve(1).unwrap());
         let mut etcd = Self { process: None, ports, folder };
         etcd.start("data");
         etcd

@@ -1,4 +1,4 @@
-//! The seven calls of etcd's gRPC API that membership needs.
+//! The calls of etcd's gRPC API that membership and the catalog need.
 
 use std::error::Error;
 use std::path::PathBuf;
@@ -15,14 +15,14 @@ use tonic_prost::ProstCodec;
 use super::proto::*;
 
 /// How long a connection or an answer may take, before another of etcd's members is tried.
-const TIMEOUT: Duration = Duration::from_secs(3);
-/// The longest answer: a list of many thousands of members.
-const MAX_ANSWER_BYTES: usize = 16 << 20;
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(3);
+/// The longest answer: a list of many thousands of members, or a few pages of large records.
+pub(crate) const MAX_ANSWER_BYTES: usize = 64 << 20;
 
 /// What went wrong between a relay and etcd.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
-pub struct EtcdError(pub(super) String);
+pub struct EtcdError(pub(crate) String);
 
 impl EtcdError {
     /// The innermost cause is the one that an operator can act on.
@@ -61,7 +61,8 @@ impl Tls {
 }
 
 /// One connection to one of etcd's members.
-pub(super) struct Client(Grpc<Channel>);
+#[derive(Clone)]
+pub(crate) struct Client(Grpc<Channel>);
 
 impl Client {
     pub async fn connect(url: &Uri, tls: &Tls) -> Result<Self, EtcdError> {
@@ -119,7 +120,12 @@ impl Client {
         Ok(Watch(self.open("/etcdserverpb.Watch/Watch", requests).await?))
     }
 
-    async fn ask<A: prost::Message + Default + 'static>(
+    /// Drops the history from before a revision.
+    pub async fn compact(&mut self, revision: i64) -> Result<Done, EtcdError> {
+        self.ask("/etcdserverpb.KV/Compact", Number { value: revision }).await
+    }
+
+    pub async fn ask<A: prost::Message + Default + 'static>(
         &mut self,
         path: &'static str,
         question: impl prost::Message + 'static,
@@ -146,7 +152,7 @@ impl Client {
 }
 
 /// Changes, as they happen.
-pub(super) struct Watch(Streaming<Changes>);
+pub(crate) struct Watch(Streaming<Changes>);
 
 impl Watch {
     pub async fn next(&mut self) -> Result<Changes, EtcdError> {

@@ -5,7 +5,7 @@
 
 mod client;
 mod member_list;
-mod proto;
+pub(crate) mod proto;
 mod roll;
 mod stamps;
 #[cfg(test)]
@@ -18,13 +18,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use client::{Client, MAX_ANSWER_BYTES, TIMEOUT};
 pub use client::{EtcdError, Tls};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::units::Rate;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 pub use tonic::transport::Uri;
 
-use self::client::Client;
 use self::member_list::{FORGET_LEASES, MemberList, TICKS_PER_LEASE};
 use self::proto::{Put, Record};
 use self::roll::Roll;

@@ -4,7 +4,7 @@ use prost::Message;
 
 /// `RangeRequest` and `WatchCreateRequest`. The former leaves `from_revision` at 0.
 #[derive(Message)]
-pub(super) struct Range {
+pub(crate) struct Range {
     #[prost(bytes = "vec", tag = "1")]
     key: Vec<u8>,
     #[prost(bytes = "vec", tag = "2")]
@@ -15,14 +15,18 @@ pub(super) struct Range {
 
 impl Range {
     pub fn under(prefix: &str, from_revision: i64) -> Self {
-        // No byte of UTF-8 is as high.
-        Self { key: prefix.into(), end: [prefix.as_bytes(), &[0xff]].concat(), from_revision }
+        Self { key: prefix.into(), end: prefix_end(prefix.as_bytes()), from_revision }
     }
+}
+
+/// A key beyond all that start with `prefix`. No byte of UTF-8 is as high as its last.
+pub(crate) fn prefix_end(prefix: &[u8]) -> Vec<u8> {
+    [prefix, &[0xff]].concat()
 }
 
 /// `PutRequest`.
 #[derive(Message)]
-pub(super) struct Put {
+pub(crate) struct Put {
     #[prost(bytes = "vec", tag = "1")]
     pub key: Vec<u8>,
     #[prost(bytes = "vec", tag = "2")]
@@ -33,7 +37,7 @@ pub(super) struct Put {
 
 /// `TxnRequest`.
 #[derive(Message)]
-pub(super) struct Transaction {
+pub(crate) struct Transaction {
     #[prost(message, repeated, tag = "1")]
     pub conditions: Vec<Unchanged>,
     #[prost(message, repeated, tag = "2")]
@@ -42,7 +46,7 @@ pub(super) struct Transaction {
 
 /// `Compare`, of the revision at which a key last changed. That is 0 if there is no such key.
 #[derive(Message)]
-pub(super) struct Unchanged {
+pub(crate) struct Unchanged {
     #[prost(int32, tag = "2")]
     target: i32,
     #[prost(bytes = "vec", tag = "3")]
@@ -60,41 +64,41 @@ impl Unchanged {
 
 /// `RequestOp`.
 #[derive(Message)]
-pub(super) struct Step {
+pub(crate) struct Step {
     #[prost(message, required, tag = "2")]
     pub put: Put,
 }
 
-/// Any request about a lease: its life when it is granted, and afterwards its number.
+/// A request of one number: a new lease's life, a lease's id, or the revision to compact at.
 #[derive(Message)]
-pub(super) struct Number {
+pub(crate) struct Number {
     #[prost(int64, tag = "1")]
     pub value: i64,
 }
 
 #[derive(Message)]
-pub(super) struct WatchRequest {
+pub(crate) struct WatchRequest {
     #[prost(message, required, tag = "1")]
     pub create: Range,
 }
 
 /// `ResponseHeader`.
 #[derive(Message)]
-pub(super) struct Header {
+pub(crate) struct Header {
     #[prost(int64, tag = "3")]
     pub revision: i64,
 }
 
 /// `PutResponse`, `TxnResponse` and `LeaseRevokeResponse`.
 #[derive(Message)]
-pub(super) struct Done {
+pub(crate) struct Done {
     #[prost(message, required, tag = "1")]
     pub header: Header,
 }
 
 /// `LeaseGrantResponse` and `LeaseKeepAliveResponse`.
 #[derive(Message)]
-pub(super) struct Lease {
+pub(crate) struct Lease {
     #[prost(message, required, tag = "1")]
     pub header: Header,
     #[prost(int64, tag = "2")]
@@ -105,7 +109,7 @@ pub(super) struct Lease {
 
 /// `RangeResponse`.
 #[derive(Message)]
-pub(super) struct Listing {
+pub(crate) struct Listing {
     #[prost(message, required, tag = "1")]
     pub header: Header,
     #[prost(message, repeated, tag = "2")]
@@ -114,7 +118,7 @@ pub(super) struct Listing {
 
 /// `KeyValue`. A deleted key has an empty value.
 #[derive(Message)]
-pub(super) struct Record {
+pub(crate) struct Record {
     #[prost(bytes = "vec", tag = "1")]
     pub key: Vec<u8>,
     #[prost(int64, tag = "3")]
@@ -125,7 +129,7 @@ pub(super) struct Record {
 
 /// `WatchResponse`.
 #[derive(Message)]
-pub(super) struct Changes {
+pub(crate) struct Changes {
     /// Above all when etcd has forgotten the revisions that were asked for.
     #[prost(bool, tag = "4")]
     pub cancelled: bool,
@@ -134,7 +138,7 @@ pub(super) struct Changes {
 }
 
 #[derive(Message)]
-pub(super) struct Event {
+pub(crate) struct Event {
     #[prost(message, required, tag = "2")]
     pub record: Record,
 }

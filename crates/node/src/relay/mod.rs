@@ -38,6 +38,7 @@ use crate::keys::Keys;
 use crate::recording::{self, Archive, HostMemory, Store};
 use crate::runner::{Handle, Running};
 use crate::socket::Socket;
+use crate::store::StoreClient;
 use crate::tls::{Identity, Trust};
 use crate::transport::Config;
 
@@ -66,6 +67,8 @@ pub struct Settings {
     pub floor: Floor,
     /// The viewer's page.
     pub page: Page,
+    /// The store that holds the cluster's catalog.
+    pub catalog: Option<StoreClient>,
     /// Where it keeps recordings, and the guides' decisions. Without a store it refuses to record.
     pub store: Option<Store>,
     /// The file for those decisions, if it has no store.
@@ -236,6 +239,7 @@ mod tests {
             strategy: Strategy::default(),
             floor: Floor::Low,
             page: Page::default(),
+            catalog: None,
             store: None,
             decisions: None,
             redundancy: Redundancy::default(),
