@@ -487,7 +487,7 @@ impl Machine for Camera {
                     self.search.show_ticket(&other.endpoint, net);
                 }
             }
-            (Event::Message(Message::Candidates { endpoints }), _) => {
+            (Event::Message(Message::Candidates { endpoints, .. }), _) => {
                 self.search.on_candidates(now, conn, endpoints, net);
                 self.review(now, net);
             }
