@@ -2,10 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame, Stamps};
+use panorelay_proto::recording::{DiskId, FrameSet, Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
-use serde::{Deserialize, Serialize};
 
 /// Work for the disk. Frames, manifests and syncs are done in order; a read may overtake them.
 #[derive(Clone, Debug)]
@@ -22,14 +20,6 @@ pub enum DiskRequest {
     /// Makes every earlier write survive a loss of power. Answered by
     /// [`DiskEvent::Synced`]. Only one is under way at a time.
     Sync,
-    /// From now on it is to say [`DiskEvent::Behind`] at each start.
-    FellBehind,
-    /// From now on it is to say [`DiskEvent::Restored`] at each start.
-    RolledBack,
-    /// Keeps these in place of the last, and syncs them. Answered by [`DiskEvent::StampsKept`].
-    KeepStamps(Box<KeptStamps>),
-    /// Once every earlier write is synced, it is to stop saying [`DiskEvent::Behind`] and [`DiskEvent::Restored`].
-    CaughtUp,
     /// Answered by [`DiskEvent::Read`], [`DiskEvent::Damaged`] or [`DiskEvent::Unreadable`].
     Read(Key, Frame),
 }
@@ -37,15 +27,9 @@ pub enum DiskRequest {
 /// What the disk has to say.
 #[derive(Clone, Debug)]
 pub enum DiskEvent {
-    /// Comes before [`Self::Loaded`] if the disk's files are copies, as from a backup.
-    Restored,
-    /// Comes before [`Self::Loaded`] if the relay may have had takes that this disk lacks: it is new,
-    /// was found to have lost one, or nothing shows that it is no snapshot.
-    Behind,
-    /// Comes before [`Self::Loaded`] if the disk can keep stamps.
-    Stamps(Box<KeptStamps>),
-    /// Whether the stamps have been synced.
-    StampsKept(bool),
+    /// Its id, once that is synced. It comes before [`Self::Loaded`], unless the disk is failing.
+    /// Until then the recorder takes no frames.
+    Named(DiskId),
     /// Comes before any answer: every take found on the disk, with the frames that are safely there.
     Loaded(Vec<(Manifest, FrameSet)>),
     /// More takes and frames, which could not be read before, and what still cannot. If anything
@@ -61,63 +45,6 @@ pub enum DiskEvent {
     Damaged(Key, Frame),
     /// A read has failed, for this reason. The frame may well be intact.
     Unreadable(Key, Frame, String),
-}
-
-/// The stamps that a disk keeps.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeptStamps {
-    /// Its own.
-    pub own: Stamps,
-    /// The latest that its relay has heard of each other's.
-    pub others: BTreeMap<RelayId, u64>,
-    /// A number for each relay's disk, which changes when that is replaced or put back.
-    #[serde(default)]
-    pub disks: BTreeMap<RelayId, u64>,
-    /// The relays that are known to have had another disk before that one.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub replaced: BTreeSet<RelayId>,
-    /// If this disk was new, the stamp up to which all are an earlier one's.
-    #[serde(default)]
-    pub new_since: u64,
-    /// Takes that were open when a relay was seen to have lost its disk, each with the others that its
-    /// camera may have turned to, and that have not been heard since.
-    #[serde(default)]
-    pub exposed: Vec<(Key, BTreeSet<RelayId>)>,
-    /// The same for when a member was removed that was not known to be lost.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub exposed_by_removal: Vec<(Key, BTreeSet<RelayId>)>,
-    /// Takes whose ends are in doubt, until their manifests on this disk say so.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub doubted: BTreeSet<Key>,
-    /// The members as they were last listed, and whether each was lost.
-    #[serde(default)]
-    pub listed: BTreeMap<RelayId, bool>,
-    /// If its relay has no archive, the others that had one when they were last heard.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub with_archive: BTreeSet<RelayId>,
-}
-
-/// Whether a disk is as its relay left it. It cannot show that itself, for a snapshot is just what a
-/// power cut would have left. So each sync raises a stamp on it, which the host remembers until it boots.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Continuity {
-    /// It has every sync.
-    Unbroken,
-    /// It may be a snapshot, and is to say [`DiskEvent::Behind`].
-    Unknown,
-    /// It lacks some, and is to say [`DiskEvent::Restored`].
-    RolledBack,
-}
-
-impl Continuity {
-    /// By the stamp that is found on the disk, and the last that the host remembers.
-    pub fn of<T: Ord>(found: T, remembered: Option<T>) -> Self {
-        match remembered {
-            Some(last) if found == last => Self::Unbroken,
-            Some(last) if found < last => Self::RolledBack,
-            _ => Self::Unknown,
-        }
-    }
 }
 
 /// What a disk has not been able to read since the start.
@@ -142,9 +69,11 @@ impl Unread {
     }
 }
 
-/// A disk in memory, for simulations. It answers at once; delays are the caller's to add.
-#[derive(Debug, Default)]
+/// A disk in memory, for simulations. It answers at once; delays are the caller's to add. A clone is
+/// a backup or a snapshot.
+#[derive(Clone, Debug)]
 pub struct MemoryDisk {
+    id: DiskId,
     manifests: BTreeMap<Key, Manifest>,
     frames: BTreeMap<Key, BTreeMap<Frame, RecordedFrame>>,
     unsynced: Vec<DiskRequest>,
@@ -152,42 +81,27 @@ pub struct MemoryDisk {
     pub full: bool,
     /// While set, every read of a frame fails.
     pub failing: bool,
-    /// Whether it is to say [`DiskEvent::Restored`].
-    pub is_restored: bool,
-    /// Whether it is to say [`DiskEvent::Behind`].
-    pub is_behind: bool,
-    /// How many syncs it has had.
-    pub stamp: u64,
-    /// What it is to say as [`DiskEvent::Stamps`].
-    pub stamps: KeptStamps,
-}
-
-/// A clone is a backup of the files, and shows that as a real one does.
-impl Clone for MemoryDisk {
-    fn clone(&self) -> Self {
-        let (manifests, frames) = (self.manifests.clone(), self.frames.clone());
-        let (unsynced, stamps) = (self.unsynced.clone(), self.stamps.clone());
-        Self { manifests, frames, unsynced, stamps, is_restored: true, ..*self }
-    }
 }
 
 impl MemoryDisk {
-    /// Starts after a loss of power: what was not synced is gone. Returns the first event.
-    pub fn boot(&mut self) -> DiskEvent {
+    /// An empty disk. Each must have an id of its own.
+    pub fn new(id: DiskId) -> Self {
+        let (manifests, frames, unsynced) = Default::default();
+        Self { id, manifests, frames, unsynced, full: false, failing: false }
+    }
+
+    /// Its id.
+    pub fn id(&self) -> DiskId {
+        self.id
+    }
+
+    /// Starts after a loss of power: what was not synced is gone. Returns the first events.
+    pub fn boot(&mut self) -> [DiskEvent; 2] {
         self.unsynced.clear();
         let held = |key| self.frames.get(key).into_iter().flat_map(BTreeMap::keys).copied();
         let takes =
             self.manifests.iter().map(|(key, manifest)| (manifest.clone(), held(key).collect()));
-        DiskEvent::Loaded(takes.collect())
-    }
-
-    /// Call it before [`Self::boot`], with the last stamp that its host remembers.
-    pub fn review(&mut self, remembered: Option<u64>) {
-        match Continuity::of(self.stamp, remembered) {
-            Continuity::Unbroken => {}
-            Continuity::Unknown => self.is_behind = true,
-            Continuity::RolledBack => self.is_restored = true,
-        }
+        [DiskEvent::Named(self.id), DiskEvent::Loaded(takes.collect())]
     }
 
     /// The frames that the next sync will make safe.
@@ -224,27 +138,7 @@ impl MemoryDisk {
             DiskRequest::Write(key, frame) if self.full => {
                 Some(DiskEvent::Refused(key, frame.frame, "the disk is full".into()))
             }
-            DiskRequest::FellBehind => {
-                self.unsynced.retain(|it| !matches!(it, DiskRequest::CaughtUp));
-                self.is_behind = true;
-                None
-            }
-            DiskRequest::RolledBack => {
-                self.is_restored = true;
-                self.serve(DiskRequest::FellBehind)
-            }
-            DiskRequest::KeepStamps(stamps) => {
-                self.stamps = *stamps;
-                Some(DiskEvent::StampsKept(true))
-            }
-            DiskRequest::CaughtUp if self.unsynced.is_empty() => {
-                self.keep(request);
-                None
-            }
-            DiskRequest::WriteManifest(_)
-            | DiskRequest::Write(..)
-            | DiskRequest::Trim(..)
-            | DiskRequest::CaughtUp => {
+            DiskRequest::WriteManifest(_) | DiskRequest::Write(..) | DiskRequest::Trim(..) => {
                 self.unsynced.push(request);
                 None
             }
@@ -254,7 +148,6 @@ impl MemoryDisk {
             }
             DiskRequest::Sync => {
                 std::mem::take(&mut self.unsynced).into_iter().for_each(|write| self.keep(write));
-                self.stamp += 1;
                 Some(DiskEvent::Synced(Ok(())))
             }
             DiskRequest::Read(key, frame) if self.failing => {
@@ -283,13 +176,7 @@ impl MemoryDisk {
                 frames.retain(|&frame, _| !trimmed.contains(frame));
                 self.manifests.insert(manifest.key(), *manifest);
             }
-            DiskRequest::CaughtUp => (self.is_restored, self.is_behind) = (false, false),
-            DiskRequest::Forget(_)
-            | DiskRequest::FellBehind
-            | DiskRequest::RolledBack
-            | DiskRequest::KeepStamps(_)
-            | DiskRequest::Sync
-            | DiskRequest::Read(..) => {}
+            DiskRequest::Forget(_) | DiskRequest::Sync | DiskRequest::Read(..) => {}
         }
     }
 }

@@ -1,26 +1,28 @@
 //! What cameras, recorders and their clients say about recordings.
 
+mod archived;
+mod camera;
 mod frame;
 mod intake;
+mod key;
 mod levels;
+mod listing;
 mod manifest;
 mod message;
-mod owner;
 mod receipt;
 mod set;
-mod stamps;
 
+pub use archived::{Archived, Mirrored};
+pub use camera::{CameraId, TakeSecret};
 pub use frame::{FrameDigest, RecordedFrame, recorded_tracks};
 pub use intake::{Intake, Unfinished};
+pub use key::Key;
 pub use levels::{LevelRun, Levels, RecordMode};
-pub use manifest::{Archived, Key, Manifest, Mirrored, Pair, Provenance};
-pub use message::{
-    ArchiveAnswer, ArchiveReport, RecorderHello, RecorderMessage, ReplicaStatus, Standing, Wanted,
-};
-pub use owner::{CameraId, Claim, Owner, Proof, Seniority, TakeSecret};
-pub use receipt::Receipt;
+pub use listing::{ArchiveReport, Found, Holding, ListRequest, ListSource, Listed, Uncertainty};
+pub use manifest::{Manifest, Pair};
+pub use message::{Incarnation, RecorderHello, RecorderMessage, ReplicaStatus, Wanted};
+pub use receipt::{DiskId, HeldTwice, Receipt};
 pub use set::FrameSet;
-pub use stamps::{Stamps, Testimony};
 
 /// The most that a camera keeps of its recording, saved or not: about 70 s at 60 Mbit/s.
 pub const MAX_KEPT_BYTES: usize = 512 << 20;

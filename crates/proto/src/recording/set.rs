@@ -81,6 +81,18 @@ impl FrameSet {
         other.runs().for_each(|run| self.insert_run(run));
     }
 
+    /// The frames that are in either.
+    pub fn union(&self, other: &Self) -> Self {
+        let mut union = self.clone();
+        union.add(other);
+        union
+    }
+
+    /// Whether it has every frame of `other`.
+    pub fn covers(&self, other: &Self) -> bool {
+        other.without(self).is_empty()
+    }
+
     /// The frames that are not in `other`.
     pub fn without(&self, other: &Self) -> Self {
         let mut left = Vec::new();

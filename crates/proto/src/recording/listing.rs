@@ -1,0 +1,119 @@
+//! Asking a relay for a list of takes, and its answers.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{DiskId, FrameSet, Key, Manifest};
+use crate::call::CallName;
+use crate::member::{Member, RelayId};
+
+/// What a relay is to list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ListSource {
+    /// The catalog, which names every saved frame that has not been retired to the archive.
+    Catalog,
+    /// The archive. A reader lists it after the catalog, so that no take can move in between unseen.
+    Archive,
+    /// The relay's own disk, which needs no catalog, and shows nothing of what else there may be.
+    Disk,
+}
+
+/// Which takes to list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListRequest {
+    /// Where to look.
+    pub source: ListSource,
+    /// Of this call, or of all that the token may read.
+    pub call: Option<CallName>,
+    /// Where to go on, from the [`Listed::next`] of the page before.
+    #[serde(default)]
+    pub after: Option<Key>,
+    /// About how many takes to go through, or all. The archive is always listed whole.
+    #[serde(default)]
+    pub limit: Option<usize>,
+}
+
+/// One take of a listing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Found {
+    /// What the source knows of it. The archive's has the frames that are really there.
+    pub manifest: Manifest,
+    /// The disks that the catalog lists for it, apart from those that are gone; or the relay's own.
+    pub copies: Vec<Holding>,
+    /// In the listing of a disk: what the relay cannot be sure of.
+    #[serde(default, skip_serializing_if = "Uncertainty::is_none")]
+    pub uncertainty: Uncertainty,
+    /// Whether the take's camera is saving to the relay that answers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_camera: bool,
+}
+
+/// The frames of one take that one disk has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    /// The disk's relay.
+    pub relay: RelayId,
+    /// The disk.
+    pub disk: DiskId,
+    /// The frames.
+    pub frames: FrameSet,
+}
+
+/// What damage or failing reads leave open about a take on one disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Uncertainty {
+    /// Whether the disk may have more frames, which it cannot read or name at present.
+    pub has_more: bool,
+    /// Whether some of its frames were found after damage to their log.
+    pub is_doubtful: bool,
+    /// Further frames, which might be part of a payload. They can be read too, but count only if
+    /// another copy is the same.
+    pub unconfirmed: FrameSet,
+}
+
+impl Uncertainty {
+    fn is_none(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// The end of a listing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    /// Who answers.
+    pub relay: RelayId,
+    /// Its member list.
+    pub members: Vec<Member>,
+    /// Its wall clock, in milliseconds since 1970.
+    pub wall_clock_ms: u64,
+    /// Why the source could not be listed to its end, if it could not.
+    pub error: Option<String>,
+    /// Where the next page begins, if the limit has left takes out.
+    pub next: Option<Key>,
+    /// The relays that have an archive: itself, and in a listing of the catalog all others too.
+    pub with_archive: BTreeSet<RelayId>,
+    /// Of the catalog: why takes from before its last rebuild may be missing, if they may.
+    pub warning: Option<String>,
+    /// Of the archive: what was found besides takes. None if the relay has no archive.
+    pub archive: Option<ArchiveReport>,
+    /// Of the disk: whether it may have takes that it cannot read at present.
+    pub hides_takes: bool,
+}
+
+/// What a listing of the archive has found besides its takes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveReport {
+    /// Whether it might be lost with one relay, and so makes no replica needless.
+    pub is_mirror: bool,
+    /// Whether no other relay has signed in at it, so that theirs may be another.
+    pub is_unshared: bool,
+    /// Takes that it has and cannot describe, since all their manifests are damaged.
+    pub damaged: Vec<Key>,
+}
+
+impl ArchiveReport {
+    /// The most damaged takes that it names. With so many, there may be more.
+    pub const MAX_DAMAGED: usize = 64;
+}
