@@ -75,18 +75,8 @@ pub enum RecorderMessage {
         /// The take.
         key: Key,
     },
-    /// The outcome of a `Delete`. Unless it has failed, the catalog has the take's tombstone, as do the
-    /// archive or two disks, and every holder that answers.
-    Deleted {
-        /// The take.
-        key: Key,
-        /// Holders that did not answer. They erase it when they return.
-        pending: Vec<RelayId>,
-        /// Whether the archive did not answer, and may still have frames. Relays go on trying.
-        awaits_archive: bool,
-        /// Why it has failed, if it has. It may yet take effect.
-        error: Option<String>,
-    },
+    /// The outcome of a `Delete`.
+    Deleted(Deleted),
     /// From an operator: asks for a list of takes, one list at a time. Answered by `Found` for each
     /// take, then by `Listed`.
     List(ListRequest),
@@ -146,6 +136,19 @@ pub enum RecorderMessage {
     Found(Found),
     /// The end of a listing.
     Listed(Listed),
+}
+
+/// What one relay has done about a deletion. It begins with the catalog.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deleted {
+    /// The take.
+    pub key: Key,
+    /// Why the catalog is not known to have the tombstone. Nothing else has then been done.
+    pub failure: Option<String>,
+    /// Whether the relay's disk has synced the tombstone.
+    pub is_on_disk: bool,
+    /// Whether the relay's archive has erased the take. None if it has no archive.
+    pub is_in_archive: Option<bool>,
 }
 
 /// One run of a relay's process. What it has said of its disk holds only for that run.

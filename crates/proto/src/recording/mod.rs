@@ -20,7 +20,7 @@ pub use key::Key;
 pub use levels::{LevelRun, Levels, RecordMode};
 pub use listing::{ArchiveReport, Found, Holding, ListRequest, ListSource, Listed, Uncertainty};
 pub use manifest::{Manifest, Pair};
-pub use message::{Incarnation, RecorderHello, RecorderMessage, ReplicaStatus, Wanted};
+pub use message::{Deleted, Incarnation, RecorderHello, RecorderMessage, ReplicaStatus, Wanted};
 pub use receipt::{DiskId, HeldTwice, Receipt};
 pub use set::FrameSet;
 
