@@ -26,6 +26,11 @@ impl Backoff {
         self.0.iter_mut().for_each(|(_, wait)| *wait = *wait * 0.5);
     }
 
+    /// When the next change may be.
+    pub fn next(&self) -> Option<Time> {
+        self.0.map(|(at, wait)| at + wait)
+    }
+
     /// When the last change was.
     pub fn last(&self) -> Option<Time> {
         self.0.map(|(at, _)| at)

@@ -8,8 +8,9 @@ use panorelay_cc::filter::TrunkFilter;
 use panorelay_cc::trunk::Priority;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::CatalogSender;
-use panorelay_proto::machine::ConnId;
+use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::recording::Key;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Track, Unit};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -34,6 +35,8 @@ pub(super) struct Home {
     pub endpoint: Endpoint,
     pub filter: TrunkFilter,
     pub catalog_sent: CatalogSender,
+    /// The earlier take of which it was last told.
+    pub backlog: Option<Key>,
     /// Whether it has said that it is cut off from the other relays.
     pub partitioned: bool,
     /// A home that was told to leave still keeps its place until then.
@@ -61,6 +64,7 @@ pub(super) struct Home {
     unanswered_since: Option<Time>,
     /// Its silence is counted from no earlier than this.
     silence_reset: Time,
+    pinged_at: Time,
     leaving_since: Option<Time>,
     last_feedback_at: Time,
     /// The greatest recent lateness of its feedback.
@@ -74,6 +78,7 @@ impl Home {
             endpoint,
             filter: TrunkFilter::new(now, rate),
             catalog_sent: CatalogSender::default(),
+            backlog: None,
             partitioned: false,
             kept_until: now,
             steps_aside_until: now,
@@ -90,6 +95,7 @@ impl Home {
             lapses: Lapses::default(),
             unanswered_since: None,
             silence_reset: now,
+            pinged_at: now,
             leaving_since: None,
             last_feedback_at: now,
             jitter: WindowedMin::new(params().jitter_window),
@@ -100,6 +106,19 @@ impl Home {
         if self.filter.selection().includes(unit.header.track) {
             self.unanswered_since.get_or_insert(now);
             self.filter.offer(now, unit);
+        }
+    }
+
+    /// Asks for an answer now and then. Without live units, nothing else would show that it has failed.
+    pub fn ping(&mut self, now: Time, net: &mut dyn Net) {
+        let trunk = &mut self.filter.trunk;
+        if trunk.rtt().is_none() {
+            // The trunk is asking already, to measure its path.
+            self.unanswered_since.get_or_insert(now);
+        } else if !trunk.is_testing() && now - self.pinged_at >= params().idle_after {
+            trunk.pad(now, 1, 0, self.conn, net);
+            self.pinged_at = now;
+            self.unanswered_since.get_or_insert(now);
         }
     }
 

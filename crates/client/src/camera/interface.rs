@@ -6,10 +6,10 @@ use std::ops::Range;
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{RecordMode, TakeSecret};
+use panorelay_proto::recording::{FrameSet, RecordMode, TakeSecret};
 use panorelay_proto::room::Voice;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Level};
+use panorelay_proto::unit::{Frame, Level, TakeId};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Refusal;
 
@@ -42,8 +42,20 @@ pub enum Output {
     },
     /// What the uplink carries, or what is left out, has changed.
     Uplink(UplinkSummary),
-    /// Two relays have synced this frame and all that is needed to decode it.
+    /// Two relays have synced these frames and all that is needed to decode them. They are never given
+    /// up, and are saved once the catalog says so.
+    Held {
+        /// Their take.
+        take: TakeId,
+        /// The frames.
+        frames: FrameSet,
+        /// The relays.
+        holders: [RelayId; 2],
+    },
+    /// Two relays hold this frame, and the catalog says so.
     Saved {
+        /// Its take.
+        take: TakeId,
         /// The frame.
         frame: Frame,
         /// The level of its tiles; none if the uplink carried only the base and the sound.
@@ -52,7 +64,12 @@ pub enum Output {
         holders: [RelayId; 2],
     },
     /// These frames were dropped unsaved, because the camera could keep no more.
-    GaveUp(Range<Frame>),
+    GaveUp {
+        /// Their take.
+        take: TakeId,
+        /// The frames.
+        frames: Range<Frame>,
+    },
     /// A home will not save frames at present. The call goes on, and they are kept for later.
     NotSaving {
         /// The relay.
@@ -65,6 +82,27 @@ pub enum Output {
     /// Relays turn its running take away, as when its token is revoked. It keeps the frames, and
     /// goes on dialling.
     Denied(Refusal),
-    /// The cluster will not have it. It has stopped.
+    /// The cluster will not have its take live. It has stopped, unless it has a recording to save.
     Refused(Refusal),
+}
+
+/// How many of a camera's frames are neither saved nor given up, by where they are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Unsaved {
+    /// Those that would be lost with the process.
+    pub in_memory: usize,
+    /// Those that wait in the spool.
+    pub spooled: usize,
+    /// Those that two relays hold, and that the catalog has yet to confirm.
+    pub unconfirmed: usize,
+}
+
+impl std::iter::Sum for Unsaved {
+    fn sum<I: Iterator<Item = Self>>(takes: I) -> Self {
+        takes.fold(Self::default(), |sum, take| Self {
+            in_memory: sum.in_memory + take.in_memory,
+            spooled: sum.spooled + take.spooled,
+            unconfirmed: sum.unconfirmed + take.unconfirmed,
+        })
+    }
 }

@@ -1,5 +1,6 @@
 //! The camera's constants.
 
+use panorelay_proto::recording::MAX_KEPT_BYTES;
 use panorelay_proto::units::TimeDelta;
 
 panorelay_proto::params! {
@@ -119,8 +120,8 @@ panorelay_proto::params! {
         saving_turn: usize = 4,
         /// A frame's recorded level is decided after this long even if it has not been delivered.
         decide_within: TimeDelta = TimeDelta::ms(1000),
-        /// Minimum time between two messages that tell the recorders of decided levels.
-        levels_interval: TimeDelta = TimeDelta::ms(60),
+        /// Minimum time between two messages to the recorders with decided levels, or with receipts.
+        message_interval: TimeDelta = TimeDelta::ms(60),
         /// How long a recording's backlog may queue for in the trunk: a few reviews.
         backlog_queue: TimeDelta = TimeDelta::ms(60),
         /// A frame that must be sent again gets no level whose bitrate exceeds this many times the
@@ -129,11 +130,14 @@ panorelay_proto::params! {
         /// Unwatched tiles pause if saved frames that are short of replicas would otherwise take
         /// longer than this to send.
         rescue_within: TimeDelta = TimeDelta::ms(3000),
-        /// How long the camera keeps every unsaved frame, if it has room.
-        min_unsaved: TimeDelta = TimeDelta::ms(60_000),
-        /// The longest that the camera keeps an unsaved frame. It then gives up all that it may, so
-        /// that a thin uplink is not spent on frames about to be dropped.
-        max_unsaved: TimeDelta = TimeDelta::ms(90_000),
+        /// The most that a camera keeps of its recordings in memory. Once that is all frames which the
+        /// spool has not taken, it gives up the older half.
+        memory_bytes: usize = MAX_KEPT_BYTES,
+        /// The most that waits to be written to the spool, and the most that is read back ahead.
+        spool_queue_bytes: usize = 32 << 20,
+        /// How often the spool is told how far saving has come, is synced while frames pile up, and
+        /// is tried again after a failure.
+        checkpoint_interval: TimeDelta = TimeDelta::ms(1000),
         /// How often the recorders are sent the manifest.
         manifest_interval: TimeDelta = TimeDelta::ms(250),
         /// The first wait after a home was replaced because saving was stuck on it. It doubles each
@@ -193,7 +197,7 @@ panorelay_proto::params! {
         /// How long a draining ingest is kept, while the second home pulls every track's chain from
         /// it.
         drain_notice: TimeDelta = TimeDelta::ms(600),
-        /// How long undelivered units are waited for at the end of a take that is not recorded.
+        /// How long undelivered units are waited for at the end of a take.
         finish_timeout: TimeDelta = TimeDelta::ms(3000),
         /// How long the camera stays after a call to send saved frames that are short of replicas.
         rescue_timeout: TimeDelta = TimeDelta::ms(8000),

@@ -30,6 +30,9 @@ pub(super) struct Recording {
     ingest: Option<ConnId>,
     /// When a home was last late with its feedback or missing, or the ingest changed.
     unanswered_at: Time,
+    /// Whether a frame has waited in vain for an ingest that is still silent. Later ones do not wait,
+    /// since only a frame whose level is decided can be spooled.
+    is_cut_off: bool,
 }
 
 impl Recording {
@@ -44,6 +47,7 @@ impl Recording {
             moves: Backoff::default(),
             ingest: None,
             unanswered_at: Time(0),
+            is_cut_off: false,
         }
     }
 
@@ -57,6 +61,7 @@ impl Recording {
         tracks: &TrackSelector,
     ) {
         let catalog = &tracks.catalog.current;
+        self.is_cut_off &= ingest.is_none();
         while let Some((frame, pushed)) = self.uploader.oldest_undecided() {
             let is_whole = |level: &Level| {
                 catalog.level(*level).all(|info| info.is_sent() && info.frames.start <= frame)
@@ -69,9 +74,11 @@ impl Recording {
             if is_delivered {
                 self.uploader.decide(best);
                 self.audition.on_level(now, best);
-            } else if now - pushed >= params().decide_within {
+            } else if self.is_cut_off || now - pushed >= params().decide_within {
+                self.is_cut_off = ingest.is_none();
                 // The frame will have to be sent again, in what the live tracks leave.
-                let affordable = tracks.idle_bandwidth() * params().catch_up_ratio;
+                let idle = tracks.idle_bandwidth();
+                let affordable = idle.map_or(Rate::UNLIMITED, |it| it * params().catch_up_ratio);
                 let is_affordable = |level: &Level| {
                     catalog.level(*level).map(|info| info.bitrate).sum::<Rate>() <= affordable
                 };
@@ -147,19 +154,7 @@ impl Recording {
             .contains(&self.uploader.pause(now))
             && self.uploader.awaits_ingest();
         ingest.is_backlog_urgent = is_urgent;
-        let room = ingest.rate().bytes_in(params().backlog_queue);
-        // While live units queue, the ingest may lack a unit only because it is still among them.
-        let is_clear =
-            ingest.waiting(Priority::Live) + ingest.waiting(Priority::OtherAncestors) < room;
-        let Some(rtt) = ingest.rtt().filter(|_| is_clear || is_urgent) else { return };
-        let rtt = if is_clear { rtt } else { rtt + ingest.live_queue() };
-        for (index, home) in homes.iter_mut().enumerate() {
-            let trunk = &mut home.filter.trunk;
-            let room = room.saturating_sub(trunk.waiting(Priority::Backlog));
-            for unit in self.uploader.backlog(now, index, rtt, room) {
-                trunk.push(now, unit, Priority::Backlog);
-            }
-        }
+        queue_backlog(now, &mut self.uploader, homes);
         let is_waiting = homes[0].filter.trunk.waiting(Priority::Backlog) > 0;
         self.backlog_since = is_waiting.then(|| self.backlog_since.unwrap_or(now));
     }
@@ -190,4 +185,26 @@ impl Recording {
             paused: take.tracks().filter(pauses).collect(),
         }
     }
+}
+
+/// Queues what the recorders lack of a take, as far as the trunks have room. Says whether there was any.
+pub(super) fn queue_backlog(now: Time, uploader: &mut Uploader, homes: &mut [Home]) -> bool {
+    let Some(ingest) = homes.first().map(|home| &home.filter.trunk) else { return false };
+    let room = ingest.rate().bytes_in(params().backlog_queue);
+    // While live units queue, the ingest may lack a unit only because it is still among them.
+    let is_clear = ingest.waiting(Priority::Live) + ingest.waiting(Priority::OtherAncestors) < room;
+    let Some(rtt) = ingest.rtt().filter(|_| is_clear || ingest.is_backlog_urgent) else {
+        return false;
+    };
+    let rtt = if is_clear { rtt } else { rtt + ingest.live_queue() };
+    let mut has_queued = false;
+    for (index, home) in homes.iter_mut().enumerate() {
+        let trunk = &mut home.filter.trunk;
+        let room = room.saturating_sub(trunk.waiting(Priority::Backlog));
+        for unit in uploader.backlog(now, index, rtt, room) {
+            trunk.push(now, unit, Priority::Backlog);
+            has_queued = true;
+        }
+    }
+    has_queued
 }

@@ -8,9 +8,11 @@ use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Hello, Message, Refusal};
 
+use super::backoff::Backoff;
 use super::home::Home;
 use super::interface::Config;
 use super::params::params;
+use super::zones::Zones;
 use crate::dialer::{DIAL_BYTES, Dialer};
 
 /// The most candidates kept.
@@ -25,7 +27,13 @@ pub(super) struct Search {
     hello: Hello,
     dialer: Dialer,
     candidates: Vec<Endpoint>,
+    zones: Zones,
     attempts: Vec<Attempt>,
+    /// When each relay was last left for holding up the call or its recording.
+    blamed: BTreeMap<RelayId, Time>,
+    /// Spaces the moves of a sound home into another zone, and the earliest that one is next tried.
+    spreads: Backoff,
+    spread_at: Time,
     tried: BTreeMap<RelayId, Time>,
     /// The earliest that another candidate may be dialled.
     dial_at: Time,
@@ -69,7 +77,11 @@ impl Search {
             hello: Hello { secret: Some(config.secret), ..Hello::new(&config.call, &config.token) },
             dialer,
             candidates: Vec::new(),
+            zones: Zones::default(),
             attempts: Vec::new(),
+            blamed: BTreeMap::new(),
+            spreads: Backoff::default(),
+            spread_at: now,
             tried: BTreeMap::new(),
             dial_at: now,
         }
@@ -80,11 +92,13 @@ impl Search {
         &mut self,
         now: Time,
         conn: ConnId,
-        mut endpoints: Vec<Endpoint>,
+        (mut endpoints, zones): (Vec<Endpoint>, Vec<usize>),
         net: &mut dyn Net,
     ) {
         endpoints.truncate(MAX_CANDIDATES);
         self.tried.retain(|&relay, _| endpoints.iter().any(|endpoint| endpoint.relay == relay));
+        self.blamed.retain(|relay, _| self.tried.contains_key(relay));
+        self.zones = Zones::new(endpoints.iter().map(|endpoint| endpoint.relay).zip(zones));
         let address = self.dialer.address(conn);
         if let Some(endpoint) =
             endpoints.iter().take(2).find(|endpoint| Some(endpoint.address) == address)
@@ -110,6 +124,10 @@ impl Search {
         self.dialer.take_overdue_refusal(now)
     }
 
+    pub fn token(&self) -> &str {
+        &self.hello.token
+    }
+
     /// Shows relays this token from now on.
     pub fn set_token(&mut self, token: String) {
         (self.hello.token, self.ticket) = (token, None);
@@ -125,6 +143,45 @@ impl Search {
         self.tried.insert(relay, now);
     }
 
+    /// Passes over a relay that answers and is of no use, and leaves no sound home for it for long.
+    pub fn blame(&mut self, now: Time, relay: RelayId) {
+        self.pass_over(now, relay);
+        self.blamed.insert(relay, now);
+    }
+
+    /// Whether a relay should take the place of the sound second home, which is in the ingest's zone.
+    pub fn spreads_homes(&mut self, now: Time, homes: &[Home], relay: RelayId) -> bool {
+        let does_spread = self.would_spread(homes, relay)
+            && self.spreads.allows(now, params().candidates_timeout, params().max_move_backoff);
+        self.spread_at = self.spread_at.max(self.spreads.next().unwrap_or(now));
+        does_spread
+    }
+
+    fn would_spread(&self, homes: &[Home], relay: RelayId) -> bool {
+        let [ingest, second] = homes else { return false };
+        self.zones.are_together(ingest.endpoint.relay, second.endpoint.relay)
+            && self.zones.are_apart(ingest.endpoint.relay, relay)
+    }
+
+    /// Tries the candidates of other zones in turn, while both homes are in one.
+    fn seek_other_zone(&mut self, now: Time, homes: &[Home], spare: Rate, net: &mut dyn Net) {
+        let is_fit = |endpoint: &&Endpoint| {
+            let blamed = self.blamed.get(&endpoint.relay);
+            self.would_spread(homes, endpoint.relay)
+                && blamed.is_none_or(|&at| now - at > params().max_move_backoff)
+                && self.attempts.iter().all(|attempt| attempt.endpoint.relay != endpoint.relay)
+        };
+        let next = self.candidates.iter().filter(is_fit).min_by_key(|it| self.tried.get(&it.relay));
+        if let Some(endpoint) = next.filter(|_| now >= self.spread_at).cloned() {
+            // This may go on for hours, so it takes as little of a thin uplink as the recorders do.
+            let share = params().recorder_share / params().dial_share;
+            self.spread_at =
+                now + (spare * share).time_for(DIAL_BYTES).max(params().retry_interval);
+            self.tried.insert(endpoint.relay, now);
+            self.attempts.push(Attempt::new(now, net.dial(endpoint.address), endpoint));
+        }
+    }
+
     /// Tries candidates until, with those of `homes` that are healthy, there may be two. A take that
     /// is `running` goes even to a busy relay. Handshakes take no more of the uplink than is `spare`.
     pub fn seek(
@@ -136,9 +193,17 @@ impl Search {
         net: &mut dyn Net,
     ) {
         let healthy = homes.iter().filter(|home| home.is_healthy(now)).count();
-        let is_over =
-            |attempt: &mut Attempt| healthy >= 2 || now - attempt.since > params().attempt_timeout;
-        self.attempts.extract_if(.., is_over).for_each(|attempt| net.close(attempt.conn));
+        for attempt in std::mem::take(&mut self.attempts) {
+            let is_of_use = healthy < 2 || self.would_spread(homes, attempt.endpoint.relay);
+            if is_of_use && now - attempt.since <= params().attempt_timeout {
+                self.attempts.push(attempt);
+            } else {
+                net.close(attempt.conn);
+            }
+        }
+        if healthy == 2 && spare > Rate::ZERO {
+            self.seek_other_zone(now, homes, spare, net);
+        }
         let is_cut_off = !homes.iter().any(|home| home.is_reachable(now));
         // A home that has fallen silent alone is most likely dead, so another is tried beside it.
         let is_doubtful = |endpoint: &Endpoint| {
@@ -240,7 +305,7 @@ impl Search {
         self.dialer.shut(net);
     }
 
-    /// The best candidate that has not been tried lately, or else the one tried longest ago.
+    /// The best candidate, by its zone first, that has not been tried lately, or else the one tried longest ago.
     /// A camera that is cut off tries again sooner, since each unanswered handshake slows down.
     fn next(&self, now: Time, homes: &[Home], is_cut_off: bool) -> Option<Endpoint> {
         let retry_after = if is_cut_off { params().attempt_delay } else { params().retry_interval };
@@ -255,7 +320,13 @@ impl Search {
                     || self.attempts.iter().all(|attempt| attempt.endpoint.relay != endpoint.relay))
                 && tried(endpoint).is_none_or(|&at| now - at >= retry_after)
         };
-        self.candidates.iter().filter(is_free).min_by_key(|endpoint| tried(endpoint)).cloned()
+        let (mut kept, mut silent) = (Vec::new(), Vec::new());
+        for home in homes {
+            if home.is_healthy(now) { &mut kept } else { &mut silent }.push(home.endpoint.relay);
+        }
+        silent.extend(self.attempts.iter().map(|attempt| attempt.endpoint.relay));
+        let order = |it: &&Endpoint| (tried(it), self.zones.penalty(it.relay, &kept, &silent));
+        self.candidates.iter().filter(is_free).min_by_key(order).cloned()
     }
 
     fn publish_message(&self, insist: bool) -> Message {

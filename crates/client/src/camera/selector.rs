@@ -67,9 +67,9 @@ impl TrackSelector {
         Budget { bitrate, tracks: tracks.filter(is_allowed).collect() }
     }
 
-    /// The bandwidth that the live tracks leave unused.
-    pub fn idle_bandwidth(&self) -> Rate {
-        self.bandwidth.get().unwrap_or_default() - self.catalog.current.sent_bitrate()
+    /// The bandwidth that the live tracks leave unused, once the uplink has been measured.
+    pub fn idle_bandwidth(&self) -> Option<Rate> {
+        Some(self.bandwidth.get()? - self.catalog.current.sent_bitrate())
     }
 
     /// Takes the tile tracks that the newest frame has units of, and says whether they have changed.

@@ -67,12 +67,10 @@ impl Intake {
     /// Adopts the camera's latest choice of levels. Returns the frames that this completes, oldest
     /// first.
     pub fn set_levels(&mut self, levels: Levels) -> Vec<RecordedFrame> {
-        if levels.end() >= self.levels.end() {
-            self.levels = levels;
-        }
-        if self.levels.is_fixed() {
-            return Vec::new();
-        }
+        self.levels = levels;
+        // What has come of these would only take the room of frames that can be finished.
+        let skipped: Vec<_> = self.frames.range(self.levels.skipped()).map(|(&it, _)| it).collect();
+        skipped.into_iter().for_each(|frame| self.remove(frame));
         let decided: Vec<_> = self.frames.range(..self.levels.end()).map(|(&it, _)| it).collect();
         decided.into_iter().filter_map(|frame| self.finish(frame)).collect()
     }

@@ -1,7 +1,10 @@
 //! At which level each frame of a take is recorded.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
+use super::FrameSet;
 use crate::unit::{Frame, Level, Track};
 
 /// Whether a take is recorded, and at which level.
@@ -50,6 +53,9 @@ pub struct Levels {
     runs: Vec<LevelRun>,
     /// The first frame whose level has yet to be decided.
     end: Frame,
+    /// The middle of a long backlog, whose levels are left out until its frames are about to be sent.
+    #[serde(default, skip_serializing_if = "Range::is_empty")]
+    skipped: Range<Frame>,
 }
 
 impl Levels {
@@ -60,10 +66,18 @@ impl Levels {
     pub fn new(mode: RecordMode) -> Self {
         match mode {
             RecordMode::Top => {
-                Self { runs: vec![LevelRun { start: 0, level: Some(Level::Top) }], end: Frame::MAX }
+                Self::of_runs([LevelRun { start: 0, level: Some(Level::Top) }], Frame::MAX)
             }
-            RecordMode::Fit | RecordMode::Off => Self { runs: Vec::new(), end: 0 },
+            RecordMode::Fit | RecordMode::Off => Self::of_runs([], 0),
         }
+    }
+
+    /// The levels of frames below `end` that belong to these runs, which ascend and may repeat.
+    pub fn of_runs(runs: impl IntoIterator<Item = LevelRun>, end: Frame) -> Self {
+        let mut runs = Vec::from_iter(runs);
+        runs.dedup();
+        runs.shrink_to_fit();
+        Self { runs, end, skipped: 0..0 }
     }
 
     /// Whether the runs are in order and at most [`Self::MAX_RUNS`]. Checked wherever they arrive.
@@ -88,7 +102,28 @@ impl Levels {
 
     /// The run that a frame belongs to, if that is known.
     pub fn run_of(&self, frame: Frame) -> Option<LevelRun> {
-        self.runs.iter().rfind(|run| run.start <= frame && frame < self.end).copied()
+        let is_known = frame < self.end && !self.skipped.contains(&frame);
+        self.runs.iter().rfind(|run| run.start <= frame).filter(|_| is_known).copied()
+    }
+
+    /// The frames whose levels it has, or will have once they are decided.
+    pub fn frames(&self) -> FrameSet {
+        let first = self.runs.first().map_or(0, |run| run.start);
+        FrameSet::from(first..Frame::MAX).without(&self.skipped().into())
+    }
+
+    /// The frames whose levels are left out for now.
+    pub fn skipped(&self) -> Range<Frame> {
+        self.skipped.start..self.skipped.end.max(self.skipped.start)
+    }
+
+    /// Leaves out the levels of these frames.
+    pub fn skip(&mut self, frames: Range<Frame>) {
+        if !frames.is_empty() {
+            let after = self.runs.iter().rfind(|run| run.start <= frames.end).copied();
+            self.runs.retain(|run| !frames.contains(&run.start) || Some(*run) == after);
+            self.skipped = frames;
+        }
     }
 
     /// Decides the level of every frame from [`Self::end`] up to and including `frame`.

@@ -40,7 +40,7 @@ impl Uploader {
         let mut units = Vec::new();
         let mut send = |frames: &mut dyn Iterator<Item = Frame>, sent_before| {
             let frames = (frames, &status.unfinished[..]);
-            units.extend(self.spool.resend(now, frames, sent_before, &mut room_bytes));
+            units.extend(self.buffer.storage.resend(now, frames, sent_before, &mut room_bytes));
         };
         // First what no relay has.
         send(&mut lost.iter(), again);
@@ -57,6 +57,15 @@ impl Uploader {
             send(&mut single.iter().rev(), again);
         }
         units
+    }
+
+    /// Has the spool read back what the homes are to be sent next.
+    pub(super) fn read_ahead(&mut self, now: Time) {
+        let mut lacking = FrameSet::default();
+        for status in self.replicas.iter().filter_map(Replica::accepting) {
+            lacking.add(&self.buffer.needed().common(&self.told).without(&status.has()));
+        }
+        self.buffer.storage.read_ahead(now, &lacking, &mut self.requests);
     }
 
     /// About how much it keeps of saved frames that a home wants.
@@ -83,9 +92,10 @@ impl Uploader {
     /// What it keeps of the saved frames that a home wants, and the unsaved frames in the chains of
     /// saved ones that the home lacks. A home cannot ask for those, since it knows no chains.
     fn wanted(&self, status: &ReplicaStatus) -> Wanted {
-        let [mut lost, mut single] =
-            [&status.wanted.lost, &status.wanted.single].map(|frames| self.spool.among(frames));
-        let mut ancestors = self.spool.unsaved_ancestors().without(&status.has());
+        let [mut lost, mut single] = [&status.wanted.lost, &status.wanted.single]
+            .map(|frames| self.buffer.among(frames).common(&self.told));
+        let mut ancestors =
+            self.buffer.unsaved_ancestors().common(&self.told).without(&status.has());
         for held in self.replicas.iter().filter_map(|it| it.status.as_ref().map(ReplicaStatus::has))
         {
             single.add(&ancestors.common(&held));
@@ -103,7 +113,7 @@ impl Uploader {
         // Past the last unfinished frame that was listed, there may be more that were not.
         let horizon =
             status.unfinished.get(ReplicaStatus::MAX_UNFINISHED - 1).map(|last| last.frame);
-        let end = horizon.unwrap_or(Frame::MAX).saturating_add(1).min(self.spool.end());
-        FrameSet::from(self.spool.oldest_needed()..end).without(&status.has())
+        let end = horizon.unwrap_or(Frame::MAX).saturating_add(1).min(self.buffer.end());
+        self.buffer.needed().common(&self.told).before(end).without(&status.has())
     }
 }

@@ -1,53 +1,65 @@
-//! The camera's side of recording: it keeps each frame until two relays have synced it, and then for
-//! as long as it has room, in case they lose it.
+//! The camera's side of recording. It keeps each frame until two relays hold it, and then their
+//! receipts until the catalog has it. It keeps saved frames too while it has room, in case relays lose them.
 
 mod backlog;
+mod blame;
+mod buffer;
 mod confirm;
 mod holdup;
+mod receipts;
 mod replica;
-mod spool;
+mod spooling;
+mod storage;
 mod trend;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use panorelay_proto::access::{Right, Ticket};
-use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::recording::{
-    LevelRun, Manifest, Pair, RecordMode, RecorderHello, RecorderMessage, TakeSecret,
+    CameraId, FrameSet, HeldTwice, Key, LevelRun, Manifest, Pair, RecorderHello, RecorderMessage,
+    TakeSecret,
 };
-use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Level, Unit};
+use panorelay_proto::unit::{Frame, Level, TakeId, Unit};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
+use self::buffer::Buffer;
 use self::confirm::Confirmations;
 use self::holdup::Holdup;
+use self::receipts::Receipts;
 use self::replica::Replica;
-use self::spool::Spool;
-use self::trend::LagTrend;
-use crate::camera::backoff::Backoff;
-use crate::camera::interface::Output;
+use crate::camera::interface::{Config, Output};
 use crate::camera::params::params;
+use crate::camera::spool::SpoolRequest;
 
 /// The most reasons for not saving that are reported between two saved frames.
 const MAX_REFUSALS: usize = 8;
-/// About what a decision, a confirmation and a quarter of a manifest take to both recorders, with acknowledgements.
-const ROUND_BYTES: usize = 1000;
+/// About what a decision, a confirmation, a commit and a quarter of a manifest take to both
+/// recorders, with acknowledgements.
+const ROUND_BYTES: usize = 1500;
 
 /// Saves one take. The camera gives it every unit, and its homes whenever they change.
 #[derive(Debug)]
 pub struct Uploader {
     hello: RecorderHello,
     manifest: Manifest,
-    spool: Spool,
+    buffer: Buffer,
+    /// The frames whose levels the recorders know, or will as they are decided.
+    told: FrameSet,
+    /// When the spool's next checkpoint is due. None while the spool does not have the take.
+    checkpoint_at: Option<Time>,
+    requests: Vec<SpoolRequest>,
     /// The ingest first.
     replicas: Vec<Replica>,
     confirmations: Confirmations,
-    /// The relays that have reported on the take, until three are known to have it.
-    reporters: Option<BTreeSet<RelayId>>,
+    receipts: Receipts,
+    /// When the recorders were last sent those, and whether more frames have been held since.
+    commit_sent_at: Time,
+    has_new_receipts: bool,
+    /// Whether the catalog has the take's end.
+    is_end_saved: bool,
     /// How often each holder has been given a part of the backlog.
     backlog_turns: [usize; 2],
     /// When the recorders were last sent the manifest.
@@ -61,15 +73,6 @@ pub struct Uploader {
     stays_until: Option<Time>,
     /// Whether nothing more of this take can ever be saved.
     abandoned: bool,
-    /// When a stuck home was last replaced, and how long to wait before the next.
-    replaced_at: Time,
-    backoff: TimeDelta,
-    trend: LagTrend,
-    holdup: Holdup,
-    /// Spaces the replacements that help only if it is not the uplink that is slow.
-    guesses: Backoff,
-    /// Whether the last of those has yet to show that it helped.
-    is_guess_open: bool,
     /// The reasons for not saving that have been reported since a frame was last saved.
     reported_refusals: Vec<String>,
     outputs: Vec<Output>,
@@ -77,14 +80,34 @@ pub struct Uploader {
 
 impl Uploader {
     /// An uploader without homes.
-    pub fn new(now: Time, call: CallName, token: String, take: Take, mode: RecordMode) -> Self {
+    pub fn new(now: Time, config: &Config) -> Self {
+        let Config { call, token, take, secret, record, .. } = config.clone();
+        let (buffer, camera) = (Buffer::new(&take, record), CameraId::of(Some(secret), &token));
+        let manifest = Manifest { camera: Some(camera), ..Manifest::new(call, take) };
+        Self::with(now, token, secret, manifest, buffer)
+    }
+
+    fn with(
+        now: Time,
+        token: String,
+        secret: TakeSecret,
+        manifest: Manifest,
+        buffer: Buffer,
+    ) -> Self {
+        let hello = RecorderHello::new(token, Right::Publish, Some(manifest.call.clone()));
         Self {
-            hello: RecorderHello::new(token, Right::Publish, Some(call.clone())),
-            spool: Spool::new(&take, mode),
-            manifest: Manifest::new(call, take),
+            hello: RecorderHello { secret: Some(secret), ..hello },
+            manifest,
+            buffer,
+            told: FrameSet::default(),
+            checkpoint_at: None,
+            requests: Vec::new(),
             replicas: Vec::new(),
             confirmations: Confirmations::default(),
-            reporters: Some(BTreeSet::new()),
+            receipts: Receipts::default(),
+            commit_sent_at: now,
+            has_new_receipts: false,
+            is_end_saved: false,
             backlog_turns: [0; 2],
             manifest_sent_at: now,
             levels_sent: (now, 0),
@@ -92,21 +115,30 @@ impl Uploader {
             is_pair_untold: false,
             stays_until: None,
             abandoned: false,
-            replaced_at: now - params().max_move_backoff,
-            backoff: TimeDelta::ZERO,
-            trend: LagTrend::default(),
             holdup: Holdup::default(),
-            guesses: Backoff::default(),
-            is_guess_open: false,
             reported_refusals: Vec::new(),
             outputs: Vec::new(),
         }
     }
 
-    /// Has it prove with this secret that the take is its own.
-    pub fn with_secret(mut self, secret: TakeSecret) -> Self {
-        self.hello.secret = Some(secret);
-        self
+    /// The name of its take.
+    pub fn key(&self) -> Key {
+        self.manifest.key()
+    }
+
+    /// The number of its take.
+    pub fn take(&self) -> TakeId {
+        self.manifest.take.id
+    }
+
+    /// What proves the take to be its own.
+    pub fn secret(&self) -> TakeSecret {
+        self.hello.secret.expect("every uploader has one")
+    }
+
+    /// The latest ticket for its take.
+    pub fn ticket(&self) -> Option<&Ticket> {
+        self.hello.ticket.as_ref()
     }
 
     /// Shows recorders this token from now on.
@@ -146,6 +178,7 @@ impl Uploader {
             self.replicas.push(stays.unwrap_or_else(|| Replica::new(now, endpoint)));
         }
         former.iter_mut().for_each(|replica| replica.disconnect(net));
+        self.read_ahead(now);
         let relays: Vec<_> = self.replicas.iter().map(|replica| replica.relay).collect();
         if relays != self.manifest.pair.relays && !self.is_done() {
             self.manifest.pair = Pair { turn: self.manifest.pair.turn + 1, relays };
@@ -163,81 +196,31 @@ impl Uploader {
         }
     }
 
-    /// Takes in a unit that the camera is sending live. Each track's come in order.
+    /// Takes in a unit. Each track's come in order.
     pub fn push(&mut self, now: Time, unit: &Arc<Unit>) {
         if !self.abandoned {
-            self.spool.push(now, unit);
-            self.enforce_limit(now);
+            self.buffer.push(now, unit);
         }
     }
 
     /// The oldest frame whose level has yet to be decided, and when it was pushed.
     pub fn oldest_undecided(&self) -> Option<(Frame, Time)> {
-        self.spool.oldest_undecided()
+        self.buffer.oldest_undecided()
     }
 
     /// Decides the oldest undecided frame's level, for good. It must have been pushed with every tile at that level.
     pub fn decide(&mut self, level: Option<Level>) {
-        self.spool.decide(level);
+        self.buffer.decide(level);
     }
 
-    /// A home that should make way for another relay, because saving is stuck on it: its disk is
-    /// full, failing or out of the camera's reach, or it takes frames in too slowly. Only another
-    /// home can show whether it is the uplink that is slow.
-    pub fn stuck_home(&mut self, now: Time) -> Option<RelayId> {
-        if let Some(relay) = self.holding_up(now) {
-            return Some(relay);
-        }
-        let is_slow = self.is_falling_behind(now);
-        let [ingest, second] = &mut self.replicas[..] else { return None };
-        let from = self.spool.oldest_needed();
-        let (at_ingest, at_second) = (ingest.synced().since(from), second.synced().since(from));
-        let stuck = [ingest.is_stuck(now, &at_second), second.is_stuck(now, &at_ingest)];
-        let (since, backoff) = (now - self.replaced_at, self.backoff);
-        let waiting = (self.spool.end() - self.spool.oldest_unsaved()?) as usize;
-        let mut may_guess =
-            || self.guesses.allows(now, params().slow_after, params().max_move_backoff);
-        let culprit = match stuck {
-            _ if since < backoff => return None,
-            [false, false] if !is_slow || !may_guess() => return None,
-            // The second is to blame if the ingest has had most of what is waiting.
-            [false, false] if 2 * at_ingest.without(&at_second).len() > waiting => second,
-            [false, false] => ingest,
-            [_, true] => second,
-            [true, false] => ingest,
-        };
-        let backoff = if since >= params().max_move_backoff + backoff {
-            params().min_move_backoff
-        } else {
-            backoff * 2.0
-        };
-        (self.replaced_at, self.backoff) =
-            (now, backoff.clamp(params().min_move_backoff, params().max_move_backoff));
-        self.trend = LagTrend::default();
-        Some(culprit.relay)
-    }
-
-    /// Whether a home may now be replaced although the uplink may be to blame. It is then counted.
-    pub fn may_guess(&mut self, now: Time) -> bool {
-        let may = self.guesses.allows(now, params().slow_after, params().max_move_backoff);
-        self.is_guess_open |= may;
-        may
-    }
-
-    /// Whether the lag keeps growing, although both homes answer, no rescue goes first and no lease runs.
-    fn is_falling_behind(&mut self, now: Time) -> bool {
-        let answering = self.replicas.iter().filter_map(Replica::accepting);
-        let unhindered =
-            answering.filter(|it| it.wanted.is_empty() && !it.late && it.withheld.is_empty());
-        if unhindered.count() < 2 {
-            self.trend = LagTrend::default();
-        }
-        self.trend.is_growing(now, self.spool.lag(now))
+    /// Gives each undecided frame the best level that it has, when no live picture limits that.
+    pub fn decide_all(&mut self) {
+        self.buffer.decide_all();
     }
 
     /// The age of the oldest unsaved frame.
     pub fn lag(&self, now: Time) -> TimeDelta {
-        self.spool.lag(now)
+        self.buffer.lag(now)
     }
 
     /// No more units will come. It sees the rest saved, and until `stays_until` any rescue too.
@@ -245,19 +228,39 @@ impl Uploader {
         self.stays_until.get_or_insert(stays_until);
     }
 
-    /// Gives up whatever is unsaved, and hangs up.
+    /// Whether two relays have held any of its frames.
+    pub fn has_held_any(&self) -> bool {
+        !self.manifest.saved.is_empty()
+    }
+
+    /// Hangs up, and gives up the unsaved frames that are not in the spool.
     pub fn stop(&mut self, net: &mut dyn Net) {
-        while self.oldest_undecided().is_some() {
-            self.decide(None);
-        }
-        self.outputs.extend(self.spool.take_hopeless().runs().map(Output::GaveUp));
-        self.give_up(Frame::MAX);
+        self.buffer.decide_all();
+        self.buffer.give_up_unspooled();
+        self.checkpoint_at = self.checkpoint_at.map(|at| at - params().checkpoint_interval);
         self.replicas.drain(..).for_each(|mut replica| replica.disconnect(net));
     }
 
-    /// Whether the take has ended, each frame is saved or given up, and the holders were told.
+    /// Drops all of the take that is not saved, from the spool too, and saves no more of it.
+    pub fn abandon(&mut self) {
+        self.abandoned = true;
+        self.buffer.decide_all();
+        self.buffer.give_up_all();
+        self.buffer.take_lost();
+        self.receipts = Receipts::default();
+    }
+
+    /// Whether the take has ended, each frame is saved or given up, and the catalog has its end.
     pub fn is_done(&self) -> bool {
-        self.abandoned || self.manifest.is_closed()
+        let is_unknown = self.buffer.end() == 0 && self.manifest.pair.turn == 0;
+        self.abandoned || self.manifest.is_closed() && (self.is_end_saved || is_unknown)
+    }
+
+    /// Whether it waits for relays to do anything.
+    pub fn is_waiting(&self) -> bool {
+        self.stays_until.is_some()
+            || self.buffer.unsaved_count() > 0
+            || !self.receipts.held.is_empty()
     }
 
     /// Whether a connection is the uploader's.
@@ -267,76 +270,94 @@ impl Uploader {
 
     /// What has happened since this was last called.
     pub fn outputs(&mut self) -> impl Iterator<Item = Output> + '_ {
+        let (take, lost) = (self.take(), self.buffer.take_lost());
+        self.outputs.extend(lost.runs().map(|frames| Output::GaveUp { take, frames }));
         self.outputs.drain(..)
     }
 
-    fn count_saved(&mut self, now: Time, net: &mut dyn Net) {
+    /// Finds the frames that both homes have held at one moment, with all that they need.
+    fn count_held(&mut self, now: Time, net: &mut dyn Net) {
         let [one, other] = &self.replicas[..] else { return };
-        if one.relay == other.relay {
-            return;
-        }
         let holders = [one.relay, other.relay];
         let Some(held_by_both) = self.confirmations.update(now, [one, other], net) else { return };
-        let saved = self.spool.settle(&held_by_both);
-        if !saved.is_empty() {
-            let receipt = [one, other].iter().find_map(|it| it.status.as_ref()?.receipt.clone());
-            self.hello.receipt = receipt.or(self.hello.receipt.take());
-            self.holdup.on_saved(now, holders);
-            let is_soon = self.guesses.last().is_some_and(|at| now - at < params().helped_within);
-            if is_soon
-                && self.lag(now) < params().holdup_timeout
-                && std::mem::take(&mut self.is_guess_open)
-            {
-                self.guesses.relent();
-            }
-            for frame in saved.iter() {
-                let level = self.spool.level_of(frame);
-                self.manifest.add_saved(frame, level);
-                self.outputs.push(Output::Saved { frame, level, holders });
-            }
-            if self.replicas.iter().all(|replica| !replica.refusing) {
-                self.reported_refusals.clear();
-            }
+        let receipts = [one, other].map(|it| it.status.as_ref()?.receipt.clone());
+        let [Some(one), Some(other)] = receipts else { return };
+        if one.relay == other.relay || one.disk == other.disk {
+            return;
+        }
+        let frames = self.buffer.settle(&held_by_both.common(&one.frames).common(&other.frames));
+        if frames.is_empty() {
+            return;
+        }
+        let levels = || frames.iter().map(|frame| (frame, self.buffer.level_of(frame)));
+        levels().for_each(|(frame, level)| self.manifest.add_saved(frame, level));
+        self.receipts.add(levels(), [one, other]);
+        self.has_new_receipts = true;
+        self.holdup.on_saved(now, holders, self.buffer.lag(now));
+        self.outputs.push(Output::Held { take: self.take(), frames, holders });
+        if self.replicas.iter().all(|replica| !replica.refusing) {
+            self.reported_refusals.clear();
+        }
+        self.send_new_receipts(now, net);
+    }
+
+    /// Takes in what a home has entered in the catalog.
+    fn on_saved(&mut self, frames: &FrameSet, ended: Option<Frame>) {
+        for (frame, level, holders) in self.receipts.confirm(frames) {
+            self.outputs.push(Output::Saved { take: self.take(), frame, level, holders });
+        }
+        self.is_end_saved |= self.manifest.is_closed() && ended >= self.manifest.ended;
+    }
+
+    fn send_new_receipts(&mut self, now: Time, net: &mut dyn Net) {
+        let is_due = now - self.commit_sent_at >= self.message_interval();
+        if self.has_new_receipts && is_due && !self.gives_way {
+            self.send_receipts(now, net);
         }
     }
 
-    fn enforce_limit(&mut self, now: Time) {
-        if let Some(cut) = self.spool.overflow(now) {
-            self.give_up(cut);
+    /// Asks both homes to enter the frames that are held twice in the catalog.
+    fn send_receipts(&mut self, now: Time, net: &mut dyn Net) {
+        let held = &self.receipts.held[..self.receipts.held.len().min(HeldTwice::MAX_PER_COMMIT)];
+        for conn in self.replicas.iter().filter_map(|it| it.conn).filter(|_| !held.is_empty()) {
+            (self.commit_sent_at, self.has_new_receipts) = (now, false);
+            RecorderMessage::Commit { held: held.to_vec() }.send(conn, net);
         }
-        self.outputs.extend(self.spool.take_hopeless().runs().map(Output::GaveUp));
     }
 
-    fn give_up(&mut self, cut: Frame) {
-        self.outputs.extend(self.spool.give_up(cut).runs().map(Output::GaveUp));
+    /// The least time between two messages of one kind.
+    fn message_interval(&self) -> TimeDelta {
+        params().message_interval.max(self.confirmations.interval)
     }
 
     fn send_manifest(&mut self, now: Time, net: &mut dyn Net) {
-        (self.manifest_sent_at, self.is_pair_untold) = (now, false);
-        self.manifest.settled = self.spool.oldest_unsaved().unwrap_or(self.spool.end());
+        let last_sent_at = std::mem::replace(&mut self.manifest_sent_at, now);
+        self.is_pair_untold = false;
+        self.manifest.settled = self.buffer.oldest_unsaved().unwrap_or(self.buffer.end());
         let may_go = self.stays_until.is_some_and(|until| now >= until || self.rescue_bytes() == 0);
-        if may_go && self.spool.oldest_unsaved().is_none() && self.oldest_undecided().is_none() {
-            self.manifest.close(self.spool.end());
+        // A take that ended in the catalog before all its frames were there would pass for whole.
+        if may_go && self.buffer.unsaved_count() == 0 && self.receipts.held.is_empty() {
+            self.manifest.close(self.buffer.end());
         }
-        let from = self.spool.oldest_needed();
-        self.levels_sent = (now, self.spool.levels().end());
+        let (from, levels) = (self.buffer.oldest_needed(), self.buffer.levels_to_tell());
+        (self.levels_sent, self.told) = ((now, levels.end()), levels.frames());
         for replica in &mut self.replicas {
             if let Some(conn) = replica.connect(now, &self.hello, net) {
-                let (manifest, levels) = (self.manifest.clone(), self.spool.levels().clone());
+                let (manifest, levels) = (self.manifest.clone(), levels.clone());
                 RecorderMessage::Save { manifest, from, levels }.send(conn, net);
             }
+        }
+        if self.commit_sent_at <= last_sent_at {
+            self.send_receipts(now, net);
         }
     }
 
     /// The holders can write no frame before they know its level.
     fn send_levels(&mut self, now: Time, net: &mut dyn Net) {
-        let (levels, (sent_at, sent_end)) = (self.spool.levels(), self.levels_sent);
+        let (levels, (sent_at, sent_end)) = (self.buffer.levels(), self.levels_sent);
         let Some(&LevelRun { start, .. }) = levels.runs().last() else { return };
         let end = levels.end();
-        if levels.is_fixed()
-            || end == sent_end
-            || now - sent_at < params().levels_interval.max(self.confirmations.interval)
-        {
+        if levels.is_fixed() || end == sent_end || now - sent_at < self.message_interval() {
             return;
         }
         if start >= sent_end {
@@ -353,12 +374,6 @@ impl Uploader {
             self.reported_refusals.push(why.clone());
             self.outputs.push(Output::NotSaving { relay, why });
         }
-    }
-
-    fn abandon(&mut self, relay: RelayId, why: &str) {
-        self.abandoned = true;
-        self.spool.give_up(Frame::MAX);
-        self.report_refusal(relay, why.into());
     }
 }
 
@@ -382,23 +397,12 @@ impl Machine for Uploader {
             _ => return,
         };
         match message {
-            RecorderMessage::Status(status)
-                if status.held.end().max(status.withheld.end()) > self.spool.end()
-                    && !self.abandoned =>
-            {
-                self.abandon(relay, "another take of this number has been recorded");
-            }
             RecorderMessage::Status(status) if status.relay == relay => {
-                self.reporters.take_if(|reporters| {
-                    reporters.extend((!status.unsynced).then_some(relay));
-                    status.witnessed || reporters.len() > 2
-                });
+                status.receipt.iter().for_each(|receipt| self.receipts.renew(receipt));
                 replica.on_status(now, status);
-                if self.reporters.is_none() {
-                    self.replicas.iter_mut().for_each(Replica::count_withheld);
-                }
-                self.count_saved(now, net);
+                self.count_held(now, net);
             }
+            RecorderMessage::Saved { frames, ended } => self.on_saved(&frames, ended),
             RecorderMessage::Alive { refusal, .. } => {
                 replica.refusing = refusal.is_some();
                 if let Some(why) = refusal {
@@ -406,7 +410,8 @@ impl Machine for Uploader {
                 }
             }
             RecorderMessage::Manifest { manifest } if manifest.deleted => {
-                self.abandon(relay, "the recording has been deleted");
+                self.abandon();
+                self.report_refusal(relay, "the recording has been deleted".into());
             }
             _ => {}
         }
@@ -417,13 +422,14 @@ impl Machine for Uploader {
             return;
         }
         if now >= self.deadline() || self.is_pair_untold {
-            self.enforce_limit(now);
             self.send_manifest(now, net);
         }
         self.send_levels(now, net);
         if self.confirmations.is_put_off {
-            self.count_saved(now, net);
+            self.count_held(now, net);
         }
+        self.send_new_receipts(now, net);
+        self.read_ahead(now);
     }
 
     fn deadline(&self) -> Time {

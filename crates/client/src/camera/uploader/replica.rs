@@ -36,25 +36,14 @@ impl Replica {
         }
     }
 
-    /// What it has synced, whether or not that counts yet.
+    /// What it has synced.
     pub fn synced(&self) -> FrameSet {
-        let mut synced = FrameSet::default();
-        for frames in self.status.iter().flat_map(|status| [&status.held, &status.withheld]) {
-            synced.add(frames);
-        }
-        synced
+        self.status.as_ref().map(|status| status.held.clone()).unwrap_or_default()
     }
 
     /// Whether it has synced all these frames.
     pub fn has_all(&self, frames: &FrameSet) -> bool {
         frames.without(&self.synced()).is_empty()
-    }
-
-    /// Three relays know of the take, so the frames that were waiting for that count.
-    pub fn count_withheld(&mut self) {
-        if let Some(status) = &mut self.status {
-            status.held.add(&std::mem::take(&mut status.withheld));
-        }
     }
 
     /// Its latest report, unless it refuses frames.

@@ -1,0 +1,241 @@
+//! How a camera takes on, ranks and lets go of its homes, and what it tells them.
+
+use panorelay_cc::filter::Selection;
+use panorelay_proto::call::Homes;
+use panorelay_proto::machine::{ConnId, Event, Net};
+use panorelay_proto::unit::Frame;
+use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::wire::{Datagram, Message, SwitchCause};
+
+use super::home::Home;
+use super::interface::Output;
+use super::params::params;
+use super::recording::Recording;
+use super::search::Found;
+use super::{Camera, Stage, sharing};
+
+/// What a take's sound needs of the uplink, with its headers.
+const SOUND_RATE: Rate = Rate(80_000);
+
+impl Camera {
+    /// Takes on a relay that has agreed to be a home, in place of one that has failed. One that is
+    /// partitioned is better only than one that is silent.
+    pub(super) fn adopt(&mut self, now: Time, conn: ConnId, found: Found, net: &mut dyn Net) {
+        let Found { endpoint, partitioned } = found;
+        let same = self.homes.iter().position(|home| home.endpoint.relay == endpoint.relay);
+        let is_kept =
+            |home: &Home| if partitioned { home.is_reachable(now) } else { home.is_healthy(now) };
+        let is_vacant = |&index: &usize| !self.homes.get(index).is_some_and(is_kept);
+        let free = (self.homes.len() < 2).then_some(self.homes.len());
+        let index = same.or(free).or([1, 0].into_iter().find(is_vacant));
+        let spreads = || {
+            (!partitioned && self.search.spreads_homes(now, &self.homes, endpoint.relay))
+                .then_some(1)
+        };
+        let vacancy = index.filter(is_vacant);
+        let Some(index) = vacancy.or_else(spreads) else {
+            return net.close(conn);
+        };
+        self.uploaders_mut().for_each(|uploader| uploader.redial(now, endpoint.relay, net));
+        // A second path starts at the rate last measured on the first.
+        let measured = self.homes.first().map(|home| home.filter.trunk.rate());
+        let guess = self.cache.take().full_rate() * params().first_guess;
+        let mut home = Home::new(now, conn, endpoint, measured.unwrap_or(guess));
+        let base = self.cache.take().base_rate;
+        if self.homes.first().is_none_or(|first| first.filter.trunk.is_testing()) {
+            let (safe, ample) = (base * params().min_rate_bases, base * params().ample_bases);
+            // Sound may be many times a small base. Held back, it would make the home seem silent.
+            let sound = if self.cache.take().sound { SOUND_RATE } else { Rate::ZERO };
+            home.filter.trunk.test_guess(now, safe + sound, ample);
+        }
+        home.filter.trunk.set_min_rate(base * params().min_rate_bases);
+        home.filter.watch(self.watched);
+        home.filter.leave_out(now, self.tracks.left_out, &self.cache);
+        home.partitioned = partitioned;
+        match self.homes.get_mut(index) {
+            Some(old) => {
+                self.failed = vacancy.map(|_| old.failure(now));
+                net.close(std::mem::replace(old, home).conn);
+            }
+            None => self.homes.push(home),
+        }
+    }
+
+    /// Ranks the homes, tells them of any change, and seeks those that it lacks.
+    pub(super) fn review(&mut self, now: Time, net: &mut dyn Net) {
+        self.review_at = now + params().review_interval;
+        if let [ingest, rest @ ..] = &mut self.homes[..] {
+            sharing::divide(now, ingest, rest.first_mut(), self.cache.take());
+        }
+        self.precedence.reveal_queue(
+            now,
+            &mut self.homes,
+            self.search.first_handshake,
+            self.cache.take(),
+        );
+        let undelivered = self.rank_homes(now, net);
+        let ingest = self.homes.first().filter(|_| self.stage == Stage::Live);
+        self.precedence.update(now, ingest, self.cache.take());
+        let yields = self.precedence.holds();
+        self.uploaders_mut().for_each(|uploader| uploader.give_way(yields));
+        let have_homes_changed =
+            !self.homes.iter().map(|home| home.conn).eq(self.announced.iter().copied());
+        if have_homes_changed {
+            self.announce(net);
+            let mut relays = self.homes.iter().map(|home| home.endpoint.relay);
+            if let Some(ingest) = relays.next() {
+                self.is_denied = false;
+                self.outputs.push(Output::Homes { ingest, second: relays.next() });
+            }
+            let live = self.homes.iter_mut().filter(|_| !self.stage.is_over());
+            for (home, selection) in live.zip([Selection::ALL, Selection::BASE]) {
+                home.filter.take_over(now, selection, undelivered, &self.cache);
+            }
+            if let Some(Recording { uploader, .. }) = &mut self.recording {
+                uploader.set_homes(now, self.homes.iter().map(|home| &home.endpoint), net);
+            }
+        }
+        if !yields && !self.stage.is_over() {
+            self.send_catalog(net);
+        }
+        let spare = self.precedence.spare_for_dials(now, self.homes.first());
+        self.search.seek(now, &self.homes, self.epoch > 0, spare, net);
+    }
+
+    /// Makes the best home the ingest, and lets go of a useless second. After a change of ingest, returns
+    /// the first frame that the last one may not have passed on.
+    fn rank_homes(&mut self, now: Time, net: &mut dyn Net) -> Option<Frame> {
+        let [ingest, second] = &mut self.homes[..] else { return None };
+        let mut undelivered = None;
+        if !self.search.has_choice() {
+            ingest.watch_lapses(now, second);
+            second.watch_lapses(now, ingest);
+        }
+        if second.outranks(now, ingest, &self.cache) {
+            let (is_thin, trunk) = (ingest.is_thin(self.cache.take()), &ingest.filter.trunk);
+            let uplink = if is_thin { trunk.capacity() } else { trunk.rate() };
+            if ingest.is_starved || ingest.is_congested_alone(now, second) {
+                second.restore_rate();
+            } else {
+                second.filter.trunk.assume(uplink..=uplink);
+            }
+            if ingest.is_starved && self.search.has_choice() {
+                // It would be of no use as the second home either.
+                ingest.told_to_leave(now);
+                self.search.blame(now, ingest.endpoint.relay);
+            }
+            self.failed = Some(ingest.failure(now));
+            undelivered = ingest.first_unforwarded(self.cache.newest().unwrap_or_default());
+            if let Some(frame) = undelivered.filter(|_| is_thin) {
+                second.filter.trunk.postpone_base(frame);
+            }
+            std::mem::swap(ingest, second);
+            sharing::divide(now, ingest, Some(second), self.cache.take());
+        }
+        if !ingest.is_silent(now) && second.is_expired(now) {
+            self.failed = Some(second.failure(now));
+            net.close(second.conn);
+            self.homes.pop();
+        }
+        undelivered
+    }
+
+    /// Versions that were sent during an outage would pile up, and all arrive at once.
+    pub(super) fn publish_catalog(&mut self, now: Time, net: &mut dyn Net) {
+        if self.stage.is_over() {
+            return;
+        }
+        if self.homes.first().is_some_and(|home| !home.is_silent(now))
+            && !self.precedence.holds()
+            && self.tracks.catalog.publish(now)
+        {
+            self.send_catalog(net);
+        }
+        self.outputs.extend(self.tracks.catalog.report(now).map(Output::Uplink));
+    }
+
+    /// Brings each home up to the newest published version of the catalog.
+    fn send_catalog(&mut self, net: &mut dyn Net) {
+        let (catalog, take) = (self.tracks.catalog.published(), self.cache.take());
+        for home in &mut self.homes {
+            if let Some(update) = home.catalog_sent.update(catalog, take) {
+                net.send(home.conn, Message::Catalog(Box::new(update)));
+            }
+        }
+    }
+
+    /// Tells the homes that they are that, unless the take has no more part in the call.
+    pub(super) fn announce(&mut self, net: &mut dyn Net) {
+        self.announced = self.homes.iter().map(|home| home.conn).collect();
+        let mut relays = self.homes.iter().map(|home| home.endpoint.relay);
+        let (Some(ingest), second) = (relays.next(), relays.next()) else { return };
+        if self.stage == (Stage::Over { ends_call: false }) {
+            return;
+        }
+        self.epoch += 1;
+        let (take, epoch, record) = (self.cache.take().clone(), self.epoch, self.record);
+        let (replaces, ended) = (self.failed.take(), self.stage.is_over());
+        let homes = Box::new(Homes {
+            take,
+            epoch,
+            ingest,
+            second,
+            record,
+            ended,
+            replaces,
+            camera: None,
+            draining: false,
+        });
+        self.homes.iter().for_each(|home| net.send(home.conn, Message::Homes(homes.clone())));
+    }
+
+    pub(super) fn on_home_event(
+        &mut self,
+        now: Time,
+        index: usize,
+        event: Event<'_>,
+        net: &mut dyn Net,
+    ) {
+        match event {
+            Event::Datagram(Datagram::Feedback(feedback)) => {
+                // If all homes were silent, the uplink was out and none of them is to blame.
+                if self.homes.iter().all(|home| home.is_silent(now)) {
+                    self.homes.iter_mut().for_each(|home| home.reset_silence(now));
+                }
+                self.homes[index].on_feedback(now, &feedback, &self.cache);
+                if let [ingest, second] = &self.homes[..]
+                    && second.outranks(now, ingest, &self.cache)
+                {
+                    self.review(now, net);
+                }
+            }
+            Event::Datagram(Datagram::Signal(signal)) => {
+                let voices = self.voices.new_voices(signal);
+                self.outputs.extend(voices.map(|voice| Output::Voice(now, voice)));
+            }
+            Event::Message(Message::Watched { tracks, viewers }) => {
+                self.tracks.popularity.viewers = viewers;
+                self.watched = tracks.into_iter().collect();
+                self.homes.iter_mut().for_each(|home| home.filter.watch(self.watched));
+            }
+            Event::Message(Message::Holds(holds)) => self.homes[index].filter.on_holds(holds),
+            Event::Message(Message::Partitioned { partitioned }) => {
+                self.homes[index].partitioned = partitioned
+            }
+            Event::Message(Message::Leave) => {
+                self.homes[index].told_to_leave(now);
+                if index == 0 {
+                    self.homes[index].kept_until = now + params().drain_notice;
+                }
+                self.review(now, net);
+            }
+            Event::Closed => {
+                let relay = self.homes.remove(index).endpoint.relay;
+                self.failed = Some((relay, SwitchCause::Closed));
+                self.search.pass_over(now, relay);
+                self.review(now, net);
+            }
+            Event::Opened | Event::Message(_) | Event::Datagram(_) => {}
+        }
+    }
+}

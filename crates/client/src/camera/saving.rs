@@ -1,0 +1,92 @@
+//! A camera's recordings: that of its live take, and those of earlier takes.
+
+use panorelay_proto::machine::{Machine, Net};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::Key;
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Time;
+
+use super::interface::Unsaved;
+use super::params::params;
+use super::spool::{SpoolEvent, SpoolRequest, SpooledTake};
+use super::uploader::Uploader;
+use super::{Camera, Stage};
+
+impl Camera {
+    /// Saves a take that an earlier process has left in the spool, behind all that is live.
+    pub fn resume(&mut self, now: Time, take: SpooledTake) {
+        self.earlier.uploaders.push_back(Uploader::resume(now, self.search.token().into(), take));
+        self.is_idle = false;
+    }
+
+    /// What the spool is to do next. Without a spool, this is never called.
+    pub fn spool_requests(&mut self, now: Time) -> Vec<(Key, SpoolRequest)> {
+        let mut requests = std::mem::take(&mut self.earlier.requests);
+        self.uploaders_mut().for_each(|uploader| requests.extend(uploader.spool_requests(now)));
+        requests
+    }
+
+    /// Takes in an answer of the spool.
+    pub fn on_spool(&mut self, now: Time, key: &Key, event: SpoolEvent) {
+        if let Some(uploader) = self.uploaders_mut().find(|uploader| uploader.key() == *key) {
+            uploader.on_spool(now, event);
+        }
+    }
+
+    /// The frames of all its takes that are neither saved nor given up.
+    pub fn unsaved(&self) -> Unsaved {
+        self.uploaders().map(Uploader::unsaved).sum()
+    }
+
+    /// Says that a take which is no longer live will have no more frames.
+    pub fn finish_earlier(&mut self, now: Time, take: TakeId) {
+        self.uploaders_mut().filter(|it| it.take() == take).for_each(|it| it.finish(now));
+    }
+
+    pub(super) fn uploaders(&self) -> impl Iterator<Item = &Uploader> {
+        self.recording.iter().map(|it| &it.uploader).chain(&self.earlier.uploaders)
+    }
+
+    pub(super) fn uploaders_mut(&mut self) -> impl Iterator<Item = &mut Uploader> {
+        self.recording.iter_mut().map(|it| &mut it.uploader).chain(&mut self.earlier.uploaders)
+    }
+
+    /// Moves saving on, and replaces a home that holds it up.
+    pub(super) fn review_recordings(&mut self, now: Time, net: &mut dyn Net) {
+        let takes = self.uploaders().filter(|uploader| uploader.uses_memory()).count().max(1);
+        self.uploaders_mut().for_each(|it| it.limit_memory(params().memory_bytes / takes));
+        let mut culprit = self.review_live_recording(now, net);
+        self.earlier.review(now, &mut self.homes, net);
+        // An earlier take has no say in where a live one goes.
+        if let (Stage::Over { .. }, Some(first)) = (self.stage, self.earlier.uploaders.front_mut())
+        {
+            self.search.ticket = first.ticket().cloned().or(self.search.ticket.take());
+            culprit = first.stuck_home(now);
+        }
+        if let Some(relay) = culprit
+            && let Some(home) = self.homes.iter_mut().find(|home| home.endpoint.relay == relay)
+            && self.search.has_choice()
+        {
+            home.told_to_leave(now);
+            self.search.blame(now, relay);
+        }
+    }
+
+    /// Returns a home that should make way for another relay.
+    fn review_live_recording(&mut self, now: Time, net: &mut dyn Net) -> Option<RelayId> {
+        let recording = self.recording.as_mut()?;
+        let ingest = self.homes.first().filter(|home| home.is_answering(now));
+        if let Some(ingest) = ingest {
+            recording.uploader.set_uplink(ingest.filter.trunk.capacity());
+        }
+        recording.decide_levels(now, ingest.map(|home| &home.filter.trunk), &self.tracks);
+        recording.uploader.wake(now, net);
+        let choked = recording.audition(now, &mut self.homes, self.cache.take());
+        let congested = recording.congested_home(now, &self.homes);
+        let stuck = recording.uploader.stuck_home(now).or(choked);
+        recording.send_backlog(now, &mut self.homes);
+        let (idle, take) = (self.tracks.idle_bandwidth().unwrap_or_default(), self.cache.take());
+        self.tracks.backpressure = recording.backpressure(now, idle, take, &self.watched);
+        congested.or(stuck)
+    }
+}

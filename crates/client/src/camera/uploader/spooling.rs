@@ -1,0 +1,80 @@
+//! An uploader's dealings with the spool.
+
+use panorelay_proto::recording::Key;
+use panorelay_proto::units::Time;
+
+use super::Uploader;
+use super::buffer::Buffer;
+use super::receipts::Receipts;
+use crate::camera::interface::Unsaved;
+use crate::camera::params::params;
+use crate::camera::spool::{SpoolEvent, SpoolRequest, SpooledTake, TakeState};
+
+impl Uploader {
+    /// An uploader for what an earlier process has left unsaved.
+    pub fn resume(now: Time, token: String, take: SpooledTake) -> Self {
+        let buffer = Buffer::resume(now, &take);
+        let TakeState { manifest, secret, ticket, unconfirmed, unconfirmed_by_level, .. } =
+            take.state;
+        let mut uploader = Self::with(now, token, secret, manifest, buffer);
+        uploader.hello.ticket = ticket;
+        uploader.receipts = Receipts { held: unconfirmed, by_level: unconfirmed_by_level };
+        uploader.checkpoint_at = Some(now);
+        uploader.finish(now);
+        uploader
+    }
+
+    /// What the spool is to do next.
+    pub fn spool_requests(&mut self, now: Time) -> impl Iterator<Item = (Key, SpoolRequest)> + '_ {
+        if self.is_done() {
+            self.requests.extend(self.checkpoint_at.take().map(|_| SpoolRequest::Remove));
+        } else if self.buffer.end() > 0 {
+            let needed = self.buffer.needed().clone();
+            if self.checkpoint_at <= Some(now) {
+                self.checkpoint_at = Some(now + params().checkpoint_interval);
+                self.buffer.storage.release(&needed);
+                self.requests.push(SpoolRequest::Checkpoint {
+                    state: Box::new(self.state()),
+                    needed: needed.clone(),
+                    sync: self.lag(now) > params().checkpoint_interval,
+                });
+            }
+            self.buffer.storage.write(now, &needed, &mut self.requests);
+        }
+        self.requests.drain(..).map(|request| (self.manifest.key(), request))
+    }
+
+    /// Takes in an answer of the spool.
+    pub fn on_spool(&mut self, now: Time, event: SpoolEvent) {
+        self.buffer.on_spool(now, event);
+    }
+
+    /// Where the frames are that are not saved yet.
+    pub fn unsaved(&self) -> Unsaved {
+        let (spooled, unconfirmed) = (self.buffer.spooled().len(), self.receipts.frame_count());
+        Unsaved { in_memory: self.buffer.unsaved_count() - spooled, spooled, unconfirmed }
+    }
+
+    /// Whether it keeps in memory any of the frames that it was given.
+    pub fn uses_memory(&self) -> bool {
+        self.buffer.storage.has_recent()
+    }
+
+    /// Keeps no more than this of those from now on.
+    pub fn limit_memory(&mut self, bytes: usize) {
+        self.buffer.memory_bytes = bytes;
+        self.buffer.fit_memory();
+    }
+
+    fn state(&self) -> TakeState {
+        TakeState {
+            manifest: self.manifest.clone(),
+            secret: self.secret(),
+            ticket: self.hello.ticket.clone(),
+            end: self.buffer.end(),
+            unsaved: self.buffer.unsaved().clone(),
+            unconfirmed: self.receipts.held.clone(),
+            unconfirmed_by_level: self.receipts.by_level.clone(),
+        }
+    }
+}
