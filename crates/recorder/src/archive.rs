@@ -7,10 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
 
-use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest, RecordedFrame};
+use panorelay_proto::recording::{Archived, FrameSet, Key, ListRequest, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
 
 /// How a relay uses the archive.
@@ -50,6 +49,8 @@ pub struct ArchivedTakes {
     pub manifests: Vec<Manifest>,
     /// The takes all of whose manifests are damaged.
     pub damaged: Vec<Key>,
+    /// A key of the last call that was gone through, if the limit has left others out.
+    pub next: Option<Key>,
 }
 
 /// Work for the archive. Each request is answered once, in any order.
@@ -62,8 +63,8 @@ pub enum ArchiveRequest {
     /// Reads these frames back, and compares them with those on the relay's disk. Answered by
     /// [`ArchiveEvent::Checked`].
     Check(Key, FrameSet),
-    /// Finds the takes of a call, or of all, for the listing on a connection.
-    List(ConnId, Option<CallName>),
+    /// Finds the takes of a call, or of a page of calls, for the listing on a connection.
+    List(ConnId, ListRequest),
     /// Answered by [`ArchiveEvent::Read`].
     Read(Key, Frame),
     /// Looks for one take, or its tombstone. Answered by [`ArchiveEvent::Found`].

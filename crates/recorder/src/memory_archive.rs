@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest, RecordedFrame};
+use panorelay_proto::recording::{Archived, FrameSet, Key, ListRequest, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
 
 use crate::archive::{ArchiveEvent, ArchiveRequest, ArchivedTakes, Upload};
@@ -33,13 +32,19 @@ impl MemoryArchive {
         self.frames.get_mut(key).map(|frames| frames.remove(&frame));
     }
 
-    /// The takes of a call, or of all.
-    pub fn takes(&self, call: Option<&CallName>) -> ArchivedTakes {
-        let keys = self.manifests.keys().filter(|key| call.is_none_or(|call| *call == key.call));
-        ArchivedTakes {
-            manifests: keys.filter_map(|key| self.manifest(key)).collect(),
-            damaged: Vec::new(),
+    /// The takes of a call, or of a page of calls.
+    pub fn takes(&self, request: &ListRequest) -> ArchivedTakes {
+        let mut keys = Vec::from_iter(self.manifests.keys().filter(|key| request.spans(&key.call)));
+        keys.sort_by(|one, other| one.call.page_order(&other.call));
+        let mut page = ArchivedTakes::default();
+        for of_call in keys.chunk_by(|one, other| one.call == other.call) {
+            if request.limit.is_some_and(|limit| page.manifests.len() >= limit) {
+                page.next = page.manifests.last().map(Manifest::key);
+                break;
+            }
+            page.manifests.extend(of_call.iter().filter_map(|key| self.manifest(key)));
         }
+        page
     }
 
     /// A take's manifest, with the frames that are really there.
@@ -62,8 +67,8 @@ impl MemoryArchive {
                 self.frames.remove(&tombstone.key());
                 ArchiveEvent::Stored(tombstone.key(), Ok(Archived::erased()))
             }
-            ArchiveRequest::List(conn, call) => {
-                ArchiveEvent::Listed(conn, Ok(self.takes(call.as_ref())))
+            ArchiveRequest::List(conn, request) => {
+                ArchiveEvent::Listed(conn, Ok(self.takes(&request)))
             }
             ArchiveRequest::Check(key, sought) => {
                 let same = self.check(&key, &sought, disk);

@@ -1,5 +1,6 @@
 //! Asking a relay for a list of takes, and its answers.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
@@ -27,12 +28,38 @@ pub struct ListRequest {
     pub source: ListSource,
     /// Of this call, or of all that the token may read.
     pub call: Option<CallName>,
-    /// Where to go on, from the [`Listed::next`] of the page before.
+    /// Where to go on, from the [`Listed::next`] of the page before. The archive is listed in whole
+    /// calls, and goes on after this take's call.
     #[serde(default)]
     pub after: Option<Key>,
-    /// About how many takes to go through, or all. The archive is always listed whole.
+    /// Of the archive: the last call that is wanted.
+    #[serde(default)]
+    pub through: Option<CallName>,
+    /// About how many takes to go through, or all. With 0, a reader only learns who answers.
     #[serde(default)]
     pub limit: Option<usize>,
+}
+
+impl ListRequest {
+    /// Asks for every take of a call, or of all.
+    pub fn new(source: ListSource, call: Option<CallName>) -> Self {
+        Self { source, call, after: None, through: None, limit: None }
+    }
+
+    /// Whether a listing of the archive is to have this call, if the limit allows.
+    pub fn spans(&self, call: &CallName) -> bool {
+        self.call.as_ref().is_none_or(|only| only == call)
+            && self.after.as_ref().is_none_or(|after| after.call.page_order(call).is_lt())
+            && self.through.as_ref().is_none_or(|last| call.page_order(last).is_le())
+    }
+}
+
+impl CallName {
+    /// The order in which the pages of a listing go through calls. It is the byte order of `CALL/`,
+    /// in which both the catalog's store and an object store list them.
+    pub fn page_order(&self, other: &Self) -> Ordering {
+        self.as_str().bytes().chain([b'/']).cmp(other.as_str().bytes().chain([b'/']))
+    }
 }
 
 /// One take of a listing.

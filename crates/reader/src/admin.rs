@@ -1,0 +1,258 @@
+//! The client that lists, reads and deletes recordings, through any relay.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{Key, RecorderMessage};
+use panorelay_proto::units::Time;
+use panorelay_proto::wire::Message;
+use panorelay_recorder::Arrival;
+
+use crate::deletion::Deletion;
+use crate::links::{Links, TICK};
+use crate::listing::{ArchiveAnswer, Copies, Listing};
+use crate::lookup::Lookup;
+use crate::reading::{Progress, Reading};
+use crate::request::{AdminError, Finding, Request, Task};
+
+enum Stage {
+    /// Looking up a page, and whether for the second time.
+    Listing(Box<Lookup>, bool),
+    Reading(Box<Reading>),
+    /// A saved frame was not where the listing said, so its take is looked up again.
+    Seeking(Box<Reading>, Box<Lookup>),
+    Deleting(Box<Deletion>),
+    Done,
+}
+
+/// Carries out one [`Request`]. It dials when first woken.
+pub struct AdminClient {
+    /// Its `after` moves on with each page.
+    request: Request,
+    links: Links,
+    stage: Stage,
+    /// The present page, and those of its takes that have not been begun.
+    listing: Listing,
+    queue: VecDeque<Key>,
+    /// The frame that each connection is in the middle of.
+    arrivals: BTreeMap<ConnId, Arrival>,
+    findings: VecDeque<Result<Finding, AdminError>>,
+    /// An error that need not stop the deletion of other takes, and so comes last.
+    last_word: Option<AdminError>,
+    next_tick: Time,
+}
+
+impl AdminClient {
+    /// An operator that has done nothing yet.
+    pub fn new(now: Time, request: Request) -> Self {
+        let mut links = Links::new(now, &request);
+        let stage = Stage::Listing(Box::new(Lookup::new(now, request.clone(), &mut links)), false);
+        let (listing, queue, arrivals, findings, last_word) = Default::default();
+        Self {
+            request,
+            links,
+            stage,
+            listing,
+            queue,
+            arrivals,
+            findings,
+            last_word,
+            next_tick: now,
+        }
+    }
+
+    /// Whether nothing more will come.
+    pub fn is_done(&self) -> bool {
+        matches!(self.stage, Stage::Done) && self.findings.is_empty()
+    }
+
+    /// The next finding; an error is the last. It asks for frames and pages only as fast as they are taken.
+    pub fn poll(&mut self, now: Time, net: &mut dyn Net) -> Option<Result<Finding, AdminError>> {
+        if self.findings.is_empty() {
+            self.advance(now, net);
+        }
+        self.findings.pop_front()
+    }
+
+    /// Does whatever the answers so far allow.
+    fn advance(&mut self, now: Time, net: &mut dyn Net) {
+        while let Some(outcome) = self.step(now, net) {
+            if let Err(error) = outcome {
+                self.finish(Some(error), net);
+            }
+        }
+    }
+
+    /// None if it has to wait.
+    fn step(&mut self, now: Time, net: &mut dyn Net) -> Option<Result<(), AdminError>> {
+        let has_room = self.findings.is_empty();
+        match &mut self.stage {
+            Stage::Listing(lookup, is_second) if has_room => {
+                let (outcome, is_second) = (lookup.poll(now, &mut self.links, net)?, *is_second);
+                return Some(outcome.map(|listing| self.on_listing(now, listing, is_second, net)));
+            }
+            Stage::Reading(reading) => match reading.poll(&self.links, has_room, net)? {
+                Progress::Frame(finding) => self.findings.extend(finding.map(Ok)),
+                Progress::Lacking => self.seek(now),
+                Progress::Done => self.end_reading(now, net),
+            },
+            Stage::Seeking(_, lookup) => match lookup.poll(now, &mut self.links, net)? {
+                Err(refused @ AdminError::Refused(_)) => return Some(Err(refused)),
+                outcome => self.resume(outcome.ok()),
+            },
+            Stage::Deleting(deletion) => {
+                match deletion.poll(now, &self.listing, &mut self.links, net)? {
+                    Ok(deleted) => self.findings.push_back(Ok(deleted)),
+                    Err(error @ AdminError::ArchivedElsewhere(_)) => self.last_word = Some(error),
+                    Err(error) => return Some(Err(error)),
+                }
+                self.begin_next(now, net);
+            }
+            Stage::Listing(..) | Stage::Done => return None,
+        }
+        Some(Ok(()))
+    }
+
+    fn look_up(&mut self, now: Time, request: Request) -> Box<Lookup> {
+        Box::new(Lookup::new(now, request, &mut self.links))
+    }
+
+    fn on_listing(&mut self, now: Time, mut listing: Listing, is_second: bool, net: &mut dyn Net) {
+        let task = self.request.task;
+        // Frames that were being copied between holders may have been missed. A read finds that out.
+        let lacks_frames = |it: &Copies| !it.once_and_twice().0.covers(&it.manifest.saved);
+        if task == Task::List
+            && !is_second
+            && listing.archive != ArchiveAnswer::Silent
+            && listing.kept().any(lacks_frames)
+        {
+            self.stage = Stage::Listing(self.look_up(now, self.request.clone()), true);
+            return;
+        }
+        if task == Task::Delete {
+            listing.adopt_damaged();
+            self.queue = listing.takes.keys().cloned().collect();
+        } else if task.reads() {
+            self.queue = listing.kept().map(|copies| copies.manifest.key()).collect();
+        }
+        self.findings.push_back(Ok(Finding::Listed(listing.clone())));
+        self.listing = listing;
+        self.begin_next(now, net);
+    }
+
+    /// Goes on to the next take, or else to the next page.
+    fn begin_next(&mut self, now: Time, net: &mut dyn Net) {
+        let Some(key) = self.queue.pop_front() else {
+            self.request.after = self.listing.next.take();
+            if self.request.after.is_none() {
+                let error = self.last_word.take();
+                return self.finish(error, net);
+            }
+            self.stage = Stage::Listing(self.look_up(now, self.request.clone()), false);
+            return;
+        };
+        let copies = &self.listing.takes[&key];
+        self.stage = if self.request.task == Task::Delete {
+            Stage::Deleting(Box::new(Deletion::new(now, copies, &self.listing, &mut self.links)))
+        } else {
+            self.findings.push_back(Ok(Finding::Take(copies.manifest.clone())));
+            let gateways = self.listing.gateways.clone();
+            Stage::Reading(Box::new(Reading::new(copies.clone(), self.request.task, gateways)))
+        };
+    }
+
+    fn seek(&mut self, now: Time) {
+        if let Stage::Reading(reading) = std::mem::replace(&mut self.stage, Stage::Done) {
+            let Key { call, take, .. } = reading.key.clone();
+            let request =
+                Request { call: Some(call), take: Some(take), after: None, ..self.request.clone() };
+            self.stage = Stage::Seeking(reading, self.look_up(now, request));
+        }
+    }
+
+    /// Goes on reading, by the new listing if there is one.
+    fn resume(&mut self, listing: Option<Listing>) {
+        if let Stage::Seeking(mut reading, _) = std::mem::replace(&mut self.stage, Stage::Done) {
+            if let Some(mut listing) = listing
+                && let Some(copies) = listing.takes.remove(&reading.key)
+            {
+                self.listing.answered.extend(listing.answered);
+                self.listing.gateways.clone_from(&listing.gateways);
+                reading.redirect(copies, listing.gateways);
+            }
+            self.stage = Stage::Reading(reading);
+        }
+    }
+
+    fn end_reading(&mut self, now: Time, net: &mut dyn Net) {
+        if let Stage::Reading(reading) = std::mem::replace(&mut self.stage, Stage::Done) {
+            let Listing { answered, silent, .. } = &mut self.listing;
+            silent.extend(answered.extract_if(.., |&relay| self.links.conn_of(relay).is_none()));
+            self.findings.push_back(Ok(Finding::Read(reading.account(&self.listing))));
+            self.begin_next(now, net);
+        }
+    }
+
+    fn finish(&mut self, error: Option<AdminError>, net: &mut dyn Net) {
+        self.links.close_all(net);
+        self.stage = Stage::Done;
+        self.findings.extend(error.map(Err));
+    }
+
+    /// Takes in what a relay says of a frame. Returns whether that has ended an answer.
+    fn on_read(
+        &mut self,
+        (relay, conn): (RelayId, ConnId),
+        message: Message,
+        net: &mut dyn Net,
+    ) -> bool {
+        let Stage::Reading(reading) = &mut self.stage else { return false };
+        match message {
+            Message::Piece(piece) => match self.arrivals.get_mut(&conn).map(|it| it.add(&piece)) {
+                Some(Ok(Some(whole))) => reading.on_answer(relay, whole.frame, Some(whole)),
+                Some(Err(_)) => self.links.give_up(conn, net),
+                Some(Ok(None)) | None => return false,
+            },
+            Message::Recording(note) => match *note {
+                RecorderMessage::Frame { key, units } if key == reading.key => {
+                    self.arrivals.insert(conn, Arrival::new(&reading.copies.manifest.take, units));
+                    return false;
+                }
+                RecorderMessage::Missing { key, frame, has_more } if key == reading.key => {
+                    reading.copies.has_more.extend(has_more.then_some(relay));
+                    reading.on_answer(relay, frame, None);
+                }
+                RecorderMessage::Digest { key, frame, digest } if key == reading.key => {
+                    reading.on_digest(relay, frame, digest)
+                }
+                _ => return false,
+            },
+            _ => return false,
+        }
+        true
+    }
+}
+
+impl Machine for AdminClient {
+    fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
+        let other = self.links.handle(now, conn, event, net);
+        if other.is_none_or(|(relay, message)| self.on_read((relay, conn), message, net)) {
+            self.advance(now, net);
+        }
+    }
+
+    fn wake(&mut self, now: Time, net: &mut dyn Net) {
+        if now < self.deadline() {
+            return;
+        }
+        self.next_tick = now + TICK;
+        let owes_frame = |relay| matches!(&self.stage, Stage::Reading(it) if it.awaits(relay));
+        self.links.tick(now, owes_frame, net);
+        self.advance(now, net);
+    }
+
+    fn deadline(&self) -> Time {
+        if matches!(self.stage, Stage::Done) { Time::NEVER } else { self.next_tick }
+    }
+}

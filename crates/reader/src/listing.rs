@@ -1,0 +1,247 @@
+//! A page of takes: what the catalog and the archive say is saved, and where it can be had.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{ArchiveReport, CameraId, Found, FrameSet, Key, Manifest};
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::wire::Refusal;
+
+/// The takes of one call, or of a page of calls.
+#[derive(Clone, Debug, Default)]
+pub struct Listing {
+    /// Every take, deleted ones included.
+    pub takes: BTreeMap<Key, Copies>,
+    /// The last call that this page covers, if another page follows.
+    pub next: Option<CallName>,
+    /// The relays that were asked, and answered.
+    pub answered: BTreeSet<RelayId>,
+    /// Those that did not.
+    pub silent: BTreeSet<RelayId>,
+    /// The relays that have refused to, and why.
+    pub refused: BTreeMap<RelayId, Refusal>,
+    /// Why the catalog could not be read, in a task that does without it.
+    pub catalog_error: Option<String>,
+    /// Why the catalog may lack takes from before it was last rebuilt.
+    pub catalog_warning: Option<String>,
+    /// Whether the archive was listed.
+    pub archive: ArchiveAnswer,
+    /// Takes that only the archive has, and whose manifests there are all damaged.
+    pub damaged: Vec<Key>,
+    /// Whether the archive that was listed is one relay's alone, so that the others may have another.
+    pub has_other_archives: bool,
+    /// What each relay's wall clock said, in milliseconds since 1970.
+    pub wall_clocks_ms: BTreeMap<RelayId, u64>,
+    pub(crate) has_read_catalog: bool,
+    /// Whether the archive might be lost with one relay.
+    pub(crate) is_mirror: bool,
+    /// The relays through which the archive can be read. The last has listed it.
+    pub(crate) gateways: Vec<RelayId>,
+}
+
+/// What came of asking the archive for its takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ArchiveAnswer {
+    /// No relay has an archive.
+    #[default]
+    NotAsked,
+    /// The archive listed its takes.
+    Listed,
+    /// The archive is down, or so is every relay that has it.
+    Silent,
+}
+
+/// One take, across the cluster.
+#[derive(Clone, Debug)]
+pub struct Copies {
+    /// What the catalog and the archive say of it, merged.
+    pub manifest: Manifest,
+    /// What each relay that answers holds, if anything.
+    pub held: BTreeMap<RelayId, FrameSet>,
+    /// What the catalog says that each relay holds.
+    pub(crate) listed: BTreeMap<RelayId, FrameSet>,
+    /// What each relay can read besides, and is not sure of.
+    pub(crate) unconfirmed: BTreeMap<RelayId, FrameSet>,
+    /// The relays that may have more of it than they can read at present.
+    pub(crate) has_more: BTreeSet<RelayId>,
+    /// Whether a relay may hold a false frame, so that every copy must be read.
+    pub(crate) is_doubtful: bool,
+    /// Whether its camera is saving to a relay that answered.
+    pub(crate) has_camera: bool,
+    pub(crate) is_in_catalog: bool,
+    /// Whether the archive has a manifest of it, be that damaged.
+    pub(crate) is_in_archive: bool,
+    /// The frames that the archive has.
+    pub(crate) archived: FrameSet,
+    /// Whether that archive might be lost with one relay.
+    pub(crate) is_mirrored: bool,
+}
+
+impl Copies {
+    fn new(manifest: Manifest) -> Self {
+        Self {
+            manifest,
+            held: BTreeMap::new(),
+            listed: BTreeMap::new(),
+            unconfirmed: BTreeMap::new(),
+            has_more: BTreeSet::new(),
+            is_doubtful: false,
+            has_camera: false,
+            is_in_catalog: false,
+            is_in_archive: false,
+            archived: FrameSet::default(),
+            is_mirrored: false,
+        }
+    }
+
+    /// The frames with at least one copy, and those with at least two. The archive counts as two,
+    /// if it outlives any one relay. If not, it counts only where no relay has a frame.
+    pub fn once_and_twice(&self) -> (FrameSet, FrameSet) {
+        let mut once = if self.is_mirrored { FrameSet::default() } else { self.archived.clone() };
+        let mut twice = once.clone();
+        for held in self.held.values() {
+            twice.add(&once.common(held));
+            once.add(held);
+        }
+        (once.union(&self.archived), twice)
+    }
+
+    /// Its place among the takes of its call. A take from before there were ranks goes by its number.
+    pub fn rank(&self) -> u64 {
+        self.manifest.rank.unwrap_or(self.manifest.take.id.0)
+    }
+}
+
+impl Listing {
+    /// The takes that have not been deleted, call by call, and each call's by rank.
+    pub fn kept(&self) -> impl Iterator<Item = &Copies> {
+        let mut kept = Vec::from_iter(self.takes.values().filter(|it| !it.manifest.deleted));
+        kept.sort_by(|one, other| {
+            one.manifest.call.page_order(&other.manifest.call).then(one.rank().cmp(&other.rank()))
+        });
+        kept.into_iter()
+    }
+
+    /// Why one call, or any on this page, may have a saved take that is not listed.
+    pub fn doubt(&self, call: Option<&CallName>) -> Option<String> {
+        // Only so many are named, and the rest may be of any call.
+        let call = call.filter(|_| self.damaged.len() < ArchiveReport::MAX_DAMAGED);
+        let damaged = self.damaged.iter().filter(|key| call.is_none_or(|call| key.call == *call));
+        let damaged = Vec::from_iter(damaged.map(ToString::to_string)).join(", ");
+        if let Some(why) = &self.catalog_error {
+            Some(format!("cannot read the catalog: {why}"))
+        } else if self.archive == ArchiveAnswer::Silent {
+            Some("the archive did not answer".into())
+        } else if !damaged.is_empty() {
+            Some(format!("every manifest in the archive is damaged of {damaged}"))
+        } else {
+            let why = "no other relay uses the archive of the one that was asked";
+            self.has_other_archives.then(|| why.into())
+        }
+    }
+
+    /// Whether a saved take could exist that belongs on this page, and is not listed.
+    pub fn may_hide_takes(&self) -> bool {
+        self.doubt(None).is_some()
+    }
+
+    fn merge(&mut self, manifest: &Manifest) -> &mut Copies {
+        let known = self.takes.entry(manifest.key()).and_modify(|it| it.manifest.merge(manifest));
+        known.or_insert_with(|| Copies::new(manifest.clone()))
+    }
+
+    pub(crate) fn add_from_catalog(&mut self, found: Found) {
+        let copies = self.merge(&found.manifest);
+        (copies.is_in_catalog, copies.has_camera) = (true, found.has_camera);
+        for holding in found.copies {
+            copies.listed.entry(holding.relay).or_default().add(&holding.frames);
+        }
+    }
+
+    /// A disk is believed about what is saved only in a read that `is_partial`. Otherwise the catalog
+    /// says what is owed, and the disk only where to find it.
+    pub(crate) fn add_from_disk(&mut self, relay: RelayId, found: Found, is_partial: bool) {
+        let Found { manifest, copies: holdings, uncertainty, has_camera } = found;
+        if is_partial {
+            self.merge(&manifest);
+        }
+        let Some(copies) = self.takes.get_mut(&manifest.key()) else { return };
+        let whereabouts = Manifest {
+            pair: manifest.pair,
+            holders: manifest.holders,
+            archived: manifest.archived,
+            heard_ms: manifest.heard_ms,
+            deleted: manifest.deleted,
+            ..Manifest::new(manifest.call, manifest.take)
+        };
+        copies.manifest.merge(&whereabouts);
+        let held = holdings.into_iter().map(|it| it.frames).find(|it| !it.is_empty());
+        copies.held.extend(held.map(|frames| (relay, frames)));
+        if !uncertainty.unconfirmed.is_empty() {
+            copies.unconfirmed.insert(relay, uncertainty.unconfirmed);
+        }
+        copies.has_more.extend(uncertainty.has_more.then_some(relay));
+        copies.is_doubtful |= uncertainty.is_doubtful;
+        copies.has_camera |= has_camera;
+    }
+
+    /// Takes a relay that answers to hold what the catalog says.
+    pub(crate) fn presume_held(&mut self, relay: RelayId) {
+        for copies in self.takes.values_mut() {
+            let listed = copies.listed.get(&relay).filter(|frames| !frames.is_empty());
+            copies.held.extend(listed.map(|frames| (relay, frames.clone())));
+        }
+    }
+
+    pub(crate) fn add_from_archive(
+        &mut self,
+        manifests: impl IntoIterator<Item = Manifest>,
+        ArchiveReport { is_mirror, damaged, .. }: ArchiveReport,
+    ) {
+        (self.archive, self.is_mirror) = (ArchiveAnswer::Listed, is_mirror);
+        let may_be_more = damaged.len() >= ArchiveReport::MAX_DAMAGED;
+        for key in damaged {
+            // The catalog describes a take as well as a manifest does. An old path names no camera.
+            let mut known = self.takes.range_mut(Key::of_number(&key.call, key.take));
+            let known = known.find(|(it, _)| key.camera.is_none() || **it == key);
+            if known.is_none() || may_be_more {
+                self.damaged.push(key);
+            }
+            if let Some((_, copies)) = known {
+                copies.archived = copies.manifest.archived.frames.clone();
+                copies.is_in_archive = true;
+            }
+        }
+        for mut manifest in manifests {
+            let frames = manifest.archived.frames.clone();
+            if is_mirror {
+                manifest.archived.frames = FrameSet::default();
+            }
+            let copies = self.merge(&manifest);
+            (copies.archived, copies.is_in_archive, copies.is_mirrored) = (frames, true, is_mirror);
+        }
+    }
+
+    /// Keeps only the takes of this number and of this camera.
+    pub(crate) fn narrow(&mut self, take: Option<TakeId>, camera: Option<CameraId>) {
+        let is_wanted = |key: &Key| {
+            take.is_none_or(|take| take == key.take)
+                && camera.is_none_or(|camera| camera == key.camera.unwrap_or_default())
+        };
+        self.takes.retain(|key, _| is_wanted(key));
+        // Where a damaged take's path names no camera, it may be any.
+        self.damaged.retain(|key| is_wanted(&Key { camera: key.camera.or(camera), ..key.clone() }));
+    }
+
+    /// Lists the damaged takes among the others, so that they can be deleted.
+    pub(crate) fn adopt_damaged(&mut self) {
+        for key in self.damaged.clone() {
+            self.merge(&Manifest::tombstone(key)).is_in_archive = true;
+        }
+        // Otherwise there may be more, and the deletion must say so.
+        if self.damaged.len() < ArchiveReport::MAX_DAMAGED {
+            self.damaged.clear();
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Finding out what is saved of a page of calls, and where it is.
+//!
+//! The catalog is read first, then its holders are asked, and the archive is listed last. Takes move
+//! from the catalog to the archive and frames from disks to the archive, never back. So in this order
+//! nothing can slip between two answers.
+
+use std::collections::BTreeSet;
+
+use panorelay_proto::machine::Net;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{Found, ListRequest, ListSource, Listed, RecorderMessage};
+use panorelay_proto::units::Time;
+
+use crate::catalog::{CatalogPage, CatalogRead, PAGE_TAKES};
+use crate::links::{Answer, Links, Reply};
+use crate::listing::{ArchiveAnswer, Copies, Listing};
+use crate::request::{AdminError, Request, Task};
+use crate::round::{AnyLister, Round};
+
+#[derive(Debug)]
+enum Stage {
+    Catalog(Box<CatalogRead>),
+    Holders(Box<Round>),
+    Archive(Box<AnyLister>),
+}
+
+/// Makes one [`Listing`].
+pub(crate) struct Lookup {
+    request: Request,
+    stage: Stage,
+    listing: Listing,
+    /// The relays that have an archive.
+    with_archive: BTreeSet<RelayId>,
+}
+
+impl Lookup {
+    pub fn new(now: Time, request: Request, links: &mut Links) -> Self {
+        let stage = Stage::Catalog(Box::new(CatalogRead::new(now, &request, links)));
+        Self { request, stage, listing: Listing::default(), with_archive: BTreeSet::new() }
+    }
+
+    /// Does whatever the answers so far allow. Returns the outcome, once.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        net: &mut dyn Net,
+    ) -> Option<Result<Listing, AdminError>> {
+        if let Stage::Catalog(read) = &mut self.stage {
+            match read.poll(now, links, net)? {
+                Ok(page) => self.on_catalog(page),
+                Err(AdminError::NoCatalog(why)) if self.request.task.is_partial() => {
+                    self.listing.catalog_error = Some(why)
+                }
+                Err(error) => return Some(Err(error)),
+            }
+            self.stage = Stage::Holders(Box::new(self.ask_holders(links)));
+        }
+        if let Stage::Holders(round) = &mut self.stage {
+            for (relay, answer) in round.poll(now, links, net) {
+                if let Answer::Listed(found, listed) = answer {
+                    self.with_archive.extend(&listed.with_archive);
+                    on_holder(&mut self.listing, &self.request, relay, found, &listed);
+                }
+            }
+            let task = self.request.task;
+            if !round.is_over(now, links, has_enough(&self.listing, task)) {
+                return None;
+            }
+            self.stage = Stage::Archive(Box::new(AnyLister::new(self.archive_request(), links)));
+        }
+        if let (Stage::Archive(lister), false) = (&mut self.stage, self.with_archive.is_empty()) {
+            self.listing.archive = ArchiveAnswer::Silent;
+            match lister.poll(now, links, |relay| self.with_archive.contains(&relay), net) {
+                Reply::Waiting => return None,
+                Reply::Down => {}
+                Reply::Done((found, listed)) => self.on_archive(found, *listed, links),
+            }
+        }
+        let mut listing = std::mem::take(&mut self.listing);
+        listing.narrow(self.request.take, self.request.camera);
+        (listing.refused, listing.wall_clocks_ms) =
+            (links.refused.clone(), links.wall_clocks_ms.clone());
+        Some(Ok(listing))
+    }
+
+    fn on_catalog(&mut self, CatalogPage { takes, through, with_archive, warning }: CatalogPage) {
+        takes.into_iter().for_each(|found| self.listing.add_from_catalog(found));
+        self.listing.narrow(self.request.take, self.request.camera);
+        (self.listing.next, self.listing.catalog_warning) = (through, warning);
+        (self.listing.has_read_catalog, self.with_archive) = (true, with_archive);
+    }
+
+    /// Only the holders that the catalog names are asked, unless the read is partial. A list of many
+    /// calls finds out no more than whether they are up.
+    fn ask_holders(&mut self, links: &mut Links) -> Round {
+        let holders = self.listing.kept().flat_map(|copies| copies.listed.keys());
+        self.listing.silent = holders.copied().collect();
+        if self.request.task.is_partial() {
+            self.listing.silent.extend(links.members.keys());
+        }
+        if lists_disks(&self.request) {
+            let request = ListRequest::new(ListSource::Disk, self.request.call.clone());
+            let question = links.question(RecorderMessage::List(request));
+            return Round::new(question, self.listing.silent.clone());
+        }
+        for relay in self.listing.silent.clone() {
+            if links.conn_of(relay).is_some() {
+                on_holder(&mut self.listing, &self.request, relay, Vec::new(), &Listed::default());
+            }
+        }
+        Round::new(links.greeting(), self.listing.silent.clone())
+    }
+
+    fn archive_request(&self) -> ListRequest {
+        ListRequest {
+            after: self.request.cursor(),
+            through: self.listing.next.clone(),
+            limit: Some(PAGE_TAKES),
+            ..ListRequest::new(ListSource::Archive, self.request.call.clone())
+        }
+    }
+
+    fn on_archive(&mut self, found: Vec<Found>, listed: Listed, links: &Links) {
+        let Some(report) = listed.archive.filter(|_| listed.error.is_none()) else { return };
+        let listing = &mut self.listing;
+        listing.has_other_archives = report.is_unshared && self.with_archive.len() > 1;
+        listing.add_from_archive(found.into_iter().map(|found| found.manifest), report);
+        if let Some(last) = listed.next {
+            // The archive's page ends before the catalog's, whose other calls go on the next.
+            listing.takes.retain(|key, _| key.call.page_order(&last.call).is_le());
+            listing.next = Some(last.call);
+        }
+        let mut others = self.with_archive.iter().copied().filter(|&relay| relay != listed.relay);
+        let spare = others.find(|&relay| links.conn_of(relay).is_some());
+        listing.gateways = spare.into_iter().chain([listed.relay]).collect();
+    }
+}
+
+/// Whether holders are asked what they have.
+fn lists_disks(request: &Request) -> bool {
+    request.call.is_some() || request.task.is_partial()
+}
+
+fn on_holder(
+    listing: &mut Listing,
+    request: &Request,
+    relay: RelayId,
+    found: Vec<Found>,
+    listed: &Listed,
+) {
+    if listed.error.is_some() {
+        return;
+    }
+    listing.silent.remove(&relay);
+    listing.answered.insert(relay);
+    if !lists_disks(request) {
+        listing.presume_held(relay);
+    }
+    let span = ListRequest {
+        after: request.cursor(),
+        through: listing.next.clone(),
+        ..ListRequest::new(ListSource::Disk, request.call.clone())
+    };
+    for found in found.into_iter().filter(|found| span.spans(&found.manifest.call)) {
+        listing.add_from_disk(relay, found, request.task.is_partial());
+    }
+    for copies in listing.takes.values_mut().filter(|_| listed.hides_takes) {
+        if copies.listed.contains_key(&relay) && !copies.held.contains_key(&relay) {
+            copies.has_more.insert(relay);
+        }
+    }
+}
+
+/// Whether the task can do without the holders that have yet to answer.
+fn has_enough(listing: &Listing, task: Task) -> bool {
+    let is_covered = |copies: &Copies| {
+        let (once, twice) = copies.once_and_twice();
+        let on_disks = copies.manifest.saved.without(&copies.manifest.archived.frames);
+        copies.manifest.deleted || if task == Task::List { twice } else { once }.covers(&on_disks)
+    };
+    match task {
+        Task::List | Task::Fetch => listing.takes.values().all(is_covered),
+        Task::Delete => true,
+        Task::FetchPartial | Task::FetchUnconfirmed | Task::Verify => false,
+    }
+}

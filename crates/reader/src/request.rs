@@ -1,0 +1,135 @@
+//! What an operator asks of the cluster's recordings, and what comes of it.
+
+use std::net::SocketAddr;
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{CameraId, Key, Manifest, RecordedFrame};
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::wire::Refusal;
+
+use crate::account::Account;
+use crate::listing::Listing;
+
+/// What to do, after the listing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Task {
+    /// Nothing more.
+    List,
+    /// Read one copy of each frame, apart from those that might be part of a payload.
+    Fetch,
+    /// The same, but ask every relay, and do without the catalog if it is out of reach.
+    FetchPartial,
+    /// The same again, with the frames that might be part of a payload.
+    FetchUnconfirmed,
+    /// Read every copy of each frame. A relay that finds its copy damaged has it replaced.
+    Verify,
+    /// Erase the takes for good.
+    Delete,
+}
+
+impl Task {
+    /// Whether it hands on frames.
+    pub(crate) fn reads(self) -> bool {
+        !matches!(self, Self::List | Self::Delete)
+    }
+
+    /// Whether it makes do with what can be had.
+    pub(crate) fn is_partial(self) -> bool {
+        matches!(self, Self::FetchPartial | Self::FetchUnconfirmed)
+    }
+}
+
+/// What an operator asks for.
+#[derive(Clone)]
+pub struct Request {
+    /// Addresses of any relays. One that answers is enough.
+    pub entries: Vec<SocketAddr>,
+    /// What gives the right.
+    pub token: String,
+    /// Only this call's takes.
+    pub call: Option<CallName>,
+    /// Only the calls that come after this one, as [`Listing::next`] names it.
+    pub after: Option<CallName>,
+    /// Only the takes of this number.
+    pub take: Option<TakeId>,
+    /// Only the takes of this camera. All zeros stands for the takes that name none.
+    pub camera: Option<CameraId>,
+    /// What to do with them.
+    pub task: Task,
+}
+
+impl Request {
+    /// A request about every take of a call, or of all calls.
+    pub fn new(
+        entries: Vec<SocketAddr>,
+        token: String,
+        call: Option<CallName>,
+        task: Task,
+    ) -> Self {
+        Self { entries, token, call, after: None, take: None, camera: None, task }
+    }
+
+    /// The key after which its first page begins.
+    pub fn cursor(&self) -> Option<Key> {
+        self.after.as_ref().map(|call| Key::of_call(call).into_inner().1)
+    }
+}
+
+/// What comes of a request, in this order: a page of the listing, each of its takes in turn, and then
+/// the next page. A call's takes are all on one page.
+#[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "few are ever waiting")]
+pub enum Finding {
+    /// A page of takes.
+    Listed(Listing),
+    /// The frames that follow are of this take.
+    Take(Manifest),
+    /// The next frame that any relay could supply, with good checksums.
+    Frame {
+        /// The frame.
+        frame: RecordedFrame,
+        /// Whether all its chains are whole. If not, later frames may still need some of it.
+        decodable: bool,
+    },
+    /// A take has been read.
+    Read(Account),
+    /// A take's tombstone is in the catalog, and in the archive or on two disks.
+    Deleted {
+        /// The take.
+        key: Key,
+        /// Holders that did not answer. They learn of it from the catalog.
+        pending: Vec<RelayId>,
+    },
+}
+
+/// Why a request came to nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdminError {
+    /// None of the entries answered.
+    #[error("no relay answered")]
+    NoAnswer,
+    /// A relay said no.
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    /// No relay could read the catalog.
+    #[error("cannot read the catalog: {0} (`fetch` and `export` do without it, with --partial)")]
+    NoCatalog(String),
+    /// No relay could put a tombstone into the catalog.
+    #[error("the catalog did not confirm the deletion of {0}: {1}")]
+    NotDeleted(Key, String),
+    /// Too few disks have a tombstone for it to outlast the loss of the catalog.
+    #[error("too few relays confirmed the deletion of {0}: run it again when more are up")]
+    DeletionUnsafe(Key),
+    /// The relays have deleted a take, and the archive has not.
+    #[error(
+        "{0} is deleted, but the archive did not answer: the relays erase it there when it does"
+    )]
+    ArchiveNotErased(Key),
+    /// The relays have deleted a take whose frames they had moved to another archive than they have now.
+    #[error(
+        "{0} is deleted, but its frames went to an archive that is not the relays' present one: \
+         erase them there, with `recording delete --archive`"
+    )]
+    ArchivedElsewhere(Key),
+}
