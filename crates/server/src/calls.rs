@@ -32,6 +32,20 @@ pub struct Call {
     /// A deleted call keeps its name, so that its old key and link never open a new call.
     #[serde(default)]
     pub deleted: bool,
+    /// Who has closed it. No camera is admitted until it is opened again.
+    #[serde(default)]
+    pub closed_by: Option<ClosedBy>,
+    /// When each visit was ended by hand, in milliseconds since 1970. No recording spans one.
+    #[serde(default)]
+    pub ends_ms: Vec<u64>,
+}
+
+/// Who has closed a call. The owner can open what the guide has closed, and not the reverse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ClosedBy {
+    Guide,
+    Owner,
 }
 
 pub struct Calls {
@@ -52,6 +66,14 @@ impl Calls {
     /// A call, unless it is deleted.
     pub fn get(&self, name: &CallName) -> Option<Call> {
         self.calls.lock().get(name).filter(|call| !call.deleted).cloned()
+    }
+
+    /// Whether a call has been deleted, and one of its links ever bore this token.
+    pub fn was_deleted_with(&self, name: &CallName, token: &str) -> bool {
+        self.calls.lock().get(name).filter(|call| call.deleted).is_some_and(|call| {
+            let present = [&call.viewer_token, &call.guide_token];
+            call.former_tokens.iter().chain(present).any(|it| it == token)
+        })
     }
 
     /// A call's title, even if it is deleted.
@@ -108,7 +130,7 @@ impl Calls {
 
 /// The first words of a title, in lower-case ASCII with hyphens.
 fn stem(title: &str) -> String {
-    let mut stem = String::new();
+    let (title, mut stem) = (deunicode::deunicode(title), String::new());
     for word in title.split(|c: char| !c.is_ascii_alphanumeric()).filter(|word| !word.is_empty()) {
         if stem.is_empty() {
             stem = word[..word.len().min(MAX_STEM_LEN)].into();
@@ -125,7 +147,7 @@ fn stem(title: &str) -> String {
 mod tests {
     #[test]
     fn a_name_is_short_and_plain_whatever_the_title() {
-        let titles = ["Block B, third floor", "../../etc", "現場", "Reinforcements"];
-        assert_eq!(titles.map(super::stem), ["block-b", "etc", "call", "reinforcemen"]);
+        let titles = ["Block B, third floor", "../../etc", "?!", "Reinforcements", "Büro Süd"];
+        assert_eq!(titles.map(super::stem), ["block-b", "etc", "call", "reinforcemen", "buro-sud"]);
     }
 }

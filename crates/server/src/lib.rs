@@ -84,7 +84,9 @@ impl Server {
             ports: config.ingest_ports,
             identity: identity.clone(),
             keys: keys.clone(),
-            is_revoked: Box::new(move |call| known.get(call).is_none()),
+            is_revoked: Box::new(move |call| {
+                known.get(call).is_none_or(|it| it.closed_by.is_some())
+            }),
             entries: relays.entries(),
             trust: trust.clone(),
             tiling: config.tiling,

@@ -1,5 +1,6 @@
 //! `panorelay serve` and its API, with curl as the owner and Pebble as the certificate authority.
 
+mod ending;
 mod links;
 
 use std::fs;

@@ -11,11 +11,11 @@ use panorelay_proto::unit::{Unit, UnitId, checksum};
 use super::*;
 use crate::live_call::PROGRAM;
 
-fn start(folder: &Path) -> Server {
+pub(super) fn start(folder: &Path) -> Server {
     Server::start(folder, "-k", "--address 127.0.0.1")
 }
 
-fn token_of<'a>(call: &'a Value, link: &str) -> &'a str {
+pub fn token_of<'a>(call: &'a Value, link: &str) -> &'a str {
     text(&call[link]).split_once("#token=").expect("a link bears a token").1
 }
 
@@ -31,7 +31,7 @@ fn write_keys(folder: &Path, text: &str) {
 }
 
 impl Server {
-    fn status(&self, token: &str, method: &str, path: &str) -> u16 {
+    pub fn status(&self, token: &str, method: &str, path: &str) -> u16 {
         self.request(token, method, path, &Value::Null).0
     }
 
