@@ -8,10 +8,18 @@ export interface Camera {
   readonly problem: string | null;
 }
 
-export interface Call {
-  readonly name: string;
+/** What anyone who may watch a call is told of it. */
+export interface CallSummary {
   readonly title: string;
   readonly record: boolean;
+  /** Who has ended it, if it refuses cameras until it is opened again. */
+  readonly closed_by: "owner" | "guide" | null;
+}
+
+export interface Call extends CallSummary {
+  readonly name: string;
+  /** Null if the server cannot tell. */
+  readonly locked: boolean | null;
   readonly expires_s: number;
   readonly stream_key: string;
   readonly rtmp_url: string;
@@ -44,22 +52,45 @@ export interface Recording {
   readonly export: Export | null;
 }
 
+/** The server does not accept the token. */
+export class Unauthorized extends Error {}
+
+/** The message of an {@link Unauthorized} whose link was good until its call was deleted. */
+export const DELETED = "The call has been deleted.";
+
+/** A server that hangs must not leave its last answer on show for longer than this. */
+export const STATE_TIMEOUT_MS = 4000;
+/** Requests about recordings wait for relays and the archive. */
+const TIMEOUT_MS = 60_000;
+
 /** Makes requests with one token. A failure is an `Error` whose message is for people. */
 export class Api {
-  constructor(private readonly token: string) {}
+  constructor(public token: string) {}
 
-  async request<Answer = void>(method: string, path: string, body?: object): Promise<Answer> {
-    const headers = { Authorization: `Bearer ${this.token}`, "Content-Type": "application/json" };
-    const options = { method, headers, body: body && JSON.stringify(body) };
-    const response = await fetch(`/api/${path}`, options).catch(() => {
-      throw new Error("The server does not answer. This page keeps trying.");
-    });
-    const answer = await response.json().catch(() => undefined);
-    if (response.status === 401) {
-      throw new Error("This link does not work. Open the whole link, as it was given to you.");
-    }
-    if (!response.ok) throw new Error(sentence(answer?.error ?? response.statusText));
-    return answer;
+  async request<Answer = void>(
+    method: string,
+    path: string,
+    { body, timeoutMs = TIMEOUT_MS }: { body?: object; timeoutMs?: number } = {},
+  ): Promise<Answer> {
+    const response = await fetch(`api/${path}`, {
+      method,
+      // A link that was cut short may end in an ellipsis, which no header can hold.
+      headers: {
+        Authorization: `Bearer ${encodeURIComponent(this.token)}`,
+        "Content-Type": "application/json",
+      },
+      body: body && JSON.stringify(body),
+      signal: AbortSignal.timeout(timeoutMs),
+    }).catch(() => undefined);
+    const answer = await response?.json().catch(() => undefined);
+    if (response?.status === 204 || (response?.ok && answer)) return answer;
+    const why = sentence(answer?.error ?? "the server does not answer");
+    if (response?.status !== 401) throw new Error(why);
+    throw new Unauthorized(
+      why === DELETED
+        ? why
+        : "This link does not work. Open the whole link, as it was given to you.",
+    );
   }
 }
 

@@ -10,6 +10,8 @@ const STATES = {
   live: "Live",
   reconnecting: "Camera reconnecting",
   ended: "No camera",
+  closed: "Ended",
+  unknown: "State unknown",
 };
 
 const PROTOCOLS: Record<Protocol, string> = {
@@ -18,66 +20,92 @@ const PROTOCOLS: Record<Protocol, string> = {
   srt: "Best on a poor link, and carries HEVC. The key is the stream ID; set no passphrase.",
 };
 
-/** What only the owner can do. */
+/** What a card's buttons do. */
 export interface Actions {
-  loadCodes(): void;
-  end(): void;
-  remove(): void;
+  replaceLink(): void;
+  close(): void;
+  open(): void;
+  /** What only the owner can do. */
+  readonly owner?: { loadCodes(): void; remove(): void };
 }
 
 export class CallCard implements View<Call> {
   readonly element = instantiate<HTMLDetailsElement>("call");
   private protocol: Protocol = "rtmp";
+  /** The links whose QR codes are on show. */
+  private coded = "";
 
-  /** Without `actions` it is the guide's card. */
   constructor(
     private call: Call,
     open: boolean,
-    replaceLink: () => void,
-    private readonly actions?: Actions,
+    private readonly actions: Actions,
   ) {
     const { element } = this;
     element.open = open;
-    element.ontoggle = () => element.open && actions?.loadCodes();
+    element.ontoggle = () => this.renewCodes();
     for (const radio of element.querySelectorAll("input")) {
       radio.name = `protocol-${call.name}`;
       radio.onchange = () => {
         this.protocol = radio.value as Protocol;
-        this.show(this.call);
+        this.showKeyAndLinks();
       };
     }
     copyOnClick(find(element, ".url button"), () => this.call[`${this.protocol}_url`]);
     copyOnClick(find(element, ".key button"), () => this.call.stream_key);
     copyOnClick(find(element, ".guide button"), () => this.call.guide_link);
     copyOnClick(find(element, ".viewer button"), () => this.call.viewer_link);
-    find(element, ".talk").hidden = Boolean(actions);
-    find(element, ".replace").onclick = replaceLink;
-    find(element, ".end").onclick = () => actions?.end();
-    find(element, ".delete").onclick = () => actions?.remove();
-    find(element, ".guide").hidden = find(element, ".delete").hidden = !actions;
+    find(element, ".talk").hidden = Boolean(actions.owner);
+    find(element, ".replace").onclick = actions.replaceLink;
+    // One button does both, so that the keyboard's focus stays on it.
+    find(element, ".end").onclick = () => (this.call.closed_by ? actions.open() : actions.close());
+    find(element, ".delete").onclick = () => actions.owner?.remove();
+    find(element, ".guide").hidden = find(element, ".delete").hidden = !actions.owner;
   }
 
-  show(call: Call): void {
-    // Lists have no QR codes, and the one on show may be of a link that has been replaced.
-    if (!call.viewer_qr && call.viewer_link !== this.call.viewer_link) this.actions?.loadCodes();
+  show(call: Call, isCurrent = true): void {
     this.call = call;
-    const { element, protocol } = this;
-    const state = call.camera?.state ?? "ended";
+    this.showState(isCurrent ? call : undefined);
+    this.showKeyAndLinks();
+    if (isCurrent) this.renewCodes();
+  }
+
+  /** Shows all that changes without this page's doing. Without `current`, none of it is known. */
+  private showState(current: Call | undefined): void {
+    const { element, call } = this;
+    const { camera, closed_by, locked } = current ?? {};
+    const running = camera?.state === "ended" ? undefined : camera?.state;
+    const state = !current ? "unknown" : closed_by ? "closed" : (running ?? "ended");
+    const isRecording = state === "live" && typeof camera?.saved === "number";
+    const mayOpen = Boolean(this.actions.owner) || closed_by === "guide";
     element.dataset.state = state;
     setText(element, "h2", call.title);
-    setText(
-      element,
-      ".state",
-      STATES[state] + (state === "live" && call.record ? " · recording" : ""),
-    );
-    setText(element, ".problem", call.camera?.problem ? sentence(call.camera.problem) : "");
+    setText(element, ".state", STATES[state] + (isRecording ? " · recording" : ""));
+    setText(element, ".record", call.record ? "Records" : "Does not record");
+    find(element, ".record").hidden = isRecording;
+    find(element, ".locked").hidden = !locked;
+    setText(element, ".problem", camera?.problem && !closed_by ? sentence(camera.problem) : "");
+    const closed = `The ${closed_by} has ended this call. No camera is let in until ${mayOpen ? "you open" : "the owner opens"} it again.`;
+    const lock = "The guide has locked this call. Newcomers must be let in by the guide.";
+    setText(element, ".note", closed_by ? closed : locked ? lock : "");
+    setText(element, ".terms", terms(call, state === "live"));
+    setText(element, ".end", closed_by ? "Open again" : "End now");
+    find(element, ".end").hidden = closed_by ? !mayOpen : !running;
+    find(element, ".end").classList.toggle("primary", Boolean(closed_by));
+  }
+
+  /** Lists have no QR codes, and those on show may be of links that have been replaced. */
+  private renewCodes(): void {
+    if (this.element.open && this.coded !== linksOf(this.call)) this.actions.owner?.loadCodes();
+  }
+
+  private showKeyAndLinks(): void {
+    const { element, protocol, call } = this;
+    if (call.viewer_qr) this.coded = linksOf(call);
     setText(element, ".url code", call[`${protocol}_url`]);
     setText(element, ".key code", call.stream_key);
     const distrusted = protocol === "rtmps" && call.self_signed;
     const warning = distrusted ? " A camera may refuse this server's self-signed certificate." : "";
     setText(element, ".protocol", PROTOCOLS[protocol] + warning);
-    setText(element, ".terms", terms(call));
-    find(element, ".end").hidden = !this.actions || state === "ended";
     find<HTMLAnchorElement>(element, ".talk").href = call.talk_link;
     for (const who of ["guide", "viewer"] as const) {
       find<HTMLAnchorElement>(element, `.${who} a`).href = call[`${who}_link`];
@@ -88,10 +116,12 @@ export class CallCard implements View<Call> {
   }
 }
 
-function terms({ camera, expires_s, self_signed }: Call): string {
+const linksOf = (call: Call) => call.guide_link + call.viewer_link;
+
+function terms({ camera, expires_s, self_signed }: Call, isLive: boolean): string {
   const expiry = new Date(expires_s * 1000).toLocaleDateString(undefined, { dateStyle: "medium" });
   const sentences = [`The key and the links work until ${expiry}.`];
-  if (camera?.state === "live") {
+  if (camera && isLive) {
     sentences.unshift(`The camera sends ${camera.input}, tiled up to ${camera.width} wide.`);
   }
   if (self_signed) {

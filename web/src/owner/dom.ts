@@ -34,12 +34,14 @@ export function copyOnClick(button: HTMLElement, text: () => string): void {
 /** One element that shows an item. */
 export interface View<Item> {
   readonly element: HTMLElement;
-  show(item: Item): void;
+  /** An item that is not current is the last that was heard, and may have changed since. */
+  show(item: Item, isCurrent: boolean): void;
 }
 
 /** Keeps a view for each item of a list, so that focus and selection survive a refresh. */
 export class List<Item> {
   private readonly views = new Map<string, View<Item>>();
+  private items: readonly Item[] = [];
 
   constructor(
     private readonly parent: HTMLElement,
@@ -47,7 +49,13 @@ export class List<Item> {
     private readonly create: (item: Item, index: number) => View<Item>,
   ) {}
 
-  show(items: readonly Item[]): void {
+  /** Keeps the items, and withdraws what is said of their state. */
+  showAsStale(): void {
+    this.show(this.items, false);
+  }
+
+  show(items: readonly Item[], isCurrent = true): void {
+    this.items = items;
     const keys = new Set(items.map(this.keyOf));
     for (const [key, view] of this.views) {
       if (!keys.has(key) && this.views.delete(key)) view.element.remove();
@@ -57,7 +65,7 @@ export class List<Item> {
       this.views.set(this.keyOf(item), view);
       const present = this.parent.children[index] ?? null;
       if (present !== view.element) this.parent.insertBefore(view.element, present);
-      view.show(item);
+      view.show(item, isCurrent);
     }
   }
 }

@@ -3,110 +3,163 @@
  * one call to whoever has its guide's token, `/guide#token=TOKEN`.
  */
 
-import { Api, type Call, type Recording } from "./api";
-import { CallCard } from "./call";
+import { keep, kept } from "../storage";
+import { Api, type Call, type Recording, STATE_TIMEOUT_MS, Unauthorized } from "./api";
+import { type Actions, CallCard } from "./call";
 import { find, List, setText } from "./dom";
 import { RecordingRow } from "./recording";
+import { keepFresh, refreshAll } from "./refresh";
 
-const REFRESH_MS = 2000;
 /** Where the owner's token is kept, so that it need not stay in the address bar for others to see. */
 const STORAGE_KEY = "panorelay-owner";
 
-const fragment = new URLSearchParams(location.hash.slice(1));
+const linkToken = new URLSearchParams(location.hash.slice(1)).get("token");
 const calls = find(document, "#calls");
 // A new link that is pasted into this tab differs only after the `#`.
 window.onhashchange = () => location.reload();
-const refresh = location.pathname === "/guide" ? showGuide() : showOwner();
-void keepFresh();
-
-async function keepFresh(): Promise<void> {
-  for (;;) {
-    if (!document.hidden) {
-      const problem = await refresh().then(
-        () => "",
-        (error: Error) => error.message,
-      );
-      setText(document, "#error", problem);
-    }
-    await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
-  }
-}
+if (location.pathname.endsWith("/guide")) showGuide();
+else showOwner();
 
 /** Does what the user has asked for, and shows the result. */
 function act(request: Promise<unknown>): void {
-  request.then(refresh).catch((error: Error) => alert(error.message));
+  request.catch((error: Error) => alert(error.message)).finally(refreshAll);
 }
 
-/** Sets the guide's page up, and returns what refreshes it. */
-function showGuide(): () => Promise<void> {
-  const api = new Api(fragment.get("token") ?? "");
+/** Leaves nothing in a list that the server has not confirmed. */
+function withdraw<Item>(list: List<Item>, error: unknown): never {
+  if (error instanceof Unauthorized) list.show([]);
+  else list.showAsStale();
+  throw error;
+}
+
+function showGuide(): void {
+  const api = new Api(linkToken ?? "");
   const list = new List<Call>(
     calls,
     (call) => call.name,
-    (call) => new CallCard(call, true, () => replaceLink(api, "guide")),
+    (call) => new CallCard(call, true, actionsOf(api, call, "guide")),
   );
-  return async () => {
-    const call = await api.request<Call>("GET", "guide");
+  keepFresh("#error", async () => {
+    const call = await api
+      .request<Call>("GET", "guide", { timeoutMs: STATE_TIMEOUT_MS })
+      .catch((error) => withdraw(list, error));
     document.title = `${call.title} · panorelay`;
     list.show([call]);
-  };
+  });
 }
 
-/** Sets the owner's page up, and returns what refreshes it. */
-function showOwner(): () => Promise<void> {
-  const token = fragment.get("token");
-  if (token) localStorage.setItem(STORAGE_KEY, token);
-  history.replaceState(null, "", location.pathname);
-  const api = new Api(localStorage.getItem(STORAGE_KEY) ?? "");
-
+function showOwner(): void {
+  const api = new Api(linkToken || (kept("localStorage", STORAGE_KEY) ?? ""));
   const form = find<HTMLFormElement>(document, "form");
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    const fields = new FormData(form);
-    act(api.request("POST", "calls", { title: fields.get("title"), record: fields.has("record") }));
-    find<HTMLInputElement>(form, "[name=title]").value = "";
-  };
-
-  const section = find(document, "#recordings");
+  bindNewCall(api, form);
   const cards = new List<Call>(
     calls,
     (call) => call.name,
     (call, index) => cardOf(api, call, index === 0),
   );
-  const rows = new List<Recording>(find(section, "ul"), pathOf, (recording) =>
-    rowOf(api, recording),
-  );
-  return async () => {
-    const listed = (await api.request<{ calls: Call[] }>("GET", "calls")).calls;
+  let listed: Call[] | undefined;
+  keepFresh("#error", async () => {
+    listed = await listCalls(api).catch((error) => {
+      if (error instanceof Unauthorized) form.hidden = true;
+      return withdraw(cards, error);
+    });
     cards.show(listed);
     form.hidden = false;
+  });
+  const isRunning = ({ camera }: Call) => camera && camera.state !== "ended";
+  showRecordings(api, (name) => listed?.some((it) => it.name === name && isRunning(it)) ?? true);
+}
+
+/** Lists the calls. A link's token replaces the stored one only once the server has accepted it. */
+async function listCalls(api: Api): Promise<Call[]> {
+  const stored = kept("localStorage", STORAGE_KEY);
+  try {
+    const answer = await api.request<{ calls: Call[] }>("GET", "calls", {
+      timeoutMs: STATE_TIMEOUT_MS,
+    });
+    if (location.hash && keep("localStorage", STORAGE_KEY, api.token)) {
+      history.replaceState(null, "", location.pathname);
+    }
+    return answer.calls;
+  } catch (error) {
+    if (!(error instanceof Unauthorized) || !stored || stored === api.token) throw error;
+    api.token = stored;
+    const calls = await listCalls(api);
+    setText(
+      document,
+      "#fallback",
+      "That link does not work, so this page uses the one that you opened before.",
+    );
+    return calls;
+  }
+}
+
+/** The title stays in the form until its call has been made. */
+function bindNewCall(api: Api, form: HTMLFormElement): void {
+  const title = find<HTMLInputElement>(form, "[name=title]");
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    if (form.ariaBusy === "true") return;
+    form.ariaBusy = "true";
+    setText(form, ".problem", "");
+    try {
+      const body = { title: title.value, record: new FormData(form).has("record") };
+      await api.request("POST", "calls", { body });
+      title.value = "";
+    } catch (error) {
+      setText(form, ".problem", (error as Error).message);
+    }
+    form.ariaBusy = "false";
+    refreshAll();
+  };
+}
+
+function showRecordings(api: Api, mayHaveCamera: (call: string) => boolean): void {
+  const section = find(document, "#recordings");
+  const rows = new List<Recording>(find(section, "ul"), pathOf, (it) => rowOf(api, it));
+  keepFresh("#unlisted", async () => {
     type Listing = { recordings: Recording[]; may_be_short: boolean; keep_s: number | null };
-    const { recordings, may_be_short, keep_s } = await api.request<Listing>("GET", "recordings");
+    const { recordings, may_be_short, keep_s } = await api
+      .request<Listing>("GET", "recordings")
+      .catch((error) => {
+        section.hidden = error instanceof Unauthorized;
+        return withdraw(rows, error);
+      });
     // A recording that a crash cut short has no end, and yet no camera adds to it.
-    const running = listed.filter(({ camera }) => camera && camera.state !== "ended");
-    const isOver = (it: Recording) => it.ended || !running.some(({ name }) => name === it.call);
-    rows.show(recordings.map((it) => ({ ...it, ended: isOver(it) })));
+    rows.show(recordings.map((it) => ({ ...it, ended: it.ended || !mayHaveCamera(it.call) })));
     section.hidden = recordings.length === 0 && !may_be_short;
     const warning = "Recordings, or parts of them, may be missing: the archive is down or damaged.";
     setText(section, "#short", may_be_short ? warning : "");
     setText(section, ".hint", keep_s ? `Each is deleted ${period(keep_s)} after its end.` : "");
-  };
+  });
 }
 
-function replaceLink(api: Api, path: string): void {
-  const question =
+/** What the owner and the guide can both do, each under a `path` of their own. */
+function actionsOf(api: Api, { title }: Call, path: string): Actions {
+  const post = (verb: string) => act(api.request("POST", `${path}/${verb}`));
+  const replace =
     "Replace the viewers' link? The old one will let nobody in. Those who are watching stay.";
-  if (confirm(question)) act(api.request("POST", `${path}/replace-link`));
+  const end = `End "${title}" for everyone? The camera is cut off until the call is opened again.`;
+  return {
+    replaceLink: () => confirm(replace) && post("replace-link"),
+    close: () => confirm(end) && post("close"),
+    open: () => post("open"),
+  };
 }
 
 function cardOf(api: Api, call: Call, open: boolean): CallCard {
   const path = `calls/${call.name}`;
-  const question = `Delete "${call.title}"? Its key and links stop working. Its recordings stay.`;
-  const card = new CallCard(call, open, () => replaceLink(api, path), {
-    loadCodes: () => act(api.request<Call>("GET", path).then((whole) => card.show(whole))),
-    end: () => act(api.request("POST", `${path}/end`)),
+  const question = `Delete "${call.title}"? Everyone is put out, and its key and links stop working. Its recordings stay.`;
+  const owner = {
+    // The next refresh tries again, and says what is wrong.
+    loadCodes: () =>
+      void api.request<Call>("GET", path).then(
+        (whole) => card.show(whole),
+        () => {},
+      ),
     remove: () => confirm(question) && act(api.request("DELETE", path)),
-  });
+  };
+  const card: CallCard = new CallCard(call, open, { ...actionsOf(api, call, path), owner });
   return card;
 }
 

@@ -11,14 +11,21 @@ export class RecordingRow implements View<Recording> {
     find(this.element, ".delete").onclick = actions.remove;
   }
 
-  show({ title, began_ms, seconds, ended, whole, export: file }: Recording): void {
+  show(
+    { title, began_ms, seconds, ended, whole, export: file }: Recording,
+    isCurrent: boolean,
+  ): void {
     const { element } = this;
     const began = new Date(began_ms).toLocaleString(undefined, {
       dateStyle: "medium",
       timeStyle: "short",
     });
     setText(element, "strong", title);
-    setText(element, ".hint", `${began} · ${length(seconds)}${ended ? "" : " so far"}`);
+    setText(
+      element,
+      ".hint",
+      `${began} · ${length(seconds)}${ended ? "" : isCurrent ? " so far" : " or more"}`,
+    );
     const missing = whole ? "" : "Part of it is out of reach.";
     setText(element, ".problem", file?.state === "failed" ? sentence(file.error) : missing);
 
@@ -31,7 +38,7 @@ export class RecordingRow implements View<Recording> {
     // The server neither exports nor deletes what is still being recorded.
     find(element, ".delete").hidden = !ended;
     link.hidden = file?.state !== "ready";
-    button.hidden = !ended || !link.hidden;
+    button.hidden = !ended || !isCurrent || !link.hidden;
     if (file?.state === "ready") {
       link.href = new URL(file.url).pathname;
       setText(element, "a", `Download (${Math.ceil(file.bytes / 1e6)} MB)`);

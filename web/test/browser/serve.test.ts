@@ -74,9 +74,10 @@ test("a camera that drops out and returns by each protocol stays one call and on
   await expect.poll(() => statusBy(link), { timeout: 60_000 }).toBe("denied");
   expect(await statusBy(await linkOf(owner, "Watch"))).not.toBe("denied");
 
+  owner.on("dialog", (dialog) => dialog.accept());
   await owner.getByRole("button", { name: "End now" }).click();
   await page.getByText("The call has ended").waitFor();
-  await owner.getByText("No camera").waitFor();
+  await owner.getByText("Ended", { exact: true }).waitFor();
   await owner.getByRole("button", { name: "Make an MP4" }).click();
   const problem = owner.locator("#recordings .problem:not(:empty)");
   await owner.getByRole("link", { name: "Download" }).or(problem).waitFor();
