@@ -4,13 +4,13 @@ mod ending;
 mod links;
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use panorelay_node::keys::Keys;
 use panorelay_node::local;
+use panorelay_node::ports::reserve;
 use panorelay_proto::access::Right;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -110,10 +110,6 @@ impl Server {
 
 fn text(value: &Value) -> &str {
     value.as_str().unwrap()
-}
-
-fn free_port() -> u16 {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
 }
 
 #[test]
@@ -322,7 +318,7 @@ fn pebble(folder: &Path, http_port: u16) -> (local::Process, String, PathBuf) {
         (folder.join("roots.pem"), folder.join("key.pem"), folder.join("pebble.json"));
     fs::write(&roots, own.cert.pem()).unwrap();
     fs::write(&key, own.signing_key.serialize_pem()).unwrap();
-    let (port, management) = (free_port(), free_port());
+    let (port, management) = (reserve(1).unwrap(), reserve(1).unwrap());
     let settings = json!({ "pebble": {
         "listenAddress": format!("127.0.0.1:{port}"),
         "managementListenAddress": format!("127.0.0.1:{management}"),
@@ -352,7 +348,7 @@ fn pebble(folder: &Path, http_port: u16) -> (local::Process, String, PathBuf) {
 
 #[test]
 fn a_name_gets_a_certificate_that_is_renewed_for_the_pages_and_the_relays() {
-    let (folder, http_port) = (TempDir::new().unwrap(), free_port());
+    let (folder, http_port) = (TempDir::new().unwrap(), reserve(1).unwrap());
     let (_pebble, directory, roots) = pebble(folder.path(), http_port);
     let roots = roots.display();
     let acme = format!(
