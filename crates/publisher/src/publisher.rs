@@ -136,6 +136,8 @@ impl Publisher {
                     self.config.notice("The input has ended");
                     return Ok(());
                 }
+                #[allow(unreachable_patterns)]
+                _ => {}
             }
         }
     }
