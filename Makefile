@@ -95,6 +95,7 @@ lint: style $(DENY)
 
 style: tools web/dist/index.html
 	scripts/check_links.py
+	scripts/lint_python.sh
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	npm --prefix web run check
