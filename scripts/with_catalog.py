@@ -2,8 +2,8 @@
 """Usage: with_catalog.py ARGUMENTS...
 
 Stands in for `panorelay` in scripts that start recording relays from a static list. A relay that
-names neither etcd nor a catalog is given the folder `catalog` beside its recordings, so relays
-whose recordings are in one parent folder share it. All else is passed on unchanged.
+names neither etcd nor a catalog is given the folder `catalog` beside its member list, or else
+beside its recordings. All else is passed on unchanged.
 
 The real program is $REAL_PANORELAY, or else this checkout's release build.
 """
@@ -25,7 +25,7 @@ def setting(arguments: list[str], name: str) -> str | None:
 def with_catalog(arguments: list[str]) -> list[str]:
     if "relay" not in arguments or setting(arguments, "etcd") or setting(arguments, "catalog"):
         return arguments
-    neighbour = setting(arguments, "recordings") or setting(arguments, "members")
+    neighbour = setting(arguments, "members") or setting(arguments, "recordings")
     if neighbour is None:
         return arguments
     return [*arguments, "--catalog", str(Path(neighbour).absolute().parent / "catalog")]

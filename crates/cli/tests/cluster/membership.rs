@@ -1,99 +1,18 @@
 //! Relays meet in a real etcd, and nothing waits on it.
 
 use std::fs::DirEntry;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
-use panorelay_node::local::{self, Plan};
+use panorelay_node::local::Plan;
 use panorelay_node::relay::{RelayStatus, read_members};
 use panorelay_node::tls::Trust;
 use panorelay_proto::member::Member;
 use panorelay_proto::recording::Manifest;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::Value;
-use tempfile::TempDir;
 
+use crate::etcd::{Etcd, agree, all_say};
 use crate::live_call::{LiveCall, PROGRAM, Process, ask, edge, eventually};
-use crate::pki::Authority;
-
-/// One etcd, which lets in only clients whose certificates its authority has signed.
-struct Etcd {
-    process: Option<local::Process>,
-    /// For clients, then for its peers.
-    ports: [u16; 2],
-    folder: TempDir,
-}
-
-impl Etcd {
-    fn new() -> Self {
-        let folder = TempDir::new().unwrap();
-        let authority = Authority::new(folder.path().join("ca.pem"));
-        authority.sign("127.0.0.1", &folder.path().join("etcd.pem"));
-        authority.sign("relay", &folder.path().join("relay.pem"));
-        let ports = [(); 2].map(|()| panorelay_node::ports::reserve(1).unwrap());
-        let mut etcd = Self { process: None, ports, folder };
-        etcd.start("data");
-        etcd
-    }
-
-    fn url(&self) -> String {
-        format!("https://127.0.0.1:{}", self.ports[0])
-    }
-
-    fn start(&mut self, data: &str) {
-        let (url, peers) = (self.url(), self.ports[1]);
-        let arguments = format!(
-            "--data-dir {data} --listen-client-urls {url} --advertise-client-urls {url} \
-             --listen-peer-urls http://127.0.0.1:{peers} --cert-file etcd.pem --key-file etcd.pem \
-             --client-cert-auth --trusted-ca-file ca.pem"
-        );
-        let mut command = Command::new("etcd");
-        command.args(arguments.split(' ')).current_dir(&self.folder).stderr(Stdio::null());
-        let child = command.stdout(Stdio::null()).spawn().expect("`make test` installs etcd");
-        self.process = Some(local::Process(child));
-    }
-
-    fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.process.as_ref().unwrap().0), signal).unwrap();
-    }
-
-    /// Asks for something about one key, which is in Base64.
-    fn ask(&self, what: &str, key: &str) -> Value {
-        let tls = "--noproxy * --cacert ca.pem --cert relay.pem";
-        let arguments = format!(r#"{tls} -d {{"key":"{key}"}} {}/v3/kv/{what}"#, self.url());
-        let output =
-            Command::new("curl").args(arguments.split(' ')).current_dir(&self.folder).output();
-        serde_json::from_slice(&output.unwrap().stdout).unwrap_or_default()
-    }
-
-    fn arguments(&self) -> String {
-        let folder = self.folder.path().display();
-        format!("--etcd-lease-s 2 --etcd-ca {folder}/ca.pem --etcd-certificate {folder}/relay.pem")
-    }
-
-    fn live(&self, relays: usize) -> LiveCall {
-        let arguments = self.arguments().split(' ').map(Into::into).collect();
-        let live =
-            LiveCall::with(relays, |plan| Plan { etcd: Some(self.url()), arguments, ..plan });
-        agree(&live, 0..relays, relays);
-        live
-    }
-}
-
-fn all_say(
-    live: &LiveCall,
-    relays: impl IntoIterator<Item = usize> + Clone,
-    what: &str,
-    holds: impl Fn(RelayStatus) -> bool,
-) {
-    let says = |relay| live.cluster.status(relay).is_ok_and(&holds);
-    eventually(what, || relays.clone().into_iter().all(says));
-}
-
-/// Waits until some relays follow etcd, and would give work to so many members.
-fn agree(live: &LiveCall, relays: impl IntoIterator<Item = usize> + Clone, working: usize) {
-    let what = format!("the relays count {working} members");
-    all_say(live, relays, &what, |it| it.etcd_trouble.is_none() && it.working_members == working);
-}
 
 #[test]
 fn an_added_relay_takes_new_calls_and_moves_nobody() {

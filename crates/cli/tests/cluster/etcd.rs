@@ -1,0 +1,107 @@
+//! A real etcd for the tests' relays.
+
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use panorelay_node::etcd::{Config, Tls};
+use panorelay_node::local::{self, Plan};
+use panorelay_node::relay::RelayStatus;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::live_call::{LiveCall, eventually};
+use crate::pki::Authority;
+
+/// One etcd, which lets in only clients whose certificates its authority has signed.
+pub struct Etcd {
+    pub process: Option<local::Process>,
+    /// For clients, then for its peers.
+    ports: [u16; 2],
+    pub folder: TempDir,
+}
+
+impl Etcd {
+    pub fn new() -> Self {
+        let folder = TempDir::new().unwrap();
+        let authority = Authority::new(folder.path().join("ca.pem"));
+        authority.sign("127.0.0.1", &folder.path().join("etcd.pem"));
+        authority.sign("relay", &folder.path().join("relay.pem"));
+        let ports = [(); 2].map(|()| panorelay_node::ports::reserve(1).unwrap());
+        let mut etcd = Self { process: None, ports, folder };
+        etcd.start("data");
+        etcd
+    }
+
+    pub fn url(&self) -> String {
+        format!("https://127.0.0.1:{}", self.ports[0])
+    }
+
+    pub fn start(&mut self, data: &str) {
+        let (url, peers) = (self.url(), self.ports[1]);
+        let arguments = format!(
+            "--data-dir {data} --listen-client-urls {url} --advertise-client-urls {url} \
+             --listen-peer-urls http://127.0.0.1:{peers} --cert-file etcd.pem --key-file etcd.pem \
+             --client-cert-auth --trusted-ca-file ca.pem"
+        );
+        let mut command = Command::new("etcd");
+        command.args(arguments.split(' ')).current_dir(&self.folder).stderr(Stdio::null());
+        let child = command.stdout(Stdio::null()).spawn().expect("`make test` installs etcd");
+        self.process = Some(local::Process(child));
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.process.as_ref().unwrap().0), signal).unwrap();
+    }
+
+    /// Asks for something about one key, which is in Base64.
+    pub fn ask(&self, what: &str, key: &str) -> Value {
+        let tls = "--noproxy * --cacert ca.pem --cert relay.pem";
+        let arguments = format!(r#"{tls} -d {{"key":"{key}"}} {}/v3/kv/{what}"#, self.url());
+        let output =
+            Command::new("curl").args(arguments.split(' ')).current_dir(&self.folder).output();
+        serde_json::from_slice(&output.unwrap().stdout).unwrap_or_default()
+    }
+
+    pub fn arguments(&self) -> String {
+        let folder = self.folder.path().display();
+        format!("--etcd-lease-s 2 --etcd-ca {folder}/ca.pem --etcd-certificate {folder}/relay.pem")
+    }
+
+    /// What a relay makes of [`Self::arguments`].
+    pub fn config(&self) -> Config {
+        let file = |name| self.folder.path().join(name);
+        let identity = Some((file("relay.pem"), file("relay.pem")));
+        Config {
+            urls: vec![self.url().parse().unwrap()],
+            tls: Tls { authorities: Some(file("ca.pem")), identity },
+            cluster: "panorelay".into(),
+            lease: Duration::from_secs(2),
+            last_known: None,
+        }
+    }
+
+    pub fn live(&self, relays: usize) -> LiveCall {
+        let arguments = self.arguments().split(' ').map(Into::into).collect();
+        let live =
+            LiveCall::with(relays, |plan| Plan { etcd: Some(self.url()), arguments, ..plan });
+        agree(&live, 0..relays, relays);
+        live
+    }
+}
+
+pub fn all_say(
+    live: &LiveCall,
+    relays: impl IntoIterator<Item = usize> + Clone,
+    what: &str,
+    holds: impl Fn(RelayStatus) -> bool,
+) {
+    let says = |relay| live.cluster.status(relay).is_ok_and(&holds);
+    eventually(what, || relays.clone().into_iter().all(says));
+}
+
+/// Waits until some relays follow etcd, and would give work to so many members.
+pub fn agree(live: &LiveCall, relays: impl IntoIterator<Item = usize> + Clone, working: usize) {
+    let what = format!("the relays count {working} members");
+    all_say(live, relays, &what, |it| it.etcd_trouble.is_none() && it.working_members == working);
+}

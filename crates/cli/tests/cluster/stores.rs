@@ -1,0 +1,144 @@
+//! etcd and the embedded store answer just as the simulator's store does.
+
+use std::io::ErrorKind;
+
+use panorelay_node::ports;
+use panorelay_node::store::{StoreClient, StoreServer};
+use panorelay_store::{List, MAX_OPS, MemoryStore, Op, Outcome, Revision, StoreError};
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::etcd::Etcd;
+use crate::live_call::{Process, eventually};
+
+const KEYS: [&str; 6] = ["a", "a/1", "a/2", "a/ü", "a0", "b/1"];
+
+fn random_ops(rng: &mut fastrand::Rng, model: &MemoryStore, depth: u32) -> Vec<Op> {
+    (0..rng.usize(0..4)).map(|_| random_op(rng, model, depth)).collect()
+}
+
+fn random_op(rng: &mut fastrand::Rng, model: &MemoryStore, depth: u32) -> Op {
+    let key = rng.choice(KEYS).unwrap().to_owned();
+    let revision = model.entries().find(|it| it.key == key).map_or(0, |it| it.revision.0);
+    let near = Revision(revision.saturating_sub(rng.u64(0..2)));
+    match rng.u32(0..if depth < 2 { 7 } else { 5 }) {
+        0 => Op::Get(key),
+        1 => Op::Delete(key),
+        2 | 3 => Op::Put(key, vec![rng.u8(..); rng.usize(0..3)]),
+        4 => Op::List(List {
+            prefix: rng.choice(["", "a", "a/", "b/"]).unwrap().into(),
+            after: rng.bool().then_some(key),
+            changed_after: if rng.bool() { near } else { Revision::ABSENT },
+            limit: rng.usize(1..4),
+        }),
+        _ => Op::If {
+            unchanged: vec![(key, near)],
+            then: random_ops(rng, model, depth + 1),
+            otherwise: random_ops(rng, model, depth + 1),
+        },
+    }
+}
+
+/// The largest batch of conditional writes that the limits allow, if `inner` is 28.
+fn batch(inner: usize) -> Vec<Op> {
+    let puts = |n| (0..inner).map(|it| Op::Put(format!("c/{n}/{it}"), vec![1; 300])).collect();
+    let guarded = |n| Op::If { unchanged: Vec::new(), then: puts(n), otherwise: Vec::new() };
+    (0..MAX_OPS - 28).map(guarded).collect()
+}
+
+/// Fails if the store once gives no answer in time, which leaves its contents unknown.
+fn compare(store: &StoreClient, mut model: MemoryStore) -> Result<(), StoreError> {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for step in 0..=301 {
+        let ops = if step < 300 { random_ops(&mut rng, &model, 0) } else { batch(step - 272) };
+        match store.transact_blocking(ops.clone()) {
+            Err(silence @ StoreError::Unavailable(_)) => return Err(silence),
+            result => {
+                assert!(step < 300 || result.is_ok() == (step == 300));
+                assert_eq!(result, model.transact(&ops), "{ops:?}");
+            }
+        }
+    }
+    Ok(())
+}
+
+fn value(store: &StoreClient, key: &str) -> Option<Vec<u8>> {
+    match store.transact_blocking(vec![Op::Get(key.into())]).ok()?.outcomes.pop()? {
+        Outcome::Got(entry) => Some(entry?.value),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn put(store: &StoreClient, key: &str, value: &[u8]) {
+    let ops = || vec![Op::Put(key.into(), value.into())];
+    eventually("the store takes a write", || store.transact_blocking(ops()).is_ok());
+}
+
+#[test]
+fn etcd_answers_random_transactions_as_the_model_does() {
+    eventually("an etcd answers them all", || {
+        let etcd = Etcd::new();
+        let store = StoreClient::etcd(&etcd.config());
+        eventually("etcd starts", || store.transact_blocking(Vec::new()).is_ok());
+        // A new etcd is at revision 1, and a new model at 0.
+        let mut model = MemoryStore::default();
+        let first = [Op::Put("a".into(), Vec::new())];
+        (0..2).for_each(|_| drop(model.transact(&first)));
+        store.transact_blocking(first.into()).is_ok() && compare(&store, model).is_ok()
+    });
+}
+
+#[test]
+fn the_embedded_store_answers_random_transactions_as_the_model_does() {
+    eventually("a store answers them all", || {
+        let folder = TempDir::new().unwrap();
+        let _server = StoreServer::start(folder.path()).unwrap();
+        let store = StoreClient::local(folder.path(), || ()).unwrap();
+        compare(&store, MemoryStore::default()).is_ok()
+    });
+}
+
+#[test]
+fn a_dead_member_of_etcd_is_passed_over_and_a_paused_etcd_is_given_up_on() {
+    let etcd = Etcd::new();
+    let mut config = etcd.config();
+    let dead = format!("https://127.0.0.1:{}", ports::reserve(1).unwrap());
+    config.urls.insert(0, dead.parse().unwrap());
+    let store = StoreClient::etcd(&config);
+    put(&store, "a", b"1");
+    etcd.signal(Signal::STOP);
+    eventually("a read fails", || value(&store, "a").is_none());
+    assert!(store.trouble().is_some());
+    etcd.signal(Signal::CONT);
+    eventually("it reads again", || value(&store, "a") == Some(b"1".into()));
+    assert_eq!(store.trouble(), None);
+}
+
+#[test]
+fn the_embedded_store_has_one_server_and_outlasts_it_in_a_folder_with_a_long_name() {
+    let parent = TempDir::new().unwrap();
+    let folder = parent.path().join("long".repeat(40));
+    let server = StoreServer::start(&folder).unwrap();
+    assert_eq!(StoreServer::start(&folder).err().unwrap().kind(), ErrorKind::WouldBlock);
+    let store = StoreClient::local(&folder, || ()).unwrap();
+    put(&store, "a", b"1");
+    drop(server);
+    assert_eq!(value(&store, "a"), None);
+    let mut next = None;
+    eventually("another server starts", || next.insert(StoreServer::start(&folder)).is_ok());
+    eventually("it reads again", || value(&store, "a") == Some(b"1".into()));
+}
+
+#[test]
+fn a_relay_starts_the_catalogs_process_which_outlives_it_and_ends_with_its_last_user() {
+    let folder = TempDir::new().unwrap();
+    let (relay, _) = Process::relay(&format!("--catalog {}", folder.path().display()));
+    let store = StoreClient::local(folder.path(), || ()).unwrap();
+    put(&store, "a", b"1");
+    relay.signal(Signal::STOP);
+    put(&store, "a", b"2");
+    drop(relay);
+    put(&store, "a", b"3");
+    drop(store);
+    eventually("the folder is free", || StoreServer::start(folder.path()).is_ok());
+}
