@@ -435,6 +435,8 @@ pub enum Reason {
     Removed,
     /// A guide has locked the call against newcomers.
     Locked,
+    /// A guide or the owner has ended the call, and the owner has not opened it again.
+    Ended,
 }
 
 impl Message {
