@@ -17,7 +17,7 @@ use crate::admission::base_reservation;
 use crate::admission::params::params;
 
 /// The most that all tracks of an ordinary take add up to: half as much again as 8K.
-const USUAL_TAKE_RATE: Rate = Rate::mbps(150.0);
+pub(super) const USUAL_TAKE_RATE: Rate = Rate::mbps(150.0);
 /// A relay must carry so many of an unusual base: a third of it then feeds two other relays.
 const LEAST_BASES: f64 = 6.0;
 /// What sound may add to the base.

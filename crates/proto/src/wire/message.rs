@@ -208,6 +208,18 @@ pub enum Message {
     Candidates {
         /// The relays' endpoints. Some may be dead.
         endpoints: Vec<Endpoint>,
+        /// A number for the zone of each. It leaves out the last ones, if those are in other regions.
+        #[serde(default)]
+        zones: Vec<usize>,
+    },
+    /// From a camera to a home: units of this take that come on this connection are for the recorder
+    /// alone, and have no part in the call. It replaces the last.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Backlog {
+        /// The take, which is not live.
+        take: TakeId,
+        /// What proves the take to be the camera's.
+        secret: TakeSecret,
     },
     /// From a home to the camera: whether it is cut off from all other relays. If it is, the camera
     /// should look for a better home. From any relay to a viewer who listens to voices, likewise: it

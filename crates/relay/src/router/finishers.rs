@@ -86,7 +86,7 @@ impl CallRouter {
                 return Err(misbehaved("a unit of a track that the take does not have"));
             }
             if homes.record.may_record(track) {
-                self.tap.record(&self.call, homes, Arc::new(unit), cx);
+                self.tap.record(&self.call, Some(homes), (homes.camera, Arc::new(unit)), cx);
             }
         }
         Ok(())

@@ -27,6 +27,16 @@ impl CallRouter {
         media: &Media<'_>,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
+        if let Some(source) = self.sources.get_mut(&conn)
+            && let Some((take, camera)) = source.backlog
+            && media.fragments.iter().all(|fragment| fragment.header.take == take)
+        {
+            for unit in source.receiver.on_media(cx.now, media, conn, cx.net).map_err(misbehaved)? {
+                let unit = (Some(camera), Arc::new(unit));
+                self.tap.record(&self.call, self.homes.as_deref(), unit, cx);
+            }
+            return Ok(());
+        }
         let take = self.homes.as_ref().map(|homes| homes.take.id);
         // Media may overtake the message that declares its take. Unacknowledged, it comes again.
         if media.fragments.iter().any(|fragment| Some(fragment.header.take) != take) {
@@ -66,7 +76,7 @@ impl CallRouter {
             self.advanced = cx.now;
         }
         if homes.record.may_record(header.track) && homes.include(cx.shard.id()) {
-            self.tap.record(&self.call, homes, unit.clone(), cx);
+            self.tap.record(&self.call, Some(homes), (homes.camera, unit.clone()), cx);
         }
         if is_new {
             cx.shard.counters.bytes_in += u64::from(header.size);

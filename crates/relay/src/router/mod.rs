@@ -309,8 +309,9 @@ impl CallRouter {
         (room, Destinations { call, links, decisions, shards, recording_camera })
     }
 
+    /// Whether it has a camera that has not come only to send a backlog.
     pub fn has_camera(&self) -> bool {
-        !self.sources.is_empty()
+        self.sources.values().any(|it| it.homes.is_some() || it.backlog.is_none())
     }
 
     /// Whether nothing at all refers to it.
@@ -345,6 +346,10 @@ impl CallRouter {
             Message::Homes(homes) => Homes { camera: Some(source.camera), ..*homes },
             Message::Catalog(catalog) if source.take == Some(catalog.take) => {
                 return self.on_catalog(*catalog, cx);
+            }
+            Message::Backlog { take, secret } => {
+                source.backlog = Some((take, CameraId::of(Some(secret), "")));
+                return Ok(());
             }
             _ => return Err(misbehaved("a camera may not send that")),
         };

@@ -38,6 +38,8 @@ pub(super) struct Source {
     pub take: Option<TakeId>,
     /// What it last declared.
     pub homes: Option<Homes>,
+    /// The take whose units it sends for the recorder alone, with that take's camera.
+    pub backlog: Option<(TakeId, CameraId)>,
     pub heard: Time,
     /// What it was last told is being watched.
     pub watched: Watched,
@@ -56,6 +58,7 @@ impl Source {
             camera,
             take: credentials.take(),
             homes: None,
+            backlog: None,
             heard: cx.now,
             watched: Watched::default(),
             partitioned: false,
@@ -99,7 +102,10 @@ impl Source {
 /// Where a call's camera should look for homes: first in the region where it has dialled.
 pub(crate) fn candidates(call: &CallName, shard: &ShardState) -> Message {
     let best = placement::rank_from(&shard.config.member.region, call, &shard.members, CANDIDATES);
+    let near = best.iter().take_while(|it| it.region == shard.config.member.region);
+    let zones = near.filter_map(|it| best.iter().position(|first| first.zone == it.zone));
     Message::Candidates {
+        zones: zones.collect(),
         endpoints: best.into_iter().map(|it| placement::router(call, it)).collect(),
     }
 }

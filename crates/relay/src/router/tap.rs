@@ -5,17 +5,19 @@
 use std::sync::Arc;
 
 use panorelay_proto::call::{CallName, Homes};
+use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use crate::context::Context;
 use crate::egress::MaxLevel;
+use crate::excess::USUAL_TAKE_RATE;
 use crate::limits::RateLimit;
 
 /// The most units kept for a recorder that does not collect them.
 const MAX_RECORDED: usize = 1 << 14;
-/// A camera may keep up this many times its declared rate, and get this far ahead of that: twice
-/// the backlog that it keeps.
+/// A camera may keep up this many times its declared rate, and get this far ahead of that. A longer
+/// backlog gives way to other calls, and its camera sends it again later.
 const EXCESS: f64 = 1.5;
 const BURST: TimeDelta = TimeDelta::ms(80_000);
 /// How long a camera that has gone beyond that has its recording at stake.
@@ -39,20 +41,23 @@ impl Tap {
     pub fn record(
         &mut self,
         call: &CallName,
-        homes: &Homes,
-        unit: Arc<Unit>,
+        homes: Option<&Homes>,
+        (camera, unit): (Option<CameraId>, Arc<Unit>),
         cx: &mut Context<'_>,
     ) {
         let (size, is_essential) = (unit.header.size, unit.header.track.is_essential());
-        let is_excess =
-            !self.limit.allows(cx.now, (homes.take.full_rate() * EXCESS).time_for(size as usize));
-        if is_excess {
+        let declared = homes.map_or(USUAL_TAKE_RATE, |homes| homes.take.full_rate());
+        let is_excess = !self.limit.allows(cx.now, (declared * EXCESS).time_for(size as usize));
+        if is_excess && homes.is_none() {
+            // A call that is not live has no share that it could be held to.
+            return;
+        } else if is_excess {
             self.excessive_until = cx.now + PENALTY;
         }
         self.bytes += f64::from(size);
         let has_room = cx.shard.curb(call).is_none_or(|curb| curb.max_level > MaxLevel::Base);
         if (has_room || (is_essential && !is_excess)) && cx.shard.recorded.len() < MAX_RECORDED {
-            cx.shard.recorded.push((call.clone(), homes.camera, unit));
+            cx.shard.recorded.push((call.clone(), camera, unit));
         }
     }
 
