@@ -46,7 +46,7 @@ impl Uploader {
             backoff * 2.0
         };
         (self.holdup.replaced_at, self.holdup.replace_wait) =
-            (now, backoff.clamp(params().min_move_backoff, params().max_move_backoff));
+            (Some(now), backoff.clamp(params().min_move_backoff, params().max_move_backoff));
         self.holdup.trend = LagTrend::default();
         Some(culprit.relay)
     }

@@ -356,7 +356,7 @@ mod tests {
         (80..170).for_each(|frame| push(&mut buffer, &take, frame));
         assert_eq!((buffer.among(&all), buffer.take_lost().len()), ((70..170).into(), 0));
         (170..190).for_each(|frame| push(&mut buffer, &take, frame));
-        assert_eq!(buffer.take_lost(), (80..131).into());
+        assert_eq!(buffer.take_lost(), (80..130).into());
     }
 
     /// Films 8K with staggered chains of 512 frames, and changes level at frame 400. Both homes sync

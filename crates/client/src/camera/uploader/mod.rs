@@ -73,6 +73,7 @@ pub struct Uploader {
     stays_until: Option<Time>,
     /// Whether nothing more of this take can ever be saved.
     abandoned: bool,
+    holdup: Holdup,
     /// The reasons for not saving that have been reported since a frame was last saved.
     reported_refusals: Vec<String>,
     outputs: Vec<Output>,
