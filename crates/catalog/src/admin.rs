@@ -1,0 +1,79 @@
+//! An operator's commands, which work on the store with no relay running.
+//!
+//! Run [`Overview::ops`], give the result to [`Overview::read`], and run the operations that a method
+//! returns. If they have not [taken effect](took_effect), something changed in between: begin again.
+
+use panorelay_proto::member::RelayId;
+use panorelay_store::{Applied, Op, Outcome, Revision};
+
+use crate::interface::CatalogError;
+use crate::keys;
+use crate::rebuild::Epoch;
+use crate::results::Results;
+use crate::roster::{DiskState, Roster};
+use crate::status::{AuditRecord, Status};
+
+/// The catalog has never heard of a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the catalog knows no relay {0}")]
+pub struct UnknownRelay(pub RelayId);
+
+/// All that the catalog holds besides takes, at one moment.
+#[derive(Clone, Debug)]
+pub struct Overview {
+    epoch: Option<Epoch>,
+    epoch_revision: Revision,
+    roster: Roster,
+    audit: AuditRecord,
+}
+
+impl Overview {
+    /// The transaction that reads one.
+    pub fn ops() -> Vec<Op> {
+        vec![Op::Get(keys::EPOCH.into()), Op::Get(keys::AUDIT.into()), Roster::default().refresh()]
+    }
+
+    /// Decodes the result of [`Self::ops`].
+    pub fn read(applied: Applied) -> Result<Self, CatalogError> {
+        let results = Results::new(Self::ops(), applied);
+        let mut roster = Roster::default();
+        roster.absorb(&results)?;
+        Ok(Self {
+            epoch: results.value(keys::EPOCH)?,
+            epoch_revision: results.revision_of(keys::EPOCH),
+            roster,
+            audit: results.value(keys::AUDIT)?.unwrap_or_default(),
+        })
+    }
+
+    /// The state of the catalog.
+    pub fn status(&self) -> Status {
+        Status::new(self.epoch.as_ref(), &self.roster, &self.audit)
+    }
+
+    /// Begins a rebuild, in which every relay reports all that it has. No record is dropped.
+    pub fn rebuild(&self, random: u64) -> Vec<Op> {
+        vec![Epoch::begin(random, self.epoch.as_ref(), self.epoch_revision)]
+    }
+
+    /// Gives up a relay's disk: its copies no longer count, and no rebuild waits for it. Its takes stay
+    /// in the catalog, so any loss fails their reads. A relay that still runs registers again.
+    pub fn remove_relay(&self, relay: RelayId) -> Result<Vec<Op>, UnknownRelay> {
+        let epoch = self.epoch.as_ref().ok_or(UnknownRelay(relay))?;
+        let awaited = epoch.awaited(&self.roster).contains(&relay).then(Default::default);
+        let mut record = self.roster.get(relay).cloned().or(awaited).ok_or(UnknownRelay(relay))?;
+        record.state = DiskState::Removed;
+        (record.report.epoch, record.report.is_done) = (epoch.number, true);
+        let unchanged = vec![
+            (keys::EPOCH.into(), self.epoch_revision),
+            (keys::ROSTER.into(), self.roster.version()),
+        ];
+        let then = self.roster.write([(relay, record)]);
+        Ok(vec![Op::If { unchanged, then, otherwise: Vec::new() }])
+    }
+}
+
+/// Whether the operations that a method of [`Overview`] returned have changed the store.
+pub fn took_effect(applied: &Applied) -> bool {
+    matches!(applied.outcomes[..], [Outcome::Then(_)])
+}

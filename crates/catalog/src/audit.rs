@@ -1,0 +1,268 @@
+//! The audit, which one relay runs for the cluster. It marks relays as down, and goes through all records
+//! a page at a time: it counts what is short, prompts holders, seals takes and has them retired.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{FrameSet, Key};
+use panorelay_proto::units::Time;
+use panorelay_store::{Op, Revision};
+
+use crate::ages::Ages;
+use crate::encoding::encode;
+use crate::interface::{CatalogError, Config, Event, Scope};
+use crate::keys;
+use crate::lookup::{Item, Lookup, MAX_PAGE};
+use crate::params::{params, spacing};
+use crate::progress::ProgressByTake;
+use crate::record::Record;
+use crate::results::{Results, if_unchanged};
+use crate::roster::{DiskState, RelayRecord, Roster};
+use crate::shortfall::Shortfall;
+use crate::status::{AuditRecord, Counts};
+use crate::update::{self, MAX_BATCH, MAX_RECORD_BYTES};
+
+/// What the auditor judges by.
+pub struct Context<'a> {
+    /// When the request was sent.
+    pub sent_at: Time,
+    pub config: &'a Config,
+    pub roster: &'a Roster,
+    pub ages: &'a Ages,
+}
+
+/// What the auditor has asked the store for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    Heartbeats,
+    Page,
+    Write,
+}
+
+#[derive(Clone, Debug)]
+struct Pass {
+    lookup: Lookup,
+    record: AuditRecord,
+}
+
+/// The auditor's state. It has one request under way at a time.
+#[derive(Clone, Debug)]
+pub struct Auditor {
+    step: Option<Step>,
+    pass: Option<Pass>,
+    /// The outcome of the last whole pass.
+    pub finished: Option<AuditRecord>,
+    /// Transactions that wait, each with the number of takes that it is about.
+    writes: VecDeque<(Vec<Op>, usize)>,
+    heartbeats_due: Time,
+    due: Time,
+}
+
+impl Auditor {
+    pub fn new(now: Time) -> Self {
+        let writes = VecDeque::new();
+        Self { step: None, pass: None, finished: None, writes, heartbeats_due: now, due: now }
+    }
+
+    pub fn deadline(&self) -> Time {
+        if self.step.is_some() { Time::NEVER } else { self.due.min(self.heartbeats_due) }
+    }
+
+    /// The next transaction, if one is due. `basis` is the present epoch and version of the roster.
+    pub fn poll(&mut self, now: Time, auditor: RelayId, basis: (u64, Revision)) -> Option<Vec<Op>> {
+        if now < self.deadline() {
+            return None;
+        }
+        if now >= self.heartbeats_due {
+            (self.step, self.heartbeats_due) = (Some(Step::Heartbeats), now + params().heartbeat);
+            return Some(keys::list_relays(keys::PROGRESS, Revision::ABSENT).collect());
+        }
+        if let Some((ops, takes)) = self.writes.pop_front() {
+            self.step = Some(Step::Write);
+            self.due = now + spacing(takes, params().reports_per_second / 2.0);
+            return Some(ops);
+        }
+        self.step = Some(Step::Page);
+        let pass = self.pass.get_or_insert_with(|| Pass {
+            lookup: Lookup::new(&Scope::All, None, MAX_PAGE),
+            record: AuditRecord { auditor, counted_for: Some(basis), counts: Counts::default() },
+        });
+        Some(pass.lookup.ops())
+    }
+
+    /// Takes in a reply. A write that has failed is left to the next pass.
+    pub fn absorb(
+        &mut self,
+        now: Time,
+        results: Result<&Results, CatalogError>,
+        context: &Context<'_>,
+        events: &mut Vec<Event>,
+    ) {
+        let step = self.step.take();
+        let outcome = results.and_then(|results| match step {
+            Some(Step::Heartbeats) => {
+                self.mark_down(now, results, context);
+                Ok(())
+            }
+            Some(Step::Page) => self.audit_page(now, results, context, events),
+            Some(Step::Write) | None => Ok(()),
+        });
+        if outcome.is_err() {
+            self.due = now + params().heartbeat;
+        }
+    }
+
+    fn mark_down(&mut self, now: Time, results: &Results, context: &Context<'_>) {
+        let has_stopped = |&(relay, record): &(RelayId, &RelayRecord)| {
+            let last_sign = results.revision_of(&keys::progress(relay));
+            let last_sign = last_sign.max(context.roster.revision_of(relay));
+            !record.is_down && context.ages.has_stopped(context.sent_at, last_sign)
+        };
+        let stopped = context.roster.iter().filter(has_stopped).take(MAX_BATCH);
+        let marked: Vec<_> = stopped
+            .map(|(id, record)| (id, RelayRecord { is_down: true, ..record.clone() }))
+            .collect();
+        if !marked.is_empty() {
+            self.writes.push_front((context.roster.write(marked), 0));
+            self.due = now;
+        }
+    }
+
+    fn audit_page(
+        &mut self,
+        now: Time,
+        results: &Results,
+        context: &Context<'_>,
+        events: &mut Vec<Event>,
+    ) -> Result<(), CatalogError> {
+        let Some(pass) = &mut self.pass else { return Ok(()) };
+        let Some(page) = pass.lookup.absorb(results)? else { return Ok(()) };
+        let mut work = PageWork::default();
+        for item in &page.items {
+            work.examine(item, context, &mut pass.record.counts);
+        }
+        events.extend(work.retirements.drain(..).take(MAX_BATCH));
+        self.writes.extend(work.into_transactions(results));
+
+        let is_settled = self.finished.as_ref().is_some_and(|last| {
+            last.counted_for.is_some_and(|(_, version)| version == context.roster.version())
+                && last.counts.frames_lacking_copies + last.counts.frames_in_one_zone == 0
+        });
+        let is_hurried = !is_settled && page.next.is_some();
+        self.due = now + params().heartbeat * if is_hurried { 0.1 } else { 1.0 };
+        pass.lookup = Lookup::new(&Scope::All, page.next.as_ref(), MAX_PAGE);
+        if page.next.is_none() {
+            self.finished = self.pass.take().map(|pass| pass.record);
+        }
+        Ok(())
+    }
+
+    /// Begins the next pass soon, since the roster has changed.
+    pub fn hurry(&mut self, now: Time) {
+        if self.writes.is_empty() {
+            self.due = self.due.min(now + params().heartbeat * 0.1);
+        }
+    }
+}
+
+/// What one page of records calls for.
+#[derive(Default)]
+struct PageWork {
+    /// Notices and seals.
+    ops: Vec<Op>,
+    /// For each writer that has stopped, the writes that take it off records.
+    evictions: BTreeMap<RelayId, Vec<Op>>,
+    retirements: Vec<Event>,
+}
+
+impl PageWork {
+    fn examine(&mut self, item: &Item, context: &Context<'_>, counts: &mut Counts) {
+        let (Item { key, record, revision }, roster) = (item, context.roster);
+        let is_older = |age| context.ages.is_older(context.sent_at, *revision, age);
+        let manifest = record.manifest(key);
+        let shortfall = Shortfall::of(record, roster, context.config.replicas);
+        if !record.deleted {
+            counts.add(&manifest, &shortfall);
+        }
+        let is_abandoned = is_older(params().seal_after);
+        let has_stopped = |&&writer: &&RelayId| {
+            is_abandoned
+                || roster.get(writer).is_some_and(|it| it.is_down || it.state == DiskState::Removed)
+        };
+        if let Some(&writer) = record.writers.iter().find(has_stopped) {
+            let evict = |record: &mut Record| record.writers.retain(|&other| other != writer);
+            self.evictions.entry(writer).or_default().push(rewrite(item, evict));
+        } else if is_abandoned && !record.deleted && !manifest.is_closed() {
+            self.ops.push(rewrite(item, |record| record.seal(key)));
+        } else {
+            self.prompt(key, record, shortfall.repairable(), context);
+        }
+        // A holder that is not listed would never hear of a deletion.
+        let is_needed = |holder| roster.of_holder(holder).is_some_and(RelayRecord::may_be_needed);
+        if context.config.has_archive
+            && is_older(params().retire_after)
+            && (manifest.is_closed() || record.deleted)
+            && record.progress.copies.on(is_needed).is_empty()
+            && record.is_replaced_by(&manifest)
+        {
+            self.retirements.push(Event::Retire(manifest));
+        }
+    }
+
+    /// Prompts one holder of each frame. They take turns, in case one cannot do it.
+    fn prompt(&mut self, key: &Key, record: &Record, mut frames: FrameSet, context: &Context<'_>) {
+        let copies = record.progress.copies.iter();
+        let mut up: Vec<_> = copies.filter(|&(holder, _)| context.roster.is_up(holder)).collect();
+        let turn =
+            context.sent_at.0.unsigned_abs() / params().relay_timeout.0.unsigned_abs().max(1);
+        let first = turn as usize % up.len().max(1);
+        up.rotate_left(first);
+        for (holder, held) in up {
+            if !frames.common(held).is_empty() {
+                frames = frames.without(held);
+                self.ops.push(update::notify(holder.relay, key));
+            }
+        }
+    }
+
+    /// A writer is taken off records only while its progress is as it was read, and that key is written
+    /// again, which fails the writer's next transaction.
+    fn into_transactions(self, results: &Results) -> Vec<(Vec<Op>, usize)> {
+        let evictions = self.evictions.into_iter().filter_map(|(writer, ops)| {
+            let (key, (mut ops, takes)) =
+                (keys::progress(writer), batches(ops).into_iter().next()?);
+            let empty = || encode(&ProgressByTake::default());
+            ops.push(Op::Put(
+                key.clone(),
+                results.entry(&key).map_or_else(empty, |it| it.value.clone()),
+            ));
+            let revision = results.revision_of(&key);
+            Some((vec![if_unchanged(key, revision, ops)], takes))
+        });
+        evictions.chain(batches(self.ops)).collect()
+    }
+}
+
+fn rewrite(Item { key, record, revision }: &Item, change: impl FnOnce(&mut Record)) -> Op {
+    let mut changed = record.clone();
+    change(&mut changed);
+    let ops = update::write(key, Some(record), Some(&changed), None);
+    if_unchanged(keys::take(keys::TAKES, key), *revision, ops)
+}
+
+/// Divides operations into transactions within the store's limits, and gives the length of each.
+fn batches(ops: Vec<Op>) -> Vec<(Vec<Op>, usize)> {
+    let (mut batches, mut bytes) = (Vec::<Vec<Op>>::new(), 0);
+    for op in ops {
+        let size = update::put_bytes(std::slice::from_ref(&op));
+        match batches.last_mut().filter(|it| it.len() < MAX_BATCH && bytes < MAX_RECORD_BYTES) {
+            Some(batch) => batch.push(op),
+            None => {
+                batches.push(vec![op]);
+                bytes = 0;
+            }
+        }
+        bytes += size;
+    }
+    batches.into_iter().map(|batch| (batch.len(), batch)).map(|(len, batch)| (batch, len)).collect()
+}

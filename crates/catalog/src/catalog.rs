@@ -1,0 +1,303 @@
+//! One relay's side of the catalog: what its recorder calls, and the requests that are under way.
+
+mod sequence;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::recording::{HeldTwice, Key, Manifest};
+use panorelay_proto::units::Time;
+use panorelay_store::{Op, Reply, Request, RequestId, Revision};
+
+use crate::ages::Ages;
+use crate::audit::{self, Auditor};
+use crate::encoding::decode;
+use crate::handover::Handover;
+use crate::interface::{CatalogError, Config, Drain, Event, Inventory, QueryId, Scope};
+use crate::job::Rank;
+use crate::lease::Lease;
+use crate::lookup::Lookup;
+use crate::params::params;
+use crate::progress::Progress;
+use crate::queries::{Answer, Queries};
+use crate::registration::Registration;
+use crate::results::Results;
+use crate::roster::{DiskState, RelayRecord};
+use crate::scan::Scan;
+use crate::status::Status;
+use crate::update::Commit;
+use crate::view::{Continuity, Memory, Position, View};
+use crate::writer::Writer;
+use sequence::Schedule;
+
+/// Whom a reply is for.
+#[derive(Clone, Copy, Debug)]
+enum Asker {
+    /// The main sequence, which has one transaction under way at a time.
+    Sequence,
+    Auditor,
+    Query(QueryId),
+}
+
+#[derive(Clone, Debug)]
+struct Sent {
+    asker: Asker,
+    at: Time,
+    position: Position,
+    roster_version: Revision,
+}
+
+/// One relay's side of the catalog. After any other call, and at its [deadline](Self::deadline), its
+/// driver calls [`Self::poll`] and then [`Self::events`].
+#[derive(Clone, Debug)]
+pub struct Catalog {
+    config: Config,
+    members: Option<BTreeSet<RelayId>>,
+    view: View,
+    ages: Ages,
+    registration: Registration,
+    writer: Writer,
+    scan: Scan,
+    handover: Option<Handover>,
+    queries: Queries,
+    lease: Lease,
+    auditor: Option<Auditor>,
+    schedule: Schedule,
+    sent: BTreeMap<RequestId, (Sent, Vec<Op>)>,
+    last_id: u64,
+    events: Vec<Event>,
+}
+
+impl Catalog {
+    /// A relay's catalog, once its disk is loaded. `memory` has the bytes of the last
+    /// [`Event::Remember`], or none.
+    pub fn new(config: Config, memory: &[u8]) -> Self {
+        let is_blank = memory.is_empty() && (config.is_new_disk || config.disk.is_none());
+        Self {
+            members: None,
+            view: View::new(config.relay, decode::<Memory>(memory).unwrap_or_default()),
+            ages: Ages::default(),
+            registration: Registration::new(&config, is_blank),
+            writer: Writer::default(),
+            scan: Scan::default(),
+            handover: None,
+            queries: Queries::default(),
+            lease: Lease::default(),
+            auditor: None,
+            schedule: Schedule::default(),
+            sent: BTreeMap::new(),
+            last_id: 0,
+            events: Vec::new(),
+            config,
+        }
+    }
+
+    /// Sets the cluster's members, all of which a rebuild waits for. The relay does not register before
+    /// the first call.
+    pub fn set_members(&mut self, members: &[Member]) {
+        self.members = Some(members.iter().filter(|it| !it.is_gone()).map(|it| it.id).collect());
+    }
+
+    /// Enters frames that two disks hold, and what `manifest` says of their take, such as its end. The
+    /// caller has checked that the receipts cover the frames. It replaces any commit of the take that still
+    /// waits, and is tried until [`Event::Saved`], [`Event::TooLarge`] or a tombstone answers it.
+    ///
+    /// `began` is when the take began by its camera's word. Without it, a take's rank is its number.
+    pub fn commit(
+        &mut self,
+        now: Time,
+        manifest: &Manifest,
+        held: &[HeldTwice],
+        began: Option<Time>,
+    ) {
+        let job = self.writer.job(&manifest.key());
+        let commit = Commit { manifest: manifest.clone(), progress: Progress::of(manifest, held) };
+        (job.demands.commit, job.committed_at) = (Some(commit), now);
+        let is_unranked = job.rank == Rank::Unsought && manifest.rank.is_none();
+        if let Some(began) = began.filter(|_| is_unranked && job.attachment.is_none()) {
+            job.rank = Rank::Sought;
+            self.last_id += 1;
+            self.queries.rank(now, QueryId(self.last_id), manifest, began);
+        }
+        if job.is_urgent(false) {
+            self.schedule.hurry(now);
+        }
+    }
+
+    /// Notes that a take's synced frames or its manifest have changed. Reports are paced, so it can be
+    /// called at every sync.
+    pub fn changed(&mut self, now: Time, key: &Key) {
+        let changed = &mut self.writer.job(key).changed;
+        *changed = Some((changed.map_or(now, |(first, _)| first), now));
+    }
+
+    /// Lists up to `limit` takes, and no more than [`MAX_PAGE`](crate::MAX_PAGE), with keys above `after`.
+    pub fn list(&mut self, now: Time, scope: Scope, after: Option<Key>, limit: usize) -> QueryId {
+        let id = QueryId(self.next_id());
+        self.queries.list(now, id, &scope, Lookup::new(&scope, after.as_ref(), limit));
+        id
+    }
+
+    /// Replaces a take's record by a tombstone, or makes one.
+    pub fn delete(&mut self, now: Time, key: Key) -> QueryId {
+        let id = QueryId(self.next_id());
+        self.writer.job(&key).demands.deletions.push((id, now + params().patience));
+        self.schedule.hurry(now);
+        id
+    }
+
+    /// Removes a take's record, unless it says more by now than the manifest of an [`Event::Retire`].
+    pub fn retire(&mut self, now: Time, manifest: Manifest) {
+        let key = manifest.key();
+        self.writer.job(&key).demands.retired = Some(manifest);
+        self.schedule.hurry(now);
+    }
+
+    /// Begins a drain. The disk must take no more frames.
+    pub fn close(&mut self, now: Time) {
+        if self.registration.state() == DiskState::Open {
+            self.registration.set_state(DiskState::Closed);
+            self.schedule.hurry(now);
+        }
+    }
+
+    /// How far the drain is.
+    pub fn drain(&self) -> Drain {
+        match (&self.handover, self.registration.state()) {
+            (_, DiskState::Open) => Drain::Open,
+            (Some(handover), _) if self.registration.is_stored(&self.view) => handover.state(),
+            _ => Drain::Pending(0),
+        }
+    }
+
+    /// Whether the store has this run of the relay, and so no longer counts any earlier disk of it.
+    pub fn is_registered(&self) -> bool {
+        let own = self.view.roster.get(self.config.relay);
+        own.is_some_and(|own| own.boot == self.config.seed)
+    }
+
+    /// Whether the store answered the relay's last transaction.
+    pub fn is_reachable(&self) -> bool {
+        self.schedule.is_reachable
+    }
+
+    /// The [`Config::seed`] of a relay's present run, if the store has answered lately and has that relay
+    /// as running. It may have died in the last few seconds.
+    pub fn presence(&self, now: Time, relay: RelayId) -> Option<u64> {
+        let is_fresh =
+            self.schedule.answered_at.is_some_and(|at| now - at < params().relay_timeout);
+        let record = self.view.roster.get(relay).filter(|it| !it.is_down && it.may_be_needed())?;
+        is_fresh.then_some(record.boot)
+    }
+
+    /// Whether a relay was open and running when the store last answered.
+    pub fn accepts_copies(&self, relay: RelayId) -> bool {
+        self.view.roster.get(relay).is_some_and(RelayRecord::accepts_copies)
+    }
+
+    /// The state of the cluster's catalog, as of the relay's last heartbeat.
+    pub fn status(&self) -> Status {
+        let status = || Status::new(self.view.epoch(), &self.view.roster, &self.lease.record);
+        self.is_reachable().then(status).unwrap_or_default()
+    }
+
+    /// What has happened since the last call.
+    pub fn events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// When [`Self::poll`] is next needed.
+    pub fn deadline(&self) -> Time {
+        let audit = self.auditor.as_ref().map_or(Time::NEVER, Auditor::deadline);
+        self.sequence_deadline().min(audit).min(self.queries.deadline(self.is_reachable()))
+    }
+
+    /// The requests that are due. Each needs exactly one [reply](Self::on_reply).
+    pub fn poll(
+        &mut self,
+        now: Time,
+        wall_clock_ms: u64,
+        inventory: &dyn Inventory,
+    ) -> Vec<Request> {
+        let mut asked = Vec::new();
+        if now >= self.sequence_deadline() {
+            let ops = self.next_transaction(now, wall_clock_ms, inventory);
+            asked.extend(ops.map(|ops| (Asker::Sequence, ops)));
+        }
+        let basis =
+            (self.view.memory.position.epoch.unwrap_or_default(), self.view.roster.version());
+        let audit = self.auditor.as_mut().and_then(|it| it.poll(now, self.config.relay, basis));
+        asked.extend(audit.map(|ops| (Asker::Auditor, vec![self.view.guarded(ops)])));
+        let queries = self.queries.poll(now, self.is_reachable());
+        asked.extend(queries.into_iter().map(|(id, ops)| (Asker::Query(id), ops)));
+        asked.into_iter().map(|(asker, ops)| self.request(now, asker, ops)).collect()
+    }
+
+    /// Takes in the store's answer to a request.
+    pub fn on_reply(&mut self, now: Time, reply: Reply) {
+        let Some((sent, ops)) = self.sent.remove(&reply.id) else { return };
+        let results = reply.result.map(|it| Results::new(ops, it)).map_err(CatalogError::from);
+        let results = results.as_ref().map_err(Clone::clone);
+        let roster_version = self.view.roster.version();
+        match sent.asker {
+            Asker::Sequence => self.absorb_transaction(now, &sent, results),
+            Asker::Auditor => {
+                let results = results.and_then(|it| self.continuous(now, &sent, it));
+                let (config, roster, ages) = (&self.config, &self.view.roster, &self.ages);
+                let context = audit::Context { sent_at: sent.at, config, roster, ages };
+                if let Some(auditor) = &mut self.auditor {
+                    auditor.absorb(now, results, &context, &mut self.events);
+                }
+            }
+            Asker::Query(id) => {
+                let results = results.and_then(|it| self.continuous(now, &sent, it));
+                self.absorb_query(now, id, results);
+            }
+        }
+        if let Some(auditor) = &mut self.auditor
+            && self.view.roster.version() != roster_version
+        {
+            auditor.hurry(now);
+        }
+    }
+
+    fn absorb_query(&mut self, now: Time, id: QueryId, results: Result<&Results, CatalogError>) {
+        match self.queries.absorb(now, id, results, &self.view) {
+            Some(Answer::Listed(listing)) => self.events.push(Event::Listed(id, listing)),
+            Some(Answer::Ranked(key, rank)) => {
+                self.writer.job(&key).rank = Rank::Found(rank);
+                self.schedule.hurry(now);
+            }
+            None => {}
+        }
+    }
+
+    /// Passes results on if the store has all that it had. Only the main sequence, whose replies come in
+    /// order, may start afresh if it has not.
+    fn continuous<'a>(
+        &mut self,
+        now: Time,
+        sent: &Sent,
+        results: &'a Results,
+    ) -> Result<&'a Results, CatalogError> {
+        match self.view.absorb(sent.position, results)? {
+            Continuity::Continuous => Ok(results),
+            Continuity::Broken => {
+                self.schedule.look_again(now);
+                Err(CatalogError::Rebuilding(Vec::new()))
+            }
+        }
+    }
+
+    fn request(&mut self, now: Time, asker: Asker, ops: Vec<Op>) -> Request {
+        let (id, ops) = (RequestId(self.next_id()), self.view.transaction(ops));
+        let (position, roster_version) = (self.view.memory.position, self.view.roster.version());
+        self.sent.insert(id, (Sent { asker, at: now, position, roster_version }, ops.clone()));
+        Request { id, ops }
+    }
+
+    fn next_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+}

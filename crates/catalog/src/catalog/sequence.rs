@@ -1,0 +1,283 @@
+//! A relay's main sequence of transactions. Each carries all that the relay has to write, and reads its
+//! news, so an idle relay makes one a second and a busy one few more.
+
+use panorelay_proto::recording::FrameSet;
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_store::{List, Op, Revision};
+
+use super::{Asker, Catalog, Sent};
+use crate::audit::Auditor;
+use crate::encoding::encode;
+use crate::handover::Handover;
+use crate::interface::{CatalogError, Event, Inventory};
+use crate::keys;
+use crate::params::{params, progress_interval, spacing};
+use crate::results::Results;
+use crate::roster::DiskState;
+use crate::scan::Scan;
+use crate::shortfall::{self, Shortfall};
+use crate::update::MAX_BATCH;
+use crate::view::{Continuity, Memory};
+use crate::writer::{Output, Settled, Turn};
+
+/// When the main sequence next has something to do.
+#[derive(Clone, Debug, Default)]
+pub struct Schedule {
+    pub is_reachable: bool,
+    pub answered_at: Option<Time>,
+    is_waiting: bool,
+    /// Whether the relay has worked out what it owes the present epoch.
+    has_joined: bool,
+    /// Since when something has needed a transaction at once.
+    urgent_since: Option<Time>,
+    not_before: Time,
+    progress_due: Time,
+    heartbeat_due: Time,
+    /// What the disk was last given to keep, and when.
+    remembered: Option<(Time, Memory)>,
+    /// Whether the relay has written more than heartbeats since then.
+    has_written: bool,
+}
+
+impl Schedule {
+    /// Has the next transaction made at once.
+    pub fn hurry(&mut self, now: Time) {
+        self.urgent_since.get_or_insert(now);
+    }
+
+    /// Has a transaction made at once, even if there is nothing to write.
+    pub fn look_again(&mut self, now: Time) {
+        self.heartbeat_due = self.heartbeat_due.min(now);
+    }
+}
+
+impl Catalog {
+    fn relay_count(&self) -> usize {
+        self.members.as_ref().map_or(1, |members| members.len().max(1))
+    }
+
+    pub(super) fn sequence_deadline(&self) -> Time {
+        let schedule = &self.schedule;
+        if schedule.is_waiting || self.members.is_none() {
+            return Time::NEVER;
+        }
+        let is_busy = self.writer.has_work()
+            || !self.view.is_ready()
+            || !self.scan.is_done()
+            || self.handover.as_ref().is_some_and(|handover| !handover.is_done);
+        let due = schedule.urgent_since.into_iter().chain(is_busy.then_some(schedule.progress_due));
+        due.fold(schedule.heartbeat_due, Time::min).max(schedule.not_before)
+    }
+
+    pub(super) fn next_transaction(
+        &mut self,
+        now: Time,
+        wall_clock_ms: u64,
+        inventory: &dyn Inventory,
+    ) -> Option<Vec<Op>> {
+        self.schedule.urgent_since = None;
+        let mut ops = Vec::new();
+        if self.view.epoch().is_some() && self.writer.knows_progress() {
+            let work = self.work(now, wall_clock_ms, inventory);
+            if work.is_empty() && self.view.is_ready() {
+                return None;
+            }
+            ops.push(self.view.guarded(work));
+        } else {
+            let number = self.config.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ self.next_id();
+            ops.extend(self.view.begin_epoch(number));
+        }
+        ops.push(Op::List(List::under(keys::inbox(self.config.relay), MAX_BATCH)));
+        ops.push(Op::Get(keys::AUDIT.into()));
+        self.schedule.is_waiting = true;
+        Some(ops)
+    }
+
+    /// All that the relay has to do in the present epoch.
+    fn work(&mut self, now: Time, wall_clock_ms: u64, inventory: &dyn Inventory) -> Vec<Op> {
+        if !std::mem::replace(&mut self.schedule.has_joined, true) {
+            let members = self.members.clone().unwrap_or_default();
+            self.registration.join(now, &self.view, &members, inventory);
+        }
+        let mut ops = Vec::from_iter(self.advance_scan(now, inventory));
+        let (relays, mut output) = (self.relay_count(), Output::default());
+        let turn = Turn {
+            now,
+            config: &self.config,
+            inventory,
+            is_ready: self.view.is_ready(),
+            is_recovery: self.registration.owes_report(),
+            may_write_progress: now >= self.schedule.progress_due,
+            must_write_progress: now >= self.schedule.heartbeat_due,
+        };
+        ops.extend(self.writer.ops(&turn, relays, &mut output));
+        if turn.may_write_progress {
+            self.schedule.progress_due = now + progress_interval(relays);
+        }
+        if self.writer.is_writing_progress() {
+            self.schedule.heartbeat_due = now + params().heartbeat;
+        }
+        if !output.settled.is_empty() {
+            self.schedule.hurry(now);
+        }
+        self.deliver(output);
+        ops.extend(self.registration.next_write(now, wall_clock_ms, &self.view));
+        if self.view.is_ready() && self.config.disk.is_some() {
+            let counts = self.auditor.as_ref().and_then(|auditor| auditor.finished.as_ref());
+            ops.extend(self.lease.renew(now, self.config.relay, counts));
+        }
+        ops
+    }
+
+    /// Moves the scan on, and with it the relay's report to a rebuild and its drain.
+    fn advance_scan(&mut self, now: Time, inventory: &dyn Inventory) -> Option<Op> {
+        let is_closed = self.registration.state() != DiskState::Open;
+        let may_drain =
+            is_closed && self.view.is_ready() && self.registration.is_stored(&self.view);
+        if may_drain && self.handover.is_none() {
+            (self.handover, self.scan) = (Some(Handover::default()), Scan::default());
+        }
+        let pace = match self.registration.owes_report() || is_closed {
+            true => TimeDelta::ZERO,
+            false => spacing(self.relay_count(), params().scans_per_second),
+        };
+        let read = self.scan.advance(now, pace, self.config.relay, inventory, &mut self.writer);
+        if self.scan.is_done() {
+            self.registration.finish_report(inventory);
+        }
+        if let Some(handover) = &mut self.handover {
+            handover.lacked_disks |=
+                shortfall::handover_copies(&self.view.roster, self.config.replicas) < 2;
+            handover.is_done = self.scan.is_done()
+                && !handover.is_waiting()
+                && !self.writer.has_unreported_changes();
+            let is_drained = handover.is_done && !handover.lacked_disks;
+            self.registration.set_state(if is_drained {
+                DiskState::Drained
+            } else {
+                DiskState::Closed
+            });
+            handover.recheck(now, &mut self.writer);
+        }
+        read
+    }
+
+    pub(super) fn absorb_transaction(
+        &mut self,
+        now: Time,
+        sent: &Sent,
+        results: Result<&Results, CatalogError>,
+    ) {
+        self.schedule.is_waiting = false;
+        let outcome =
+            results.and_then(|results| match self.view.absorb(sent.position, results)? {
+                Continuity::Continuous => self.absorb_results(now, sent, results),
+                Continuity::Broken => self.start_afresh(now, sent, results),
+            });
+        self.schedule.is_reachable = outcome.is_ok();
+        if let Err(error) = &outcome {
+            self.writer.fail();
+            self.ages.note_failure();
+            self.schedule.not_before = now + progress_interval(self.relay_count()) * 2.0;
+            self.schedule.look_again(now);
+            self.writer.expire_deletions(now, error, &mut self.events);
+        } else if !self.view.is_ready() {
+            self.writer.expire_deletions(now, &self.view.rebuilding(), &mut self.events);
+        }
+        if !self.view.is_ready() || !self.lease.is_held_by(self.config.relay) {
+            self.auditor = None;
+            self.sent.retain(|_, (sent, _)| !matches!(sent.asker, Asker::Auditor));
+        } else if self.auditor.is_none() {
+            self.auditor = Some(Auditor::new(now));
+        }
+    }
+
+    fn absorb_results(
+        &mut self,
+        now: Time,
+        sent: &Sent,
+        results: &Results,
+    ) -> Result<(), CatalogError> {
+        let mut output = Output::default();
+        self.writer.absorb(now, &self.config, results, &mut output)?;
+        self.schedule.answered_at = Some(now);
+        self.ages.note(now, results.revision);
+        self.lease.absorb(sent.at, results, &self.ages);
+        self.scan.absorb(self.config.relay, results);
+        self.schedule.has_written |= !output.events.is_empty() || !output.settled.is_empty();
+        self.deliver(output);
+        self.remember(now);
+        if !self.schedule.has_joined
+            || self.writer.is_urgent(self.view.is_ready())
+            || self.scan.is_due(now)
+            || self.lease.is_free() && self.view.is_ready()
+            || self.registration.next_write(now, 0, &self.view).is_some()
+        {
+            self.schedule.hurry(now);
+        }
+        Ok(())
+    }
+
+    /// Forgets all that was read from a store which has since been lost, restored or rebuilt.
+    fn start_afresh(
+        &mut self,
+        now: Time,
+        sent: &Sent,
+        results: &Results,
+    ) -> Result<(), CatalogError> {
+        self.writer.forget_store();
+        (self.ages, self.lease, self.scan, self.handover) = Default::default();
+        if self.registration.state() == DiskState::Drained {
+            self.registration.set_state(DiskState::Closed);
+        }
+        self.schedule.has_joined = false;
+        self.schedule.look_again(now);
+        self.view.reset(results, sent.roster_version != Revision::ABSENT)
+    }
+
+    /// Has the disk keep a new epoch at once, and other news once a heartbeat.
+    fn remember(&mut self, now: Time) {
+        let (schedule, memory) = (&mut self.schedule, &self.view.memory);
+        let is_due = schedule.remembered.as_ref().is_none_or(|(at, kept)| {
+            let has_news = schedule.has_written || kept.relays != memory.relays;
+            kept.position.epoch != memory.position.epoch
+                || has_news && now - *at >= params().heartbeat
+        });
+        if is_due {
+            (schedule.remembered, schedule.has_written) = (Some((now, memory.clone())), false);
+            self.events.push(Event::Remember(encode(memory)));
+        }
+    }
+
+    fn deliver(&mut self, mut output: Output) {
+        output.settled.iter().for_each(|settled| self.act_on(settled));
+        self.events.append(&mut output.events);
+    }
+
+    /// Tells the recorder what a record that is now up to date asks of it.
+    fn act_on(&mut self, Settled { key, record, demands, has_news }: &Settled) {
+        let (relay, roster) = (self.config.relay, &self.view.roster);
+        let mut frames = FrameSet::default();
+        if let Some(handover) = &mut self.handover {
+            let unsafe_frames = |record| shortfall::not_handed_over(record, roster, &self.config);
+            frames = record.as_ref().map(unsafe_frames).unwrap_or_default();
+            handover.set_lacking(key, !frames.is_empty());
+        }
+        let Some(record) = record else { return };
+        let listed = || record.listed(key, |holder| roster.may_exist(holder));
+        if *has_news || demands.notice {
+            self.events.push(Event::Record(listed()));
+        }
+        self.events
+            .extend(demands.deletions.iter().map(|&(id, _)| Event::Deleted(id, Ok(listed()))));
+        let is_draining = self.handover.is_some();
+        if demands.notice && !is_draining {
+            let own = record.progress.copies.on(|holder| holder.relay == relay);
+            frames = Shortfall::of(record, roster, self.config.replicas).repairable().common(&own);
+        }
+        if !frames.is_empty() {
+            let counts = |it| if is_draining { roster.is_open(it) } else { roster.is_up(it) };
+            self.events.push(Event::Repair { take: record.listed(key, counts), frames });
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! What one relay has yet to do to one take's record.
+
+use std::collections::BTreeSet;
+
+use panorelay_proto::recording::Manifest;
+use panorelay_proto::units::Time;
+use panorelay_store::Revision;
+
+use crate::interface::QueryId;
+use crate::params::params;
+use crate::progress::Holder;
+use crate::record::Record;
+use crate::update::Commit;
+
+/// Why a record must be brought up to date. A request takes these along, and brings them back if it fails.
+#[derive(Clone, Debug, Default)]
+pub struct Demands {
+    pub commit: Option<Commit>,
+    /// The relay's copy has changed, or its progress is to be moved into the record.
+    pub report: bool,
+    /// A scan has come to the take.
+    pub scan: bool,
+    /// The scan found it in the relay's index.
+    pub is_indexed: bool,
+    /// The relay's inbox names it.
+    pub notice: bool,
+    /// The deletions that wait, and when each fails.
+    pub deletions: Vec<(QueryId, Time)>,
+    /// The final manifest that the archive has.
+    pub retired: Option<Manifest>,
+}
+
+impl Demands {
+    /// Adds older demands that were not met.
+    pub fn restore(&mut self, mut older: Self) {
+        self.commit = self.commit.take().or(older.commit);
+        self.report |= older.report;
+        self.scan |= older.scan;
+        self.is_indexed |= older.is_indexed;
+        self.notice |= older.notice;
+        self.deletions.append(&mut older.deletions);
+        self.retired = self.retired.take().or(older.retired);
+    }
+}
+
+/// The search for a new take's rank.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Rank {
+    #[default]
+    Unsought,
+    Sought,
+    Found(u64),
+}
+
+/// The state of a relay that a take's record names as a writer, by a write of its own present run.
+#[derive(Clone, Debug)]
+pub struct Attachment {
+    /// The holders that the record listed.
+    pub holders: BTreeSet<Holder>,
+    pub written_at: Time,
+}
+
+/// One relay's work on one take. It is dropped once there is none.
+#[derive(Clone, Debug, Default)]
+pub struct Job {
+    /// The record as it was last read or written, or its absence.
+    pub known: Option<(Option<Record>, Revision)>,
+    pub demands: Demands,
+    pub rank: Rank,
+    pub attachment: Option<Attachment>,
+    pub committed_at: Time,
+    /// When the relay's copy first and last changed, since it was last reported.
+    pub changed: Option<(Time, Time)>,
+}
+
+impl Job {
+    /// Whether the waiting commit can go through the progress key. A take's first and last cannot, nor
+    /// the first to a new disk, which has to be indexed.
+    pub fn has_fast_commit(&self) -> bool {
+        let Some((commit, attachment)) = self.demands.commit.as_ref().zip(self.attachment.as_ref())
+        else {
+            return false;
+        };
+        !commit.manifest.is_closed()
+            && commit.progress.copies.iter().all(|(holder, _)| attachment.holders.contains(&holder))
+    }
+
+    /// Whether something waits for the record to be brought up to date. Deletions need a `ready` catalog.
+    pub fn is_urgent(&self, ready: bool) -> bool {
+        let demands = &self.demands;
+        demands.commit.is_some() && self.rank != Rank::Sought && !self.has_fast_commit()
+            || ready && !demands.deletions.is_empty()
+            || demands.scan
+            || demands.notice
+    }
+
+    pub fn needs_record(&self, ready: bool) -> bool {
+        self.is_urgent(ready) || self.demands.report || self.demands.retired.is_some()
+    }
+
+    /// Takes the demands that a write of the record can meet now.
+    pub fn take_demands(&mut self, ready: bool) -> Demands {
+        let mut taken = std::mem::take(&mut self.demands);
+        if self.rank == Rank::Sought {
+            self.demands.commit = taken.commit.take();
+        }
+        if !ready {
+            self.demands.deletions = std::mem::take(&mut taken.deletions);
+        }
+        taken.report |= self.changed.take().is_some();
+        taken
+    }
+
+    /// Whether the relay should stay a writer, since its camera has committed lately.
+    pub fn stays_attached(&self, now: Time) -> bool {
+        self.attachment.is_some() && now - self.committed_at < params().relay_timeout
+    }
+
+    /// Whether a writer must write the record: to leave it, or to keep the auditor from sealing it.
+    pub fn must_renew(&self, now: Time) -> bool {
+        self.attachment.as_ref().is_some_and(|attachment| {
+            !self.stays_attached(now) || now - attachment.written_at > params().seal_after * 0.5
+        })
+    }
+
+    pub fn is_finished(&self) -> bool {
+        !self.needs_record(true)
+            && self.demands.commit.is_none()
+            && self.attachment.is_none()
+            && self.changed.is_none()
+    }
+}

@@ -1,0 +1,43 @@
+//! The catalog: one record of which frames are saved, and on which disks.
+//!
+//! A camera is told that a frame is saved only when two disks have it and the store says so. A read
+//! returns what the store names, or fails.
+//!
+//! This crate has all knowledge of the keys, their values and the transactions on them, and does no
+//! I/O. Each recorder embeds a [`Catalog`], and an operator's commands use [`admin`].
+//! `docs/dev/catalog.md` describes the protocol.
+
+pub mod admin;
+mod ages;
+mod audit;
+mod catalog;
+mod encoding;
+mod handover;
+mod interface;
+mod job;
+mod keys;
+mod lease;
+mod lookup;
+mod params;
+mod progress;
+mod queries;
+mod rank;
+mod rebuild;
+mod record;
+mod registration;
+mod results;
+mod roster;
+mod scan;
+mod shortfall;
+mod status;
+mod update;
+mod view;
+mod writer;
+
+pub use catalog::Catalog;
+pub use interface::{
+    CatalogError, Config, Drain, Event, Inventory, Listing, QueryId, Scope, Stored,
+};
+pub use lookup::MAX_PAGE;
+pub use params::{POLICY, Params, params};
+pub use status::{Counts, State, Status};

@@ -1,0 +1,86 @@
+//! Reads a page of records, and in the same transaction the progress of all their writers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::Key;
+use panorelay_store::{List, MAX_OPS, Op, Revision};
+
+use crate::interface::{CatalogError, Scope};
+use crate::progress::ProgressByTake;
+use crate::record::Record;
+use crate::results::Results;
+use crate::{encoding, keys};
+
+/// The most takes in one page.
+pub const MAX_PAGE: usize = 500;
+
+/// A take's record with its writers' progress merged in.
+#[derive(Clone, Debug)]
+pub struct Item {
+    pub key: Key,
+    pub record: Record,
+    pub revision: Revision,
+}
+
+/// Takes by ascending key, and the last key if more follow.
+#[derive(Debug)]
+pub struct Page {
+    pub items: Vec<Item>,
+    pub next: Option<Key>,
+}
+
+/// The reading of one page. It takes a second transaction if the first finds takes with writers.
+#[derive(Clone, Debug)]
+pub struct Lookup {
+    list: List,
+    writers: BTreeSet<RelayId>,
+}
+
+impl Lookup {
+    pub fn new(scope: &Scope, after: Option<&Key>, limit: usize) -> Self {
+        let after = after.map(|key| keys::take(keys::TAKES, key));
+        let list = List { after, ..List::under(keys::scope(scope), limit.clamp(1, MAX_PAGE)) };
+        Self { list, writers: BTreeSet::new() }
+    }
+
+    fn reads_all_progress(&self) -> bool {
+        self.writers.len() > MAX_OPS / 2
+    }
+
+    pub fn ops(&self) -> Vec<Op> {
+        let mut ops = vec![Op::List(self.list.clone())];
+        if self.reads_all_progress() {
+            ops.extend(keys::list_relays(keys::PROGRESS, Revision::ABSENT));
+        } else {
+            ops.extend(self.writers.iter().map(|&writer| Op::Get(keys::progress(writer))));
+        }
+        ops
+    }
+
+    /// The page, or none if [`Self::ops`] must be run again.
+    pub fn absorb(&mut self, results: &Results) -> Result<Option<Page>, CatalogError> {
+        let mut items = Vec::new();
+        for entry in results.under(&self.list.prefix) {
+            let key = keys::take_of(&entry.key);
+            let key = key.ok_or_else(|| CatalogError::Unreadable(entry.key.clone()))?;
+            items.push(Item { key, record: encoding::read(entry)?, revision: entry.revision });
+        }
+        let writers: BTreeSet<_> = items.iter().flat_map(|it| it.record.writers.clone()).collect();
+        if !self.reads_all_progress() && !writers.is_subset(&self.writers) {
+            self.writers.extend(writers);
+            return Ok(None);
+        }
+        let mut progress = BTreeMap::<_, ProgressByTake>::new();
+        for writer in writers {
+            progress.insert(writer, results.value(&keys::progress(writer))?.unwrap_or_default());
+        }
+        for Item { key, record, .. } in &mut items {
+            let entries = record.writers.iter().filter_map(|writer| progress[writer].get(key));
+            entries.for_each(|entry| record.progress.merge(entry));
+        }
+        let has_more = results.has_more(&self.list.prefix) == Some(true);
+        let next = items.last().filter(|_| has_more).map(|item| item.key.clone());
+        Ok(Some(Page { items, next }))
+    }
+}

@@ -1,0 +1,139 @@
+//! The lookups that are under way: listings for readers, and searches for new takes' ranks.
+
+use std::collections::BTreeMap;
+
+use panorelay_proto::recording::{Key, Manifest};
+use panorelay_proto::units::Time;
+use panorelay_store::Op;
+
+use crate::interface::{CatalogError, Listing, QueryId, Scope};
+use crate::keys;
+use crate::lookup::{Lookup, MAX_PAGE, Page};
+use crate::params::params;
+use crate::rank;
+use crate::rebuild::Epoch;
+use crate::results::Results;
+use crate::roster::DiskState;
+use crate::view::View;
+
+#[derive(Clone, Debug)]
+enum Purpose {
+    Listing { is_of_all: bool, fails_at: Time },
+    Rank { key: Key, began: Time, began_ms: Option<u64>, least: u64 },
+}
+
+#[derive(Clone, Debug)]
+struct Query {
+    purpose: Purpose,
+    lookup: Lookup,
+    /// When to ask the store. Never, while it is being asked.
+    due: Time,
+}
+
+/// The outcome of a query.
+pub enum Answer {
+    Listed(Result<Listing, CatalogError>),
+    Ranked(Key, u64),
+}
+
+/// The queries of one relay. They run side by side.
+#[derive(Clone, Debug, Default)]
+pub struct Queries(BTreeMap<QueryId, Query>);
+
+impl Queries {
+    pub fn list(&mut self, now: Time, id: QueryId, scope: &Scope, lookup: Lookup) {
+        let (is_of_all, fails_at) = (*scope == Scope::All, now + params().patience);
+        let purpose = Purpose::Listing { is_of_all, fails_at };
+        self.0.insert(id, Query { purpose, lookup, due: now });
+    }
+
+    pub fn rank(&mut self, now: Time, id: QueryId, manifest: &Manifest, began: Time) {
+        let (key, began_ms) = (manifest.key(), manifest.began_ms);
+        let lookup = Lookup::new(&Scope::Call(key.call.clone()), None, MAX_PAGE);
+        let purpose = Purpose::Rank { least: key.take.0, key, began, began_ms };
+        self.0.insert(id, Query { purpose, lookup, due: now });
+    }
+
+    /// While the store is not `reachable`, ranks wait, so that an outage does not multiply requests.
+    pub fn deadline(&self, reachable: bool) -> Time {
+        let may_run = self.0.values().filter(|query| query.may_run(reachable));
+        may_run.map(|query| query.due).min().unwrap_or(Time::NEVER)
+    }
+
+    /// The operations of each query that is due.
+    pub fn poll(&mut self, now: Time, reachable: bool) -> Vec<(QueryId, Vec<Op>)> {
+        let due = self.0.iter_mut().filter(|(_, it)| it.due <= now && it.may_run(reachable));
+        due.map(|(&id, query)| {
+            query.due = Time::NEVER;
+            (id, query.lookup.ops())
+        })
+        .collect()
+    }
+
+    pub fn absorb(
+        &mut self,
+        now: Time,
+        id: QueryId,
+        results: Result<&Results, CatalogError>,
+        view: &View,
+    ) -> Option<Answer> {
+        let query = self.0.get_mut(&id)?;
+        query.due = now;
+        let answer =
+            results.and_then(|it| query.absorb(now, it, view)).unwrap_or_else(|error| {
+                query.due = now + params().min_interval * 2.0;
+                let is_over =
+                    matches!(query.purpose, Purpose::Listing { fails_at, .. } if now >= fails_at);
+                is_over.then_some(Answer::Listed(Err(error)))
+            })?;
+        self.0.remove(&id);
+        Some(answer)
+    }
+}
+
+impl Query {
+    fn may_run(&self, reachable: bool) -> bool {
+        reachable || matches!(self.purpose, Purpose::Listing { .. })
+    }
+
+    fn absorb(
+        &mut self,
+        now: Time,
+        results: &Results,
+        view: &View,
+    ) -> Result<Option<Answer>, CatalogError> {
+        let page = self.lookup.absorb(results);
+        match &mut self.purpose {
+            Purpose::Listing { is_of_all, .. } => {
+                let epoch = results.value::<Epoch>(keys::EPOCH)?.filter(|epoch| epoch.is_ready);
+                let epoch = epoch.ok_or_else(|| view.rebuilding())?;
+                Ok(page?.map(|page| Answer::Listed(Ok(listing(page, *is_of_all, &epoch, view)))))
+            }
+            Purpose::Rank { key, began, began_ms, least } => {
+                // Another take's damaged record must not keep this one from being saved.
+                let Ok(page) = page else { return Ok(Some(Answer::Ranked(key.clone(), *least))) };
+                let Some(Page { items, next }) = page else { return Ok(None) };
+                for other in items.iter().filter(|it| it.key != *key && !it.record.deleted) {
+                    let other = other.record.manifest(&other.key);
+                    *least = rank::least_beside(&other, now - *began, *began_ms).max(*least);
+                }
+                self.lookup = Lookup::new(&Scope::Call(key.call.clone()), next.as_ref(), MAX_PAGE);
+                Ok(next.is_none().then(|| Answer::Ranked(key.clone(), *least)))
+            }
+        }
+    }
+}
+
+fn listing(Page { items, next }: Page, is_of_all: bool, epoch: &Epoch, view: &View) -> Listing {
+    let roster = &view.roster;
+    let takes: Vec<_> =
+        items.iter().map(|it| it.record.listed(&it.key, |it| roster.may_exist(it))).collect();
+    let began_ms = takes.iter().map(|take| take.manifest.began_ms).min().flatten();
+    let is_later_call = !is_of_all && began_ms > Some(epoch.ready_ms);
+    Listing {
+        takes,
+        next,
+        with_archive: roster.those(|it| it.has_archive && it.state != DiskState::Removed),
+        warning: epoch.warning().filter(|_| !is_later_call),
+    }
+}

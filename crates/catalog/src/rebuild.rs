@@ -1,0 +1,83 @@
+//! Epochs. One begins whenever the store may lack something that it has confirmed: when it is new, lost
+//! or restored. Reads then fail until every relay has reported what it has.
+
+use std::collections::BTreeSet;
+
+use panorelay_proto::member::RelayId;
+use panorelay_store::{Op, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::encode;
+use crate::keys;
+use crate::results::{if_unchanged, put_empty};
+use crate::roster::{DiskState, RelayRecord, Roster};
+
+/// The value of [`keys::EPOCH`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// A random number.
+    pub number: u64,
+    /// Whether its rebuild is over.
+    pub is_ready: bool,
+    /// When that ended, in milliseconds since 1970.
+    pub ready_ms: u64,
+    /// The relays whose earlier disks it had to do without.
+    pub missing: BTreeSet<RelayId>,
+}
+
+impl Epoch {
+    /// Begins the epoch `number`, if the present one, or its absence, still has `revision`.
+    pub fn begin(number: u64, present: Option<&Self>, revision: Revision) -> Op {
+        let epoch = Self { number, ..Self::default() };
+        let mut ops = vec![epoch.put(), put_empty(keys::guard(number))];
+        ops.extend(present.map(|present| Op::Delete(keys::guard(present.number))));
+        if_unchanged(keys::EPOCH.into(), revision, ops)
+    }
+
+    pub fn put(&self) -> Op {
+        Op::Put(keys::EPOCH.into(), encode(self))
+    }
+
+    fn reporters<'a>(&self, roster: &'a Roster) -> impl Iterator<Item = &'a RelayRecord> + Clone {
+        roster.iter().map(|(_, record)| record).filter(|it| it.report.epoch == self.number)
+    }
+
+    /// The relays that have yet to report: all that the store or any reporter knows of.
+    pub fn awaited(&self, roster: &Roster) -> BTreeSet<RelayId> {
+        let mut known = roster.those(RelayRecord::may_be_needed);
+        known.extend(self.reporters(roster).flat_map(|record| &record.report.awaits));
+        &known - &roster.those(|it| it.report.epoch == self.number && it.report.is_done)
+    }
+
+    /// Whether nothing shows that the cluster has ever run before, although most of it has reported.
+    /// A new cluster then need not wait for a listed relay that was never started.
+    pub fn is_of_new_cluster(&self, roster: &Roster) -> bool {
+        let is_blank = |it: &RelayRecord| it.report.epoch == self.number && it.report.is_blank;
+        roster.iter().all(|(_, record)| is_blank(record) && record.report.is_done)
+            && roster.iter().count() > self.awaited(roster).len()
+    }
+
+    /// The epoch once its rebuild is over.
+    pub fn finished(&self, roster: &Roster, wall_clock_ms: u64) -> Self {
+        let is_missing = |record: &RelayRecord| {
+            let has_new_disk = record.report.is_blank && record.disk.is_some();
+            record.state == DiskState::Removed || has_new_disk || record.report.is_partial
+        };
+        let veterans = self.reporters(roster).filter(|record| !record.report.is_blank);
+        let known_before = veterans.flat_map(|record| &record.report.awaits).copied().collect();
+        let missing = &roster.those(is_missing) & &known_before;
+        Self { number: self.number, is_ready: true, ready_ms: wall_clock_ms, missing }
+    }
+
+    /// Why takes from before the rebuild may be missing, if they may. Every saved frame was on two
+    /// disks, so one missing disk hides nothing.
+    pub fn warning(&self) -> Option<String> {
+        let relays: Vec<_> = self.missing.iter().map(RelayId::to_string).collect();
+        (relays.len() > 1).then(|| {
+            format!(
+                "the catalog was rebuilt without the earlier disks of relays {}, so it lacks anything that only they had",
+                relays.join(", ")
+            )
+        })
+    }
+}

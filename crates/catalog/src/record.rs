@@ -1,0 +1,223 @@
+//! A take's record, and the ways in which it changes.
+
+use std::collections::BTreeSet;
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{
+    Archived, DiskId, Found, FrameSet, Holding, Key, Manifest, Mirrored,
+};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::Frame;
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{json, runs};
+use crate::progress::{Holder, Progress};
+
+/// All that the catalog knows of a take. Fields without a comment are those of a [`Manifest`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    #[serde(with = "json")]
+    take: Take,
+    pub rank: Option<u64>,
+    began_ms: Option<u64>,
+    /// The saved frames, and the copies of all frames.
+    pub progress: Progress,
+    /// The relays whose progress keys may have more.
+    pub writers: BTreeSet<RelayId>,
+    /// The frames that a rebuild found on some disk, and which may have been confirmed before it.
+    #[serde(with = "runs")]
+    found: FrameSet,
+    /// Where its copies belong.
+    pub region: String,
+    ends: Ends,
+    archive: InArchive,
+    pub deleted: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Ends {
+    settled: Frame,
+    ended: Option<Frame>,
+    presumed_end: Option<Frame>,
+    unsaved_end: Option<Frame>,
+    doubted_end: Option<Frame>,
+}
+
+impl Ends {
+    fn of(manifest: &Manifest) -> Self {
+        let Manifest { settled, ended, presumed_end, unsaved_end, doubted_end, .. } = *manifest;
+        Self { settled, ended, presumed_end, unsaved_end, doubted_end }
+    }
+}
+
+/// The stored form of [`Archived`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct InArchive {
+    #[serde(with = "runs")]
+    frames: FrameSet,
+    #[serde(with = "runs")]
+    differing: FrameSet,
+    ended: Option<Frame>,
+    reopened: Option<Frame>,
+    erased: bool,
+    mirror: Mirrored,
+}
+
+impl Record {
+    /// The record of a take with no frames.
+    pub fn new(take: &Take, region: &str) -> Self {
+        Self {
+            take: take.clone(),
+            rank: None,
+            began_ms: None,
+            progress: Progress::default(),
+            writers: BTreeSet::new(),
+            found: FrameSet::default(),
+            region: region.to_owned(),
+            ends: Ends::default(),
+            archive: InArchive::default(),
+            deleted: false,
+        }
+    }
+
+    /// The frames that a read must return.
+    pub fn owed(&self) -> FrameSet {
+        let mut owed = self.progress.saved.clone();
+        let is_final = self.ends.ended == Some(self.ends.settled)
+            && self.ends.presumed_end != self.ends.ended
+            && (owed.end() == self.ends.settled || self.ends.unsaved_end == self.ends.ended);
+        let found = self.found.since(if is_final { self.ends.settled } else { 0 });
+        for run in found.without(&self.progress.saved).runs() {
+            // Just after a gap, a frame's chain may begin with frames that no disk has.
+            let follows_gap = run.start > 0 && !owed.contains(run.start - 1);
+            let skipped = if follows_gap { self.take.chain_frames() } else { 0 };
+            owed.add(&(run.start.saturating_add(skipped)..run.end).into());
+        }
+        owed
+    }
+
+    /// The frames that are owed, or listed on any disk.
+    pub fn all_frames(&self) -> FrameSet {
+        self.owed().union(&self.progress.copies.on(|_| true))
+    }
+
+    /// The frames that a durable archive has.
+    pub fn archived(&self) -> &FrameSet {
+        &self.archive.frames
+    }
+
+    /// The relays that it lists for frames.
+    pub fn relays(&self) -> BTreeSet<RelayId> {
+        self.progress.copies.iter().map(|(holder, _)| holder.relay).collect()
+    }
+
+    /// How many frames the take has in so many seconds.
+    pub fn frames_in(&self, seconds: f64) -> Frame {
+        (self.take.fps * seconds) as Frame
+    }
+
+    /// The record as a manifest, whose `saved` has all that is owed.
+    pub fn manifest(&self, key: &Key) -> Manifest {
+        let InArchive { frames, differing, ended, reopened, erased, mirror } = self.archive.clone();
+        let archived = Archived { frames, differing, ended, reopened, erased, mirror };
+        let Ends { settled, ended, presumed_end, unsaved_end, doubted_end } = self.ends;
+        let mut manifest = Manifest {
+            camera: key.camera,
+            rank: self.rank,
+            began_ms: self.began_ms,
+            heard_ms: self.progress.heard_ms,
+            saved: self.owed(),
+            saved_by_level: self.progress.saved_by_level,
+            settled,
+            ended,
+            presumed_end,
+            unsaved_end,
+            doubted_end,
+            archived,
+            deleted: self.deleted,
+            ..Manifest::new(key.call.clone(), self.take.clone())
+        };
+        self.relays().into_iter().for_each(|relay| manifest.add_holder(relay));
+        manifest
+    }
+
+    /// The record as an item of a listing, with the copies of the chosen holders.
+    pub fn listed(&self, key: &Key, is_chosen: impl Fn(Holder) -> bool) -> Found {
+        let chosen = self.progress.copies.iter().filter(|&(holder, _)| is_chosen(holder));
+        let copies = chosen.map(|(Holder { relay, disk }, frames)| Holding {
+            relay,
+            disk: DiskId(disk),
+            frames: frames.clone().within_limit(),
+        });
+        Found {
+            manifest: self.manifest(key),
+            copies: copies.collect(),
+            uncertainty: Default::default(),
+            has_camera: false,
+        }
+    }
+
+    /// Merges what a relay's manifest says. Its saved frames count only where the record can say who
+    /// has them, and its end only with all those frames, so that no take seems complete too soon.
+    pub fn merge_manifest(&mut self, manifest: &Manifest) {
+        let mut merged = self.manifest(&manifest.key());
+        merged.merge(manifest);
+        (self.rank, self.began_ms) = (self.rank.or(manifest.rank), merged.began_ms);
+        self.progress.heard_ms = merged.heard_ms;
+        self.progress.saved_by_level = merged.saved_by_level;
+        let Archived { frames, differing, ended, reopened, erased, mirror } =
+            merged.archived.clone();
+        self.archive = InArchive { frames, differing, ended, reopened, erased, mirror };
+        let located = self.progress.copies.on(|_| true).union(self.archived());
+        self.progress.saved.add(&manifest.saved.common(&located));
+        if self.progress.saved.covers(&manifest.saved) {
+            self.ends = Ends::of(&merged);
+        }
+        if manifest.deleted {
+            self.delete();
+        }
+    }
+
+    /// Counts all that one disk knows of as owed, since the store that confirmed frames is lost.
+    pub fn recover(&mut self, manifest: &Manifest, frames: &FrameSet) {
+        self.progress.saved.add(&manifest.saved);
+        self.found = self.found.union(frames).without(&self.progress.saved);
+    }
+
+    /// Whether it has the end that a manifest gives the take, and all frames before that.
+    pub fn has_end_of(&self, manifest: &Manifest) -> bool {
+        manifest.is_closed()
+            && self.ends.ended >= manifest.ended
+            && self.progress.saved.covers(&manifest.saved)
+    }
+
+    /// Makes reads fail, since the take has frames that do not fit its record.
+    pub fn doubt(&mut self) {
+        self.ends = Ends { doubted_end: Some(Frame::MAX), ..Ends::default() };
+    }
+
+    /// Ends the take for a camera that is away. If that saves more, the take is open again.
+    pub fn seal(&mut self, key: &Key) {
+        let mut manifest = self.manifest(key);
+        manifest.presume_closed(self.all_frames().end());
+        self.ends = Ends::of(&manifest);
+    }
+
+    /// Turns it into a tombstone. Its copies stay listed until their holders have erased them.
+    pub fn delete(&mut self) {
+        self.deleted = true;
+        self.writers.clear();
+    }
+
+    /// Whether an archive that has `manifest`, with the frames that this calls archived, makes the
+    /// record needless.
+    pub fn is_replaced_by(&self, manifest: &Manifest) -> bool {
+        if self.deleted {
+            return manifest.deleted;
+        }
+        self.writers.is_empty()
+            && self.ends == Ends::of(manifest)
+            && manifest.saved.covers(&self.owed())
+            && manifest.archived.frames.covers(&self.all_frames())
+    }
+}

@@ -1,0 +1,122 @@
+//! A relay keeps its own record true, and ends a rebuild once nobody is awaited.
+
+use std::collections::BTreeSet;
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::units::Time;
+use panorelay_store::Op;
+
+use crate::interface::{Config, Inventory};
+use crate::keys;
+use crate::params::params;
+use crate::rebuild::Epoch;
+use crate::roster::{DiskState, RelayRecord, Report};
+use crate::view::View;
+
+/// What a relay's record should say.
+#[derive(Clone, Debug)]
+pub struct Registration {
+    relay: RelayId,
+    wanted: RelayRecord,
+    /// Whether the disk has known no epoch and no earlier release.
+    is_blank: bool,
+    joined_at: Time,
+}
+
+impl Registration {
+    pub fn new(config: &Config, is_blank: bool) -> Self {
+        let wanted = RelayRecord {
+            disk: config.disk.map(|disk| disk.0),
+            boot: config.seed,
+            zone: config.zone.clone(),
+            region: config.region.clone(),
+            has_archive: config.has_archive,
+            ..RelayRecord::default()
+        };
+        Self { relay: config.relay, wanted, is_blank, joined_at: Time::NEVER }
+    }
+
+    /// Finds out what the relay owes the view's epoch.
+    pub fn join(
+        &mut self,
+        now: Time,
+        view: &View,
+        members: &BTreeSet<RelayId>,
+        inventory: &dyn Inventory,
+    ) {
+        let Some(epoch) = view.epoch() else { return };
+        let stored = view.roster.get(self.relay).filter(|stored| {
+            stored.report.epoch == epoch.number
+                && stored.disk == self.wanted.disk
+                && stored.state != DiskState::Removed
+        });
+        let is_blank = std::mem::take(&mut self.is_blank);
+        let has_takes = inventory.key_after(None).is_some() || inventory.hides_takes();
+        // A blank disk has only frames from this run of the relay, which has known no other epoch.
+        let is_done = !has_takes || is_blank && epoch.is_ready;
+        let awaits = match is_blank && epoch.is_ready {
+            true => BTreeSet::new(),
+            false => members | &view.memory.relays,
+        };
+        let report = Report { epoch: epoch.number, is_done, is_blank, is_partial: false, awaits };
+        self.wanted.report = stored.map_or(report, |stored| stored.report.clone());
+        self.joined_at = now;
+    }
+
+    /// Whether the disk's takes have yet to be reported to this epoch.
+    pub fn owes_report(&self) -> bool {
+        !self.wanted.report.is_done
+    }
+
+    pub fn finish_report(&mut self, inventory: &dyn Inventory) {
+        if self.owes_report() {
+            self.wanted.report.is_done = true;
+            self.wanted.report.is_partial = inventory.hides_takes();
+        }
+    }
+
+    pub fn state(&self) -> DiskState {
+        self.wanted.state
+    }
+
+    pub fn set_state(&mut self, state: DiskState) {
+        self.wanted.state = state;
+    }
+
+    /// Whether the store has the record as it should be.
+    pub fn is_stored(&self, view: &View) -> bool {
+        view.epoch().is_some() && view.roster.get(self.relay) == Some(&self.wanted)
+    }
+
+    /// What to write next, if anything.
+    pub fn next_write(&self, now: Time, wall_clock_ms: u64, view: &View) -> Option<Op> {
+        let epoch = view.epoch()?;
+        let mut unchanged = vec![view.epoch_unchanged()];
+        let then = if !self.is_stored(view) {
+            let mut ops = view.roster.write([(self.relay, self.wanted.clone())]);
+            if epoch.is_ready && self.shows_rebuild_incomplete(view) {
+                ops.push(Epoch { is_ready: false, ..epoch.clone() }.put());
+            }
+            ops
+        } else if !epoch.is_ready && self.may_end_rebuild(now, epoch, view) {
+            unchanged.push((keys::ROSTER.into(), view.roster.version()));
+            vec![epoch.finished(&view.roster, wall_clock_ms).put()]
+        } else {
+            return None;
+        };
+        Some(Op::If { unchanged, then, otherwise: Vec::new() })
+    }
+
+    /// Whether a rebuild ended without this relay's takes, or without a relay that it remembers.
+    fn shows_rebuild_incomplete(&self, view: &View) -> bool {
+        let is_unknown = |relay: &RelayId| view.roster.get(*relay).is_none();
+        let mut others = self.wanted.report.awaits.iter().filter(|&&relay| relay != self.relay);
+        self.owes_report() || is_unknown(&self.relay) && others.any(is_unknown)
+    }
+
+    fn may_end_rebuild(&self, now: Time, epoch: &Epoch, view: &View) -> bool {
+        let has_waited = now - self.joined_at >= params().heartbeat * 2.0;
+        epoch.awaited(&view.roster).is_empty()
+            || has_waited && epoch.is_of_new_cluster(&view.roster)
+    }
+}

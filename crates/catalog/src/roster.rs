@@ -1,0 +1,153 @@
+//! The relays' records: which disk each has, where it stands, and whether its copies count.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::member::RelayId;
+use panorelay_store::{Op, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{self, encode};
+use crate::interface::CatalogError;
+use crate::keys;
+use crate::progress::Holder;
+use crate::results::{Results, if_unchanged, put_empty};
+
+/// Whether a relay's disk takes frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskState {
+    #[default]
+    Open,
+    /// It takes no more, and other relays that drain must not count on it.
+    Closed,
+    /// It is closed, and two other disks have all its frames, so a rebuild need not wait for it.
+    Drained,
+    /// An operator has given it up.
+    Removed,
+}
+
+/// What a relay has contributed to the rebuild of an epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub epoch: u64,
+    /// Whether all its takes have their records.
+    pub is_done: bool,
+    /// Whether its disk knew nothing of any earlier epoch or release.
+    pub is_blank: bool,
+    /// Whether its disk could not read all that it has.
+    pub is_partial: bool,
+    /// The relays that it knew of, which must report too.
+    pub awaits: BTreeSet<RelayId>,
+}
+
+/// One relay's record.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayRecord {
+    /// Its present disk. Copies that are listed for any other are gone.
+    pub disk: Option<u64>,
+    pub state: DiskState,
+    /// A number that differs at each of its starts.
+    pub boot: u64,
+    /// Whether the auditor has missed its heartbeats. Only the relay itself takes that back.
+    pub is_down: bool,
+    pub zone: String,
+    pub region: String,
+    pub has_archive: bool,
+    pub report: Report,
+}
+
+impl RelayRecord {
+    /// Whether it may have frames that no other disk has.
+    pub fn may_be_needed(&self) -> bool {
+        self.disk.is_some() && matches!(self.state, DiskState::Open | DiskState::Closed)
+    }
+
+    /// Whether new copies can go to it.
+    pub fn accepts_copies(&self) -> bool {
+        self.disk.is_some() && self.state == DiskState::Open && !self.is_down
+    }
+}
+
+/// A cache of all relays' records.
+#[derive(Clone, Debug, Default)]
+pub struct Roster {
+    relays: BTreeMap<RelayId, (RelayRecord, Revision)>,
+    /// The revision of [`keys::ROSTER`] that these belong to.
+    version: Revision,
+}
+
+impl Roster {
+    pub fn version(&self) -> Revision {
+        self.version
+    }
+
+    pub fn get(&self, relay: RelayId) -> Option<&RelayRecord> {
+        self.relays.get(&relay).map(|(record, _)| record)
+    }
+
+    pub fn revision_of(&self, relay: RelayId) -> Revision {
+        self.relays.get(&relay).map_or(Revision::ABSENT, |&(_, revision)| revision)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (RelayId, &RelayRecord)> + Clone {
+        self.relays.iter().map(|(&relay, (record, _))| (relay, record))
+    }
+
+    /// The relays whose records meet a condition.
+    pub fn those(&self, condition: impl Fn(&RelayRecord) -> bool) -> BTreeSet<RelayId> {
+        self.iter().filter(|(_, record)| condition(record)).map(|(relay, _)| relay).collect()
+    }
+
+    /// The record of a holder's relay, unless that disk has been replaced or given up.
+    pub fn of_holder(&self, holder: Holder) -> Option<&RelayRecord> {
+        let record = self.get(holder.relay)?;
+        (record.disk == Some(holder.disk) && record.state != DiskState::Removed).then_some(record)
+    }
+
+    /// Whether a reader should try a holder. One that cannot reach the store may have no record yet.
+    pub fn may_exist(&self, holder: Holder) -> bool {
+        self.get(holder.relay).is_none() || self.of_holder(holder).is_some()
+    }
+
+    /// Whether a holder's copies count towards those that a frame should have.
+    pub fn is_up(&self, holder: Holder) -> bool {
+        self.of_holder(holder).is_some_and(|record| !record.is_down)
+    }
+
+    /// Whether a relay that drains may count on a holder.
+    pub fn is_open(&self, holder: Holder) -> bool {
+        self.of_holder(holder).is_some_and(RelayRecord::accepts_copies)
+    }
+
+    /// Reads what has changed, which costs one comparison if nothing has.
+    pub fn refresh(&self) -> Op {
+        let changes = keys::list_relays(keys::RELAYS, self.version);
+        Op::If {
+            unchanged: vec![(keys::ROSTER.into(), self.version)],
+            then: Vec::new(),
+            otherwise: changes.chain([Op::Get(keys::ROSTER.into())]).collect(),
+        }
+    }
+
+    /// Takes in the results of [`Self::refresh`].
+    pub fn absorb(&mut self, results: &Results) -> Result<(), CatalogError> {
+        let version = results.revision_of(keys::ROSTER);
+        if version > self.version {
+            for entry in results.under(keys::RELAYS) {
+                let Some(relay) = keys::relay_of(&entry.key) else { continue };
+                self.relays.insert(relay, (encoding::read(entry)?, entry.revision));
+            }
+            self.version = version;
+        }
+        Ok(())
+    }
+
+    /// Writes those of these records that are still as cached. A transaction can do so only once.
+    pub fn write(&self, records: impl IntoIterator<Item = (RelayId, RelayRecord)>) -> Vec<Op> {
+        let write_one = |(relay, record)| {
+            let revision = self.revision_of(relay);
+            let put = Op::Put(keys::relay(relay), encode(&record));
+            if_unchanged(keys::relay(relay), revision, vec![put])
+        };
+        records.into_iter().map(write_one).chain([put_empty(keys::ROSTER)]).collect()
+    }
+}

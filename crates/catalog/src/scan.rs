@@ -1,0 +1,107 @@
+//! Compares a whole disk with the catalog, a batch at a time: first the takes that the disk has, and then
+//! those that the catalog lists it for.
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::Key;
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_store::{List, MAX_LIST, Op};
+
+use crate::interface::Inventory;
+use crate::keys;
+use crate::params::params;
+use crate::results::Results;
+use crate::update::MAX_BATCH;
+use crate::writer::Writer;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Disk,
+    Index,
+    /// Only the last batches remain.
+    Ending,
+    Done,
+}
+
+/// The comparison of one relay's disk. A new one begins at once.
+#[derive(Clone, Debug, Default)]
+pub struct Scan {
+    phase: Phase,
+    after: Option<Key>,
+    /// What remains of the last page of the index.
+    indexed: Vec<Key>,
+    due: Option<Time>,
+}
+
+impl Scan {
+    /// Whether every record has been set right.
+    pub fn is_done(&self) -> bool {
+        self.phase == Phase::Done
+    }
+
+    pub fn is_due(&self, now: Time) -> bool {
+        self.due.is_none_or(|due| now >= due)
+    }
+
+    /// Gives the writer its next batch, if it has finished the last. Returns the read of the index that
+    /// is needed first, if any. `pace` is the time that each take should add to the scan.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        pace: TimeDelta,
+        relay: RelayId,
+        inventory: &dyn Inventory,
+        writer: &mut Writer,
+    ) -> Option<Op> {
+        if !self.is_due(now) || writer.is_scanning() {
+            return None;
+        }
+        if self.is_done() {
+            *self = Self::default();
+        }
+        let batch = self.next_batch(inventory);
+        self.due = Some(now + pace * batch.len() as f64);
+        for key in &batch {
+            let job = writer.job(key);
+            (job.known, job.demands.scan) = (None, true);
+            job.demands.is_indexed = self.phase != Phase::Disk;
+        }
+        if batch.is_empty() && self.phase == Phase::Ending {
+            (self.phase, self.due) = (Phase::Done, Some(now + params().scan_interval));
+        }
+        (batch.is_empty() && self.phase == Phase::Index).then(|| {
+            let prefix = keys::index(relay);
+            let after = self.after.as_ref().map(|key| keys::take(&prefix, key));
+            Op::List(List { after, ..List::under(prefix, MAX_LIST) })
+        })
+    }
+
+    fn next_batch(&mut self, inventory: &dyn Inventory) -> Vec<Key> {
+        if self.phase == Phase::Disk {
+            let first = inventory.key_after(self.after.as_ref());
+            let keys = std::iter::successors(first, |key| inventory.key_after(Some(key)));
+            let batch: Vec<_> = keys.take(MAX_BATCH).collect();
+            self.after = batch.last().cloned();
+            if batch.is_empty() {
+                self.phase = Phase::Index;
+            }
+            return batch;
+        }
+        self.indexed.retain(|key| inventory.stored(key).is_none());
+        self.indexed.split_off(self.indexed.len().saturating_sub(MAX_BATCH))
+    }
+
+    /// Takes in the page of the index that was asked for, if one was.
+    pub fn absorb(&mut self, relay: RelayId, results: &Results) {
+        let prefix = keys::index(relay);
+        let Some(has_more) = results.has_more(&prefix).filter(|_| self.phase == Phase::Index)
+        else {
+            return;
+        };
+        self.indexed = results.under(&prefix).filter_map(|it| keys::take_of(&it.key)).collect();
+        self.after = self.indexed.last().cloned();
+        if !has_more {
+            self.phase = Phase::Ending;
+        }
+    }
+}

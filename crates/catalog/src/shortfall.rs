@@ -1,0 +1,101 @@
+//! Which frames of a take have too few copies, or have them in too few zones.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::recording::FrameSet;
+
+use crate::interface::Config;
+use crate::record::Record;
+use crate::roster::{RelayRecord, Roster};
+
+/// While a camera saves, its homes make the third copy, whose holder reports it within this time.
+const REPORT_LAG_SECONDS: f64 = 60.0;
+
+/// The frames of one take that are neither archived nor as safe as the cluster allows.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Shortfall {
+    /// Those that are owed, and that no relay which is up has.
+    pub unreachable: FrameSet,
+    /// Those that are owed, and that no relay has even if all come back.
+    pub lost: FrameSet,
+    /// Those that have a copy, and should have more.
+    pub few_copies: FrameSet,
+    /// Those whose copies are in one zone, although their region has another.
+    pub one_zone: FrameSet,
+}
+
+impl Shortfall {
+    pub fn of(record: &Record, roster: &Roster, replicas: usize) -> Self {
+        if record.deleted {
+            return Self::default();
+        }
+        let copies = &record.progress.copies;
+        let up = copies.iter().filter(|&(holder, _)| roster.is_up(holder));
+        let present = copies.on(|holder| roster.is_up(holder)).without(record.archived());
+        let (wanted_copies, wanted_zones) = wanted(roster, &record.region, replicas);
+        let fewer_than = |count| present.without(&in_at_least(count, up.clone().map(|it| it.1)));
+
+        let mut few_copies = fewer_than(wanted_copies);
+        if !record.writers.is_empty() {
+            let recent = present.end().saturating_sub(record.frames_in(REPORT_LAG_SECONDS));
+            few_copies = (few_copies.common(&copies.on(|holder| !roster.is_up(holder))))
+                .union(&few_copies.before(recent))
+                .union(&fewer_than(wanted_copies.min(2)));
+        }
+        let mut by_zone = BTreeMap::<_, FrameSet>::new();
+        for (holder, frames) in up.clone() {
+            by_zone.entry(roster.of_holder(holder).map(|it| &it.zone)).or_default().add(frames);
+        }
+        let unreachable = record.owed().without(record.archived()).without(&present);
+        Self {
+            lost: unreachable.without(&copies.on(|holder| roster.may_exist(holder))),
+            unreachable,
+            few_copies,
+            one_zone: present.without(&in_at_least(wanted_zones, by_zone.values())),
+        }
+    }
+
+    /// The frames that a holder should copy.
+    pub fn repairable(&self) -> FrameSet {
+        self.few_copies.union(&self.one_zone)
+    }
+}
+
+/// How many copies, and in how many zones, the relays that take copies can give a frame of a region.
+/// Copies leave the region only if it cannot hold two.
+fn wanted(roster: &Roster, region: &str, replicas: usize) -> (usize, usize) {
+    let open = roster.iter().map(|(_, record)| record).filter(|it| it.accepts_copies());
+    let near = open.clone().filter(|record| record.region == region);
+    let zones: BTreeSet<_> = near.clone().map(|record| &record.zone).collect();
+    (replicas.min(near.count()).max(open.take(2).count()), zones.len().min(2))
+}
+
+/// How many other open disks must have each frame before a closed one may go. The last copy is left to
+/// repair, since most relays that drain come back with their disks.
+pub fn handover_copies(roster: &Roster, replicas: usize) -> usize {
+    roster.those(RelayRecord::accepts_copies).len().min(replicas.max(2) - 1)
+}
+
+/// The frames of a take that keep a closed relay from going, saved or not.
+pub fn not_handed_over(record: &Record, roster: &Roster, config: &Config) -> FrameSet {
+    if record.deleted {
+        return FrameSet::default();
+    }
+    let copies = &record.progress.copies;
+    let open = copies.iter().filter(|&(holder, _)| roster.is_open(holder)).map(|it| it.1);
+    let safe = in_at_least(handover_copies(roster, config.replicas), open);
+    copies.on(|holder| holder.relay == config.relay).without(record.archived()).without(&safe)
+}
+
+/// The frames that are in at least `count` of the sets.
+fn in_at_least<'a>(count: usize, sets: impl Iterator<Item = &'a FrameSet>) -> FrameSet {
+    let mut by_count = vec![FrameSet::default(); count + 1];
+    by_count[0] = (0..u32::MAX).into();
+    for set in sets {
+        for count in (1..=count).rev() {
+            let promoted = by_count[count - 1].common(set);
+            by_count[count].add(&promoted);
+        }
+    }
+    by_count.swap_remove(count)
+}

@@ -1,0 +1,106 @@
+//! The health of the catalog and of all recordings, as an operator sees it.
+
+use std::collections::BTreeSet;
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{FrameSet, Manifest};
+use panorelay_store::Revision;
+use serde::{Deserialize, Serialize};
+
+use crate::rebuild::Epoch;
+use crate::roster::Roster;
+use crate::shortfall::Shortfall;
+
+/// Whether the catalog answers reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// Its store does not answer.
+    #[default]
+    Unreachable,
+    /// Relays are reporting what they have, or have yet to begin.
+    Rebuilding,
+    /// It does.
+    Ready,
+}
+
+/// What the auditor counted in one pass over all records. Archived frames need no copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// The takes in the catalog that are not deleted.
+    pub takes: u64,
+    /// Those of them that have not ended.
+    pub open_takes: u64,
+    /// Those of them with frames in any count below.
+    pub short_takes: u64,
+    /// The saved frames that have a copy, and fewer than the relays that are up could hold.
+    pub frames_lacking_copies: u64,
+    /// The saved frames whose copies are in one zone, although another of their region is up.
+    pub frames_in_one_zone: u64,
+    /// The saved frames that no relay which is up has.
+    pub unreachable_frames: u64,
+    /// Those of them that no relay has even if all come back.
+    pub lost_frames: u64,
+}
+
+impl Counts {
+    pub(crate) fn add(&mut self, manifest: &Manifest, shortfall: &Shortfall) {
+        let saved_of = |frames: &FrameSet| frames.common(&manifest.saved).len() as u64;
+        let short = shortfall.repairable().union(&shortfall.unreachable);
+        self.takes += 1;
+        self.open_takes += u64::from(!manifest.is_closed());
+        self.short_takes += u64::from(saved_of(&short) > 0);
+        self.frames_lacking_copies += saved_of(&shortfall.few_copies);
+        self.frames_in_one_zone += saved_of(&shortfall.one_zone);
+        self.unreachable_frames += saved_of(&shortfall.unreachable);
+        self.lost_frames += saved_of(&shortfall.lost);
+    }
+}
+
+/// The value of the audit key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditRecord {
+    /// The relay that has the lease.
+    pub auditor: RelayId,
+    /// The epoch and the version of the roster by which the counts were made.
+    pub counted_for: Option<(u64, Revision)>,
+    pub counts: Counts,
+}
+
+/// The state of the whole cluster's catalog.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Whether it answers reads.
+    pub state: State,
+    /// The relays that a rebuild waits for.
+    pub awaited: BTreeSet<RelayId>,
+    /// The relays that may have frames, and whose heartbeats have stopped.
+    pub down: BTreeSet<RelayId>,
+    /// The last audit's counts.
+    pub counts: Counts,
+    /// Whether those were made since a relay last came, went or changed its disk.
+    pub is_audited: bool,
+    /// Why takes from before the last rebuild may be missing, if they may.
+    pub warning: Option<String>,
+}
+
+impl Status {
+    pub(crate) fn new(epoch: Option<&Epoch>, roster: &Roster, audit: &AuditRecord) -> Self {
+        let Some(epoch) = epoch else {
+            return Self { state: State::Rebuilding, ..Self::default() };
+        };
+        Self {
+            state: if epoch.is_ready { State::Ready } else { State::Rebuilding },
+            awaited: if epoch.is_ready { BTreeSet::new() } else { epoch.awaited(roster) },
+            down: roster.those(|record| record.is_down && record.may_be_needed()),
+            counts: audit.counts,
+            is_audited: audit.counted_for == Some((epoch.number, roster.version())),
+            warning: epoch.warning(),
+        }
+    }
+
+    /// Whether every saved frame is known to have all the copies and zones that it can have.
+    pub fn is_clean(&self) -> bool {
+        self.state == State::Ready && self.is_audited && self.counts.short_takes == 0
+    }
+}

@@ -1,0 +1,179 @@
+//! One change to one take's record: what the record becomes, and the operations that write it.
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{Key, Manifest};
+use panorelay_store::{Op, Revision};
+
+use crate::encoding::encode;
+use crate::interface::{Config, Stored};
+use crate::keys;
+use crate::progress::{Holder, Progress};
+use crate::record::Record;
+use crate::results::put_empty;
+
+/// The most records in one transaction. It leaves each room for [`MAX_SIDE_KEYS`] more operations.
+pub const MAX_BATCH: usize = 64;
+/// The most index and inbox keys that are written with one record. A holder that gets no
+/// notice learns the news at its next scan.
+const MAX_SIDE_KEYS: usize = 32;
+/// A commit may not make a record larger than this, which takes about a thousand gaps.
+const MAX_COMMITTED_BYTES: usize = 16 << 10;
+/// Nothing may make a record larger than this, and a batch ends once its records have as much together.
+pub const MAX_RECORD_BYTES: usize = 192 << 10;
+
+/// A camera's request to have frames confirmed.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    pub manifest: Manifest,
+    pub progress: Progress,
+}
+
+/// All that one relay has to say of a take at one moment.
+pub struct Update<'a> {
+    pub key: &'a Key,
+    pub config: &'a Config,
+    /// What its disk has.
+    pub stored: Option<Stored>,
+    /// Whether that is its report to a rebuild.
+    pub is_recovery: bool,
+    /// The take's entry in its progress key.
+    pub progress: Option<&'a Progress>,
+    pub commit: Option<&'a Commit>,
+    pub rank: Option<u64>,
+    /// Whether it will go on committing through its progress key.
+    pub is_writer: bool,
+    pub deletes: bool,
+    /// The final manifest that it has put in the archive.
+    pub retired: Option<&'a Manifest>,
+}
+
+/// The commit would make the record too large.
+pub struct TooLarge;
+
+impl Update<'_> {
+    /// What a record becomes. None stands for no record.
+    pub fn apply(&self, old: Option<&Record>) -> Result<Option<Record>, TooLarge> {
+        let Some(mut record) = old.cloned().or_else(|| self.new_record()) else { return Ok(None) };
+        if let Some(progress) =
+            self.progress.filter(|_| record.writers.contains(&self.config.relay))
+        {
+            record.progress.merge(progress);
+        }
+        if self.deletes {
+            record.delete();
+        }
+        if let Some(commit) = self.commit.filter(|_| !record.deleted) {
+            record.rank = record.rank.or(self.rank);
+            record.progress.merge(&commit.progress);
+            record.merge_manifest(&commit.manifest);
+            if !commit.progress.saved.is_empty() && encode(&record).len() > MAX_COMMITTED_BYTES {
+                return Err(TooLarge);
+            }
+        }
+        record.writers.remove(&self.config.relay);
+        record.writers.extend((self.is_writer && !record.deleted).then_some(self.config.relay));
+        let mut reported = record.clone();
+        self.report(&mut reported);
+        if encode(&reported).len() <= MAX_RECORD_BYTES {
+            record = reported;
+        } else if self.is_recovery {
+            record.doubt();
+        }
+        let is_retired = self.retired.is_some_and(|manifest| record.is_replaced_by(manifest));
+        Ok((!is_retired).then_some(record))
+    }
+
+    /// Whether a record says more than the relay's own manifest.
+    pub fn is_news(&self, record: &Record) -> bool {
+        let stored = self.stored.as_ref().map(|stored| &stored.manifest);
+        stored.or(self.commit.map(|commit| &commit.manifest)).is_some_and(|own| {
+            let mut merged = own.clone();
+            merged.merge(&record.manifest(self.key));
+            Manifest { holders: own.holders.clone(), heard_ms: own.heard_ms, ..merged } != *own
+        })
+    }
+
+    /// An empty record, if the take needs one. A manifest that outlives its frames does not bring a
+    /// retired take back.
+    fn new_record(&self) -> Option<Record> {
+        let needs_record = |Stored { manifest, frames }: &&Stored| {
+            let archived = &manifest.archived;
+            let is_archived = !archived.is_empty() && archived.frames.covers(&manifest.saved);
+            !frames.is_empty()
+                || if manifest.deleted {
+                    !archived.erased
+                } else {
+                    self.is_recovery && !is_archived
+                }
+        };
+        let tombstone = self.deletes.then(|| Manifest::tombstone(self.key.clone()));
+        let manifest = (self.commit.map(|commit| &commit.manifest))
+            .or(self.stored.as_ref().filter(needs_record).map(|stored| &stored.manifest))
+            .or(tombstone.as_ref())?;
+        Some(Record::new(&manifest.take, &self.config.region))
+    }
+
+    /// Lists this relay for exactly what its disk has. That never shrinks what is owed, so a disk that
+    /// has been rolled back need not be recognised as such.
+    fn report(&self, record: &mut Record) {
+        let relay = self.config.relay;
+        record.progress.copies.remove(relay);
+        let (Some(stored), Some(disk)) = (&self.stored, self.config.disk) else { return };
+        record.progress.copies.add(Holder { relay, disk: disk.0 }, &stored.frames);
+        if self.is_recovery {
+            record.recover(&stored.manifest, &stored.frames);
+        }
+        record.merge_manifest(&stored.manifest);
+    }
+}
+
+/// The operations that replace a record, keep the index in step, and tell holders other than `author`
+/// what they must act on.
+pub fn write(
+    key: &Key,
+    old: Option<&Record>,
+    new: Option<&Record>,
+    author: Option<RelayId>,
+) -> Vec<Op> {
+    let name = keys::take(keys::TAKES, key);
+    let [before, after] = [old, new].map(|record| record.map(Record::relays).unwrap_or_default());
+    let in_index = |&relay| keys::take(&keys::index(relay), key);
+    let mut ops = vec![new.map_or(Op::Delete(name.clone()), |new| Op::Put(name, encode(new)))];
+    ops.extend(after.difference(&before).map(in_index).map(put_empty));
+    ops.extend(before.difference(&after).map(in_index).map(Op::Delete));
+    if old.zip(new).is_some_and(|(old, new)| concerns_holders(key, old, new)) {
+        let others = after.iter().filter(|&&relay| Some(relay) != author);
+        ops.extend(others.map(|&relay| notify(relay, key)));
+    }
+    ops.truncate(MAX_SIDE_KEYS);
+    ops
+}
+
+/// Whether a take has been deleted, has ended or has lost a writer. The last matters since a writer's
+/// receipts may list a holder for frames that it has since lost or dropped.
+fn concerns_holders(key: &Key, old: &Record, new: &Record) -> bool {
+    new.deleted != old.deleted
+        || !old.writers.is_subset(&new.writers)
+        || new.manifest(key).is_closed() && !old.manifest(key).is_closed()
+}
+
+/// Asks a relay to read a take's record.
+pub fn notify(relay: RelayId, key: &Key) -> Op {
+    put_empty(keys::take(&keys::inbox(relay), key))
+}
+
+/// Does `then` if a take's record still has a revision, and otherwise reads it.
+pub fn if_record_unchanged(key: &Key, revision: Revision, then: Vec<Op>) -> Op {
+    let name = keys::take(keys::TAKES, key);
+    Op::If { unchanged: vec![(name.clone(), revision)], then, otherwise: vec![Op::Get(name)] }
+}
+
+/// The size of the values that operations may put.
+pub fn put_bytes(ops: &[Op]) -> usize {
+    let of_one = |op: &Op| match op {
+        Op::Put(key, value) => key.len() + value.len(),
+        Op::If { then, otherwise, .. } => put_bytes(then) + put_bytes(otherwise),
+        Op::Get(_) | Op::List(_) | Op::Delete(_) => 0,
+    };
+    ops.iter().map(of_one).sum()
+}

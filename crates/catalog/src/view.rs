@@ -1,0 +1,161 @@
+//! What one relay knows of the store as a whole, and how it notices that the store has gone back.
+
+use std::collections::BTreeSet;
+
+use panorelay_proto::member::RelayId;
+use panorelay_store::{Op, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::interface::CatalogError;
+use crate::keys;
+use crate::rebuild::Epoch;
+use crate::results::Results;
+use crate::roster::{DiskState, RelayRecord, Roster};
+
+/// How far a relay has seen the store come. In the same epoch, no later request finds less.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub epoch: Option<u64>,
+    pub revision: Revision,
+    /// The revision of the relay's own progress key, which other writers cannot make up for.
+    pub own_revision: Revision,
+}
+
+/// What a relay keeps on its disk, so that a restart does not make it forget.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memory {
+    pub position: Position,
+    /// The relays that a rebuild would have to hear from.
+    pub relays: BTreeSet<RelayId>,
+}
+
+/// What a reply shows of the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Continuity {
+    /// It has all that it had when the request was sent.
+    Continuous,
+    /// It has another epoch, or none, or has gone back. Nothing that was cached holds.
+    Broken,
+}
+
+/// One relay's cache of the epoch and the roster.
+#[derive(Clone, Debug)]
+pub struct View {
+    relay: RelayId,
+    pub memory: Memory,
+    pub roster: Roster,
+    epoch: Option<Epoch>,
+    epoch_revision: Revision,
+    /// Whether the store has no epoch, or has gone back within one.
+    needs_epoch: bool,
+}
+
+impl View {
+    pub fn new(relay: RelayId, memory: Memory) -> Self {
+        let (roster, epoch_revision) = Default::default();
+        Self { relay, memory, roster, epoch: None, epoch_revision, needs_epoch: false }
+    }
+
+    /// The store's epoch, if it has one that can be trusted.
+    pub fn epoch(&self) -> Option<&Epoch> {
+        self.epoch.as_ref().filter(|_| !self.needs_epoch)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.epoch().is_some_and(|epoch| epoch.is_ready)
+    }
+
+    /// The comparison that holds while the epoch's value is as cached.
+    pub fn epoch_unchanged(&self) -> (String, Revision) {
+        (keys::EPOCH.into(), self.epoch_revision)
+    }
+
+    /// Why reads fail while the catalog is not ready.
+    pub fn rebuilding(&self) -> CatalogError {
+        let awaited = self.epoch().map(|epoch| epoch.awaited(&self.roster));
+        CatalogError::Rebuilding(awaited.into_iter().flatten().collect())
+    }
+
+    /// Makes operations take effect only in the present epoch, however late they land.
+    pub fn guarded(&self, ops: Vec<Op>) -> Op {
+        let guard = keys::guard(self.memory.position.epoch.unwrap_or_default());
+        Op::If { unchanged: vec![(guard, Revision::ABSENT)], then: Vec::new(), otherwise: ops }
+    }
+
+    /// Begins an epoch, if the store needs one.
+    pub fn begin_epoch(&self, number: u64) -> Option<Op> {
+        self.needs_epoch.then(|| Epoch::begin(number, self.epoch.as_ref(), self.epoch_revision))
+    }
+
+    /// A whole transaction: `ops`, between the reads by which its reply is judged.
+    pub fn transaction(&self, ops: impl IntoIterator<Item = Op>) -> Vec<Op> {
+        let before = Op::Get(keys::progress(self.relay));
+        let after = [Op::Get(keys::EPOCH.into()), self.roster.refresh()];
+        [before].into_iter().chain(ops).chain(after).collect()
+    }
+
+    /// Takes in the reply to a transaction that was sent at `sent`, unless that is [`Continuity::Broken`].
+    pub fn absorb(
+        &mut self,
+        sent: Position,
+        results: &Results,
+    ) -> Result<Continuity, CatalogError> {
+        let epoch: Option<Epoch> = results.value(keys::EPOCH)?;
+        let number = epoch.as_ref().map(|epoch| epoch.number);
+        let own_revision = results.revision_of(&keys::progress(self.relay));
+        if number.is_none() || number != sent.epoch || number != self.memory.position.epoch {
+            return Ok(Continuity::Broken);
+        }
+        self.needs_epoch |= results.revision < sent.revision || own_revision < sent.own_revision;
+        if self.needs_epoch {
+            return Ok(Continuity::Broken);
+        }
+        self.roster.absorb(results)?;
+        if results.revision_of(keys::EPOCH) > self.epoch_revision {
+            (self.epoch, self.epoch_revision) = (epoch, results.revision_of(keys::EPOCH));
+        }
+        let position = &mut self.memory.position;
+        position.revision = position.revision.max(results.revision);
+        if results.was_written(&keys::progress(self.relay)) {
+            position.own_revision = position.own_revision.max(results.revision);
+        }
+        self.remember_relays();
+        Ok(Continuity::Continuous)
+    }
+
+    /// Starts afresh from a reply that was [`Continuity::Broken`]. It must be newer than any that this
+    /// was called with before. Its roster is whole only if the cache was empty, so it may take two.
+    pub fn reset(&mut self, results: &Results, had_roster: bool) -> Result<(), CatalogError> {
+        let epoch: Option<Epoch> = results.value(keys::EPOCH)?;
+        let number = epoch.as_ref().map(|epoch| epoch.number);
+        let is_new = number.is_some() && number != self.memory.position.epoch;
+        self.roster = Roster::default();
+        if is_new && had_roster {
+            *self = Self::new(self.relay, self.memory.clone());
+            return Ok(());
+        }
+        (self.epoch, self.epoch_revision) = (epoch, results.revision_of(keys::EPOCH));
+        self.needs_epoch = !is_new || self.has_left(number, results)?;
+        if !self.needs_epoch {
+            self.memory.position = Position { epoch: number, ..Position::default() };
+            self.absorb(self.memory.position, results)?;
+        }
+        Ok(())
+    }
+
+    /// Whether this relay took part in an epoch before the one that it remembers. The store is then a
+    /// backup from before the last rebuild.
+    fn has_left(&self, epoch: Option<u64>, results: &Results) -> Result<bool, CatalogError> {
+        let own: Option<RelayRecord> = results.value(&keys::relay(self.relay))?;
+        let took_part =
+            own.is_some_and(|it| Some(it.report.epoch) == epoch && it.state != DiskState::Removed);
+        Ok(took_part && self.memory.position.epoch.is_some())
+    }
+
+    fn remember_relays(&mut self) {
+        if self.is_ready() {
+            self.memory.relays.clear();
+        }
+        self.memory.relays.append(&mut self.roster.those(RelayRecord::may_be_needed));
+    }
+}
