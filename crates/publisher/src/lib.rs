@@ -2,13 +2,22 @@
 //! `panorelay ingest` share.
 
 mod config;
+mod ending;
+mod link;
 mod publisher;
+mod report;
+mod spool;
+mod tally;
 
 use std::time::SystemTime;
 
 use panorelay_proto::unit::TakeId;
 
-pub use self::config::{Config, Progress, Report};
+pub use self::config::{Config, Saving};
+pub use self::ending::Unfinished;
+pub use self::report::{Progress, Report};
+pub use self::spool::Spool;
+pub use self::tally::Refused;
 pub use self::publisher::Publisher;
 
 /// Milliseconds since 1970, so that a camera that restarts begins a later take.

@@ -1,0 +1,39 @@
+//! What a publisher can leave undone.
+
+use std::path::PathBuf;
+
+use panorelay_client::camera::Unsaved;
+
+use crate::spool::Spool;
+
+/// A publisher has ended without having saved every frame. The worst of these is reported.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unfinished {
+    /// Frames were given up, and have been named.
+    #[error("{0} frames were not saved")]
+    Lost(usize),
+    /// Frames wait in the spool, for the call's next publisher.
+    #[error("{frames} frames are not saved yet, and wait in the spool {}", folder.display())]
+    Spooled {
+        /// How many.
+        frames: usize,
+        /// The spool.
+        folder: PathBuf,
+    },
+    /// Two relays hold every frame, but the catalog was out of reach.
+    #[error("{0} frames are on two relays' disks, but the catalog has yet to confirm them")]
+    Unconfirmed(usize),
+}
+
+impl Unfinished {
+    /// All that is undone, the worst first.
+    pub(crate) fn all(lost: usize, unsaved: Unsaved, spool: Option<&Spool>) -> Vec<Self> {
+        let spooled = |spool: &Spool| Self::Spooled { frames: unsaved.spooled, folder: spool.folder().into() };
+        let undone = [
+            (lost > 0).then_some(Self::Lost(lost)),
+            spool.filter(|_| unsaved.spooled > 0).map(spooled),
+            (unsaved.unconfirmed > 0).then_some(Self::Unconfirmed(unsaved.unconfirmed)),
+        ];
+        undone.into_iter().flatten().collect()
+    }
+}

@@ -1,0 +1,158 @@
+//! One publisher's part of a spool: the takes of its call that it has begun or resumed.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use panorelay_client::camera::{FrameInfo, SpoolEvent, SpoolRequest, SpooledTake, TakeState};
+use panorelay_proto::call::CallName;
+use panorelay_proto::recording::{FrameSet, Key, RecordedFrame};
+
+use super::folder::{Spool, list};
+use super::segment;
+use super::take::{Destination, StateFile, TakeFolder};
+
+/// A segment is a few seconds of a call. While saving keeps up, it is mostly removed before the kernel has
+/// written it out.
+const SEGMENT_BYTES: u64 = 8 << 20;
+
+pub(crate) struct CallSpool {
+    spool: Spool,
+    folder: PathBuf,
+    destination: Destination,
+    takes: BTreeMap<Key, TakeFolder>,
+    /// What has gone wrong since these were last taken.
+    pub problems: Vec<String>,
+    /// What the user should know of takes that stay in the spool.
+    pub notices: Vec<String>,
+}
+
+impl CallSpool {
+    pub fn new(spool: Spool, call: &CallName, destination: Destination) -> Self {
+        let folder = spool.folder().join(call.as_str());
+        let (takes, problems, notices) = Default::default();
+        Self { spool, folder, destination, takes, problems, notices }
+    }
+
+    /// Takes over the takes that no publisher is saving, oldest first.
+    pub fn adopt(&mut self) -> Vec<SpooledTake> {
+        let mut adopted = Vec::new();
+        for path in list(&self.folder).unwrap_or_default() {
+            if !path.is_dir() || self.spool.set_aside.lock().contains(&path) {
+                continue;
+            }
+            match self.adopt_take(&path) {
+                Ok(take) => adopted.extend(take),
+                Err(error) => {
+                    self.problems.push(format!("cannot resume {}: {error}", path.display()));
+                    self.spool.set_aside.lock().insert(path);
+                }
+            }
+        }
+        adopted
+    }
+
+    fn adopt_take(&mut self, path: &Path) -> io::Result<Option<SpooledTake>> {
+        let Some((mut folder, file)) = TakeFolder::adopt(path)? else { return Ok(None) };
+        let StateFile::First { destination, mut state } = file;
+        let key = state.manifest.key();
+        let is_in_place = self.folder.ends_with(key.call.as_str()) && !self.takes.contains_key(&key);
+        if !state.manifest.is_valid() || !is_in_place {
+            return Err(io::Error::other("it is a copy, or no take of this call"));
+        }
+        if !self.spool.is_shared {
+            state.catalog = None;
+        } else if !destination.overlaps(&self.destination) {
+            self.set_aside(folder);
+            return Ok(None);
+        }
+        let frames = folder.scan()?;
+        self.takes.insert(key, folder);
+        Ok(Some(SpooledTake { state: *state, frames }))
+    }
+
+    fn set_aside(&mut self, take: TakeFolder) {
+        self.notices.push(format!(
+            "{} is left alone, since it was meant for another cluster. To save it to this one, give --spool {}",
+            take.path.display(),
+            self.spool.folder().display()
+        ));
+        self.spool.set_aside.lock().insert(take.path);
+    }
+
+    /// Carries out a request of the camera, and returns its answer if it has one.
+    pub fn serve(&mut self, key: &Key, request: SpoolRequest) -> Option<SpoolEvent> {
+        let (answer, error) = match request {
+            SpoolRequest::Checkpoint { state, needed, sync } => {
+                (None, self.checkpoint(key, state, &needed, sync).err())
+            }
+            SpoolRequest::Write(info, whole) => match self.write(key, info, &whole) {
+                Ok(()) => (Some(SpoolEvent::Written(info.frame)), None),
+                Err(error) => (Some(SpoolEvent::NotWritten(info.frame)), Some(error)),
+            },
+            SpoolRequest::Read(frame) => match self.take(key).and_then(|take| take.read(frame)) {
+                Ok(whole) => (Some(SpoolEvent::Read(whole)), None),
+                Err(error) if segment::is_damage(&error) => (Some(SpoolEvent::Damaged(frame)), Some(error)),
+                Err(error) => (Some(SpoolEvent::NotRead(frame)), Some(error)),
+            },
+            SpoolRequest::Remove => (None, self.takes.remove(key)?.remove().err()),
+            SpoolRequest::SetAside => {
+                let take = self.takes.remove(key)?;
+                self.set_aside(take);
+                (None, None)
+            }
+        };
+        let folder = self.spool.folder().display();
+        self.problems.extend(error.map(|error| match error.kind() {
+            io::ErrorKind::StorageFull => format!("the spool {folder} is full: {error}"),
+            _ => format!("the spool {folder} fails: {error}"),
+        }));
+        answer
+    }
+
+    fn take(&mut self, key: &Key) -> io::Result<&mut TakeFolder> {
+        self.takes.get_mut(key).ok_or_else(|| io::Error::other("the take's folder could not be made"))
+    }
+
+    fn checkpoint(
+        &mut self,
+        key: &Key,
+        state: Box<TakeState>,
+        needed: &FrameSet,
+        sync: bool,
+    ) -> io::Result<()> {
+        let take = match self.takes.entry(key.clone()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let name = format!("{}-{}", key.take.0, key.camera.unwrap_or_default());
+                entry.insert(TakeFolder::create(self.folder.join(name))?)
+            }
+        };
+        let destination = self.destination.clone();
+        let written = take.write_state(&StateFile::First { destination, state });
+        // On a full disk, only this makes room for the next state.
+        take.release(needed)?;
+        written.and_then(|()| if sync { take.sync() } else { Ok(()) })
+    }
+
+    fn write(&mut self, key: &Key, info: FrameInfo, whole: &RecordedFrame) -> io::Result<()> {
+        let (limit, bytes) = (self.spool.limit_bytes, u64::from(info.bytes));
+        let full = |why: String| Err(io::Error::new(io::ErrorKind::StorageFull, why));
+        if self.takes.values().map(TakeFolder::bytes).sum::<u64>() + bytes > limit {
+            return full(format!("a call may have {} GB there (--spool-gb)", limit as f64 / 1e9));
+        } else if self.spool.free_bytes()? < bytes {
+            return full("its disk has no room to spare".into());
+        }
+        // Room comes back by whole segments, so even a small spool has several.
+        let segment_bytes = SEGMENT_BYTES.min(limit / 16);
+        self.take(key)?.append(info.frame, &segment::encode(info, whole), segment_bytes)
+    }
+}
+
+impl Drop for CallSpool {
+    fn drop(&mut self) {
+        // It fails, as it should, if any take is left.
+        _ = fs::remove_dir(&self.folder);
+    }
+}

@@ -1,0 +1,76 @@
+//! Where a spool is, and how large it may get.
+
+use std::collections::BTreeSet;
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{env, io};
+
+use panorelay_proto::call::CallName;
+use parking_lot::Mutex;
+
+/// A spool leaves this much of its disk free, or a tenth of a small one. Relays may share the disk, and
+/// need room in order to empty the spool.
+const RESERVE_BYTES: u64 = 1_000_000_000;
+
+/// A folder in which frames wait. Clones stand for the same spool.
+#[derive(Clone, Debug)]
+pub struct Spool {
+    folder: PathBuf,
+    /// The most that one call's publisher keeps there.
+    pub(super) limit_bytes: u64,
+    /// Whether it may have takes that are meant for other clusters.
+    pub(super) is_shared: bool,
+    /// The takes that this process has found it cannot resume.
+    pub(super) set_aside: Arc<Mutex<BTreeSet<PathBuf>>>,
+}
+
+impl Spool {
+    /// A spool whose takes are all meant for one cluster. It is an error if it cannot be written.
+    pub fn open(folder: PathBuf, limit_bytes: u64) -> io::Result<Self> {
+        let is_writable = || Ok(rustix::fs::access(&folder, rustix::fs::Access::WRITE_OK)?);
+        create_private(&folder).and_then(|()| is_writable()).map_err(|error| {
+            let why = format!("cannot write the spool {}: {error}", folder.display());
+            io::Error::new(error.kind(), why)
+        })?;
+        Ok(Self { folder, limit_bytes, is_shared: false, set_aside: Arc::default() })
+    }
+
+    /// The spool of this service or user, whatever clusters it publishes to.
+    pub fn of_user(limit_bytes: u64) -> Self {
+        let path_in = |name| env::var_os(name).map(PathBuf::from).filter(|it| it.is_absolute());
+        let in_home = || env::home_dir().unwrap_or_default().join(".local/state");
+        let of_user = || path_in("XDG_STATE_HOME").unwrap_or_else(in_home).join("panorelay");
+        let folder = path_in("STATE_DIRECTORY").unwrap_or_else(of_user).join("spool");
+        Self { folder, limit_bytes, is_shared: true, set_aside: Arc::default() }
+    }
+
+    /// Where it is.
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// The calls of which it may have takes.
+    pub fn calls(&self) -> Vec<CallName> {
+        let name = |path: PathBuf| path.file_name()?.to_str()?.parse().ok();
+        list(&self.folder).unwrap_or_default().into_iter().filter_map(name).collect()
+    }
+
+    /// How much more its disk can spare.
+    pub(super) fn free_bytes(&self) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(&self.folder)?;
+        let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
+        Ok((disk.f_bavail * disk.f_frsize).saturating_sub(reserve))
+    }
+}
+
+/// Makes a folder, and any above it, that other users cannot look into.
+pub(super) fn create_private(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)
+}
+
+/// What a folder has, in the order of the names.
+pub(super) fn list(folder: &Path) -> io::Result<BTreeSet<PathBuf>> {
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
+}
