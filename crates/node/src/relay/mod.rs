@@ -134,7 +134,9 @@ impl Relay {
             egress.clone(),
         )?;
         let (_event_log, events) = EventLog::start()?;
-        let outputs = shard::Outputs { tap, egress, turns: turns.clone(), events, decisions };
+        let catalog = settings.catalog.clone();
+        let outputs =
+            shard::Outputs { tap, egress, turns: turns.clone(), events, decisions, catalog };
         let threads = shard::spawn_all(
             &member,
             sockets,

@@ -18,6 +18,7 @@ use crate::clock;
 use crate::recording::Tap;
 use crate::runner::{Handle, Runner, Running};
 use crate::socket::Socket;
+use crate::store::StoreClient;
 use crate::transport::{Config, Host};
 
 /// Waking a thread costs as much as sealing a burst, so a shard wakes at most this often.
@@ -42,6 +43,9 @@ pub(super) struct Outputs {
     pub events: EventSink,
     /// What guides have decided, if the relay has a file for that.
     pub decisions: Option<DecisionFile>,
+    /// The same for the whole cluster, if that has a catalog.
+    #[expect(dead_code)]
+    pub catalog: Option<StoreClient>,
 }
 
 /// Starts a shard on each socket, in a thread of its own.
@@ -206,7 +210,8 @@ mod tests {
         let (log, events) = EventLog::start().unwrap();
         // Dropping it would wait for the sink.
         std::mem::forget(log);
-        let outputs = Outputs { tap, egress, turns: metrics::turns(), events, decisions: file };
+        let turns = metrics::turns();
+        let outputs = Outputs { tap, egress, turns, events, decisions: file, catalog: None };
         let runner = Runner::new(socket(), Host::new(&transport, new_shard(now)), TICK).unwrap();
         let after_poll = AfterPoll::new(0, vec![runner.handle()], outputs, BEFORE);
         let now = after_poll.window_start;
