@@ -117,7 +117,6 @@ impl Publisher {
         self.is_overtaken = true;
         if self.config.record.is_on() {
             let (camera, news) = (self.link.camera.clone(), self.link.news());
-            camera.act(|now, camera, net| camera.withdraw(now, net))?;
             let encode = move || {
                 let (take, outcome) = (live.encoder().take().id, encode_rest(live, &camera, &news));
                 camera.act(move |now, camera, _| camera.finish_earlier(now, take))?;
@@ -185,24 +184,13 @@ impl Publisher {
         let ended = clock::now();
         let mut encoded = if self.is_overtaken { self.await_backlogs() } else { Ok(()) };
         self.link.camera.act(move |now, camera, _| end(camera, now))?;
-        self.review()?;
-        // A refusal that comes only now has stopped nothing.
-        let accepted = self.check_refusal();
         encoded = encoded.and(self.await_backlogs());
         let saved = self.see_saved();
-        let was_heard = self.has_purpose();
-        if was_heard {
-            self.tally.notice(format!("Ended after {}", self.tally.progress(ended)));
+        if self.has_purpose() && self.tally.refused.as_ref().is_none_or(|it| it.was_live) {
+            (self.config.report)(Report::Notice(format!("Ended after {}", self.tally.progress(ended))));
         }
-        if let (Err(_), Err(refused)) = (&saved, &accepted) {
-            self.tally.warn(refused);
-        }
-        self.take_news();
-        saved.and(accepted).and(encoded)?;
-        if self.tally.live_since.is_none() {
-            self.check_refusal()?;
-        }
-        ensure!(was_heard, "no relay answered");
+        saved.and(self.check_refusal()).and(encoded)?;
+        ensure!(self.has_purpose(), "no relay answered");
         Ok(())
     }
 

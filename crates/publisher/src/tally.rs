@@ -19,7 +19,7 @@ pub(crate) const WAIT_NOTICE: TimeDelta = TimeDelta::secs(3.0);
 #[error("refused: {refusal}")]
 pub struct Refused {
     refusal: Refusal,
-    was_live: bool,
+    pub(crate) was_live: bool,
 }
 
 impl Refused {

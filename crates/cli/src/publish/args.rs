@@ -13,6 +13,7 @@ use panorelay_proto::unit::{Frame, USUAL_CHAIN_FRAMES};
 use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_publisher::{Config, Publisher, Report};
 
+use super::spool::SpoolArgs;
 use crate::options::{self, Cluster};
 use crate::signals::Stop;
 
@@ -109,6 +110,11 @@ pub struct Args {
     #[arg(long, value_name = "MOTION", value_parser = options::word::<Motion>)]
     #[arg(conflicts_with_all = ["input", "stamp", "keyframe_every", "pre_encoded", "width"])]
     pub synthetic: Option<Motion>,
+    /// Publish nothing, and only save what an earlier `publish` of the call has left in the spool
+    #[arg(long, conflicts_with_all = ["input", "synthetic", "pre_encoded"])]
+    pub spool_only: bool,
+    #[command(flatten)]
+    spool: SpoolArgs,
     #[command(flatten)]
     pub cluster: Cluster,
 }
@@ -136,6 +142,13 @@ impl Args {
     /// Starts dialling, with a publisher that reports on the terminal and stops at Ctrl-C.
     pub(super) fn start(&self, take: Take) -> anyhow::Result<Publisher> {
         let (stop, ends) = (Stop::listen()?, self.duration_s.map(|length| clock::now() + length));
+        let should_stop = move || stop.is_asked() || ends.is_some_and(|ends| clock::now() >= ends);
+        let mut config = self.config(Box::new(should_stop))?;
+        config.saving.spool.take_if(|_| self.record.is_none());
+        Publisher::start(config, take)
+    }
+
+    pub(super) fn config(&self, should_stop: Box<dyn Fn() -> bool + Send>) -> anyhow::Result<Config> {
         let reports = AtomicU64::new(1);
         let report = move |report| match report {
             Report::Notice(text) => println!("{text}"),
@@ -148,7 +161,7 @@ impl Args {
                 }
             }
         };
-        let config = Config {
+        Ok(Config {
             entries: self.cluster.entries.clone(),
             trust: self.cluster.trust()?,
             call: self.call.clone(),
@@ -156,11 +169,10 @@ impl Args {
             renew_token: Box::new(|| None),
             record: self.record.unwrap_or_default(),
             is_draining: Box::new(|| false),
-            should_stop: Box::new(move || {
-                stop.is_asked() || ends.is_some_and(|ends| clock::now() >= ends)
-            }),
-            report: Box::new(report),
-        };
-        Publisher::start(config, take)
-    }
+saving: self.spool.saving(None)?,
+has_successor: Box::new(|| false),
+should_stop,
+report: Box::new(report),
+})
+}
 }

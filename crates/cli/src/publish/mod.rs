@@ -2,14 +2,22 @@
 
 mod args;
 mod pictures;
+mod spool;
 mod synthetic;
 
 use std::process::ExitCode;
 
 use panorelay_proto::units::Rate;
+use panorelay_publisher::{Publisher, Refused, Unfinished};
 
 pub use self::args::Args;
-use crate::failure::{Outcome, bad_input};
+pub use self::spool::SpoolArgs;
+use crate::failure::{self, Outcome, bad_input};
+
+/// The exit status if two relays hold every frame, and the catalog has yet to confirm some.
+const UNCONFIRMED: u8 = 3;
+/// The exit status if frames wait in the spool, and none is lost.
+const SPOOLED: u8 = 4;
 
 pub fn run(args: Args) -> Outcome {
     let sane_fps = args.fps.is_none_or(|fps| (0.1..=480.0).contains(&fps));
@@ -18,11 +26,34 @@ pub fn run(args: Args) -> Outcome {
             "a take has 1 to 256 tiles (on a cube, all equal), 0.1 to 480 frames/s and up to 2,000 Mbit/s",
         ));
     }
-    match (&args.input, &args.pre_encoded, args.synthetic) {
-        (Some(name), ..) => pictures::input(&args, name)?,
-        (_, Some(path), _) => pictures::pre_encoded(&args, path)?,
-        (.., Some(motion)) => synthetic::publish(&args, motion)?,
-        _ => pictures::scene(&args)?,
+    let Err(error) = publish(&args) else { return Ok(ExitCode::SUCCESS) };
+    if error.downcast_ref().is_some_and(Refused::is_end_of_call) {
+        println!("The call has been ended");
+        return Ok(ExitCode::SUCCESS);
     }
-    Ok(ExitCode::SUCCESS)
+    let status = match error.downcast_ref() {
+        Some(Unfinished::Unconfirmed(_)) => UNCONFIRMED,
+        Some(Unfinished::Spooled { .. }) => {
+            println!("The call's next `publish --record` saves the spool, and so does `publish --spool-only`");
+            SPOOLED
+        }
+        Some(Unfinished::Lost(_)) | None => return Err(error),
+    };
+    failure::report(&error);
+    Ok(status.into())
+}
+
+fn publish(args: &Args) -> anyhow::Result<()> {
+    match (&args.input, &args.pre_encoded, args.synthetic) {
+        _ if args.spool_only => {
+            if !Publisher::save_spool(args.config(Box::new(|| false))?)? {
+                println!("The spool has nothing of {} that is waiting for a publisher", args.call);
+            }
+            Ok(())
+        }
+        (Some(name), ..) => pictures::input(args, name),
+        (_, Some(path), _) => pictures::pre_encoded(args, path),
+        (.., Some(motion)) => synthetic::publish(args, motion),
+        _ => pictures::scene(args),
+    }
 }

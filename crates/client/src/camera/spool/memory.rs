@@ -55,6 +55,7 @@ impl MemorySpool {
                 Some((_, whole)) => SpoolEvent::Read(whole.clone()),
                 None => SpoolEvent::Damaged(frame),
             }),
+            SpoolRequest::SetAside => None,
             SpoolRequest::Remove => {
                 self.takes.remove(key);
                 self.retain(key, |_| false);

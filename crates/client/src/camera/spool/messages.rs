@@ -29,6 +29,8 @@ pub struct TakeState {
     pub secret: TakeSecret,
     /// What stands in for the take's token, once that has expired.
     pub ticket: Option<Ticket>,
+    /// The number of its cluster's catalog, once a relay has said it. It is saved to no other cluster.
+    pub catalog: Option<u64>,
     /// How many frames the take has had so far.
     pub end: Frame,
     /// Those that are neither held twice nor given up.
@@ -66,6 +68,8 @@ pub enum SpoolRequest {
     Read(Frame),
     /// Erases a take of which nothing is left to save.
     Remove,
+    /// Lets go of a take that is another cluster's, and leaves it as it is.
+    SetAside,
 }
 
 /// An answer of the spool.

@@ -4,6 +4,7 @@
 mod backlog;
 mod blame;
 mod buffer;
+mod cluster;
 mod confirm;
 mod holdup;
 mod receipts;
@@ -26,6 +27,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use self::buffer::Buffer;
+use self::cluster::Cluster;
 use self::confirm::Confirmations;
 use self::holdup::Holdup;
 use self::receipts::Receipts;
@@ -45,6 +47,9 @@ const ROUND_BYTES: usize = 1500;
 pub struct Uploader {
     hello: RecorderHello,
     manifest: Manifest,
+    /// None for a take that an earlier process began.
+    began: Option<Time>,
+    cluster: Cluster,
     buffer: Buffer,
     /// The frames whose levels the recorders know, or will as they are decided.
     told: FrameSet,
@@ -85,7 +90,7 @@ impl Uploader {
         let Config { call, token, take, secret, record, .. } = config.clone();
         let (buffer, camera) = (Buffer::new(&take, record), CameraId::of(Some(secret), &token));
         let manifest = Manifest { camera: Some(camera), ..Manifest::new(call, take) };
-        Self::with(now, token, secret, manifest, buffer)
+        Self { began: Some(now), ..Self::with(now, token, secret, manifest, buffer) }
     }
 
     fn with(
@@ -99,6 +104,8 @@ impl Uploader {
         Self {
             hello: RecorderHello { secret: Some(secret), ..hello },
             manifest,
+began: None,
+cluster: Cluster::Own(None),
             buffer,
             told: FrameSet::default(),
             checkpoint_at: None,
@@ -254,7 +261,7 @@ impl Uploader {
     /// Whether the take has ended, each frame is saved or given up, and the catalog has its end.
     pub fn is_done(&self) -> bool {
         let is_unknown = self.buffer.end() == 0 && self.manifest.pair.turn == 0;
-        self.abandoned || self.manifest.is_closed() && (self.is_end_saved || is_unknown)
+        self.abandoned || self.cluster == Cluster::Other || self.manifest.is_closed() && (self.is_end_saved || is_unknown)
     }
 
     /// Whether it waits for relays to do anything.
@@ -342,13 +349,14 @@ impl Uploader {
         }
         let (from, levels) = (self.buffer.oldest_needed(), self.buffer.levels_to_tell());
         (self.levels_sent, self.told) = ((now, levels.end()), levels.frames());
+let age_ms = self.began.map(|began| (now - began).as_ms() as u64);
         for replica in &mut self.replicas {
-            if let Some(conn) = replica.connect(now, &self.hello, net) {
+            if let Some(conn) = replica.connect(now, &self.hello, net) && self.cluster.is_own() {
                 let (manifest, levels) = (self.manifest.clone(), levels.clone());
-                RecorderMessage::Save { manifest, from, levels }.send(conn, net);
+                RecorderMessage::Save { manifest, from, levels, age_ms }.send(conn, net);
             }
         }
-        if self.commit_sent_at <= last_sent_at {
+        if self.commit_sent_at <= last_sent_at && self.cluster.is_own() {
             self.send_receipts(now, net);
         }
     }
@@ -404,7 +412,8 @@ impl Machine for Uploader {
                 self.count_held(now, net);
             }
             RecorderMessage::Saved { frames, ended } => self.on_saved(&frames, ended),
-            RecorderMessage::Alive { refusal, .. } => {
+            RecorderMessage::Alive { refusal, catalog, .. } => {
+catalog.into_iter().for_each(|catalog| self.cluster.on_catalog(catalog));
                 replica.refusing = refusal.is_some();
                 if let Some(why) = refusal {
                     self.report_refusal(relay, why);

@@ -5,6 +5,7 @@ use panorelay_proto::units::Time;
 
 use super::Uploader;
 use super::buffer::Buffer;
+use super::cluster::Cluster;
 use super::receipts::Receipts;
 use crate::camera::interface::Unsaved;
 use crate::camera::params::params;
@@ -14,11 +15,12 @@ impl Uploader {
     /// An uploader for what an earlier process has left unsaved.
     pub fn resume(now: Time, token: String, take: SpooledTake) -> Self {
         let buffer = Buffer::resume(now, &take);
-        let TakeState { manifest, secret, ticket, unconfirmed, unconfirmed_by_level, .. } =
+        let TakeState { manifest, secret, ticket, catalog, unconfirmed, unconfirmed_by_level, .. } =
             take.state;
         let mut uploader = Self::with(now, token, secret, manifest, buffer);
         uploader.hello.ticket = ticket;
         uploader.receipts = Receipts { held: unconfirmed, by_level: unconfirmed_by_level };
+        uploader.cluster = catalog.map_or(Cluster::Own(None), Cluster::Expected);
         uploader.checkpoint_at = Some(now);
         uploader.finish(now);
         uploader
@@ -27,7 +29,8 @@ impl Uploader {
     /// What the spool is to do next.
     pub fn spool_requests(&mut self, now: Time) -> impl Iterator<Item = (Key, SpoolRequest)> + '_ {
         if self.is_done() {
-            self.requests.extend(self.checkpoint_at.take().map(|_| SpoolRequest::Remove));
+let last = if self.cluster == Cluster::Other { SpoolRequest::SetAside } else { SpoolRequest::Remove };
+            self.requests.extend(self.checkpoint_at.take().map(|_| last));
         } else if self.buffer.end() > 0 {
             let needed = self.buffer.needed().clone();
             if self.checkpoint_at <= Some(now) {
@@ -71,6 +74,7 @@ impl Uploader {
             manifest: self.manifest.clone(),
             secret: self.secret(),
             ticket: self.hello.ticket.clone(),
+            catalog: self.cluster.catalog(),
             end: self.buffer.end(),
             unsaved: self.buffer.unsaved().clone(),
             unconfirmed: self.receipts.held.clone(),
