@@ -107,9 +107,6 @@ impl CatalogRead {
     /// The last call that is whole, if the catalog goes on after `cursor`.
     fn last_call_before(&self, cursor: &Key) -> Option<CallName> {
         let calls = self.takes.iter().map(|found| &found.manifest.call);
-        calls
-            .filter(|&call| *call != cursor.call)
-            .max_by(|one, other| one.page_order(other))
-            .cloned()
+        calls.filter(|&call| *call < cursor.call).max().cloned()
     }
 }

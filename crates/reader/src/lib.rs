@@ -17,6 +17,7 @@ mod lookup;
 mod reading;
 mod request;
 mod round;
+mod take_name;
 
 pub use account::{Account, Claimant};
 pub use admin::AdminClient;
@@ -25,3 +26,4 @@ pub use archive_alone::read_archive_alone;
 pub use catalog::PAGE_TAKES;
 pub use listing::{ArchiveAnswer, Copies, Listing};
 pub use request::{AdminError, Finding, Request, Task};
+pub use take_name::TakeName;

@@ -117,9 +117,7 @@ impl Listing {
     /// The takes that have not been deleted, call by call, and each call's by rank.
     pub fn kept(&self) -> impl Iterator<Item = &Copies> {
         let mut kept = Vec::from_iter(self.takes.values().filter(|it| !it.manifest.deleted));
-        kept.sort_by(|one, other| {
-            one.manifest.call.page_order(&other.manifest.call).then(one.rank().cmp(&other.rank()))
-        });
+        kept.sort_by_key(|copies| (&copies.manifest.call, copies.rank()));
         kept.into_iter()
     }
 

@@ -128,7 +128,7 @@ impl Lookup {
         listing.add_from_archive(found.into_iter().map(|found| found.manifest), report);
         if let Some(last) = listed.next {
             // The archive's page ends before the catalog's, whose other calls go on the next.
-            listing.takes.retain(|key, _| key.call.page_order(&last.call).is_le());
+            listing.takes.retain(|key, _| key.call <= last.call);
             listing.next = Some(last.call);
         }
         let mut others = self.with_archive.iter().copied().filter(|&relay| relay != listed.relay);

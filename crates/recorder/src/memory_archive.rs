@@ -34,8 +34,7 @@ impl MemoryArchive {
 
     /// The takes of a call, or of a page of calls.
     pub fn takes(&self, request: &ListRequest) -> ArchivedTakes {
-        let mut keys = Vec::from_iter(self.manifests.keys().filter(|key| request.spans(&key.call)));
-        keys.sort_by(|one, other| one.call.page_order(&other.call));
+        let keys = Vec::from_iter(self.manifests.keys().filter(|key| request.spans(&key.call)));
         let mut page = ArchivedTakes::default();
         for of_call in keys.chunk_by(|one, other| one.call == other.call) {
             if request.limit.is_some_and(|limit| page.manifests.len() >= limit) {

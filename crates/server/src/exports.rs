@@ -10,7 +10,7 @@ use std::{fs, io};
 use panorelay_node::keys::Keys;
 use panorelay_node::tls::Fingerprint;
 use panorelay_proto::call::CallName;
-use panorelay_proto::unit::TakeId;
+use panorelay_reader::TakeName;
 use parking_lot::Mutex;
 use rustix::process::{Pid, setpriority_process};
 use serde::Serialize;
@@ -41,7 +41,7 @@ pub enum Export {
 
 struct Job {
     /// The recording may have grown since.
-    takes: Vec<TakeId>,
+    takes: Vec<TakeName>,
     settled: u64,
     state: Arc<Mutex<Export>>,
     /// Its name is the secret part of the URL.
@@ -87,7 +87,7 @@ impl Exports {
     pub fn state(&self, recording: &Recording) -> Option<Export> {
         let jobs = self.jobs.lock();
         let job = jobs.get(&key(recording))?;
-        if (&job.takes, job.settled) != (&recording.takes, recording.settled) {
+        if recording.names().ne(job.takes.iter().copied()) || job.settled != recording.settled {
             return None;
         }
         Some(job.state.lock().clone())
@@ -117,7 +117,7 @@ impl Exports {
                 Err(error) => Export::Failed { error: error.to_string() },
             };
         });
-        let (takes, task) = (recording.takes.clone(), task.abort_handle());
+        let (takes, task) = (recording.names().collect(), task.abort_handle());
         self.jobs.lock().insert(
             key(recording),
             Job { takes, settled: recording.settled, state, folder, task, began: Instant::now() },
@@ -153,7 +153,7 @@ impl Exports {
     fn command(&self, recording: &Recording, file: &Path) -> tokio::process::Command {
         let mut command = relays::command(&self.program);
         command.args(["recording", "export", recording.call.as_str(), "--out"]).arg(file);
-        command.args(recording.takes.iter().map(|take| format!("--take={}", take.0)));
+        command.args(recording.names().map(|name| format!("--take={name}")));
         command.args(self.cluster.entries.iter().map(|entry| format!("--relay={entry}")));
         command.args(self.pin.map(|pin| format!("--pin={pin}")));
         command.into()

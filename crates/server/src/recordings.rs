@@ -1,16 +1,16 @@
 //! Recordings as people think of them: one visit, however many takes it had.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use panorelay_node::clock;
-use panorelay_node::recording::{Findings, operate};
+use panorelay_node::recording::operate;
 use panorelay_node::tls::Trust;
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{ArchiveAnswer, ArchiveReport};
 use panorelay_proto::unit::TakeId;
-use panorelay_recorder::{Age, Copies, Finding, Listing, Request, Task};
+use panorelay_reader::{Age, Copies, Finding, Listing, Request, TakeName, Task};
 use serde::Serialize;
 
 /// Takes of one call that are no further apart than this are one recording.
@@ -25,7 +25,10 @@ pub struct Recording {
     pub id: u64,
     /// All its takes, oldest first.
     pub takes: Vec<TakeId>,
-    /// When it began by the relays' calendars, in milliseconds since 1970.
+    /// The same by their full names, each with its rank.
+    #[serde(skip)]
+    ranked: Vec<(u64, TakeName)>,
+    /// When it began by the relays' wall clocks, in milliseconds since 1970.
     pub began_ms: u64,
     /// About when its last frame was captured, likewise.
     pub end_ms: u64,
@@ -46,7 +49,7 @@ pub struct Recording {
     quiet: Duration,
     #[serde(skip)]
     open_quiet: Option<Duration>,
-    /// The takes that are not over, though their cameras have long been gone.
+    /// The takes that are not over, and that nothing will ever end.
     #[serde(skip)]
     stuck: Vec<TakeId>,
 }
@@ -60,9 +63,21 @@ pub struct Recordings {
     pub trust: Trust,
     /// What gives the right to read them, or to delete them.
     pub token: String,
+    /// When the owner has ended each call, in milliseconds since 1970.
+    ends_ms: BTreeMap<CallName, Vec<u64>>,
 }
 
 impl Recordings {
+    /// The recordings that `token` gives access to, through any of these relays.
+    pub fn new(entries: Vec<SocketAddr>, trust: Trust, token: String) -> Self {
+        Self { entries, trust, token, ends_ms: BTreeMap::new() }
+    }
+
+    /// Has no recording go on past a time at which its call was ended, in milliseconds since 1970.
+    pub fn split_at(self, ends_ms: BTreeMap<CallName, Vec<u64>>) -> Self {
+        Self { ends_ms, ..self }
+    }
+
     /// All of them, newest first.
     pub fn list(&self) -> io::Result<Vec<Recording>> {
         Ok(self.list_with_doubt()?.0)
@@ -70,48 +85,39 @@ impl Recordings {
 
     /// The same, and whether there may be more, as when the archive is down or damaged.
     pub fn list_with_doubt(&self) -> io::Result<(Vec<Recording>, bool)> {
-        let listing = self.listing()?;
-        Ok((group(&listing, clock::calendar_ms()), listing.may_hide_takes()))
+        let (mut recordings, mut may_be_short) = (Vec::new(), false);
+        for listing in self.pages(None)? {
+            let listing = listing?;
+            recordings.extend(self.group(&listing));
+            may_be_short |= listing.may_hide_takes();
+        }
+        recordings.sort_by_key(|recording| std::cmp::Reverse(recording.began_ms));
+        Ok((recordings, may_be_short))
     }
 
-    fn listing(&self) -> io::Result<Listing> {
-        let mut listed = Listing::default();
-        for finding in self.start(None, None, Task::List)? {
-            if let Finding::Listed(listing) = finding? {
-                if listing.may_be_partial() {
-                    return Err(io::Error::other("too few relays answered to know them all"));
-                }
-                listed = listing;
-            }
-        }
-        Ok(listed)
+    /// Those of one call.
+    pub fn of_call(&self, call: &CallName) -> io::Result<Vec<Recording>> {
+        Ok(self.group(&self.listing_of(call)?))
     }
 
     /// The takes of a call that have been deleted.
-    pub fn deleted(&self, call: &CallName) -> io::Result<Vec<TakeId>> {
-        let mut deleted = Vec::new();
-        for finding in self.start(Some(call.clone()), None, Task::List)? {
-            if let Finding::Listed(listing) = finding? {
-                let manifests = listing.takes.values().map(|copies| &copies.manifest);
-                deleted.extend(manifests.filter(|it| it.deleted).map(|it| it.take.id));
-            }
-        }
-        Ok(deleted)
+    pub fn deleted(&self, call: &CallName) -> io::Result<Vec<TakeName>> {
+        let takes = self.listing_of(call)?.takes.into_iter();
+        Ok(takes.filter(|(_, it)| it.manifest.deleted).map(|(key, _)| TakeName::of(&key)).collect())
     }
 
     /// Erases one for good. Every take is tried, since the rest would be listed under another id.
     /// It fails afterwards if there may be more.
     pub fn delete(&self, recording: &Recording) -> io::Result<()> {
-        let delete = |&take: &TakeId| self.delete_take(&recording.call, take);
-        let outcomes: Vec<_> = recording.takes.iter().map(delete).collect();
+        let outcomes = Vec::from_iter(recording.names().map(|it| self.delete_take(&recording.call, it)));
         outcomes.into_iter().collect::<io::Result<()>>()?;
         let left = |why| io::Error::other(format!("it is deleted, but a part may be left: {why}"));
         recording.doubt.as_ref().map(left).map_or(Ok(()), Err)
     }
 
-    fn delete_take(&self, call: &CallName, take: TakeId) -> io::Result<()> {
-        let mut findings = self.start(Some(call.clone()), Some(take), Task::Delete)?;
-        findings.try_for_each(|finding| finding.map(drop))
+    fn delete_take(&self, call: &CallName, TakeName { take, camera }: TakeName) -> io::Result<()> {
+        let request = Request { take: Some(take), camera, ..self.request(Some(call), Task::Delete) };
+        operate(request, self.trust.clone())?.try_for_each(|finding| finding.map(drop))
     }
 
     /// Erases those that ended longer than `keep` ago, and tells `on_deleted` of each take. It fails
@@ -119,27 +125,44 @@ impl Recordings {
     pub fn expire(
         &self,
         keep: Duration,
-        on_deleted: impl FnMut(&Recording, TakeId),
+        mut on_deleted: impl FnMut(&Recording, TakeId),
     ) -> io::Result<()> {
-        let listing = self.listing()?;
-        let mut recordings = group(&listing, clock::calendar_ms());
-        // A take that is not listed may be the latest of its visit.
-        recordings.retain(|recording| archive_doubt(&listing, Some(&recording.call)).is_none());
-        let delete = |call: &CallName, take| self.delete_take(call, take);
-        let mut problems = expire(&recordings, keep, delete, on_deleted);
-        problems
-            .extend(doubt(&listing, None).map(|why| format!("old recordings may be left: {why}")));
+        let (mut problems, mut doubt) = (Vec::new(), None);
+        for listing in self.pages(None)? {
+            let mut listing = listing?;
+            doubt = doubt.or(listing.doubt(None));
+            // A take that is not listed may be the latest of its visit. No take is retired to an
+            // archive that is one relay's alone.
+            listing.has_other_archives = false;
+let mut recordings = self.group(&listing);
+            recordings.retain(|recording| recording.doubt.is_none());
+            let delete = |call: &CallName, take| self.delete_take(call, take);
+            problems.extend(expire(&recordings, keep, delete, &mut on_deleted));
+        }
+        problems.extend(doubt.map(|why| format!("old recordings may be left: {why}")));
         if problems.is_empty() { Ok(()) } else { Err(io::Error::other(problems.join("; "))) }
     }
 
-    fn start(
-        &self,
-        call: Option<CallName>,
-        take: Option<TakeId>,
-        task: Task,
-    ) -> io::Result<Findings> {
-        let (entries, token) = (self.entries.clone(), self.token.clone());
-        operate(Request { entries, token, call, take, camera: None, task }, self.trust.clone())
+    fn request(&self, call: Option<&CallName>, task: Task) -> Request {
+        Request::new(self.entries.clone(), self.token.clone(), call.cloned(), task)
+    }
+
+    /// The pages of a listing. No call is split between two.
+    fn pages(&self, call: Option<&CallName>) -> io::Result<impl Iterator<Item = io::Result<Listing>>> {
+        let findings = operate(self.request(call, Task::List), self.trust.clone())?;
+        Ok(findings.filter_map(|finding| match finding {
+            Ok(Finding::Listed(listing)) => Some(Ok(listing)),
+            other => other.err().map(Err),
+        }))
+    }
+
+    fn listing_of(&self, call: &CallName) -> io::Result<Listing> {
+        self.pages(Some(call))?.next().ok_or(io::Error::other("the relays listed nothing"))?
+    }
+
+    fn group(&self, listing: &Listing) -> Vec<Recording> {
+        let own_ms = clock::calendar_ms();
+        group(listing.kept().map(|it| Recording::of(listing, it, own_ms)).collect(), &self.ends_ms)
     }
 }
 
@@ -147,7 +170,7 @@ impl Recordings {
 fn expire(
     recordings: &[Recording],
     keep: Duration,
-    mut delete: impl FnMut(&CallName, TakeId) -> io::Result<()>,
+    mut delete: impl FnMut(&CallName, TakeName) -> io::Result<()>,
     mut on_deleted: impl FnMut(&Recording, TakeId),
 ) -> Vec<String> {
     let mut problems = Vec::new();
@@ -155,12 +178,12 @@ fn expire(
         let call = &recording.call;
         problems.extend(recording.stuck.iter().map(|TakeId(take)| {
             format!(
-                "the visit of {call} take {take} is kept, since no relay can say when that take ended: \
+                "the visit of {call} take {take} is kept, since nothing says when that take ended: \
                  if its camera is gone, erase it with `recording delete {call} --take {take}`"
             )
         }));
-        for &take in recording.takes.iter().filter(|_| recording.ended) {
-            match delete(call, take) {
+        for name @ TakeName { take, .. } in recording.names().filter(|_| recording.ended) {
+            match delete(call, name) {
                 Ok(()) => on_deleted(recording, take),
                 Err(error) => problems.push(format!("{call} take {}: {error}", take.0)),
             }
@@ -169,43 +192,30 @@ fn expire(
     problems
 }
 
-/// Why a listing to which the relays have answered may lack takes of one call, or of any.
-fn doubt(listing: &Listing, call: Option<&CallName>) -> Option<String> {
-    let unshared = || "no other relay uses the archive of the one that was asked".into();
-    archive_doubt(listing, call).or_else(|| listing.has_other_archives.then(unshared))
-}
-
-/// The same, for the archive that was asked. Nothing shows which visit a damaged take is of.
-fn archive_doubt(listing: &Listing, call: Option<&CallName>) -> Option<String> {
-    if listing.archive == ArchiveAnswer::Silent {
-        return Some("the archive did not answer".into());
-    }
-    // Only so many are named, and the rest may be of any call.
-    let call = call.filter(|_| listing.damaged.len() < ArchiveReport::MAX_DAMAGED);
-    let damaged = listing.damaged.iter().filter(|key| call.is_none_or(|call| key.call == *call));
-    let damaged = Vec::from_iter(damaged.map(ToString::to_string)).join(", ");
-    (!damaged.is_empty()).then(|| format!("every manifest in the archive is damaged of {damaged}"))
-}
-
-/// Groups a listing's takes into recordings, newest first. `own_ms` is this machine's calendar.
-fn group(listing: &Listing, own_ms: u64) -> Vec<Recording> {
-    let mut takes: Vec<_> = listing.kept().map(|it| Recording::of(listing, it, own_ms)).collect();
+/// Joins single takes into recordings.
+fn group(mut takes: Vec<Recording>, ends_ms: &BTreeMap<CallName, Vec<u64>>) -> Vec<Recording> {
     takes.sort_by_key(|take| (take.call.clone(), take.began_ms));
     let mut recordings = Vec::<Recording>::new();
     for next in takes {
         let follows = |last: &&mut Recording| {
+            let mut ends_ms = ends_ms.get(&next.call).into_iter().flatten();
             last.call == next.call && next.began_ms <= last.end_ms.saturating_add(MAX_PAUSE_MS)
+                && !ends_ms.any(|end_ms| (last.began_ms..next.began_ms).contains(end_ms))
         };
         match recordings.last_mut().filter(follows) {
             Some(last) => last.add(next),
             None => recordings.push(next),
         }
     }
-    recordings.sort_by_key(|recording| std::cmp::Reverse(recording.began_ms));
     recordings
 }
 
 impl Recording {
+    /// Its takes by their full names, oldest first.
+    pub fn names(&self) -> impl Iterator<Item = TakeName> {
+ self.ranked.iter().map(|&(_, name)| name)
+}
+
     /// Whether a camera that has not ended its take was heard within this time.
     pub fn is_being_made(&self, within: Duration) -> bool {
         self.open_quiet.is_some_and(|quiet| quiet < within)
@@ -214,11 +224,12 @@ impl Recording {
     fn of(listing: &Listing, copies: &Copies, own_ms: u64) -> Self {
         let (account, manifest) = (listing.expected(copies), &copies.manifest);
         let Age { began_ms, end_ms, quiet, is_over, is_stuck } = listing.age(copies, own_ms);
-        let doubt = doubt(listing, Some(&manifest.call));
+        let doubt = listing.doubt(Some(&manifest.call));
         Self {
             call: manifest.call.clone(),
             id: manifest.take.id.0,
             takes: vec![manifest.take.id],
+ranked: vec![(copies.rank(), TakeName::of(&manifest.key()))],
             began_ms,
             end_ms,
             seconds: account.present.len() as f64 / manifest.take.fps,
@@ -234,8 +245,9 @@ impl Recording {
 
     fn add(&mut self, next: Self) {
         self.id = self.id.min(next.id);
-        self.takes.extend(next.takes);
-        self.takes.sort();
+        self.ranked.extend(next.ranked);
+self.ranked.sort();
+self.takes = self.names().map(|name| name.take).collect();
         self.stuck.extend(next.stuck);
         self.end_ms = self.end_ms.max(next.end_ms);
         self.seconds += next.seconds;
@@ -257,6 +269,7 @@ mod tests {
             call: "hall".parse().unwrap(),
             id,
             takes: vec![TakeId(id)],
+ranked: vec![(id, TakeName::number(TakeId(id)))],
             began_ms: 0,
             end_ms: 0,
             seconds: 1.0,
@@ -273,7 +286,7 @@ mod tests {
     /// The takes that are said to be deleted if take 2 cannot be, and the problems.
     fn expired(recordings: &[Recording], keep_s: u64) -> (Vec<u64>, Vec<String>) {
         let mut deleted = Vec::new();
-        let delete = |_: &CallName, TakeId(take)| match take {
+        let delete = |_: &CallName, name: TakeName| match name.take.0 {
             2 => Err(io::Error::other("no")),
             _ => Ok(()),
         };
@@ -287,6 +300,21 @@ mod tests {
         let mut visit = take(9);
         visit.add(take(5));
         assert_eq!(visit.takes, [TakeId(5), TakeId(9)]);
+    }
+
+    #[test]
+    fn a_visits_takes_go_by_rank_although_the_cameras_clock_was_set_back() {
+        let mut visit = take(9);
+        visit.add(Recording { ranked: vec![(10, TakeName::number(TakeId(5)))], ..take(5) });
+        assert_eq!((visit.id, visit.takes), (5, vec![TakeId(9), TakeId(5)]));
+    }
+
+    #[test]
+    fn a_visit_that_its_owner_has_ended_is_not_joined_to_the_next() {
+        let takes = || Vec::from([1, 2, 3].map(|id| Recording { began_ms: 1000 * id, ..take(id) }));
+        let ids = |ends_ms| Vec::from_iter(group(takes(), &ends_ms).iter().map(|it| it.id));
+        assert_eq!(ids([("yard".parse().unwrap(), vec![2500])].into()), [1]);
+        assert_eq!(ids([("hall".parse().unwrap(), vec![500, 2500])].into()), [1, 3]);
     }
 
     #[test]

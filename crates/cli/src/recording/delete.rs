@@ -2,11 +2,11 @@
 
 use std::process::ExitCode;
 
-use panorelay_recorder::{Finding, Task};
+use panorelay_reader::{Finding, Task};
 
 use super::read;
 use super::target::{Target, relays};
-use crate::failure::{Outcome, bad_input};
+use crate::failure::Outcome;
 
 /// Erase a recording for good. A relay that is down erases its copy when it returns
 #[derive(clap::Args)]
@@ -16,9 +16,6 @@ pub struct Args {
 }
 
 pub fn run(Args { target }: Args) -> Outcome {
-    if target.camera.is_some() {
-        return Err(bad_input("a deletion erases every camera's take of a number: omit --camera"));
-    }
     let mut hidden = None;
     for finding in target.start(Task::Delete) {
         match finding? {
@@ -34,7 +31,7 @@ pub fn run(Args { target }: Args) -> Outcome {
         }
     }
     match hidden.filter(|_| target.take.is_empty()) {
-        Some(warning) => anyhow::bail!("{warning}: run this again when they are back"),
+        Some(warning) => anyhow::bail!("{warning}: run this again when that is mended"),
         None => Ok(ExitCode::SUCCESS),
     }
 }

@@ -19,8 +19,7 @@ pub struct Args {
 }
 
 pub fn run(Args { keep, cluster }: Args) -> Outcome {
-    let recordings =
-        Recordings { trust: cluster.trust()?, entries: cluster.entries, token: cluster.token };
+    let recordings = Recordings::new(cluster.entries.clone(), cluster.trust()?, cluster.token);
     recordings
         .expire(keep, |recording, take| println!("Deleted {} take {}", recording.call, take.0))?;
     Ok(ExitCode::SUCCESS)

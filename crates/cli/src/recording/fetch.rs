@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use panorelay_node::recording::FetchedWriter;
-use panorelay_recorder::Task;
+use panorelay_reader::Task;
 use tempfile::NamedTempFile;
 
 use super::read::{self, Reading};
@@ -24,7 +24,7 @@ pub struct Args {
     // Gains what is within reach when a read would fail; there is no figure for that. Off because a
     // script would take a short recording for the whole. Turn it on once the relays that are
     // missing cannot be brought back. See journal/bug-a-cut-off-relay-answered-for-the-cluster.md.
-    /// Keep what can be had even if saved frames are missing. They are still listed
+    /// Ask every relay, and keep what can be had even if saved frames are missing or the catalog is down
     #[arg(long)]
     partial: bool,
     // Gains the frames that follow damage in a log's last copy, up to 32 MiB of them. Off because a
@@ -75,7 +75,11 @@ pub fn fetch(
 ) -> anyhow::Result<Reading> {
     let mut writer = FetchedWriter::new(file);
     let keep = |record| writer.write(&record).with_context(|| cannot_write(out));
-    let task = if unconfirmed { Task::FetchUnconfirmed } else { Task::Fetch };
+    let task = match (partial, unconfirmed) {
+        (_, true) => Task::FetchUnconfirmed,
+        (true, _) => Task::FetchPartial,
+        _ => Task::Fetch,
+    };
     let reading = read::read(target, task, keep)?;
     read::print(&reading);
     if partial {

@@ -1,11 +1,11 @@
 //! Reading a recording out of the cluster, and saying what is wrong with it.
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use indicatif::{ProgressBar, ProgressStyle};
 use panorelay_node::recording::Record;
-use panorelay_proto::recording::{ArchiveAnswer, FrameSet, Manifest};
+use panorelay_proto::recording::{FrameSet, Manifest};
 use panorelay_proto::unit::Level;
-use panorelay_recorder::{Account, Claimant, Finding, Listing, Task};
+use panorelay_reader::{Account, Claimant, Finding, Listing, TakeName, Task};
 
 use super::target::{Target, relays};
 
@@ -20,9 +20,22 @@ pub struct Reading {
 impl Reading {
     /// Fails unless all that was saved has been read. `advice` follows the reasons.
     pub fn ensure_whole(&self, advice: &str) -> anyhow::Result<()> {
-        ensure!(self.gaps.is_empty(), "{}{advice}", self.gaps.join("; "));
+        ensure!(self.gaps.is_empty(), "{}{advice}{}", self.gaps.join("; "), self.way_round());
         Ok(())
     }
+
+    /// How to read those takes that are whole, without the others.
+    fn way_round(&self) -> String {
+        let whole = self.accounts.iter().filter(|account| account.is_whole());
+        let options: String = whole.map(|account| format!(" --take {}", name(account))).collect();
+        if options.is_empty() { options } else { format!(". These are whole, and can be read alone:{options}") }
+    }
+}
+
+/// What `--take` needs to pick a take out.
+fn name(account: &Account) -> TakeName {
+    let key = account.manifest.key();
+    if account.claimants.is_empty() { TakeName::number(key.take) } else { TakeName::of(&key) }
 }
 
 /// Gives `keep` each take's manifest, then every frame of it that can be had, in order. After a gap
@@ -37,19 +50,12 @@ pub fn read(
     for finding in target.start(task) {
         match finding? {
             Finding::Listed(listing) => {
-                match (listing.kept().next(), listing.takes.is_empty()) {
-                    (None, true) if listing.archive == ArchiveAnswer::Silent => {
-                        bail!(
-                            "no relay has a recording of {}, and the archive did not answer",
-                            target.call
-                        )
-                    }
-                    (None, _) if !listing.damaged.is_empty() => bail!("{}", damaged(&listing)),
-                    (None, true) => return Err(not_found(target, &listing)),
-                    (None, false) => bail!("that recording of {} has been deleted", target.call),
-                    (Some(_), _) => {}
+                if listing.kept().next().is_none() {
+                    let is_deleted = !listing.takes.is_empty() && listing.damaged.is_empty();
+                    ensure!(!is_deleted, "that recording of {} has been deleted", target.call);
+                    return Err(not_found(target, &listing));
                 }
-                refusals(&listing).for_each(|refusal| eprintln!("WARNING: {refusal}"));
+                warnings(&listing).for_each(|warning| eprintln!("WARNING: {warning}"));
                 let frames = listing.kept().map(|copies| copies.once_and_twice().0.len() as u64);
                 progress.set_length(progress.length().unwrap_or(0) + frames.sum::<u64>());
                 reading.gaps.extend(hidden_takes(&listing).filter(|_| target.take.is_empty()));
@@ -62,6 +68,10 @@ pub fn read(
             Finding::Read(account) => {
                 let key = account.manifest.key();
                 reading.gaps.extend(gaps(&account).into_iter().map(|gap| format!("{key}: {gap}")));
+                // Whoever asks for one take must not be given two.
+                if !target.take.is_empty() && account.claimants.first().is_some_and(|it| it.camera == key.camera.unwrap_or_default().to_string()) {
+                    reading.gaps.extend(shared_number(&account).map(|gap| format!("{key}: {gap}")));
+                }
                 reading.accounts.push(account);
             }
             Finding::Deleted { .. } => {}
@@ -74,7 +84,7 @@ pub fn read(
 /// The error for a recording that no relay has listed.
 pub fn not_found(target: &Target, listing: &Listing) -> anyhow::Error {
     let unsure = |warning| anyhow::anyhow!("found no recording of {}, but {warning}", target.call);
-    hidden_takes(listing).map_or_else(|| target.not_found(), unsure)
+    hidden_takes(listing).or(listing.catalog_warning.clone()).map_or_else(|| target.not_found(), unsure)
 }
 
 /// A progress bar in frames, which is drawn once it has been given a length.
@@ -83,49 +93,15 @@ pub fn progress_bar() -> anyhow::Result<ProgressBar> {
     Ok(ProgressBar::no_length().with_style(style))
 }
 
-/// A warning, if so many relays are silent that a take could be missed altogether.
+/// A warning, if a take could be missed altogether.
 pub fn hidden_takes(listing: &Listing) -> Option<String> {
-    if !listing.damaged.is_empty() {
-        return Some(damaged(listing));
-    }
-    if listing.has_other_archives {
-        let why = "no other relay uses the archive of the one that was asked";
-        return Some(format!("whole takes may be missing: {why}"));
-    }
-    let silent = match listing.archive {
-        ArchiveAnswer::Silent => "the archive".into(),
-        _ => relays(listing.unheard()),
-    };
-    let unread = listing.unheard().into_iter().filter(|relay| !listing.silent.contains(relay));
-    let unread = unread.map(|relay| format!("relay {relay} cannot read its disk"));
-    let restored = listing.silent.first().into_iter().flat_map(|&it| listing.restored_without(it));
-    let restored = restored.map(|relay| {
-        format!(
-            "the disk of relay {relay} is new or from a backup, or may be since its host has booted, \
-             and has not heard every member"
-        )
-    });
-    let unsure = listing.may_lack_members().then(|| {
-        "no relay that answered reaches etcd, where others may have been added".to_owned()
-    });
-    let refusals = unread
-        .chain(restored)
-        .chain(unsure)
-        .chain(refusals(listing))
-        .map(|refusal| format!("; {refusal}"))
-        .collect::<String>();
-    let warning = || format!("whole takes may be missing: {silent} did not answer{refusals}");
-    listing.may_hide_takes().then(warning)
+    listing.doubt(None).map(|why| format!("whole takes may be missing: {why}"))
 }
 
-/// Names each relay that refused to answer, and says why.
-pub fn refusals(listing: &Listing) -> impl Iterator<Item = String> {
-    listing.refused.iter().map(|(relay, why)| format!("relay {relay} refused: {why}"))
-}
-
-fn damaged(listing: &Listing) -> String {
-    let takes: Vec<_> = listing.damaged.iter().map(ToString::to_string).collect();
-    format!("every manifest in the archive is damaged of {}", takes.join(", "))
+/// What an operator should hear of a listing, although it fails no command.
+pub fn warnings(listing: &Listing) -> impl Iterator<Item = String> {
+    let refusals = listing.refused.iter().map(|(relay, why)| format!("relay {relay} refused: {why}"));
+    refusals.chain(listing.catalog_warning.clone())
 }
 
 /// The ways in which a take falls short of all that was saved.
@@ -146,12 +122,6 @@ pub fn gaps(account: &Account) -> Vec<String> {
             "saved frames {archived} are out of reach: the archive did not supply them"
         ));
     }
-    let (claimed, lost) = (lost.common(&manifest.unproven), lost.without(&manifest.unproven));
-    if !claimed.is_empty() {
-        gaps.push(format!(
-            "frames {claimed} are lost, if the camera is right that they were saved: no relay has them"
-        ));
-    }
     if !lost.is_empty() {
         gaps.push(format!("saved frames {lost} are lost: no relay has them and their chains"));
     }
@@ -165,44 +135,32 @@ pub fn gaps(account: &Account) -> Vec<String> {
              --partial --unconfirmed"
         ));
     }
-    if manifest.is_outranked() {
-        gaps.push("this is a later camera's: the first take of this number is out of reach".into());
-    }
-    if !account.claimants.is_empty() {
-        let name =
-            |Claimant { camera, frames, .. }: &Claimant| format!("{camera} ({frames} frames)");
-        let cameras = Vec::from_iter(account.claimants.iter().map(name)).join(" or ");
-        let why = match account.claimants.len() {
-            1 => "another camera may have used this number on relays that are out of reach",
-            _ => "several cameras have used this number",
-        };
-        gaps.push(format!("{why}: name the one to read, with --camera {cameras}"));
-    }
     if account.tail_unknown {
-        let (from, pair) = (manifest.settled, relays(&manifest.pair.relays));
-        gaps.push(format!(
-            "frames from {from} on may have been saved on {pair} or later homes, which cannot now say"
-        ));
+        let from = manifest.saved.end().max(account.present.end());
+        gaps.push(format!("frames from {from} on may have been saved: nothing within reach says where it ends"));
     }
     gaps
 }
 
+/// Names the cameras, if several have given their takes this one's number.
+fn shared_number(account: &Account) -> Option<String> {
+    let name = |Claimant { camera, frames, .. }: &Claimant| format!("{camera} ({frames} frames)");
+    let cameras = Vec::from_iter(account.claimants.iter().map(name)).join(" or ");
+    (!cameras.is_empty()).then(|| {
+        format!("several cameras have used this number: name the one to read, with --camera {cameras}")
+    })
+}
+
 /// Warnings about a take that do not mean that a saved frame is missing.
 pub fn remarks(account: &Account) -> Vec<String> {
-    let Account { never_saved, single, silent, rivals, manifest, .. } = account;
-    let presumed = "its camera never ended it: this is as far as the relays' disks go";
+    let Account { never_saved, single, silent, manifest, .. } = account;
+    let presumed = "its camera never ended it: this is as far as it was saved";
     let presumed = manifest.is_end_presumed().then(|| presumed.to_owned());
     let never = (!never_saved.is_empty()).then(|| format!("frames {never_saved} were never saved"));
     let single = (!single.is_empty()).then(|| format!("frames {single} lack a second copy"));
     let silent =
         single.as_ref().and(silent.first()).map(|_| format!("no answer from {}", relays(silent)));
-    let rivals = (!rivals.is_empty()).then(|| {
-        format!(
-            "another camera used the same number: its frames on {} are left out",
-            relays(rivals)
-        )
-    });
-    never.into_iter().chain(single).chain(silent).chain(rivals).chain(presumed).collect()
+    never.into_iter().chain(single).chain(silent).chain(shared_number(account)).chain(presumed).collect()
 }
 
 /// The levels that a take was saved at, as `top` or `low 12%, middle 88%`.

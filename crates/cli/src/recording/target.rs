@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 use panorelay_node::recording::{Archive, Findings, operate, operate_on_archive};
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::CameraId;
-use panorelay_proto::unit::TakeId;
-use panorelay_recorder::{Finding, Request, Task};
+use panorelay_reader::{Finding, Request, TakeName, Task};
 
 use crate::failure::bad_input;
 use crate::options::Cluster;
@@ -18,8 +17,8 @@ pub(super) struct Target {
     pub call: CallName,
     /// Only this take, as `recording list` numbers it. May be repeated [default: every take of the call]
     #[arg(long)]
-    pub take: Vec<u64>,
-    /// Only this camera's take, if a read has said that several may have used one number
+    pub take: Vec<TakeName>,
+    /// Only this camera's take, if several have used one number
     #[arg(long, value_name = "NAME")]
     pub camera: Option<CameraId>,
     #[command(flatten)]
@@ -44,13 +43,16 @@ impl Target {
     pub(super) fn start(&self, task: Task) -> impl Iterator<Item = anyhow::Result<Finding>> {
         let mut seen = BTreeSet::new();
         let takes = self.take.iter().filter(move |&&take| seen.insert(take));
-        let takes = takes.map(|&take| Some(TakeId(take)));
-        takes.chain(self.take.is_empty().then_some(None)).flat_map(move |take| {
-            let (findings, error) =
-                match start(&self.source, Some(self.call.clone()), (take, self.camera), task) {
-                    Ok(findings) => (Some(findings), None),
-                    Err(error) => (None, Some(Err(error))),
-                };
+        takes.map(Some).chain(self.take.is_empty().then_some(None)).flat_map(move |name| {
+            let request = Request {
+                take: name.map(|name| name.take),
+                camera: name.and_then(|name| name.camera).or(self.camera),
+                ..self.source.request(Some(self.call.clone()), task)
+            };
+            let (findings, error) = match self.source.start(request) {
+                Ok(findings) => (Some(findings), None),
+                Err(error) => (None, Some(Err(error))),
+            };
             findings.into_iter().flatten().map(|finding| Ok(finding?)).chain(error)
         })
     }
@@ -61,23 +63,24 @@ impl Target {
         if let Some(archive) = &self.source.archive {
             return anyhow::anyhow!("{archive} has no recording of {}{take}", self.call);
         }
-        anyhow::anyhow!("no relay that answered has a recording of {}{take}", self.call)
+        anyhow::anyhow!("there is no recording of {}{take}", self.call)
     }
 }
 
-pub(super) fn start(
-    Source { archive, cluster }: &Source,
-    call: Option<CallName>,
-    (take, camera): (Option<TakeId>, Option<CameraId>),
-    task: Task,
-) -> anyhow::Result<Findings> {
-    if let Some(location) = archive {
+impl Source {
+    /// A request about every take of a call, or of all calls.
+    pub fn request(&self, call: Option<CallName>, task: Task) -> Request {
+        Request::new(self.cluster.entries.clone(), self.cluster.token.clone(), call, task)
+    }
+
+    pub fn start(&self, request: Request) -> anyhow::Result<Findings> {
+        let Some(location) = &self.archive else {
+            return Ok(operate(request, self.cluster.trust()?)?);
+        };
         let archive = Archive::open_existing(location)
             .map_err(|error| bad_input(format!("{location}: {error}")))?;
-        return Ok(operate_on_archive(archive, call, (take, camera), task)?);
+        Ok(operate_on_archive(archive, request)?)
     }
-    let (entries, token) = (cluster.entries.clone(), cluster.token.clone());
-    Ok(operate(Request { entries, token, call, take, camera, task }, cluster.trust()?)?)
 }
 
 /// Names relays for people: `relay 2`, or `relays 0, 3`.

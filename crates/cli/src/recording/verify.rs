@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use panorelay_recorder::Task;
+use panorelay_reader::Task;
 
 use super::read;
 use super::target::Target;

@@ -3,11 +3,9 @@
 use std::io;
 
 use crossbeam_channel::Receiver;
-use panorelay_proto::call::CallName;
-use panorelay_proto::recording::{CameraId, Key, Manifest};
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::recording::{Key, ListRequest, ListSource, Manifest};
 use panorelay_proto::units::TimeDelta;
-use panorelay_recorder::{AdminClient, AdminError, Finding, Request, Task, read_archive_alone};
+use panorelay_reader::{AdminClient, AdminError, Finding, PAGE_TAKES, Request, Task, read_archive_alone};
 
 use super::archive::{Archive, ArchiveReader, Threads};
 use crate::clock;
@@ -59,42 +57,47 @@ pub fn operate(mut request: Request, trust: Trust) -> io::Result<Findings> {
     Ok(Findings(Box::new(ClusterFindings { findings, operator, ended: false })))
 }
 
-/// Carries out a task on the archive alone, as when every relay is gone.
-pub fn operate_on_archive(
-    archive: Archive,
-    call: Option<CallName>,
-    (take, camera): (Option<TakeId>, Option<CameraId>),
-    task: Task,
-) -> io::Result<Findings> {
+/// Carries out a request on the archive alone, as when every relay is gone. It needs no entries.
+pub fn operate_on_archive(archive: Archive, request: Request) -> io::Result<Findings> {
     let runtime = Threads::start()?;
-    let mut takes = runtime.block_on(archive.list(call.as_ref())).map_err(io::Error::other)?;
-    takes.manifests.retain(|manifest| take.is_none_or(|take| take == manifest.take.id));
-    takes.damaged.retain(|key| take.is_none_or(|take| take == key.take));
     let (sender, findings) = crossbeam_channel::bounded(MAX_WAITING);
-    let worker = std::thread::spawn(move || -> io::Result<()> {
-        let mut reader: Option<ArchiveReader> = None;
-        let read = |key: &Key, apart, frame| {
-            reader.take_if(|reader| (reader.key(), reader.apart()) != (key, apart));
-            let new = || ArchiveReader::new(archive.at(key, apart), key.clone());
-            runtime.block_on(reader.get_or_insert_with(new).read(frame))
-        };
-        let emit = |finding| sender.send(finding).map_err(|_| io::Error::other("abandoned"));
-        read_archive_alone(takes.clone(), (task, camera), read, emit)?;
-        let damaged = takes.damaged.into_iter().map(Manifest::tombstone);
-        for manifest in takes.manifests.into_iter().chain(damaged).filter(|_| task == Task::Delete)
-        {
-            let tombstone = Manifest { deleted: true, ..manifest };
-            runtime.block_on(archive.erase(&tombstone)).map_err(io::Error::other)?;
-            emit(Finding::Deleted { key: tombstone.key(), pending: Vec::new() })?;
-        }
-        Ok(())
-    });
+    let emit = move |finding| sender.send(finding).map_err(|_| io::Error::other("abandoned"));
+    let worker = std::thread::spawn(move || work_on_archive(&archive, request, &runtime, &emit));
     // A thread that has failed must not pass for one that has finished.
     let failure = std::iter::once_with(|| match worker.join() {
         Ok(outcome) => outcome.err(),
         Err(_) => Some(io::Error::other("reading the archive failed")),
     });
     Ok(Findings(Box::new(findings.into_iter().map(Ok).chain(failure.flatten().map(Err)))))
+}
+
+fn work_on_archive(
+    archive: &Archive,
+    mut request: Request,
+    runtime: &Threads,
+    emit: &impl Fn(Finding) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut reader: Option<ArchiveReader> = None;
+    let mut read = |key: &Key, frame| {
+        reader.take_if(|reader| reader.key() != key);
+        let new = || ArchiveReader::new(archive.clone(), key.clone());
+        runtime.block_on(reader.get_or_insert_with(new).read(frame))
+    };
+    loop {
+        let all = ListRequest::new(ListSource::Archive, request.call.clone());
+        let page = ListRequest { after: request.cursor(), limit: Some(PAGE_TAKES), ..all };
+        let takes = runtime.block_on(archive.list(&page)).map_err(io::Error::other)?;
+        let listing = read_archive_alone(takes, &request, &mut read, emit)?;
+        for (key, copies) in listing.takes.into_iter().filter(|_| request.task == Task::Delete) {
+            let tombstone = Manifest { deleted: true, ..copies.manifest };
+            runtime.block_on(archive.erase(&tombstone)).map_err(io::Error::other)?;
+            emit(Finding::Deleted { key, pending: Vec::new() })?;
+        }
+        request.after = listing.next;
+        if request.after.is_none() {
+            return Ok(());
+        }
+    }
 }
 
 impl Iterator for ClusterFindings {

@@ -12,9 +12,8 @@ use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_recorder::{DiskEvent, DiskRequest, Unread};
 
+use super::identity;
 use super::index::Index;
-use super::origin::Origin;
-use super::stamps::StampFiles;
 use super::store::Store;
 use crate::clock;
 
@@ -143,98 +142,56 @@ fn write(
     watch: &Watch,
     tell: impl Fn(DiskEvent),
 ) {
-    store.review_origin();
+    let mut is_named = name(&store, &tell);
     store.keep_marks();
     let takes = store.load();
-    store.keep_sizes();
-    let (origin, is_copy) = store.origin();
-    if is_copy {
-        tell(DiskEvent::Restored);
-    } else if origin.is_behind() {
-        tell(DiskEvent::Behind);
-    }
     if store.unread() != Unread::default() {
         tell(DiskEvent::Reloaded(Vec::new(), store.unread()));
     }
-    let found = StampFiles::open(store.folder());
-    let found = found.inspect_err(|error| tracing::warn!("cannot read the disk's stamps: {error}"));
-    let (stamps, kept) = found.ok().unzip();
-    kept.into_iter().for_each(|kept| tell(DiskEvent::Stamps(Box::new(kept))));
     tell(DiskEvent::Loaded(takes));
     loaded.send(()).ok();
-    let mut writer = Writer { store, origin, stamps, is_caught_up: false };
-    let (mut wait, mut reloaded) = (RELOAD_AFTER[0], Instant::now());
-    let mut has_unread = !writer.store.unread().is_empty();
+    let (mut wait, mut retried) = (RELOAD_AFTER[0], Instant::now());
+    let mut has_unread = !store.unread().is_empty();
     loop {
         match requests.recv_timeout(RELOAD_AFTER[0]) {
-            Ok(batch) => batch.into_iter().for_each(|it| watch.time(|| writer.serve(it, &tell))),
+            Ok(batch) => batch.into_iter().for_each(|it| watch.time(|| serve(&mut store, it, &tell))),
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
-        if has_unread && reloaded.elapsed() >= wait {
-            writer.origin.before_change();
-            writer.origin.before_shrinking();
-            let (takes, unread) = (writer.store.reload(), writer.store.unread());
-            writer.store.keep_sizes();
+        if (has_unread || !is_named) && retried.elapsed() >= wait {
+            is_named = is_named || name(&store, &tell);
+            let (takes, unread) = (store.reload(), store.unread());
             has_unread = !unread.is_empty();
             tell(DiskEvent::Reloaded(takes, unread));
-            (wait, reloaded) = (RELOAD_AFTER[1].min(wait * 2), Instant::now());
+            (wait, retried) = (RELOAD_AFTER[1].min(wait * 2), Instant::now());
         }
     }
 }
 
-struct Writer {
-    store: Store,
-    origin: Origin,
-    stamps: Option<StampFiles>,
-    /// Whether the directory is to pass for the relay's own, once all is synced.
-    is_caught_up: bool,
+/// Tells the recorder which disk it has. Returns whether that could be done.
+fn name(store: &Store, tell: impl Fn(DiskEvent)) -> bool {
+    let complain = |error: &_| tracing::error!("not recording: cannot keep the disk's id: {error}");
+    store.identify().inspect_err(complain).map(tell).is_ok()
 }
 
-impl Writer {
-    fn serve(&mut self, request: DiskRequest, tell: impl Fn(DiskEvent)) {
-        let store = &mut self.store;
-        if !matches!(request, DiskRequest::Read(..) | DiskRequest::KeepStamps(_)) {
-            self.origin.before_change();
-        }
-        if matches!(request, DiskRequest::Forget(_) | DiskRequest::Trim(..))
-            || matches!(&request, DiskRequest::WriteManifest(manifest) if manifest.deleted)
-        {
-            self.origin.before_shrinking();
-        }
-        match request {
-            DiskRequest::WriteManifest(manifest) => store.write_manifest(manifest),
-            DiskRequest::Forget(key) => store.forget(&key),
-            DiskRequest::Trim(manifest, frames) => store.trim(manifest, &frames),
-            DiskRequest::Write(key, whole) => {
-                let frame = whole.frame;
-                if let Err(error) = store.write(&key, whole) {
-                    tell(DiskEvent::Refused(key, frame, error.to_string()));
-                }
+fn serve(store: &mut Store, request: DiskRequest, tell: impl Fn(DiskEvent)) {
+    match request {
+        DiskRequest::WriteManifest(manifest) => store.write_manifest(manifest),
+        DiskRequest::Forget(key) => store.forget(&key),
+        DiskRequest::Trim(manifest, frames) => store.trim(manifest, &frames),
+        DiskRequest::Write(key, whole) => {
+            let frame = whole.frame;
+            if let Err(error) = store.write(&key, whole) {
+                tell(DiskEvent::Refused(key, frame, error.to_string()));
             }
-            DiskRequest::Sync => {
-                let outcome = store.sync();
-                self.origin.after_sync(store.used_bytes());
-                self.is_caught_up &= outcome.is_ok();
-                tell(DiskEvent::Synced(outcome.map_err(|e| e.to_string())));
-            }
-            DiskRequest::FellBehind => {
-                self.is_caught_up = false;
-                self.origin.fall_behind();
-            }
-            DiskRequest::RolledBack => {
-                self.is_caught_up = false;
-                self.origin.disown();
-            }
-            DiskRequest::KeepStamps(kept) => tell(DiskEvent::StampsKept(
-                self.stamps.as_mut().is_some_and(|it| it.keep(&kept).is_ok()),
-            )),
-            DiskRequest::CaughtUp => self.is_caught_up = true,
-            DiskRequest::Read(key, frame) => tell(store.index().read(key, frame)),
         }
-        if store.is_synced() && std::mem::take(&mut self.is_caught_up) {
-            self.origin.catch_up();
+        DiskRequest::Sync => tell(DiskEvent::Synced(store.sync().map_err(|it| it.to_string()))),
+        DiskRequest::Remember(memory) => {
+            if let Err(error) = identity::remember(store.folder(), &memory) {
+                tracing::debug!("cannot note how far the catalog has come: {error}");
+            }
         }
+        DiskRequest::Read(key, frame) => tell(store.index().read(key, frame)),
     }
 }
 
@@ -285,7 +242,7 @@ mod tests {
 
     #[test]
     fn a_thread_that_hangs_is_noticed_until_it_goes_on() {
-        let key = Key { call: "hall".parse().unwrap(), take: TakeId(1) };
+        let key = Key { call: "hall".parse().unwrap(), take: TakeId(1), camera: None };
         for request in [DiskRequest::Sync, DiskRequest::Read(key, 0)] {
             let folder = tempfile::tempdir().unwrap();
             let config =
@@ -293,7 +250,7 @@ mod tests {
             // Each event keeps its thread until it has been taken twice.
             let (events, taken) = crossbeam_channel::bounded(0);
             let tell = move |event| match event {
-                DiskEvent::Behind | DiskEvent::Stamps(_) => {}
+                DiskEvent::Named { .. } => {}
                 _ => (0..2).for_each(|_| _ = events.send(())),
             };
             let mut disk = Disk::start(Some(Store::open(&config).unwrap()), tell).unwrap();

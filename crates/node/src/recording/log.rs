@@ -7,7 +7,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use panorelay_proto::recording::{Key, Manifest};
-use panorelay_proto::unit::{Frame, TakeId};
+use panorelay_proto::unit::Frame;
+use panorelay_proto::call::CallName;
+use panorelay_reader::TakeName;
 
 use super::record::{Head, Mark};
 pub(super) use super::scan::read;
@@ -45,20 +47,21 @@ pub(super) struct Doubtful {
     pub mark: Option<Mark>,
 }
 
-/// The file of one segment. A call's name is safe in a path, and has no dot.
-pub(super) fn path_of(directory: &Path, Key { call, take }: &Key, segment: u32) -> PathBuf {
+/// The file of one segment. A call's name is safe in a path, and has no dot. Releases without a
+/// catalog named a take by its number alone.
+pub(super) fn path_of(directory: &Path, call: &CallName, take: TakeName, segment: u32) -> PathBuf {
     directory.join(match segment {
-        0 => format!("{call}.{}.log", take.0),
-        _ => format!("{call}.{}.{segment}.log", take.0),
+        0 => format!("{call}.{take}.log"),
+        _ => format!("{call}.{take}.{segment}.log"),
     })
 }
 
 /// Undoes [`path_of`].
-pub(super) fn segment_of(path: &Path) -> Option<(Key, u32)> {
+pub(super) fn segment_of(path: &Path) -> Option<(CallName, TakeName, u32)> {
     let mut parts = path.file_name()?.to_str()?.strip_suffix(".log")?.split('.');
-    let key = Key { call: parts.next()?.parse().ok()?, take: TakeId(parts.next()?.parse().ok()?) };
+    let (call, take) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
     let segment = parts.next().unwrap_or("0").parse().ok()?;
-    (path_of(path.parent()?, &key, segment) == path).then_some((key, segment))
+    (path_of(path.parent()?, &call, take, segment) == path).then_some((call, take, segment))
 }
 
 /// Finds what is intact in a segment, cuts off a torn end, and syncs the rest: after a crash of the
@@ -88,11 +91,15 @@ pub(super) fn recover_through(
 ) -> io::Result<Recovered> {
     let mut scan = Scan { file: reads, len: file.metadata()?.len(), error: None };
     let Walk { sure, doubtful, unproven, mark, lost_at } = scan.walk(key, likely);
-    for &(offset, head) in &sure {
+    for &(offset, head) in sure.iter().rev() {
         // A tombstone is only ever written as the whole of a file.
         let found = scan.manifest(key, offset, head).filter(|it| offset == 0 || !it.deleted);
         if let Some(found) = found {
-            manifest.get_or_insert_with(|| found.clone()).merge(&found);
+            // A log that is named by its number can have passed from one camera to another.
+            let latest = manifest.get_or_insert_with(|| found.clone());
+            if found.camera == latest.camera || found.deleted {
+                latest.merge(&found);
+            }
         }
     }
     let mut trusted = sure.last().map_or(0, |(_, head)| head.synced_bytes);
@@ -110,7 +117,7 @@ pub(super) fn recover_through(
         frames: doubtful.iter().filter_map(frame_at).collect(),
         unconfirmed: unconfirmed.iter().filter_map(marked_frame_at).collect(),
         unproven: unproven.iter().filter_map(marked_frame_at).collect(),
-        manifest: found.map(|it| Manifest { owner: it.owner, ..Manifest::new(it.call, it.take) }),
+        manifest: found.map(|it| Manifest { camera: it.camera, began_ms: it.began_ms, ..Manifest::new(it.call, it.take) }),
         mark: doubtful.first().and_then(|(_, head)| head.mark),
     };
 

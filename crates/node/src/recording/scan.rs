@@ -43,6 +43,11 @@ fn read_head(file: &impl FileExt, offset: u64) -> io::Result<Option<Head>> {
     Ok(read_bytes(file, offset, HEAD_BYTES)?.and_then(|bytes| Head::decode(&bytes)))
 }
 
+/// The camera is not compared, since the name of an old log does not say which it is.
+fn has_number_of(manifest: &Manifest, key: &Key) -> bool {
+    manifest.call == key.call && manifest.take.id == key.take
+}
+
 /// The records of a segment that end within it, each with its offset.
 #[derive(Default)]
 pub(super) struct Walk {
@@ -75,7 +80,7 @@ impl<F: FileExt> Scan<'_, F> {
 
     pub fn manifest(&mut self, key: &Key, offset: u64, head: Head) -> Option<Manifest> {
         match head.frame.is_none().then(|| self.record(offset))?? {
-            Record::Manifest(found) if found.key() == *key => Some(*found),
+            Record::Manifest(found) if has_number_of(&found, key) => Some(*found),
             _ => None,
         }
     }
@@ -197,7 +202,7 @@ impl<F: FileExt> Scan<'_, F> {
         let count = (self.len - offset).min(MAX_MANIFEST_BYTES) as usize;
         let bytes = self.note(read_bytes(self.file, offset, count))?;
         let mut found = serde_json::Deserializer::from_slice(&bytes).into_iter::<Manifest>();
-        found.next()?.ok().filter(|manifest| manifest.key() == *key)?;
+        found.next()?.ok().filter(|manifest| has_number_of(manifest, key))?;
         Some(offset + found.byte_offset() as u64)
     }
 

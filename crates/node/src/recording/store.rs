@@ -1,31 +1,27 @@
 //! A relay's recordings on its disk: a directory with one log for each take.
 
+mod dirty;
 mod load;
 mod marks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, Seek, SeekFrom};
+use std::io;
 use std::path::PathBuf;
-use std::sync::Mutex;
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
-use panorelay_proto::unit::Frame;
 
+use self::dirty::{Dirty, sync_side_by_side};
 use self::load::UnreadTake;
-use super::index::Index;
-use super::log;
-use super::origin::Sizes;
-use super::record::{Encoded, Mark, Record, write_records};
-use super::sync_log::{Contents, SyncLog};
+use super::identity;
+use super::index::{Index, Position};
+use super::sorted_map::SortedMap;
+use super::record::{Mark, Record, write_records};
+use super::sync_log::SyncLog;
 
 /// A log goes on in a new file once its last has this size. Whole files are removed.
 pub(super) const SEGMENT_BYTES: u64 = 32 << 20;
-/// The most logs that are written and synced at once. A disk merges syncs that overlap.
-const MAX_WRITERS: usize = 8;
-/// Starting a thread costs about as much as writing one log, so each is given several.
-const LOGS_PER_WRITER: usize = 8;
 /// Once there is room again, a sync writes so many of the manifests that have waited for it.
 const DEFERRED_PER_SYNC: usize = 16;
 /// Frames are refused when less than this is free, so that manifests and tombstones still fit.
@@ -42,46 +38,6 @@ pub struct StoreConfig {
     pub sync_log: Option<PathBuf>,
 }
 
-/// The segment of a log that has been added to since the last sync.
-struct Dirty {
-    segment: u32,
-    file: File,
-    mark: Mark,
-    synced_bytes: u64,
-    bytes: u64,
-    /// The frames that the next sync writes, and where each was then put.
-    frames: Vec<RecordedFrame>,
-    offsets: Vec<(Frame, u64)>,
-    /// What the sync log is to say of the frames that have been written.
-    contents: Vec<Contents>,
-    /// Whether segments may have lost their last frames to the archive.
-    trimmed: bool,
-    /// A manifest that has waited for room, and waits again if the sync fails.
-    deferred: Option<Box<Manifest>>,
-}
-
-impl Dirty {
-    fn append(&mut self, records: &[Encoded]) -> io::Result<()> {
-        self.file.seek(SeekFrom::Start(self.bytes))?;
-        write_records(&self.file, records)?;
-        self.bytes += records.iter().map(Encoded::size).sum::<u64>();
-        Ok(())
-    }
-
-    fn write_and_sync(&mut self) -> io::Result<()> {
-        let (mut records, mut offset) = (Vec::new(), self.bytes);
-        for frame in std::mem::take(&mut self.frames) {
-            self.offsets.push((frame.frame, offset));
-            self.contents.push(Contents::of(&frame));
-            let record = Record::Frame(frame).encode_marked(Some(self.mark), self.synced_bytes);
-            offset += record.size();
-            records.push(record);
-        }
-        self.append(&records)?;
-        self.file.sync_data()
-    }
-}
-
 /// The directory of a relay's recordings. One thread gives it work.
 pub struct Store {
     index: Index,
@@ -95,7 +51,7 @@ pub struct Store {
     /// What the file system had free at the first write since the last sync.
     free_bytes: Option<u64>,
     /// The size of each segment of each take.
-    segments: BTreeMap<Key, BTreeMap<u32, u64>>,
+    segments: BTreeMap<Key, SortedMap<u64>>,
     /// The segment of each take that may be added to, if one may, and its mark.
     marks: BTreeMap<Key, (u32, Mark)>,
     secret: Option<marks::Secret>,
@@ -115,7 +71,6 @@ pub struct Store {
     /// Why the next sync cannot vouch for all that came before it.
     failure: Option<io::Error>,
     sync_log: Option<SyncLog>,
-    sizes: Sizes,
 }
 
 impl Store {
@@ -148,7 +103,6 @@ impl Store {
             dirty: BTreeMap::new(),
             deferred: BTreeMap::new(),
             failure: None,
-            sizes: Sizes::default(),
             sync_log: config.sync_log.as_deref().map(SyncLog::open).transpose()?,
         })
     }
@@ -162,18 +116,13 @@ impl Store {
         &self.index.directory
     }
 
-    /// From now on notes how much each log has synced. Call it after each load.
-    pub(super) fn keep_sizes(&mut self) {
-        self.sizes = Sizes::open(self.folder());
-        self.sizes.accept(&self.index.directory);
-    }
-
     pub(super) fn index(&self) -> Index {
         self.index.clone()
     }
 
     /// Appends a manifest, or replaces the log with it if it is a tombstone.
     pub(super) fn write_manifest(&mut self, manifest: Box<Manifest>) {
+        self.adopt_old_log(&manifest.key());
         self.deferred.remove(&manifest.key());
         let outcome = if manifest.deleted {
             self.replace(manifest)
@@ -209,11 +158,10 @@ impl Store {
         let mut index = self.index.lock();
         let offsets = index.entry(key.clone()).or_default();
         let unconfirmed = self.unconfirmed.get(&key).map(|it| it.common(&manifest.archived.frames));
-        for frame in frames.iter().chain(unconfirmed.unwrap_or_default().iter()) {
-            offsets.remove(&frame);
-        }
+        let trimmed = frames.union(&unconfirmed.unwrap_or_default());
+        offsets.retain(|frame, _| !trimmed.contains(frame));
         let is_empty =
-            offsets.is_empty() && self.dirty.get(&key).is_none_or(|it| it.frames.is_empty());
+            offsets.entries().is_empty() && self.dirty.get(&key).is_none_or(|it| it.frames.is_empty());
         drop(index);
         // Frames that cannot be believed may yet be true, and the last copies.
         let unarchived = manifest.saved.without(&manifest.archived.frames);
@@ -229,10 +177,11 @@ impl Store {
     /// Removes a tombstone, unless it still stands for files that could not be removed.
     pub(super) fn forget(&mut self, key: &Key) {
         self.remove_segments(key, &[0].into());
-        if self.segments.get(key).is_some_and(|segments| segments.len() == 1) {
+        if self.segments.get(key).is_some_and(|segments| segments.entries().len() == 1) {
             self.remove_segments(key, &BTreeSet::new());
             self.segments.remove(key);
             self.marks.remove(key);
+            self.index.numbered().remove(key);
         }
     }
 
@@ -279,17 +228,18 @@ impl Store {
                 sync_log.add(&key, log.contents);
             }
             self.set_size(&key, log.segment, log.bytes);
-            log.file.metadata().iter().for_each(|it| self.sizes.note(it, log.bytes));
             let mut index = self.index.lock();
             let offsets = index.entry(key.clone()).or_default();
             if let Some(unconfirmed) = self.unconfirmed.get_mut(&key) {
                 log.offsets.iter().for_each(|&(frame, _)| unconfirmed.remove(frame));
             }
-            offsets.extend(log.offsets.iter().map(|&(frame, at)| (frame, (log.segment, at))));
+            for &(frame, offset) in &log.offsets {
+ offsets.insert(frame, Position { segment: log.segment, offset });
+}
             if log.trimmed && !self.unread.contains_key(&key) {
                 // The last segment has just been given the manifest.
                 let kept =
-                    offsets.values().map(|&(segment, _)| segment).chain([log.segment]).collect();
+                    offsets.entries().iter().map(|(_, at)| at.segment).chain([log.segment]).collect();
                 drop(index);
                 self.remove_segments(&key, &kept);
             }
@@ -315,20 +265,7 @@ impl Store {
             let (segment, file, mark, bytes) = self.open_segment(key)?;
             self.marks.insert(key.clone(), (segment, mark));
             self.set_size(key, segment, bytes);
-            let (frames, offsets, contents) = Default::default();
-            let log = Dirty {
-                segment,
-                file,
-                mark,
-                synced_bytes: bytes,
-                bytes,
-                frames,
-                offsets,
-                contents,
-                trimmed: false,
-                deferred: None,
-            };
-            self.dirty.insert(key.clone(), log);
+            self.dirty.insert(key.clone(), Dirty::new(segment, file, mark, bytes));
         }
         Ok(self.dirty.get_mut(key).expect("it was just opened"))
     }
@@ -339,15 +276,15 @@ impl Store {
         let mut options = File::options();
         options.write(true).create(true).truncate(false);
         let mut segment = 0;
-        if let Some((&last, &bytes)) = self.segments.get(key).and_then(BTreeMap::last_key_value) {
+        if let Some(&(last, bytes)) = self.segments.get(key).and_then(|it| it.entries().last()) {
             let mark = self.marks.get(key).filter(|(marked, _)| *marked == last);
             if let Some(&(_, mark)) = mark.filter(|_| bytes < SEGMENT_BYTES) {
-                return Ok((last, options.open(self.path(key, last))?, mark, bytes));
+                return Ok((last, options.open(self.index.path(key, last))?, mark, bytes));
             }
             segment = last + u32::from(bytes > 0 || self.unread.contains_key(key));
         }
         loop {
-            let file = options.open(self.path(key, segment))?;
+            let file = options.open(self.index.path(key, segment))?;
             if file.metadata()?.len() == 0 {
                 return Ok((segment, file, self.mark_for(key)?, 0));
             }
@@ -365,7 +302,7 @@ impl Store {
         let bytes = record.size();
         write_records(&file, &[record])?;
         file.sync_data()?;
-        fs::rename(fresh, self.path(&key, 0))?;
+        fs::rename(fresh, self.index.path(&key, 0))?;
         self.index.lock().remove(&key);
         self.unread.remove(&key);
         self.marks.insert(key.clone(), (0, mark));
@@ -381,47 +318,20 @@ impl Store {
     /// A file that cannot be removed is tried again with the next.
     fn remove_segments(&mut self, key: &Key, kept: &BTreeSet<u32>) {
         let Some(segments) = self.segments.get_mut(key) else { return };
-        let is_removed = |&segment: &u32, _: &mut u64| {
-            !kept.contains(&segment)
-                && fs::remove_file(log::path_of(&self.index.directory, key, segment)).is_ok()
-        };
-        self.used_bytes -= segments.extract_if(.., is_removed).map(|(_, bytes)| bytes).sum::<u64>();
+        segments.retain(|segment, bytes| {
+            let stays = kept.contains(&segment) || fs::remove_file(self.index.path(key, segment)).is_err();
+            self.used_bytes -= if stays { 0 } else { bytes };
+            stays
+        });
     }
 
     fn set_size(&mut self, key: &Key, segment: u32, bytes: u64) {
         let before = self.segments.entry(key.clone()).or_default().insert(segment, bytes);
         self.used_bytes = self.used_bytes + bytes - before.unwrap_or(0);
     }
-
-    fn path(&self, key: &Key, segment: u32) -> PathBuf {
-        log::path_of(&self.index.directory, key, segment)
-    }
-}
-
-/// Copying into the page cache takes CPU, and syncs wait: both go side by side.
-fn sync_side_by_side(logs: &mut BTreeMap<Key, Dirty>) -> io::Result<()> {
-    let writers = logs.len().div_ceil(LOGS_PER_WRITER).min(MAX_WRITERS);
-    let queue = Mutex::new(logs.values_mut());
-    let write = || -> io::Result<()> {
-        let next = || queue.lock().expect("taking the next cannot panic").next();
-        while let Some(log) = next() {
-            log.write_and_sync()?;
-        }
-        Ok(())
-    };
-    std::thread::scope(|scope| {
-        let others: Vec<_> = (1..writers).map(|_| scope.spawn(write)).collect();
-        let mut outcome = write();
-        for other in others {
-            outcome = outcome.and(other.join().expect("writing does not panic"));
-        }
-        outcome
-    })
 }
 
 /// A mark for a new segment.
 pub(super) fn new_mark() -> io::Result<Mark> {
-    let random = ring::rand::generate(&ring::rand::SystemRandom::new());
-    let random = random.map_err(|_| io::Error::other("the system has no random numbers"))?;
-    Ok(Mark::new(u32::from_be_bytes(random.expose())).unwrap_or(Mark::MAX))
+    Ok(Mark::new(u32::from_be_bytes(identity::random()?)).unwrap_or(Mark::MAX))
 }

@@ -1,6 +1,5 @@
 //! Asking a relay for a list of takes, and its answers.
 
-use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
@@ -49,16 +48,8 @@ impl ListRequest {
     /// Whether a listing of the archive is to have this call, if the limit allows.
     pub fn spans(&self, call: &CallName) -> bool {
         self.call.as_ref().is_none_or(|only| only == call)
-            && self.after.as_ref().is_none_or(|after| after.call.page_order(call).is_lt())
-            && self.through.as_ref().is_none_or(|last| call.page_order(last).is_le())
-    }
-}
-
-impl CallName {
-    /// The order in which the pages of a listing go through calls. It is the byte order of `CALL/`,
-    /// in which both the catalog's store and an object store list them.
-    pub fn page_order(&self, other: &Self) -> Ordering {
-        self.as_str().bytes().chain([b'/']).cmp(other.as_str().bytes().chain([b'/']))
+            && self.after.as_ref().is_none_or(|after| after.call < *call)
+            && self.through.as_ref().is_none_or(|last| call <= last)
     }
 }
 

@@ -1,14 +1,14 @@
 //! Reading frames back before a relay drops them.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use object_store::Result;
 use panorelay_proto::recording::{FrameSet, Key, RecordedFrame};
 use panorelay_proto::unit::Frame;
 
+use super::layout::{DIFFERS, Folders, Object};
 use super::reader::intact_frames;
-use super::{Archive, DIFFERS, MANIFESTS, failure, folder_of, path_of, requests};
+use super::{Archive, failure, requests};
 
 impl Archive {
     /// Those of `sought` that a reader would find now, and only just as `own` gives them. They may
@@ -20,14 +20,7 @@ impl Archive {
         own: impl Fn(Frame) -> Option<RecordedFrame> + Clone + Send + 'static,
     ) -> Result<FrameSet> {
         let (mut same, mut differing) = (FrameSet::default(), FrameSet::default());
-        let objects = match sought.first() {
-            // No reader finds the frames of a take that has no intact manifest.
-            Some(first) if !self.manifests(key).await?.is_empty() => {
-                self.objects_with(key, &(first..sought.end())).await?
-            }
-            _ => Vec::new(),
-        };
-        for object in objects.iter().filter(|&it| !sought.common(&it.clone().into()).is_empty()) {
+        for object in &self.findable(key, sought).await? {
             let (mut stored, own) = (self.read_object(key, object).await?, own.clone());
             stored.retain(|&frame, _| sought.contains(frame));
             let compare = move || -> Vec<_> {
@@ -42,7 +35,7 @@ impl Archive {
         // Readers of the archive must hear of that, even once this relay is gone.
         if let Some(first) = differing.first() {
             let name = format!("{first:010}-{:010}.{DIFFERS}", differing.end());
-            self.create(&folder_of(MANIFESTS, key).join(name), "".into()).await?;
+            self.create(&Folders::of(key).manifests().join(name), "".into()).await?;
         }
         if !same.is_empty() {
             self.pin().await;
@@ -50,13 +43,34 @@ impl Archive {
         Ok(same.without(&differing))
     }
 
+    /// The objects in which a reader would look for some of `sought`.
+    async fn findable(&self, key: &Key, sought: &FrameSet) -> Result<Vec<Object>> {
+        let own = self.findable_in(&[Folders::of(key)], sought).await?;
+        let lacking = own.iter().fold(sought.clone(), |it, has| it.without(&has.frames.clone().into()));
+        // Few takes have old folders, so those cost no request unless they are needed.
+        if lacking.is_empty() { Ok(own) } else { self.findable_in(&self.all_folders(key).await?, sought).await }
+    }
+
+    async fn findable_in(&self, all_folders: &[Folders], sought: &FrameSet) -> Result<Vec<Object>> {
+        let (mut objects, mut has_manifest) = (Vec::new(), false);
+        let span = sought.first().unwrap_or(0)..sought.end();
+        for folders in all_folders {
+            let names = self.paths(&folders.manifests()).await?;
+            has_manifest |= self.manifests(folders, &names).await?.iter().any(|it| !it.deleted);
+            objects.extend(self.objects_with(folders, &span).await?);
+        }
+        // No reader finds the frames of a take that has no intact manifest.
+        objects.retain(|it| has_manifest && !sought.common(&it.frames.clone().into()).is_empty());
+        Ok(objects)
+    }
+
     /// The intact frames of an object. A file on a bad sector has none.
     pub(super) async fn read_object(
         &self,
         key: &Key,
-        object: &Range<Frame>,
+        object: &Object,
     ) -> Result<BTreeMap<Frame, RecordedFrame>> {
-        let bytes = match self.get(&path_of(key, object)).await {
+        let bytes = match self.get(&object.path).await {
             Err(error) if requests::io_error(&error).is_some() => {
                 tracing::warn!("cannot read {key} from the archive: {error}");
                 // If the archive still answers, the fault is this object's alone.
@@ -64,6 +78,6 @@ impl Archive {
             }
             bytes => bytes?,
         };
-        Ok(intact_frames(key, object, &bytes.unwrap_or_default()))
+        Ok(intact_frames(key, &object.frames, &bytes.unwrap_or_default()))
     }
 }

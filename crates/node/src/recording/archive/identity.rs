@@ -4,8 +4,7 @@
 //! the first relay gives the archive a random identity, which each reads around all that it does
 //! there. Each also signs in, and says whether the archive would be lost with it.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::{fs, io};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -16,6 +15,7 @@ use panorelay_recorder::Survey;
 
 use super::mount::Place;
 use super::{Archive, requests};
+use crate::recording::identity::replace_durably;
 
 const IDENTITY: &str = "identity";
 const RELAYS: &str = "relays";
@@ -146,12 +146,7 @@ impl Archive {
         let write = move || -> io::Result<()> {
             let mut known = binding.known();
             if let Some((path, identity)) = binding.pin_file().zip(known.identity.as_ref()) {
-                let fresh = path.with_extension("new");
-                let mut file = File::create(&fresh)?;
-                writeln!(file, "{identity}")?;
-                file.sync_all()?;
-                fs::rename(fresh, &path)?;
-                File::open(path.parent().expect("it is in a folder"))?.sync_all()?;
+                replace_durably(&path, format!("{identity}\n").as_bytes())?;
                 known.is_pinned = true;
             }
             Ok(())

@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use object_store::Result;
-use panorelay_proto::recording::{CameraId, Key, RecordedFrame};
+use panorelay_proto::recording::{Key, RecordedFrame};
 use panorelay_proto::unit::Frame;
 
-use super::{Archive, path_of, requests};
+use super::layout::{Folders, Object};
+use super::{Archive, requests};
 use crate::recording::Record;
 use crate::recording::record::{HEAD_BYTES, Head};
 
@@ -22,11 +23,11 @@ const FAIL_FAST_FOR: Duration = Duration::from_secs(2);
 pub struct ArchiveReader {
     archive: Archive,
     key: Key,
-    objects: Vec<Range<Frame>>,
-    cached: VecDeque<(Range<Frame>, BTreeMap<Frame, RecordedFrame>)>,
+    objects: Vec<Object>,
+    cached: VecDeque<(Object, BTreeMap<Frame, RecordedFrame>)>,
     failed: Option<Instant>,
     /// The objects that could not be read while the archive answered, and when.
-    unreadable: Vec<(Range<Frame>, Instant)>,
+    unreadable: Vec<(Object, Instant)>,
 }
 
 impl ArchiveReader {
@@ -37,11 +38,6 @@ impl ArchiveReader {
 
     pub fn key(&self) -> &Key {
         &self.key
-    }
-
-    /// The camera under whose name it reads, if any.
-    pub fn apart(&self) -> Option<CameraId> {
-        self.archive.camera()
     }
 
     /// A frame with good checksums, unless the archive has none or does not answer.
@@ -61,27 +57,28 @@ impl ArchiveReader {
 
     /// Tries each object that should have the frame: holders with gaps leave overlapping ones.
     async fn fetch(&mut self, frame: Frame) -> Result<Option<RecordedFrame>> {
-        if !self.objects.iter().any(|object| object.contains(&frame)) {
-            self.objects = self.archive.objects(&self.key).await?;
+        if !self.objects.iter().any(|object| object.frames.contains(&frame)) {
+            self.objects.clear();
+for folders in self.archive.all_folders(&self.key).await? { self.objects.extend(self.archive.objects(&folders).await?); }
         }
         self.unreadable.retain(|(_, at)| at.elapsed() < FAIL_FAST_FOR);
-        for object in self.objects.iter().filter(|object| object.contains(&frame)) {
+        for object in self.objects.iter().filter(|object| object.frames.contains(&frame)) {
             if self.cached.iter().any(|(cached, _)| cached == object)
                 || self.unreadable.iter().any(|(it, _)| it == object)
             {
                 continue;
             }
-            let bytes = match self.archive.get(&path_of(&self.key, object)).await {
+            let bytes = match self.archive.get(&object.path).await {
                 Err(error) if !requests::is_no_answer(&error) => {
                     // If the archive still answers, the fault is this object's alone.
-                    self.archive.objects_with(&self.key, object).await?;
+                    self.archive.objects_with(&Folders::of(&self.key), &object.frames).await?;
                     tracing::warn!("cannot read {} from the archive: {error}", self.key);
                     self.unreadable.push((object.clone(), Instant::now()));
                     continue;
                 }
                 bytes => bytes?.unwrap_or_default(),
             };
-            let frames = intact_frames(&self.key, object, &bytes);
+            let frames = intact_frames(&self.key, &object.frames, &bytes);
             let found = frames.get(&frame).cloned();
             self.cached.truncate(CACHED_OBJECTS - 1);
             self.cached.push_front((object.clone(), frames));

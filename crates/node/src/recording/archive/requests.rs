@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{Error, ObjectStoreExt, PutMode, PutPayload, Result};
+use object_store::{Error, ObjectMeta, ObjectStoreExt, PutMode, PutPayload, Result};
+use panorelay_proto::call::CallName;
 
 use super::{Archive, failure};
 
@@ -84,7 +85,7 @@ impl Archive {
     /// Relays drop their replicas on the strength of this, so the store's word is checked.
     async fn write(&self, path: &Path, payload: PutPayload, mode: PutMode) -> Result<()> {
         let (store, name, bytes) =
-            (self.store.clone(), self.locate(path), payload.content_length() as u64);
+            (self.store.clone(), path.clone(), payload.content_length() as u64);
         let (doublings, began) = (self.doublings.load(Relaxed), tokio::time::Instant::now());
         let transfer = Duration::from_secs(bytes / SLOW_BYTES_PER_S);
         let timeout = BUCKET_TIMEOUT + transfer * (1 << doublings);
@@ -103,13 +104,23 @@ impl Archive {
     }
 
     pub(super) async fn size(&self, path: &Path) -> Result<Option<u64>> {
-        let (store, path) = (self.store.clone(), self.locate(path));
-        if_found(self.promptly(async move { Ok(store.head(&path).await?.size) }).await)
+        Ok(self.head(path).await?.map(|it| it.size))
+    }
+
+    /// When an object was written, in milliseconds since 1970 by the store's clock.
+    pub(super) async fn written_ms(&self, path: &Path) -> Result<Option<u64>> {
+        let written = self.head(path).await?.map(|it| it.last_modified.timestamp_millis());
+        Ok(written.and_then(|ms| ms.try_into().ok()))
+    }
+
+    async fn head(&self, path: &Path) -> Result<Option<ObjectMeta>> {
+        let (store, path) = (self.store.clone(), path.clone());
+        if_found(self.promptly(async move { store.head(&path).await }).await)
     }
 
     /// Reads an object, for as long as its bytes keep coming.
     pub(super) async fn get(&self, path: &Path) -> Result<Option<Bytes>> {
-        let (store, path) = (self.store.clone(), self.locate(path));
+        let (store, path) = (self.store.clone(), path.clone());
         let Some(object) = if_found(self.promptly(async move { store.get(&path).await }).await)?
         else {
             return Ok(None);
@@ -135,10 +146,41 @@ impl Archive {
 
     /// The folders that are directly under `prefix`.
     pub(super) async fn folders(&self, prefix: Path) -> Result<Vec<Path>> {
-        let (store, prefix) = (self.store.clone(), self.locate(&prefix));
+        let store = self.store.clone();
         let list =
             async move { Ok(store.list_with_delimiter(Some(&prefix)).await?.common_prefixes) };
-        Ok(self.relative(self.promptly(list).await?))
+        self.promptly(list).await
+    }
+
+    /// The names of the first `most` calls that have a folder under `kind`, and that come after one.
+    pub(super) async fn first_calls(
+        &self,
+        kind: &'static str,
+        after: Option<CallName>,
+        most: usize,
+    ) -> Result<Vec<CallName>> {
+        let first = move |names: &mut dyn Iterator<Item = &str>| {
+            let calls = names.filter_map(|name| name.parse().ok());
+            let is_later = |call: &CallName| after.as_ref().is_none_or(|it| it < call);
+            let mut calls = Vec::from_iter(calls.filter(is_later));
+            if calls.len() > most {
+                calls.select_nth_unstable(most);
+                calls.truncate(most);
+            }
+            calls
+        };
+        let Some(folder) = self.folder.as_ref().map(|folder| folder.join(kind)) else {
+            return Ok(first(&mut self.folders(kind.into()).await?.iter().filter_map(Path::filename)));
+        };
+        // The store's own listing looks at every entry, which takes ten times as long.
+        self.blocking(move || match std::fs::read_dir(folder) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            entries => {
+                let names: io::Result<Vec<_>> = entries?.map(|it| Ok(it?.file_name())).collect();
+                Ok(first(&mut names?.iter().filter_map(|name| name.to_str())))
+            }
+        })
+        .await
     }
 
     /// The objects under `prefix` whose names sort after `offset`.
@@ -147,10 +189,9 @@ impl Archive {
         prefix: &Path,
         offset: Option<&Path>,
     ) -> Result<Vec<Path>> {
-        let prefix = self.locate(prefix);
         let objects = match offset {
-            Some(offset) => self.store.list_with_offset(Some(&prefix), &self.locate(offset)),
-            None => self.store.list(Some(&prefix)),
+            Some(offset) => self.store.list_with_offset(Some(prefix), offset),
+            None => self.store.list(Some(prefix)),
         };
         let (mut rest, mut paths) = (objects.map_ok(|object| object.location), Vec::new());
         loop {
@@ -163,7 +204,7 @@ impl Archive {
             let is_last = batch.len() < BATCH;
             paths.extend(batch);
             if is_last {
-                return Ok(self.relative(paths));
+                return Ok(paths);
             }
         }
     }
@@ -171,7 +212,7 @@ impl Archive {
     /// Removes those of these objects that exist.
     pub(super) async fn remove(&self, paths: &[Path]) -> Result<()> {
         for batch in paths.chunks(BATCH) {
-            let batch = Vec::from_iter(batch.iter().map(|path| self.locate(path)));
+            let batch = batch.to_vec();
             let mut removed = self.store.delete_stream(stream::iter(batch).map(Ok).boxed());
             let all = async move {
                 while let Some(outcome) = removed.next().await {

@@ -6,14 +6,14 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use panorelay_proto::recording::{CameraId, Key};
+use panorelay_proto::recording::Key;
 use panorelay_proto::unit::Frame;
 use panorelay_recorder::{ArchiveEvent, ArchiveRequest, DiskEvent, Upload};
 use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
-use super::{Archive, ArchiveReader, MAX_OBJECT_FRAMES, OTHER_FRAME, RIVAL};
+use super::{Archive, ArchiveReader, MAX_OBJECT_FRAMES, OTHER_FRAME};
 use crate::recording::Record;
 use crate::recording::index::Index;
 
@@ -34,7 +34,7 @@ const SURVEY_BUCKET_EVERY: Duration = Duration::from_secs(10);
 const RENEW_IDENTITY_EVERY: Duration = Duration::from_secs(3600);
 
 type Tell = Arc<dyn Fn(ArchiveEvent) + Send + Sync>;
-type Readers = Arc<Mutex<BTreeMap<(Key, Option<CameraId>), mpsc::UnboundedSender<Frame>>>>;
+type Readers = Arc<Mutex<BTreeMap<Key, mpsc::UnboundedSender<Frame>>>>;
 
 /// Carries out a recorder's requests. Dropping it abandons those that are under way.
 pub struct ArchiveService {
@@ -91,15 +91,9 @@ impl ArchiveService {
 
     /// Never waits.
     pub fn ask(&self, request: ArchiveRequest) {
-        self.ask_at(None, request)
-    }
-
-    fn ask_at(&self, apart: Option<CameraId>, request: ArchiveRequest) {
         let (archive, index) = (self.archive.clone(), self.index.clone());
         match request {
-            ArchiveRequest::Apart(camera, request) => self.ask_at(Some(camera), *request),
             ArchiveRequest::Upload(it) => {
-                let archive = archive.at(&it.key, apart);
                 self.spawn(async move { upload(&archive, index, it).await })
             }
             ArchiveRequest::Erase(tombstone) => self.spawn(async move {
@@ -112,20 +106,24 @@ impl ArchiveService {
                     DiskEvent::Read(_, whole) => Some(whole),
                     _ => None,
                 };
-                let found = archive.at(&key, apart).check(&key, &sought, own).await;
+                let found = archive.check(&key, &sought, own).await;
                 ArchiveEvent::Checked(key, found.map_err(|error| error.to_string()))
             }),
-            ArchiveRequest::List(conn, call) => {
+            ArchiveRequest::List(conn, request) => {
                 let tell = self.tell.clone();
                 self.spawn(async move {
                     // The reader is told how far the archive is relied on, which must be up to date.
                     let survey = archive.survey();
-                    let (survey, listed) = tokio::join!(survey, archive.list(call.as_ref()));
+                    let (survey, listed) = tokio::join!(survey, archive.list(&request));
                     tell(ArchiveEvent::Surveyed(survey.map_err(|error| error.to_string())));
                     ArchiveEvent::Listed(conn, listed.map_err(|error| error.to_string()))
                 })
             }
-            ArchiveRequest::Read(key, frame) => self.read(key, apart, frame),
+            ArchiveRequest::Read(key, frame) => self.read(key, frame),
+            ArchiveRequest::Find(key) => self.spawn(async move {
+                let found = archive.find(&key).await.map_err(|error| error.to_string());
+                ArchiveEvent::Found(key, found.map(|manifest| manifest.map(Box::new)))
+            }),
         }
     }
 
@@ -134,22 +132,21 @@ impl ArchiveService {
         self.threads.spawn(async move { tell(work.await) });
     }
 
-    fn read(&self, key: Key, apart: Option<CameraId>, frame: Frame) {
-        let place = (key.clone(), apart);
+    fn read(&self, key: Key, frame: Frame) {
         let mut readers = self.readers.lock().unwrap_or_else(PoisonError::into_inner);
-        if !readers.contains_key(&place) {
+        if !readers.contains_key(&key) {
             let (queue, frames) = mpsc::unbounded_channel();
-            let reader = ArchiveReader::new(self.archive.at(&key, apart), key.clone());
+            let reader = ArchiveReader::new(self.archive.clone(), key.clone());
             let serve = serve_reads(reader, frames, self.readers.clone(), self.tell.clone());
             let turn = self.reading.clone().acquire_owned();
             self.threads.spawn(async move {
                 let _turn = turn.await;
                 serve.await
             });
-            readers.insert(place.clone(), queue);
+            readers.insert(key.clone(), queue);
         }
-        if readers.get(&place).is_none_or(|queue| queue.send(frame).is_err()) {
-            (self.tell)(ArchiveEvent::Read(key, frame, None).at(apart));
+        if readers.get(&key).is_none_or(|queue| queue.send(frame).is_err()) {
+            (self.tell)(ArchiveEvent::Read(key, frame, None));
         }
     }
 }
@@ -180,14 +177,14 @@ async fn serve_reads(
     loop {
         if let Ok(Some(frame)) = tokio::time::timeout(READER_YIELD, frames.recv()).await {
             let whole = reader.read(frame).await;
-            tell(ArchiveEvent::Read(reader.key().clone(), frame, whole).at(reader.apart()));
+            tell(ArchiveEvent::Read(reader.key().clone(), frame, whole));
             read_at = Instant::now();
             continue;
         }
         // Reads are queued under this lock, so none can come between the look and the removal.
         let mut readers = readers.lock().unwrap_or_else(PoisonError::into_inner);
         if frames.is_empty() && (readers.len() > MAX_READERS || read_at.elapsed() >= READER_IDLE) {
-            readers.remove(&(reader.key().clone(), reader.apart()));
+            readers.remove(reader.key());
             return;
         }
     }
@@ -221,12 +218,6 @@ async fn upload(archive: &Archive, index: Option<Index>, mut upload: Upload) -> 
         Ok(Err(frame)) => return ArchiveEvent::Unreadable(upload.key, frame),
         Err(error) => Err(error.to_string()),
     };
-    if let Some(manifest) =
-        upload.manifest.filter(|_| outcome.as_ref().is_err_and(|why| why.contains(RIVAL)))
-        && let Ok(Some(rival)) = archive.rival_of(&manifest).await
-    {
-        return ArchiveEvent::Taken(rival.into());
-    }
     match outcome {
         Err(why) if why.contains(OTHER_FRAME) => ArchiveEvent::Differs(upload.key, why),
         outcome => ArchiveEvent::Stored(upload.key, outcome),

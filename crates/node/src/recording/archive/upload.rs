@@ -8,9 +8,8 @@ use panorelay_proto::recording::{Archived, FrameSet, Key, Manifest};
 use panorelay_proto::unit::{Frame, checksum};
 use panorelay_recorder::Upload;
 
-use super::{
-    Archive, MANIFESTS, OTHER_FRAME, RIVAL, failure, folder_of, json_of, name_of, path_of,
-};
+use super::layout::{Folders, Object};
+use super::{Archive, OTHER_FRAME, failure, json_of};
 use crate::recording::Record;
 
 /// Frames are refused when a folder has less than this free, so that tombstones still fit.
@@ -25,38 +24,29 @@ impl Archive {
     pub(super) async fn upload(&self, upload: &Upload, records: Vec<Bytes>) -> Result<Archived> {
         self.identify().await?;
         let Upload { key, manifest, frames } = upload;
-        let is_needed = match manifest {
-            Some(manifest) => self.needs(manifest).await?,
-            None => false,
-        };
-        let objects = self.objects_with(key, frames).await?;
+        let folders = Folders::of(key);
+        let objects = self.objects_with(&folders, frames).await?;
         let mut frames = frames.clone();
         let same = self.compare(key, &objects, &frames, &records).await?;
         let lacking = FrameSet::from(frames.clone()).without(&same).first();
-        if let Some(manifest) = manifest {
-            if is_needed {
-                self.keep(manifest).await?;
-            }
-            // Of two cameras' first uploads at once, at least one finds the other's manifest.
-            if self.rival_of(manifest).await?.is_some() {
-                return Err(failure(format!("{RIVAL} is being uploaded as {key} too")));
-            }
+        if let Some(manifest) = manifest && self.needs(manifest).await? {
+            self.keep(manifest).await?;
         }
         if let Some(frame) = lacking {
-            if objects.iter().filter(|it| it.contains(&frame)).count() >= MAX_DAMAGED_COPIES {
+            if objects.iter().filter(|it| it.frames.contains(&frame)).count() >= MAX_DAMAGED_COPIES {
                 return Err(failure(format!(
                     "it has damaged every copy of frame {frame} of {key}"
                 )));
             }
             // An object of this name is damaged, so its frames are stored under other names.
-            while objects.contains(&frames) && frames.len() > 1 {
+            while objects.iter().any(|it| it.frames == frames) && frames.len() > 1 {
                 frames.end -= 1;
             }
             self.store_frames(key, &frames, &records[..frames.len()]).await?;
         }
         // A deletion writes its tombstone and then lists. So it finds these objects, or this finds it.
         let outcome = match self.is_deleted(key).await? {
-            true => self.sweep(key).await.map(|()| Archived::erased())?,
+            true => self.sweep(&[folders]).await.map(|()| Archived::erased())?,
             false => Archived { frames: frames.into(), ..upload.outcome() },
         };
         self.identify().await.map(|()| outcome)
@@ -66,7 +56,7 @@ impl Archive {
     async fn compare(
         &self,
         key: &Key,
-        objects: &[Range<Frame>],
+        objects: &[Object],
         frames: &Range<Frame>,
         records: &[Bytes],
     ) -> Result<FrameSet> {
@@ -78,7 +68,7 @@ impl Archive {
                 }
                 let stored = Record::Frame(whole).encode(0).to_vec();
                 if stored != records[(frame - frames.start) as usize] {
-                    let path = path_of(key, object);
+                    let path = &object.path;
                     return Err(failure(format!("{path} {OTHER_FRAME} {frame} than this relay")));
                 }
                 same.insert(frame);
@@ -101,9 +91,10 @@ impl Archive {
                 return Err(failure("No space left on its disk".into()));
             }
         }
-        let (path, object) = (path_of(key, frames), std::slice::from_ref(frames));
+        let object = Folders::of(key).object(frames);
+ let path = object.path.clone();
         if self.create(&path, records.iter().cloned().collect()).await?
-            || self.compare(key, object, frames, records).await?.len() == frames.len()
+            || self.compare(key, &[object], frames, records).await?.len() == frames.len()
         {
             return Ok(());
         }
@@ -115,38 +106,17 @@ impl Archive {
     }
 
     /// Whether the archive needs a manifest: not if its take is open, and it can tell that already.
-    /// It fails if the archive has another camera's take of that number.
     async fn needs(&self, manifest: &Manifest) -> Result<bool> {
-        let stored = self.manifests(&manifest.key()).await?;
-        let is_rival = |it: &Manifest| it.owner.clone().or_nobody().is_rival_of(&manifest.owner);
-        if !stored.is_empty() && stored.iter().all(is_rival) {
-            return Err(failure(format!("it has {RIVAL} as {}", manifest.key())));
+        if manifest.is_closed() {
+            return Ok(true);
         }
-        let is_as_open = |it: &Manifest| !it.is_closed() && it.ended >= manifest.ended;
-        let lacks_proof =
-            manifest.owner.is_proven_late() && !stored.iter().any(|it| it.owner.is_proven_late());
-        Ok(manifest.is_closed() || lacks_proof || !stored.iter().any(is_as_open))
-    }
-
-    /// What the archive has under a take's number, if that is a take of another camera's.
-    pub(super) async fn rival_of(&self, manifest: &Manifest) -> Result<Option<Manifest>> {
-        let stored = self.manifests(&manifest.key()).await?.into_iter();
-        let stored = stored.map(|it| it.as_archived(FrameSet::default()));
-        Ok(stored.filter(|it| it.is_rival_of(manifest)).min_by_key(|it| it.owner.seniority()))
-    }
-
-    /// A take's intact manifests, but for its tombstone.
-    pub(super) async fn manifests(&self, key: &Key) -> Result<Vec<Manifest>> {
-        let mut stored = Vec::new();
-        let paths = self.paths(&folder_of(MANIFESTS, key)).await?;
-        for path in paths.iter().filter(|path| name_of(path).is_some()) {
-            stored.extend(self.manifest(path).await?);
-        }
-        Ok(stored)
+        let folders = Folders::of(&manifest.key());
+        let stored = self.manifests(&folders, &self.paths(&folders.manifests()).await?).await?;
+        Ok(!stored.iter().any(|it| !it.is_closed() && it.ended >= manifest.ended))
     }
 
     async fn keep(&self, manifest: &Manifest) -> Result<()> {
-        let folder = folder_of(MANIFESTS, &manifest.key());
+        let folder = Folders::of(&manifest.key()).manifests();
         let json = Bytes::from(json_of(manifest));
         let path = folder.join(format!("{:010}-{:08x}.json", manifest.settled, checksum(&json)));
         if self.create(&path, json.clone().into()).await? {

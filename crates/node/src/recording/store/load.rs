@@ -3,20 +3,51 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fs, io};
 
-use panorelay_proto::recording::{FrameSet, Key, Manifest};
+use panorelay_proto::recording::{CameraId, FrameSet, Key, Manifest};
+use panorelay_proto::unit::Frame;
 use panorelay_recorder::{DiskEvent, Unread};
 
 use super::Store;
-use crate::recording::index::Offsets;
-use crate::recording::log;
-use crate::recording::origin::Origin;
+use crate::recording::index::Position;
+use crate::recording::record::Mark;
+use crate::recording::{identity, log};
 
 /// The part of a take's log that has yet to be read.
 #[derive(Default)]
 pub(super) struct UnreadTake {
     segments: BTreeSet<u32>,
     /// What the rest of the log says.
+    manifest: Option<Box<Manifest>>,
+}
+
+type Positions = BTreeMap<Frame, Position>;
+
+/// What the segments of one log were found to hold. They are read from the last to the first.
+#[derive(Default)]
+struct FoundLog {
     manifest: Option<Manifest>,
+    frames: Positions,
+    /// Frames that can be read, and are not claimed.
+    unconfirmed: Positions,
+    /// What follows damage in each segment, and each segment's mark.
+    doubtful: Vec<(u32, log::Doubtful)>,
+    marks: BTreeMap<u32, Mark>,
+    /// The segments that could not be read to their ends.
+    failed: BTreeSet<u32>,
+}
+
+impl FoundLog {
+    /// Of two copies of a frame, the later one replaced a damaged one.
+    fn add_frames(&mut self, segment: u32, frames: Vec<(Frame, u64)>) {
+        for (frame, offset) in frames.into_iter().rev() {
+            self.frames.entry(frame).or_insert(Position { segment, offset });
+        }
+    }
+}
+
+/// What stands for a take whose log is named by its number, until a manifest says whose it is.
+fn unnamed(key: &Key) -> Key {
+    Key { camera: Some(CameraId::default()), ..key.clone() }
 }
 
 impl Store {
@@ -37,28 +68,35 @@ impl Store {
                 }
             }
         }
-        let unread = std::mem::take(&mut self.unread);
+        let mut unread = Vec::from_iter(std::mem::take(&mut self.unread));
+        unread.sort_by_key(|(key, _)| key.camera == Some(CameraId::default()));
         unread.into_iter().filter_map(|(key, take)| self.load_take(key, take)).collect()
     }
 
-    /// Call it before [`Self::load`], which may change logs.
-    pub(in crate::recording) fn review_origin(&self) {
-        Origin::review(&self.index.directory, self.relay);
+    /// Reads or makes the disk's id.
+    pub(in crate::recording) fn identify(&self) -> io::Result<DiskEvent> {
+        identity::identify(self.folder(), self.relay)
     }
 
-    /// Call it after [`Self::load`]. Logs with marks were written beside an [`Origin`].
-    pub(in crate::recording) fn origin(&self) -> (Origin, bool) {
-        Origin::open(&self.index.directory, self.relay, !self.marks.is_empty())
-    }
-
-    /// The size of all logs, as of the last sync.
-    pub(in crate::recording) fn used_bytes(&self) -> u64 {
-        self.used_bytes
-    }
-
-    /// Whether all that it has been given is on the disk.
-    pub(in crate::recording) fn is_synced(&self) -> bool {
-        self.dirty.is_empty() && self.deferred.is_empty() && self.failure.is_none()
+    /// If a take has no log, it gets the old one of its number whose camera is not known yet. Returns
+    /// whether it did.
+    pub(super) fn adopt_old_log(&mut self, key: &Key) -> bool {
+        fn hand_over<T>(map: &mut BTreeMap<Key, T>, key: &Key) {
+            let entry = map.remove(&unnamed(key));
+            map.extend(entry.map(|entry| (key.clone(), entry)));
+        }
+        if self.segments.contains_key(key) || !self.index.numbered().remove(&unnamed(key)) {
+            return false;
+        }
+        self.index.numbered().insert(key.clone());
+        hand_over(&mut self.segments, key);
+        hand_over(&mut self.marks, key);
+        hand_over(&mut self.unread, key);
+        hand_over(&mut self.unproven, key);
+        if self.doubtful.remove(&unnamed(key)) {
+            self.doubtful.insert(key.clone());
+        }
+        true
     }
 
     /// What could not be read at the last try.
@@ -77,9 +115,13 @@ impl Store {
     fn list(&mut self) -> io::Result<()> {
         let mut found = BTreeMap::<Key, BTreeSet<u32>>::new();
         for entry in fs::read_dir(&self.index.directory)? {
-            if let Some((key, segment)) = log::segment_of(&entry?.path())
-                && !self.segments.get(&key).is_some_and(|known| known.contains_key(&segment))
-            {
+            let Some((call, name, segment)) = log::segment_of(&entry?.path()) else { continue };
+            let mut key = name.key(call);
+            if name.camera.is_none() {
+                key = unnamed(&key);
+                self.index.numbered().insert(key.clone());
+            }
+            if self.segments.get(&key).is_none_or(|known| known.get(segment).is_none()) {
                 found.entry(key).or_default().insert(segment);
             }
         }
@@ -91,101 +133,112 @@ impl Store {
     }
 
     /// Without a manifest, a take's frames cannot be spoken of.
-    fn load_take(&mut self, key: Key, take: UnreadTake) -> Option<(Manifest, FrameSet)> {
-        let UnreadTake { segments, mut manifest } = take;
-        let (mut offsets, mut tail_bytes) = (Offsets::new(), log::LIVE_TAIL_BYTES);
-        let (mut failed, mut doubtful) = (BTreeSet::new(), Vec::new());
-        let mut marks = BTreeMap::new();
-        for &segment in segments.iter().rev() {
-            let path = self.path(&key, segment);
-            let found =
-                log::recover(&path, &key, self.derived_mark(&key), &mut manifest, tail_bytes);
+    fn load_take(&mut self, mut key: Key, take: UnreadTake) -> Option<(Manifest, FrameSet)> {
+        let mut found = self.read_segments(&key, &take);
+        self.weigh_doubtful(&key, &mut found);
+        let FoundLog { manifest, frames, unconfirmed, failed, .. } = found;
+        if !failed.is_empty() {
+            // No segment that is to be read again may be written to meanwhile.
+            let segments = if manifest.is_some() { failed } else { take.segments };
+            if self.marks.get(&key).is_some_and(|(marked, _)| segments.contains(marked)) {
+                self.marks.remove(&key);
+            }
+            let manifest = manifest.clone().map(Box::new);
+            self.unread.insert(key.clone(), UnreadTake { segments, manifest });
+        } else if manifest.is_none() && !frames.is_empty() {
+            // Should a peer tell of the take, these must not pass for lost.
+            self.unproven.entry(key.clone()).or_default().add(&frames.keys().copied().collect());
+        }
+        // The key's name is shared, so that each take keeps it once.
+        let manifest = Manifest { call: key.call.clone(), ..manifest? };
+        if manifest.key() != key {
+            if !self.adopt_old_log(&manifest.key()) {
+                tracing::error!("{} is left out, since its take has another log", self.index.path(&key, 0).display());
+                return None;
+            }
+            key = manifest.key();
+        }
+        if manifest.deleted && !(frames.is_empty() && unconfirmed.is_empty()) {
+            // The power failed in the middle of erasing it.
+            self.write_manifest(Box::new(manifest.clone()));
+            return Some((manifest, FrameSet::default()));
+        }
+        Some((manifest, self.add_to_index(&key, frames, unconfirmed)))
+    }
+
+    fn read_segments(&mut self, key: &Key, take: &UnreadTake) -> FoundLog {
+        let mut log = FoundLog { manifest: take.manifest.as_deref().cloned(), ..FoundLog::default() };
+        let mut tail_bytes = log::LIVE_TAIL_BYTES;
+        for &segment in take.segments.iter().rev() {
+            let path = self.index.path(key, segment);
+            let found = log::recover(&path, key, self.derived_mark(key), &mut log.manifest, tail_bytes);
             let found = found.unwrap_or_else(|error| log::Recovered {
                 bytes: fs::metadata(&path).map_or(0, |it| it.len()),
                 error: Some(error),
                 ..log::Recovered::default()
             });
-            // Of two copies of a frame, the later one replaced a damaged one.
-            for (frame, offset) in found.frames.into_iter().rev() {
-                offsets.entry(frame).or_insert((segment, offset));
-            }
+            log.add_frames(segment, found.frames);
             tail_bytes = tail_bytes.saturating_sub(found.bytes);
-            marks.extend(found.mark.or(found.doubtful.mark).map(|mark| (segment, mark)));
-            doubtful.push((segment, found.doubtful));
-            self.set_size(&key, segment, found.bytes);
+            log.marks.extend(found.mark.or(found.doubtful.mark).map(|mark| (segment, mark)));
+            log.doubtful.push((segment, found.doubtful));
+            self.set_size(key, segment, found.bytes);
             if let Some(mark) = found.mark {
                 self.marks.entry(key.clone()).or_insert((segment, mark));
             }
             if let Some(error) = found.error {
                 tracing::error!("cannot read {}, and will try again: {error}", path.display());
-                failed.insert(segment);
+                log.failed.insert(segment);
             }
         }
-        let mut readable = Offsets::new();
-        for (segment, found) in doubtful {
+        log
+    }
+
+    /// Believes as much of what follows damage as the marks of the other segments prove.
+    fn weigh_doubtful(&mut self, key: &Key, log: &mut FoundLog) {
+        for (segment, found) in std::mem::take(&mut log.doubtful) {
             let log::Doubtful { mut frames, unconfirmed, unproven, manifest: unsure, .. } = found;
             // The later segments of a log have the same mark, which so outlasts their first heads.
-            let is_marked = marks.range(..=segment).next().is_some();
+            let is_marked = log.marks.range(..=segment).next().is_some();
             let unconfirmed = unconfirmed.into_iter().map(|it| (it, true));
             for ((frame, offset, mark), is_readable) in
                 unproven.into_iter().map(|it| (it, false)).chain(unconfirmed)
             {
-                if marks.values().any(|known| Some(*known) == mark) {
+                if log.marks.values().any(|known| Some(*known) == mark) {
                     frames.push((frame, offset));
                 } else if !is_marked {
                     self.unproven.entry(key.clone()).or_default().insert(frame);
-                    readable.extend(is_readable.then_some((frame, (segment, offset))));
+                    log.unconfirmed.extend(is_readable.then_some((frame, Position { segment, offset })));
                 }
             }
-            if unsure.is_some() || !frames.is_empty() || self.unproven.contains_key(&key) {
+            if unsure.is_some() || !frames.is_empty() || self.unproven.contains_key(key) {
                 self.doubtful.insert(key.clone());
             }
-            for (frame, offset) in frames.into_iter().rev() {
-                offsets.entry(frame).or_insert((segment, offset));
-            }
-            manifest = manifest.or(unsure);
+            log.add_frames(segment, frames);
+            log.manifest = log.manifest.take().or(unsure);
         }
-        if !failed.is_empty() {
-            // No segment that is to be read again may be written to meanwhile.
-            let segments = if manifest.is_some() { failed } else { segments };
-            if self.marks.get(&key).is_some_and(|(marked, _)| segments.contains(marked)) {
-                self.marks.remove(&key);
-            }
-            self.unread.insert(key.clone(), UnreadTake { segments, manifest: manifest.clone() });
-        } else if manifest.is_none() && !offsets.is_empty() {
-            // Should a peer tell of the take, these must not pass for lost.
-            self.unproven.entry(key.clone()).or_default().add(&offsets.keys().copied().collect());
-        }
-        let manifest = manifest?;
-        if manifest.deleted && !(offsets.is_empty() && readable.is_empty()) {
-            // The power failed in the middle of erasing it.
-            self.write_manifest(Box::new(manifest.clone()));
-            return Some((manifest, FrameSet::default()));
-        }
+    }
+
+    /// Returns the frames that the disk holds from now on, and did not before.
+    fn add_to_index(&mut self, key: &Key, mut frames: Positions, mut unconfirmed: Positions) -> FrameSet {
         let mut index = self.index.lock();
         let known = index.entry(key.clone()).or_default();
-        let is_unconfirmed =
-            |frame| self.unconfirmed.get(&key).is_some_and(|it| it.contains(frame));
-        offsets.retain(|&frame, _| !known.contains_key(&frame) || is_unconfirmed(frame));
-        let held: FrameSet = offsets.keys().copied().collect();
-        known.append(&mut offsets);
-        readable.retain(|frame, _| !known.contains_key(frame));
-        if !readable.is_empty() {
-            self.unconfirmed
-                .entry(key.clone())
-                .or_default()
-                .add(&readable.keys().copied().collect());
-            known.append(&mut readable);
+        let is_unconfirmed = |frame| self.unconfirmed.get(key).is_some_and(|it| it.contains(frame));
+        frames.retain(|&frame, _| known.get(frame).is_none() || is_unconfirmed(frame));
+        let held: FrameSet = frames.keys().copied().collect();
+        known.extend(frames.into_iter());
+        unconfirmed.retain(|&frame, _| known.get(frame).is_none());
+        if !unconfirmed.is_empty() {
+            let numbers = unconfirmed.keys().copied().collect();
+            self.unconfirmed.entry(key.clone()).or_default().add(&numbers);
+            known.extend(unconfirmed.into_iter());
         }
         drop(index);
         if let Some(sync_log) = &mut self.sync_log {
-            sync_log.add_recovered(&key, &held, |frame| {
-                match self.index.read(key.clone(), frame) {
-                    DiskEvent::Read(_, whole) => Some(whole),
-                    _ => None,
-                }
+            sync_log.add_recovered(key, &held, |frame| match self.index.read(key.clone(), frame) {
+                DiskEvent::Read(_, whole) => Some(whole),
+                _ => None,
             });
         }
-        Some((manifest, held))
+        held
     }
 }

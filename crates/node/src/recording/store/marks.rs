@@ -5,9 +5,10 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use panorelay_proto::recording::Key;
-use ring::{digest, rand};
+use ring::digest;
 
 use super::{Store, new_mark};
+use crate::recording::identity;
 use crate::recording::record::Mark;
 
 const NAME: &str = "marks";
@@ -46,9 +47,7 @@ fn read_or_make(path: &Path) -> io::Result<Secret> {
         Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
         _ => {}
     }
-    let random = rand::generate(&rand::SystemRandom::new());
-    let secret: Secret =
-        random.map_err(|_| io::Error::other("the system has no random numbers"))?.expose();
+    let secret: Secret = identity::random()?;
     let mut file = File::create(path)?;
     file.write_all(&secret)?;
     file.sync_all().map(|()| secret)

@@ -1,0 +1,62 @@
+//! What a folder of recordings keeps for the catalog: the disk's id, and what the catalog has asked
+//! it to remember.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::DiskId;
+use panorelay_recorder::DiskEvent;
+
+const DISK: &str = "disk";
+const CATALOG_MEMORY: &str = "catalog-memory";
+
+/// What a folder says of itself at the start. Call it before anything else is written there.
+pub(super) fn identify(folder: &Path, relay: RelayId) -> io::Result<DiskEvent> {
+    let is_ours = |entry: io::Result<fs::DirEntry>| !entry.is_ok_and(|it| it.file_name() == "lost+found");
+    let is_new = !fs::read_dir(folder)?.any(is_ours);
+    let (id, memory) = (disk_id(folder, relay)?, read_if_there(&folder.join(CATALOG_MEMORY))?);
+    Ok(DiskEvent::Named { id, is_new, memory })
+}
+
+/// Reads the folder's id, or else makes and syncs one. A folder that was another relay's gets a new
+/// id too, so that a copy and its original cannot pass for one disk.
+fn disk_id(folder: &Path, relay: RelayId) -> io::Result<DiskId> {
+    let (path, suffix) = (folder.join(DISK), format!(" of relay {relay}\n"));
+    let stored = String::from_utf8(read_if_there(&path)?).unwrap_or_default();
+    if let Some(id) = stored.strip_suffix(&suffix).and_then(|id| id.parse().ok()) {
+        return Ok(id);
+    }
+    let id = DiskId(u64::from_be_bytes(random()?));
+    replace_durably(&path, format!("{id}{suffix}").as_bytes()).map(|()| id)
+}
+
+/// Keeps `memory` for the next start.
+pub(super) fn remember(folder: &Path, memory: &[u8]) -> io::Result<()> {
+    replace_durably(&folder.join(CATALOG_MEMORY), memory)
+}
+
+fn read_if_there(path: &Path) -> io::Result<Vec<u8>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        outcome => outcome,
+    }
+}
+
+/// Whenever the power fails, the file is as it was, or has all of `bytes`.
+pub(super) fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let fresh = path.with_extension("new");
+    let mut file = File::create(&fresh)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(fresh, path)?;
+    File::open(path.parent().expect("it is in a folder"))?.sync_all()
+}
+
+/// Bytes that nobody can foresee.
+pub(super) fn random<const N: usize>() -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    let filled = ring::rand::SecureRandom::fill(&ring::rand::SystemRandom::new(), &mut bytes);
+    filled.map(|()| bytes).map_err(|_| io::Error::other("the system has no random numbers"))
+}
