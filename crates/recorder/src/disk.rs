@@ -15,8 +15,11 @@ pub enum DiskRequest {
     /// Keeps this manifest, and forgets these frames of its take, which the archive has. Some may
     /// be found again after a restart.
     Trim(Box<Manifest>, FrameSet),
-    /// Removes a tombstone. It may be found again after a restart.
+    /// Removes a tombstone, or the manifest of a take that has no frames left there. It may be found
+    /// again after a restart.
     Forget(Key),
+    /// Keeps these bytes of the catalog's for the next start, in place of the last.
+    Remember(Vec<u8>),
     /// Makes every earlier write survive a loss of power. Answered by
     /// [`DiskEvent::Synced`]. Only one is under way at a time.
     Sync,
@@ -29,7 +32,14 @@ pub enum DiskRequest {
 pub enum DiskEvent {
     /// Its id, once that is synced. It comes before [`Self::Loaded`], unless the disk is failing.
     /// Until then the recorder takes no frames.
-    Named(DiskId),
+    Named {
+        /// The id.
+        id: DiskId,
+        /// Whether no relay has kept anything there before, not even one of an earlier release.
+        is_new: bool,
+        /// The last [`DiskRequest::Remember`], or nothing.
+        memory: Vec<u8>,
+    },
     /// Comes before any answer: every take found on the disk, with the frames that are safely there.
     Loaded(Vec<(Manifest, FrameSet)>),
     /// More takes and frames, which could not be read before, and what still cannot. If anything
@@ -74,6 +84,8 @@ impl Unread {
 #[derive(Clone, Debug)]
 pub struct MemoryDisk {
     id: DiskId,
+    /// None until it has first booted.
+    memory: Option<Vec<u8>>,
     manifests: BTreeMap<Key, Manifest>,
     frames: BTreeMap<Key, BTreeMap<Frame, RecordedFrame>>,
     unsynced: Vec<DiskRequest>,
@@ -87,7 +99,7 @@ impl MemoryDisk {
     /// An empty disk. Each must have an id of its own.
     pub fn new(id: DiskId) -> Self {
         let (manifests, frames, unsynced) = Default::default();
-        Self { id, manifests, frames, unsynced, full: false, failing: false }
+        Self { id, memory: None, manifests, frames, unsynced, full: false, failing: false }
     }
 
     /// Its id.
@@ -98,10 +110,11 @@ impl MemoryDisk {
     /// Starts after a loss of power: what was not synced is gone. Returns the first events.
     pub fn boot(&mut self) -> [DiskEvent; 2] {
         self.unsynced.clear();
+        let (is_new, memory) = (self.memory.is_none(), self.memory.get_or_insert_default().clone());
         let held = |key| self.frames.get(key).into_iter().flat_map(BTreeMap::keys).copied();
         let takes =
             self.manifests.iter().map(|(key, manifest)| (manifest.clone(), held(key).collect()));
-        [DiskEvent::Named(self.id), DiskEvent::Loaded(takes.collect())]
+        [DiskEvent::Named { id: self.id, is_new, memory }, DiskEvent::Loaded(takes.collect())]
     }
 
     /// The frames that the next sync will make safe.
@@ -142,7 +155,12 @@ impl MemoryDisk {
                 self.unsynced.push(request);
                 None
             }
+            DiskRequest::Remember(memory) => {
+                self.memory = Some(memory);
+                None
+            }
             DiskRequest::Forget(key) => {
+                self.frames.remove(&key);
                 self.manifests.remove(&key);
                 None
             }
@@ -176,7 +194,10 @@ impl MemoryDisk {
                 frames.retain(|&frame, _| !trimmed.contains(frame));
                 self.manifests.insert(manifest.key(), *manifest);
             }
-            DiskRequest::Forget(_) | DiskRequest::Sync | DiskRequest::Read(..) => {}
+            DiskRequest::Forget(_)
+            | DiskRequest::Remember(_)
+            | DiskRequest::Sync
+            | DiskRequest::Read(..) => {}
         }
     }
 }

@@ -109,14 +109,16 @@ impl Recordings {
     /// Erases one for good. Every take is tried, since the rest would be listed under another id.
     /// It fails afterwards if there may be more.
     pub fn delete(&self, recording: &Recording) -> io::Result<()> {
-        let outcomes = Vec::from_iter(recording.names().map(|it| self.delete_take(&recording.call, it)));
+        let outcomes =
+            Vec::from_iter(recording.names().map(|it| self.delete_take(&recording.call, it)));
         outcomes.into_iter().collect::<io::Result<()>>()?;
         let left = |why| io::Error::other(format!("it is deleted, but a part may be left: {why}"));
         recording.doubt.as_ref().map(left).map_or(Ok(()), Err)
     }
 
     fn delete_take(&self, call: &CallName, TakeName { take, camera }: TakeName) -> io::Result<()> {
-        let request = Request { take: Some(take), camera, ..self.request(Some(call), Task::Delete) };
+        let request =
+            Request { take: Some(take), camera, ..self.request(Some(call), Task::Delete) };
         operate(request, self.trust.clone())?.try_for_each(|finding| finding.map(drop))
     }
 
@@ -134,7 +136,7 @@ impl Recordings {
             // A take that is not listed may be the latest of its visit. No take is retired to an
             // archive that is one relay's alone.
             listing.has_other_archives = false;
-let mut recordings = self.group(&listing);
+            let mut recordings = self.group(&listing);
             recordings.retain(|recording| recording.doubt.is_none());
             let delete = |call: &CallName, take| self.delete_take(call, take);
             problems.extend(expire(&recordings, keep, delete, &mut on_deleted));
@@ -148,7 +150,10 @@ let mut recordings = self.group(&listing);
     }
 
     /// The pages of a listing. No call is split between two.
-    fn pages(&self, call: Option<&CallName>) -> io::Result<impl Iterator<Item = io::Result<Listing>>> {
+    fn pages(
+        &self,
+        call: Option<&CallName>,
+    ) -> io::Result<impl Iterator<Item = io::Result<Listing>>> {
         let findings = operate(self.request(call, Task::List), self.trust.clone())?;
         Ok(findings.filter_map(|finding| match finding {
             Ok(Finding::Listed(listing)) => Some(Ok(listing)),
@@ -199,7 +204,8 @@ fn group(mut takes: Vec<Recording>, ends_ms: &BTreeMap<CallName, Vec<u64>>) -> V
     for next in takes {
         let follows = |last: &&mut Recording| {
             let mut ends_ms = ends_ms.get(&next.call).into_iter().flatten();
-            last.call == next.call && next.began_ms <= last.end_ms.saturating_add(MAX_PAUSE_MS)
+            last.call == next.call
+                && next.began_ms <= last.end_ms.saturating_add(MAX_PAUSE_MS)
                 && !ends_ms.any(|end_ms| (last.began_ms..next.began_ms).contains(end_ms))
         };
         match recordings.last_mut().filter(follows) {
@@ -213,8 +219,8 @@ fn group(mut takes: Vec<Recording>, ends_ms: &BTreeMap<CallName, Vec<u64>>) -> V
 impl Recording {
     /// Its takes by their full names, oldest first.
     pub fn names(&self) -> impl Iterator<Item = TakeName> {
- self.ranked.iter().map(|&(_, name)| name)
-}
+        self.ranked.iter().map(|&(_, name)| name)
+    }
 
     /// Whether a camera that has not ended its take was heard within this time.
     pub fn is_being_made(&self, within: Duration) -> bool {
@@ -229,7 +235,7 @@ impl Recording {
             call: manifest.call.clone(),
             id: manifest.take.id.0,
             takes: vec![manifest.take.id],
-ranked: vec![(copies.rank(), TakeName::of(&manifest.key()))],
+            ranked: vec![(copies.rank(), TakeName::of(&manifest.key()))],
             began_ms,
             end_ms,
             seconds: account.present.len() as f64 / manifest.take.fps,
@@ -246,8 +252,8 @@ ranked: vec![(copies.rank(), TakeName::of(&manifest.key()))],
     fn add(&mut self, next: Self) {
         self.id = self.id.min(next.id);
         self.ranked.extend(next.ranked);
-self.ranked.sort();
-self.takes = self.names().map(|name| name.take).collect();
+        self.ranked.sort();
+        self.takes = self.names().map(|name| name.take).collect();
         self.stuck.extend(next.stuck);
         self.end_ms = self.end_ms.max(next.end_ms);
         self.seconds += next.seconds;
@@ -269,7 +275,7 @@ mod tests {
             call: "hall".parse().unwrap(),
             id,
             takes: vec![TakeId(id)],
-ranked: vec![(id, TakeName::number(TakeId(id)))],
+            ranked: vec![(id, TakeName::number(TakeId(id)))],
             began_ms: 0,
             end_ms: 0,
             seconds: 1.0,

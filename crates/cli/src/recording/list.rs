@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 
 use panorelay_proto::call::CallName;
-use panorelay_reader::{Account, Copies, Finding, Listing, Request, Task};
-use serde::Serialize;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::FrameSet;
+use panorelay_reader::{Account, Copies, Finding, Listing, Request, Task};
+use serde::Serialize;
 
 use super::read;
 use super::target::{Source, relays};
@@ -53,14 +53,19 @@ struct Row {
 
 pub fn run(args: Args) -> Outcome {
     let request = Request { after: args.after, ..args.source.request(args.call, Task::List) };
-    let (mut report, mut table, mut warnings) = (Report::default(), Table::default(), BTreeSet::new());
+    let (mut report, mut table, mut warnings) =
+        (Report::default(), Table::default(), BTreeSet::new());
     let mut wanted = args.limit.map_or(usize::MAX, |limit| limit as usize);
     for finding in args.source.start(request)? {
         let Finding::Listed(listing) = finding? else { continue };
         let rows;
         (rows, report.next) = first_rows(&listing, wanted);
         wanted = wanted.saturating_sub(rows.len());
-        if args.json { report.takes.extend(rows) } else { table.print(&rows) }
+        if args.json {
+            report.takes.extend(rows)
+        } else {
+            table.print(&rows)
+        }
         report.silent.extend(&listing.silent);
         report.warning = report.warning.or(read::hidden_takes(&listing));
         warnings.extend(read::warnings(&listing));
@@ -69,7 +74,11 @@ pub fn run(args: Args) -> Outcome {
         }
     }
     warnings.iter().for_each(|warning| eprintln!("WARNING: {warning}"));
-    if args.json { println!("{}", serde_json::to_string_pretty(&report)?) } else { table.finish(&report) }
+    if args.json {
+        println!("{}", serde_json::to_string_pretty(&report)?)
+    } else {
+        table.finish(&report)
+    }
     Ok(if report.warning.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -78,7 +87,8 @@ fn first_rows(listing: &Listing, wanted: usize) -> (Vec<Row>, Option<CallName>) 
     let kept = Vec::from_iter(listing.kept());
     let last = kept.get(wanted - 1).map(|copies| &copies.manifest.call);
     let shown = kept.partition_point(|it| last.is_none_or(|last| it.manifest.call <= *last));
-    let row = |copies: &&Copies| Row { account: listing.expected(copies), held: copies.held.clone() };
+    let row =
+        |copies: &&Copies| Row { account: listing.expected(copies), held: copies.held.clone() };
     let next = if shown < kept.len() { last } else { listing.next.as_ref() };
     (kept[..shown].iter().map(row).collect(), next.cloned())
 }
@@ -95,7 +105,9 @@ impl Table {
         let is_first = self.width.is_none() && widest.is_some();
         self.width = self.width.max(widest);
         if is_first {
-            self.line(["CALL", "TAKE", "STATE", "FRAMES", "LENGTH", "SIZE", "HELD BY", "COPIES", "LEVEL"]);
+            self.line([
+                "CALL", "TAKE", "STATE", "FRAMES", "LENGTH", "SIZE", "HELD BY", "COPIES", "LEVEL",
+            ]);
         }
         rows.iter().for_each(|row| self.print_take(row));
     }

@@ -28,7 +28,11 @@ impl Reading {
     fn way_round(&self) -> String {
         let whole = self.accounts.iter().filter(|account| account.is_whole());
         let options: String = whole.map(|account| format!(" --take {}", name(account))).collect();
-        if options.is_empty() { options } else { format!(". These are whole, and can be read alone:{options}") }
+        if options.is_empty() {
+            options
+        } else {
+            format!(". These are whole, and can be read alone:{options}")
+        }
     }
 }
 
@@ -69,7 +73,12 @@ pub fn read(
                 let key = account.manifest.key();
                 reading.gaps.extend(gaps(&account).into_iter().map(|gap| format!("{key}: {gap}")));
                 // Whoever asks for one take must not be given two.
-                if !target.take.is_empty() && account.claimants.first().is_some_and(|it| it.camera == key.camera.unwrap_or_default().to_string()) {
+                if !target.take.is_empty()
+                    && account
+                        .claimants
+                        .first()
+                        .is_some_and(|it| it.camera == key.camera.unwrap_or_default().to_string())
+                {
                     reading.gaps.extend(shared_number(&account).map(|gap| format!("{key}: {gap}")));
                 }
                 reading.accounts.push(account);
@@ -84,7 +93,9 @@ pub fn read(
 /// The error for a recording that no relay has listed.
 pub fn not_found(target: &Target, listing: &Listing) -> anyhow::Error {
     let unsure = |warning| anyhow::anyhow!("found no recording of {}, but {warning}", target.call);
-    hidden_takes(listing).or(listing.catalog_warning.clone()).map_or_else(|| target.not_found(), unsure)
+    hidden_takes(listing)
+        .or(listing.catalog_warning.clone())
+        .map_or_else(|| target.not_found(), unsure)
 }
 
 /// A progress bar in frames, which is drawn once it has been given a length.
@@ -100,7 +111,8 @@ pub fn hidden_takes(listing: &Listing) -> Option<String> {
 
 /// What an operator should hear of a listing, although it fails no command.
 pub fn warnings(listing: &Listing) -> impl Iterator<Item = String> {
-    let refusals = listing.refused.iter().map(|(relay, why)| format!("relay {relay} refused: {why}"));
+    let refusals =
+        listing.refused.iter().map(|(relay, why)| format!("relay {relay} refused: {why}"));
     refusals.chain(listing.catalog_warning.clone())
 }
 
@@ -137,7 +149,9 @@ pub fn gaps(account: &Account) -> Vec<String> {
     }
     if account.tail_unknown {
         let from = manifest.saved.end().max(account.present.end());
-        gaps.push(format!("frames from {from} on may have been saved: nothing within reach says where it ends"));
+        gaps.push(format!(
+            "frames from {from} on may have been saved: nothing within reach says where it ends"
+        ));
     }
     gaps
 }
@@ -147,7 +161,9 @@ fn shared_number(account: &Account) -> Option<String> {
     let name = |Claimant { camera, frames, .. }: &Claimant| format!("{camera} ({frames} frames)");
     let cameras = Vec::from_iter(account.claimants.iter().map(name)).join(" or ");
     (!cameras.is_empty()).then(|| {
-        format!("several cameras have used this number: name the one to read, with --camera {cameras}")
+        format!(
+            "several cameras have used this number: name the one to read, with --camera {cameras}"
+        )
     })
 }
 
@@ -160,7 +176,13 @@ pub fn remarks(account: &Account) -> Vec<String> {
     let single = (!single.is_empty()).then(|| format!("frames {single} lack a second copy"));
     let silent =
         single.as_ref().and(silent.first()).map(|_| format!("no answer from {}", relays(silent)));
-    never.into_iter().chain(single).chain(silent).chain(shared_number(account)).chain(presumed).collect()
+    never
+        .into_iter()
+        .chain(single)
+        .chain(silent)
+        .chain(shared_number(account))
+        .chain(presumed)
+        .collect()
 }
 
 /// The levels that a take was saved at, as `top` or `low 12%, middle 88%`.

@@ -5,7 +5,9 @@ use std::io;
 use crossbeam_channel::Receiver;
 use panorelay_proto::recording::{Key, ListRequest, ListSource, Manifest};
 use panorelay_proto::units::TimeDelta;
-use panorelay_reader::{AdminClient, AdminError, Finding, PAGE_TAKES, Request, Task, read_archive_alone};
+use panorelay_reader::{
+    AdminClient, AdminError, Finding, PAGE_TAKES, Request, Task, read_archive_alone,
+};
 
 use super::archive::{Archive, ArchiveReader, Threads};
 use crate::clock;

@@ -154,7 +154,9 @@ fn write(
     let mut has_unread = !store.unread().is_empty();
     loop {
         match requests.recv_timeout(RELOAD_AFTER[0]) {
-            Ok(batch) => batch.into_iter().for_each(|it| watch.time(|| serve(&mut store, it, &tell))),
+            Ok(batch) => {
+                batch.into_iter().for_each(|it| watch.time(|| serve(&mut store, it, &tell)))
+            }
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }

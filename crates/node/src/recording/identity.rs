@@ -3,19 +3,21 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::DiskId;
 use panorelay_recorder::DiskEvent;
+
+use super::log;
 
 const DISK: &str = "disk";
 const CATALOG_MEMORY: &str = "catalog-memory";
 
 /// What a folder says of itself at the start. Call it before anything else is written there.
 pub(super) fn identify(folder: &Path, relay: RelayId) -> io::Result<DiskEvent> {
-    let is_ours = |entry: io::Result<fs::DirEntry>| !entry.is_ok_and(|it| it.file_name() == "lost+found");
-    let is_new = !fs::read_dir(folder)?.any(is_ours);
+    let is_ours = |path: PathBuf| path.ends_with(DISK) || log::segment_of(&path).is_some();
+    let is_new = fs::read_dir(folder)?.all(|entry| entry.is_ok_and(|it| !is_ours(it.path())));
     let (id, memory) = (disk_id(folder, relay)?, read_if_there(&folder.join(CATALOG_MEMORY))?);
     Ok(DiskEvent::Named { id, is_new, memory })
 }

@@ -6,9 +6,9 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{Key, Manifest};
 use panorelay_proto::unit::Frame;
-use panorelay_proto::call::CallName;
 use panorelay_reader::TakeName;
 
 use super::record::{Head, Mark};
@@ -117,7 +117,11 @@ pub(super) fn recover_through(
         frames: doubtful.iter().filter_map(frame_at).collect(),
         unconfirmed: unconfirmed.iter().filter_map(marked_frame_at).collect(),
         unproven: unproven.iter().filter_map(marked_frame_at).collect(),
-        manifest: found.map(|it| Manifest { camera: it.camera, began_ms: it.began_ms, ..Manifest::new(it.call, it.take) }),
+        manifest: found.map(|it| Manifest {
+            camera: it.camera,
+            began_ms: it.began_ms,
+            ..Manifest::new(it.call, it.take)
+        }),
         mark: doubtful.first().and_then(|(_, head)| head.mark),
     };
 

@@ -16,8 +16,8 @@ use self::dirty::{Dirty, sync_side_by_side};
 use self::load::UnreadTake;
 use super::identity;
 use super::index::{Index, Position};
-use super::sorted_map::SortedMap;
 use super::record::{Mark, Record, write_records};
+use super::sorted_map::SortedMap;
 use super::sync_log::SyncLog;
 
 /// A log goes on in a new file once its last has this size. Whole files are removed.
@@ -160,8 +160,8 @@ impl Store {
         let unconfirmed = self.unconfirmed.get(&key).map(|it| it.common(&manifest.archived.frames));
         let trimmed = frames.union(&unconfirmed.unwrap_or_default());
         offsets.retain(|frame, _| !trimmed.contains(frame));
-        let is_empty =
-            offsets.entries().is_empty() && self.dirty.get(&key).is_none_or(|it| it.frames.is_empty());
+        let is_empty = offsets.entries().is_empty()
+            && self.dirty.get(&key).is_none_or(|it| it.frames.is_empty());
         drop(index);
         // Frames that cannot be believed may yet be true, and the last copies.
         let unarchived = manifest.saved.without(&manifest.archived.frames);
@@ -174,10 +174,15 @@ impl Store {
         self.failure = self.failure.take().or(outcome.err());
     }
 
-    /// Removes a tombstone, unless it still stands for files that could not be removed.
+    /// Removes the log of a take that has no frames left. A tombstone stays while it stands for files
+    /// that could not be removed, and so does a log that could not be read.
     pub(super) fn forget(&mut self, key: &Key) {
+        if self.unread.contains_key(key) || self.dirty.contains_key(key) {
+            return;
+        }
+        self.index.lock().remove(key);
         self.remove_segments(key, &[0].into());
-        if self.segments.get(key).is_some_and(|segments| segments.entries().len() == 1) {
+        if self.segments.get(key).is_some_and(|it| it.since(1).is_empty()) {
             self.remove_segments(key, &BTreeSet::new());
             self.segments.remove(key);
             self.marks.remove(key);
@@ -234,12 +239,16 @@ impl Store {
                 log.offsets.iter().for_each(|&(frame, _)| unconfirmed.remove(frame));
             }
             for &(frame, offset) in &log.offsets {
- offsets.insert(frame, Position { segment: log.segment, offset });
-}
+                offsets.insert(frame, Position { segment: log.segment, offset });
+            }
             if log.trimmed && !self.unread.contains_key(&key) {
                 // The last segment has just been given the manifest.
-                let kept =
-                    offsets.entries().iter().map(|(_, at)| at.segment).chain([log.segment]).collect();
+                let kept = offsets
+                    .entries()
+                    .iter()
+                    .map(|(_, at)| at.segment)
+                    .chain([log.segment])
+                    .collect();
                 drop(index);
                 self.remove_segments(&key, &kept);
             }
@@ -319,7 +328,8 @@ impl Store {
     fn remove_segments(&mut self, key: &Key, kept: &BTreeSet<u32>) {
         let Some(segments) = self.segments.get_mut(key) else { return };
         segments.retain(|segment, bytes| {
-            let stays = kept.contains(&segment) || fs::remove_file(self.index.path(key, segment)).is_err();
+            let stays =
+                kept.contains(&segment) || fs::remove_file(self.index.path(key, segment)).is_err();
             self.used_bytes -= if stays { 0 } else { bytes };
             stays
         });

@@ -8,12 +8,14 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::*;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{CameraId, Manifest};
+use panorelay_proto::recording::Manifest;
 use panorelay_proto::unit::TakeId;
 use tempfile::TempDir;
 
-use super::tests::{check, upload, upload_as};
-use super::{Archive, ArchiveError, ArchiveReader, ArchiveUser, FRAMES, Threads};
+use super::layout::FRAMES;
+use super::old_layout_tests::{of_camera, write_old};
+use super::tests::{check, every_call, upload, upload_as};
+use super::{Archive, ArchiveError, ArchiveReader, ArchiveUser, Threads};
 use crate::recording::tests::{frame, key, manifest};
 
 /// A store in memory, with a fault.
@@ -39,7 +41,7 @@ impl ObjectStore for Faulty {
     async fn put_opts(&self, path: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
         let is_frames =
             async |it: Result<ObjectMeta>| it.unwrap().location.as_ref().contains(FRAMES);
-        if matches!(self.1, Fault::Small) && self.list(None).any(is_frames).await {
+        if matches!(self.1, Fault::Small) && self.list(&every_call()).any(is_frames).await {
             let source = io::Error::from(io::ErrorKind::StorageFull).into();
             return Err(Error::Generic { store: "small", source });
         }
@@ -92,7 +94,7 @@ fn a_relay_starts_with_an_archive_too_full_for_an_identity_and_a_deletion_makes_
     let archive = archive.used_by(user).unwrap();
     assert!(matches!(archive.probe(), Err(ArchiveError::Unreachable(_))));
     threads.block_on(archive.erase(&Manifest { deleted: true, ..*manifest() })).unwrap();
-    assert!(threads.block_on(archive.list(None)).unwrap().manifests[0].deleted);
+    assert!(threads.block_on(archive.list(&every_call())).unwrap().manifests[0].deleted);
     assert!(threads.block_on(archive.paths(&FRAMES.into())).unwrap().is_empty());
     archive.probe().unwrap();
 }
@@ -100,8 +102,8 @@ fn a_relay_starts_with_an_archive_too_full_for_an_identity_and_a_deletion_makes_
 #[tokio::test]
 async fn a_take_that_is_kept_apart_can_be_deleted_from_a_full_archive() {
     let (sound, full) = twins(Fault::Small);
-    upload(&sound.at(&key(), Some(CameraId::of(None, "camera"))), 0..6).await;
-    full.erase(&Manifest { deleted: true, ..*manifest() }).await.unwrap();
+    write_old(&sound, &of_camera("apart"), true, 0..6).await;
+    full.erase(&Manifest { deleted: true, ..of_camera("apart") }).await.unwrap();
     assert_eq!(sound.paths(&Path::default()).await.unwrap().len(), 1);
 }
 
@@ -136,12 +138,12 @@ async fn the_frames_of_an_object_that_cannot_be_read_are_kept_and_stored_again()
 
 #[tokio::test]
 async fn a_manifest_that_cannot_be_read_spoils_only_its_own_take() {
-    let (sound, faulty) = twins(Fault::Unreadable("/404/"));
+    let (sound, faulty) = twins(Fault::Unreadable("/404-"));
     let mut other = *manifest();
     other.take.id = TakeId(404);
     upload(&sound, 0..3).await;
     upload_as(&sound, other.clone(), 0..3, frame).await.unwrap();
-    let listed = faulty.list(None).await.unwrap();
+    let listed = faulty.list(&every_call()).await.unwrap();
     assert_eq!(listed.manifests, [manifest().as_archived((0..3).into())]);
     assert_eq!(listed.damaged, [other.key()]);
 }

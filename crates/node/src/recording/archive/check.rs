@@ -46,9 +46,14 @@ impl Archive {
     /// The objects in which a reader would look for some of `sought`.
     async fn findable(&self, key: &Key, sought: &FrameSet) -> Result<Vec<Object>> {
         let own = self.findable_in(&[Folders::of(key)], sought).await?;
-        let lacking = own.iter().fold(sought.clone(), |it, has| it.without(&has.frames.clone().into()));
+        let lacking =
+            own.iter().fold(sought.clone(), |it, has| it.without(&has.frames.clone().into()));
         // Few takes have old folders, so those cost no request unless they are needed.
-        if lacking.is_empty() { Ok(own) } else { self.findable_in(&self.all_folders(key).await?, sought).await }
+        if lacking.is_empty() {
+            Ok(own)
+        } else {
+            self.findable_in(&self.all_folders(key).await?, sought).await
+        }
     }
 
     async fn findable_in(&self, all_folders: &[Folders], sought: &FrameSet) -> Result<Vec<Object>> {

@@ -2,11 +2,11 @@
 
 use std::fs;
 
-use panorelay_proto::recording::{CameraId, FrameSet, Manifest, RecordedFrame};
+use panorelay_proto::recording::{FrameSet, RecordedFrame};
 use panorelay_proto::unit::{Frame, TakeId};
 use tempfile::TempDir;
 
-use super::tests::{check, files, filler, frame_of, open, upload, upload_as};
+use super::tests::{check, every_call, files, filler, frame_of, open, upload, upload_as};
 use super::{Archive, ArchiveReader, FRAMES, MANIFESTS};
 use crate::recording::Record;
 use crate::recording::tests::{frame, key, manifest};
@@ -65,22 +65,10 @@ async fn a_frame_that_the_archive_has_otherwise_is_kept_and_named_to_its_readers
     let bytes = object(|number| if number == 3 { filler(3, 9) } else { frame(number) });
     let archive = with_object(&folder, &bytes).await;
     assert_eq!(check(&archive).await.unwrap(), [0, 1, 2, 4, 5].into_iter().collect());
-    assert_eq!(archive.list(None).await.unwrap().manifests[0].archived.differing, (3..4).into());
-}
-
-#[tokio::test]
-async fn a_frame_that_differs_in_a_take_that_is_kept_apart_spoils_no_rival() {
-    let folder = TempDir::new().unwrap();
-    let archive = open(&folder);
-    let part = archive.at(&key(), Some(CameraId::of(None, "camera")));
-    upload(&archive, 0..6).await;
-    upload_as(&part, *manifest(), 0..1, |it| filler(it, 9)).await.unwrap();
-    assert!(check(&part).await.unwrap().is_empty());
-    let listed = archive.list(None).await.unwrap().manifests;
-    let differing = Vec::from_iter(listed.into_iter().map(|it| it.archived.differing));
-    assert_eq!(differing, [FrameSet::default(), (0..1).into()]);
-    archive.erase(&Manifest { deleted: true, ..*manifest() }).await.unwrap();
-    assert_eq!(archive.paths(&<_>::default()).await.unwrap().len(), 1);
+    assert_eq!(
+        archive.list(&every_call()).await.unwrap().manifests[0].archived.differing,
+        (3..4).into()
+    );
 }
 
 #[tokio::test]

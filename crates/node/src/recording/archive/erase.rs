@@ -33,7 +33,8 @@ impl Archive {
     pub(super) async fn is_deleted(&self, key: &Key) -> Result<bool> {
         let (own, numbered) = (Folders::of(key), Folders::of(key).numbered());
         let (own_path, old_path) = (own.tombstone(), numbered.tombstone());
-        let (own, old) = tokio::try_join!(self.size(&own_path), self.manifest(&numbered, &old_path))?;
+        let (own, old) =
+            tokio::try_join!(self.size(&own_path), self.manifest(&numbered, &old_path))?;
         Ok(own.is_some() || old.is_some_and(|tombstone| tombstone.key() == *key))
     }
 

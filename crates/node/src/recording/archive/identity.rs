@@ -4,9 +4,9 @@
 //! the first relay gives the archive a random identity, which each reads around all that it does
 //! there. Each also signs in, and says whether the archive would be lost with it.
 
-use std::{fs, io};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::{fs, io};
 
 use object_store::path::Path;
 use object_store::{Error, Result};

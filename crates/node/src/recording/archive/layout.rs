@@ -46,7 +46,11 @@ impl Folders {
     /// Those that a path is in or stands for, unless they are apart.
     pub fn around(path: &Path) -> Option<Self> {
         let mut parts = path.as_ref().split('/').skip(1);
-        Some(Self { call: parts.next()?.parse().ok()?, name: parts.next()?.parse().ok()?, is_apart: false })
+        Some(Self {
+            call: parts.next()?.parse().ok()?,
+            name: parts.next()?.parse().ok()?,
+            is_apart: false,
+        })
     }
 
     /// Whether only releases without a catalog wrote there.
@@ -83,7 +87,9 @@ impl Folders {
 
     fn folder(&self, kind: &str) -> Path {
         match self.name.camera.filter(|_| self.is_apart) {
-            Some(camera) => format!("{}/{camera}/{}", self.apart(), self.numbered().folder(kind)).into(),
+            Some(camera) => {
+                format!("{}/{camera}/{}", self.apart(), self.numbered().folder(kind)).into()
+            }
             None => Path::from_iter([kind, self.call.as_str(), &self.name.to_string()]),
         }
     }

@@ -54,7 +54,8 @@ impl Contents {
             return Some(Manifest { deleted: true, ..known }.as_archived(FrameSet::default()));
         }
         let mut manifest = self.manifest.filter(|_| !self.is_unreadable)?;
-        let has_gone_on = self.names.iter().filter_map(name_of).any(|(it, _)| it > manifest.settled);
+        let has_gone_on =
+            self.names.iter().filter_map(name_of).any(|(it, _)| it > manifest.settled);
         manifest.settled += Frame::from(has_gone_on && manifest.is_closed());
         let mut manifest = manifest.as_archived(self.frames);
         let differing = self.names.iter().filter_map(|name| range_of(name, DIFFERS));
@@ -152,7 +153,10 @@ impl Archive {
             let has_take = contents.has_take();
             // An uploader may have died before it saw the tombstone. A reader may lack the right to
             // mend that.
-            if has_take && contents.is_deleted() && let Ok(folders) = self.all_folders(&key).await {
+            if has_take
+                && contents.is_deleted()
+                && let Ok(folders) = self.all_folders(&key).await
+            {
                 self.sweep(&folders).await.ok();
             }
             match contents.into_manifest(&key) {

@@ -129,8 +129,11 @@ impl Archive {
     async fn manifest(&self, folders: &Folders, path: &Path) -> Result<Option<Manifest>> {
         let Some(json) = self.get(path).await? else { return Ok(None) };
         let is_intact = name_of(path).is_none_or(|(_, sum)| sum == checksum(&json));
-        let belongs = |it: &Manifest| it.call == folders.call && folders.name.take == it.take.id
-            && (folders.is_old() || folders.name.fits(&it.key()));
+        let belongs = |it: &Manifest| {
+            it.call == folders.call
+                && folders.name.take == it.take.id
+                && (folders.is_old() || folders.name.fits(&it.key()))
+        };
         let found = serde_json::from_slice::<Manifest>(&json).ok();
         let found = found.filter(|it| is_intact && it.is_valid() && belongs(it));
         if found.is_none() {
@@ -148,7 +151,8 @@ impl Archive {
         if frames.is_empty() {
             return Ok(Vec::new());
         }
-        let offset = frames.start.checked_sub(MAX_OBJECT_FRAMES).map(|it| folders.object(&(it..it)).path);
+        let offset =
+            frames.start.checked_sub(MAX_OBJECT_FRAMES).map(|it| folders.object(&(it..it)).path);
         let paths = self.paths_after(&folders.frames(), offset.as_ref()).await?;
         let overlaps = |it: &Object| it.frames.start < frames.end && frames.start < it.frames.end;
         Ok(paths.into_iter().filter_map(Object::at).filter(overlaps).collect())

@@ -59,7 +59,9 @@ impl ArchiveReader {
     async fn fetch(&mut self, frame: Frame) -> Result<Option<RecordedFrame>> {
         if !self.objects.iter().any(|object| object.frames.contains(&frame)) {
             self.objects.clear();
-for folders in self.archive.all_folders(&self.key).await? { self.objects.extend(self.archive.objects(&folders).await?); }
+            for folders in self.archive.all_folders(&self.key).await? {
+                self.objects.extend(self.archive.objects(&folders).await?);
+            }
         }
         self.unreadable.retain(|(_, at)| at.elapsed() < FAIL_FAST_FOR);
         for object in self.objects.iter().filter(|object| object.frames.contains(&frame)) {

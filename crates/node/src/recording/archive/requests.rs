@@ -170,7 +170,9 @@ impl Archive {
             calls
         };
         let Some(folder) = self.folder.as_ref().map(|folder| folder.join(kind)) else {
-            return Ok(first(&mut self.folders(kind.into()).await?.iter().filter_map(Path::filename)));
+            return Ok(first(
+                &mut self.folders(kind.into()).await?.iter().filter_map(Path::filename),
+            ));
         };
         // The store's own listing looks at every entry, which takes ten times as long.
         self.blocking(move || match std::fs::read_dir(folder) {

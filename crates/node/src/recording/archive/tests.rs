@@ -1,16 +1,22 @@
 //! The archive in a folder.
 
 use std::time::Duration;
+use std::{fs, io};
 
+use bytes::Bytes;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{CameraId, Owner, RecordedFrame};
-use panorelay_proto::unit::{Track, Unit, UnitId};
+use panorelay_proto::recording::{
+    Archived, CameraId, FrameSet, ListRequest, ListSource, RecordedFrame,
+};
+use panorelay_proto::unit::{TakeId, Track, Unit, UnitId};
 use panorelay_proto::units::Time;
-use panorelay_recorder::{ArchiveEvent, ArchiveRequest, Task, Upload};
+use panorelay_reader::{Request, Task};
+use panorelay_recorder::{ArchiveEvent, ArchiveRequest, ArchivedTakes, Upload};
 use tempfile::TempDir;
 
+use super::layout::{FRAMES, MANIFESTS, TOMBSTONE};
 use super::*;
 use crate::recording::tests::{frame, key, manifest};
 use crate::recording::{Record, Store, StoreConfig, operate_on_archive};
@@ -50,6 +56,18 @@ pub(super) fn filler(frame: Frame, bytes: usize) -> RecordedFrame {
     RecordedFrame { frame, units: [Arc::new(unit)].into() }
 }
 
+pub(super) fn every_call() -> ListRequest {
+    ListRequest::new(ListSource::Archive, None)
+}
+
+fn one_call() -> ListRequest {
+    ListRequest::new(ListSource::Archive, Some(key().call))
+}
+
+fn path_of(frames: Range<Frame>) -> Path {
+    Folders::of(&key()).object(&frames).path
+}
+
 fn settled(frames: Frame) -> Manifest {
     Manifest { saved: (0..frames).into(), settled: frames, ..*manifest() }
 }
@@ -72,7 +90,8 @@ fn of_relay(site: &TempDir, relay: u32, trusts_folder: bool) -> Archive {
 }
 
 pub(super) fn files(folder: &TempDir, kind: &str) -> Vec<std::path::PathBuf> {
-    let entries = fs::read_dir(folder.path().join(folder_of(kind, &key()).as_ref())).unwrap();
+    let entries =
+        fs::read_dir(folder.path().join(format!("{kind}/hall/{}", TakeName::of(&key())))).unwrap();
     let mut files: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
     files.sort();
     files
@@ -96,8 +115,8 @@ async fn overlapping_uploads_make_one_recording_even_if_one_is_damaged() {
     for frames in [0..6, 0..6, 3..9, 0..2, 12..14] {
         assert_eq!(upload(&archive, frames.clone()).await.frames, frames.into());
     }
-    std::fs::write(folder.path().join(path_of(&key(), &(0..2)).as_ref()), "torn").unwrap();
-    let listed = archive.list(Some(&key().call)).await.unwrap().manifests;
+    std::fs::write(folder.path().join(path_of(0..2).as_ref()), "torn").unwrap();
+    let listed = archive.list(&one_call()).await.unwrap().manifests;
     assert_eq!(listed, [manifest().as_archived((0..9).chain(12..14).collect())]);
     let mut reader = ArchiveReader::new(archive, key());
     for number in 0..15 {
@@ -116,8 +135,8 @@ async fn an_upload_after_a_deletion_brings_nothing_back() {
     assert_eq!(archive.paths(&Path::default()).await.unwrap().len(), 1);
 
     // This uploader died before it could look for the tombstone.
-    archive.put(&path_of(&key(), &(9..12)), "frames".into()).await.unwrap();
-    let listed = archive.list(None).await.unwrap().manifests;
+    archive.put(&path_of(9..12), "frames".into()).await.unwrap();
+    let listed = archive.list(&every_call()).await.unwrap().manifests;
     assert!(listed[0].deleted && listed[0].archived.frames.is_empty());
     assert_eq!(archive.paths(&Path::default()).await.unwrap().len(), 1);
 }
@@ -131,9 +150,9 @@ async fn listing_one_call_reads_nothing_of_another() {
         .put(&Path::from("manifests/hall2/1/0000000000-00000000.json"), "?".into())
         .await
         .unwrap();
-    let listed = archive.list(Some(&key().call)).await.unwrap();
+    let listed = archive.list(&one_call()).await.unwrap();
     assert_eq!((listed.manifests.len(), listed.damaged.len()), (1, 0));
-    assert_eq!(archive.list(None).await.unwrap().damaged[0].to_string(), "hall2 take 1");
+    assert_eq!(archive.list(&every_call()).await.unwrap().damaged[0].to_string(), "hall2 take 1");
 }
 
 #[tokio::test]
@@ -173,7 +192,7 @@ async fn nothing_is_stored_or_believed_beneath_a_mount_point() {
     fs::create_dir(&store).unwrap();
     assert!(upload_as(&archive, *manifest(), 6..9, frame).await.is_err());
     assert!(archive.erase(&Manifest { deleted: true, ..*manifest() }).await.is_err());
-    assert!(check(&archive).await.is_err() && archive.list(None).await.is_err());
+    assert!(check(&archive).await.is_err() && archive.list(&every_call()).await.is_err());
     assert!(archive.survey().await.is_err());
 
     fs::remove_dir(&store).expect("it is still empty");
@@ -212,26 +231,31 @@ async fn no_frame_is_replaced_whatever_the_bounds_and_no_other_camera_adds_any()
         let refused = upload_as(&archive, closed(5010), frames, |it| filler(it, 9)).await;
         assert!(refused.unwrap_err().to_string().contains("has another frame"));
     }
-    let rival = Manifest { owner: Owner::camera(CameraId::of(None, "rival")), ..closed(5010) };
-    assert!(upload_as(&archive, rival, 5006..5010, frame).await.is_err());
+    let rival = Manifest { camera: Some(CameraId::of(None, "rival")), ..closed(5010) };
+    upload_as(&archive, rival, 5000..5010, |it| filler(it, 9)).await.unwrap();
     assert_eq!(contents(), before);
 }
 
 #[tokio::test]
-async fn of_two_cameras_whose_first_manifests_crossed_neither_stores_a_frame() {
-    let (folder, elsewhere) = (TempDir::new().unwrap(), TempDir::new().unwrap());
-    let archive = open(&folder);
-    let rival = Manifest { owner: Owner::camera(CameraId::of(None, "rival")), ..closed(10) };
-    upload(&archive, 0..1).await;
-    upload_as(&open(&elsewhere), rival.clone(), 0..1, frame).await.unwrap();
-    let crossed = &files(&elsewhere, MANIFESTS)[0];
-    let beside = files(&folder, MANIFESTS)[0].with_file_name(crossed.file_name().unwrap());
-    fs::copy(crossed, beside).unwrap();
-    for manifest in [rival, *manifest()] {
-        let refused = upload_as(&archive, manifest, 1..10, frame).await;
-        assert!(refused.unwrap_err().to_string().contains("is being uploaded"));
+async fn pages_have_whole_calls_and_together_have_each_once() {
+    let folder = TempDir::new().unwrap();
+    for archive in [open(&folder), Archive::new(InMemory::new(), None)] {
+        let calls = ["a", "a-b", "a-b-c", "a0", "b", "c"];
+        for (call, take) in calls.into_iter().flat_map(|call| [(call, 9), (call, 10)]) {
+            let mut manifest = Manifest { call: call.parse().unwrap(), ..closed(0) };
+            manifest.take.id = TakeId(take);
+            upload_as(&archive, manifest, 0..0, frame).await.unwrap();
+        }
+        let through = Some("b".parse().unwrap());
+        let mut request = ListRequest { limit: Some(3), through, ..every_call() };
+        for expected in calls[..5].chunks(2) {
+            let page = archive.list(&request).await.unwrap();
+            let listed = page.manifests.iter().map(|it| it.call.as_str());
+            assert!(listed.eq(expected.iter().flat_map(|&call| [call; 2])), "{page:?}");
+            request.after = page.next;
+        }
+        assert_eq!(request.after, None);
     }
-    assert_eq!(files(&folder, FRAMES).len(), 1);
 }
 
 #[tokio::test]
@@ -266,7 +290,7 @@ async fn a_flipped_bit_in_one_frame_costs_no_other_of_its_object() {
 async fn objects_past_a_takes_end_reopen_it_unless_its_manifest_knows_of_them() {
     let folder = TempDir::new().unwrap();
     let archive = open(&folder);
-    let is_closed = async || archive.list(None).await.unwrap().manifests[0].is_closed();
+    let is_closed = async || archive.list(&every_call()).await.unwrap().manifests[0].is_closed();
     let mut manifest = closed(6);
     manifest.archived.frames = (6..8).into();
     upload_as(&archive, manifest.clone(), 0..8, frame).await.unwrap();
@@ -284,12 +308,12 @@ async fn a_damaged_or_stray_file_among_the_manifests_spoils_no_other() {
     let [opening, closing] = &files(&folder, MANIFESTS)[..] else { panic!("not two manifests") };
     fs::write(opening.with_file_name(".DS_Store"), "?").unwrap();
     fs::write(opening, json_of(&settled(9))).unwrap();
-    let listed = archive.list(None).await.unwrap();
+    let listed = archive.list(&every_call()).await.unwrap();
     assert_eq!(listed.manifests, [closed(6).as_archived((0..6).into())]);
     assert!(listed.damaged.is_empty());
 
     fs::write(closing, "{").unwrap();
-    let listed = archive.list(None).await.unwrap();
+    let listed = archive.list(&every_call()).await.unwrap();
     assert!(listed.manifests.is_empty() && listed.damaged == [key()]);
 }
 
@@ -300,7 +324,7 @@ async fn a_take_whose_manifests_are_missing_is_named_as_long_as_it_has_frames() 
     upload(&archive, 0..6).await;
     for (kind, damaged) in [(MANIFESTS, vec![key()]), (FRAMES, vec![])] {
         fs::remove_file(&files(&folder, kind)[0]).unwrap();
-        for call in [None, Some(&key().call)] {
+        for call in [&every_call(), &one_call()] {
             assert_eq!(archive.list(call).await.unwrap().damaged, damaged);
         }
     }
@@ -311,12 +335,12 @@ async fn a_deletion_removes_uploads_that_were_cut_short() {
     let folder = TempDir::new().unwrap();
     let archive = open(&folder);
     upload(&archive, 0..6).await;
-    let unfinished = folder.path().join(format!("{}#1", path_of(&key(), &(6..9))));
+    let unfinished = folder.path().join(format!("{}#1", path_of(6..9)));
     fs::write(&unfinished, "frames").unwrap();
     archive.erase(&Manifest { deleted: true, ..*manifest() }).await.unwrap();
     assert!(files(&folder, FRAMES).is_empty());
     fs::write(&unfinished, "frames").unwrap();
-    archive.list(None).await.unwrap();
+    archive.list(&every_call()).await.unwrap();
     assert!(files(&folder, FRAMES).is_empty());
 }
 
@@ -338,7 +362,7 @@ async fn every_request_to_a_store_that_hangs_ends() {
     let (archive, began) = (slow_bucket(forever, forever), tokio::time::Instant::now());
     assert!(upload_as(&archive, *manifest(), 0..6, frame).await.is_err());
     assert!(archive.erase(&Manifest { deleted: true, ..*manifest() }).await.is_err());
-    assert!(archive.get(&path_of(&key(), &(0..6))).await.is_err());
+    assert!(archive.get(&path_of(0..6)).await.is_err());
     assert!(began.elapsed() < Duration::from_secs(100));
 }
 
@@ -356,12 +380,12 @@ async fn a_hung_folder_is_given_only_so_many_calls() {
     }
     let begun = begun.load(std::sync::atomic::Ordering::Relaxed);
     assert_eq!(begun as usize, requests::MAX_FOLDER_CALLS);
-    assert!(archive.list(None).await.is_err());
+    assert!(archive.list(&every_call()).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_large_object_is_given_as_long_as_it_needs() {
-    let (path, object) = (path_of(&key(), &(0..6)), Bytes::from(vec![0; 2_400_000]));
+    let (path, object) = (path_of(0..6), Bytes::from(vec![0; 2_400_000]));
     let archive = slow_bucket(Duration::from_secs(80), Duration::ZERO);
     archive.put(&path, object.clone().into()).await.unwrap();
     let archive = slow_bucket(Duration::from_secs(300), Duration::ZERO);
@@ -410,11 +434,11 @@ fn a_take_whose_manifests_are_all_damaged_can_be_deleted_from_the_archive_alone(
     let archive = open(&folder);
     threads.block_on(upload(&archive, 0..6));
     files(&folder, MANIFESTS).iter().for_each(|path| fs::write(path, "torn").unwrap());
-    let findings =
-        operate_on_archive(archive.clone(), Some(key().call), (None, None), Task::Delete);
+    let request = Request::new(Vec::new(), String::new(), Some(key().call), Task::Delete);
+    let findings = operate_on_archive(archive.clone(), request);
     findings.unwrap().collect::<io::Result<Vec<_>>>().unwrap();
     assert!(files(&folder, FRAMES).is_empty());
-    let listed = threads.block_on(archive.list(None)).unwrap();
+    let listed = threads.block_on(archive.list(&every_call())).unwrap();
     assert!(listed.damaged.is_empty() && listed.manifests[0].deleted);
 }
 
@@ -426,6 +450,7 @@ async fn a_deletion_that_was_cut_short_is_finished_although_its_tombstone_is_dam
     let manifest = &files(&folder, MANIFESTS)[0];
     fs::write(manifest, "torn").unwrap();
     fs::write(manifest.with_file_name(TOMBSTONE), "torn").unwrap();
-    assert_eq!(archive.list(None).await.unwrap(), ArchivedTakes::default());
+    let ArchivedTakes { manifests, damaged, .. } = archive.list(&every_call()).await.unwrap();
+    assert!(damaged.is_empty() && matches!(&manifests[..], [it] if it.deleted));
     assert!(files(&folder, FRAMES).is_empty());
 }

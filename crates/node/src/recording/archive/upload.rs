@@ -29,11 +29,14 @@ impl Archive {
         let mut frames = frames.clone();
         let same = self.compare(key, &objects, &frames, &records).await?;
         let lacking = FrameSet::from(frames.clone()).without(&same).first();
-        if let Some(manifest) = manifest && self.needs(manifest).await? {
+        if let Some(manifest) = manifest
+            && self.needs(manifest).await?
+        {
             self.keep(manifest).await?;
         }
         if let Some(frame) = lacking {
-            if objects.iter().filter(|it| it.frames.contains(&frame)).count() >= MAX_DAMAGED_COPIES {
+            if objects.iter().filter(|it| it.frames.contains(&frame)).count() >= MAX_DAMAGED_COPIES
+            {
                 return Err(failure(format!(
                     "it has damaged every copy of frame {frame} of {key}"
                 )));
@@ -92,7 +95,7 @@ impl Archive {
             }
         }
         let object = Folders::of(key).object(frames);
- let path = object.path.clone();
+        let path = object.path.clone();
         if self.create(&path, records.iter().cloned().collect()).await?
             || self.compare(key, &[object], frames, records).await?.len() == frames.len()
         {

@@ -36,9 +36,20 @@ pub(super) struct Dirty {
 
 impl Dirty {
     pub fn new(segment: u32, file: File, mark: Mark, bytes: u64) -> Self {
- let (frames, offsets, contents, trimmed, deferred) = Default::default();
- Self { segment, file, mark, synced_bytes: bytes, bytes, frames, offsets, contents, trimmed, deferred }
- }
+        let (frames, offsets, contents, trimmed, deferred) = Default::default();
+        Self {
+            segment,
+            file,
+            mark,
+            synced_bytes: bytes,
+            bytes,
+            frames,
+            offsets,
+            contents,
+            trimmed,
+            deferred,
+        }
+    }
 
     pub fn append(&mut self, records: &[Encoded]) -> io::Result<()> {
         self.file.seek(SeekFrom::Start(self.bytes))?;
@@ -81,4 +92,3 @@ pub(super) fn sync_side_by_side(logs: &mut BTreeMap<Key, Dirty>) -> io::Result<(
         outcome
     })
 }
-

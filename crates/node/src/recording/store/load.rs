@@ -153,7 +153,10 @@ impl Store {
         let manifest = Manifest { call: key.call.clone(), ..manifest? };
         if manifest.key() != key {
             if !self.adopt_old_log(&manifest.key()) {
-                tracing::error!("{} is left out, since its take has another log", self.index.path(&key, 0).display());
+                tracing::error!(
+                    "{} is left out, since its take has another log",
+                    self.index.path(&key, 0).display()
+                );
                 return None;
             }
             key = manifest.key();
@@ -167,11 +170,13 @@ impl Store {
     }
 
     fn read_segments(&mut self, key: &Key, take: &UnreadTake) -> FoundLog {
-        let mut log = FoundLog { manifest: take.manifest.as_deref().cloned(), ..FoundLog::default() };
+        let mut log =
+            FoundLog { manifest: take.manifest.as_deref().cloned(), ..FoundLog::default() };
         let mut tail_bytes = log::LIVE_TAIL_BYTES;
         for &segment in take.segments.iter().rev() {
             let path = self.index.path(key, segment);
-            let found = log::recover(&path, key, self.derived_mark(key), &mut log.manifest, tail_bytes);
+            let found =
+                log::recover(&path, key, self.derived_mark(key), &mut log.manifest, tail_bytes);
             let found = found.unwrap_or_else(|error| log::Recovered {
                 bytes: fs::metadata(&path).map_or(0, |it| it.len()),
                 error: Some(error),
@@ -207,7 +212,8 @@ impl Store {
                     frames.push((frame, offset));
                 } else if !is_marked {
                     self.unproven.entry(key.clone()).or_default().insert(frame);
-                    log.unconfirmed.extend(is_readable.then_some((frame, Position { segment, offset })));
+                    log.unconfirmed
+                        .extend(is_readable.then_some((frame, Position { segment, offset })));
                 }
             }
             if unsure.is_some() || !frames.is_empty() || self.unproven.contains_key(key) {
@@ -219,7 +225,12 @@ impl Store {
     }
 
     /// Returns the frames that the disk holds from now on, and did not before.
-    fn add_to_index(&mut self, key: &Key, mut frames: Positions, mut unconfirmed: Positions) -> FrameSet {
+    fn add_to_index(
+        &mut self,
+        key: &Key,
+        mut frames: Positions,
+        mut unconfirmed: Positions,
+    ) -> FrameSet {
         let mut index = self.index.lock();
         let known = index.entry(key.clone()).or_default();
         let is_unconfirmed = |frame| self.unconfirmed.get(key).is_some_and(|it| it.contains(frame));

@@ -35,7 +35,7 @@ impl FileExt for BadSectors {
 }
 
 fn first_segment(folder: &TempDir) -> PathBuf {
-    log::path_of(folder.path(), &key(), 0)
+    path_of(folder.path(), &key(), 0)
 }
 
 #[test]
@@ -161,7 +161,7 @@ fn in_a_log_without_marks_a_payload_changes_neither_the_manifest_nor_an_earlier_
 fn a_log_from_before_marks_is_read_and_goes_on_in_a_new_segment() {
     let folder = TempDir::new().unwrap();
     let key = Key { take: UNMARKED_TAKE, ..key() };
-    let path = log::path_of(folder.path(), &key, 0);
+    let path = log::path_of(folder.path(), &key.call, TakeName::number(key.take), 0);
     fs::write(&path, UNMARKED).unwrap();
     for held in [FrameSet::from(0..9), (0..9).chain([20]).collect()] {
         let mut store = Store::open(&config(&folder)).unwrap();
@@ -183,7 +183,7 @@ fn a_later_segment_whose_only_head_is_lost_is_judged_by_the_mark_of_the_first() 
     written(&folder);
     let mut hostile = Record::Frame(hostile_frame(&[1, 7])).encode(0).to_vec();
     hostile[..HEAD_BYTES].fill(0);
-    fs::write(log::path_of(folder.path(), &key(), 1), hostile).unwrap();
+    fs::write(path_of(folder.path(), &key(), 1), hostile).unwrap();
     assert_eq!(reopen(&config(&folder)).1, (0..FRAMES).into());
 }
 
@@ -191,7 +191,7 @@ fn a_later_segment_whose_only_head_is_lost_is_judged_by_the_mark_of_the_first() 
 fn a_log_without_marks_keeps_the_frames_after_damage_and_says_that_its_manifest_may_be_old() {
     let folder = TempDir::new().unwrap();
     let key = Key { take: UNMARKED_TAKE, ..key() };
-    let path = log::path_of(folder.path(), &key, 0);
+    let path = log::path_of(folder.path(), &key.call, TakeName::number(key.take), 0);
     fs::write(&path, UNMARKED).unwrap();
     let (_, offset) = log::recover(&path, &key, None, &mut None, 0).unwrap().frames[2];
     File::options().write(true).open(&path).unwrap().write_all_at(b"?", offset).unwrap();
@@ -294,7 +294,7 @@ fn frames_can_be_read_again_beyond_the_reach_of_any_payload() {
     // One that is shown to be true, as by the next segment, shows that all are true.
     let folder = TempDir::new().unwrap();
     fs::write(first_segment(&folder), damaged).unwrap();
-    fs::write(log::path_of(folder.path(), &key(), 1), last).unwrap();
+    fs::write(path_of(folder.path(), &key(), 1), last).unwrap();
     assert_eq!(Store::open(&config(&folder)).unwrap().load().remove(0).1, (1..8).into());
 }
 
