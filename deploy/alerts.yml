@@ -23,6 +23,32 @@ groups:
         annotations:
           summary: "{{ $value }} frames are on {{ $labels.instance }} alone. Do not touch its disk."
 
+      - alert: FramesLost
+        expr: max(panorelay_catalog_lost_frames) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} saved frames have no copy left. `panorelay recording list` names the takes."
+
+      - alert: RecordingsLackCopies
+        expr: min_over_time(max(panorelay_catalog_short_takes)[10m:]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} takes lack a copy or a second zone. Take no relay or disk away."
+
+      - alert: CatalogUnreachable
+        expr: panorelay_catalog_unreachable == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the catalog. Frames reach its disk, but it confirms none."
+
+      - alert: CatalogRebuilding
+        expr: max(panorelay_catalog_rebuilding) == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Reads wait for a rebuild of the catalog. `panorelay status` names the relays that it lacks.
+
       - alert: NotRecording
         expr: panorelay_recording_refused == 1
         for: 1m

@@ -37,6 +37,7 @@ const POLICIES: &[Policy] = &[
 
     // Recording.
     panorelay_recorder::params::POLICY,
+    panorelay_catalog::POLICY,
 
     // Ingest.
     panorelay_ingest::params::POLICY,

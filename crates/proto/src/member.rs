@@ -43,16 +43,6 @@ pub struct Member {
     /// Whether the relay is sending its cameras and viewers away, before it stops.
     #[serde(default)]
     pub draining: bool,
-    /// In etcd: whether it drains, and has yet to say that others have its recordings. If its record
-    /// ends so, it is lost.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_handing_over: bool,
-    /// Whether it has drained, and takes no frames until it has rejoined.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_left: bool,
-    /// Whether it is gone without having drained. To remove it then is to give up its disk.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_lost: bool,
     /// The name, certificate and HTTP port that a browser needs to reach the relay.
     #[serde(default)]
     pub web: Option<Web>,
@@ -80,9 +70,6 @@ impl Member {
             zone,
             region,
             draining: false,
-            is_handing_over: false,
-            has_left: false,
-            is_lost: false,
             web: None,
             proxy_port: None,
         }
@@ -98,25 +85,6 @@ impl Member {
     /// Whether the relay has left etcd, and is listed only in case it still serves someone.
     pub fn is_gone(&self) -> bool {
         self.draining && self.capacity == Rate::ZERO
-    }
-
-    /// Whether it is gone after a drain, in which it has handed on what it had.
-    pub fn has_drained(&self) -> bool {
-        self.is_gone() && !self.is_lost
-    }
-
-    /// Stands for who is on a list, but for those that have drained.
-    pub fn digest(members: &[Self]) -> u64 {
-        let mut hasher = blake3::Hasher::new();
-        for member in members.iter().filter(|it| !it.has_drained()) {
-            hasher.update(&member.id.0.to_le_bytes());
-        }
-        hasher.finalize().as_bytes().first_chunk().map_or(0, |&bytes| u64::from_le_bytes(bytes))
-    }
-
-    /// Whether the two relays' addresses say that they run on one host.
-    pub fn shares_host_with(&self, other: &Self) -> bool {
-        self.host == other.host || self.host.is_loopback() && other.host.is_loopback()
     }
 
     /// Where its recorder listens.

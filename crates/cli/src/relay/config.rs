@@ -14,29 +14,31 @@ use clap::{Arg, ArgMatches, Command};
 use panorelay_node::local::VARIABLE_PREFIX;
 use toml::{Table, Value};
 
-/// Gives each of the `relay` subcommand's flags its environment variable.
+/// Gives each flag of `relay` and `catalog` its environment variable.
 pub fn with_variables(program: Command) -> Command {
     let name = |long: &str| format!("{VARIABLE_PREFIX}{}", long.to_uppercase().replace('-', "_"));
-    program.mut_subcommand("relay", |relay| {
-        relay.mut_args(|flag| match flag.get_long().map(name) {
+    let add = |command: Command| {
+        command.mut_args(|flag| match flag.get_long().map(name) {
             Some(variable) => flag.env(variable).hide_env(true),
             None => flag,
         })
-    })
+    };
+    program.mut_subcommand("relay", add).mut_subcommand("catalog", add)
 }
 
-/// The process's arguments and, if they start a relay, the flags that its file stands for.
+/// The process's arguments and, if they name a relay's file, the flags that it stands for.
 pub fn arguments(program: &Command) -> anyhow::Result<Vec<OsString>> {
     let mut arguments: Vec<_> = env::args_os().collect();
     // Errors in the arguments are ignored here, and reported by the full parse that follows.
     let given = program.clone().ignore_errors(true).try_get_matches_from(&arguments);
-    let Some(given) = given.as_ref().ok().and_then(|it| it.subcommand_matches("relay")) else {
-        return Ok(arguments);
-    };
+    let subcommand = given.as_ref().ok().and_then(ArgMatches::subcommand);
+    let Some((name @ ("relay" | "catalog"), given)) = subcommand else { return Ok(arguments) };
     check_variables(program)?;
     if let Some(path) = given.get_one::<PathBuf>("config") {
-        let relay = program.find_subcommand("relay").expect("it was matched");
-        arguments.extend(read(path, relay, given).with_context(|| path.display().to_string())?);
+        let [relay, command] =
+            ["relay", name].map(|name| program.find_subcommand(name).expect("it exists"));
+        let flags = read(path, relay, command, given);
+        arguments.extend(flags.with_context(|| path.display().to_string())?);
     }
     Ok(arguments)
 }
@@ -53,7 +55,8 @@ fn check_variables(program: &Command) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn read(path: &Path, relay: &Command, given: &ArgMatches) -> anyhow::Result<Vec<OsString>> {
+/// Those settings in a `relay`'s file that `command` has too, and that were not `given` otherwise.
+fn read(path: &Path, relay: &Command, command: &Command, given: &ArgMatches) -> anyhow::Result<Vec<OsString>> {
     let text = fs::read_to_string(path)?;
     let table: Table = text.parse().map_err(|error: toml::de::Error| {
         // The TOML parser's own message would quote the line, which is a secret if this is the
@@ -67,6 +70,9 @@ fn read(path: &Path, relay: &Command, given: &ArgMatches) -> anyhow::Result<Vec<
         let Some(flag) = flag.filter(|flag| flag.get_id() != "config") else {
             bail!("{key:?} is not a setting: they are named as the flags are (see --help)");
         };
+        if command.get_arguments().all(|own| own.get_id() != flag.get_id()) {
+ continue;
+ }
         let source = given.value_source(flag.get_id().as_str());
         if source.is_some_and(|source| source != ValueSource::DefaultValue) {
             continue;

@@ -31,6 +31,8 @@ use crate::{logging, options};
 /// The files of `web/dist`, as they were when this was compiled.
 const PAGE: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/page.rs"));
 
+const NO_CATALOG: &str = "--recordings needs a catalog of what is saved: give all relays the same \
+    --catalog DIR if they are on one machine, or else --etcd";
 const UNARCHIVED: &str = "stopping while the archive lacks some of what is on this relay's disk";
 
 /// How long it may take after both waits of a drain, within the 50 s of `deploy/panorelay.service`.
@@ -82,7 +84,8 @@ pub struct Args {
     // Lets the relay hold recordings. Off because only the operator knows a disk that lasts, and
     // recorded calls took 2.25 times the CPU at best. Turn it on, on at least two relays, before
     // any call is to be recorded. See journal/recording-two-copies.md and journal/archive.md.
-    /// Keep recordings in this folder, which no other relay may use [default: refuse to record]
+    /// Keep recordings in this folder, which no other relay may use. It needs --etcd or --catalog
+    /// [default: refuse to record]
     #[arg(long, value_name = "DIR")]
     recordings: Option<PathBuf>,
     // Gains room for whatever else uses the disk, which has no figure. Off because a full relay
@@ -178,7 +181,10 @@ impl Args {
         let (ports, recorder_port) = self.ports(listed.as_ref())?;
         let member = Member::new(RelayId(self.id), host, ports, self.egress_mbps);
         let listed_http = listed.and_then(|member| member.web).filter(|_| self.http_port == 0);
-        let catalog = self.membership.catalog(self.supervised)?;
+        let catalog = self.membership.store.open(self.supervised)?;
+        if catalog.is_none() && self.recordings.is_some() {
+            return Err(bad_input(NO_CATALOG));
+        }
         let store = self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?;
         Ok(Settings {
             member: Member {
@@ -336,9 +342,6 @@ pub fn run(args: Args) -> Outcome {
         Some([take, more @ ..]) => Some(format!("all of {take}, or of {} more takes", more.len())),
         None => args.recordings.as_ref().map(|_| "its recordings".into()),
     };
-    if stranded.is_some() {
-        relay.control().leave_as_lost();
-    }
     if !is_archived.get() {
         tracing::warn!("{UNARCHIVED}");
     }

@@ -3,6 +3,7 @@
 mod access;
 mod archive;
 mod cameras;
+mod catalog;
 mod commands;
 mod decisions;
 mod etcd;

@@ -86,17 +86,6 @@ impl Client {
         Ok(self.ask::<Done>("/etcdserverpb.KV/Put", put).await?.header.revision)
     }
 
-    /// Writes all keys or none, and none unless the conditions hold. Returns etcd's revision.
-    pub async fn put_all(
-        &mut self,
-        puts: Vec<Put>,
-        conditions: Vec<Unchanged>,
-    ) -> Result<i64, EtcdError> {
-        let steps = puts.into_iter().map(|put| Step { put }).collect();
-        let transaction = Transaction { conditions, steps };
-        Ok(self.ask::<Done>("/etcdserverpb.KV/Txn", transaction).await?.header.revision)
-    }
-
     pub async fn grant(&mut self, life: Duration) -> Result<i64, EtcdError> {
         let life_s = Number { value: life.as_secs() as i64 };
         Ok(self.ask::<Lease>("/etcdserverpb.Lease/LeaseGrant", life_s).await?.id)

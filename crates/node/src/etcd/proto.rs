@@ -35,15 +35,6 @@ pub(crate) struct Put {
     pub lease: i64,
 }
 
-/// `TxnRequest`.
-#[derive(Message)]
-pub(crate) struct Transaction {
-    #[prost(message, repeated, tag = "1")]
-    pub conditions: Vec<Unchanged>,
-    #[prost(message, repeated, tag = "2")]
-    pub steps: Vec<Step>,
-}
-
 /// `Compare`, of the revision at which a key last changed. That is 0 if there is no such key.
 #[derive(Message)]
 pub(crate) struct Unchanged {
@@ -60,13 +51,6 @@ impl Unchanged {
         const MOD: i32 = 2;
         Self { target: MOD, key, revision }
     }
-}
-
-/// `RequestOp`.
-#[derive(Message)]
-pub(crate) struct Step {
-    #[prost(message, required, tag = "2")]
-    pub put: Put,
 }
 
 /// A request of one number: a new lease's life, a lease's id, or the revision to compact at.
@@ -89,7 +73,7 @@ pub(crate) struct Header {
     pub revision: i64,
 }
 
-/// `PutResponse`, `TxnResponse` and `LeaseRevokeResponse`.
+/// Any response of which only the header is read.
 #[derive(Message)]
 pub(crate) struct Done {
     #[prost(message, required, tag = "1")]

@@ -5,7 +5,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use futures_util::{StreamExt, stream};
+use panorelay_catalog as catalog;
+use panorelay_catalog::admin::Overview;
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::member::{Member, RelayId};
@@ -15,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::control::{Control, authority};
 use super::status::RelayStatus;
 use crate::http::Client;
+use crate::store::StoreClient;
 
 /// A handshake and a question take four round trips, perhaps across the world.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,6 +38,10 @@ pub struct ClusterStatus {
     pub room_mbps: f64,
     /// Recordings with frames that only one living relay holds.
     pub lacking_copy: Vec<LoneCopy>,
+    /// What the catalog says of all recordings, if the relay that was asked has one.
+    pub catalog: Option<catalog::Status>,
+    /// Whether every saved frame is known to have all its copies, in as many zones as it should.
+    pub recordings_are_safe: bool,
 }
 
 /// How a relay is.
@@ -127,8 +135,20 @@ impl Control {
             stream::iter(members).map(ask).buffer_unordered(AT_ONCE).collect().await;
         answers.push((self.status().await.map_err(io::Error::other), this));
         answers.sort_by_key(|(_, member)| member.id);
-        ClusterStatus::of(&answers)
+        let catalog = OptionFuture::from(self.catalog.as_ref().map(catalog_status)).await;
+        ClusterStatus::of(&answers, catalog)
     }
+}
+
+/// It is read anew, since a relay's own copy could be from before a disk was replaced.
+async fn catalog_status(store: &StoreClient) -> catalog::Status {
+    let read = async || Overview::read(store.transact(Overview::ops()).await.ok()?).ok();
+    // The first request may have gone to a member of etcd that has just died.
+    let overview = match read().await {
+        None => read().await,
+        overview => overview,
+    };
+    overview.map(|it| it.status()).unwrap_or_default()
 }
 
 async fn ask(client: &Client, member: &Member) -> io::Result<RelayStatus> {
@@ -137,7 +157,7 @@ async fn ask(client: &Client, member: &Member) -> io::Result<RelayStatus> {
 }
 
 impl ClusterStatus {
-    fn of(answers: &[(io::Result<RelayStatus>, Member)]) -> Self {
+    fn of(answers: &[(io::Result<RelayStatus>, Member)], catalog: Option<catalog::Status>) -> Self {
         let line = |(answer, member): &(io::Result<_>, _)| match answer {
             Ok(status) => RelayLine::answering(status),
             Err(error) => RelayLine::silent(member, error),
@@ -163,7 +183,18 @@ impl ClusterStatus {
                 LoneCopy { call: key.call.clone(), take: key.take, relay, frames: *frames }
             }));
         }
+        // The catalog takes a few seconds to learn that a relay is down, or what its disk holds.
+        let recordings_are_safe = catalog.as_ref().is_some_and(|catalog| {
+            let is_counted = |relay: &RelayLine| match relay.health {
+                Health::Ready | Health::Draining | Health::Gone => true,
+                Health::Starting => false,
+                Health::Silent => catalog.down.contains(&relay.id),
+            };
+            catalog.is_clean() && relays.iter().all(is_counted)
+        });
         Self {
+            catalog,
+            recordings_are_safe,
             viewers: relays.iter().map(|relay| relay.viewers).sum(),
             room_mbps: relays.iter().map(|relay| relay.room_mbps).sum(),
             relays,
@@ -210,6 +241,7 @@ impl RelayLine {
         };
         let troubles = [
             status.etcd_trouble.as_ref().map(|why| format!("not following etcd: {why}")),
+            status.catalog_trouble.as_ref().map(|why| format!("no answer from the catalog: {why}")),
             status.recorder.refusal.as_ref().map(|why| format!("not recording: {why}")),
             status.recorder.archive_trouble.as_ref().map(|why| {
                 let waiting_mb = status.recorder.archive_backlog_bytes / 1_000_000;

@@ -1,13 +1,12 @@
 //! The handle by which other threads reach a running relay, and give it its member list.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use panorelay_proto::access::{Authority, Open};
-use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::member::Member;
 use panorelay_proto::units::Time;
 use panorelay_recorder::Recorder;
 use panorelay_relay::Shard;
@@ -19,8 +18,9 @@ use super::members::read_members;
 use crate::clock;
 use crate::etcd::Listed;
 use crate::keys::Keys;
-use crate::recording::{HostMemory, Tap};
+use crate::recording::Tap;
 use crate::runner::Handle;
+use crate::store::StoreClient;
 use crate::tls::{Identity, Trust};
 
 /// How often a member list's file is read for changes.
@@ -36,8 +36,7 @@ pub struct Control {
     pub(super) shards: Vec<Handle<Shard>>,
     pub(super) recorder: Handle<Recorder>,
     pub(super) tap: Tap,
-    /// What the host remembers of its recordings, if it has any.
-    pub(super) memory: Option<HostMemory>,
+    pub(super) catalog: Option<StoreClient>,
     pub(super) identity: Identity,
     pub(super) trust: Trust,
     pub(super) keys: Option<Arc<Keys>>,
@@ -76,12 +75,6 @@ impl Control {
         }
         // An empty list says that the members are unknown, not that this relay is the whole cluster.
         if !listed.is_empty() {
-            // A static list may have been edited while the relay was stopped.
-            let ids = all.iter().map(|member| member.id).collect();
-            let shows_removal = self.memory.as_ref().is_some_and(|it| it.shows_removal(&ids));
-            if shows_removal && self.members.borrow().is_empty() {
-                self.recorder.act(|_, recorder, _| recorder.hear_all_again()).ok();
-            }
             self.recorder.act(|_, recorder, _| recorder.set_members(all)).ok();
         }
         self.members.send_replace(listed.into());
@@ -93,11 +86,6 @@ impl Control {
         for shard in &self.shards {
             shard.act(|now, shard, net| shard.drain(now, net)).ok();
         }
-    }
-
-    /// Has it stay listed as lost once it has left etcd, so that reads miss it aloud.
-    pub fn leave_as_lost(&self) {
-        self.member.send_modify(|member| member.is_lost = true);
     }
 
     /// Whether newcomers should be sent here: it has heard who the members are, is staying, and
@@ -153,30 +141,6 @@ impl Listed for Control {
         let working = members.iter().filter(|member| !member.draining).count();
         tracing::info!(listed = members.len(), working, "member list");
         self.set_members(members);
-    }
-
-    fn set_list_is_old(&self, is_old: bool) {
-        self.recorder.act(move |_, recorder, _| recorder.set_list_is_old(is_old)).ok();
-    }
-
-    fn set_rejoining(&self, is_rejoining: bool) {
-        self.recorder.act(move |_, recorder, net| recorder.set_rejoining(is_rejoining, net)).ok();
-    }
-
-    fn stop_recording(&self) -> bool {
-        self.recorder.ask(|_, recorder, _| recorder.leave()).is_ok()
-    }
-
-    fn await_stamps(&self, is_awaiting: bool) {
-        self.recorder.act(move |_, recorder, _| recorder.await_etcd_stamps(is_awaiting)).ok();
-    }
-
-    fn set_stamps(&self, stamps: BTreeMap<RelayId, u64>) {
-        self.recorder.act(move |_, recorder, _| recorder.set_etcd_stamps(stamps)).ok();
-    }
-
-    fn stamp(&self) -> u64 {
-        self.tap.stamp()
     }
 
     fn set_etcd_trouble(&self, trouble: Option<String>) {

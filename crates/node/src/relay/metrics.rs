@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use panorelay_catalog::State;
 use panorelay_proto::catalog::Coverage;
 use panorelay_proto::unit::Level;
 use panorelay_proto::wire::{Reason, VERSION};
@@ -45,6 +46,7 @@ impl Control {
         metrics.totals(&status);
         metrics.shards(&status);
         metrics.recordings(&status);
+        metrics.catalog(&status);
         let mut text = String::new();
         encode(&mut text, &metrics.0).expect("a string takes any text");
         Ok(text)
@@ -166,6 +168,22 @@ impl Metrics {
         }
         self.counter("recording_synced_bytes", "Frames synced to disk", recorder.synced_bytes);
         self.counter("recording_damaged_frames", "Frames found damaged", recorder.damaged_frames);
+    }
+
+    /// Every relay gives the counts of the whole cluster.
+    fn catalog(&mut self, status: &RelayStatus) {
+        let catalog = status.recorder.catalog.clone().unwrap_or_default();
+        let (counts, is_rebuilding) = (catalog.counts, catalog.state == State::Rebuilding);
+        let is_unreachable = status.catalog_trouble.is_some();
+        for (name, help, count) in [
+            ("unreachable", "Whether the catalog does not answer it", is_unreachable.into()),
+            ("rebuilding", "Whether reads wait for a rebuild", is_rebuilding.into()),
+            ("takes", "Takes in the catalog", counts.takes),
+            ("short_takes", "Takes that lack a copy or a second zone", counts.short_takes),
+            ("lost_frames", "Saved frames that no relay or archive has", counts.lost_frames),
+        ] {
+            self.gauge(&format!("catalog_{name}"), help, count as f64);
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 
 use super::Control;
 use crate::runner::Stopped;
+use crate::store::StoreClient;
 
 /// One relay at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +28,8 @@ pub struct RelayStatus {
     pub working_members: usize,
     /// Why it is not following etcd, if it should be.
     pub etcd_trouble: Option<String>,
+    /// Why the catalog did not answer its latest request, if it did not.
+    pub catalog_trouble: Option<String>,
 }
 
 /// One shard and its thread.
@@ -94,6 +97,7 @@ impl Control {
             recorder,
             working_members,
             etcd_trouble,
+            catalog_trouble: self.catalog.as_ref().and_then(StoreClient::trouble),
         })
     }
 }

@@ -10,7 +10,7 @@ mod local;
 mod server;
 
 pub use client::StoreClient;
-pub use server::StoreServer;
+pub use server::{StoreServer, exists};
 
 use std::sync::LazyLock;
 

@@ -19,7 +19,14 @@ use super::RUNTIME;
 use super::database::Database;
 use super::link::{self, Answer, Folder, MAX_WAITING};
 
+const FILE: &str = "catalog.redb";
+
 type Job = (Vec<Op>, oneshot::Sender<Answer>);
+
+/// Whether a folder holds a catalog.
+pub fn exists(folder: &Path) -> bool {
+    folder.join(FILE).exists()
+}
 
 /// The embedded store, which serves until this is dropped.
 pub struct StoreServer {
@@ -39,7 +46,7 @@ impl StoreServer {
         let lock = File::create(folder.path.join("catalog.lock"))?;
         lock.try_lock()?;
         let database =
-            Database::open(folder.path.join("catalog.redb")).map_err(io::Error::other)?;
+            Database::open(folder.path.join(FILE)).map_err(io::Error::other)?;
         folder.sync()?;
         // Only the holder of the lock listens, so a socket that is there was left by a dead one.
         fs::remove_file(folder.socket()).ok();

@@ -1,44 +1,24 @@
-//! `panorelay catalog`: looks after the record of what is saved.
+//! The process that serves a catalog's folder to relays that have no supervisor.
 
 use std::io::ErrorKind;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitCode, Stdio};
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::Context;
 use panorelay_node::store::StoreServer;
 
-use crate::failure::Outcome;
 use crate::signals::ASK_EVERY;
 
 /// How long the catalog's own process waits for a relay, at its start and after the last has gone.
 const LINGER: Duration = Duration::from_secs(1);
 
-/// Look after the catalog, the cluster's record of what is saved
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    task: Task,
-}
-
-#[derive(clap::Subcommand)]
-enum Task {
-    /// Serve a catalog's folder for as long as relays use it. They start this themselves
-    #[command(hide = true)]
-    Serve { folder: PathBuf },
-}
-
-pub fn run(args: Args) -> Outcome {
-    match args.task {
-        Task::Serve { folder } => serve(&folder),
-    }
-}
-
-fn serve(folder: &Path) -> Outcome {
+/// Serves a folder until no relay uses it. It does nothing if another process does that already.
+pub fn serve(folder: &Path) -> anyhow::Result<()> {
     let server = match StoreServer::start(folder) {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(ExitCode::SUCCESS),
+        Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
         server => {
             server.with_context(|| format!("cannot open the catalog {}", folder.display()))?
         }
@@ -50,12 +30,12 @@ fn serve(folder: &Path) -> Outcome {
             last_used = Instant::now();
         }
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(())
 }
 
 /// Returns what starts a process to serve a catalog's folder. That process is in a group of its own,
 /// so that it goes on for the other relays when this one is paused or stopped.
-pub fn server_starter(folder: &Path) -> std::io::Result<impl Fn() + Send + Sync + use<>> {
+pub fn starter(folder: &Path) -> std::io::Result<impl Fn() + Send + Sync + use<>> {
     let (program, folder) = (env::current_exe()?, folder.to_owned());
     Ok(move || {
         let mut command = Command::new(&program);

@@ -1,5 +1,7 @@
 //! `panorelay status`: the whole cluster, as any of its relays sees it.
 
+mod recordings;
+
 use std::cmp::Reverse;
 use std::fmt::Display;
 use std::io::{self, Write};
@@ -20,7 +22,7 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 /// The most lines in each list. The JSON has everything.
 const MAX_LINES: usize = 20;
 
-/// Show the cluster: relays, calls, viewers, room left, and recordings that lack a second copy
+/// Show the cluster: relays, calls, viewers, room left, and whether the recordings are safe
 #[derive(clap::Args)]
 #[command(mut_arg("entries", |entries| {
     let help = "The HTTP address of any relay. Give several, with commas, in case one is down";
@@ -76,9 +78,16 @@ fn describe(mut status: ClusterStatus, out: &mut impl Write) -> io::Result<()> {
         "  call                      camera  recorded  viewers  homes     edges     uplink";
     list(heading, status.calls.iter().map(call_line), out)?;
 
-    if status.lacking_copy.is_empty() {
-        return writeln!(out, "\nNo relay that answered holds a recording without a second copy.");
+    if !status.lacking_copy.is_empty() {
+        describe_lone_copies(&status, out)?;
     }
+    let (troubles, verdict) = recordings::describe(&status);
+    writeln!(out)?;
+    troubles.iter().try_for_each(|trouble| writeln!(out, "{}", style(trouble).yellow()))?;
+    writeln!(out, "{verdict}")
+}
+
+fn describe_lone_copies(status: &ClusterStatus, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "\n{}", style("These recordings lack a second copy:").yellow())?;
     let lines = status.lacking_copy.iter().map(|lone| {
         format!("  {:<24}  {:>13}  {:>8}  {}", lone.call, lone.take.0, lone.frames, lone.relay)

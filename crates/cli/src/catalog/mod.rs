@@ -1,0 +1,75 @@
+//! `panorelay catalog`: looks after the record of what is saved. It works on the store itself, so no
+//! relay need be running.
+
+mod location;
+mod process;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::bail;
+use panorelay_catalog::admin::{Overview, took_effect};
+use panorelay_proto::member::RelayId;
+use panorelay_store::Op;
+
+pub use self::location::Location;
+use crate::failure::{Outcome, bad_input};
+
+/// Relays that come and go change the catalog between a command's read and its write.
+const ATTEMPTS: usize = 20;
+
+/// Look after the catalog, which is the cluster's record of what is saved
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    task: Task,
+    /// Find the catalog as the relay with this settings file does
+    #[arg(long, value_name = "FILE", global = true)]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    location: Location,
+}
+
+#[derive(clap::Subcommand)]
+enum Task {
+    /// Have every relay report all that it holds. Run this after restoring the catalog from a backup
+    Rebuild,
+    /// Give up the disk of a relay that will never return. Reads of frames that only it had then fail
+    RemoveRelay {
+        /// The relay's number
+        id: u32,
+    },
+    /// Serve a catalog's folder for as long as relays use it. They start this themselves
+    #[command(hide = true)]
+    Serve { folder: PathBuf },
+}
+
+pub fn run(args: Args) -> Outcome {
+    match args.task {
+        Task::Rebuild => {
+            change(&args.location, |overview| Ok(overview.rebuild(fastrand::u64(..))))?;
+            println!("Rebuilding. `panorelay status` names the relays that have yet to report.");
+        }
+        Task::RemoveRelay { id } => {
+            change(&args.location, |it| it.remove_relay(RelayId(id)).map_err(bad_input))?;
+            println!("Removed relay {id}. `panorelay status` shows when its copies are made anew.");
+        }
+        Task::Serve { folder } => process::serve(&folder)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Reads the catalog, and writes what `plan` makes of it unless it has changed meanwhile.
+fn change(
+    location: &Location,
+    plan: impl Fn(&Overview) -> anyhow::Result<Vec<Op>>,
+) -> anyhow::Result<()> {
+    let store = location.open_existing()?;
+    for _ in 0..ATTEMPTS {
+        let overview = Overview::read(store.transact_blocking(Overview::ops())?)?;
+        if took_effect(&store.transact_blocking(plan(&overview)?)?) {
+            return Ok(());
+        }
+    }
+    bail!("the catalog keeps changing: try again")
+}

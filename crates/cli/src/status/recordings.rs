@@ -1,0 +1,54 @@
+//! What `panorelay status` says of the catalog and of all recordings.
+
+use panorelay_catalog::{State, Status};
+use panorelay_node::relay::ClusterStatus;
+use panorelay_proto::member::RelayId;
+
+/// Sentences on what keeps the recordings from being safe, and then the verdict.
+pub fn describe(cluster: &ClusterStatus) -> (Vec<String>, &'static str) {
+    let Some(catalog) = &cluster.catalog else {
+        return (Vec::new(), "The relay that answered has no catalog, so it knows of no recordings.");
+    };
+    let verdict = match cluster.recordings_are_safe {
+        true => "Recordings are safe: every saved frame has all its copies.",
+        false => "Recordings are not known to be safe: take no relay or disk away yet.",
+    };
+    (troubles(catalog), verdict)
+}
+
+fn troubles(catalog: &Status) -> Vec<String> {
+    let mut lines = Vec::from_iter(match catalog.state {
+        State::Unreachable => {
+            return vec!["The catalog is out of reach, so nothing is confirmed as saved.".into()];
+        }
+        State::Rebuilding if catalog.awaited.is_empty() => {
+            Some("The catalog is being rebuilt, and reads wait for that.".into())
+        }
+        State::Rebuilding => Some(format!(
+            "The catalog is being rebuilt, and reads wait for {}. Each must run with this same \
+             catalog, or be given up with `panorelay catalog remove-relay`.",
+            relays(&catalog.awaited)
+        )),
+        State::Ready if catalog.is_audited => None,
+        State::Ready => Some("Copies are being counted again, since a relay came or went.".into()),
+    });
+    if !catalog.down.is_empty() {
+        lines.push(format!("The copies on {} do not count while down.", relays(&catalog.down)));
+    }
+    let counts = &catalog.counts;
+    for (frames, what) in [
+        (counts.lost_frames, "LOST"),
+        (counts.unreachable_frames - counts.lost_frames, "only on relays that are down"),
+        (counts.frames_lacking_copies, "short of a copy"),
+        (counts.frames_in_one_zone, "in only one zone"),
+    ] {
+        lines.extend((frames > 0).then(|| format!("Saved frames that are {what}: {frames}.")));
+    }
+    lines.extend(catalog.warning.clone());
+    lines
+}
+
+fn relays<'a>(ids: impl IntoIterator<Item = &'a RelayId>) -> String {
+    let ids = Vec::from_iter(ids.into_iter().map(RelayId::to_string));
+    format!("{} {}", if ids.len() == 1 { "relay" } else { "relays" }, ids.join(", "))
+}
