@@ -52,7 +52,7 @@ fn naming(identity: &Identity) -> Message {
     let web = Some(Web { certificate_hash, ..Web::default() });
     let address = FAR.parse().unwrap();
     let endpoint = Endpoint { relay: RelayId(1), address, recorder_port: 0, web, unheard: false };
-    Message::Candidates { endpoints: vec![endpoint] }
+    Message::Candidates { endpoints: vec![endpoint], zones: Vec::new() }
 }
 
 /// Has the client dial a relay that is `speaker`, and that names `named` if it gets the chance.
