@@ -11,7 +11,7 @@ use panorelay_proto::wire::Piece;
 
 /// One frame that a recorder is sending, piece by piece.
 #[derive(Debug)]
-pub(super) struct Arrival {
+pub struct Arrival {
     take: Take,
     assembler: Assembler,
     /// How many units the sender has announced, those that have come, and their size.
@@ -21,6 +21,7 @@ pub(super) struct Arrival {
 }
 
 impl Arrival {
+    /// A frame of which so many units have been announced.
     pub fn new(take: &Take, count: usize) -> Self {
         let (take, assembler) = (take.clone(), Assembler::default());
         Self { take, assembler, count, units: Vec::new(), bytes: 0 }

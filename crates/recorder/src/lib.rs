@@ -1,31 +1,35 @@
-//! Saved is saved: a frame counts once two relays have synced it and all that it needs.
+//! Saved is saved: a frame counts once two disks have synced it and all that it needs, and the
+//! catalog says so.
 //!
-//! Three machines take part. The camera's `Uploader` keeps frames until both homes hold them. Each
-//! relay's [`Recorder`] writes what its shards hand it, and copies to another relay whatever too
-//! few hold, and moves finished stretches to the archive. An [`AdminClient`] lists, reads and deletes.
+//! Each relay has one [`Recorder`]. Frames come from its shards or from `inbound` connections into
+//! its `takes`, and from there to its disk. `replication` gives them further copies on its `peers`,
+//! by way of the `outbox`, and `archiving` moves them to the archive. None of that waits for the
+//! catalog, which only confirms frames to their camera, and tells readers what there is.
 //! `docs/dev/recorder.md` has the design.
 
-mod admin;
-mod age;
 mod archive;
+mod archiving;
 mod arrival;
-mod coverage;
+mod catalog_link;
 mod disk;
-mod listing;
+mod inbound;
+mod members;
+mod memory_archive;
+mod outbox;
 pub mod params;
-mod reading;
+mod peers;
 mod recorder;
-mod request;
-mod rivals;
+mod replication;
+mod status;
+mod takes;
 
-pub use admin::{AdminClient, AdminError};
-pub use age::Age;
-pub use archive::{
-    ArchiveEvent, ArchiveMode, ArchiveRequest, ArchivedTakes, MemoryArchive, Survey, Upload,
-};
-pub use disk::{Continuity, DiskEvent, DiskRequest, KeptStamps, MemoryDisk, Unread};
-pub use listing::{Account, Copies, Listing};
-pub use reading::read_archive_alone;
-pub use recorder::{EgressGates, Handover, Need, Recorder, RecorderStatus, Redundancy};
-pub use request::{Finding, Request, Task};
-pub use rivals::Claimant;
+pub use archive::{ArchiveEvent, ArchiveMode, ArchiveRequest, ArchivedTakes, Survey, Upload};
+pub use arrival::Arrival;
+pub use disk::{DiskEvent, DiskRequest, MemoryDisk, Unread};
+pub use inbound::READ_WINDOW;
+pub use members::Redundancy;
+pub use memory_archive::MemoryArchive;
+pub use outbox::EgressGates;
+pub use recorder::Recorder;
+pub use replication::Need;
+pub use status::{Handover, RecorderStatus};

@@ -30,32 +30,21 @@ panorelay_proto::params! {
         /// A frame that came this lately is most likely reaching the other holder by the live path,
         /// and is not replicated. Egress is claimed that would clear a backlog as quickly.
         live_path_delay: TimeDelta = TimeDelta::ms(250),
-        /// A take that has stood still for this long is closed for its camera, which keeps nothing
-        /// as old.
-        abandon_timeout: TimeDelta = TimeDelta::ms(120_000),
+        /// The ingest enters frames in the catalog itself once their camera has waited this long for the
+        /// second home to.
+        commit_takeover: TimeDelta = TimeDelta::ms(500),
         /// An inbound connection that has shown no right after this long is closed.
         hello_timeout: TimeDelta = TimeDelta::ms(10_000),
-        /// How many relays keep a take's manifest besides the camera's pair, so that it takes four
-        /// failures at once to hide a take.
-        witnesses: usize = 2,
-        /// In a cluster of up to so many relays, all are asked whether a new take has a rival. In a
-        /// larger one, only the call's first candidates are at once.
-        max_asked: usize = 32,
         /// A camera or a peer that is silent for this long counts as down, and its frames are replicated anew.
         /// A mistake costs only spare replicas.
         peer_timeout: TimeDelta = TimeDelta::ms(1500),
-        /// How often a peer that is down is dialled, and how often one parked peer is.
+        /// How often a peer that is down is dialled.
         redial_interval: TimeDelta = TimeDelta::ms(500),
         /// A peer that acknowledges nothing for this long while frames are in flight is dialled
-        /// anew. One that has had nothing in flight for as long is idle.
+        /// anew.
         ack_timeout: TimeDelta = TimeDelta::ms(4000),
-        /// Beyond this many, idle connections take turns, so that a relay's heartbeats do not grow
-        /// with the cluster.
-        max_idle_peers: usize = 32,
-        /// Each peer that is waiting for its turn is dialled this often, to see that it still runs.
-        visit_interval: TimeDelta = TimeDelta::ms(5000),
-        /// The least mean time between two such visits. It slows the round beyond 500 parked peers.
-        visit_spacing: TimeDelta = TimeDelta::ms(10),
+        /// A connection to a peer is closed when there has been nothing to compare for this long.
+        idle_timeout: TimeDelta = TimeDelta::ms(4000),
         /// Frames this old that lack their third replica are copied by both holders, from opposite
         /// ends.
         overdue_after: TimeDelta = TimeDelta::ms(4000),
@@ -92,6 +81,9 @@ panorelay_proto::params! {
         archive_stretch: TimeDelta = TimeDelta::ms(4000),
         /// How long a holder leaves a stretch to each holder that ranks before it.
         archive_takeover: TimeDelta = TimeDelta::ms(5000),
+        /// How long a relay keeps the manifest of a take that is wholly in the archive. Until then a
+        /// camera that has missed the confirmation of its end finds the take as it left it.
+        forget_archived_after: TimeDelta = TimeDelta::ms(1_800_000),
         /// The most uploads under way at once. Each keeps its stretch in memory.
         archive_uploads: usize = 16,
     }

@@ -210,10 +210,7 @@ impl Manifest {
         self.began_ms = self.began_ms.max(other.began_ms);
         self.rank = self.rank.max(other.rank);
         self.heard_ms = self.heard_ms.max(other.heard_ms);
-        let saved = self.saved.union(&other.saved);
-        if saved.run_count() <= FrameSet::MAX_RUNS {
-            self.saved = saved;
-        }
+        self.add_all_saved(&other.saved);
         for (count, other) in self.saved_by_level.iter_mut().zip(other.saved_by_level) {
             *count = other.max(*count);
         }
@@ -250,6 +247,20 @@ impl Manifest {
     pub fn add_saved(&mut self, frame: Frame, level: Option<Level>) {
         self.saved.insert(frame);
         self.saved_by_level[level.map_or(0, |level| level.index() + 1)] += 1;
+    }
+
+    /// Counts frames as saved, unless that would make more runs than a message may hold.
+    pub fn add_all_saved(&mut self, frames: &FrameSet) {
+        let saved = self.saved.union(frames);
+        if saved.run_count() <= FrameSet::MAX_RUNS {
+            self.saved = saved;
+        }
+    }
+
+    /// Whether it has ended, and would be found whole with no relay left.
+    pub fn is_wholly_archived(&self) -> bool {
+        let Archived { frames, ended, .. } = &self.archived;
+        self.is_closed() && !self.deleted && *ended == self.ended && frames.covers(&self.saved)
     }
 
     /// Each level at which frames were saved, lowest first, with its share of them.

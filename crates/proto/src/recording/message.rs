@@ -35,6 +35,9 @@ pub enum RecorderMessage {
         from: Frame,
         /// At which level each frame is recorded.
         levels: Levels,
+        /// How long ago the take began, if the camera knows that by a clock that is never set.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        age_ms: Option<u64>,
     },
     /// From a camera, between two `Save`s: the newest run of its `levels` has grown.
     Decided {
@@ -64,8 +67,21 @@ pub enum RecorderMessage {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         ended: Option<Frame>,
     },
-    /// Between recorders: a manifest to merge. The recorder that was dialled answers with
-    /// `ReplicaStatus`, and then sends each change of its manifest and its status.
+    /// From a recorder: a manifest to merge. The one that was dialled answers with `Status`, and then
+    /// sends each change of its manifest and its status.
+    Follow {
+        /// The sender's copy.
+        manifest: Manifest,
+        /// Whether frames of the take are short of replicas, so that the other must compare its own too.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        wants_repair: bool,
+    },
+    /// From a recorder: it needs to hear no more of this take.
+    Unfollow {
+        /// The take.
+        key: Key,
+    },
+    /// To a camera, or a recorder that follows the take: a manifest with news.
     Manifest {
         /// The sender's copy.
         manifest: Manifest,

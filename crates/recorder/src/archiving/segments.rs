@@ -1,0 +1,63 @@
+//! Which frames of a take go to the archive next, who uploads them, and which may then be dropped.
+
+use std::ops::Range;
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{FrameSet, Manifest};
+use panorelay_proto::unit::Frame;
+use panorelay_proto::units::Time;
+
+use crate::params::params;
+use crate::takes::TakeState;
+
+/// The oldest run of `lacking` within one finished stretch. Stretches begin at the same frames on
+/// every holder, so two that upload at once write the same object.
+pub(crate) fn next_stretch(
+    now: Time,
+    take: &TakeState,
+    lacking: &FrameSet,
+    is_flushing: bool,
+) -> Range<Frame> {
+    let manifest = take.manifest();
+    let stretch = stretch_frames(manifest);
+    let Some(run) = lacking.runs().next() else { return 0..0 };
+    let end = (run.start / stretch + 1).saturating_mul(stretch);
+    // A take that has long stood still is archived to its end, closed or not.
+    let is_over = manifest.is_closed() || now - take.changed >= params().archive_takeover * 2.0;
+    if is_over || is_flushing || end <= manifest.settled {
+        run.start..run.end.min(end)
+    } else {
+        0..0
+    }
+}
+
+pub(crate) fn stretch_frames(manifest: &Manifest) -> Frame {
+    ((params().archive_stretch / manifest.take.frame_interval()).round() as Frame).max(1)
+}
+
+/// A holder's place in the order of uploading: the second home, the ingest, and then the rest.
+pub(crate) fn rank(manifest: &Manifest, me: RelayId) -> usize {
+    let pair = &manifest.pair.relays;
+    let others = manifest.holders.iter().filter(|relay| !pair.contains(relay));
+    pair.iter().rev().chain(others).position(|&relay| relay == me).unwrap_or(0)
+}
+
+/// The frames that a holder may drop: the archive has them, and all that their chains can need.
+pub(crate) fn droppable(take: &TakeState, refuted: &FrameSet) -> FrameSet {
+    let manifest = take.manifest();
+    let archived = manifest.archived.frames.without(&refuted.common(&take.held));
+    let mut frames = take.held.common(&archived);
+    // Unsaved frames need their ancestors on the homes, and only a holder can say where a take ends.
+    if !manifest.is_closed() || manifest.archived.ended != manifest.ended {
+        let end = manifest.settled.saturating_sub(manifest.take.chain_frames() + 1);
+        // Whole stretches, so that each object is read back once.
+        frames = frames.before(end - end % stretch_frames(manifest));
+    }
+    let mut existing = manifest.saved.clone();
+    existing.add(&take.held);
+    for gap in existing.without(&archived).runs() {
+        frames = frames
+            .without(&(gap.start..gap.end.saturating_add(manifest.take.chain_frames())).into());
+    }
+    frames
+}

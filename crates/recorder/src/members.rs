@@ -1,0 +1,90 @@
+//! The member list, and what it means for where a relay's frames should be.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::placement;
+
+/// How many relays a recorder sees to it that each frame is on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Redundancy {
+    /// A second failure is survived only if all has been copied since the first.
+    Two,
+    /// Any two relays may fail, at the price of half as much disk again.
+    #[default]
+    Three,
+}
+
+impl Redundancy {
+    pub(crate) fn copies(self) -> usize {
+        match self {
+            Self::Two => 2,
+            Self::Three => 3,
+        }
+    }
+}
+
+/// How many relays and zones each frame should be in, as far as the region has them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Spread {
+    pub copies: usize,
+    pub zones: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Members {
+    pub list: Arc<[Member]>,
+    places: BTreeMap<RelayId, usize>,
+    /// The members to which copies may go, and this relay.
+    region: Vec<Member>,
+    zone_count: usize,
+}
+
+impl Members {
+    /// The list as `me` sees it. A relay that is alone in its region cannot record within it, so
+    /// its copies go anywhere.
+    pub fn new(me: &Member, list: Arc<[Member]>) -> Self {
+        let others = list.iter().filter(|it| it.id != me.id);
+        let is_alone = others.clone().all(|it| it.region != me.region);
+        let near = others.filter(|it| is_alone || it.region == me.region);
+        let region = Vec::from_iter(near.chain([me]).cloned());
+        let zone_count = BTreeSet::from_iter(region.iter().map(|it| &it.zone)).len();
+        let places = list.iter().enumerate().map(|(place, it)| (it.id, place)).collect();
+        Self { list, places, region, zone_count }
+    }
+
+    pub fn me(&self) -> &Member {
+        self.region.last().expect("a relay is in its own region")
+    }
+
+    pub fn get(&self, relay: RelayId) -> Option<&Member> {
+        self.places.get(&relay).map(|&place| &self.list[place])
+    }
+
+    pub fn zone(&self, relay: RelayId) -> &str {
+        &self.get(relay).unwrap_or(self.me()).zone
+    }
+
+    /// Whether the region has a zone in which none of these relays is.
+    pub fn has_zone_beyond(&self, relays: &[RelayId]) -> bool {
+        BTreeSet::from_iter(relays.iter().map(|&it| self.zone(it))).len() < self.zone_count
+    }
+
+    pub fn spread(&self, redundancy: Redundancy) -> Spread {
+        Spread { copies: redundancy.copies().min(self.region.len()), zones: self.zone_count.min(2) }
+    }
+
+    /// The other relays that may be given a call's frames, as its camera would choose among them.
+    pub fn candidates(&self, call: &CallName) -> Vec<RelayId> {
+        let ranked = placement::rank(call, &self.region, self.region.len());
+        ranked.into_iter().map(|it| it.id).filter(|&it| it != self.me().id).collect()
+    }
+
+    /// The relays whose entries differ in the other list.
+    pub fn differences(&self, other: &Self) -> BTreeSet<RelayId> {
+        let relays = self.places.keys().chain(other.places.keys()).copied();
+        relays.filter(|&relay| self.get(relay) != other.get(relay)).collect()
+    }
+}

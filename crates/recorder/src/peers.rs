@@ -1,0 +1,287 @@
+//! A recorder's connections to the relays with which it shares takes, and whether they are alive.
+//!
+//! A peer has a connection while there is something to tell it, or while the catalog does not show
+//! that it runs. So an idle recorder talks to nobody, and still notices a death without the catalog.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::access::{Authority, Right};
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{Incarnation, Key, RecorderHello, RecorderMessage};
+use panorelay_proto::unit::Frame;
+use panorelay_proto::units::Time;
+
+use crate::members::Members;
+use crate::params::params;
+
+/// The most frames under way to one peer, however small they are said to be.
+const MAX_IN_FLIGHT: usize = 256;
+
+/// The frames ordered for a peer that it has not confirmed.
+#[derive(Debug, Default)]
+pub(crate) struct Window {
+    /// Each with its likely size.
+    frames: BTreeMap<(Key, Frame), usize>,
+    bytes: usize,
+    /// When the peer last acknowledged one.
+    progress: Time,
+}
+
+impl Window {
+    pub fn has_room(&self, most_bytes: usize) -> bool {
+        self.bytes < most_bytes && self.frames.len() < MAX_IN_FLIGHT
+    }
+
+    /// Notes that a frame is under way. False if it was already.
+    pub fn insert(&mut self, now: Time, key: &Key, frame: Frame, bytes: usize) -> bool {
+        if self.frames.is_empty() {
+            self.progress = now;
+        }
+        let Entry::Vacant(flight) = self.frames.entry((key.clone(), frame)) else { return false };
+        self.bytes += *flight.insert(bytes);
+        true
+    }
+
+    fn is_stalled(&self, now: Time) -> bool {
+        !self.frames.is_empty() && now - self.progress > params().ack_timeout
+    }
+}
+
+/// Another relay's recorder, as this one sees it.
+#[derive(Debug, Default)]
+struct Peer {
+    conn: Option<ConnId>,
+    next_dial: Time,
+    dialled: Time,
+    /// When it last gave a sign of life, or was not being listened for.
+    heard: Time,
+    /// Until when it keeps a connection for what it was last told.
+    in_use_until: Time,
+    /// Whether it has timed out, so that its replicas do not count.
+    is_down: bool,
+    /// Whether its disk takes no frames.
+    is_refusing: bool,
+    /// Which run of its process it last was, by its own word and by the catalog's.
+    boots: [Option<u64>; 2],
+    window: Window,
+}
+
+impl Peer {
+    /// Notes what one of the two sources of `boots` says. Returns whether that shows a restart.
+    fn note_boot(&mut self, is_own_word: bool, boot: u64) -> bool {
+        let is_restart = self.boots != [None; 2] && !self.boots.contains(&Some(boot));
+        self.boots[usize::from(!is_own_word)] = Some(boot);
+        is_restart
+    }
+}
+
+/// What has happened to peers since their takes were last looked at.
+#[derive(Debug, Default)]
+pub(crate) struct Changes {
+    /// The relays whose replicas may no longer be as they were last seen.
+    pub holders: BTreeSet<RelayId>,
+    /// Whether any relay may have become able to take replicas.
+    pub has_new_room: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Peers {
+    pub members: Members,
+    /// Whether it has been given the member list. Until then it knows only of itself.
+    pub has_members: bool,
+    /// Only members are peers, so no client can make up more.
+    all: BTreeMap<RelayId, Peer>,
+    by_conn: BTreeMap<ConnId, RelayId>,
+    /// The members that the catalog does not show to be running, if it shows any.
+    absent: BTreeSet<RelayId>,
+    grace_until: Time,
+    pub changes: Changes,
+    /// Connections that have ended.
+    pub closed: Vec<ConnId>,
+}
+
+impl Peers {
+    pub fn new(members: Members) -> Self {
+        let (all, by_conn, absent, grace_until, changes, closed) = Default::default();
+        Self { members, has_members: false, all, by_conn, absent, grace_until, changes, closed }
+    }
+
+    pub fn set_members(&mut self, members: Members) {
+        self.changes.holders.extend(self.members.differences(&members));
+        self.changes.holders.remove(&members.me().id);
+        self.members = members;
+    }
+
+    /// Gives peers longer to answer after a start, since the whole cluster may be starting.
+    pub fn allow_for_restart(&mut self, now: Time) {
+        self.grace_until = now + params().peer_timeout * 2.0;
+    }
+
+    /// Whether no change is waiting for the next tick.
+    pub fn is_idle(&self) -> bool {
+        self.changes.holders.is_empty() && !self.changes.has_new_room
+    }
+
+    pub fn relay_of(&self, conn: ConnId) -> Option<RelayId> {
+        self.by_conn.get(&conn).copied()
+    }
+
+    pub fn conn(&self, relay: RelayId) -> Option<ConnId> {
+        self.all.get(&relay)?.conn
+    }
+
+    /// Whether a relay has timed out, or is no member.
+    pub fn is_down(&self, relay: RelayId) -> bool {
+        self.members.get(relay).is_none() || self.all.get(&relay).is_some_and(|it| it.is_down)
+    }
+
+    /// Whether a relay is not known to be down, or to take no frames.
+    pub fn is_willing(&self, relay: RelayId) -> bool {
+        !self.is_down(relay) && self.all.get(&relay).is_none_or(|it| !it.is_refusing)
+    }
+
+    /// Whether the catalog shows other relays to be running, and not this one.
+    pub fn is_absent(&self, relay: RelayId) -> bool {
+        self.absent.contains(&relay)
+    }
+
+    /// Whether a relay has missed no heartbeat.
+    pub fn is_heard(&self, now: Time, relay: RelayId) -> bool {
+        self.all.get(&relay).is_some_and(|it| now - it.heard < params().heartbeat_interval * 2.0)
+    }
+
+    /// The connection on which to tell a relay something. If it has none, it is dialled.
+    pub fn address(&mut self, now: Time, relay: RelayId) -> Option<ConnId> {
+        self.members.get(relay)?;
+        let peer = self.all.entry(relay).or_insert_with(|| Peer { heard: now, ..Peer::default() });
+        peer.in_use_until = now + params().idle_timeout;
+        peer.conn
+    }
+
+    pub fn window(&mut self, relay: RelayId) -> Option<(ConnId, &mut Window)> {
+        let peer = self.all.get_mut(&relay)?;
+        Some((peer.conn?, &mut peer.window))
+    }
+
+    /// Takes in a peer's heartbeat. One that cannot hear goes on reporting, so nothing else is a
+    /// sign of life. Nor is the heartbeat of another relay at its address.
+    pub fn on_alive(&mut self, now: Time, conn: ConnId, from: Incarnation, is_refusing: bool) {
+        let peer = self.all.get_mut(&from.relay).filter(|peer| peer.conn == Some(conn));
+        let Some(peer) = peer else { return };
+        peer.heard = now;
+        if peer.note_boot(true, from.boot) | std::mem::take(&mut peer.is_down) {
+            self.changes.holders.insert(from.relay);
+        }
+        if is_refusing {
+            peer.window = Window::default();
+        }
+        self.changes.has_new_room |= peer.is_refusing && !is_refusing;
+        peer.is_refusing = is_refusing;
+    }
+
+    /// Gives every peer something to answer with its heartbeat.
+    pub fn send_heartbeats(&self, net: &mut dyn Net) {
+        for &conn in self.by_conn.keys() {
+            RecorderMessage::Alive { refusal: None, from: None }.send(conn, net);
+        }
+    }
+
+    /// Takes those frames of a take that `done` picks to be no longer in flight.
+    pub fn acknowledge(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        key: &Key,
+        done: impl Fn(Frame) -> bool,
+    ) {
+        let Some((_, window)) = self.relay_of(conn).and_then(|it| self.window(it)) else { return };
+        let of_take = (key.clone(), 0)..=(key.clone(), Frame::MAX);
+        for (_, bytes) in window.frames.extract_if(of_take, |&(_, frame), _| done(frame)) {
+            window.bytes -= bytes;
+            window.progress = now;
+        }
+    }
+
+    /// A peer is not to blame for a stall while its frames are `held_up` here.
+    pub fn reset_ack_timeouts(&mut self, now: Time, held_up: impl Fn(ConnId) -> bool) {
+        let waiting = self.all.values_mut().filter(|peer| peer.conn.is_some_and(&held_up));
+        waiting.for_each(|peer| peer.window.progress = now);
+    }
+
+    /// Takes in that a peer has hung up, as it does when it stops.
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.changes.holders.extend(self.relay_of(conn).filter(|&relay| !self.is_down(relay)));
+        self.forget(conn);
+    }
+
+    /// Closes every connection, so that nothing that peers have said so far counts.
+    pub fn hang_up_all(&mut self, now: Time, net: &mut dyn Net) {
+        for conn in Vec::from_iter(self.by_conn.keys().copied()) {
+            net.close(conn);
+            self.forget(conn);
+        }
+        self.all.values_mut().for_each(|peer| peer.next_dial = now);
+    }
+
+    fn forget(&mut self, conn: ConnId) {
+        let Some(relay) = self.by_conn.remove(&conn) else { return };
+        if let Some(peer) = self.all.get_mut(&relay) {
+            (peer.conn, peer.window) = (None, Window::default());
+        }
+        self.closed.push(conn);
+    }
+
+    /// Notices silence and restarts, dials those that need a connection, and hangs up on the rest.
+    /// `presence` gives the boot of each relay that the catalog shows to be running.
+    pub fn tend(
+        &mut self,
+        now: Time,
+        presence: impl Fn(RelayId) -> Option<u64>,
+        keys: &dyn Authority,
+        net: &mut dyn Net,
+    ) {
+        let listed = self.members.list.iter().map(|it| it.id);
+        self.absent = listed.filter(|&relay| presence(relay).is_none()).collect();
+        if self.absent.len() == self.members.list.len() {
+            self.absent.clear();
+        }
+        let mut ended = Vec::new();
+        for (&relay, peer) in &mut self.all {
+            let Some(member) = self.members.get(relay) else {
+                ended.extend(peer.conn);
+                continue;
+            };
+            let boot = presence(relay);
+            if boot.is_some_and(|boot| peer.note_boot(false, boot)) {
+                self.changes.holders.insert(relay);
+            }
+            if boot.is_some() && now >= peer.in_use_until && !peer.is_down && !peer.is_refusing {
+                peer.heard = now;
+                ended.extend(peer.conn);
+                continue;
+            }
+            let is_silent = now - peer.heard > params().peer_timeout;
+            if is_silent && now > self.grace_until && !std::mem::replace(&mut peer.is_down, true) {
+                self.changes.holders.insert(relay);
+            }
+            let is_dead = is_silent && now - peer.dialled > params().peer_timeout;
+            if peer.conn.is_none() && now >= peer.next_dial {
+                let conn = net.dial(member.recorder());
+                let hello = RecorderHello::new(keys.peer_token(), Right::Peer, None);
+                RecorderMessage::Hello(hello).send(conn, net);
+                (peer.conn, peer.dialled) = (Some(conn), now);
+                peer.next_dial = now + params().redial_interval;
+                self.by_conn.insert(conn, relay);
+            } else if is_dead || peer.window.is_stalled(now) {
+                ended.extend(peer.conn);
+            }
+        }
+        for conn in ended {
+            net.close(conn);
+            self.forget(conn);
+        }
+        self.all.retain(|&relay, _| self.members.get(relay).is_some());
+    }
+}

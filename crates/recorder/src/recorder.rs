@@ -1,0 +1,287 @@
+//! A relay's recorder: it joins the parts, and is all that a driver sees of them.
+
+use std::sync::Arc;
+
+use panorelay_catalog::{Catalog, Config, Drain};
+use panorelay_proto::access::Authority;
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::Net;
+use panorelay_proto::member::Member;
+use panorelay_proto::recording::{CameraId, Incarnation, Key};
+use panorelay_proto::unit::Unit;
+use panorelay_proto::units::{Rate, Time};
+use panorelay_store::Request;
+
+use crate::archive::{ArchiveMode, ArchiveRequest};
+use crate::archiving::Archiver;
+use crate::catalog_link::{CatalogLink, DiskFacts};
+use crate::disk::DiskRequest;
+use crate::inbound::{Inbound, Server};
+use crate::members::{Members, Redundancy};
+use crate::outbox::{EgressGates, Outbox};
+use crate::params::params;
+use crate::peers::Peers;
+use crate::replication::{Claim, Need, Policy};
+use crate::status::{Handover, RecorderStatus};
+use crate::takes::Takes;
+
+mod events;
+
+/// The times that a recorder goes by.
+#[derive(Debug, Default)]
+struct Clocks {
+    /// How far the wall clock is ahead of the monotonic one.
+    wall_offset_ms: i64,
+    ticked_at: Time,
+    next_heartbeat: Time,
+    /// In a drain, when it last had frames to hand over.
+    handed_over_at: Time,
+}
+
+/// One for each relay. It has a thread and a port of its own, so that neither disks nor bulk
+/// copying can delay a shard.
+pub struct Recorder {
+    me: Incarnation,
+    authority: Arc<dyn Authority>,
+    /// Until the disk has said what is on it, the recorder answers nobody.
+    is_loaded: bool,
+    policy: Policy,
+    clocks: Clocks,
+    takes: Takes,
+    inbound: Inbound,
+    peers: Peers,
+    outbox: Outbox,
+    claim: Claim,
+    archiver: Archiver,
+    catalog: CatalogLink,
+}
+
+impl Recorder {
+    /// A recorder that waits for its disk's first events. `boot` is a random number, new at each start.
+    pub fn new(now: Time, member: &Member, authority: Arc<dyn Authority>, boot: u64) -> Self {
+        let mut takes = Takes::new(member.id);
+        takes.syncs.barred = Some("the disk has yet to store its id".into());
+        Self {
+            me: Incarnation { relay: member.id, boot },
+            authority,
+            is_loaded: false,
+            policy: Policy::default(),
+            clocks: Clocks { ticked_at: now, next_heartbeat: now, ..Clocks::default() },
+            takes,
+            inbound: Inbound::default(),
+            peers: Peers::new(Members::new(member, Arc::new([member.clone()]))),
+            outbox: Outbox::new(member.capacity),
+            claim: Claim::default(),
+            archiver: Archiver::default(),
+            catalog: CatalogLink::default(),
+        }
+    }
+
+    /// Replaces the member list. Until it has had one, it neither lists takes nor uses the catalog.
+    pub fn set_members(&mut self, list: Arc<[Member]>) {
+        if std::mem::replace(&mut self.peers.has_members, true) && list == self.peers.members.list {
+            return;
+        }
+        let spread = self.peers.members.spread(self.policy.redundancy);
+        let listed = list.iter().find(|member| member.id == self.me.relay);
+        let members = Members::new(listed.unwrap_or(self.peers.members.me()), list.clone());
+        if members.spread(self.policy.redundancy) != spread {
+            self.takes.stale.extend(self.takes.all.keys().cloned());
+        }
+        self.peers.set_members(members);
+        self.takes.forget_candidates();
+        self.archiver.reconsider(&list, &mut self.takes);
+        if let Some(catalog) = self.catalog.ask() {
+            catalog.set_members(&list);
+        }
+    }
+
+    /// Tells it the date, in milliseconds since 1970. Until then it takes `now` for that.
+    pub fn set_wall_clock(&mut self, now: Time, wall_clock_ms: u64) {
+        self.clocks.wall_offset_ms = (wall_clock_ms as i64).saturating_sub(now.0 / 1000);
+    }
+
+    /// Says that the relay has no folder for recordings. It then only leads readers to the others.
+    pub fn set_diskless(&mut self, why: &str) {
+        self.takes.syncs.barred = Some(why.into());
+        self.catalog.disk_facts = Some(DiskFacts::default());
+    }
+
+    /// Sets the most takes that it keeps, apart from deleted ones.
+    pub fn set_max_takes(&mut self, takes: usize) {
+        self.inbound.quotas.max_takes = takes;
+    }
+
+    /// Sets how many replicas it makes. Call it before the disk has loaded.
+    pub fn set_redundancy(&mut self, redundancy: Redundancy) {
+        self.policy.redundancy = redundancy;
+    }
+
+    /// Says how to use the archive until it has been surveyed. Call it before the disk has loaded.
+    pub fn set_archive(&mut self, mode: ArchiveMode) {
+        self.archiver.mode = mode;
+    }
+
+    /// Sets the most that replication and reads may send on average.
+    pub fn set_egress(&mut self, rate: Rate) {
+        self.outbox.set_rate(rate);
+    }
+
+    /// Tells it when the relay's egress will next have room for it.
+    pub fn set_egress_gates(&mut self, gates: EgressGates) {
+        self.outbox.gates = gates;
+    }
+
+    /// The egress that it takes from tiles, for which the first shard plans.
+    pub fn needed_egress(&self) -> Need {
+        self.claim.need
+    }
+
+    /// Takes in a unit that has reached this relay as a home of a recorded call. If its camera is not
+    /// known, it is kept only while just one camera is saving under its number.
+    pub fn record(&mut self, now: Time, call: CallName, camera: Option<CameraId>, unit: Arc<Unit>) {
+        let of_number = self.takes.all.range_mut(Key::of_number(&call, unit.header.take));
+        let mut takes = of_number
+            .filter(|(key, take)| take.session.is_some() && (camera.is_none() || camera == key.camera));
+        let (Some((key, take)), None) = (takes.next(), takes.next()) else { return };
+        let has_frame = take.has(unit.header.frame);
+        if let Some(frame) = take.session.as_mut().and_then(|it| it.insert_unit(unit, has_frame)) {
+            let key = key.clone();
+            self.takes.write(now, &key, frame);
+        }
+    }
+
+    /// The work that it has for its disk. Any call may add some.
+    pub fn disk_requests(&mut self) -> impl Iterator<Item = DiskRequest> + '_ {
+        self.takes.requests.drain(..)
+    }
+
+    /// The work that it has for the archive. Any call may add some.
+    pub fn archive_requests(&mut self) -> impl Iterator<Item = ArchiveRequest> + '_ {
+        self.archiver.requests.drain(..)
+    }
+
+    /// The work that it has for the catalog's store. Any call may add some.
+    pub fn store_requests(&mut self) -> impl Iterator<Item = Request> + '_ {
+        self.catalog.requests.drain(..)
+    }
+
+    /// From now on uploads all that the archive lacks at once. Returns whether nothing is left.
+    pub fn flush_archive(&mut self) -> bool {
+        self.archiver.is_flushing = true;
+        self.is_loaded && self.archiver.is_flushed(&self.takes)
+    }
+
+    /// Why it keeps its replicas of what the archive has, if it does.
+    pub fn archive_doubt(&self) -> Option<String> {
+        self.archiver.reliance.doubt(self.clocks.ticked_at)
+    }
+
+    /// From now on it takes no frames, and gives its own to relays that stay. Returns how far it has got.
+    pub fn hand_over(&mut self, now: Time, net: &mut dyn Net) -> Handover {
+        if !self.policy.is_draining {
+            self.begin_drain(now, net);
+        }
+        let Takes { shortfalls, stale, .. } = &self.takes;
+        let stranded = shortfalls.iter().filter(|(_, it)| it.is_stranded);
+        let stranded = Vec::from_iter(stranded.map(|(key, _)| key.clone()));
+        let is_copying = !stale.is_empty() || shortfalls.values().any(|it| it.is_handing_over);
+        if shortfalls.values().any(|it| it.is_handing_over && it.is_short) {
+            self.clocks.handed_over_at = now;
+        }
+        let is_released = self.catalog.get().is_some_and(|it| it.drain() == Drain::Done);
+        // A relay that has only just come back may still be taken for down, and the catalog hears of
+        // new copies a little later.
+        let has_waited = now - self.clocks.handed_over_at > params().peer_timeout * 2.0;
+        let may_go = stranded.is_empty() && is_released || has_waited;
+        Handover {
+            is_over: self.is_loaded && self.takes.has_read_all() && !is_copying && may_go,
+            stranded,
+            may_have_more: !self.is_loaded || !self.takes.unread.is_empty(),
+            is_released,
+        }
+    }
+
+    fn begin_drain(&mut self, now: Time, net: &mut dyn Net) {
+        (self.policy.is_draining, self.clocks.handed_over_at) = (true, now);
+        self.takes.syncs.barred = Some("the relay is about to stop".into());
+        self.takes.begin_drain();
+        self.peers.hang_up_all(now, net);
+        if let Some(catalog) = self.catalog.ask() {
+            catalog.close(now);
+        }
+    }
+
+    /// Whether every frame that it holds has all the replicas that it can get, its own among them.
+    pub fn is_drained(&self) -> bool {
+        self.takes.has_read_all() && !self.takes.shortfalls.values().any(|it| it.can_be_mended)
+    }
+
+    /// What it is doing.
+    pub fn status(&self) -> RecorderStatus {
+        let Takes { shortfalls, syncs, .. } = &self.takes;
+        let lacking = shortfalls.iter().filter(|(_, it)| it.lacking_copy > 0);
+        RecorderStatus {
+            takes: self.takes.held_count,
+            lacking_copy: lacking.map(|(key, it)| (key.clone(), it.lacking_copy)).collect(),
+            frames_in_one_zone: shortfalls.values().map(|it| it.in_one_zone).sum(),
+            catalog: self.catalog.get().map(Catalog::status).unwrap_or_default(),
+            is_registered: self.catalog.get().is_some_and(Catalog::is_registered),
+            is_loading: !self.is_loaded,
+            refusal: syncs.refusal().filter(|_| self.is_loaded),
+            synced_bytes: syncs.synced_bytes,
+            sent_bytes: self.outbox.sent_bytes,
+            damaged_frames: self.takes.damaged_frames,
+            archive_backlog_bytes: self.archiver.backlog_bytes(&self.takes),
+            archive_trouble: self.archiver.trouble(self.clocks.ticked_at),
+            archive_doubt: self.archive_doubt(),
+        }
+    }
+
+    fn wall_clock_ms(&self, now: Time) -> u64 {
+        self.clocks.wall_offset_ms.saturating_add(now.0 / 1000).max(0) as u64
+    }
+
+    /// Starts the catalog, once the disk has been read and the members are known.
+    fn start_catalog(&mut self, now: Time) {
+        let is_ready = |_: &mut _| self.is_loaded && self.peers.has_members;
+        let Some(DiskFacts { is_new, memory }) = self.catalog.disk_facts.take_if(is_ready) else { return };
+        let Member { zone, region, .. } = self.peers.members.me().clone();
+        let config = Config {
+            relay: self.me.relay,
+            disk: self.takes.disk,
+            zone,
+            region,
+            replicas: self.policy.redundancy.copies(),
+            has_archive: self.archiver.mode != ArchiveMode::Off,
+            is_new_disk: is_new,
+            seed: self.me.boot,
+        };
+        let mut catalog = Catalog::new(config, &memory);
+        catalog.set_members(&self.peers.members.list);
+        if self.policy.is_draining {
+            catalog.close(now);
+        }
+        // It goes through the whole disk by itself.
+        self.takes.unreported.clear();
+        self.catalog.start(catalog);
+    }
+
+    fn server<'a>(&'a mut self, now: Time, net: &'a mut dyn Net) -> Server<'a> {
+        Server {
+            now,
+            wall_clock_ms: self.wall_clock_ms(now),
+            me: self.me,
+            authority: &*self.authority,
+            inbound: &mut self.inbound,
+            takes: &mut self.takes,
+            peers: &self.peers,
+            outbox: &mut self.outbox,
+            archiver: &mut self.archiver,
+            catalog: &mut self.catalog,
+            is_late: self.claim.is_late,
+            is_draining: self.policy.is_draining,
+            net,
+        }
+    }
+}

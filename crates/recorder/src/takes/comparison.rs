@@ -1,0 +1,55 @@
+//! What a recorder knows of a take's other replicas, while it is comparing them with its own.
+//!
+//! A comparison begins when something has happened to the take or to one of its holders, and ends
+//! when nothing is left to copy. A take without one costs no message and little memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::ReplicaStatus;
+use panorelay_proto::units::Time;
+
+use super::rescue::Rescue;
+
+/// The question to one peer what it holds. It is void once the connection is gone.
+#[derive(Debug)]
+pub(crate) struct Question {
+    pub conn: ConnId,
+    /// The version of the manifest that the peer was last sent.
+    pub version: u64,
+    pub answer: Option<ReplicaStatus>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Comparison {
+    pub questions: BTreeMap<RelayId, Question>,
+    /// The relays that hold nothing of the take so far, and have been chosen for a replica.
+    pub invited: BTreeSet<RelayId>,
+    /// The relays that may be given a replica, best first. Empty until needed.
+    pub candidates: Vec<RelayId>,
+    /// Whether this relay has lost frames, so that the other holders must compare too.
+    pub wants_repair: bool,
+    /// It goes on until then even with nothing to do, since more frames are expected.
+    pub lasts_until: Time,
+    pub rescue: Rescue,
+    /// The turn at which a frame of the take was last ordered.
+    pub served_turn: usize,
+}
+
+/// What the last comparison found a take to be short of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Shortfall {
+    /// How many frames no peer is known to have synced.
+    pub lacking_copy: usize,
+    /// How many frames are all in one zone, though the region has another.
+    pub in_one_zone: usize,
+    /// Whether any frame has fewer replicas, or is in fewer zones, than it should be.
+    pub is_short: bool,
+    /// Whether some peer could take such a frame.
+    pub can_be_mended: bool,
+    /// In a drain: whether waiting could leave more with the relays that stay.
+    pub is_handing_over: bool,
+    /// In a drain: whether it has frames that no relay that stays is known to have.
+    pub is_stranded: bool,
+}

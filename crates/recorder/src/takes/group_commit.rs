@@ -1,0 +1,113 @@
+//! Group commit: one sync covers all that was written since the last, of every take.
+
+use panorelay_proto::recording::{Key, RecordedFrame};
+use panorelay_proto::unit::Frame;
+use panorelay_proto::units::Time;
+
+use crate::params::params;
+
+/// What one sync covers.
+#[derive(Debug, Default)]
+pub(crate) struct Batch {
+    /// Each frame written, and its size.
+    pub frames: Vec<(Key, Frame, usize)>,
+    /// Each manifest written, and whether it was a tombstone.
+    pub manifests: Vec<(Key, bool)>,
+}
+
+impl Batch {
+    fn is_empty(&self) -> bool {
+        self.frames.is_empty() && self.manifests.is_empty()
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct GroupCommit {
+    open: Batch,
+    syncing: Option<Batch>,
+    /// When the latest sync was asked for.
+    began: Time,
+    /// Whether the sync under way is overdue.
+    pub is_hung: bool,
+    unsynced_bytes: usize,
+    /// Why no frames are taken, and until when.
+    refusal: Option<(String, Time)>,
+    /// Why none are taken for now, whatever the disk does.
+    pub barred: Option<String>,
+    pub synced_bytes: u64,
+}
+
+impl GroupCommit {
+    /// Whether the disk may be given this frame. If so, the next sync covers it.
+    pub fn admit(&mut self, now: Time, key: &Key, frame: &RecordedFrame) -> bool {
+        if self.unsynced_bytes > params().max_unsynced_bytes {
+            self.refuse(now, "the disk cannot keep up".into());
+        }
+        let is_admitted = self.refusal.is_none() && self.barred.is_none();
+        if is_admitted {
+            self.unsynced_bytes += frame.bytes();
+            self.open.frames.push((key.clone(), frame.frame, frame.bytes()));
+        }
+        is_admitted
+    }
+
+    pub fn add_manifest(&mut self, key: &Key, tombstone: bool) {
+        self.open.manifests.push((key.clone(), tombstone));
+    }
+
+    /// Whether a manifest of this take has yet to be synced.
+    pub fn has_manifest(&self, key: &Key) -> bool {
+        let batches = self.syncing.iter().chain([&self.open]);
+        batches.flat_map(|batch| &batch.manifests).any(|(it, _)| it == key)
+    }
+
+    /// Whether to ask for a sync now.
+    pub fn begin_sync(&mut self, now: Time) -> bool {
+        let due = self.syncing.is_none() && !self.open.is_empty();
+        if due {
+            (self.syncing, self.began) = (Some(std::mem::take(&mut self.open)), now);
+        }
+        due
+    }
+
+    /// Returns whether the sync under way is overdue.
+    pub fn check_hung(&mut self, now: Time) -> bool {
+        self.is_hung = self.syncing.is_some() && now - self.began > params().sync_timeout;
+        self.is_hung
+    }
+
+    /// Returns what the sync that has just ended covered.
+    pub fn end_sync(&mut self) -> Batch {
+        let batch = self.syncing.take().unwrap_or_default();
+        self.is_hung = false;
+        self.unsynced_bytes -= batch.frames.iter().map(|&(.., bytes)| bytes).sum::<usize>();
+        batch
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn refusal(&self) -> Option<String> {
+        self.refusal.as_ref().map(|(why, _)| why).or(self.barred.as_ref()).cloned()
+    }
+
+    pub fn expire_refusal(&mut self, now: Time) {
+        self.refusal.take_if(|(_, until)| now >= *until);
+    }
+
+    /// Takes no frames for a while. Returns whether it was taking them until now.
+    pub fn refuse(&mut self, now: Time, why: String) -> bool {
+        self.refusal.replace((why, now + params().retry_interval)).is_none()
+    }
+
+    /// Takes a frame out of the oldest batch that has it.
+    pub fn withdraw(&mut self, key: &Key, frame: Frame) {
+        for batch in self.syncing.iter_mut().chain([&mut self.open]) {
+            if let Some(at) = batch.frames.iter().position(|(k, f, _)| (k, *f) == (key, frame)) {
+                self.unsynced_bytes -= batch.frames.remove(at).2;
+                return;
+            }
+        }
+    }
+}

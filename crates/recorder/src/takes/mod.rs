@@ -1,0 +1,359 @@
+//! What one relay holds: its takes, and the way by which their frames and manifests reach its disk.
+
+mod comparison;
+mod confirmation;
+mod group_commit;
+mod rereads;
+mod rescue;
+mod session;
+mod take;
+mod tombstones;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{DiskId, FrameSet, Key, Manifest, RecordedFrame};
+use panorelay_proto::unit::Frame;
+use panorelay_proto::units::Time;
+
+pub(crate) use self::comparison::{Comparison, Question, Shortfall};
+use self::group_commit::GroupCommit;
+use self::rereads::Rereads;
+pub(crate) use self::session::Session;
+pub(crate) use self::take::TakeState;
+use self::tombstones::Tombstones;
+use crate::disk::{DiskRequest, Unread};
+use crate::params::params;
+
+#[derive(Debug, Default)]
+pub(crate) struct Takes {
+    pub me: RelayId,
+    pub disk: Option<DiskId>,
+    pub all: BTreeMap<Key, Box<TakeState>>,
+    /// The takes that are looked at in the next tick.
+    pub active: BTreeSet<Key>,
+    /// The takes that are to be looked at and compared once, a few in each tick.
+    pub stale: BTreeSet<Key>,
+    /// The takes that lack anything. No status needs to go through the others.
+    pub shortfalls: BTreeMap<Key, Shortfall>,
+    /// The takes whose frames or manifests have changed since the catalog was last told.
+    pub unreported: BTreeSet<Key>,
+    /// How many takes have frames.
+    pub held_count: usize,
+    pub tombstones: Tombstones,
+    pub syncs: GroupCommit,
+    /// The work that the disk has yet to be given.
+    pub requests: Vec<DiskRequest>,
+    pub damaged_frames: u64,
+    rereads: Rereads,
+    pub unread: Unread,
+}
+
+impl Takes {
+    pub fn new(me: RelayId) -> Self {
+        Self { me, ..Self::default() }
+    }
+
+    pub fn get(&self, key: &Key) -> Option<&TakeState> {
+        self.all.get(key).map(|take| &**take)
+    }
+
+    /// A take that is about to change, and so is looked at in the next tick.
+    pub fn activate(&mut self, key: &Key) -> Option<&mut TakeState> {
+        let take = self.all.get_mut(key)?;
+        self.active.insert(key.clone());
+        Some(take)
+    }
+
+    /// Takes in what was on the disk at the start, whenever that could be read.
+    pub fn load(&mut self, now: Time, wall_clock_ms: u64, found: Vec<(Manifest, FrameSet)>) {
+        for (manifest, frames) in found {
+            let key = manifest.key();
+            let new = || Box::new(TakeState::found(now, manifest.clone()));
+            let take = self.all.entry(key.clone()).or_insert_with(new);
+            let comparison = take.comparison.take();
+            take.edit(now, |own| {
+                own.merge(&manifest);
+                // Only its camera's clock says that a take of an early release is any older.
+                own.heard_ms = own.heard_ms.or((!own.deleted).then_some(wall_clock_ms));
+                // The power may have failed between a first frame and the manifest that says so.
+                if !frames.is_empty() {
+                    own.add_holder(self.me);
+                }
+            });
+            take.comparison = comparison;
+            self.stale.insert(key.clone());
+            if take.erased {
+                self.tombstones.insert(&key);
+            }
+            if !take.manifest().deleted {
+                let lacking_copy = frames.without(&take.manifest().archived.frames).len();
+                self.set_shortfall(&key, Shortfall { lacking_copy, ..Shortfall::default() });
+                self.change_held(&key, |held| held.add(&frames));
+            }
+        }
+    }
+
+    /// Merges a valid manifest from anywhere, learning of the take if it is new.
+    pub fn learn(&mut self, now: Time, manifest: &Manifest) -> &mut TakeState {
+        let key = manifest.key();
+        if !self.all.contains_key(&key) {
+            self.all.insert(key.clone(), Box::new(TakeState::new(now, manifest.clone())));
+            self.unreported.insert(key.clone());
+        }
+        self.edit(now, &key, |own| own.merge(manifest));
+        self.activate(&key).expect("it has been inserted")
+    }
+
+    /// Changes the manifest of a take, if it is known here.
+    pub fn edit(&mut self, now: Time, key: &Key, edit: impl FnOnce(&mut Manifest)) {
+        let Some(take) = self.all.get_mut(key) else { return };
+        let had_frames = !take.held.is_empty();
+        if take.edit(now, edit) {
+            self.held_count -= usize::from(had_frames && take.held.is_empty());
+            self.active.insert(key.clone());
+            self.unreported.insert(key.clone());
+        }
+    }
+
+    fn change_held(&mut self, key: &Key, change: impl FnOnce(&mut FrameSet)) {
+        let Some(take) = self.all.get_mut(key) else { return };
+        self.held_count -= usize::from(!take.held.is_empty());
+        change(&mut take.held);
+        self.held_count += usize::from(!take.held.is_empty());
+        self.unreported.insert(key.clone());
+    }
+
+    pub fn set_shortfall(&mut self, key: &Key, shortfall: Shortfall) {
+        if shortfall == Shortfall::default() {
+            self.shortfalls.remove(key);
+        } else {
+            self.shortfalls.insert(key.clone(), shortfall);
+        }
+    }
+
+    /// Whether the disk may have more of a take than it can read, or believe, at present.
+    pub fn has_more(&self, key: &Key) -> bool {
+        let is_open = || self.get(key).is_some_and(|take| !take.manifest().is_closed());
+        let lacks = |(frames, take): (&FrameSet, &TakeState)| {
+            let lacking = frames.common(&take.manifest().saved).without(&take.held);
+            !take.manifest().archived.frames.covers(&lacking)
+        };
+        self.unread.takes.contains(key)
+            || self.unread.unproven.get(key).zip(self.get(key)).is_some_and(lacks)
+            || self.rereads.has_any(key)
+            || self.unread.doubtful.contains(key) && is_open()
+    }
+
+    /// Takes in what the disk cannot read at present.
+    pub fn set_unread(&mut self, unread: Unread) {
+        let changed = self.unread.takes.symmetric_difference(&unread.takes);
+        let newly_unproven = unread.unproven.keys().filter(|it| !self.unread.unproven.contains_key(it));
+        for key in changed.chain(newly_unproven) {
+            self.stale.insert(key.clone());
+            self.unreported.insert(key.clone());
+        }
+        self.unread = unread;
+    }
+
+    /// Has replicas placed by the new member list.
+    pub fn forget_candidates(&mut self) {
+        for key in &self.active {
+            let comparison = self.all.get_mut(key).and_then(|take| take.comparison.as_mut());
+            comparison.into_iter().for_each(|comparison| comparison.candidates.clear());
+        }
+    }
+
+    /// Counts every take with frames as stranded, until it has been compared anew.
+    pub fn begin_drain(&mut self) {
+        for (key, _) in self.all.iter().filter(|(_, it)| it.has_frames() || !it.coming.is_empty()) {
+            let shortfall = self.shortfalls.entry(key.clone()).or_default();
+            (shortfall.is_handing_over, shortfall.is_stranded) = (true, true);
+            self.stale.insert(key.clone());
+        }
+    }
+
+    /// Whether the disk has read all that it has.
+    pub fn has_read_all(&self) -> bool {
+        self.rereads.is_empty() && self.unread.is_empty()
+    }
+
+    /// Sends a frame to the disk, unless it is there already. False if it is not wanted.
+    pub fn write(&mut self, now: Time, key: &Key, frame: RecordedFrame) -> bool {
+        let Some(take) = self.all.get_mut(key) else { return false };
+        if take.has(frame.frame) {
+            return true;
+        }
+        if !take.is_open_to(frame.frame) || !self.syncs.admit(now, key, &frame) {
+            return false;
+        }
+        take.begin_write(now, &frame);
+        self.active.insert(key.clone());
+        self.write_manifest(now, key);
+        self.requests.push(DiskRequest::Write(key.clone(), frame));
+        true
+    }
+
+    /// Sends a take's manifest to the disk, if it has changed enough.
+    pub fn write_manifest(&mut self, now: Time, key: &Key) {
+        if let Some(manifest) = self.all.get_mut(key).and_then(|it| it.manifest_to_write(now)) {
+            self.syncs.add_manifest(key, manifest.deleted);
+            self.requests.push(DiskRequest::WriteManifest(Box::new(manifest)));
+        }
+    }
+
+    /// Drops frames from the disk.
+    pub fn trim(&mut self, key: &Key, frames: FrameSet) {
+        let Some(manifest) = self.activate(key).map(|it| it.manifest().clone()) else { return };
+        self.change_held(key, |held| *held = held.without(&frames));
+        self.requests.push(DiskRequest::Trim(Box::new(manifest), frames));
+        self.syncs.add_manifest(key, false);
+    }
+
+    /// Removes a take's manifest from the disk, unless the take has frames here or is in use.
+    pub fn forget(&mut self, key: &Key) {
+        let is_unused = |it: &TakeState| !it.has_frames() && !it.is_busy() && it.followers.is_empty();
+        if self.get(key).is_some_and(is_unused) && !self.has_more(key) {
+            self.all.remove(key);
+            self.tombstones.remove(key);
+            self.shortfalls.remove(key);
+            self.requests.push(DiskRequest::Forget(key.clone()));
+        }
+    }
+
+    /// Forgets a few of the tombstones beyond the `most` that there is room for.
+    pub fn forget_tombstones(&mut self, now: Time, most: usize, has_archive: bool) {
+        for key in self.tombstones.excess(now, &self.all, most, has_archive) {
+            self.forget(&key);
+        }
+    }
+
+    /// Forgets a frame that the disk would not write.
+    pub fn on_refused(&mut self, key: &Key, frame: Frame) {
+        self.syncs.withdraw(key, frame);
+        if let Some(take) = self.all.get_mut(key) {
+            take.coming.remove(frame);
+        }
+    }
+
+    /// Stops claiming a frame that has failed its checks.
+    pub fn on_damaged(&mut self, now: Time, key: &Key, frame: Frame) {
+        if self.disclaim(key, frame) | self.rereads.remove(key, frame) {
+            self.damaged_frames += 1;
+            self.stale.insert(key.clone());
+        }
+        self.rereads.on_answer(now, key, frame, false);
+        self.requests.extend(self.rereads.due(now));
+    }
+
+    /// Stops claiming a frame whose read has failed, until it reads again.
+    pub fn on_read_failed(&mut self, now: Time, key: &Key, frame: Frame) {
+        if self.disclaim(key, frame) {
+            self.rereads.insert(key, frame);
+        }
+        self.rereads.on_answer(now, key, frame, true);
+    }
+
+    /// Claims a frame again, if it could not be read before.
+    pub fn on_read(&mut self, now: Time, key: &Key, frame: Frame) {
+        if self.rereads.remove(key, frame) {
+            self.claim(now, key, frame);
+        }
+        self.rereads.on_answer(now, key, frame, false);
+        self.requests.extend(self.rereads.due(now));
+    }
+
+    /// Counts a frame as held, unless its take has been deleted meanwhile.
+    fn claim(&mut self, now: Time, key: &Key, frame: Frame) {
+        let me = self.me;
+        let Some(take) = self.activate(key).filter(|it| !it.manifest().deleted) else { return };
+        take.compare();
+        if !take.manifest().holders.contains(&me) {
+            self.edit(now, key, |manifest| manifest.add_holder(me));
+        }
+        self.change_held(key, |held| held.insert(frame));
+    }
+
+    /// Returns whether the frame was held.
+    fn disclaim(&mut self, key: &Key, frame: Frame) -> bool {
+        let Some(take) = self.activate(key).filter(|it| it.held.contains(frame)) else {
+            return false;
+        };
+        take.ask_for_repair();
+        self.change_held(key, |held| held.remove(frame));
+        true
+    }
+
+    /// Ends a sync, and returns the takes that it covered. Only here does a new frame come to be held.
+    pub fn on_synced(&mut self, now: Time, has_succeeded: bool) -> BTreeSet<Key> {
+        let (batch, mut covered) = (self.syncs.end_sync(), BTreeSet::new());
+        for (key, frame, bytes) in batch.frames {
+            let Some(take) = self.activate(&key) else { continue };
+            take.coming.remove(frame);
+            if has_succeeded {
+                self.rereads.remove(&key, frame);
+                self.claim(now, &key, frame);
+                self.syncs.synced_bytes += bytes as u64;
+            }
+            covered.insert(key);
+        }
+        for (key, is_tombstone) in batch.manifests {
+            let Some(take) = self.activate(&key) else { continue };
+            if !has_succeeded {
+                take.forget_written_manifest(now);
+            } else if is_tombstone {
+                take.erased = true;
+                self.tombstones.insert(&key);
+            }
+            covered.insert(key);
+        }
+        covered
+    }
+
+    /// The frames of a take that may be on the disk though it does not claim them.
+    pub fn unreadable(&self, key: &Key, take: &TakeState) -> FrameSet {
+        match (take.manifest().deleted, self.unread.takes.contains(key)) {
+            (true, _) => FrameSet::default(),
+            (false, true) => take.manifest().saved.without(&take.held),
+            (false, false) => self.rereads.of(key),
+        }
+    }
+
+    /// Returns the takes that this tick looks at. Stale ones wait while many are being compared.
+    pub fn begin_tick(&mut self, now: Time) -> Vec<Key> {
+        let most = params().takes_per_tick;
+        let room = (2 * most).saturating_sub(self.active.len()).clamp(most / 16, most);
+        let stale = BTreeSet::from_iter((0..room).map_while(|_| self.stale.pop_first()));
+        self.active.extend(stale.iter().cloned());
+        let keys = Vec::from_iter(self.active.iter().cloned());
+        for key in &keys {
+            let Some(unreadable) = self.get(key).map(|it| self.unreadable(key, it)) else { continue };
+            let take = self.all.get_mut(key).expect("it was just there");
+            take.unreadable = unreadable;
+            if let Some(session) = &mut take.session {
+                session.expire(now);
+            }
+            if take.session.is_some() || stale.contains(key) && !take.manifest().deleted {
+                take.compare();
+            }
+        }
+        keys
+    }
+
+    /// Syncs what has been written, and lets the takes rest that have nothing to do.
+    pub fn end_tick(&mut self, now: Time) {
+        self.requests.extend(self.rereads.due(now));
+        if self.syncs.begin_sync(now) {
+            self.requests.push(DiskRequest::Sync);
+        }
+        self.active.retain(|key| self.all.get(key).is_some_and(|take| take.is_busy()));
+    }
+
+    /// Whether the next tick has nothing to do.
+    pub fn is_idle(&self) -> bool {
+        self.active.is_empty()
+            && self.stale.is_empty()
+            && self.tombstones.is_idle()
+            && self.syncs.is_idle()
+    }
+}
