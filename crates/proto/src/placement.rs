@@ -7,7 +7,7 @@ use crate::member::{Endpoint, Member};
 /// The best `count` members for a call, by weighted rendezvous hashing.
 ///
 /// Adding or removing a member moves only the calls that it wins or held. Draining members are
-/// left out. The second is from another zone than the first, if there is another.
+/// left out. The first three are from three zones, as far as there are so many.
 pub fn rank<'a>(call: &CallName, members: &'a [Member], count: usize) -> Vec<&'a Member> {
     rank_among(call, members.iter(), count)
 }
@@ -34,8 +34,12 @@ fn rank_among<'a>(
     let usable = members.filter(|member| !member.draining && !member.ports.is_empty());
     let mut ranked: Vec<_> = usable.map(|member| (distance(key, member), member)).collect();
     ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.id.cmp(&b.1.id)));
-    if let Some(apart) = ranked.iter().position(|(_, member)| member.zone != ranked[0].1.zone) {
-        ranked[1..=apart].rotate_right(1);
+    for place in 1..ranked.len().min(3) {
+        let (before, rest) = ranked.split_at_mut(place);
+        let is_apart = |(_, member): &(_, &Member)| before.iter().all(|it| it.1.zone != member.zone);
+        if let Some(apart) = rest.iter().position(is_apart) {
+            rest[..=apart].rotate_right(1);
+        }
     }
     ranked.into_iter().take(count).map(|(_, member)| member).collect()
 }
@@ -105,6 +109,18 @@ mod tests {
         let moved: Vec<_> = before.iter().zip(&after).filter(|(old, new)| old != new).collect();
         assert!((300..500).contains(&moved.len()));
         assert!(moved.iter().all(|(_, new)| **new == RelayId(9)));
+    }
+
+    #[test]
+    fn the_relay_that_would_replace_a_home_is_in_the_third_zone() {
+        let mut members = members(12);
+        members.iter_mut().for_each(|member| member.zone = (member.id.0 % 3).to_string());
+        for number in 0..100 {
+            let ranked = rank(&format!("call-{number}").parse().unwrap(), &members, 3);
+            let mut zones: Vec<_> = ranked.iter().map(|member| member.zone.as_str()).collect();
+            zones.sort_unstable();
+            assert_eq!(zones, ["0", "1", "2"]);
+        }
     }
 
     #[test]

@@ -15,7 +15,7 @@ pub struct RecorderStatus {
     pub frames_in_one_zone: usize,
     /// The state of the whole cluster's catalog, as this relay last saw it.
     #[serde(default)]
-    pub catalog: panorelay_catalog::Status,
+    pub catalog: Option<panorelay_catalog::Status>,
     /// Whether the catalog has this relay's present disk, and so counts on no earlier one.
     #[serde(default)]
     pub is_registered: bool,

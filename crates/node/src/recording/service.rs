@@ -1,24 +1,25 @@
-//! A relay's recorder on its own thread and port, joined to its disk and to the shards.
+//! A relay's recorder on its own thread and port, joined to its disk, the catalog and the shards.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use crossbeam_channel::Sender;
+use crossbeam_channel::{Receiver, Sender};
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_recorder::{ArchiveEvent, DiskEvent, Recorder};
 use panorelay_relay::{EgressBucket, Shard};
+use panorelay_store::{Reply, StoreError};
 
 use super::archive::{Archive, ArchiveService};
 use super::disk::Disk;
-use super::probe::Probes;
 use super::store::Store;
 use crate::clock;
 use crate::runner::{Runner, Running};
 use crate::socket::Socket;
+use crate::store::StoreClient;
 use crate::transport::{Config, Host};
 
 /// Units waiting for the recorder: a second of 60 calls. More are dropped, and sent again later.
@@ -27,6 +28,9 @@ const MAX_TAPPED: usize = 1 << 16;
 const TICK: TimeDelta = TimeDelta::ms(1);
 /// How often a disk that stays full is mentioned in the log.
 const COMPLAIN_EVERY: TimeDelta = TimeDelta::ms(60_000);
+/// What a camera is told by a relay that cannot record, and a reader by one that cannot list.
+const NO_FOLDER: &str = "the relay was started without --recordings";
+const NO_CATALOG: &str = "the relay was started without --etcd or --catalog";
 
 /// How shards reach the recorder. It never waits and wakes nobody: the recorder looks whenever it
 /// has a turn, which is often while a camera is saving.
@@ -34,18 +38,12 @@ const COMPLAIN_EVERY: TimeDelta = TimeDelta::ms(60_000);
 pub(crate) struct Tap {
     units: Sender<(CallName, Option<CameraId>, Arc<Unit>)>,
     has_lost_disk: Arc<AtomicBool>,
-    stamp: Arc<AtomicU64>,
 }
 
 impl Tap {
     /// Takes a shard's units for the recorder.
     pub fn serve(&self, shard: &mut Shard) {
         shard.recorded().for_each(|recorded| drop(self.units.try_send(recorded)));
-    }
-
-    /// The disk's stamp for etcd, or 0.
-    pub fn stamp(&self) -> u64 {
-        self.stamp.load(Ordering::Relaxed)
     }
 
     /// Whether one of the disk's threads has ended or hangs, so that the relay cannot record or read.
@@ -57,39 +55,33 @@ impl Tap {
 /// Starts the recorder's thread and its disk's. They end when the result is dropped. Without a
 /// store, it refuses all that it is given, and still leads operators to the other relays.
 pub(crate) fn start(
-    recorder: Recorder,
+    mut recorder: Recorder,
     socket: Socket,
     transport: &Config,
     store: Option<Store>,
     archive: Option<Archive>,
+    catalog: Option<StoreClient>,
     mut egress: EgressBucket,
 ) -> io::Result<(Running<Recorder>, Tap)> {
+    if store.is_none() {
+        recorder.set_diskless(NO_FOLDER);
+    }
     let socket = socket.behind(egress.socket_gate());
     let runner = Runner::new(socket, Host::new(&transport.clone().bulk(), recorder), TICK)?;
     let (units, tapped) = crossbeam_channel::bounded(MAX_TAPPED);
     let has_lost_disk = Arc::new(AtomicBool::new(false));
-    let stamp = Arc::new(AtomicU64::new(0));
-    let tap = Tap { units, has_lost_disk: has_lost_disk.clone(), stamp: stamp.clone() };
-    // Events answer requests, which the recorder bounds. None may be dropped.
-    let (events, answers) = crossbeam_channel::unbounded();
-    let (handle, own) = (runner.handle(), runner.handle());
-    let (archive_events, archive_answers) = crossbeam_channel::unbounded();
-    let waker = handle.clone();
-    let tell = move |event| {
-        archive_events.send(event).ok();
-        waker.act(|_, _, _| ()).ok();
-    };
+    let tap = Tap { units, has_lost_disk: has_lost_disk.clone() };
+    let own = runner.handle();
+    let (tell_disk_event, answers) = mailbox(&runner);
+    let (tell_archive_event, archive_answers) = mailbox(&runner);
+    let (tell_reply, replies) = mailbox(&runner);
     let index = store.as_ref().map(Store::index);
-    let archive = archive.map(|it| ArchiveService::start(it, index, tell)).transpose()?;
-    let mut disk = Disk::start(store, move |event| {
-        events.send(event).ok();
-        handle.act(|_, _, _| ()).ok();
-    })?;
+    let archive = archive.map(|it| ArchiveService::start(it, index, tell_archive_event)).transpose()?;
+    let mut disk = Disk::start(store, tell_disk_event)?;
     let (mut quiet_until, mut archive_quiet_until) = (Time(0), Time(0));
-    let mut probes = Probes::default();
     let mut doubt = None;
     let running = runner.spawn("recorder", move |now, recorder, net| {
-        recorder.set_calendar(now, clock::calendar_ms());
+        recorder.set_wall_clock(now, clock::calendar_ms());
         for event in answers.try_iter() {
             log(now, &event, &mut quiet_until);
             recorder.on_disk(now, event, net);
@@ -98,6 +90,7 @@ pub(crate) fn start(
             log_archive(now, &event, &mut archive_quiet_until);
             recorder.on_archive(now, event, net);
         }
+        replies.try_iter().for_each(|reply| recorder.on_store(now, reply, net));
         if recorder.archive_doubt() != doubt {
             doubt = recorder.archive_doubt();
             match &doubt {
@@ -108,10 +101,15 @@ pub(crate) fn start(
         for (call, camera, unit) in tapped.try_iter().take(tapped.len()) {
             recorder.record(now, call, camera, unit);
         }
-        probes.serve(now, recorder);
         egress.sync_recorder(now, own.stats().sent_bytes(), recorder);
         recorder.disk_requests().for_each(|request| disk.ask(request));
-        stamp.store(recorder.stamp_for_etcd().unwrap_or(0), Ordering::Relaxed);
+        for request in recorder.store_requests() {
+            let tell = tell_reply.clone();
+            match &catalog {
+                Some(catalog) => catalog.ask(request, tell),
+                None => tell(Reply { id: request.id, result: Err(StoreError::Unavailable(NO_CATALOG.into())) }),
+            }
+        }
         let has_stopped = disk.has_stopped(now);
         match (has_lost_disk.swap(has_stopped, Ordering::Relaxed), has_stopped) {
             (false, true) => tracing::error!(
@@ -127,14 +125,20 @@ pub(crate) fn start(
     Ok((running, tap))
 }
 
+/// A way for other threads to hand the recorder answers, and wake it. None is ever dropped: the
+/// recorder bounds its requests.
+fn mailbox<T: Send>(runner: &Runner<Recorder>) -> (impl Fn(T) + Clone + Send + use<T>, Receiver<T>) {
+    let ((sender, receiver), handle) = (crossbeam_channel::unbounded(), runner.handle());
+    let tell = move |answer| {
+        sender.send(answer).ok();
+        handle.act(|_, _, _| ()).ok();
+    };
+    (tell, receiver)
+}
+
 /// Tells the operator of trouble. That the disk refuses is said again only after `quiet_until`.
 fn log(now: Time, event: &DiskEvent, quiet_until: &mut Time) {
     match event {
-        DiskEvent::Restored => tracing::warn!(
-            "the recordings are copies, as from a backup or a snapshot: until every other relay has \
-             been heard, this one answers for none that is down"
-        ),
-        DiskEvent::Behind => tracing::debug!("the disk is new, or may have lost takes"),
         DiskEvent::Loaded(takes) => tracing::debug!(takes = takes.len(), "recordings loaded"),
         DiskEvent::Damaged(key, frame) => tracing::warn!("frame {frame} of {key} is damaged"),
         DiskEvent::Unreadable(key, frame, why) if now >= *quiet_until => {
@@ -154,13 +158,6 @@ fn log_archive(now: Time, event: &ArchiveEvent, quiet_until: &mut Time) {
     match event {
         ArchiveEvent::Unreadable(key, frame) => {
             tracing::warn!("frame {frame} of {key} cannot be read")
-        }
-        ArchiveEvent::Taken(rival) if now >= *quiet_until => {
-            *quiet_until = now + COMPLAIN_EVERY;
-            tracing::error!(
-                "the archive has another camera's {}, so this one stays on the disk",
-                rival.key()
-            );
         }
         ArchiveEvent::Stored(_, Err(why))
         | ArchiveEvent::Differs(_, why)

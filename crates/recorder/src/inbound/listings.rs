@@ -1,37 +1,59 @@
-//! Answering listings, a few takes at each tick, so that no reader can hold up saving.
+//! Answering listings, only so many takes in each tick, so that no reader can hold up saving.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound;
 
+use panorelay_catalog::{CatalogError, Listing, MAX_PAGE, QueryId, Scope};
 use panorelay_proto::access::{Authority, Right};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::Member;
 use panorelay_proto::recording::{
-    ArchiveAnswer, ArchiveReport, FrameSet, Key, Manifest, RecorderHello, RecorderMessage, Standing,
+    ArchiveReport, Found, FrameSet, Holding, Key, ListRequest, ListSource, Listed, RecorderHello,
+    RecorderMessage, Uncertainty,
 };
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Refusal, misbehaved};
 
 use super::access;
-use super::archiver::Archiver;
-use super::peers::Peers;
-use super::store::Store;
+use crate::archive::{ArchiveMode, ArchiveRequest, ArchivedTakes};
+use crate::archiving::Archiver;
+use crate::catalog_link::{CatalogLink, NOT_STARTED};
 use crate::params::params;
-use crate::{ArchiveMode, ArchiveRequest, ArchivedTakes};
+use crate::takes::{TakeState, Takes};
 
-/// How many relays a listing names as known to the disk, beyond the members. Clients can make up more
-/// than a message holds.
-const MAX_REMEMBERED: usize = 1024;
-
-/// The most listings that a relay has the archive make at once.
+/// The most pages that a relay asks the archive for at once. It asks the catalog for four times as many.
 const MAX_ARCHIVE_LISTINGS: usize = 4;
+
+/// What listings are answered from.
+pub(crate) struct Sources<'a> {
+    pub now: Time,
+    pub wall_clock_ms: u64,
+    pub authority: &'a dyn Authority,
+    pub members: &'a [Member],
+    pub takes: &'a Takes,
+    pub archiver: &'a mut Archiver,
+    pub catalog: &'a mut CatalogLink,
+}
 
 /// The listings that are under way, in the order of their next turns.
 #[derive(Debug, Default)]
 pub(crate) struct Listings {
     queue: VecDeque<PendingListing>,
     archive_listings: usize,
+    catalog_queries: BTreeSet<QueryId>,
+    /// How many takes have been gone through in this tick.
+    spent: usize,
+}
+
+#[derive(Debug, PartialEq)]
+enum Stage {
+    /// Its source is to be asked for more.
+    Due,
+    AskedCatalog(QueryId),
+    AskedArchive,
+    /// Its source has no more.
+    Ended,
 }
 
 #[derive(Debug)]
@@ -39,27 +61,14 @@ struct PendingListing {
     conn: ConnId,
     /// The client's credentials.
     hello: RecorderHello,
-    call: Option<CallName>,
-    /// Whether the client entered by this relay, which then names the members and lists the archive.
-    is_entry: bool,
-    /// The digest of the member list that the client goes by.
-    known: Option<u64>,
-    archive: ArchiveListing,
-    archive_report: Option<ArchiveReport>,
-    /// How far the relay had caught up when it began. What it learns later may not be listed.
-    standing: Option<(Standing, bool)>,
-    /// The last of the relay's own takes that has been gone through.
-    after: Option<Key>,
+    /// What is left to ask the source for.
+    request: ListRequest,
+    stage: Stage,
+    /// The takes that have yet to be sent.
+    found: VecDeque<Found>,
+    outcome: Listed,
     /// The last call whose right was checked, and whether it may be read.
     checked: Option<(CallName, bool)>,
-}
-
-#[derive(Debug)]
-enum ArchiveListing {
-    Due,
-    Asked,
-    /// How it went, and the manifests that are still to be sent.
-    Done(ArchiveAnswer, Vec<Manifest>),
 }
 
 impl Listings {
@@ -75,199 +84,181 @@ impl Listings {
         self.queue.retain(|listing| listing.conn != conn);
     }
 
+    pub fn renew_budget(&mut self) {
+        self.spent = 0;
+    }
+
     /// Queues a listing whose right has been checked.
-    pub fn begin(
-        &mut self,
-        (conn, hello): (ConnId, RecorderHello),
-        call: Option<CallName>,
-        (is_entry, known): (bool, Option<u64>),
-        archive: ArchiveMode,
-    ) -> Result<(), Refusal> {
+    pub fn begin(&mut self, conn: ConnId, hello: RecorderHello, request: ListRequest) -> Result<(), Refusal> {
         if self.has(conn) {
             return Err(misbehaved("one listing at a time"));
         }
-        let archive = if is_entry && archive != ArchiveMode::Off {
-            ArchiveListing::Due
-        } else {
-            ArchiveListing::Done(ArchiveAnswer::NotAsked, Vec::new())
-        };
-        let listing = PendingListing {
-            conn,
-            hello,
-            call,
-            is_entry,
-            known,
-            archive,
-            archive_report: None,
-            standing: None,
-            after: None,
-            checked: None,
-        };
-        self.queue.push_back(listing);
+        let stage = if request.limit == Some(0) { Stage::Ended } else { Stage::Due };
+        let checked = request.call.clone().map(|call| (call, true));
+        let (found, outcome) = Default::default();
+        self.queue.push_back(PendingListing { conn, hello, request, stage, found, outcome, checked });
         Ok(())
     }
 
-    /// Takes in the archive's part of a listing.
-    pub fn on_listed(
-        &mut self,
-        conn: ConnId,
-        listed: Result<ArchivedTakes, String>,
-        report: ArchiveReport,
-    ) {
+    /// Takes in a page of the catalog.
+    pub fn on_catalog(&mut self, query: QueryId, page: Result<Listing, CatalogError>) {
+        self.catalog_queries.remove(&query);
+        let asker = self.queue.iter_mut().find(|it| it.stage == Stage::AskedCatalog(query));
+        let Some(listing) = asker else { return };
+        match page {
+            Ok(Listing { takes, next, with_archive, warning }) => {
+                listing.outcome.with_archive.extend(with_archive);
+                listing.outcome.warning = warning.or(listing.outcome.warning.take());
+                listing.add_page(takes, next);
+            }
+            Err(why) => listing.fail(why.to_string()),
+        }
+    }
+
+    /// Takes in the archive's answer.
+    pub fn on_archive(&mut self, conn: ConnId, listed: Result<ArchivedTakes, String>, report: ArchiveReport) {
         self.archive_listings -= 1;
-        if let Some(listing) = self.queue.iter_mut().find(|listing| listing.conn == conn) {
-            listing.archive = match listed {
-                Ok(ArchivedTakes { manifests, damaged }) => {
-                    listing.archive_report = Some(ArchiveReport { damaged, ..report });
-                    ArchiveListing::Done(ArchiveAnswer::Listed, manifests)
-                }
-                Err(_) => ArchiveListing::Done(ArchiveAnswer::Silent, Vec::new()),
-            };
+        let Some(listing) = self.queue.iter_mut().find(|listing| listing.conn == conn) else { return };
+        let report = listing.outcome.archive.insert(report);
+        match listed {
+            Ok(ArchivedTakes { manifests, damaged, next }) => {
+                let (copies, uncertainty) = (Vec::new(), Uncertainty::default());
+                let found = |manifest| Found {
+                    manifest,
+                    copies: copies.clone(),
+                    uncertainty: uncertainty.clone(),
+                    has_camera: false,
+                };
+                report.damaged = damaged;
+                listing.found.extend(manifests.into_iter().map(found));
+                (listing.outcome.next, listing.stage) = (next, Stage::Ended);
+            }
+            Err(why) => listing.fail(why),
         }
     }
 
     /// Gives listings their turns, until all have had one or the tick's budget is spent.
-    pub fn tick(&mut self, source: &Source<'_>, archiver: &mut Archiver, net: &mut dyn Net) {
-        let mut budget = params().takes_per_tick;
+    pub fn advance(&mut self, sources: &mut Sources<'_>, net: &mut dyn Net) {
         for _ in 0..self.queue.len() {
-            let Some(mut listing) = self.queue.pop_front_if(|_| budget > 0) else {
-                break;
-            };
-            if matches!(listing.archive, ArchiveListing::Due)
-                && self.archive_listings < MAX_ARCHIVE_LISTINGS
-            {
-                self.archive_listings += 1;
-                archiver.requests.push(ArchiveRequest::List(listing.conn, listing.call.clone()));
-                listing.archive = ArchiveListing::Asked;
+            let has_budget = self.spent < params().takes_per_tick;
+            let Some(mut listing) = self.queue.pop_front_if(|_| has_budget) else { break };
+            if listing.stage == Stage::Due && listing.found.is_empty() {
+                self.ask_source(&mut listing, sources);
             }
-            if !source.advance(&mut listing, &mut budget, net) {
+            self.spent += listing.send_takes(params().takes_per_tick - self.spent, sources, net);
+            if listing.stage == Stage::Ended && listing.found.is_empty() {
+                listing.finish(sources, net);
+            } else {
                 self.queue.push_back(listing);
             }
         }
     }
+
+    /// Asks for a listing's next page, unless its source is busy with others.
+    fn ask_source(&mut self, listing: &mut PendingListing, sources: &mut Sources<'_>) {
+        let ListRequest { source, call, after, limit, .. } = listing.request.clone();
+        let limit = limit.unwrap_or(usize::MAX).min(MAX_PAGE);
+        match source {
+            ListSource::Disk => {
+                let (takes, next) = page_of_disk(sources.takes, call.as_ref(), after, limit);
+                listing.add_page(takes, next);
+            }
+            ListSource::Archive if sources.archiver.mode == ArchiveMode::Off => listing.stage = Stage::Ended,
+            ListSource::Archive if self.archive_listings < MAX_ARCHIVE_LISTINGS => {
+                self.archive_listings += 1;
+                sources.archiver.requests.push(ArchiveRequest::List(listing.conn, listing.request.clone()));
+                listing.stage = Stage::AskedArchive;
+            }
+            ListSource::Catalog if self.catalog_queries.len() < 4 * MAX_ARCHIVE_LISTINGS => {
+                let Some(catalog) = sources.catalog.ask() else { return listing.fail(NOT_STARTED.into()) };
+                let query = catalog.list(sources.now, call.map_or(Scope::All, Scope::Call), after, limit);
+                self.catalog_queries.insert(query);
+                listing.stage = Stage::AskedCatalog(query);
+            }
+            ListSource::Archive | ListSource::Catalog => {}
+        }
+    }
 }
 
-/// What a listing is answered from.
-pub(crate) struct Source<'a> {
-    pub now: Time,
-    pub store: &'a Store,
-    pub peers: &'a Peers,
-    pub authority: &'a dyn Authority,
-}
-
-impl Source<'_> {
-    fn standing(&self) -> Standing {
-        let witness = &self.store.witness;
-        let ids = self.peers.members.iter().map(|member| member.id);
-        let remembered = &self.store.remembers;
-        let listed = ids.clone().filter(|relay| remembered.contains(relay));
-        Standing {
-            stamps: witness.stamps(self.store.calendar_ms(self.now)),
-            witnessed: self.peers.members.iter().flat_map(|it| witness.witnessed(it.id)).collect(),
-            disks: ids.filter_map(|relay| Some((relay, witness.disk_of(relay)?))).collect(),
-            is_replaced: witness.is_replaced(self.store.me),
-            unheard_disks: witness.unheard_disks(),
-            caught_up_with: self.peers.contacts.caught_up_with.clone(),
-            stopped: self.peers.contacts.stopped(self.now),
-            remembers: listed.chain(remembered.iter().copied().take(MAX_REMEMBERED)).collect(),
-            hides_takes: self.store.unread.hides_takes,
-            is_restored: self.peers.restored.is_some(),
-            has_archive: witness.has_archive,
-            with_archive: (self.peers.members.iter().map(|member| member.id))
-                .filter(|&it| witness.had_archive(it))
-                .collect(),
-            has_old_list: self.peers.has_old_list,
+impl PendingListing {
+    /// Takes in a page, and where the one after it begins if there is one.
+    fn add_page(&mut self, takes: Vec<Found>, next: Option<Key>) {
+        self.request.limit = self.request.limit.map(|limit| limit.saturating_sub(takes.len()));
+        self.found.extend(takes);
+        if next.is_some() && self.request.limit != Some(0) {
+            (self.request.after, self.stage) = (next, Stage::Due);
+        } else {
+            (self.outcome.next, self.stage) = (next, Stage::Ended);
         }
     }
 
-    /// What a client may be told of the archive.
-    fn visible(&self, report: ArchiveReport, hello: &RecorderHello) -> ArchiveReport {
-        let may_read =
-            |key: &Key| access::check(self.authority, hello, Right::Read, &key.call).is_ok();
-        let damaged = report.damaged.into_iter().filter(may_read).take(ArchiveReport::MAX_DAMAGED);
-        ArchiveReport { damaged: damaged.collect(), ..report }
+    fn fail(&mut self, why: String) {
+        (self.outcome.error, self.stage) = (Some(why), Stage::Ended);
     }
 
-    /// Sends the archive's takes and then the relay's own. Returns whether the listing is done.
-    fn advance(&self, listing: &mut PendingListing, budget: &mut usize, net: &mut dyn Net) -> bool {
-        let PendingListing {
-            conn,
-            ref hello,
-            ref call,
-            is_entry,
-            ref mut after,
-            ref mut checked,
-            ..
-        } = *listing;
-        let ArchiveListing::Done(archive, archived) = &mut listing.archive else { return false };
-        listing.standing.get_or_insert_with(|| (self.standing(), self.peers.in_touch));
-        let (first, last) = match call.as_ref().map(|call| Key::of_call(call).into_inner()) {
-            Some((first, last)) => (Bound::Included(first), Bound::Included(last)),
-            None => (Bound::Unbounded, Bound::Unbounded),
-        };
-        let mut own = self.store.takes.range((after.clone().map_or(first, Bound::Excluded), last));
-        while *budget > 0 {
-            *budget -= 1;
-            let in_archive = !archived.is_empty();
-            let (manifest, held, has_tail) = if let Some(manifest) = archived.pop() {
-                (manifest, FrameSet::default(), false)
-            } else if let Some((key, take)) = own.next() {
-                *after = Some(key.clone());
-                (take.own_manifest(), take.held.clone(), take.has_tail)
-            } else {
-                let differs =
-                    listing.known.is_some_and(|it| it != Member::digest(&self.peers.members));
-                let members =
-                    if is_entry || differs { self.peers.members.to_vec() } else { Vec::new() };
-                let (relay, archive) = (self.store.me, *archive);
-                let archive_report =
-                    listing.archive_report.take().map(|it| self.visible(it, hello));
-                let calendar_ms = Some(self.store.calendar_ms(self.now));
-                let (standing, in_touch) = listing.standing.take().unzip();
-                let in_touch = in_touch == Some(true);
-                RecorderMessage::Listed {
-                    relay,
-                    members,
-                    in_touch,
-                    standing,
-                    archive,
-                    calendar_ms,
-                    archive_report,
-                }
-                .send(conn, net);
-                return true;
-            };
-            checked.take_if(|(call, _)| *call != manifest.call);
-            let &mut (_, may_read) = checked.get_or_insert_with(|| {
-                let may_read = call.is_some()
-                    || access::check(self.authority, hello, Right::Read, &manifest.call).is_ok();
-                (manifest.call.clone(), may_read)
-            });
-            if may_read {
-                let has_more =
-                    held.run_count() > FrameSet::MAX_RUNS || self.store.has_more(&manifest.key());
-                let take = self.store.takes.get(&manifest.key());
-                let has_camera = take.is_some_and(|take| take.chains_from().is_some());
-                let is_doubtful = self.store.unread.doubtful.contains(&manifest.key());
-                let unconfirmed = self.store.unread.unconfirmed.get(&manifest.key());
-                let unconfirmed = unconfirmed
-                    .filter(|_| !in_archive && !manifest.deleted)
-                    .map(|it| it.without(&held).within_limit())
-                    .unwrap_or_default();
-                let held = held.within_limit();
-                RecorderMessage::Found {
-                    manifest,
-                    held,
-                    has_tail,
-                    has_more,
-                    is_doubtful,
-                    unconfirmed,
-                    has_camera,
-                    in_archive,
-                }
-                .send(conn, net);
+    fn may_read(&mut self, authority: &dyn Authority, call: &CallName) -> bool {
+        self.checked.take_if(|(checked, _)| checked != call);
+        let check = || (call.clone(), access::check(authority, &self.hello, Right::Read, call).is_ok());
+        self.checked.get_or_insert_with(check).1
+    }
+
+    /// Goes through at most `most` takes, and sends those that the client may read. Returns how many.
+    fn send_takes(&mut self, most: usize, sources: &Sources<'_>, net: &mut dyn Net) -> usize {
+        let count = most.min(self.found.len());
+        for mut found in Vec::from_iter(self.found.drain(..count)) {
+            if self.may_read(sources.authority, &found.manifest.call) {
+                let own = sources.takes.get(&found.manifest.key());
+                found.has_camera = own.is_some_and(|take| take.chains_from().is_some());
+                RecorderMessage::Found(found).send(self.conn, net);
             }
         }
-        false
+        count
     }
+
+    fn finish(mut self, sources: &Sources<'_>, net: &mut dyn Net) {
+        let mut outcome = Listed {
+            relay: sources.takes.me,
+            members: sources.members.to_vec(),
+            wall_clock_ms: sources.wall_clock_ms,
+            hides_takes: self.request.source == ListSource::Disk && sources.takes.unread.hides_takes,
+            ..std::mem::take(&mut self.outcome)
+        };
+        outcome.with_archive.extend((sources.archiver.mode != ArchiveMode::Off).then_some(outcome.relay));
+        if let Some(ArchiveReport { damaged, .. }) = &mut outcome.archive {
+            damaged.retain(|key| self.may_read(sources.authority, &key.call));
+            damaged.truncate(ArchiveReport::MAX_DAMAGED);
+        }
+        RecorderMessage::Listed(outcome).send(self.conn, net);
+    }
+}
+
+/// Up to `limit` of the relay's own takes, and where the next page begins if there are more.
+fn page_of_disk(
+    takes: &Takes,
+    call: Option<&CallName>,
+    after: Option<Key>,
+    limit: usize,
+) -> (Vec<Found>, Option<Key>) {
+    let first = call.map(|call| Key::of_call(call).into_inner().0);
+    let start = match after.filter(|after| Some(after) >= first.as_ref()) {
+        Some(after) => Bound::Excluded(after),
+        None => first.map_or(Bound::Unbounded, Bound::Included),
+    };
+    let rest = takes.all.range((start, Bound::Unbounded));
+    let mut rest = rest.take_while(|(key, _)| call.is_none_or(|call| *call == key.call));
+    let page = Vec::from_iter(rest.by_ref().take(limit).map(|(key, take)| on_disk(takes, key, take)));
+    let next = rest.next().and(page.last()).map(|last| last.manifest.key());
+    (page, next)
+}
+
+fn on_disk(takes: &Takes, key: &Key, take: &TakeState) -> Found {
+    let unconfirmed = takes.unread.unconfirmed.get(key).filter(|_| !take.manifest().deleted);
+    let uncertainty = Uncertainty {
+        has_more: take.held.run_count() > FrameSet::MAX_RUNS || takes.has_more(key),
+        is_doubtful: takes.unread.doubtful.contains(key),
+        unconfirmed: unconfirmed.map(|it| it.without(&take.held).within_limit()).unwrap_or_default(),
+    };
+    let (disk, frames) = (takes.disk.unwrap_or_default(), take.held.clone().within_limit());
+    let copies = vec![Holding { relay: takes.me, disk, frames }];
+    Found { manifest: take.manifest().clone(), copies, uncertainty, has_camera: false }
 }
