@@ -8,7 +8,7 @@ mod reliance;
 mod retirement;
 mod segments;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use panorelay_proto::member::{Member, RelayId};
@@ -49,8 +49,10 @@ pub(crate) struct Archiver {
     /// The identity of that folder. Another may be mounted over it.
     identity: String,
     retirements: Retirements,
-    /// The takes that are wholly archived, and when to forget each.
-    finished: BTreeMap<Key, Time>,
+    /// The takes that are wholly archived, oldest first, and since when.
+    finished: VecDeque<(Time, Key)>,
+    /// When the catalog was last out of reach.
+    catalog_missed_at: Time,
     /// When the takes are next looked at.
     next_check: Time,
 }
@@ -151,12 +153,22 @@ impl Archiver {
         }
     }
 
-    /// Notes a take of which the catalog knows that the archive has all. A while later this relay forgets
-    /// it, so that its memory does not grow with the archive.
-    pub fn on_record(&mut self, now: Time, record: &Manifest) {
-        if record.is_wholly_archived() {
-            self.finished.entry(record.key()).or_insert(now + params().forget_archived_after);
+    /// Forgets a take that has long been wholly in the archive, so that the relay's memory does not grow
+    /// with that. The catalog must have been within reach meanwhile, to hear of it.
+    pub fn forget_finished(&mut self, now: Time, takes: &mut Takes, reaches_catalog: bool) {
+        if !reaches_catalog {
+            self.catalog_missed_at = now;
         }
+        let is_due = |(at, _): &mut (Time, _)| now - self.catalog_missed_at.max(*at) > params().forget_archived_after;
+        if let Some((_, key)) = self.finished.pop_front_if(is_due)
+            && self.is_finished(takes.get(&key))
+        {
+            takes.forget(&key);
+        }
+    }
+
+    fn is_finished(&self, take: Option<&TakeState>) -> bool {
+        self.mode == ArchiveMode::Durable && take.is_some_and(|it| it.manifest().is_wholly_archived())
     }
 
     /// An error of the archive's that has not passed.
@@ -342,11 +354,6 @@ impl Archiver {
             return;
         }
         self.next_check = now + params().heartbeat_interval;
-        for (key, _) in self.finished.extract_if(.., |_, at| now >= *at) {
-            if takes.get(&key).is_some_and(|take| take.manifest().is_wholly_archived()) {
-                takes.forget(&key);
-            }
-        }
         let mut keys: Vec<_> = self.pending.keys().cloned().collect();
         let served = keys.partition_point(|key| Some(key) <= self.served.as_ref());
         keys.rotate_left(served);
@@ -354,6 +361,9 @@ impl Archiver {
             let is_unfinished = |take| self.upload(now, takes.me, take) | self.check(now, take);
             if !takes.get(&key).is_some_and(is_unfinished) {
                 self.pending.remove(&key);
+                if self.is_finished(takes.get(&key)) {
+                    self.finished.push_back((now, key));
+                }
             }
         }
     }

@@ -132,7 +132,6 @@ impl Recorder {
             }
             CatalogEvent::Record(Found { manifest, .. }) => {
                 self.takes.edit(now, &manifest.key(), |own| own.merge(&manifest));
-                self.archiver.on_record(now, &manifest);
             }
             CatalogEvent::Repair { take: Found { manifest, .. }, .. } => {
                 self.takes.edit(now, &manifest.key(), |own| own.merge(&manifest));
@@ -200,6 +199,8 @@ impl Recorder {
         self.claim.update(now, &queue, &mut self.outbox);
         queue.run(now, self.claim.is_late, &mut self.takes, &mut self.peers, &mut self.outbox);
         self.archiver.tick(now, &mut self.takes);
+        let reaches_catalog = self.catalog.get().is_some_and(|it| it.is_reachable());
+        self.archiver.forget_finished(now, &mut self.takes, reaches_catalog);
         self.server(now, net).tick();
         let has_archive = self.archiver.mode == ArchiveMode::Durable;
         self.takes.forget_tombstones(now, self.inbound.quotas.max_takes / 4, has_archive);
