@@ -36,7 +36,8 @@ fn rank_among<'a>(
     ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.id.cmp(&b.1.id)));
     for place in 1..ranked.len().min(3) {
         let (before, rest) = ranked.split_at_mut(place);
-        let is_apart = |(_, member): &(_, &Member)| before.iter().all(|it| it.1.zone != member.zone);
+        let is_apart =
+            |(_, member): &(_, &Member)| before.iter().all(|it| it.1.zone != member.zone);
         if let Some(apart) = rest.iter().position(is_apart) {
             rest[..=apart].rotate_right(1);
         }

@@ -2,8 +2,8 @@
 
 use std::ops::Bound;
 
-use panorelay_catalog::{Catalog, Config, Event, Inventory, Stored};
-use panorelay_proto::member::{Member, RelayId};
+use panorelay_catalog::{Catalog, Event, Inventory, Stored};
+use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::Key;
 use panorelay_proto::units::Time;
 use panorelay_store::Request;

@@ -219,11 +219,7 @@ impl Outbox {
     }
 
     /// As [`Self::order`], from the archive. Returns whether that must be asked.
-    pub fn order_archived(
-        &mut self,
-        conn: ConnId,
-        (key, frame): (&Key, Frame),
-    ) -> bool {
+    pub fn order_archived(&mut self, conn: ConnId, (key, frame): (&Key, Frame)) -> bool {
         self.begin_read(conn, (Source::Archive, key.clone(), frame), ARCHIVED_FRAME_BYTES)
     }
 

@@ -141,8 +141,9 @@ impl Recorder {
     /// known, it is kept only while just one camera is saving under its number.
     pub fn record(&mut self, now: Time, call: CallName, camera: Option<CameraId>, unit: Arc<Unit>) {
         let of_number = self.takes.all.range_mut(Key::of_number(&call, unit.header.take));
-        let mut takes = of_number
-            .filter(|(key, take)| take.session.is_some() && (camera.is_none() || camera == key.camera));
+        let mut takes = of_number.filter(|(key, take)| {
+            take.session.is_some() && (camera.is_none() || camera == key.camera)
+        });
         let (Some((key, take)), None) = (takes.next(), takes.next()) else { return };
         let has_frame = take.has(unit.header.frame);
         if let Some(frame) = take.session.as_mut().and_then(|it| it.insert_unit(unit, has_frame)) {
@@ -245,7 +246,9 @@ impl Recorder {
     /// Starts the catalog, once the disk has been read and the members are known.
     fn start_catalog(&mut self, now: Time) {
         let is_ready = |_: &mut _| self.is_loaded && self.peers.has_members;
-        let Some(DiskFacts { is_new, memory }) = self.catalog.disk_facts.take_if(is_ready) else { return };
+        let Some(DiskFacts { is_new, memory }) = self.catalog.disk_facts.take_if(is_ready) else {
+            return;
+        };
         let Member { zone, region, .. } = self.peers.members.me().clone();
         let config = Config {
             relay: self.me.relay,

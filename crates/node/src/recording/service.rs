@@ -76,7 +76,8 @@ pub(crate) fn start(
     let (tell_archive_event, archive_answers) = mailbox(&runner);
     let (tell_reply, replies) = mailbox(&runner);
     let index = store.as_ref().map(Store::index);
-    let archive = archive.map(|it| ArchiveService::start(it, index, tell_archive_event)).transpose()?;
+    let archive =
+        archive.map(|it| ArchiveService::start(it, index, tell_archive_event)).transpose()?;
     let mut disk = Disk::start(store, tell_disk_event)?;
     let (mut quiet_until, mut archive_quiet_until) = (Time(0), Time(0));
     let mut doubt = None;
@@ -107,7 +108,10 @@ pub(crate) fn start(
             let tell = tell_reply.clone();
             match &catalog {
                 Some(catalog) => catalog.ask(request, tell),
-                None => tell(Reply { id: request.id, result: Err(StoreError::Unavailable(NO_CATALOG.into())) }),
+                None => tell(Reply {
+                    id: request.id,
+                    result: Err(StoreError::Unavailable(NO_CATALOG.into())),
+                }),
             }
         }
         let has_stopped = disk.has_stopped(now);
@@ -127,7 +131,9 @@ pub(crate) fn start(
 
 /// A way for other threads to hand the recorder answers, and wake it. None is ever dropped: the
 /// recorder bounds its requests.
-fn mailbox<T: Send>(runner: &Runner<Recorder>) -> (impl Fn(T) + Clone + Send + use<T>, Receiver<T>) {
+fn mailbox<T: Send>(
+    runner: &Runner<Recorder>,
+) -> (impl Fn(T) + Clone + Send + use<T>, Receiver<T>) {
     let ((sender, receiver), handle) = (crossbeam_channel::unbounded(), runner.handle());
     let tell = move |answer| {
         sender.send(answer).ok();

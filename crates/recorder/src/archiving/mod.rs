@@ -124,7 +124,9 @@ impl Archiver {
         match take {
             _ if self.mode == ArchiveMode::Off => Erasure::NoArchive,
             Some(take) if !self.lacks(me, take).tombstone => Erasure::Done,
-            Some(take) if !self.pending.get(&take.manifest().key()).is_some_and(has_failed) => Erasure::UnderWay,
+            Some(take) if !self.pending.get(&take.manifest().key()).is_some_and(has_failed) => {
+                Erasure::UnderWay
+            }
             _ => Erasure::Failed,
         }
     }
@@ -137,7 +139,11 @@ impl Archiver {
     }
 
     /// Takes in what the archive has of such a take. Returns its final manifest, if that is there.
-    pub fn on_found(&mut self, key: &Key, found: Result<Option<Box<Manifest>>, String>) -> Option<Manifest> {
+    pub fn on_found(
+        &mut self,
+        key: &Key,
+        found: Result<Option<Box<Manifest>>, String>,
+    ) -> Option<Manifest> {
         let may_go_on = self.mode == ArchiveMode::Durable && !self.uploading.contains_key(key);
         let Some(found) = found.ok().filter(|_| may_go_on) else {
             self.retirements.abandon(key);
@@ -159,7 +165,9 @@ impl Archiver {
         if !reaches_catalog {
             self.catalog_missed_at = now;
         }
-        let is_due = |(at, _): &mut (Time, _)| now - self.catalog_missed_at.max(*at) > params().forget_archived_after;
+        let is_due = |(at, _): &mut (Time, _)| {
+            now - self.catalog_missed_at.max(*at) > params().forget_archived_after
+        };
         if let Some((_, key)) = self.finished.pop_front_if(is_due)
             && self.is_finished(takes.get(&key))
         {
@@ -168,7 +176,8 @@ impl Archiver {
     }
 
     fn is_finished(&self, take: Option<&TakeState>) -> bool {
-        self.mode == ArchiveMode::Durable && take.is_some_and(|it| it.manifest().is_wholly_archived())
+        self.mode == ArchiveMode::Durable
+            && take.is_some_and(|it| it.manifest().is_wholly_archived())
     }
 
     /// An error of the archive's that has not passed.
@@ -244,8 +253,7 @@ impl Archiver {
         let is_urgent = lacks.tombstone || lacks.reopening || self.is_flushing;
         let goes_first = progress.has_turn || is_urgent || self.mode == ArchiveMode::Mirror;
         let turn = if goes_first { 0 } else { rank(manifest, me) };
-        if has_room
-            && now >= progress.retry_at.max(since + params().archive_takeover * turn as f64)
+        if has_room && now >= progress.retry_at.max(since + params().archive_takeover * turn as f64)
         {
             let mut whole = Box::new(manifest.clone());
             self.uploading.insert(key.clone(), frames.clone());
@@ -291,8 +299,7 @@ impl Archiver {
     ) {
         self.uploading.remove(key);
         self.requests.extend(self.retirements.on_stored(key));
-        let (Some(progress), Some(take)) = (self.pending.get_mut(key), takes.get(key))
-        else {
+        let (Some(progress), Some(take)) = (self.pending.get_mut(key), takes.get(key)) else {
             return;
         };
         progress.upload_error = outcome.as_ref().err().cloned();
@@ -387,12 +394,9 @@ impl Archiver {
             let stretch = stretch_frames(take.manifest());
             let end = (first / stretch).saturating_add(STRETCHES_PER_CHECK).saturating_mul(stretch);
             let sought = frames.before(end);
-            self.requests.push(
-                ArchiveRequest::Check(key.clone(), sought.clone()),
-            );
+            self.requests.push(ArchiveRequest::Check(key.clone(), sought.clone()));
             self.checking.insert(key, sought);
         }
         true
     }
 }
-

@@ -11,8 +11,8 @@ use std::fmt;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::units::Time;
 
-use crate::params::params;
 use crate::archive::{ArchiveMode, Survey};
+use crate::params::params;
 
 /// What a relay has found out about its archive.
 #[derive(Debug, Default)]

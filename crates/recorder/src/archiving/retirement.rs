@@ -59,7 +59,11 @@ impl Retirements {
         self.0.insert(key.clone(), (last.clone(), true));
         Some(Step::Store(match last.deleted {
             true => ArchiveRequest::Erase(last),
-            false => ArchiveRequest::Upload(Upload { key: key.clone(), manifest: Some(last), frames: 0..0 }),
+            false => ArchiveRequest::Upload(Upload {
+                key: key.clone(),
+                manifest: Some(last),
+                frames: 0..0,
+            }),
         }))
     }
 }

@@ -75,7 +75,11 @@ impl Camera<'_> {
     }
 
     /// Counts the frames as held twice that the receipts prove, and has them entered in the catalog.
-    pub fn on_commit(&mut self, keys: &dyn Authority, mut held: Vec<HeldTwice>) -> Result<(), Refusal> {
+    pub fn on_commit(
+        &mut self,
+        keys: &dyn Authority,
+        mut held: Vec<HeldTwice>,
+    ) -> Result<(), Refusal> {
         if held.len() > HeldTwice::MAX_PER_COMMIT {
             return Err(misbehaved("that commit has too many parts"));
         }
@@ -98,7 +102,8 @@ impl Camera<'_> {
 
     fn commit(&mut self) -> Option<()> {
         let take = self.takes.all.get_mut(&self.key)?;
-        let is_ingest = matches!(take.manifest().pair.relays[..], [first, _] if first == self.takes.me);
+        let is_ingest =
+            matches!(take.manifest().pair.relays[..], [first, _] if first == self.takes.me);
         if take.session.as_mut()?.confirmation.is_due(self.now, is_ingest) {
             let asked = &take.session.as_ref()?.confirmation;
             self.catalog.ask()?.commit(self.now, take.manifest(), &asked.held, asked.began);

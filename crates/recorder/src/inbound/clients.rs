@@ -10,7 +10,7 @@ use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::recording::{Key, RecorderHello};
 use panorelay_proto::unit::Frame;
 
-use super::outbox::{Outbox, Source};
+use crate::outbox::{Outbox, Source};
 
 /// The most connections with one right over one call. Each may hold a message of 1 MiB.
 const MAX_CONNECTIONS: usize = 256;

@@ -103,7 +103,12 @@ impl Connection {
         self.review_at = now + REVIEW_INTERVAL;
         let why = access::withdrawal(authority, self.hello.as_ref()?, *right, call)?;
         // After a change of keys a camera or a relay has something newer to dial again with.
-        let may_redial = matches!(right, Right::Publish | Right::Peer) && why != Withdrawal::Revoked;
-        Some(if may_redial { Expiry::Silent } else { Expiry::Refused(Refusal::new(Reason::Denied, why)) })
+        let may_redial =
+            matches!(right, Right::Publish | Right::Peer) && why != Withdrawal::Revoked;
+        Some(if may_redial {
+            Expiry::Silent
+        } else {
+            Expiry::Refused(Refusal::new(Reason::Denied, why))
+        })
     }
 }

@@ -89,14 +89,27 @@ impl Listings {
     }
 
     /// Queues a listing whose right has been checked.
-    pub fn begin(&mut self, conn: ConnId, hello: RecorderHello, request: ListRequest) -> Result<(), Refusal> {
+    pub fn begin(
+        &mut self,
+        conn: ConnId,
+        hello: RecorderHello,
+        request: ListRequest,
+    ) -> Result<(), Refusal> {
         if self.has(conn) {
             return Err(misbehaved("one listing at a time"));
         }
         let stage = if request.limit == Some(0) { Stage::Ended } else { Stage::Due };
         let checked = request.call.clone().map(|call| (call, true));
         let (found, outcome) = Default::default();
-        self.queue.push_back(PendingListing { conn, hello, request, stage, found, outcome, checked });
+        self.queue.push_back(PendingListing {
+            conn,
+            hello,
+            request,
+            stage,
+            found,
+            outcome,
+            checked,
+        });
         Ok(())
     }
 
@@ -116,9 +129,16 @@ impl Listings {
     }
 
     /// Takes in the archive's answer.
-    pub fn on_archive(&mut self, conn: ConnId, listed: Result<ArchivedTakes, String>, report: ArchiveReport) {
+    pub fn on_archive(
+        &mut self,
+        conn: ConnId,
+        listed: Result<ArchivedTakes, String>,
+        report: ArchiveReport,
+    ) {
         self.archive_listings -= 1;
-        let Some(listing) = self.queue.iter_mut().find(|listing| listing.conn == conn) else { return };
+        let Some(listing) = self.queue.iter_mut().find(|listing| listing.conn == conn) else {
+            return;
+        };
         let report = listing.outcome.archive.insert(report);
         match listed {
             Ok(ArchivedTakes { manifests, damaged, next }) => {
@@ -163,15 +183,23 @@ impl Listings {
                 let (takes, next) = page_of_disk(sources.takes, call.as_ref(), after, limit);
                 listing.add_page(takes, next);
             }
-            ListSource::Archive if sources.archiver.mode == ArchiveMode::Off => listing.stage = Stage::Ended,
+            ListSource::Archive if sources.archiver.mode == ArchiveMode::Off => {
+                listing.stage = Stage::Ended
+            }
             ListSource::Archive if self.archive_listings < MAX_ARCHIVE_LISTINGS => {
                 self.archive_listings += 1;
-                sources.archiver.requests.push(ArchiveRequest::List(listing.conn, listing.request.clone()));
+                sources
+                    .archiver
+                    .requests
+                    .push(ArchiveRequest::List(listing.conn, listing.request.clone()));
                 listing.stage = Stage::AskedArchive;
             }
             ListSource::Catalog if self.catalog_queries.len() < 4 * MAX_ARCHIVE_LISTINGS => {
-                let Some(catalog) = sources.catalog.ask() else { return listing.fail(NOT_STARTED.into()) };
-                let query = catalog.list(sources.now, call.map_or(Scope::All, Scope::Call), after, limit);
+                let Some(catalog) = sources.catalog.ask() else {
+                    return listing.fail(NOT_STARTED.into());
+                };
+                let query =
+                    catalog.list(sources.now, call.map_or(Scope::All, Scope::Call), after, limit);
                 self.catalog_queries.insert(query);
                 listing.stage = Stage::AskedCatalog(query);
             }
@@ -198,7 +226,8 @@ impl PendingListing {
 
     fn may_read(&mut self, authority: &dyn Authority, call: &CallName) -> bool {
         self.checked.take_if(|(checked, _)| checked != call);
-        let check = || (call.clone(), access::check(authority, &self.hello, Right::Read, call).is_ok());
+        let check =
+            || (call.clone(), access::check(authority, &self.hello, Right::Read, call).is_ok());
         self.checked.get_or_insert_with(check).1
     }
 
@@ -220,10 +249,13 @@ impl PendingListing {
             relay: sources.takes.me,
             members: sources.members.to_vec(),
             wall_clock_ms: sources.wall_clock_ms,
-            hides_takes: self.request.source == ListSource::Disk && sources.takes.unread.hides_takes,
+            hides_takes: self.request.source == ListSource::Disk
+                && sources.takes.unread.hides_takes,
             ..std::mem::take(&mut self.outcome)
         };
-        outcome.with_archive.extend((sources.archiver.mode != ArchiveMode::Off).then_some(outcome.relay));
+        outcome
+            .with_archive
+            .extend((sources.archiver.mode != ArchiveMode::Off).then_some(outcome.relay));
         if let Some(ArchiveReport { damaged, .. }) = &mut outcome.archive {
             damaged.retain(|key| self.may_read(sources.authority, &key.call));
             damaged.truncate(ArchiveReport::MAX_DAMAGED);
@@ -246,7 +278,8 @@ fn page_of_disk(
     };
     let rest = takes.all.range((start, Bound::Unbounded));
     let mut rest = rest.take_while(|(key, _)| call.is_none_or(|call| *call == key.call));
-    let page = Vec::from_iter(rest.by_ref().take(limit).map(|(key, take)| on_disk(takes, key, take)));
+    let page =
+        Vec::from_iter(rest.by_ref().take(limit).map(|(key, take)| on_disk(takes, key, take)));
     let next = rest.next().and(page.last()).map(|last| last.manifest.key());
     (page, next)
 }
@@ -256,7 +289,9 @@ fn on_disk(takes: &Takes, key: &Key, take: &TakeState) -> Found {
     let uncertainty = Uncertainty {
         has_more: take.held.run_count() > FrameSet::MAX_RUNS || takes.has_more(key),
         is_doubtful: takes.unread.doubtful.contains(key),
-        unconfirmed: unconfirmed.map(|it| it.without(&take.held).within_limit()).unwrap_or_default(),
+        unconfirmed: unconfirmed
+            .map(|it| it.without(&take.held).within_limit())
+            .unwrap_or_default(),
     };
     let (disk, frames) = (takes.disk.unwrap_or_default(), take.held.clone().within_limit());
     let copies = vec![Holding { relay: takes.me, disk, frames }];

@@ -178,7 +178,9 @@ impl Server<'_> {
             ensure(manifest.is_valid() && levels.is_valid(), "that manifest is not valid")?;
             self.admit_camera(conn, manifest)?;
         }
-        let Some(key) = self.inbound.connections[&conn].follows.first().cloned() else { return Ok(()) };
+        let Some(key) = self.inbound.connections[&conn].follows.first().cloned() else {
+            return Ok(());
+        };
         let (now, wall_clock_ms) = (self.now, self.wall_clock_ms);
         let (takes, catalog) = (&mut *self.takes, &mut *self.catalog);
         let mut camera = Camera { now, wall_clock_ms, conn, key: key.clone(), takes, catalog };
@@ -281,7 +283,8 @@ impl Server<'_> {
     pub fn send_heartbeats(&mut self) {
         for conn in Vec::from_iter(self.inbound.connections.keys().copied()) {
             let connection = served(&mut self.inbound.connections, conn);
-            let (right, has_spoken) = (connection.right(), std::mem::take(&mut connection.has_spoken));
+            let (right, has_spoken) =
+                (connection.right(), std::mem::take(&mut connection.has_spoken));
             match (connection.review(self.now, self.authority), right) {
                 (Some(Expiry::Refused(refusal)), _) => self.refuse(conn, refusal),
                 (Some(Expiry::Silent), _) => self.close(conn),
@@ -337,7 +340,10 @@ impl Server<'_> {
 
     fn reads(&mut self) -> (Reads<'_>, &mut dyn Net) {
         let clients = &mut self.inbound.clients;
-        (Reads { clients, takes: self.takes, archiver: self.archiver, outbox: self.outbox }, self.net)
+        (
+            Reads { clients, takes: self.takes, archiver: self.archiver, outbox: self.outbox },
+            self.net,
+        )
     }
 
     pub fn refuse(&mut self, conn: ConnId, refusal: Refusal) {

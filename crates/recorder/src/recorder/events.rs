@@ -95,7 +95,9 @@ impl Recorder {
                 self.inbound.listings.on_archive(conn, listed, self.archiver.report(self.me.relay));
                 self.server(now, net).advance_listings();
             }
-            ArchiveEvent::Read(key, _, Some(whole)) => self.outbox.on_read(Source::Archive, &key, &whole),
+            ArchiveEvent::Read(key, _, Some(whole)) => {
+                self.outbox.on_read(Source::Archive, &key, &whole)
+            }
             ArchiveEvent::Read(key, frame, None) => {
                 self.on_unreadable(now, Source::Archive, (&key, frame), net)
             }
@@ -119,13 +121,17 @@ impl Recorder {
     fn on_catalog(&mut self, now: Time, event: CatalogEvent, net: &mut dyn Net) {
         match event {
             CatalogEvent::Saved { key, frames, ended } => {
-                if let Some(session) = self.takes.all.get_mut(&key).and_then(|it| it.session.as_mut()) {
+                if let Some(session) =
+                    self.takes.all.get_mut(&key).and_then(|it| it.session.as_mut())
+                {
                     session.confirmation.on_saved(&frames);
                     RecorderMessage::Saved { frames, ended }.send(session.conn, net);
                 }
             }
             CatalogEvent::TooLarge(key) => {
-                if let Some(conn) = self.takes.get(&key).and_then(|it| Some(it.session.as_ref()?.conn)) {
+                if let Some(conn) =
+                    self.takes.get(&key).and_then(|it| Some(it.session.as_ref()?.conn))
+                {
                     let why = "this take has too many gaps for the catalog: begin a new one";
                     self.server(now, net).refuse(conn, Refusal::new(Reason::Full, why));
                 }
@@ -138,7 +144,9 @@ impl Recorder {
                 self.takes.stale.insert(manifest.key());
             }
             CatalogEvent::Retire(manifest) => self.archiver.retire(manifest),
-            CatalogEvent::Remember(memory) => self.takes.requests.push(DiskRequest::Remember(memory)),
+            CatalogEvent::Remember(memory) => {
+                self.takes.requests.push(DiskRequest::Remember(memory))
+            }
             CatalogEvent::Listed(query, page) => {
                 self.inbound.listings.on_catalog(query, page);
                 self.server(now, net).advance_listings();

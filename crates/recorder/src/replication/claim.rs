@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
-use crate::outbox::Outbox;
 use super::queue::{Class, ReplicationJob, ReplicationQueue, hopeless_time};
+use crate::outbox::Outbox;
 use crate::params::params;
 
 /// The egress that a recorder is taking from live tiles.

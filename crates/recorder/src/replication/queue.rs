@@ -60,7 +60,12 @@ pub(crate) struct ReplicationJob {
 }
 
 impl ReplicationJob {
-    pub fn new((take, comparison): (&TakeState, &Comparison), class: Class, to: RelayId, frames: FrameSet) -> Self {
+    pub fn new(
+        (take, comparison): (&TakeState, &Comparison),
+        class: Class,
+        to: RelayId,
+        frames: FrameSet,
+    ) -> Self {
         // A rescue takes in any unsaved frames that lie between saved ones. Those can wait.
         let chains_end = if class == Class::Rescue { take.manifest().settled } else { Frame::MAX };
         Self {
@@ -102,7 +107,8 @@ impl ReplicationJob {
         let (conn, window) = peers.window(self.to).filter(|(_, it)| it.has_room(most_bytes))?;
         let (key, bytes) = (&self.key, self.frame_bytes);
         let take = takes.all.get_mut(key)?;
-        let frame = self.order(outbox.rate()).find(|&frame| window.insert(now, key, frame, bytes))?;
+        let frame =
+            self.order(outbox.rate()).find(|&frame| window.insert(now, key, frame, bytes))?;
         let read = outbox.order(conn, (key, frame), bytes);
         match take.session.as_ref().and_then(|session| session.recent(frame)) {
             Some(whole) => outbox.on_read(Source::Disk, key, whole),

@@ -64,7 +64,8 @@ impl<'a> Planner<'a> {
     /// answered within a heartbeat counts for nothing: asking in vain costs only uplink.
     pub fn wanted(&self) -> Wanted {
         let take = self.take;
-        if take.session.as_ref().is_none_or(|it| self.now - it.since < params().heartbeat_interval) {
+        if take.session.as_ref().is_none_or(|it| self.now - it.since < params().heartbeat_interval)
+        {
             return Wanted::default();
         }
         let mut lost = take.claimed().without(&take.held).without(&take.coming);
@@ -115,10 +116,13 @@ impl<'a> Planner<'a> {
     /// The other home sends them too, but it has just taken on a failed relay's viewers and the live path.
     fn supply_chains(&mut self) {
         let (pair, me) = (self.pair(), self.me);
-        for home in self.replicas.iter().filter(|it| pair.contains(&it.relay) && !pair.contains(&me)) {
+        for home in
+            self.replicas.iter().filter(|it| pair.contains(&it.relay) && !pair.contains(&me))
+        {
             let Some(from) = home.lacks_chains_from else { continue };
             let mut frames = self.take.held.since(from).without(&home.has);
-            let before = self.replicas.iter().filter(|it| it.relay < me && !pair.contains(&it.relay));
+            let before =
+                self.replicas.iter().filter(|it| it.relay < me && !pair.contains(&it.relay));
             // The home that has failed is among them, and has yet to time out.
             for other in before.filter(|it| self.peers.is_heard(self.now, it.relay)) {
                 frames = frames.without(&other.held);
@@ -163,13 +167,15 @@ impl<'a> Planner<'a> {
         let rank = |&relay: &RelayId| (Some(&relay) == self.pair().first(), relay);
         let other = others.iter().copied().min_by_key(rank)?;
         let is_helping = rank(&other) < rank(&self.me);
-        let exposed_bytes = if others.len() == 1 { frames.len() * self.take.frame_bytes } else { 0 };
+        let exposed_bytes =
+            if others.len() == 1 { frames.len() * self.take.frame_bytes } else { 0 };
         *self.queue.shared_bytes.entry(other).or_default() += exposed_bytes;
         if is_helping {
             // Those that the camera keeps can wait longest.
             let kept = MAX_KEPT_BYTES / self.take.frame_bytes.max(1);
             let lately = params().overdue_after / self.take.manifest().take.frame_interval();
-            let older = |age: usize| frames.before(self.take.held.end().saturating_sub(age as Frame));
+            let older =
+                |age: usize| frames.before(self.take.held.end().saturating_sub(age as Frame));
             frames = [kept, lately as usize].map(older).into_iter().find(|it| !it.is_empty())?;
         }
         let to = self.target(&holders, lack)?;

@@ -26,7 +26,8 @@ impl Confirmation {
     pub fn is_due(&mut self, now: Time, is_ingest: bool) -> bool {
         let first = self.held.iter().filter_map(|part| part.frames.first()).min();
         let first = first.or(self.awaits_end.then_some(Frame::MAX));
-        self.oldest = first.map(|first| self.oldest.filter(|it| it.0 == first).unwrap_or((first, now)));
+        self.oldest =
+            first.map(|first| self.oldest.filter(|it| it.0 == first).unwrap_or((first, now)));
         self.oldest.is_some_and(|(_, since)| !is_ingest || now - since >= params().commit_takeover)
     }
 

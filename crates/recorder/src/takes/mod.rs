@@ -148,7 +148,8 @@ impl Takes {
     /// Takes in what the disk cannot read at present.
     pub fn set_unread(&mut self, unread: Unread) {
         let changed = self.unread.takes.symmetric_difference(&unread.takes);
-        let newly_unproven = unread.unproven.keys().filter(|it| !self.unread.unproven.contains_key(it));
+        let newly_unproven =
+            unread.unproven.keys().filter(|it| !self.unread.unproven.contains_key(it));
         for key in changed.chain(newly_unproven) {
             self.stale.insert(key.clone());
             self.unreported.insert(key.clone());
@@ -212,7 +213,8 @@ impl Takes {
 
     /// Removes a take's manifest from the disk, unless the take has frames here or is in use.
     pub fn forget(&mut self, key: &Key) {
-        let is_unused = |it: &TakeState| !it.has_frames() && !it.is_busy() && it.followers.is_empty();
+        let is_unused =
+            |it: &TakeState| !it.has_frames() && !it.is_busy() && it.followers.is_empty();
         if self.get(key).is_some_and(is_unused) && !self.has_more(key) {
             self.all.remove(key);
             self.tombstones.remove(key);
@@ -327,7 +329,9 @@ impl Takes {
         self.active.extend(stale.iter().cloned());
         let keys = Vec::from_iter(self.active.iter().cloned());
         for key in &keys {
-            let Some(unreadable) = self.get(key).map(|it| self.unreadable(key, it)) else { continue };
+            let Some(unreadable) = self.get(key).map(|it| self.unreadable(key, it)) else {
+                continue;
+            };
             let take = self.all.get_mut(key).expect("it was just there");
             take.unreadable = unreadable;
             if let Some(session) = &mut take.session {
