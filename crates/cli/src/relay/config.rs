@@ -56,7 +56,12 @@ fn check_variables(program: &Command) -> anyhow::Result<()> {
 }
 
 /// Those settings in a `relay`'s file that `command` has too, and that were not `given` otherwise.
-fn read(path: &Path, relay: &Command, command: &Command, given: &ArgMatches) -> anyhow::Result<Vec<OsString>> {
+fn read(
+    path: &Path,
+    relay: &Command,
+    command: &Command,
+    given: &ArgMatches,
+) -> anyhow::Result<Vec<OsString>> {
     let text = fs::read_to_string(path)?;
     let table: Table = text.parse().map_err(|error: toml::de::Error| {
         // The TOML parser's own message would quote the line, which is a secret if this is the
@@ -71,8 +76,8 @@ fn read(path: &Path, relay: &Command, command: &Command, given: &ArgMatches) -> 
             bail!("{key:?} is not a setting: they are named as the flags are (see --help)");
         };
         if command.get_arguments().all(|own| own.get_id() != flag.get_id()) {
- continue;
- }
+            continue;
+        }
         let source = given.value_source(flag.get_id().as_str());
         if source.is_some_and(|source| source != ValueSource::DefaultValue) {
             continue;

@@ -42,7 +42,7 @@ impl Args {
         let (leave, leaving) = oneshot::channel::<()>();
         let mut in_etcd = None;
         if self.store.is_etcd() {
-let last_known = self.members.clone().or(recordings.map(|it| it.join("members.jsonl")));
+            let last_known = self.members.clone().or(recordings.map(|it| it.join("members.jsonl")));
             let membership = Membership::new(self.store.etcd_config(last_known), control);
             in_etcd = Some(runtime.spawn(membership.map_err(bad_input)?.run(leaving)));
         } else if let Some(path) = self.members.clone() {

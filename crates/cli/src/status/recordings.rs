@@ -7,7 +7,10 @@ use panorelay_proto::member::RelayId;
 /// Sentences on what keeps the recordings from being safe, and then the verdict.
 pub fn describe(cluster: &ClusterStatus) -> (Vec<String>, &'static str) {
     let Some(catalog) = &cluster.catalog else {
-        return (Vec::new(), "The relay that answered has no catalog, so it knows of no recordings.");
+        return (
+            Vec::new(),
+            "The relay that answered has no catalog, so it knows of no recordings.",
+        );
     };
     let verdict = match cluster.recordings_are_safe {
         true => "Recordings are safe: every saved frame has all its copies.",

@@ -106,12 +106,19 @@ impl Site {
     }
 
     fn administer(&self, task: &str) {
-        let output =
-            self.run(&format!("catalog {task} --etcd {} {}", self.etcd.url(), self.etcd.arguments()));
+        let output = self.run(&format!(
+            "catalog {task} --etcd {} {}",
+            self.etcd.url(),
+            self.etcd.arguments()
+        ));
         assert!(output.status.success(), "{output:?}");
     }
 
-    fn each(&mut self, relays: [usize; 2], act: fn(&mut LocalCluster, usize) -> std::io::Result<()>) {
+    fn each(
+        &mut self,
+        relays: [usize; 2],
+        act: fn(&mut LocalCluster, usize) -> std::io::Result<()>,
+    ) {
         relays.into_iter().for_each(|relay| act(&mut self.cluster, relay).unwrap());
     }
 }

@@ -162,7 +162,9 @@ impl Membership {
 
     async fn register(&mut self) -> Result<(), EtcdError> {
         let this = self.relay.member();
-        let elsewhere = |other: &&Member| !other.is_gone() && other.endpoint(0).address != this.endpoint(0).address;
+        let elsewhere = |other: &&Member| {
+            !other.is_gone() && other.endpoint(0).address != this.endpoint(0).address
+        };
         if let Some(other) = self.list.present(this.id).filter(elsewhere) {
             let (id, address) = (this.id, other.endpoint(0).address);
             return Err(EtcdError(format!("the relay at {address} has the number {id} already")));

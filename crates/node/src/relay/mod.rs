@@ -35,7 +35,7 @@ use self::event_log::EventLog;
 use crate::clock;
 use crate::http::{self, Page};
 use crate::keys::Keys;
-use crate::recording::{self, Archive, HostMemory, Store};
+use crate::recording::{self, Archive, Store};
 use crate::runner::{Handle, Running};
 use crate::socket::Socket;
 use crate::store::StoreClient;
@@ -115,12 +115,12 @@ impl Relay {
 
         let transport = Config::server(identity.clone(), trust.clone());
         let transport = if keys.is_some() { transport } else { transport.for_local_pages() };
-        let (authority, store) = (authority(&keys), settings.store.map(|it| it.of(member.id)));
-        let memory = store.as_ref().map(|it| HostMemory::of(it.folder(), member.id));
+        let (authority, store) = (authority(&keys), settings.store);
         let file = store.as_ref().map(|it| it.folder().join(decisions::FILE));
         let decisions = file.or(settings.decisions).map(DecisionFile::open).transpose()?;
         let turns = metrics::turns();
-        let mut recorder = Recorder::new(crate::clock::now(), &member, authority.clone());
+        let mut recorder =
+            Recorder::new(crate::clock::now(), &member, authority.clone(), fastrand::u64(..));
         recorder.set_redundancy(settings.redundancy);
         let archive = settings.archive;
         recorder.set_archive(archive.as_ref().map_or(ArchiveMode::Off, |_| ArchiveMode::Mirror));
@@ -131,6 +131,7 @@ impl Relay {
             &transport,
             store,
             archive,
+            settings.catalog.clone(),
             egress.clone(),
         )?;
         let (_event_log, events) = EventLog::start()?;
@@ -152,7 +153,7 @@ impl Relay {
             shards: threads.iter().map(|thread| Handle::clone(thread)).collect(),
             recorder: Handle::clone(&recorder),
             tap: outputs.tap.clone(),
-            memory,
+            catalog: settings.catalog.clone(),
             identity,
             trust,
             keys,
@@ -225,7 +226,6 @@ mod tests {
     use panorelay_proto::units::Rate;
 
     use super::*;
-    use crate::etcd::Listed;
 
     fn start() -> Relay {
         let listen = [127, 0, 0, 1].into();
@@ -249,17 +249,6 @@ mod tests {
             sync_log: None,
         };
         Relay::start(settings).unwrap()
-    }
-
-    #[test]
-    fn a_relay_that_tells_etcd_that_it_has_stopped_recording_takes_no_frames() {
-        let relay = start();
-        let has_left = || {
-            let status = relay.control.recorder.ask(|_, recorder, _| recorder.status());
-            status.unwrap().refusal.is_some_and(|why| why.contains("has left"))
-        };
-        assert!(!has_left());
-        assert!(Listed::stop_recording(&*relay.control) && has_left());
     }
 
     #[test]

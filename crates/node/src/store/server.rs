@@ -45,8 +45,7 @@ impl StoreServer {
         crate::private::folder(&folder.path);
         let lock = File::create(folder.path.join("catalog.lock"))?;
         lock.try_lock()?;
-        let database =
-            Database::open(folder.path.join(FILE)).map_err(io::Error::other)?;
+        let database = Database::open(folder.path.join(FILE)).map_err(io::Error::other)?;
         folder.sync()?;
         // Only the holder of the lock listens, so a socket that is there was left by a dead one.
         fs::remove_file(folder.socket()).ok();
