@@ -49,6 +49,8 @@ pub struct Plan {
     pub folder: PathBuf,
     /// How many relays. They are numbered from 0.
     pub relays: usize,
+    /// How many zones they are dealt into, in turn.
+    pub zones: usize,
     /// Shards in each.
     pub threads: usize,
     /// Each one's egress limit.
@@ -71,6 +73,7 @@ impl Plan {
             program,
             folder,
             relays,
+            zones: 1,
             threads: 2,
             egress: Rate::mbps(10_000.0),
             keyed: false,
@@ -194,6 +197,7 @@ impl LocalCluster {
             .args(["--id", &relay.to_string(), "--threads", &plan.threads.to_string()])
             .args(["--egress-mbps", &plan.egress.as_mbps().to_string()])
             .args(["--members".into(), plan.members_file(relay)])
+            .args((plan.zones > 1).then(|| format!("--zone={}", relay % plan.zones)))
             .args(plan.etcd.iter().flat_map(|url| ["--etcd", url]))
             .args(plan.catalog().into_iter().flat_map(|path| ["--catalog".into(), path]))
             .args(["--certificate".into(), plan.certificate_file()])

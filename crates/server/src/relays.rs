@@ -71,7 +71,7 @@ impl Cluster {
     /// The recordings, by a token of the present key.
     pub fn recordings(&self) -> Recordings {
         let token = self.keys.issue(None, &[Right::Administer], OWN_TOKEN_LIFE);
-        Recordings { entries: self.entries.clone(), trust: self.trust.clone(), token }
+        Recordings::new(self.entries.clone(), self.trust.clone(), token)
     }
 }
 

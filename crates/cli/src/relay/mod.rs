@@ -342,6 +342,9 @@ pub fn run(args: Args) -> Outcome {
         Some([take, more @ ..]) => Some(format!("all of {take}, or of {} more takes", more.len())),
         None => args.recordings.as_ref().map(|_| "its recordings".into()),
     };
+    if handover.is_some_and(|it| !it.is_released) {
+        tracing::warn!("the catalog still counts on this relay's disk");
+    }
     if !is_archived.get() {
         tracing::warn!("{UNARCHIVED}");
     }

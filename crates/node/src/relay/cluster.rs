@@ -50,7 +50,7 @@ pub struct ClusterStatus {
 pub enum Health {
     /// It answers and takes new work.
     Ready,
-    /// It takes calls, but is still reading its recordings and saves nothing yet.
+    /// It takes calls, but has yet to read its recordings or to tell the catalog of them.
     Starting,
     /// It is sending everyone away.
     Draining,
@@ -234,7 +234,10 @@ impl RelayLine {
     }
 
     fn answering(status: &RelayStatus) -> Self {
-        let health = match (status.member.draining, status.recorder.is_loading) {
+        let recorder = &status.recorder;
+        let is_starting =
+            recorder.is_loading || (recorder.catalog.is_some() && !recorder.is_registered);
+        let health = match (status.member.draining, is_starting) {
             (true, _) => Health::Draining,
             (false, true) => Health::Starting,
             (false, false) => Health::Ready,

@@ -17,7 +17,6 @@ use std::sync::Arc;
 pub use cluster::{CallLine, ClusterStatus, Health, LoneCopy, RelayLine};
 pub use control::Control;
 use control::authority;
-pub(crate) use members::write_member_lines;
 pub use members::{MembersError, parse_member, read_members, write_members};
 
 use panorelay_proto::member::{Member, Web};
@@ -115,7 +114,7 @@ impl Relay {
 
         let transport = Config::server(identity.clone(), trust.clone());
         let transport = if keys.is_some() { transport } else { transport.for_local_pages() };
-        let (authority, store) = (authority(&keys), settings.store);
+        let (authority, store) = (authority(&keys), settings.store.map(|it| it.of(member.id)));
         let file = store.as_ref().map(|it| it.folder().join(decisions::FILE));
         let decisions = file.or(settings.decisions).map(DecisionFile::open).transpose()?;
         let turns = metrics::turns();

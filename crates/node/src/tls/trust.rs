@@ -67,7 +67,8 @@ impl Trust {
             }
             Message::Migrate(migration) => std::slice::from_ref(&migration.endpoint),
             Message::Recording(message) => {
-                if let RecorderMessage::Listed { members, .. } = &**message {
+                if let RecorderMessage::Listed(listed) = &**message {
+                    let members = &listed.members;
                     members.iter().for_each(|it| self.learn_of(it.id, it.web.as_ref()));
                 }
                 return;
