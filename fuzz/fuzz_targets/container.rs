@@ -5,10 +5,8 @@
 
 #[path = "../../crates/media/src/input/push/clock.rs"]
 mod clock;
-#[path = "../../crates/media/src/input/push/flv.rs"]
-mod flv;
-#[path = "../../crates/media/src/input/push/mpegts.rs"]
-mod mpegts;
+#[path = "../../crates/media/src/input/demux/mod.rs"]
+mod demux;
 #[path = "../../crates/media/src/input/push/nudge.rs"]
 mod nudge;
 #[path = "../../crates/media/src/input/push/piece.rs"]
@@ -23,8 +21,6 @@ mod smooth;
 mod spread;
 #[path = "../../crates/media/src/input/push/stall.rs"]
 mod stall;
-#[path = "../../crates/media/src/input/push/starts.rs"]
-mod starts;
 #[path = "../../crates/media/src/input/push/tempo.rs"]
 mod tempo;
 #[path = "../../crates/media/src/input/push/window.rs"]
@@ -33,9 +29,12 @@ mod window;
 use std::io::{Cursor, Read};
 
 use arbitrary::Arbitrary;
+use demux::{Codec, Container, Kind};
 use panorelay_fuzz::{Splice, bounded};
-use piece::{Codec, Container, Demuxer, Kind};
 use window::Window;
+
+// The modules above know this one by that name.
+use crate as input;
 
 /// Some packets of one track, at even steps.
 #[derive(Arbitrary, Debug)]
@@ -66,10 +65,8 @@ libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<Splice>, Vec<Run>)| {
     let (is_flv, cut, splices, runs) = input;
     let codec = |id| Codec { id, setup: Vec::new() };
     let (container, mut bytes) = match is_flv {
-        true => (Container::Flv, flv::Flv::default().header(&codec(7), None)),
-        false => {
-            (Container::MpegTs, mpegts::MpegTs::default().header(&codec(27), Some(&codec(15))))
-        }
+        true => (Container::Flv, vec![0; 13]),
+        false => (Container::MpegTs, Container::MpegTs.header(&codec(27), Some(&codec(15)))),
     };
     let mut clocks = [0; 2];
     for run in runs.iter().take(64) {
@@ -89,7 +86,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<Splice>, Vec<Run>)| {
         window.span_s();
         let last = window.times(Kind::Picture).next_back();
         if let Some(last) = last {
-            window.replay().inspect(|(start, _)| _ = mpegts::has_whole_frames(start));
+            window.replay().inspect(|(start, _)| _ = container.needs_no_parser(start));
             window.forget_before(last);
         }
     });

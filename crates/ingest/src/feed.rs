@@ -105,9 +105,9 @@ impl Stream {
         probe: impl FnOnce() -> Result<(Push, Grant), Failure>,
     ) -> Option<Self> {
         let open = || {
-            let (push, grant) = probe()?;
-            let mut input = push.decode(grant.fps).map_err(unusable)?;
-            input.check_lenses(registry.config.tiling.fisheye_fov_deg).map_err(unusable)?;
+            let (mut push, grant) = probe()?;
+            push.set_lenses(registry.config.tiling.fisheye_fov_deg);
+            let input = push.decode(grant.fps).map_err(unusable)?;
             Ok::<_, Failure>((input, grant))
         };
         let opened = std::thread::scope(|scope| {

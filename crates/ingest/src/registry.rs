@@ -146,13 +146,16 @@ impl Registry {
         };
         // Made first, so that keys which change meanwhile cannot vouch for it.
         let mut admission = Admission::new(key, &*self.config.keys);
+        // Held while the call is checked, so that no camera slips in between a withdrawal and `end`.
+        let mut state = self.state.lock();
         let key = match StreamKey::verify(key, &*self.config.keys) {
-            Ok(key) if (self.config.is_revoked)(&key.call) => Err("the call has been deleted"),
+            Ok(key) if (self.config.is_revoked)(&key.call) => {
+                Err("the call has been deleted, or ended until it is opened again")
+            }
             verdict => verdict,
         };
         admission.record = key.as_ref().is_ok_and(|key| key.record);
         let (writer, connection) = connection::pair(container, admission);
-        let mut state = self.state.lock();
         match key.map_err(Refusal::Key).and_then(|key| self.join(&mut state, key, connection)) {
             Ok(call) => {
                 tracing::info!(%call, %peer, protocol = label, "camera connected");

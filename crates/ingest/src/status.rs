@@ -41,6 +41,10 @@ pub struct CallStatus {
     pub saved: Option<u64>,
     /// Pictures that arrived and are in no frame, other than those of a frame rate that is thinned.
     pub dropped: u64,
+    /// How many seconds of stream have arrived and are not yet published live.
+    pub behind_s: f64,
+    /// The latest faults of the camera's timestamps, for people, oldest first.
+    pub jumps: Vec<String>,
     /// The latest thing that went wrong, for people, until it is put right.
     pub problem: Option<String>,
 }

@@ -15,15 +15,9 @@ pub enum Error {
     /// The input is not a whole sphere.
     #[error(
         "the input is {0}, but a 360-degree picture is twice as wide as it is high: \
-         set the camera to stitched, equirectangular, monoscopic output"
+         set the camera to stitched, equirectangular output, or have the stream state a 2:1 aspect"
     )]
     NotEquirectangular(crate::Size),
-    /// The input is two fisheye circles.
-    #[error(
-        "the input is dual fisheye, not stitched: set the camera to stitched, equirectangular \
-         output, or have it stitched here with --fisheye-fov"
-    )]
-    DualFisheye,
     /// The input gave no picture for too long.
     #[error("the input has given no picture for {} s: giving up", .0.as_secs())]
     Stalled(std::time::Duration),

@@ -32,7 +32,7 @@ impl Ffmpeg {
     /// The start of a command line of any of ffmpeg's programs.
     pub fn command_of(program: &str) -> Command {
         let mut command = Command::new(program);
-        command.args(["-loglevel", "error"]).stderr(std::process::Stdio::piped());
+        command.args(["-loglevel", "level+error"]).stderr(std::process::Stdio::piped());
         // Debian's ffmpeg may load OpenBLAS, whose idle threads would use up a limit of memory.
         command.env("OPENBLAS_NUM_THREADS", "1");
         // Ctrl-C is for us, who then end ffmpeg.
@@ -50,22 +50,35 @@ impl Ffmpeg {
     }
 
     pub fn spawn(command: &mut Command) -> Result<Self, Error> {
+        Self::spawn_logged(command, |_| ())
+    }
+
+    /// Like `spawn`, and has another thread give `read` each line of the log.
+    pub fn spawn_logged(
+        command: &mut Command,
+        mut read: impl FnMut(&str) + Send + 'static,
+    ) -> Result<Self, Error> {
         let mut child = child::spawn(command).map_err(|error| match error.kind() {
             ErrorKind::NotFound => Error::NoFfmpeg,
             _ => Error::Ffmpeg(error.to_string()),
         })?;
         let stderr = BufReader::new(child.stderr.take().expect("piped by `command`"));
-        let complaints = Arc::<Mutex<VecDeque<_>>>::default();
+        let complaints = Arc::<Mutex<VecDeque<String>>>::default();
         let lacks_memory = Arc::<AtomicBool>::default();
         let (kept, has_lacked) = (complaints.clone(), lacks_memory.clone());
         let listener = thread::spawn(move || {
             for line in stderr.split(b'\n').map_while(Result::ok) {
                 let line = String::from_utf8_lossy(&line);
                 has_lacked.fetch_or(line.contains("get_buffer() failed"), Ordering::Relaxed);
-                // A line may start with the name and address of the part that wrote it.
-                let text = line.strip_prefix('[').and_then(|rest| rest.split_once("] "));
+                read(&line);
+                // The level follows the name and address of the part that wrote the line.
+                let levels = ["[error] ", "[fatal] ", "[panic] "];
+                let Some((_, text)) = levels.iter().find_map(|it| line.split_once(it)) else {
+                    continue;
+                };
                 let last = &mut *kept.lock().expect("nothing panics with it");
-                last.push_back(text.map_or(&*line, |(_, text)| text).trim().to_owned());
+                last.retain(|old| old != text.trim());
+                last.push_back(text.trim().to_owned());
                 last.drain(..last.len().saturating_sub(KEPT_LINES));
             }
         });

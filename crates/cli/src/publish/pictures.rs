@@ -40,12 +40,11 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
         options.extend(["-stream_loop", "-1"].map(String::from));
     }
     let timeout = clock::duration(args.input_timeout_s);
-    let mut input =
-        Input::open(name, &options, args.fps, timeout).map_err(|error| match error {
+    let input = Input::open_with_lenses(name, &options, args.fps, args.fisheye_fov, timeout)
+        .map_err(|error| match error {
             Error::Stalled(_) | Error::Io(_) => error.into(),
             _ => bad_input(error),
         })?;
-    input.check_lenses(args.fisheye_fov).map_err(bad_input)?;
     let (size, sound) = (input.size(), if input.has_sound() { "with" } else { "without" });
     println!("The input is {size} at {:.2} frames/s, {sound} sound", input.fps());
     let width = args.width.map_or(size.width, |width| size.width.min(width.into()));

@@ -1,21 +1,16 @@
 //! Anything that ffmpeg can open, or that a camera pushes, as a source.
 
 mod cadence;
-mod fisheye;
+mod decode;
+mod demux;
 mod jitter_buffer;
 mod ledger;
-mod nut;
-mod probe;
 mod push;
 mod reader;
 mod soundtrack;
 mod timeline;
 
-use std::io::ErrorKind;
-use std::os::fd::OwnedFd;
-use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::process::Command;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -23,24 +18,20 @@ use std::time::{Duration, Instant};
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use rayon::prelude::*;
 
-use self::fisheye::Stitcher;
+use self::decode as nut;
+use self::decode::{Decoder, Process, Streams, TIME_OFFSET_S, USUAL_FPS, is_live, stall_or};
+pub use self::decode::{Fisheye, Probe};
+pub use self::demux::Container;
 use self::jitter_buffer::JitterBuffer;
 use self::ledger::Ledger;
-use self::nut::Streams;
-pub use self::probe::Probe;
-use self::probe::USUAL_FPS;
 use self::push::Pump;
-pub use self::push::{Container, Push, Sequel};
-use self::reader::{Decoded, Reader, STALL, TIME_OFFSET_S, output_options};
+pub use self::push::{Push, Sequel};
+use self::reader::{Decoded, Reader, STALL};
 use self::timeline::Timeline;
-use crate::ffmpeg::Ffmpeg;
 use crate::remap::Remap;
 use crate::sound::Sample;
 use crate::{Advance, Error, Format, Losses, Origin, Picture, Size, Source};
 
-/// Streams whose scheme starts so, and devices whose path does, have a pace of their own.
-const LIVE_SCHEMES: [&str; 7] = ["rtsp", "rtmp", "srt", "rtp", "rist", "udp", "tcp"];
-const LIVE_DEVICES: [&str; 2] = ["/dev/video", "/dev/v4l/"];
 /// After a wait this long, the repeats that fill a gap in a live input's timestamps are skipped:
 /// the picture has already stood still for them.
 const GAP: Duration = Duration::from_millis(250);
@@ -50,11 +41,6 @@ const HUNG: Duration = Duration::from_secs(10);
 const HURRY: f64 = 3.0;
 /// Decoded frames that may wait for the encoder. Beyond them ffmpeg waits: nothing is dropped.
 const QUEUED_FRAMES: usize = 4;
-/// How far from 2:1 a picture may be, as some cameras round their sizes to whole macroblocks.
-const SHAPE_TOLERANCE: f64 = 0.01;
-/// For an input that cannot be probed, because it can be opened only once: converts by each frame's
-/// own tags.
-const COLOURS_BY_TAGS: &str = "scale=out_color_matrix=bt709:out_range=tv";
 
 /// How an input's frames are timed.
 #[derive(Default)]
@@ -75,8 +61,7 @@ struct Timing {
 
 /// An equirectangular picture from a file, a stream or a device, and its sound.
 pub struct Input {
-    name: String,
-    ffmpeg: Ffmpeg,
+    process: Process,
     /// None unless it is pushed.
     pump: Option<Arc<Pump>>,
     streams: Streams,
@@ -89,8 +74,6 @@ pub struct Input {
     /// Used pictures go back to the reader, as fresh memory of this size is slow to touch.
     spares: Sender<Picture>,
     picture: Picture,
-    /// Whether `picture` is as it was decoded, and has yet to be stitched if need be.
-    is_raw: bool,
     sound: Vec<Sample>,
     origin: Origin,
     /// Where in the stream its first frame that was not skipped begins.
@@ -109,7 +92,6 @@ pub struct Input {
     backlog: Backlog,
     is_hurried: bool,
     has_caught_up: bool,
-    lenses: Lenses,
     cut: Cut,
 }
 
@@ -131,19 +113,11 @@ impl Backlog {
     }
 }
 
-/// What is done about dual fisheye.
-enum Lenses {
-    /// No picture has been bright enough to tell. If it is fisheye it is stitched with this field of
-    /// view, or else refused.
-    Unknown(Option<f32>),
-    Stitch(Box<Stitcher>),
-    Ignore,
-}
-
 /// How a tile is got from the input's picture.
 enum Cut {
     Rectangles(Layout),
-    Remaps(Vec<Remap>),
+    /// With the format and the picture's size that they were made for.
+    Remaps(Vec<Remap>, Format, Size),
 }
 
 impl Input {
@@ -156,6 +130,17 @@ impl Input {
         fps: Option<f64>,
         timeout: Duration,
     ) -> Result<Self, Error> {
+        Self::open_with_lenses(name, options, fps, None, timeout)
+    }
+
+    /// Like `open`. With the field of view of each lens, pictures that look like dual fisheye are stitched.
+    pub fn open_with_lenses(
+        name: &str,
+        options: &[String],
+        fps: Option<f64>,
+        fisheye_fov_deg: Option<f32>,
+        timeout: Duration,
+    ) -> Result<Self, Error> {
         // With a format named, the name may be something else than a path.
         let is_path =
             name != "-" && !name.contains(':') && !options.iter().any(|option| option == "-f");
@@ -163,54 +148,22 @@ impl Input {
             return Err(Error::NoSuchFile(name.into()));
         }
         let is_file = is_path && Path::new(name).is_file();
-        let probe = if is_file { Probe::of_file(name)? } else { None };
-        let mut command = Ffmpeg::command();
-        if probe.is_none() {
-            // The default for frames that have no tag.
-            command.args(["-colorspace", "bt709"]);
-        }
-        if is_live(name) {
-            // By default ffmpeg studies a stream for five seconds before it passes anything on.
-            command.args(["-analyzeduration", "1000000", "-flags", "low_delay"]);
-        }
-        if name.starts_with("rtmp") && is_live(name) {
-            // Only by this name does ffmpeg expect FLV's timestamps to jump.
-            command.args(["-f", "live_flv"]);
-        }
-        // A threaded sound decoder lags by seconds, and the pictures would leave without their sound.
-        command.args(["-threads:a", "1"]);
-        let colours = probe.as_ref().map_or(COLOURS_BY_TAGS, |probe| &probe.colour_filter);
-        output_options(command.args(options).args(["-i", name]), colours);
         let live_since = is_live(name).then(Instant::now);
         let timing =
             Timing { fps, is_thinned: fps.is_some(), is_file, live_since, ..Timing::default() };
-        Self::start(name, command, |_| (), None, timing, timeout)
+        Self::start(Decoder::open(name, options, fisheye_fov_deg, timeout)?, None, timing, timeout)
     }
 
-    /// Runs ffmpeg until its first picture.
+    /// Runs a decoder until its first frame.
     fn start(
-        name: &str,
-        mut command: Command,
-        feed: impl FnOnce(&mut Ffmpeg),
+        (mut process, packets): (Process, Decoder),
         pump: Option<Arc<Pump>>,
         Timing { fps, is_thinned, is_file, live_since, from_s, ledger }: Timing,
         timeout: Duration,
     ) -> Result<Self, Error> {
-        // A socket has a larger buffer than a pipe, and can time out.
-        let (ours, theirs) = UnixStream::pair()?;
-        ours.set_read_timeout(Some(timeout))?;
-        let mut ffmpeg = Ffmpeg::spawn(command.stdout(OwnedFd::from(theirs)))?;
-        // The command holds the other end, which must close when ffmpeg ends.
-        drop(command);
-        feed(&mut ffmpeg);
-        let packets = match nut::Reader::new(ours.try_clone()?) {
-            Ok(Some(packets)) => packets,
-            Ok(None) => return Err(refusal(name, ffmpeg.wait())),
-            Err(error) => return Err(stall_or(error, timeout)),
-        };
         let streams = packets.streams;
         let fps = fps.or(streams.fps).unwrap_or(USUAL_FPS);
-        check_shape(streams.size, fps)?;
+        check_rate(fps)?;
         let first_s = from_s.map_or(0.0, |from_s| from_s + TIME_OFFSET_S);
         let first_s = first_s.max(ledger.opened_s.unwrap_or(0.0));
         let mut timeline = Timeline::new(streams, fps, is_thinned, live_since.is_some(), first_s);
@@ -221,17 +174,16 @@ impl Input {
             Reader { packets, timeline, used, pump: pump.clone(), losses: losses.clone() };
         let frame = match reader.next() {
             Ok(Some(decoded)) => decoded.frame,
-            Ok(None) => return Err(refusal(name, ffmpeg.wait())),
+            Ok(None) => return Err(process.refusal()),
             Err(error) => return Err(stall_or(error, timeout)),
         };
-        ours.set_read_timeout(None)?;
+        reader.packets.lift_timeout()?;
 
         let (queue, frames) = mpsc::sync_channel(QUEUED_FRAMES);
         std::thread::spawn(move || reader.pass_on(&queue, is_file));
         let interval = Duration::from_secs_f64(1.0 / fps);
         Ok(Self {
-            name: name.into(),
-            ffmpeg,
+            process,
             pump,
             streams,
             fps,
@@ -240,7 +192,6 @@ impl Input {
             frames: Mutex::new(frames),
             spares,
             picture: frame.picture.expect("the first frame has a picture"),
-            is_raw: true,
             sound: frame.sound,
             origin: frame.origin,
             opened_s: None,
@@ -254,8 +205,7 @@ impl Input {
             backlog: Backlog::default(),
             is_hurried: false,
             has_caught_up: false,
-            lenses: Lenses::Ignore,
-            cut: Cut::Remaps(Vec::new()),
+            cut: Cut::Rectangles(Layout::DEFAULT),
         })
     }
 
@@ -311,35 +261,17 @@ impl Input {
 
     /// Whether its decoder has had no room for a picture.
     pub fn lacks_memory(&self) -> bool {
-        self.ffmpeg.lacks_memory()
+        self.process.lacks_memory()
     }
 
     /// Why its decoder may have lost pictures, going by what that has complained of.
     pub fn complaints(&self) -> String {
-        match self.ffmpeg.lacks_memory() {
-            true => "the decoder has too little memory: send smaller pictures or fewer references"
-                .into(),
-            false => conceal(&self.name, &self.ffmpeg.complaints()),
-        }
+        self.process.complaints()
     }
 
-    /// Looks out for dual fisheye, which is stitched if the lenses' field of view is given, and
-    /// else refused: now, or by `advance` if the first pictures are too dark to tell.
-    pub fn check_lenses(&mut self, fisheye_fov_deg: Option<f32>) -> Result<(), Error> {
-        self.lenses = Lenses::Unknown(fisheye_fov_deg);
-        self.recognise_lenses()
-    }
-
-    fn recognise_lenses(&mut self) -> Result<(), Error> {
-        if let Lenses::Unknown(fov_deg) = self.lenses {
-            self.lenses = match (fisheye::recognise(&self.picture), fov_deg) {
-                (None, _) => return Ok(()),
-                (Some(false), _) => Lenses::Ignore,
-                (Some(true), None) => return Err(Error::DualFisheye),
-                (Some(true), Some(fov)) => Lenses::Stitch(Stitcher::new(self.size(), fov).into()),
-            };
-        }
-        Ok(())
+    /// What has been done about its latest pictures, if they were taken for dual fisheye.
+    pub fn fisheye(&self) -> Option<Fisheye> {
+        self.process.fisheye()
     }
 
     /// Moves to the next frame that is not to be skipped.
@@ -364,12 +296,7 @@ impl Input {
                 }
                 Err(RecvTimeoutError::Timeout) => return Err(Error::Stalled(self.timeout)),
                 Err(RecvTimeoutError::Disconnected) => {
-                    return match self.ffmpeg.wait() {
-                        Err(Error::Ffmpeg(words)) => {
-                            Err(Error::Ffmpeg(conceal(&self.name, &words)))
-                        }
-                        ending => ending.map(|()| Advance::Ended),
-                    };
+                    return self.process.wait().map(|()| Advance::Ended);
                 }
             };
             let skip = self.is_live() && self.is_overdue(&decoded, asked.elapsed());
@@ -379,7 +306,6 @@ impl Input {
             if let Some(picture) = decoded.frame.picture {
                 // The reader may have ended already.
                 let _ = self.spares.send(std::mem::replace(&mut self.picture, picture));
-                self.is_raw = true;
             }
             if !skip || !self.origin.late_sound.is_empty() {
                 return Ok(Advance::Frame);
@@ -415,43 +341,10 @@ impl Input {
     }
 }
 
-fn is_live(name: &str) -> bool {
-    let starts = |start: &&str| name.starts_with(start);
-    (name.contains("://") && LIVE_SCHEMES.iter().any(starts)) || LIVE_DEVICES.iter().any(starts)
-}
-
-/// Why ffmpeg ended without a picture.
-fn refusal(name: &str, ending: Result<(), Error>) -> Error {
-    Error::Unreadable(match ending {
-        Err(Error::Ffmpeg(words)) if !words.contains("matches no streams") => conceal(name, &words),
-        _ => "it has no pictures".into(),
-    })
-}
-
-/// ffmpeg's words without the input's name, since a stream's address may hold a password.
-fn conceal(name: &str, words: &str) -> String {
-    words.replace(&format!("{name}: "), "").replace(name, "the input")
-}
-
-/// Why ffmpeg's first output could not be read. Only a timeout means that the input has stalled.
-fn stall_or(error: Error, timeout: Duration) -> Error {
-    match error {
-        Error::Io(error) => match error.kind() {
-            ErrorKind::WouldBlock | ErrorKind::TimedOut => Error::Stalled(timeout),
-            _ => Error::Ffmpeg(format!("its output cannot be read: {error}")),
-        },
-        other => other,
-    }
-}
-
-fn check_shape(size: Size, fps: f64) -> Result<(), Error> {
-    let shape = size.width as f64 / size.height as f64 / 2.0;
-    if !(1.0 - SHAPE_TOLERANCE..=1.0 + SHAPE_TOLERANCE).contains(&shape) {
-        Err(Error::NotEquirectangular(size))
-    } else if size.width > Size::MAX_SIDE || !(0.1..=240.0).contains(&fps) {
-        Err(Error::Unreadable(format!("{size} at {fps:.1} frames/s is beyond what can be sent")))
-    } else {
-        Ok(())
+fn check_rate(fps: f64) -> Result<(), Error> {
+    match fps {
+        0.1..=240.0 => Ok(()),
+        _ => Err(Error::Unreadable(format!("{fps:.1} frames/s is beyond what can be sent"))),
     }
 }
 
@@ -477,7 +370,7 @@ impl Source for Input {
     }
 
     fn prepare(&mut self, format: &Format) {
-        let (from, layout) = ((Projection::Erp, self.streams.size), format.layout);
+        let (from, layout) = ((Projection::Erp, self.picture.size()), format.layout);
         self.cut = match layout.projection {
             Projection::Erp => Cut::Rectangles(layout),
             Projection::Eac => {
@@ -486,6 +379,8 @@ impl Source for Input {
                     tiles
                         .map(|tile| Remap::new(from, layout, tile, format.tile(Tile(tile as u8))))
                         .collect(),
+                    *format,
+                    from.1,
                 )
             }
         };
@@ -499,11 +394,10 @@ impl Source for Input {
             }
         }
         self.opened_s.get_or_insert(self.origin.time_s - 0.5 / self.fps);
-        self.recognise_lenses()?;
-        if let Lenses::Stitch(stitcher) = &mut self.lenses
-            && std::mem::take(&mut self.is_raw)
+        if let Cut::Remaps(_, format, size) = self.cut
+            && size != self.picture.size()
         {
-            stitcher.stitch(&mut self.picture);
+            self.prepare(&format);
         }
         if let Some(buffer) = &mut self.jitter_buffer {
             let due = buffer.schedule(Instant::now(), self.arrived);
@@ -519,7 +413,7 @@ impl Source for Input {
                 let [left, top, right, bottom] = layout.rect(tile);
                 picture.cut_from(&self.picture, [left, top], [right, bottom]);
             }
-            Cut::Remaps(remaps) => remaps[tile.index()].apply(&self.picture, picture),
+            Cut::Remaps(remaps, ..) => remaps[tile.index()].apply(&self.picture, picture),
         }
     }
 
@@ -535,13 +429,6 @@ impl Source for Input {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// How an input fails if a shell script stands in for ffmpeg.
-    fn failure(script: &str, timeout: Duration) -> Option<Error> {
-        let mut command = Command::new("sh");
-        command.args(["-c", script]).stderr(std::process::Stdio::piped());
-        Input::start("input", command, |_| (), None, Timing::default(), timeout).err()
-    }
 
     /// Which frames are skipped, at one a second. Each has the seconds for which it was awaited, those by
     /// which its time follows the last one's, and whether it only fills a gap.
@@ -572,13 +459,5 @@ mod tests {
         // These were held up.
         let next = (0.0, 1.0, false);
         assert_eq!(skipped(&[(4.01, 1.0, false), next, next, next]), [0, 1, 2]);
-    }
-
-    #[test]
-    fn a_header_that_cannot_be_read_is_not_taken_for_a_stall() {
-        let garbled = failure("printf 'not an AVI header'", Duration::from_secs(120));
-        assert!(matches!(garbled, Some(Error::Ffmpeg(_))), "{garbled:?}");
-        let silent = failure("exec sleep 120", Duration::from_millis(10));
-        assert!(matches!(silent, Some(Error::Stalled(_))), "{silent:?}");
     }
 }

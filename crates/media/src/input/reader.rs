@@ -1,38 +1,17 @@
-//! What ffmpeg is told to write, and the thread that makes frames of it.
+//! The thread that makes frames of what a decoder gives.
 
-use std::os::unix::net::UnixStream;
-use std::process::Command;
 use std::sync::mpsc::{Receiver, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use super::nut;
+use super::decode::Decoder;
 use super::push::Pump;
 use super::timeline::{Frame, Timeline};
-use crate::ffmpeg::Ffmpeg;
 use crate::{Error, Losses, Picture};
 
 /// An input that gives nothing for this long has stalled. A live input's frames that a stall held
 /// up are skipped, where those of a shorter delay are played late.
 pub const STALL: Duration = Duration::from_secs(2);
-/// What ffmpeg adds to every timestamp, since NUT has no negative ones.
-pub const TIME_OFFSET_S: f64 = 1000.0;
-
-/// Has ffmpeg write what [`Reader`] reads: every picture and sample, at its own time.
-pub fn output_options(command: &mut Command, picture_filter: &str) {
-    command.args(["-map", "0:v:0", "-map", "0:a:0?", "-vf", picture_filter]);
-    command.args([Ffmpeg::fps_mode(), "passthrough", "-enc_time_base:v", "1:90000"]);
-    command.args(["-c:v", "rawvideo", "-pix_fmt", "yuv420p"]);
-    // The muxer holds its newest packet back, so those of sound are short.
-    command.args(["-af", "aresample=48000,asetnsamples=256:pad=0"]);
-    command.args(["-ar", "48000", "-ac", "2", "-c:a", "pcm_f32le"]);
-    command.args(["-output_ts_offset", &TIME_OFFSET_S.to_string()]);
-    // With more threads, even the raw encoder holds a frame back until it is given the next.
-    command.args(["-threads", "1", "-max_interleave_delta", "1", "-flush_packets", "1"]);
-    // An index would grow for as long as the stream lasts.
-    command.args(["-map_metadata", "-1", "-map_chapters", "-1", "-write_index", "0"]);
-    command.args(["-f", "nut", "pipe:1"]);
-}
 
 /// A frame, as it leaves the decoder.
 pub struct Decoded {
@@ -46,7 +25,7 @@ pub struct Decoded {
 
 /// Makes frames of ffmpeg's output.
 pub struct Reader {
-    pub packets: nut::Reader<UnixStream>,
+    pub packets: Decoder,
     pub timeline: Timeline,
     /// Pictures that may be read into again.
     pub used: Receiver<Picture>,
@@ -58,7 +37,7 @@ pub struct Reader {
 impl Reader {
     /// Waits for the next frame. None at the end.
     pub fn next(&mut self) -> Result<Option<Decoded>, Error> {
-        let (size, mut silence) = (self.packets.streams.size, Duration::ZERO);
+        let mut silence = Duration::ZERO;
         loop {
             let frame = self.timeline.pop();
             *self.losses.lock().expect("nothing panics with it") +=
@@ -74,7 +53,7 @@ impl Reader {
                 return Ok(None);
             }
             let asked = Instant::now();
-            let spare = || self.used.try_recv().unwrap_or_else(|_| Picture::new(size));
+            let spare = || self.used.try_recv().ok();
             let packet = self.packets.next(spare)?;
             if let Some(pump) = &self.pump {
                 self.timeline.losses.undecoded += pump.see(packet.as_ref());

@@ -1,4 +1,4 @@
-//! What an input makes of real streams: colours, lenses, timing and sound.
+//! What an input makes of real streams: colours, timing and sound.
 
 mod camera;
 mod changed_clock;
@@ -12,7 +12,7 @@ use std::net::TcpListener;
 use std::process::Command;
 use std::time::Duration;
 
-use panorelay_media::{Advance, Container, Error, Format, Input, Picture, Push, Size, Source};
+use panorelay_media::{Advance, Container, Format, Input, Picture, Push, Size, Source};
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::sphere::Projection;
 use panorelay_proto::sphere::Tile;
@@ -71,29 +71,6 @@ fn colours_become_bt709_in_the_limited_range() {
         let seen = picture.planes().map(|plane| plane[plane.len() / 2]);
         let is_near = seen.iter().zip(EXPECTED).all(|(a, b)| a.abs_diff(b) <= tolerance);
         assert!(is_near, "{encoding}: {seen:?}");
-    }
-}
-
-#[test]
-fn dual_fisheye_is_refused_or_stitched_and_a_dark_sky_is_not_taken_for_it() {
-    let world = format!("testsrc2=s={SIZE},gblur=sigma=3,lutyuv=y=val/2+90,format=yuv420p");
-    let circles =
-        "geq=lum='if(lt(hypot(mod(X,H)-H/2,Y-H/2),H/2),p(X,Y),16)':cb='p(X,Y)':cr='p(X,Y)'";
-    // v360 puts the front lens on the right.
-    let lenses = format!("-vf v360=e:dfisheye:h_fov=195:v_fov=195:yaw=180,{circles} -crf 5");
-    assert!(matches!(file(&world, &lenses).check_lenses(None), Err(Error::DualFisheye)));
-
-    let mut input = file(&world, &lenses);
-    input.check_lenses(Some(195.0)).unwrap();
-    let original = next_picture(&mut file(&world, "-crf 5")).unwrap();
-    let psnr = next_picture(&mut input).unwrap().psnr(&original);
-    assert!(psnr > 35.0, "{psnr} dB");
-
-    let night = "-vf drawbox=h=ih/4:c=black:t=fill,drawbox=y=ih*3/4:c=black:t=fill";
-    for encoding in ["-crf 5", night, "-vf drawbox=c=black:t=fill"] {
-        let mut input = file(&world, encoding);
-        input.check_lenses(None).unwrap();
-        next_picture(&mut input).unwrap();
     }
 }
 

@@ -1,12 +1,10 @@
 //! A stream that a camera pushes to us: untrusted bytes, which only child processes decode.
 //!
-//! Its container is taken apart here (`flv`, `mpegts`), so that ffmpeg gets one track of pictures, one
+//! Its container is taken apart (`demux`), so that ffmpeg gets one track of pictures, one
 //! of sound if any has come, and timestamps without jumps (`clock`).
 
 mod clock;
-mod flv;
 mod holdback;
-mod mpegts;
 mod nudge;
 mod piece;
 mod pump;
@@ -15,28 +13,24 @@ mod skew;
 mod smooth;
 mod spread;
 mod stall;
-mod starts;
 mod tally;
 mod tempo;
 mod window;
 
 use std::io::Read;
-use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use self::clock::SECOND;
-pub use self::piece::Container;
 use self::piece::Kind;
 pub(super) use self::pump::Pump;
 pub use self::pump::Sequel;
 use self::rate::{MAX_USUAL_STEP, frame_rate, picture_times};
 use self::window::Window;
+use super::decode::{Decoder, Prober, Pushed};
 use super::ledger::Ledger;
-use super::probe::Prober;
-use super::{Input, Probe, Timing, check_shape, output_options};
+use super::{Container, Input, Probe, Timing, check_rate};
 use crate::Error;
-use crate::ffmpeg::Ffmpeg;
 
 /// How much is studied after a keyframe: enough for the frame rate.
 const STUDY: i64 = SECOND / 2;
@@ -51,28 +45,6 @@ const SOUND_WAIT: i64 = SECOND;
 const BLIND_STUDIES_S: [i64; 3] = [2, 5, 10];
 /// How much ffmpeg studies where a keyframe is all that it needs.
 const BRIEF_ANALYSIS_S: f64 = 0.2;
-/// What limits the harm of a hostile stream: a few decoders, pictures of up to 8K, and no files.
-const CONFINEMENT: [&str; 10] = [
-    "-codec_whitelist",
-    "h264,hevc,aac,aac_latm,mp2,mp2float,mp3,mp3float,opus,pcm_alaw,pcm_mulaw,pcm_s16le",
-    "-protocol_whitelist",
-    "pipe",
-    "-max_pixels",
-    "34000000",
-    "-max_streams",
-    "2",
-    "-probesize",
-    "70000000",
-];
-/// The memory that ffprobe may take, which holds a few pictures of 8K.
-const PROBE_MEMORY_BYTES: usize = 900 << 20;
-/// The memory that ffmpeg may take: enough for a stream that grows to 8K, and for each pixel enough
-/// for 16 reference pictures of 10 bits, for tone mapping and for each thread's picture.
-const DECODER_MEMORY_BYTES: usize = 1792 << 20;
-const BYTES_A_PIXEL: usize = 128;
-const BYTES_A_PIXEL_AND_THREAD: usize = 8;
-/// What one thread decodes in a second, with room to spare. Each further thread adds a frame of delay.
-const PIXELS_A_THREAD: f64 = 120e6;
 /// How long ffmpeg may take over the first picture, which ffprobe has already found.
 const START_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -89,6 +61,7 @@ pub struct Push {
     /// Whether its frame rate is what an earlier decoder has counted.
     is_sequel: bool,
     ledger: Ledger,
+    fisheye_fov_deg: Option<f32>,
 }
 
 impl Push {
@@ -114,7 +87,7 @@ impl Push {
         }
         let times = picture_times(push.window.kept());
         push.probe.fps = frame_rate(push.probe.fps, &times);
-        check_shape(push.probe.size, push.probe.fps)?;
+        check_rate(push.probe.fps)?;
         Ok(push)
     }
 
@@ -129,15 +102,14 @@ impl Push {
     pub fn resume(sequel: Sequel) -> Result<Self, Error> {
         let mut push = Self::study(sequel.window, Some(sequel.from))?;
         (push.probe.fps, push.ledger) = (sequel.fps, sequel.ledger);
-        check_shape(push.probe.size, push.probe.fps)?;
+        check_rate(push.probe.fps)?;
         Ok(push)
     }
 
     fn study(mut window: Window, from: Option<i64>) -> Result<Self, Error> {
         let (began, is_sequel) = (Instant::now(), from.is_some());
         for limit_s in BLIND_STUDIES_S {
-            let options = input_options(window.container, 2.0 * limit_s as f64);
-            let prober = Prober::spawn(&options, PROBE_MEMORY_BYTES)?;
+            let prober = Prober::spawn(window.container, 2.0 * limit_s as f64)?;
             // A sequel's rate is known, and the window has what a decoder needs to start.
             let is_known =
                 is_sequel && limit_s == BLIND_STUDIES_S[0] && window.first_key().is_some();
@@ -158,17 +130,14 @@ impl Push {
                     from,
                     is_sequel,
                     ledger,
+                    fisheye_fov_deg: None,
                 });
             }
             if has_ended {
                 break;
             }
         }
-        let hint = match window.container {
-            Container::Flv => " (HEVC needs SRT, unless the server has ffmpeg 6.1 or later)",
-            Container::MpegTs => "",
-        };
-        Err(Error::Unreadable(format!("it has no H.264 or HEVC pictures of up to 8K{hint}")))
+        Err(Error::Unreadable("it has no H.264 or HEVC pictures of up to 8K".into()))
     }
 
     /// What the stream holds.
@@ -181,21 +150,28 @@ impl Push {
         self.from.get_or_insert(0);
     }
 
+    /// Has pictures that look like dual fisheye stitched, if each lens's field of view is given.
+    pub fn set_lenses(&mut self, fisheye_fov_deg: Option<f32>) {
+        self.fisheye_fov_deg = fisheye_fov_deg;
+    }
+
     /// Starts decoding at `fps`, and waits for the first picture. The input ends when the stream does,
     /// or where that has a [`Input::sequel`].
     pub fn decode(self, fps: f64) -> Result<Input, Error> {
-        let Self { window, start, has_sound, probe, began, from, is_sequel, ledger } = self;
-        let threads = (probe.size.area() as f64 * probe.fps / PIXELS_A_THREAD).ceil() as usize;
-        let mut command = Ffmpeg::command();
-        command.args(["-filter_threads", &(2 * threads).to_string(), "-copyts"]);
+        let Self {
+            window,
+            start,
+            has_sound,
+            probe,
+            began,
+            from,
+            is_sequel,
+            ledger,
+            fisheye_fov_deg,
+        } = self;
         // ffmpeg stops studying early once it knows both of two tracks.
         let is_brief = !has_sound && window.first_key() == window.times(Kind::Picture).next();
         let analysis_s = if is_brief { BRIEF_ANALYSIS_S } else { window.span_s() + 1.0 };
-        command.args(input_options(window.container, analysis_s)).args(["-fpsprobesize", "0"]);
-        if window.container == Container::MpegTs && mpegts::has_whole_frames(&start) {
-            command.args(["-fflags", "+noparse"]);
-        }
-        command.args(["-threads:a", "1", "-threads:v", &threads.to_string(), "-i", "pipe:0"]);
         // Pictures that would only be dropped are not converted, nor sent down the pipe.
         let ratio = probe.fps / fps;
         let spacing_s = (ratio >= 1.5).then(|| 1.0 / fps - 0.5 / probe.fps);
@@ -207,33 +183,24 @@ impl Push {
         // A camera that returns a little faster goes on at its take's rate, until that proves too low.
         let most_fps =
             if is_sequel { probe.fps } else { probe.fps.min(fps * ratio.round().max(1.0)) };
-        output_options(command.stdin(Stdio::piped()), &(thinning + &probe.colour_filter));
 
         let pump = Arc::new(Pump::new(spacing_s));
-        let feed = |ffmpeg: &mut Ffmpeg| {
-            let bytes_a_pixel = BYTES_A_PIXEL + BYTES_A_PIXEL_AND_THREAD * threads;
-            ffmpeg.limit_memory(DECODER_MEMORY_BYTES + probe.size.area() * bytes_a_pixel);
-            let (pump, decoder) = (pump.clone(), ffmpeg.take_stdin().expect("it is piped"));
+        let stream =
+            Pushed { container: window.container, start: &start, analysis_s, thinning: &thinning };
+        let feed = |decoder| {
+            let (pump, start) = (pump.clone(), start.clone());
             std::thread::spawn(move || pump.run(start, window, most_fps, decoder));
         };
+        let decoder = Decoder::pushed(&stream, &probe, fisheye_fov_deg, feed, START_TIMEOUT)?;
         let from_s = from.map(|time| time as f64 / SECOND as f64);
         let is_thinned = spacing_s.is_some();
         let (fps, live_since) = (Some(fps), Some(began));
         let timing = Timing { fps, is_thinned, is_file: false, live_since, from_s, ledger };
         let pump = Some(pump.clone());
-        let mut input = Input::start("pipe:0", command, feed, pump, timing, START_TIMEOUT)?;
+        let mut input = Input::start(decoder, pump, timing, START_TIMEOUT)?;
         input.timeout = Duration::MAX;
         Ok(input)
     }
-}
-
-fn input_options(container: Container, analysis_s: f64) -> Vec<String> {
-    let format: &[_] = match container {
-        Container::Flv => &["-f", "flv"],
-        Container::MpegTs => &["-f", "mpegts", "-scan_all_pmts", "0"],
-    };
-    let analysis = ["-analyzeduration", &format!("{:.0}", analysis_s * 1e6)];
-    [format, &analysis, &CONFINEMENT].concat().into_iter().map(String::from).collect()
 }
 
 /// How much of one track has come. Its longest step does not count if that may be a gap, or a stray timestamp.

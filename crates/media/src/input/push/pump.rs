@@ -14,9 +14,9 @@ use super::piece::{Kind, Piece};
 use super::rate::{RateMeter, Spurt};
 use super::tally::Tally;
 use super::window::Window;
+use crate::input::decode::{Packet, TIME_OFFSET_S};
 use crate::input::ledger::Ledger;
-use crate::input::nut::Packet;
-use crate::input::reader::{STALL, TIME_OFFSET_S};
+use crate::input::reader::STALL;
 use crate::sound::SAMPLE_RATE;
 
 /// How far back a sequel starts to join the sound that has been heard. Earlier sound had stopped.

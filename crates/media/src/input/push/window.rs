@@ -5,10 +5,9 @@ use std::io::{ErrorKind, Read};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::clock::{MAX_SKEW, SECOND};
-use super::flv::Flv;
-use super::mpegts::MpegTs;
-use super::piece::{Container, Demuxer, Kind, Piece, Slowness};
+use super::clock::{Clock, MAX_SKEW, SECOND};
+use super::piece::Slowness;
+use crate::input::demux::{Container, Demuxer, Kind, Piece};
 
 /// The most that is kept: seconds of the fastest camera.
 const MAX_BYTES: usize = 64 << 20;
@@ -34,6 +33,7 @@ pub struct Window {
     /// What has been read of a tag or packet that is not yet whole.
     partial: Vec<u8>,
     demuxer: Box<dyn Demuxer>,
+    clock: Clock,
     unread: VecDeque<Piece>,
     kept: VecDeque<Piece>,
     kept_bytes: usize,
@@ -49,10 +49,6 @@ pub struct Window {
 
 impl Window {
     pub fn new(container: Container, stream: Box<dyn Read + Send>) -> Self {
-        let demuxer: Box<dyn Demuxer> = match container {
-            Container::Flv => Box::<Flv>::default(),
-            Container::MpegTs => Box::<MpegTs>::default(),
-        };
         let (partial, unread, kept, kept_bytes, depths, arrivals, swept, codecs) =
             Default::default();
         Self {
@@ -62,7 +58,8 @@ impl Window {
             arrived: Box::new(|| None),
             stream,
             partial,
-            demuxer,
+            demuxer: container.demuxer(),
+            clock: Clock::default(),
             unread,
             kept,
             kept_bytes,
@@ -122,15 +119,22 @@ impl Window {
 
     fn read(&mut self) -> Option<()> {
         let mut buffer = [0; READ_BYTES];
+        let mut pieces = Vec::new();
         match self.stream.read(&mut buffer) {
             Ok(len @ 1..) => self.partial.extend_from_slice(&buffer[..len]),
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            Ok(0) | Err(_) => return None,
+            Ok(0) | Err(_) => pieces.push(self.demuxer.finish()?),
         }
-        let (mut rest, mut pieces) = (&self.partial[..], Vec::new());
-        let arrived = (self.arrived)().map(|it| (it.as_secs_f64() * SECOND as f64) as i64);
-        self.demuxer.split(&mut rest, arrived, &mut pieces);
+        let mut rest = &self.partial[..];
+        self.clock.arrived = (self.arrived)().map(|it| (it.as_secs_f64() * SECOND as f64) as i64);
+        self.demuxer.split(&mut rest, &mut pieces);
         self.partial.drain(..self.partial.len() - rest.len());
+        for piece in &mut pieces {
+            let Some(stamp) = piece.time else { continue };
+            piece.time = Some(self.clock.place(piece.kind, stamp, piece.begins_picture));
+            piece.is_twin = piece.begins_picture && self.clock.spread.has_twin();
+            self.container.restamp(piece);
+        }
         self.unread.extend(pieces);
         Some(())
     }
@@ -228,12 +232,12 @@ impl Window {
 
     /// Whether the pictures' timestamps give them no frame rate.
     pub fn lacks_rate(&self) -> bool {
-        self.demuxer.lacks_rate()
+        self.clock.spread.lacks_rate()
     }
 
     /// What is known of a clock that is slow.
     pub fn slowness(&self) -> Slowness {
-        self.demuxer.slowness()
+        self.clock.slowness.clone()
     }
 
     /// What is kept, as a stream of its own, and whether that has sound. None without a picture.
@@ -249,7 +253,8 @@ impl Window {
             // Sound that has stopped counts as new when it comes again.
             self.codecs[Kind::Sound as usize] = None;
         }
-        let (mut leading, mut rest) = (self.demuxer.header(&picture, sound.as_deref()), Vec::new());
+        let (mut leading, mut rest) =
+            (self.container.header(&picture, sound.as_deref()), Vec::new());
         let mut packets = [0; 2];
         for piece in self.kept.iter().filter(|it| it.kind == Kind::Picture || sound.is_some()) {
             packets[piece.kind as usize] += usize::from(piece.time.is_some());

@@ -5,8 +5,8 @@
 
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 
+use crate::Error;
 use crate::sound::Sample;
-use crate::{Error, Picture, Size};
 
 const FILE_ID: &[u8; 25] = b"nut/multimedia container\0";
 /// The first byte of every start code, which is that of no frame.
@@ -31,18 +31,11 @@ const MAX_PACKET_BYTES: u64 = 16 << 20;
 /// The name of the frame rate in an info packet, and the mark of a value that is text.
 const FRAME_RATE: &[u8] = b"r_frame_rate\x02";
 
-/// What the headers say.
-#[derive(Clone, Copy)]
-pub struct Streams {
-    pub size: Size,
-    pub fps: Option<f64>,
-    pub has_sound: bool,
-}
-
-/// A `yuv420p` picture or some 48 kHz sound, after its timestamp in seconds.
-pub enum Packet {
-    Picture(f64, Picture),
-    Sound(f64, Vec<Sample>),
+/// What a frame holds.
+pub enum Frame<R> {
+    /// The length of a picture, and where to read it. All must be read before the next frame.
+    Picture(usize, R),
+    Sound(Vec<Sample>),
 }
 
 /// What a frame's first byte stands for.
@@ -70,7 +63,8 @@ type TimeBase = [u64; 2];
 /// A stream of one track of pictures, and perhaps one of sound.
 pub struct Reader<R> {
     from: BufReader<R>,
-    pub streams: Streams,
+    /// The frame rate that the headers state.
+    pub fps: Option<f64>,
     time_bases: Vec<TimeBase>,
     codes: Vec<FrameCode>,
     /// Common beginnings of frames, which are left out of them.
@@ -88,14 +82,17 @@ impl<R: Read> Reader<R> {
         if array(&mut from)? != *FILE_ID {
             return Err(malformed().into());
         }
-        let streams = Streams { size: [0, 0].into(), fps: None, has_sound: false };
         let (time_bases, codes, elisions, tracks) = Default::default();
-        let mut reader = Self { from, streams, time_bases, codes, elisions, tracks };
+        let mut reader = Self { from, fps: None, time_bases, codes, elisions, tracks };
         Ok(reader.find_frame()?.then_some(reader))
     }
 
-    /// The next packet. A picture is read into one from `spare`. None at the end.
-    pub fn next(&mut self, spare: impl FnOnce() -> Picture) -> Result<Option<Packet>, Error> {
+    pub fn has_sound(&self) -> bool {
+        self.tracks.iter().any(|track| track.is_sound)
+    }
+
+    /// The next frame, after its timestamp in seconds. None at the end.
+    pub fn next(&mut self) -> Result<Option<(f64, Frame<impl Read>)>, Error> {
         if !self.find_frame()? {
             return Ok(None);
         }
@@ -108,14 +105,9 @@ impl<R: Read> Reader<R> {
             let bytes = take(&mut body, frame.size)?;
             let samples = bytes.as_chunks::<4>().0.as_chunks::<2>().0.iter();
             let samples = samples.map(|sample| sample.map(f32::from_le_bytes));
-            return Ok(Some(Packet::Sound(time_s, samples.collect())));
+            return Ok(Some((time_s, Frame::Sound(samples.collect()))));
         }
-        let mut picture = spare();
-        if frame.size != picture.bytes().len() as u64 {
-            return Err(Error::Ffmpeg("a picture has the wrong size".into()));
-        }
-        body.read_exact(picture.bytes_mut())?;
-        Ok(Some(Packet::Picture(time_s, picture)))
+        Ok(Some((time_s, Frame::Picture(frame.size as usize, body))))
     }
 
     /// Takes in whatever stands before the next frame. False if there is none.
@@ -129,7 +121,7 @@ impl<R: Read> Reader<R> {
                 MAIN_HEADER if self.codes.is_empty() => self.main_header(&mut body)?,
                 STREAM_HEADER => self.stream_header(&mut body)?,
                 SYNC_POINT => self.sync_point(number(&mut body)?)?,
-                INFO => self.streams.fps = self.streams.fps.or(frame_rate(body)),
+                INFO => self.fps = self.fps.or(frame_rate(body)),
                 _ => {}
             }
         }
@@ -180,11 +172,6 @@ impl<R: Read> Reader<R> {
         let [time_base, pts_bits, _max_distance, _delay, _flags] = numbers(body)?;
         let _codec_data = counted(body)?;
         let is_sound = class == 1;
-        if is_sound {
-            self.streams.has_sound = true;
-        } else {
-            self.streams.size = numbers(body)?.map(|side| side as u16).into();
-        }
         let (tick, pts_bits) = (*nth(&self.time_bases, time_base)?, pts_bits.min(32) as u32);
         self.tracks.push(Track { is_sound, tick, pts_bits, last_pts: 0 });
         Ok(())

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use super::clock::Clock;
-use super::piece::{Codec, Demuxer, Kind, Piece, Slowness};
+use super::duration;
+use super::piece::{Codec, Demuxer, Kind, Piece};
 use super::starts::Scanner;
 
 const PACKET_BYTES: usize = 188;
@@ -31,13 +31,14 @@ struct Track {
 /// Passes on the first program's first pictures and sound. ffmpeg would decode all that it is given.
 #[derive(Default)]
 pub struct MpegTs {
-    clock: Clock,
     scanner: Scanner,
     map_pid: Option<u16>,
     /// What has come of the program association table, and of the program map.
     sections: [Vec<u8>; 2],
     picture: Option<Track>,
     sound: Option<Track>,
+    /// A packet of sound that is not yet whole, and the PES packet in it.
+    open_sound: Option<(Piece, Vec<u8>)>,
 }
 
 impl MpegTs {
@@ -53,29 +54,47 @@ impl MpegTs {
             _ => return None,
         };
         [packet[1], packet[2]] = (u16::from(packet[1] & 0x40) << 8 | new_pid).to_be_bytes();
+        let payload = &packet[payload_at..];
         let mut times = None;
-        let (is_coded, is_hevc) = (matches!(track.codec.id, H264 | HEVC), track.codec.id == HEVC);
-        if is_coded && !is_start {
-            self.scanner.scan(is_hevc, &packet[payload_at..]);
-        }
-        let mut is_twin = false;
         if is_start {
-            let is_new =
-                is_coded && self.scanner.begin(is_hevc, pes_payload(&packet[payload_at..]));
-            let stamped =
-                restamp(&mut packet[payload_at..], |it| self.clock.place(kind, it, is_new));
-            (track.is_in_packet, times) = (stamped.is_some(), stamped.flatten());
-            is_twin = is_new && times.is_some() && self.clock.spread.has_twin();
+            let stamps = timestamps(payload);
+            (track.is_in_packet, times) = (stamps.is_some(), stamps.flatten());
         }
-        match pieces.last_mut() {
-            _ if !track.is_in_packet => {}
-            Some(last) if !is_start && last.kind == kind => last.bytes.extend(packet),
-            _ => {
-                let (time, shown_after) = (times.map(|it| it.0), times.map_or(0, |it| it.1));
-                let is_key = time.is_some() && starts_keyframe(&packet[payload_at..], &track.codec);
-                let (codec, bytes) = (track.codec.clone(), packet.into());
-                pieces.push(Piece { kind, codec, time, shown_after, is_key, is_twin, bytes });
+        let codec = track.is_in_packet.then(|| track.codec.clone())?;
+        let begins_picture = match (codec.id, is_start) {
+            (H264 | HEVC, true) => self.scanner.begin(codec.id == HEVC, pes_payload(payload)),
+            (H264 | HEVC, false) => {
+                self.scanner.scan(codec.id == HEVC, payload);
+                false
             }
+            _ => false,
+        };
+        let piece = || Piece {
+            kind,
+            time: times.map(|it| it.0),
+            shown_after: times.map_or(0, |it| it.1),
+            length: None,
+            is_key: times.is_some() && starts_keyframe(payload, &codec),
+            begins_picture,
+            is_twin: false,
+            codec,
+            bytes: Vec::new(),
+        };
+        if kind == Kind::Sound {
+            if is_start {
+                pieces.extend(self.finish());
+            }
+            let (piece, pes) = self.open_sound.get_or_insert_with(|| (piece(), Vec::new()));
+            piece.bytes.extend(packet);
+            pes.extend(payload);
+            if piece.time.is_none() || is_whole(pes) {
+                pieces.extend(self.finish());
+            }
+        } else {
+            if is_start || pieces.last().is_none_or(|last| last.kind != kind) {
+                pieces.push(piece());
+            }
+            pieces.last_mut()?.bytes.extend(packet);
         }
         Some(())
     }
@@ -127,8 +146,7 @@ impl MpegTs {
 }
 
 impl Demuxer for MpegTs {
-    fn split(&mut self, bytes: &mut &[u8], arrived: Option<i64>, pieces: &mut Vec<Piece>) {
-        self.clock.arrived = arrived;
+    fn split(&mut self, bytes: &mut &[u8], pieces: &mut Vec<Piece>) {
         while let Some((packet, rest)) = bytes.split_first_chunk() {
             if packet[0] == SYNC_BYTE {
                 self.take(*packet, pieces);
@@ -143,24 +161,28 @@ impl Demuxer for MpegTs {
         self.sound.is_some()
     }
 
-    fn slowness(&self) -> Slowness {
-        self.clock.slowness.clone()
+    fn finish(&mut self) -> Option<Piece> {
+        let (mut piece, pes) = self.open_sound.take()?;
+        let measure = match piece.codec.id {
+            0x03 | 0x04 => duration::mpeg,
+            0x0f => duration::adts,
+            _ => duration::opus_in_mpegts,
+        };
+        piece.length = piece.time.and_then(|_| measure(pes_payload(&pes)));
+        Some(piece)
     }
+}
 
-    fn lacks_rate(&self) -> bool {
-        self.clock.spread.lacks_rate()
+/// The tables of a program with these tracks.
+pub fn header(picture: &Codec, sound: Option<&Codec>) -> Vec<u8> {
+    let reference = |pid: u16| (0xe000 | pid).to_be_bytes();
+    // No PID has the program's clock, and the program has no descriptors.
+    let mut map = vec![0xff, 0xff, 0xf0, 0];
+    for (pid, codec) in [(PICTURE_PID, picture)].into_iter().chain(Some(SOUND_PID).zip(sound)) {
+        let length = [0xf0, codec.setup.len() as u8];
+        map.extend([&[codec.id][..], &reference(pid), &length, &codec.setup].concat());
     }
-
-    fn header(&self, picture: &Codec, sound: Option<&Codec>) -> Vec<u8> {
-        let reference = |pid: u16| (0xe000 | pid).to_be_bytes();
-        // No PID has the program's clock, and the program has no descriptors.
-        let mut map = vec![0xff, 0xff, 0xf0, 0];
-        for (pid, codec) in [(PICTURE_PID, picture)].into_iter().chain(Some(SOUND_PID).zip(sound)) {
-            let length = [0xf0, codec.setup.len() as u8];
-            map.extend([&[codec.id][..], &reference(pid), &length, &codec.setup].concat());
-        }
-        [table(0, 0, &[[0, 1], reference(MAP_PID)].concat()), table(MAP_PID, 2, &map)].concat()
-    }
+    [table(0, 0, &[[0, 1], reference(MAP_PID)].concat()), table(MAP_PID, 2, &map)].concat()
 }
 
 /// 0 for a track of this kind that can be decoded, 1 for one that cannot, and none for any other.
@@ -197,24 +219,39 @@ fn payload_at(packet: &[u8; PACKET_BYTES]) -> Option<usize> {
     (packet[3] & 0x10 != 0 && at < PACKET_BYTES).then_some(at)
 }
 
-/// Moves the timestamps of a PES packet to where `place` puts its decoding time, and returns that
-/// with how much later it is shown. None if the header is broken, and some none if it has no timestamp.
-fn restamp(pes: &mut [u8], place: impl FnOnce(i64) -> i64) -> Option<Option<(i64, i64)>> {
+/// The decoding time of a PES packet, and how much later it is shown. None if its header is broken, and
+/// some none if it has no timestamp.
+fn timestamps(pes: &[u8]) -> Option<Option<(i64, i64)>> {
     let [0, 0, 1, _, _, _, _, flags, _, rest @ ..] = pes else { return None };
-    let count = usize::from(*flags >> 6).saturating_sub(1);
-    let stamps = rest.as_chunks_mut::<5>().0.get_mut(..count)?;
+    let stamps = rest.as_chunks::<5>().0.get(..stamp_count(*flags))?;
     let read = |bytes: &[u8; 5]| {
         let [a, b, c, d, e] = bytes.map(i64::from);
         (a >> 1 & 7) << 30 | b << 22 | c >> 1 << 15 | d << 7 | e >> 1
     };
-    let Some(decoding) = stamps.last().map(read) else { return Some(None) };
-    let (time, shown_after) = (place(decoding), (read(&stamps[0]) - decoding) << 31 >> 31);
-    for stamp in stamps {
-        let new = (read(stamp) - decoding + time) & STAMP_MASK;
+    Some(stamps.last().map(read).map(|time| (time, (read(&stamps[0]) - time) << 31 >> 31)))
+}
+
+fn stamp_count(pes_flags: u8) -> usize {
+    usize::from(pes_flags >> 6).saturating_sub(1)
+}
+
+/// Sets the timestamps of the PES packet that starts in the first of these transport packets.
+pub fn restamp(packets: &mut [u8], decoding: i64, shown: i64) {
+    let Some(at) = packets.first_chunk().and_then(payload_at) else { return };
+    let [_, _, _, _, _, _, _, flags, _, rest @ ..] = &mut packets[at..] else { return };
+    let stamps = rest.as_chunks_mut::<5>().0.iter_mut().take(stamp_count(*flags));
+    for (stamp, time) in stamps.zip([shown, decoding]) {
+        let new = time & STAMP_MASK;
         let first = i64::from(stamp[0] & 0xf0) | new >> 29 | 1;
         *stamp = [first, new >> 22, new >> 14 | 1, new >> 7, new << 1 | 1].map(|it| it as u8);
     }
-    Some(Some((time, shown_after)))
+}
+
+/// Whether a PES packet has the length that it states, or else the most that it could state.
+fn is_whole(pes: &[u8]) -> bool {
+    let [_, _, _, _, high, low, rest @ ..] = pes else { return false };
+    let stated = u16::from_be_bytes([*high, *low]);
+    rest.len() >= usize::from(if stated == 0 { u16::MAX } else { stated })
 }
 
 /// What follows the header, in the first bytes of a PES packet.

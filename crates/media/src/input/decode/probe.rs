@@ -1,4 +1,4 @@
-//! What ffprobe says of an input before it is decoded, and the filter that makes its colours BT.709.
+//! What ffprobe says of an input before it is decoded.
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::Shutdown;
@@ -8,18 +8,17 @@ use std::time::Duration;
 
 use serde_json::Value;
 
+use super::command::pushed_options;
 use crate::ffmpeg::Ffmpeg;
+use crate::input::demux::Container;
 use crate::{Error, Size};
 
 /// How long ffprobe may take over the start of a stream, all of which it is given at once.
 const STUDY_TIMEOUT: Duration = Duration::from_secs(10);
 /// What is assumed of an input whose frame rate is not known.
-pub(super) const USUAL_FPS: f64 = 30.0;
-/// Converts the range, and RGB. The matrix of YUV pictures is left alone.
-const AS_BT709: &str = "scale=in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv";
-/// From PQ or HLG, with the reference white of ITU-R BT.2408.
-const TONE_MAP: &str = "zscale=t=linear:npl=203,format=gbrpf32le,zscale=p=bt709,\
-    tonemap=mobius:desat=0,zscale=t=bt709:m=bt709:r=tv";
+pub const USUAL_FPS: f64 = 30.0;
+/// The memory that ffprobe may take, which holds a few pictures of 8K.
+const MEMORY_BYTES: usize = 900 << 20;
 
 /// The first video stream of an input.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,18 +27,12 @@ pub struct Probe {
     pub size: Size,
     /// Frames a second.
     pub fps: f64,
-    /// The ffmpeg filter that converts it to BT.709 in the limited range.
-    pub(super) colour_filter: String,
+    /// None unless the input's sound is ambisonic.
+    pub(super) ambisonic_order: Option<usize>,
 }
 
 impl Probe {
-    /// Probes a file. None if it has no pictures that ffprobe can read.
-    pub(super) fn of_file(path: &str) -> Result<Option<Self>, Error> {
-        let mut prober = Prober::start(&["-select_streams", "v:0", "-i", path])?;
-        Ok(Self::parse(&prober.answer()?["streams"][0]))
-    }
-
-    fn parse(stream: &Value) -> Option<Self> {
+    fn parse(stream: &Value, sound: Option<&Value>) -> Option<Self> {
         let side = |name: &str| stream[name].as_u64().filter(|&pixels| pixels > 0);
         let size = Size { width: side("width")? as usize, height: side("height")? as usize };
         let rate = |name: &str| {
@@ -52,30 +45,38 @@ impl Probe {
             (Some(nominal), Some(mean)) if nominal > 1.2 * mean => mean,
             (nominal, mean) => nominal.or(mean).unwrap_or(USUAL_FPS),
         };
-        Some(Self { size, fps, colour_filter: colour_filter(stream) })
+        Some(Self { size, fps, ambisonic_order: sound.and_then(ambisonic_order) })
     }
 }
 
 /// A running ffprobe.
-pub(super) struct Prober {
+pub struct Prober {
     process: Ffmpeg,
     /// Its standard input and output. Unlike a pipe, a socket can time out.
     socket: UnixStream,
 }
 
 impl Prober {
-    /// Starts one for a stream that is yet to come.
-    pub fn spawn(options: &[String], memory_bytes: usize) -> Result<Self, Error> {
+    /// Starts one for a stream that is yet to come, of which it may study `analysis_s`.
+    pub fn spawn(container: Container, analysis_s: f64) -> Result<Self, Error> {
+        let options = pushed_options(container, analysis_s);
         let options = options.iter().map(String::as_str).chain(["-threads", "1", "-i", "pipe:0"]);
         let prober = Self::start(&options.collect::<Vec<_>>())?;
-        prober.process.limit_memory(memory_bytes);
-        prober.socket.set_read_timeout(Some(STUDY_TIMEOUT))?;
-        prober.socket.set_write_timeout(Some(STUDY_TIMEOUT))?;
+        prober.process.limit_memory(MEMORY_BYTES);
         Ok(prober)
+    }
+
+    /// The order of an input's ambisonic sound, as its container says. Nothing is decoded for this,
+    /// since AAC's decoder would overwrite what an MP4 says.
+    pub(super) fn ambisonic_order_of(name: &str) -> Option<usize> {
+        let arguments = ["-nofind_stream_info", "-select_streams", "a:0", "-i", name];
+        ambisonic_order(&Self::start(&arguments).ok()?.answer().ok()?["streams"][0])
     }
 
     fn start(arguments: &[&str]) -> Result<Self, Error> {
         let (socket, theirs) = UnixStream::pair()?;
+        socket.set_read_timeout(Some(STUDY_TIMEOUT))?;
+        socket.set_write_timeout(Some(STUDY_TIMEOUT))?;
         let mut command = Ffmpeg::command_of("ffprobe");
         command.args(["-show_streams", "-of", "json"]).args(arguments);
         command.stdin(OwnedFd::from(theirs.try_clone()?)).stdout(OwnedFd::from(theirs));
@@ -93,13 +94,15 @@ impl Prober {
             && let Some((_, rest)) = words.split_once("Codec (")
             && let Some((codec, _)) = rest.split_once(") not on whitelist")
         {
-            return Err(Error::Unreadable(format!(
-                "it has {codec}, but pictures must be H.264 or HEVC, and sound AAC, MP3 or Opus"
-            )));
+            return Err(unsupported(codec));
         }
         let streams = answer["streams"].as_array().into_iter().flatten();
         let of_type = |name| streams.clone().find(|stream| stream["codec_type"] == name);
-        let probe = of_type("video").and_then(Probe::parse);
+        // The demuxer gives a title only to a track whose codec it cannot pass on.
+        if let Some(codec) = streams.clone().find_map(|stream| stream["tags"]["title"].as_str()) {
+            return Err(unsupported(codec));
+        }
+        let probe = of_type("video").and_then(|it| Probe::parse(it, of_type("audio")));
         if probe.is_some() && of_type("audio").is_some_and(|sound| sound["channels"] == 0) {
             return Err(Error::Unreadable("its sound cannot be decoded".into()));
         }
@@ -121,18 +124,18 @@ fn hung() -> Error {
     Error::Ffmpeg(format!("ffprobe has not answered in {} s", STUDY_TIMEOUT.as_secs()))
 }
 
-/// An untagged picture is taken to be BT.709, as players take any picture of this size to be.
-fn colour_filter(stream: &Value) -> String {
-    let tag = |name: &str| stream[name].as_str().unwrap_or_default();
-    let range = if tag("color_range") == "pc" { "pc" } else { "tv" };
-    let primaries = if tag("color_primaries") == "bt2020" { "bt2020" } else { "bt709" };
-    match (tag("color_transfer"), tag("color_space")) {
-        ("smpte2084" | "arib-std-b67", "bt2020nc") if primaries == "bt2020" => TONE_MAP.into(),
-        (_, matrix @ ("bt470bg" | "smpte170m" | "smpte240m" | "fcc" | "bt2020nc")) => format!(
-            "colorspace=all=bt709:range=tv:format=yuv420p:\
-             itrc=bt709:iprimaries={primaries}:ispace={matrix}:irange={range}"
-        ),
-        _ if range == "pc" => format!("{AS_BT709}:in_range=pc"),
-        _ => AS_BT709.into(),
-    }
+fn unsupported(codec: &str) -> Error {
+    Error::Unreadable(format!(
+        "it has {codec}, but pictures must be H.264 or HEVC, and sound AAC, MP3 or Opus"
+    ))
+}
+
+fn ambisonic_order(sound: &Value) -> Option<usize> {
+    order_in(sound["channel_layout"].as_str()?)
+}
+
+/// The order of the ambisonic layout that some words of ffmpeg's name, as in `ambisonic 1+stereo`.
+pub(super) fn order_in(words: &str) -> Option<usize> {
+    let digit = words.split_once("ambisonic ")?.1.chars().next()?.to_digit(10)?;
+    Some(digit as usize).filter(|&order| order > 0)
 }

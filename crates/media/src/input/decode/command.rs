@@ -1,0 +1,112 @@
+//! What ffmpeg and ffprobe are told.
+
+use std::process::{Command, Stdio};
+
+use crate::ffmpeg::Ffmpeg;
+use crate::input::demux::Container;
+
+/// What ffmpeg adds to every timestamp, since NUT has no negative ones.
+pub const TIME_OFFSET_S: f64 = 1000.0;
+/// Streams whose scheme starts so, and devices whose path does, have a pace of their own.
+const LIVE_SCHEMES: [&str; 7] = ["rtsp", "rtmp", "srt", "rtp", "rist", "udp", "tcp"];
+const LIVE_DEVICES: [&str; 2] = ["/dev/video", "/dev/v4l/"];
+/// What limits the harm of a hostile stream: a few decoders, pictures of up to 8K, and no files.
+const CONFINEMENT: [&str; 10] = [
+    "-codec_whitelist",
+    "h264,hevc,aac,aac_latm,mp2,mp2float,mp3,mp3float,opus,pcm_alaw,pcm_mulaw,pcm_s16le",
+    "-protocol_whitelist",
+    "pipe",
+    "-max_pixels",
+    "34000000",
+    "-max_streams",
+    "2",
+    "-probesize",
+    "70000000",
+];
+
+/// A stream that has been probed, and that a decoder is to be given.
+pub struct Pushed<'a> {
+    pub container: Container,
+    /// Its first bytes, which the caller writes like all others.
+    pub start: &'a [u8],
+    /// How much of it ffmpeg may study before it decodes any.
+    pub analysis_s: f64,
+    /// A filter that leaves pictures out, with a comma after it; or nothing.
+    pub thinning: &'a str,
+}
+
+/// Whether an input with this name has a pace of its own.
+pub fn is_live(name: &str) -> bool {
+    let starts = |start: &&str| name.starts_with(start);
+    (name.contains("://") && LIVE_SCHEMES.iter().any(starts)) || LIVE_DEVICES.iter().any(starts)
+}
+
+/// Has ffmpeg open `name`, with the user's `options` before it.
+pub fn named(name: &str, options: &[String], ambisonic_order: Option<usize>) -> Command {
+    let mut command = Ffmpeg::command();
+    if is_live(name) {
+        // By default ffmpeg studies a stream for five seconds before it passes anything on.
+        command.args(["-analyzeduration", "1000000", "-flags", "low_delay"]);
+    }
+    if name.starts_with("rtmp") && is_live(name) {
+        // Only by this name does ffmpeg expect FLV's timestamps to jump.
+        command.args(["-f", "live_flv"]);
+    }
+    // A threaded sound decoder lags by seconds, and the pictures would leave without their sound.
+    command.args(["-threads:a", "1"]).args(options).args(["-i", name]);
+    add_output(&mut command, "", ambisonic_order);
+    command
+}
+
+/// Has ffmpeg decode a pushed stream from its standard input, with so many threads.
+pub fn pushed(stream: &Pushed, threads: usize, ambisonic_order: Option<usize>) -> Command {
+    let mut command = Ffmpeg::command();
+    command.args(["-filter_threads", &(2 * threads).to_string(), "-copyts"]);
+    command.args(pushed_options(stream.container, stream.analysis_s)).args(["-fpsprobesize", "0"]);
+    if stream.container.needs_no_parser(stream.start) {
+        command.args(["-fflags", "+noparse"]);
+    }
+    command.args(["-threads:a", "1", "-threads:v", &threads.to_string(), "-i", "pipe:0"]);
+    add_output(command.stdin(Stdio::piped()), stream.thinning, ambisonic_order);
+    command
+}
+
+/// How ffmpeg or ffprobe is to open a pushed stream, of which it may study `analysis_s`.
+pub fn pushed_options(container: Container, analysis_s: f64) -> Vec<String> {
+    let format: &[_] = match container {
+        Container::Flv => &["-f", "matroska"],
+        Container::MpegTs => &["-f", "mpegts", "-scan_all_pmts", "0"],
+    };
+    let analysis = ["-analyzeduration", &format!("{:.0}", analysis_s * 1e6)];
+    [format, &analysis, &CONFINEMENT].concat().into_iter().map(String::from).collect()
+}
+
+/// Has ffmpeg write every picture and sample at its own time, and log what is said of each picture.
+fn add_output(command: &mut Command, thinning: &str, ambisonic_order: Option<usize>) {
+    command.args(["-loglevel", "repeat+level+info", "-hide_banner", "-nostats"]);
+    // This converts the range, the sampling and RGB. The matrix of YUV pictures is left alone.
+    let pictures = format!(
+        "{thinning}showinfo=checksum=0,\
+         scale=in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv:interl=-1,\
+         format=yuv420p|yuv420p10le"
+    );
+    command.args(["-map", "0:v:0", "-map", "0:a:0?", "-vf", &pictures, "-noautoscale"]);
+    command.args([Ffmpeg::fps_mode(), "passthrough", "-enc_time_base:v", "1:90000"]);
+    // The muxer holds its newest packet back, so those of sound are short.
+    let mix = ambisonic_order.map(ambisonic_mix).unwrap_or_default();
+    command.args(["-af", &format!("{mix}aresample=48000,asetnsamples=256:pad=0")]);
+    command.args(["-c:v", "rawvideo", "-ar", "48000", "-ac", "2", "-c:a", "pcm_f32le"]);
+    command.args(["-output_ts_offset", &TIME_OFFSET_S.to_string()]);
+    // With more threads, even the raw encoder holds a frame back until it is given the next.
+    command.args(["-threads", "1", "-max_interleave_delta", "1", "-flush_packets", "1"]);
+    // An index would grow for as long as the stream lasts.
+    command.args(["-map_metadata", "-1", "-map_chapters", "-1", "-write_index", "0"]);
+    command.args(["-f", "nut", "pipe:1"]);
+}
+
+/// Two cardioids, to the left and to the right, of the channels W and Y of ACN and SN3D. A head-locked
+/// pair of channels may follow those of the sound field. `pan` ignores any that are missing.
+fn ambisonic_mix(order: usize) -> String {
+    let (left, right) = ((order + 1).pow(2), (order + 1).pow(2) + 1);
+    format!("pan=stereo|c0=0.5*c0+0.5*c1+c{left}|c1=0.5*c0-0.5*c1+c{right},")
+}

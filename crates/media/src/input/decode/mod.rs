@@ -1,0 +1,288 @@
+//! ffmpeg in a child process, and the conversion of what it decodes.
+//!
+//! Whatever the stream and however it came in, its pictures leave here as whole, upright spheres for
+//! one eye in BT.709, and its sound as stereo at 48 kHz. ffmpeg only decodes, and logs a `description`
+//! of each picture, by which that picture is converted (`convert`).
+
+mod colour;
+mod command;
+mod convert;
+mod description;
+mod fisheye;
+mod geometry;
+mod nut;
+mod probe;
+mod warp;
+
+use std::collections::VecDeque;
+use std::io::{ErrorKind, Read};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::process::{ChildStdin, Command};
+use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+pub use self::command::{Pushed, TIME_OFFSET_S, is_live};
+use self::convert::Converter;
+pub use self::convert::Fisheye;
+use self::description::{Description, LogReader};
+pub use self::probe::{Probe, Prober, USUAL_FPS};
+use crate::ffmpeg::Ffmpeg;
+use crate::sound::Sample;
+use crate::{Error, Picture, Size};
+
+/// The memory that ffmpeg may take for a pushed stream: enough for one that grows to 8K, and for each
+/// pixel enough for 16 reference pictures of 10 bits and for each thread's picture.
+const MEMORY_BYTES: usize = 1792 << 20;
+const BYTES_A_PIXEL: usize = 128;
+const BYTES_A_PIXEL_AND_THREAD: usize = 8;
+/// What one thread decodes in a second, with room to spare. Each further thread adds a frame of delay.
+const PIXELS_A_THREAD: f64 = 120e6;
+
+/// What a stream begins with.
+#[derive(Clone, Copy)]
+pub struct Streams {
+    /// That of its first picture, once converted. It need not be 2:1.
+    pub size: Size,
+    pub fps: Option<f64>,
+    pub has_sound: bool,
+}
+
+/// A picture or some sound, after its timestamp in seconds. A picture's size may differ from the last's.
+pub enum Packet {
+    Picture(f64, Picture),
+    Sound(f64, Vec<Sample>),
+}
+
+/// What the threads that read from ffmpeg have found.
+#[derive(Default)]
+struct Findings {
+    fisheye: Option<Fisheye>,
+    /// Whether the input has sound that is neither mono nor stereo.
+    has_many_channels: bool,
+}
+
+/// The child process of a [`Decoder`], which ends when this is dropped.
+pub struct Process {
+    ffmpeg: Ffmpeg,
+    input_name: String,
+    findings: Arc<Mutex<Findings>>,
+}
+
+impl Process {
+    /// Whether it has had no room for a picture.
+    pub fn lacks_memory(&self) -> bool {
+        self.ffmpeg.lacks_memory()
+    }
+
+    /// Why it may have lost pictures, going by what it has complained of.
+    pub fn complaints(&self) -> String {
+        match self.lacks_memory() {
+            true => "the decoder has too little memory: send smaller pictures or fewer references"
+                .into(),
+            false => self.conceal(&self.ffmpeg.complaints()),
+        }
+    }
+
+    /// What has been done about its latest picture, if that was taken for dual fisheye.
+    pub fn fisheye(&self) -> Option<Fisheye> {
+        lock(&self.findings).fisheye
+    }
+
+    /// Waits for it to end. The error holds its own words.
+    pub fn wait(&mut self) -> Result<(), Error> {
+        match self.ffmpeg.wait() {
+            Err(Error::Ffmpeg(words)) => Err(Error::Ffmpeg(self.conceal(&words))),
+            ending => ending,
+        }
+    }
+
+    /// Why it ended without a picture.
+    pub fn refusal(&mut self) -> Error {
+        Error::Unreadable(match self.wait() {
+            Err(Error::Ffmpeg(words)) if !words.contains("matches no streams") => words,
+            _ => "it has no pictures".into(),
+        })
+    }
+
+    /// Its words without the input's name, since a stream's address may hold a password.
+    fn conceal(&self, words: &str) -> String {
+        words.replace(&format!("{}: ", self.input_name), "").replace(&self.input_name, "the input")
+    }
+}
+
+/// Reads what a [`Process`] decodes, and converts it.
+pub struct Decoder {
+    pub streams: Streams,
+    socket: UnixStream,
+    frames: nut::Reader<UnixStream>,
+    descriptions: Receiver<Description>,
+    converter: Converter,
+    findings: Arc<Mutex<Findings>>,
+    /// What was read up to the first picture.
+    opening: VecDeque<Packet>,
+}
+
+impl Decoder {
+    /// Starts ffmpeg on `name`, with `options` before it, and waits for the first picture.
+    pub fn open(
+        name: &str,
+        options: &[String],
+        fisheye_fov_deg: Option<f32>,
+        timeout: Duration,
+    ) -> Result<(Process, Self), Error> {
+        let open = |ambisonic_order| {
+            let command = command::named(name, options, ambisonic_order);
+            Self::start(name, command, |_| (), fisheye_fov_deg, timeout)
+        };
+        // ffmpeg takes ambisonic sound for loudspeakers if only the container says what it is, and
+        // fails if the codec does. Either way the input is opened again, with a mix of our own.
+        let opened = open(None);
+        let can_be_read_twice = name.starts_with("http") || Path::new(name).is_file();
+        let order = match &opened {
+            Ok((process, _)) if can_be_read_twice && lock(&process.findings).has_many_channels => {
+                Prober::ambisonic_order_of(name)
+            }
+            Err(Error::Unreadable(words)) => probe::order_in(words),
+            _ => None,
+        };
+        if order.is_none() {
+            return opened;
+        }
+        drop(opened);
+        open(order).map_err(|error| {
+            Error::Unreadable(format!(
+                "its sound is ambisonic, so it must be opened twice: {error}"
+            ))
+        })
+    }
+
+    /// Starts ffmpeg on a pushed stream, which `feed` has a thread write, and waits for the first picture.
+    pub fn pushed(
+        stream: &Pushed,
+        probe: &Probe,
+        fisheye_fov_deg: Option<f32>,
+        feed: impl FnOnce(ChildStdin),
+        timeout: Duration,
+    ) -> Result<(Process, Self), Error> {
+        let threads = (probe.size.area() as f64 * probe.fps / PIXELS_A_THREAD).ceil() as usize;
+        let command = command::pushed(stream, threads, probe.ambisonic_order);
+        let confine_and_feed = |ffmpeg: &mut Ffmpeg| {
+            let bytes_a_pixel = BYTES_A_PIXEL + BYTES_A_PIXEL_AND_THREAD * threads;
+            ffmpeg.limit_memory(MEMORY_BYTES + probe.size.area() * bytes_a_pixel);
+            feed(ffmpeg.take_stdin().expect("it is piped"));
+        };
+        Self::start("pipe:0", command, confine_and_feed, fisheye_fov_deg, timeout)
+    }
+
+    fn start(
+        name: &str,
+        mut command: Command,
+        on_spawn: impl FnOnce(&mut Ffmpeg),
+        fisheye_fov_deg: Option<f32>,
+        timeout: Duration,
+    ) -> Result<(Process, Self), Error> {
+        // A socket has a larger buffer than a pipe, and can time out.
+        let (socket, theirs) = UnixStream::pair()?;
+        socket.set_read_timeout(Some(timeout))?;
+        let (findings, (describe, descriptions)) = (Arc::default(), mpsc::channel());
+        let (mut log, found) = (LogReader::default(), Arc::clone(&findings));
+        let read_log = move |line: &str| {
+            if line.contains(": Audio: ") && !line.contains(", mono") && !line.contains(", stereo")
+            {
+                lock(&found).has_many_channels = true;
+            }
+            // The decoder may have been dropped.
+            let _ = log.read(line).map(|description| describe.send(description));
+        };
+        let mut ffmpeg = Ffmpeg::spawn_logged(command.stdout(OwnedFd::from(theirs)), read_log)?;
+        // The command holds the other end, which must close when ffmpeg ends.
+        drop(command);
+        on_spawn(&mut ffmpeg);
+        let mut process = Process { ffmpeg, input_name: name.into(), findings: findings.clone() };
+
+        let stalled = |error| stall_or(error, timeout);
+        let frames = nut::Reader::new(socket.try_clone()?).map_err(stalled)?;
+        let frames = frames.ok_or_else(|| process.refusal())?;
+        let streams =
+            Streams { size: [0, 0].into(), fps: frames.fps, has_sound: frames.has_sound() };
+        let (converter, opening) = (Converter::new(fisheye_fov_deg), VecDeque::new());
+        let mut decoder =
+            Self { streams, socket, frames, descriptions, converter, findings, opening };
+        while decoder.streams.size.area() == 0 {
+            let packet =
+                decoder.read(|| None).map_err(stalled)?.ok_or_else(|| process.refusal())?;
+            if let Packet::Picture(_, picture) = &packet {
+                decoder.streams.size = picture.size();
+            }
+            decoder.opening.push_back(packet);
+        }
+        Ok((process, decoder))
+    }
+
+    /// Has `next` wait for as long as it takes. Until then it gives up as opening does: see [`stall_or`].
+    pub fn lift_timeout(&self) -> Result<(), Error> {
+        Ok(self.socket.set_read_timeout(None)?)
+    }
+
+    /// The next packet. A picture is put in one from `spare`, if that has its size. None at the end.
+    pub fn next(
+        &mut self,
+        spare: impl FnOnce() -> Option<Picture>,
+    ) -> Result<Option<Packet>, Error> {
+        self.opening.pop_front().map_or_else(|| self.read(spare), |packet| Ok(Some(packet)))
+    }
+
+    fn read(&mut self, spare: impl FnOnce() -> Option<Picture>) -> Result<Option<Packet>, Error> {
+        let (time_s, len, mut bytes) = match self.frames.next()? {
+            None => return Ok(None),
+            Some((time_s, nut::Frame::Sound(sound))) => {
+                return Ok(Some(Packet::Sound(time_s, sound)));
+            }
+            Some((time_s, nut::Frame::Picture(len, bytes))) => (time_s, len, bytes),
+        };
+        // It was logged before the picture was written.
+        let said = self.descriptions.recv_timeout(Duration::from_secs(30));
+        let said = said.map_err(|_| Error::Ffmpeg("it has not described a picture".into()))?;
+        let picture = self.converter.convert(&said, len, |to| bytes.read_exact(to), spare())?;
+        lock(&self.findings).fisheye = self.converter.fisheye();
+        Ok(Some(Packet::Picture(time_s, picture)))
+    }
+}
+
+fn lock(findings: &Mutex<Findings>) -> MutexGuard<'_, Findings> {
+    findings.lock().expect("nothing panics with it")
+}
+
+/// Why ffmpeg's first output could not be read. Only a timeout means that the input has stalled.
+pub fn stall_or(error: Error, timeout: Duration) -> Error {
+    match error {
+        Error::Io(error) => match error.kind() {
+            ErrorKind::WouldBlock | ErrorKind::TimedOut => Error::Stalled(timeout),
+            _ => Error::Ffmpeg(format!("its output cannot be read: {error}")),
+        },
+        other => other,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How a decoder fails if a shell script stands in for ffmpeg.
+    fn failure(script: &str, timeout: Duration) -> Option<Error> {
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).stderr(std::process::Stdio::piped());
+        Decoder::start("input", command, |_| (), None, timeout).err()
+    }
+
+    #[test]
+    fn a_header_that_cannot_be_read_is_not_taken_for_a_stall() {
+        let garbled = failure("printf 'not an AVI header'", Duration::from_secs(120));
+        assert!(matches!(garbled, Some(Error::Ffmpeg(_))), "{garbled:?}");
+        let silent = failure("exec sleep 120", Duration::from_millis(10));
+        assert!(matches!(silent, Some(Error::Stalled(_))), "{silent:?}");
+    }
+}

@@ -1,0 +1,205 @@
+//! Takes the main picture and sound out of FLV, and puts them in Matroska. In FLV, ffmpeg knows HEVC
+//! only since version 6.1, and Opus and tracks only since 8.
+
+use std::sync::Arc;
+
+use bytes::Buf;
+
+use super::flv_tag::{self, Format, Packet};
+use super::piece::{Codec, Demuxer, Kind, Piece, SECOND};
+use super::{duration, matroska, starts};
+
+const FILE_HEADER_BYTES: usize = 13;
+const TAG_HEADER_BYTES: usize = 11;
+
+/// The track of one kind that is passed on.
+struct Track {
+    number: u8,
+    format: Format,
+    /// The codec's configuration record, once it has come.
+    config: Vec<u8>,
+    codec: Arc<Codec>,
+    /// Parameter sets that a running decoder has yet to be given.
+    new_parameters: Vec<u8>,
+}
+
+impl Track {
+    /// The track of a packet that is a setup, or that is not of the `old` one.
+    fn new(kind: Kind, packet: &Packet, old: Option<Self>) -> Self {
+        let (number, format) = (packet.track, packet.format.clone());
+        let config = if packet.is_setup { packet.data.to_vec() } else { Vec::new() };
+        let mut track =
+            Self { number, format, config, codec: Arc::default(), new_parameters: vec![] };
+        // A decoder of pictures takes new parameter sets as it goes.
+        let goes_on = old.as_ref().is_some_and(|old| {
+            let is_framed_alike =
+                old.length_bytes().is_some_and(|it| Some(it) == track.length_bytes());
+            (old.number, &old.format) == (number, &track.format) && is_framed_alike
+        });
+        if goes_on {
+            track.new_parameters = track.parameter_sets().unwrap_or_default();
+        }
+        let id = old.map_or(0, |old| old.codec.id.wrapping_add(u8::from(!goes_on)));
+        track.codec = Arc::new(Codec { id, setup: track.entry(kind) });
+        track
+    }
+
+    fn entry(&self, kind: Kind) -> Vec<u8> {
+        let mut track = matroska::Track { codec_private: &self.config, ..Default::default() };
+        let wave_format;
+        track.codec_id = match &self.format {
+            Format::H264 => "V_MPEG4/ISO/AVC",
+            Format::Hevc => "V_MPEGH/ISO/HEVC",
+            Format::Aac => "A_AAC",
+            Format::Mp3 => "A_MPEG/L3",
+            Format::Opus => {
+                track.sampling = Some((48_000, self.config.get(9).copied().unwrap_or(2)));
+                "A_OPUS"
+            }
+            &Format::Pcm { rate, channels } => {
+                track.sampling = Some((rate, channels));
+                "A_PCM/INT/LIT"
+            }
+            &Format::G711 { is_a_law, channels } => {
+                let (tag, channels) = (if is_a_law { 6 } else { 7 }, u16::from(channels));
+                wave_format = [tag, channels, 8000, 0, 8000 * channels, 0, channels, 8, 0]
+                    .map(u16::to_le_bytes);
+                track.codec_private = wave_format.as_flattened();
+                track.sampling = Some((8000, channels as u8));
+                "A_MS/ACM"
+            }
+            Format::Unsupported(name) => {
+                track.name = Some(name);
+                if kind == Kind::Picture { "V_UNKNOWN" } else { "A_UNKNOWN" }
+            }
+        };
+        track.entry(kind)
+    }
+
+    /// How many bytes the length of each unit of a picture takes (ISO/IEC 14496-15, 5.3.3.1 and 8.3.3.1).
+    fn length_bytes(&self) -> Option<usize> {
+        let at = match (&self.format, self.config.first()) {
+            (Format::H264, Some(1)) => 4,
+            (Format::Hevc, Some(1)) => 21,
+            _ => return None,
+        };
+        self.config.get(at).map(|byte| usize::from(byte & 3) + 1)
+    }
+
+    /// The units in the configuration record, each after its length as in a picture.
+    fn parameter_sets(&self) -> Option<Vec<u8>> {
+        let (length_bytes, is_hevc) = (self.length_bytes()?, self.format == Format::Hevc);
+        let (mut rest, mut units) = (self.config.get(if is_hevc { 22 } else { 5 }..)?, Vec::new());
+        for _ in 0..if is_hevc { rest.try_get_u8().ok()? } else { 2 } {
+            let head = rest.try_get_uint(if is_hevc { 3 } else { 1 }).ok()?;
+            for _ in 0..head & if is_hevc { 0xffff } else { 0x1f } {
+                let len = u64::from(rest.try_get_u16().ok()?);
+                units.extend(&len.to_be_bytes()[8 - length_bytes..]);
+                units.extend(rest.split_off(..len as usize)?);
+            }
+        }
+        Some(units)
+    }
+
+    /// The units of a packet of H.264 or HEVC.
+    fn units<'a>(&self, mut data: &'a [u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let length_bytes = self.length_bytes().unwrap_or(4);
+        std::iter::from_fn(move || {
+            let len = data.try_get_uint(length_bytes).ok()?;
+            data.split_off(..len as usize)
+        })
+    }
+
+    fn begins_picture(&self, data: &[u8]) -> bool {
+        matches!(self.format, Format::H264 | Format::Hevc)
+            && self.units(data).any(|it| starts::is_first_slice(self.format == Format::Hevc, it))
+    }
+
+    fn sound_length(&self, data: &[u8]) -> Option<i64> {
+        match self.format {
+            Format::Aac => duration::aac(&self.config),
+            Format::Mp3 => duration::mpeg(data),
+            Format::Opus => duration::opus(data),
+            Format::Pcm { rate, channels } => {
+                Some(duration::samples(data.len() / 2 / usize::from(channels), rate))
+            }
+            Format::G711 { channels, .. } => {
+                Some(duration::samples(data.len() / usize::from(channels), 8000))
+            }
+            Format::H264 | Format::Hevc | Format::Unsupported(_) => None,
+        }
+    }
+}
+
+/// Passes on the track of each kind that has the lowest number. Metadata is not needed.
+#[derive(Default)]
+pub struct Flv {
+    has_begun: bool,
+    /// By their kind.
+    tracks: [Option<Track>; 2],
+}
+
+impl Flv {
+    fn piece(&mut self, tag: &[u8]) -> Option<Piece> {
+        let kind = match tag[0] {
+            8 => Kind::Sound,
+            9 => Kind::Picture,
+            _ => return None,
+        };
+        let packet = flv_tag::parse(kind, &tag[TAG_HEADER_BYTES..tag.len() - 4])?;
+        let track = self.track_of(kind, &packet).filter(|_| !packet.is_setup)?;
+        let stamp_ms = u32::from_be_bytes([tag[7], tag[4], tag[5], tag[6]]);
+        let [time, shown_after] =
+            [stamp_ms.into(), packet.composition_ms].map(|it| it * SECOND / 1000);
+        let data = [&std::mem::take(&mut track.new_parameters), packet.data];
+        Some(Piece {
+            kind,
+            codec: track.codec.clone(),
+            time: Some(time),
+            shown_after,
+            length: track.sound_length(packet.data),
+            is_key: packet.is_key,
+            begins_picture: track.begins_picture(packet.data),
+            is_twin: false,
+            bytes: matroska::cluster(
+                kind,
+                packet.is_key || kind == Kind::Sound,
+                time + shown_after,
+                &data,
+            ),
+        })
+    }
+
+    /// The track of a packet, brought up to date. None unless it is passed on.
+    fn track_of(&mut self, kind: Kind, packet: &Packet) -> Option<&mut Track> {
+        let slot = &mut self.tracks[kind as usize];
+        if slot.as_ref().is_some_and(|track| track.number < packet.track) {
+            return None;
+        }
+        let is_same = slot.as_ref().is_some_and(|track| {
+            (track.number, &track.format) == (packet.track, &packet.format)
+                && (!packet.is_setup || track.config == packet.data)
+        });
+        if !is_same {
+            *slot = Some(Track::new(kind, packet, slot.take()));
+        }
+        slot.as_mut()
+    }
+}
+
+impl Demuxer for Flv {
+    fn split(&mut self, bytes: &mut &[u8], pieces: &mut Vec<Piece>) {
+        self.has_begun = self.has_begun || bytes.split_off(..FILE_HEADER_BYTES).is_some();
+        while self.has_begun
+            && let &[_, high, middle, low, ..] = *bytes
+            && let len = u32::from_be_bytes([0, high, middle, low]) as usize
+            && let Some(tag) = bytes.split_off(..TAG_HEADER_BYTES + len + 4)
+        {
+            pieces.extend(self.piece(tag));
+        }
+    }
+
+    fn announces_sound(&self) -> bool {
+        self.tracks[Kind::Sound as usize].is_some()
+    }
+}

@@ -1,0 +1,72 @@
+//! Writes as much of Matroska (RFC 9559) as ffmpeg needs for a live stream.
+
+use super::piece::{Codec, Kind, SECOND};
+
+/// Where a cluster's timestamp is: after the cluster's ID and size, and its own.
+const TIMESTAMP_AT: usize = 4 + 8 + 1 + 8;
+
+/// What is said of a track.
+#[derive(Default)]
+pub struct Track<'a> {
+    pub codec_id: &'a str,
+    pub codec_private: &'a [u8],
+    pub name: Option<&'a str>,
+    /// Samples a second and channels, for sound whose packets do not say.
+    pub sampling: Option<(u32, u8)>,
+}
+
+impl Track<'_> {
+    /// Its `TrackEntry`, which is a [`Codec`]'s setup.
+    pub fn entry(&self, kind: Kind) -> Vec<u8> {
+        let number = [kind as u8 + 1];
+        // TrackNumber, TrackUID and TrackType are all the same.
+        let mut parts = Vec::from([0xd7, 0x73c5, 0x83].map(|id| element(id, &number)));
+        parts.push(element(0x86, self.codec_id.as_bytes()));
+        parts.push(element(0x63a2, self.codec_private));
+        parts.extend(self.name.map(|name| element(0x536e, name.as_bytes())));
+        if let Some((rate, channels)) = self.sampling {
+            let rate = element(0xb5, &f64::from(rate).to_be_bytes());
+            let audio = [rate, element(0x9f, &[channels]), element(0x6264, &[16])];
+            parts.push(element(0xe1, &audio.concat()));
+        }
+        element(0xae, &parts.concat())
+    }
+}
+
+/// The EBML header, and the start of a segment of unknown size whose timestamps are milliseconds.
+pub fn header(picture: &Codec, sound: Option<&Codec>) -> Vec<u8> {
+    let tracks = [&picture.setup[..], sound.map_or(&[], |it| &it.setup)].concat();
+    [
+        element(0x1a45_dfa3, &element(0x4282, b"matroska")),
+        vec![0x18, 0x53, 0x80, 0x67, 0xff],
+        element(0x1549_a966, &element(0x2a_d7b1, &1_000_000_u32.to_be_bytes())),
+        element(0x1654_ae6b, &tracks),
+    ]
+    .concat()
+}
+
+/// A cluster with one packet, to be shown at `time`.
+pub fn cluster(kind: Kind, is_key: bool, time: i64, packet: &[&[u8]]) -> Vec<u8> {
+    let start = [0x81 + kind as u8, 0, 0, u8::from(is_key) << 7];
+    let len = start.len() + packet.iter().map(|part| part.len()).sum::<usize>();
+    let inner = [element(0xe7, &[0; 8]), element_head(0xa3, len), start.into()].concat();
+    let head = element_head(0x1f43_b675, inner.len() + len - start.len());
+    let mut bytes = [&[&head[..], &inner], packet].concat().concat();
+    restamp(&mut bytes, time);
+    bytes
+}
+
+pub fn restamp(cluster: &mut [u8], time: i64) {
+    let time_ms = time.max(0) / (SECOND / 1000);
+    cluster[TIMESTAMP_AT..][..8].copy_from_slice(&time_ms.to_be_bytes());
+}
+
+fn element(id: u32, body: &[u8]) -> Vec<u8> {
+    [&element_head(id, body.len()), body].concat()
+}
+
+/// The ID, and the size in eight bytes.
+fn element_head(id: u32, len: usize) -> Vec<u8> {
+    let size = (1 << 56 | len as u64).to_be_bytes();
+    [&id.to_be_bytes()[id.leading_zeros() as usize / 8..], &size].concat()
+}

@@ -1,0 +1,52 @@
+//! Takes a pushed stream's container apart, so that ffmpeg gets one track of pictures and at most one
+//! of sound, with timestamps of our choosing. What the packets hold is left to ffmpeg.
+
+mod duration;
+mod flv;
+mod flv_tag;
+mod matroska;
+mod mpegts;
+mod piece;
+mod starts;
+
+pub use self::piece::{Codec, Demuxer, Kind, Piece};
+
+/// What a pushed stream is wrapped in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Container {
+    /// FLV, as RTMP carries it. Its pieces are Matroska, in which any ffmpeg knows HEVC and Opus.
+    Flv,
+    /// MPEG-TS, as SRT carries it. So are its pieces.
+    MpegTs,
+}
+
+impl Container {
+    pub(super) fn demuxer(self) -> Box<dyn Demuxer> {
+        match self {
+            Self::Flv => Box::<flv::Flv>::default(),
+            Self::MpegTs => Box::<mpegts::MpegTs>::default(),
+        }
+    }
+
+    /// What goes before the pieces of these tracks.
+    pub(super) fn header(self, picture: &Codec, sound: Option<&Codec>) -> Vec<u8> {
+        match self {
+            Self::Flv => matroska::header(picture, sound),
+            Self::MpegTs => mpegts::header(picture, sound),
+        }
+    }
+
+    /// Writes a piece's `time` and `shown_after` into its bytes.
+    pub(super) fn restamp(self, piece: &mut Piece) {
+        let Some(time) = piece.time else { return };
+        match self {
+            Self::Flv => matroska::restamp(&mut piece.bytes, time + piece.shown_after),
+            Self::MpegTs => mpegts::restamp(&mut piece.bytes, time, time + piece.shown_after),
+        }
+    }
+
+    /// Whether ffmpeg may be told to leave out its parsers, and their delay, for a stream with this `start`.
+    pub(super) fn needs_no_parser(self, start: &[u8]) -> bool {
+        self == Self::MpegTs && mpegts::has_whole_frames(start)
+    }
+}

@@ -1,0 +1,72 @@
+//! A pushed stream, cut down to one track of pictures and one of sound.
+
+use std::sync::Arc;
+
+/// A second, in the ticks that all times here are in.
+pub const SECOND: i64 = 90_000;
+/// What each piece counts for besides its bytes, so that tiny ones are bounded too.
+const OVERHEAD_BYTES: usize = 128;
+
+/// Which track a piece is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Picture,
+    Sound,
+}
+
+/// How a track is coded.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Codec {
+    /// A number that changes whenever the track needs a new decoder.
+    pub id: u8,
+    /// What the container must say of it before its first packet.
+    pub setup: Vec<u8>,
+}
+
+/// Some bytes of one track, in the container that ffmpeg is given. A packet of sound is one piece.
+#[derive(Clone)]
+pub struct Piece {
+    pub kind: Kind,
+    pub codec: Arc<Codec>,
+    /// The decoding time of the packet that it begins, if it begins one. A demuxer gives the camera's
+    /// own timestamp, which wraps as its container's do.
+    pub time: Option<i64>,
+    /// How long after that time a picture is shown, if pictures are decoded out of order.
+    pub shown_after: i64,
+    /// How long a packet of sound lasts, if its headers say.
+    #[allow(dead_code)]
+    pub length: Option<i64>,
+    /// Whether that packet begins a picture, and is not more of the last.
+    pub begins_picture: bool,
+    /// Whether that packet is known to be a keyframe.
+    pub is_key: bool,
+    /// Whether it is the second picture with that time, and not more of the first.
+    pub is_twin: bool,
+    pub bytes: Vec<u8>,
+}
+
+impl Piece {
+    /// The time of the packet that it begins, if that is of this kind.
+    pub fn time_of(&self, kind: Kind) -> Option<i64> {
+        self.time.filter(|_| self.kind == kind)
+    }
+
+    /// The memory that it takes.
+    pub fn weight(&self) -> usize {
+        self.bytes.capacity() + self.codec.setup.len() + OVERHEAD_BYTES
+    }
+}
+
+/// Takes a container apart, and makes pieces of the tracks that are used.
+pub trait Demuxer: Send {
+    /// Takes what is whole from the start of `bytes`, and adds what is of use in it to `pieces`.
+    fn split(&mut self, bytes: &mut &[u8], pieces: &mut Vec<Piece>);
+
+    /// At the stream's end: what has come of a packet that is not whole.
+    fn finish(&mut self) -> Option<Piece> {
+        None
+    }
+
+    /// Whether the camera has said that it will send sound.
+    fn announces_sound(&self) -> bool;
+}
