@@ -21,3 +21,4 @@ pub mod store;
 pub mod thread_stats;
 pub mod tls;
 pub mod transport;
+pub mod typed_file;

@@ -1,4 +1,4 @@
-//! A member list as a file, with a line of JSON for each relay.
+//! A member list as a file, with a line of JSON for each relay. A `#` starts a comment.
 
 use std::path::{Path, PathBuf};
 
@@ -6,27 +6,51 @@ use std::{fs, io};
 
 use panorelay_proto::member::Member;
 
+use crate::typed_file;
+
 /// A member list that cannot be used.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("member list {0}: {1}")]
 pub struct MembersError(PathBuf, String);
 
-/// Reads one relay's record: a line of a member list, or a value in etcd.
+/// Reads one relay's record, as the catalog has it.
 pub fn parse_member(json: &[u8]) -> Result<Member, String> {
-    let member: Member = serde_json::from_slice(json).map_err(|why| why.to_string())?;
+    checked(serde_json::from_slice(json).map_err(|why| why.to_string())?)
+}
+
+fn checked(member: Member) -> Result<Member, String> {
     let id = member.id;
     member.is_valid().then_some(member).ok_or(format!("relay {id} has absurd ports or capacity"))
+}
+
+/// Reads a line of a member list. The error follows "line 3".
+fn parse_line(line: &str) -> Result<Member, String> {
+    let mut values = serde_json::Deserializer::from_str(line).into_iter();
+    let Some(value) = values.next().filter(|_| line.starts_with('{')) else {
+        return Err(": expected the JSON that a relay prints when it starts, or a # comment".into());
+    };
+    let member = value.map_err(|error: serde_json::Error| match error.to_string() {
+        _ if error.is_eof() => ": it breaks off, but each relay must be whole on one line".into(),
+        why => {
+            let cause = why.rsplit_once(" at line ").map_or(&*why, |(cause, _)| cause);
+            format!(", column {}: {cause}", error.column())
+        }
+    })?;
+    match line[values.byte_offset()..].trim_start().chars().next() {
+        None | Some('#') => checked(member).map_err(|why| format!(": {why}")),
+        Some(other) => Err(format!(": only a # comment may follow the relay, and not {other:?}")),
+    }
 }
 
 /// Reads a member list.
 pub fn read_members(path: &Path) -> Result<Vec<Member>, MembersError> {
     let error = |why: String| MembersError(path.into(), why);
-    let text = fs::read_to_string(path).map_err(|why| error(why.to_string()))?;
+    let text = typed_file::read(path).map_err(|why| error(why.to_string()))?;
     let mut members: Vec<Member> = Vec::new();
-    for line in text.lines().filter(|line| !line.trim().is_empty()) {
-        let member = parse_member(line.as_bytes()).map_err(error)?;
+    for (number, line) in typed_file::lines(&text) {
+        let member = parse_line(line).map_err(|why| error(format!("line {number}{why}")))?;
         if members.iter().any(|other| other.id == member.id) {
-            return Err(error(format!("relay {} is listed twice", member.id)));
+            return Err(error(format!("line {number}: relay {} is listed twice", member.id)));
         }
         members.push(member);
     }

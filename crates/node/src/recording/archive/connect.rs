@@ -85,6 +85,9 @@ impl Archive {
             retry_timeout: RETRY_FOR,
             ..RetryConfig::default()
         };
+        // Whoever names such an endpoint has chosen plain HTTP, which the client would refuse.
+        let is_plain =
+            |endpoint: &Option<String>| endpoint.iter().any(|it| it.starts_with("http://"));
         let (endpoint, store): (_, Box<dyn ObjectStore>) = match scheme {
             ObjectStoreScheme::AmazonS3 => {
                 let builder = AmazonS3Builder::from_env()
@@ -96,6 +99,8 @@ impl Archive {
                     .with_retry(retry);
                 let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
                 let endpoint = keys.iter().find_map(|key| builder.get_config_value(key));
+                let builder =
+                    if is_plain(&endpoint) { builder.with_allow_http(true) } else { builder };
                 (endpoint, Box::new(builder.build().map_err(unusable)?))
             }
             ObjectStoreScheme::GoogleCloudStorage => {
@@ -115,6 +120,8 @@ impl Archive {
                 let emulator =
                     emulator.filter(|it| it != "false").map(|_| "http://localhost".into());
                 let endpoint = emulator.or(builder.get_config_value(&AzureConfigKey::Endpoint));
+                let builder =
+                    if is_plain(&endpoint) { builder.with_allow_http(true) } else { builder };
                 (endpoint, Box::new(builder.build().map_err(unusable)?))
             }
             _ => return Err(unusable("expected s3://, gs://, az:// or a folder")),
