@@ -65,8 +65,9 @@ impl Stream {
         Self::start(registry, call, closer, gauge, admission, || {
             let arrivals = reader.arrivals();
             let mut push = Push::probe_timed(container, reader, arrivals).map_err(unusable)?;
-            let mut grant =
-                registry.reserve(call, push.found(), false).map_err(|why| ("busy", why))?;
+            let mut grant = registry
+                .reserve(call, push.found().size, push.found().fps, false)
+                .map_err(|why| ("busy", why))?;
             if let Some(fps) = fps.filter(|fps| (fps / grant.fps - 1.0).abs() < FPS_TOLERANCE) {
                 grant.fps = fps;
             }
@@ -87,7 +88,9 @@ impl Stream {
         let (closer, gauge) = (self.closer.clone(), self.gauge.clone());
         let stream = Self::start(registry, call, closer, gauge, self.admission.clone(), || {
             let push = Push::resume(sequel).map_err(unusable)?;
-            let grant = registry.reserve(call, push.found(), true).map_err(|why| ("busy", why))?;
+            let grant = registry
+                .reserve(call, push.found().size, push.found().fps, true)
+                .map_err(|why| ("busy", why))?;
             Ok((push, grant))
         });
         if stream.is_none() {
@@ -317,6 +320,7 @@ impl Source for Feed {
 
     fn prepare(&mut self, format: &Format) {
         self.format = Some(*format);
+        self.registry.set_width(&self.call, format.width);
         self.stream.input.prepare(format);
     }
 
@@ -344,6 +348,8 @@ impl Source for Feed {
                 Ok(Advance::Frame) => {
                     self.last_picture = Instant::now();
                     self.set_live(true);
+                    let input = &self.stream.input;
+                    self.registry.set_picture(&self.call, input.present_size(), input.fisheye());
                     if self.hurried_at.is_some() {
                         self.catch_up.play(self.stream.input.fps());
                     }

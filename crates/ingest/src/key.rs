@@ -3,6 +3,9 @@
 //! A key is the call's name and 80 bits in Crockford's base 32, as in `site-7k3m-9xq2-4hd8-tw5c`:
 //! the day of expiry (15 bits), whether to record (1), and a MAC of all that under the cluster's key
 //! (64). So any ingest can check one without a database, and a guess costs a connection.
+//!
+//! SRT never encrypts its stream ID. So there the ID can be `site-7k3m`, from which an ingest works
+//! out the rest, and the rest the passphrase, which is never sent.
 
 use std::time::Duration;
 
@@ -62,7 +65,30 @@ impl StreamKey {
 
     /// The text to give to a camera.
     pub fn sign(&self, keys: &dyn Authority) -> String {
-        let mac = self.mac(&keys.secrets()[0]);
+        self.spell(&keys.secrets()[0])
+    }
+
+    /// The text of a key as SRT's stream ID, and as its passphrase.
+    pub fn split(text: &str) -> (&str, &str) {
+        let hyphen = text.rmatch_indices('-').nth(2);
+        hyphen.map_or((text, ""), |(at, _)| (&text[..at], &text[at + 1..]))
+    }
+
+    /// The genuine keys that a stream ID may be, or be the start of. They are secret, and may have expired.
+    pub(crate) fn completions(stream_id: &str, keys: &dyn Authority) -> Vec<String> {
+        // The access control syntax names the resource, among words that could pass for one.
+        let resource = stream_id.split([',', ':']).find_map(|it| it.strip_prefix("r="));
+        let mut claims = words(resource.unwrap_or(stream_id)).map(|word| {
+            let texts = [word.to_owned(), format!("{word}-0000-0000-0000")];
+            Vec::from_iter(texts.iter().flat_map(|text| Self::readings(text)))
+        });
+        let (claims, secrets) = (claims.rfind(|it| !it.is_empty()), keys.secrets());
+        let claims = claims.into_iter().flatten();
+        claims.flat_map(|(key, _)| secrets.iter().map(move |it| key.spell(it))).collect()
+    }
+
+    fn spell(&self, secret: &Secret) -> String {
+        let mac = self.mac(secret);
         let bits = u128::from(self.claims()) << 64 | u128::from(mac);
         let mut text = self.call.to_string();
         for symbol in (0..16).rev() {
@@ -77,21 +103,26 @@ impl StreamKey {
     /// Checks what a camera sent. The key may stand among other words, as in `live/KEY?a=b` or in
     /// SRT's access control syntax, `#!::r=KEY,m=publish`. The error is for its bearer to read.
     pub fn verify(text: &str, keys: &dyn Authority) -> Result<Self, &'static str> {
-        let is_separator = |c: char| !c.is_ascii_alphanumeric() && c != '-' && c != '_';
-        let word = text.split(is_separator).find(|word| Self::parse(word).is_some());
-        let word =
-            word.ok_or("that is not a stream key: one looks like site-7k3m-9xq2-4hd8-tw5c")?;
-        // A phone's keyboard capitalises the first letter.
-        let readings = [word, &word.to_ascii_lowercase()].map(Self::parse);
+        let readings = Vec::from_iter(words(text).flat_map(Self::readings));
+        if readings.is_empty() {
+            return Err("that is not a stream key: one looks like site-7k3m-9xq2-4hd8-tw5c");
+        }
         let is_genuine =
             |(key, mac): &(Self, u64)| keys.secrets().iter().any(|it| key.mac(it) == *mac);
-        match readings.into_iter().flatten().find(is_genuine) {
+        match readings.into_iter().find(is_genuine) {
             None => Err("the stream key is wrong"),
             Some((key, _)) if keys.calendar_s() >= u64::from(key.expiry_day) * DAY_S => {
                 Err("the stream key has expired")
             }
             Some((key, _)) => Ok(key),
         }
+    }
+
+    /// What a word may claim. A phone's keyboard capitalises the first letter.
+    fn readings(word: &str) -> impl Iterator<Item = (Self, u64)> + use<> {
+        let [typed, lowered] = [word, &word.to_ascii_lowercase()].map(Self::parse);
+        let lowered = lowered.filter(|it| Some(it) != typed.as_ref());
+        typed.into_iter().chain(lowered)
     }
 
     /// What a word of ASCII claims, and its MAC.
@@ -123,6 +154,10 @@ impl StreamKey {
     }
 }
 
+fn words(text: &str) -> impl DoubleEndedIterator<Item = &str> {
+    text.split(|c: char| !c.is_ascii_alphanumeric() && c != '-' && c != '_')
+}
+
 #[cfg(test)]
 mod tests {
     use panorelay_node::keys::Keys;
@@ -139,10 +174,29 @@ mod tests {
         let keys = Keys::parse(&Keys::generate()).unwrap();
         let (key, text) = (key(&keys, 60), key(&keys, 60).sign(&keys));
         let misread = text.to_uppercase().replace('0', "O").replace('1', "l");
-        for sent in
-            [&text, &misread, &format!("live/{text}?a=b"), &format!("#!::m=publish,r={text}")]
-        {
+        let named = format!("#!::bmd_name=Studio-ATEM-Mini-East-Wing,r={text},m=publish");
+        for sent in [
+            &named,
+            &text,
+            &misread,
+            &format!("live/{text}?a=b"),
+            &format!("#!::m=publish,r={text}"),
+        ] {
             assert_eq!(StreamKey::verify(sent, &keys), Ok(key.clone()), "{sent}");
+        }
+    }
+
+    #[test]
+    fn the_start_of_a_key_admits_nobody_and_is_completed_under_each_of_the_clusters_keys() {
+        let [old, new] = [(); 2].map(|()| Keys::generate());
+        let keys = Keys::parse(&old).unwrap();
+        let text = key(&keys, 60).sign(&keys);
+        let (start, rest) = StreamKey::split(&text);
+        assert_eq!((start.len(), rest.len()), ("site-2-7k3m".len(), 14));
+        assert!(StreamKey::verify(start, &keys).is_err());
+        let both = Keys::parse(&format!("{new}\n{old}")).unwrap();
+        for id in [start, &text, &format!("live/{start}"), &format!("#!::r={start},u=East-Wing")] {
+            assert!(StreamKey::completions(id, &both).contains(&text), "{id}");
         }
     }
 

@@ -35,7 +35,7 @@ use tokio::runtime::Runtime;
 pub use self::config::{Config, IsRevoked, Ports, Tiling};
 pub use self::key::StreamKey;
 use self::registry::Registry;
-pub use self::status::{CallState, CallStatus, Status};
+pub use self::status::{CallState, CallStatus, Incoming, Status};
 
 /// Connections of each protocol that have not yet shown a stream key.
 const MAX_UNAUTHENTICATED: usize = 256;

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use panorelay_media::{Container, Probe, Push};
+use panorelay_media::{Container, Fisheye, Push, Size};
 use panorelay_proto::call::CallName;
 use panorelay_publisher::Report;
 use parking_lot::{Condvar, Mutex};
@@ -15,7 +15,8 @@ use crate::capacity::{self, Grant};
 use crate::config::Config;
 use crate::connection::{self, Closer, Connection, Writer};
 use crate::key::{Admission, StreamKey};
-use crate::status::{CallState, CallStatus, Status};
+pub use crate::status::LOSS_NOTICE;
+use crate::status::{CallState, CallStatus, Incoming, Status, Troubles};
 
 /// How long an ended call stays in the status, so that its owner can read what went wrong.
 const KEEP_ENDED: Duration = Duration::from_secs(3600);
@@ -24,9 +25,6 @@ const MIN_FREE_CORES: f64 = 0.25;
 /// How many connections may wait for a call's thread, and how much they may hold beside the newest.
 const MAX_PENDING: usize = 16;
 const MAX_PENDING_BYTES: usize = 128 << 20;
-/// How long the status tells of pictures or sound that were dropped.
-pub const LOSS_NOTICE: Duration = Duration::from_secs(60);
-const NO_RELAY: &str = "no relay answers: viewers have no picture, and nothing is being saved";
 
 /// How a camera connects.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +32,16 @@ pub enum Protocol {
     Rtmp,
     Rtmps,
     Srt,
+}
+
+impl Protocol {
+    fn label(self) -> &'static str {
+        match self {
+            Self::Rtmp => "rtmp",
+            Self::Rtmps => "rtmps",
+            Self::Srt => "srt",
+        }
+    }
 }
 
 /// Why a connection is refused at its start.
@@ -79,6 +87,13 @@ struct State {
 }
 
 impl State {
+    fn set_grant(&mut self, call: &CallName, grant: Grant) {
+        self.status.calls.entry(call.clone()).or_default().cores = grant.cores;
+        if let Some(running) = self.running.get_mut(call) {
+            running.troubles.granted_width = grant.width;
+        }
+    }
+
     fn note_loss(&mut self, call: &CallName, why: &str) {
         let loss = format!("{call}: {why}");
         if self.status.draining && !self.losses.contains(&loss) {
@@ -91,7 +106,7 @@ impl State {
         self.note_loss(call, why);
         self.status.calls.entry(call.clone()).or_default().dropped += pictures;
         if let Some(running) = self.running.get_mut(call) {
-            running.loss = Some((Instant::now(), why.into()));
+            running.troubles.loss = Some((Instant::now(), why.into()));
         }
     }
 }
@@ -103,12 +118,7 @@ struct Running {
     /// Closes the newest connection.
     closer: Closer,
     stop: Option<Stop>,
-    /// Whether a relay has the call. None until the first has.
-    is_carried: Option<bool>,
-    /// What is wrong with the recording, until frames are saved again.
-    warning: Option<String>,
-    /// When pictures were last dropped with their connection, and why. A new decoder does not put that right.
-    loss: Option<(Instant, String)>,
+    troubles: Troubles,
 }
 
 impl Running {
@@ -139,10 +149,9 @@ impl Registry {
         protocol: Protocol,
         peer: SocketAddr,
     ) -> Result<Writer, Refusal> {
-        let (label, container) = match protocol {
-            Protocol::Rtmp => ("rtmp", Container::Flv),
-            Protocol::Rtmps => ("rtmps", Container::Flv),
-            Protocol::Srt => ("srt", Container::MpegTs),
+        let container = match protocol {
+            Protocol::Rtmp | Protocol::Rtmps => Container::Flv,
+            Protocol::Srt => Container::MpegTs,
         };
         // Made first, so that keys which change meanwhile cannot vouch for it.
         let mut admission = Admission::new(key, &*self.config.keys);
@@ -158,22 +167,29 @@ impl Registry {
         let (writer, connection) = connection::pair(container, admission);
         match key.map_err(Refusal::Key).and_then(|key| self.join(&mut state, key, connection)) {
             Ok(call) => {
+                let label = protocol.label();
                 tracing::info!(%call, %peer, protocol = label, "camera connected");
                 *state.status.connections.entry(label).or_default() += 1;
                 state.status.calls.entry(call).or_default().protocol = label;
                 Ok(writer)
             }
             Err(refusal) => {
-                tracing::info!(%peer, protocol = label, why = %refusal, "camera refused");
-                let cause = match refusal {
-                    Refusal::Key(_) => "key",
-                    Refusal::Draining => "draining",
-                    Refusal::Busy => "busy",
-                };
-                *state.status.refusals.entry(cause).or_default() += 1;
+                drop(state);
+                self.refuse(protocol, peer, refusal);
                 Err(refusal)
             }
         }
+    }
+
+    /// Logs and counts a connection that is refused at its start.
+    pub fn refuse(&self, protocol: Protocol, peer: SocketAddr, refusal: Refusal) {
+        tracing::info!(%peer, protocol = protocol.label(), why = %refusal, "camera refused");
+        let cause = match refusal {
+            Refusal::Key(_) => "key",
+            Refusal::Draining => "draining",
+            Refusal::Busy => "busy",
+        };
+        *self.state.lock().status.refusals.entry(cause).or_default() += 1;
     }
 
     fn join(
@@ -213,9 +229,8 @@ impl Registry {
                 let status = CallStatus { state: CallState::Starting, ..CallStatus::default() };
                 state.status.calls.insert(call.clone(), status);
                 state.ended.remove(&call);
-                let (pending, (stop, is_carried, warning, loss)) =
-                    ([connection].into(), Default::default());
-                let running = Running { pending, closer, stop, is_carried, warning, loss };
+                let (pending, troubles) = ([connection].into(), Troubles::default());
+                let running = Running { pending, closer, stop: None, troubles };
                 state.running.insert(call.clone(), running);
             }
         }
@@ -262,27 +277,36 @@ impl Registry {
     pub fn reserve(
         &self,
         call: &CallName,
-        probe: &Probe,
+        size: Size,
+        fps: f64,
         is_running: bool,
     ) -> Result<Grant, String> {
-        let status = &mut self.state.lock().status;
-        let free = status.cores - status.busy_cores();
-        let own = status.calls.entry(call.clone()).or_default();
-        own.input = Some(format!("{} at {:.0} frames/s", probe.size, probe.fps));
-        let grant = capacity::grant(
-            probe.size,
-            probe.fps,
-            self.config.tiling.max_width,
-            free + own.cores,
-            is_running,
-        )?;
-        (own.cores, own.width) = (grant.cores, grant.width);
+        let state = &mut *self.state.lock();
+        let free = state.status.cores - state.status.busy_cores();
+        let own = state.status.calls.entry(call.clone()).or_default();
+        own.input = Some(Incoming { size, fps });
+        let grant =
+            capacity::grant(size, fps, self.config.tiling.max_width, free + own.cores, is_running)?;
+        state.set_grant(call, grant);
         Ok(grant)
     }
 
     /// Sets aside for a call what it had before, since its take goes on as it was.
     pub fn restore(&self, call: &CallName, grant: Grant) {
-        self.update(call, |status| (status.cores, status.width) = (grant.cores, grant.width));
+        self.state.lock().set_grant(call, grant);
+    }
+
+    /// Notes the width that a call's encoder now tiles it at.
+    pub fn set_width(&self, call: &CallName, width: usize) {
+        self.update(call, |status| status.width = width);
+    }
+
+    /// Notes the size of a call's present picture, and what has been guessed of its lenses.
+    pub fn set_picture(&self, call: &CallName, size: Size, fisheye: Option<Fisheye>) {
+        self.update(call, |status| status.input.iter_mut().for_each(|input| input.size = size));
+        if let Some(running) = self.state.lock().running.get_mut(call) {
+            running.troubles.fisheye = fisheye;
+        }
     }
 
     /// Changes what is said of a call.
@@ -328,12 +352,12 @@ impl Registry {
         let status = state.status.calls.entry(call.clone()).or_default();
         match report {
             Report::Notice(_) => {}
-            Report::Warning(text) => running.warning = Some(text),
-            Report::Carried(is_carried) => running.is_carried = Some(is_carried),
+            Report::Warning(text) => running.troubles.warning = Some(text),
+            Report::Carried(is_carried) => running.troubles.is_carried = Some(is_carried),
             Report::Progress(progress) => {
                 let is_saving = progress.saved.is_none() || progress.saved > status.saved;
                 if is_saving && progress.frames > status.frames {
-                    running.warning = None;
+                    running.troubles.warning = None;
                 }
                 (status.frames, status.saved) = (progress.frames, progress.saved);
             }
@@ -353,7 +377,7 @@ impl Registry {
         if let Some(running) = state.running.get_mut(call) {
             if !running.pending.is_empty() {
                 running.stop = state.is_handing_over.then_some(Stop::HandOver);
-                (running.is_carried, running.warning) = (None, None);
+                (running.troubles.is_carried, running.troubles.warning) = (None, None);
                 status.state = CallState::Starting;
                 return false;
             }
@@ -402,11 +426,8 @@ impl Registry {
         let mut status = state.status.clone();
         for (name, running) in &state.running {
             let call = status.calls.entry(name.clone()).or_default();
-            let outage = (running.is_carried == Some(false)).then(|| NO_RELAY.into());
-            let loss = running.loss.clone().filter(|(at, _)| at.elapsed() <= LOSS_NOTICE);
-            let own = call.problem.take().or(running.warning.clone());
-            call.problem = outage.or(own).or(loss.map(|(_, why)| why));
-            if call.state == CallState::Live && running.is_carried.is_none() {
+            call.problem = running.troubles.problem(call, self.config.tiling.max_width);
+            if call.state == CallState::Live && running.troubles.is_carried.is_none() {
                 call.state = CallState::Starting;
             }
         }

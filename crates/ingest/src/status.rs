@@ -1,9 +1,14 @@
 //! What an ingest says about itself.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
+use panorelay_media::{Fisheye, Size};
 use panorelay_proto::call::CallName;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
+
+/// How long the status tells of pictures or sound that were dropped.
+pub const LOSS_NOTICE: Duration = Duration::from_secs(60);
 
 /// The answer to `GET /status`.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -28,8 +33,8 @@ pub struct CallStatus {
     /// The latest connection's protocol: `rtmp`, `rtmps` or `srt`.
     pub protocol: &'static str,
     /// The size and frame rate of the camera's stream, once they are known.
-    pub input: Option<String>,
-    /// The most pixels around the horizon that it is tiled at.
+    pub input: Option<Incoming>,
+    /// The pixels around the horizon that it is tiled at now. 0 until it is.
     pub width: usize,
     /// The cores set aside for it.
     pub cores: f64,
@@ -45,8 +50,23 @@ pub struct CallStatus {
     pub behind_s: f64,
     /// The latest faults of the camera's timestamps, for people, oldest first.
     pub jumps: Vec<String>,
-    /// The latest thing that went wrong, for people, until it is put right.
+    /// All that is wrong with it, for people, until that is put right.
     pub problem: Option<String>,
+}
+
+/// What a camera sends at present. It is written as `3840x1920 at 30 frames/s`.
+#[derive(Clone, Copy, Debug)]
+pub struct Incoming {
+    /// The size of one eye's sphere.
+    pub size: Size,
+    /// Pictures a second, before any are thinned out.
+    pub fps: f64,
+}
+
+impl Serialize for Incoming {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&format_args!("{} at {:.0} frames/s", self.size, self.fps))
+    }
 }
 
 /// How a call stands.
@@ -62,6 +82,44 @@ pub enum CallState {
     /// It is over.
     #[default]
     Ended,
+}
+
+/// What may be wrong with a running call, besides what its stream has reported.
+#[derive(Default)]
+pub(crate) struct Troubles {
+    /// Whether a relay has the call. None until the first has.
+    pub is_carried: Option<bool>,
+    /// What is wrong with the recording, until frames are saved again.
+    pub warning: Option<String>,
+    /// When pictures were last dropped with their connection, and why. A new decoder does not put that right.
+    pub loss: Option<(Instant, String)>,
+    /// The width that it has the cores for.
+    pub granted_width: usize,
+    pub fisheye: Option<Fisheye>,
+}
+
+impl Troubles {
+    /// All that is wrong with a call, worst first. Being narrowed to `max_width` is as it should be.
+    pub fn problem(&self, call: &CallStatus, max_width: usize) -> Option<String> {
+        let outage = "no relay answers: viewers have no picture, and nothing is being saved";
+        let wanted = call.input.map_or(0, |input| input.size.width).min(max_width);
+        let narrowing = (1..wanted).contains(&call.width).then(|| {
+            let why = match call.width < self.granted_width {
+                true => "encoding cannot keep up",
+                false => "too few of the server's cores were free",
+            };
+            format!("the picture is lowered from {wanted} to {} wide, because {why}", call.width)
+        });
+        let problems = [
+            (self.is_carried == Some(false)).then(|| outage.into()),
+            call.problem.clone(),
+            self.warning.clone(),
+            self.loss.clone().filter(|(at, _)| at.elapsed() <= LOSS_NOTICE).map(|(_, why)| why),
+            self.fisheye.map(|guess| guess.to_string()),
+            narrowing,
+        ];
+        problems.into_iter().flatten().reduce(|worse, next| format!("{worse}; {next}"))
+    }
 }
 
 impl Status {

@@ -32,7 +32,7 @@ pub use encode::{Settings, SphereEncoder, params};
 pub use error::Error;
 pub use export::{Cut, Export, Exported, WidthCheck};
 pub use format::Format;
-pub use input::{Container, Input, Probe, Push, Sequel};
+pub use input::{Container, Fisheye, Input, Probe, Push, Sequel};
 pub use lineage::Lineage;
 pub use live::{LiveEncoder, Notice, Pace, Step};
 pub use origin::Origin;

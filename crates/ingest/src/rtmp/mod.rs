@@ -100,13 +100,16 @@ impl Client {
         writer.write(wire.session.accept()).await;
         let reason = loop {
             tokio::select! {
-                biased;
-                reason = writer.closed() => break reason,
-                event = wire.next() => match event? {
-                    Event::Flv(tag) => writer.write(tag).await,
-                    Event::Publish(_) | Event::End => return Ok(()),
-                },
-            }
+                           biased;
+                           reason = writer.closed() => break reason,
+                           event = wire.next() => match event? {
+                               Event::Flv(tag) => writer.write(tag).await,
+                               Event::Publish(_) | Event::End => {
+            drop(writer);
+            // GStreamer takes it for an error if the server hangs up first.
+            return timeout(LINGER, wire.await_hang_up()).await?; }
+                           },
+                       }
         };
         // The camera will not send again what the socket has taken in, nor what it sends until it knows.
         if writer.is_drained() {
@@ -175,12 +178,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
         self.stream.shutdown().await
     }
 
+    async fn await_hang_up(&mut self) -> io::Result<()> {
+        while self.stream.read(&mut self.buffer).await? > 0 {}
+        Ok(())
+    }
+
     async fn refuse(mut self, reason: &str) -> io::Result<()> {
         let say = async {
             self.dismiss(reason).await?;
             // Closing with unread bytes would reset the connection before the reason is read.
-            while self.stream.read(&mut self.buffer).await? > 0 {}
-            Ok(())
+            self.await_hang_up().await
         };
         timeout(LINGER, say).await?
     }

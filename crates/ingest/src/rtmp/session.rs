@@ -9,7 +9,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use rtmp_rs::amf::AmfValue;
 use rtmp_rs::protocol::chunk::RtmpChunk;
 use rtmp_rs::protocol::constants::{
-    MSG_ABORT, MSG_AUDIO, MSG_COMMAND_AMF0, MSG_DATA_AMF0, MSG_SET_CHUNK_SIZE, MSG_VIDEO,
+    MSG_ABORT, MSG_AUDIO, MSG_COMMAND_AMF0, MSG_COMMAND_AMF3, MSG_SET_CHUNK_SIZE, MSG_VIDEO,
     MSG_WINDOW_ACK_SIZE,
 };
 use rtmp_rs::protocol::message::{Command, UserControlEvent};
@@ -29,13 +29,11 @@ const WINDOW_BYTES: u32 = 2_500_000;
 const STREAM_ID: u32 = 1;
 /// An FLV file's header, for sound and video.
 const FLV_HEADER: &[u8] = b"FLV\x01\x05\0\0\0\x09\0\0\0\0";
-/// An AMF0 string that precedes the metadata in RTMP, and not in FLV.
-const SET_DATA_FRAME: &[u8] = b"\x02\0\x0d@setDataFrame";
 
 /// What a client has done.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
-    /// It asks to publish with this stream key. Answer with `accept` or `refuse`.
+    /// It asks to publish at this path, which should hold a stream key. Answer with `accept` or `refuse`.
     Publish(String),
     /// It has sent one FLV tag.
     Flv(Bytes),
@@ -52,6 +50,8 @@ pub struct Session {
     output: BytesMut,
     /// The length of the longest message of each.
     chunk_streams: BTreeMap<[u8; 3], u64>,
+    /// The path in the client's URL, before the name that it publishes.
+    application: String,
     is_accepted: bool,
     received: u64,
     acknowledged: u64,
@@ -69,6 +69,7 @@ impl Default for Session {
             input: BytesMut::new(),
             output: BytesMut::new(),
             chunk_streams: BTreeMap::new(),
+            application: String::new(),
             is_accepted: false,
             received: 0,
             acknowledged: 0,
@@ -169,9 +170,10 @@ impl Session {
                 self.window_bytes = payload.try_get_u32().unwrap_or(WINDOW_BYTES)
             }
             MSG_COMMAND_AMF0 => return Ok(self.command(payload)),
-            kind @ (MSG_AUDIO | MSG_VIDEO | MSG_DATA_AMF0) if self.is_accepted => {
-                let body = payload.strip_prefix(SET_DATA_FRAME).unwrap_or(payload);
-                return Ok(Some(Event::Flv(flv_tag(kind, message.timestamp, body))));
+            // After a zero, these too are AMF0, until a value asks for more.
+            MSG_COMMAND_AMF3 => return Ok(payload.get(1..).and_then(|it| self.command(it))),
+            kind @ (MSG_AUDIO | MSG_VIDEO) if self.is_accepted => {
+                return Ok(Some(Event::Flv(flv_tag(kind, message.timestamp, payload))));
             }
             _ => {}
         }
@@ -187,6 +189,9 @@ impl Session {
             |value| RtmpMessage::Command(Command::result(transaction, AmfValue::Null, value));
         match name {
             b"connect" => {
+                let property = (0..rest.len()).find_map(|at| rest[at..].strip_prefix(b"\0\x03app"));
+                let application = property.and_then(|mut value| amf_string(&mut value));
+                self.application = String::from_utf8_lossy(application.unwrap_or_default()).into();
                 self.send(0, RtmpMessage::WindowAckSize(WINDOW_BYTES));
                 self.send(0, RtmpMessage::SetPeerBandwidth { size: WINDOW_BYTES, limit_type: 2 });
                 self.send(
@@ -199,7 +204,11 @@ impl Session {
             b"publish" => {
                 // A null stands between the transaction and the key.
                 let key = amf_string(&mut rest.get(1..)?)?;
-                return Some(Event::Publish(String::from_utf8_lossy(key).into()));
+                return Some(Event::Publish(format!(
+                    "{}/{}",
+                    self.application,
+                    String::from_utf8_lossy(key)
+                )));
             }
             b"play" => {
                 self.refuse("this address is for cameras: viewers open the call's link");

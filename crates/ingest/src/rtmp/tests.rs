@@ -71,6 +71,18 @@ async fn a_drain_takes_what_a_camera_sends_until_it_knows() {
 }
 
 #[tokio::test]
+async fn a_camera_that_has_finished_ends_its_stream_and_is_left_to_hang_up() {
+    let mut camera = Camera::connect().await;
+    let end = message(20, &[&b"\x02\0\x0cdeleteStream"[..], &[0; 9]].concat());
+    camera.socket.write_all(&[pictures(3), end].concat()).unwrap();
+    let connection = camera.registry.next_connection(&"site".parse().unwrap(), Duration::ZERO);
+    let began = Instant::now();
+    let count = move || connection.unwrap().reader.read_to_end(&mut Vec::new()).unwrap();
+    assert_eq!(tokio::task::spawn_blocking(count).await.unwrap() / 115, 3);
+    assert!(!camera.task.is_finished() || began.elapsed() >= LINGER);
+}
+
+#[tokio::test]
 async fn what_a_camera_sent_before_it_hung_up_is_read_though_it_cannot_be_acknowledged() {
     let sent = [vec![3; 1 + 2 * 1536], pictures(10)].concat();
     let (gone, _) = tokio::io::duplex(1);

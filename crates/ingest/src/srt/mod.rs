@@ -1,10 +1,11 @@
-//! SRT in listener mode, with the stream key as the stream ID.
+//! SRT in listener mode. The stream ID is the stream key, or its start if the rest is the passphrase.
 //!
 //! The shared task answers inductions (`cookies`) and sorts all else by connection. Each connection
-//! has a task of its own, around a `receiver`. `srt-protocol` only reads and answers the conclusion:
-//! it panics at some, and so ends only their sender's task.
+//! has a task of its own, which ends the `handshake` and then runs a `receiver`.
 
 mod cookies;
+mod encryption;
+mod handshake;
 mod receiver;
 mod reorder;
 #[cfg(test)]
@@ -18,25 +19,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use panorelay_node::clock;
 use panorelay_node::http::{Permit, Room};
-use srt_protocol::packet::{
-    ControlPacket, ControlTypes, CoreRejectReason, HandshakeControlInfo, HandshakeVsInfo, Packet,
-    RejectReason, ServerRejectReason, ShakeType, SocketId,
-};
-use srt_protocol::protocol::pending_connection::listen::Listen;
-use srt_protocol::protocol::pending_connection::{AccessControlResponse, ConnectionResult};
-use srt_protocol::settings::ConnInitSettings;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep_until;
 
 use self::cookies::{Arrival, Cookies};
-use self::receiver::Receiver;
-use crate::connection::Writer;
-use crate::params::params;
-use crate::registry::{Protocol, Refusal, Registry};
+use self::encryption::Opened;
+use self::handshake::{Admitted, Handshakes};
+use crate::registry::Registry;
 
 /// Packets that may wait for one peer's task: a large keyframe. SRT retransmits what is dropped.
 const MAX_QUEUED_PACKETS: usize = 2048;
@@ -55,6 +47,7 @@ pub fn prepare(socket: std::net::UdpSocket) -> io::Result<UdpSocket> {
 pub async fn listen(socket: UdpSocket, registry: Arc<Registry>, room: Room) {
     let (socket, mut buffer, cookies) = (Arc::new(socket), [0; 1500], Cookies::new(Instant::now()));
     let (mut peers, mut tasks) = (HashMap::<_, mpsc::Sender<Bytes>>::new(), JoinSet::new());
+    let handshakes = Arc::new(Handshakes::new(registry));
     loop {
         let (len, address) = tokio::select! {
             Some(_) = tasks.join_next() => {
@@ -81,14 +74,11 @@ pub async fn listen(socket: UdpSocket, registry: Arc<Registry>, room: Room) {
         } else if is_proven && let Some(permit) = room.enter(address.ip()) {
             let (sender, packets) = mpsc::channel(MAX_QUEUED_PACKETS);
             let peer = Peer { socket: socket.clone(), address, id, packets };
-            tasks.spawn(peer.serve(datagram(), registry.clone(), permit));
+            tasks.spawn(peer.serve(datagram(), handshakes.clone(), permit));
             peers.insert((address, id), sender);
         }
     }
 }
-
-/// The two ends of an admitted camera's stream.
-type Admitted = (Receiver, Writer);
 
 struct Peer {
     socket: Arc<UdpSocket>,
@@ -99,77 +89,32 @@ struct Peer {
 }
 
 impl Peer {
-    async fn serve(mut self, conclusion: Bytes, registry: Arc<Registry>, permit: Permit) {
-        let Some((answer, admitted)) = self.conclude(conclusion, &registry) else { return };
-        self.send(&answer).await;
+    async fn serve(mut self, conclusion: Bytes, handshakes: Arc<Handshakes>, permit: Permit) {
+        // Trying passphrases takes long enough to hold other cameras' packets up.
+        let concluded =
+            spawn_blocking(move || handshakes.conclude(self.address, self.id, conclusion));
+        let Ok(Some((answer, admitted))) = concluded.await else { return };
         drop(permit);
-        if let Some((receiver, writer)) = admitted {
-            self.receive(&answer, receiver, writer).await;
+        self.send(&answer).await;
+        if let Some(admitted) = admitted {
+            self.receive(&answer, admitted).await;
         }
     }
 
-    /// The answer to a conclusion whose cookie is good, and the connection unless it is refused.
-    fn conclude(
-        &self,
-        mut conclusion: Bytes,
-        registry: &Arc<Registry>,
-    ) -> Option<(Vec<u8>, Option<Admitted>)> {
-        let (now, cookie) = (Instant::now(), wire::word(&conclusion, cookies::COOKIE)?);
-        let mut conclusion = Packet::parse(&mut conclusion, self.address.is_ipv6()).ok()?;
-        let is_encrypted = has_key_material(handshake(&mut conclusion)?);
-        let (recv_latency, local_sockid) =
-            (clock::duration(params().srt_latency), SocketId(self.id));
-        let settings = ConnInitSettings { recv_latency, local_sockid, ..Default::default() };
-        let mut listen = Listen::new(settings, true);
-
-        // The library must see an induction first, and then its own cookie, which anyone can guess.
-        let mut induction = conclusion.clone();
-        handshake(&mut induction)?.shake_type = ShakeType::Induction;
-        let ConnectionResult::SendPacket((mut answer, _)) =
-            listen.handle_packet(now, Ok((induction, self.address)))
-        else {
-            return None;
+    async fn receive(&mut self, answer: &[u8], admitted: Admitted) {
+        let Admitted { mut receiver, mut decryptor, writer } = admitted;
+        let mut open = |packet| match &mut decryptor {
+            Some(decryptor) => decryptor.open(packet),
+            None => Some(Opened::Packet(packet)),
         };
-        handshake(&mut conclusion)?.syn_cookie = handshake(&mut answer)?.syn_cookie;
-        let ConnectionResult::RequestAccess(request) =
-            listen.handle_packet(now, Ok((conclusion, self.address)))
-        else {
-            return None;
-        };
-
-        let key = request.stream_id.map(|id| id.to_string()).unwrap_or_default();
-        let admitted = if is_encrypted {
-            tracing::info!(peer = %self.address, "camera refused: SRT here takes no passphrase");
-            Err(CoreRejectReason::Unsecure.into())
-        } else {
-            registry.admit(&key, Protocol::Srt, self.address).map_err(reject_reason)
-        };
-        let response = match admitted {
-            Ok(_) => AccessControlResponse::Accepted(None),
-            Err(reason) => AccessControlResponse::Rejected(reason),
-        };
-        let (mut answer, receiver) = match listen.handle_access_control_response(now, response) {
-            ConnectionResult::Reject(Some((answer, _)), _) => (answer, None),
-            ConnectionResult::Connected(Some((answer, _)), connection) => {
-                let (caller, settings) = (request.remote_socket_id.0, connection.settings);
-                let (first, latency) = (settings.init_seq_num, settings.recv_tsbpd_latency);
-                (answer, Some(Receiver::new(now, caller, first, latency)))
-            }
-            _ => return None,
-        };
-        handshake(&mut answer)?.syn_cookie = cookie as i32;
-        let mut bytes = Vec::new();
-        answer.serialize(&mut bytes);
-        Some((bytes, receiver.zip(admitted.ok())))
-    }
-
-    async fn receive(&mut self, answer: &[u8], mut receiver: Receiver, writer: Writer) {
         let mut last_call = None;
         loop {
             if last_call.is_some_and(|at| Instant::now() >= at) {
                 self.packets.close();
                 while let Ok(packet) = self.packets.try_recv() {
-                    receiver.on_packet(Instant::now(), packet);
+                    if let Some(Opened::Packet(packet)) = open(packet) {
+                        receiver.on_packet(Instant::now(), packet);
+                    }
                 }
                 receiver.close(Instant::now());
             }
@@ -199,7 +144,11 @@ impl Peer {
                         // The caller asks again, so the answer was lost.
                         self.send(answer).await;
                     }
-                    receiver.on_packet(Instant::now(), packet);
+                    match open(packet) {
+                        Some(Opened::Packet(packet)) => receiver.on_packet(Instant::now(), packet),
+                        Some(Opened::Answer(answer)) => self.send(&answer).await,
+                        None => {}
+                    }
                 }
                 () = sleep_until(due.min(last_call.unwrap_or(due)).into()) => {}
             }
@@ -210,25 +159,4 @@ impl Peer {
         // A failure is a lost packet.
         let _ = self.socket.send_to(packet, self.address).await;
     }
-}
-
-fn handshake(packet: &mut Packet) -> Option<&mut HandshakeControlInfo> {
-    match packet {
-        Packet::Control(ControlPacket { control_type: ControlTypes::Handshake(it), .. }) => {
-            Some(it)
-        }
-        _ => None,
-    }
-}
-
-fn has_key_material(handshake: &HandshakeControlInfo) -> bool {
-    matches!(&handshake.info, HandshakeVsInfo::V5(info) if info.ext_km.is_some())
-}
-
-fn reject_reason(refusal: Refusal) -> RejectReason {
-    RejectReason::Server(match refusal {
-        Refusal::Key(_) => ServerRejectReason::Unauthorized,
-        Refusal::Draining => ServerRejectReason::Down,
-        Refusal::Busy => ServerRejectReason::Overload,
-    })
 }

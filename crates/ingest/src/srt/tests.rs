@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use srt_protocol::packet::SeqNumber;
 
+use super::receiver::Receiver;
 use super::wire::{ACK, ACK_ACK, FLAG, HANDSHAKE, NAK, SHUTDOWN, packet, word};
 use super::*;
 use crate::testing::registry;

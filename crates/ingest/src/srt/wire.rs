@@ -14,6 +14,8 @@ pub const ACK: u32 = FLAG | 2 << 16;
 pub const NAK: u32 = FLAG | 3 << 16;
 pub const SHUTDOWN: u32 = FLAG | 5 << 16;
 pub const ACK_ACK: u32 = FLAG | 6 << 16;
+pub const KEY_REQUEST: u32 = FLAG | 0x7fff << 16 | 3;
+pub const KEY_RESPONSE: u32 = KEY_REQUEST + 1;
 
 /// The `nth` 32-bit word of a packet.
 pub fn word(packet: &[u8], nth: usize) -> Option<u32> {

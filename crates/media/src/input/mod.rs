@@ -209,7 +209,12 @@ impl Input {
         })
     }
 
-    /// The size of its pictures.
+    /// The size of the present picture.
+    pub fn present_size(&self) -> Size {
+        self.picture.size()
+    }
+
+    /// The size of its first picture.
     pub fn size(&self) -> Size {
         self.streams.size
     }

@@ -1,0 +1,171 @@
+//! Answers a conclusion whose cookie is good. `srt-protocol` reads and writes it: it panics at some, and
+//! so ends only their sender's task.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use panorelay_node::clock;
+use parking_lot::Mutex;
+use srt_protocol::packet::{
+    ControlPacket, ControlTypes, CoreRejectReason, HandshakeControlInfo, HandshakeVsInfo, HsV5Info,
+    KeyingMaterialMessage, Packet, RejectReason, ServerRejectReason, ShakeType, SocketId,
+    SrtControlPacket,
+};
+use srt_protocol::protocol::pending_connection::listen::Listen;
+use srt_protocol::protocol::pending_connection::{AccessControlResponse, ConnectionResult};
+use srt_protocol::settings::ConnInitSettings;
+
+use super::encryption::Decryptor;
+use super::receiver::Receiver;
+use super::{cookies, wire};
+use crate::StreamKey;
+use crate::connection::Writer;
+use crate::params::params;
+use crate::registry::{Protocol, Refusal, Registry};
+
+/// How many encrypted handshakes are remembered. SRT has no challenge, so one that was overheard could
+/// be sent again, and would put its camera out.
+const REMEMBERED_SALTS: usize = 16_384;
+
+/// An admitted camera's connection.
+pub struct Admitted {
+    pub receiver: Receiver,
+    pub decryptor: Option<Decryptor>,
+    pub writer: Writer,
+}
+
+/// What the handshakes of one listener share.
+pub struct Handshakes {
+    registry: Arc<Registry>,
+    salts: Mutex<VecDeque<Vec<u8>>>,
+}
+
+impl Handshakes {
+    pub fn new(registry: Arc<Registry>) -> Self {
+        Self { registry, salts: Mutex::default() }
+    }
+
+    /// The answer for a caller whose socket ID at this end is `id`, and the connection unless it is refused.
+    pub fn conclude(
+        &self,
+        address: SocketAddr,
+        id: u32,
+        mut conclusion: Bytes,
+    ) -> Option<(Vec<u8>, Option<Admitted>)> {
+        let (now, cookie) = (Instant::now(), wire::word(&conclusion, cookies::COOKIE)?);
+        let mut conclusion = Packet::parse(&mut conclusion, address.is_ipv6()).ok()?;
+        // The library wants the passphrase first, and panics unless both ends chose the same size of key.
+        let material = extensions(&mut conclusion).and_then(|it| match it.ext_km.take()? {
+            SrtControlPacket::KeyRefreshRequest(material) => Some(material),
+            _ => None,
+        });
+        let (recv_latency, local_sockid) = (clock::duration(params().srt_latency), SocketId(id));
+        let settings = ConnInitSettings { recv_latency, local_sockid, ..Default::default() };
+        let mut listen = Listen::new(settings, true);
+
+        // The library must see an induction first, and then its own cookie, which anyone can guess.
+        let mut induction = conclusion.clone();
+        handshake(&mut induction)?.shake_type = ShakeType::Induction;
+        let ConnectionResult::SendPacket((mut answer, _)) =
+            listen.handle_packet(now, Ok((induction, address)))
+        else {
+            return None;
+        };
+        handshake(&mut conclusion)?.syn_cookie = handshake(&mut answer)?.syn_cookie;
+        let ConnectionResult::RequestAccess(request) =
+            listen.handle_packet(now, Ok((conclusion, address)))
+        else {
+            return None;
+        };
+
+        let caller = request.remote_socket_id.0;
+        let stream_id = request.stream_id.map(|id| id.to_string()).unwrap_or_default();
+        let credentials = match &material {
+            None => Ok((stream_id, None)),
+            Some(material) => self.unlock(&stream_id, material, caller).map_err(|why| {
+                self.registry.refuse(Protocol::Srt, address, Refusal::Key(why));
+                CoreRejectReason::BadSecret.into()
+            }),
+        };
+        let admitted = credentials.and_then(|(key, decryptor)| {
+            let writer =
+                self.registry.admit(&key, Protocol::Srt, address).map_err(reject_reason)?;
+            Ok((writer, decryptor))
+        });
+        let response = match admitted {
+            Ok(_) => AccessControlResponse::Accepted(None),
+            Err(reason) => AccessControlResponse::Rejected(reason),
+        };
+        let (mut answer, admitted) = match listen.handle_access_control_response(now, response) {
+            ConnectionResult::Reject(Some((answer, _)), _) => (answer, None),
+            ConnectionResult::Connected(Some((mut answer, _)), connection) => {
+                let ((writer, decryptor), settings) = (admitted.ok()?, connection.settings);
+                let (first, latency) = (settings.init_seq_num, settings.recv_tsbpd_latency);
+                let receiver = Receiver::new(now, caller, first, latency);
+                extensions(&mut answer)?.ext_km =
+                    material.map(SrtControlPacket::KeyRefreshResponse);
+                (answer, Some(Admitted { receiver, decryptor, writer }))
+            }
+            _ => return None,
+        };
+        handshake(&mut answer)?.syn_cookie = cookie as i32;
+        let mut bytes = Vec::new();
+        answer.serialize(&mut bytes);
+        Some((bytes, admitted))
+    }
+
+    /// The stream key that a caller has shown to know, by encrypting with it. The error is for the log.
+    fn unlock(
+        &self,
+        stream_id: &str,
+        material: &KeyingMaterialMessage,
+        caller: u32,
+    ) -> Result<(String, Option<Decryptor>), &'static str> {
+        let keys = StreamKey::completions(stream_id, &*self.registry.config.keys);
+        if keys.is_empty() {
+            return Err("the stream ID is not the start of a stream key, such as site-7k3m");
+        }
+        let unlocked = keys.into_iter().find_map(|key| {
+            let passphrases = [StreamKey::split(&key).1, &key];
+            let decryptor =
+                passphrases.iter().find_map(|it| Decryptor::new(it, material, caller))?;
+            Some((key, Some(decryptor)))
+        });
+        let unlocked = unlocked
+            .ok_or("the passphrase is wrong: it is the last three groups of the stream key")?;
+        let mut salts = self.salts.lock();
+        if salts.contains(&material.salt) {
+            return Err("its handshake is a copy of an earlier one");
+        }
+        salts.push_front(material.salt.clone());
+        salts.truncate(REMEMBERED_SALTS);
+        Ok(unlocked)
+    }
+}
+
+fn handshake(packet: &mut Packet) -> Option<&mut HandshakeControlInfo> {
+    match packet {
+        Packet::Control(ControlPacket { control_type: ControlTypes::Handshake(it), .. }) => {
+            Some(it)
+        }
+        _ => None,
+    }
+}
+
+fn extensions(packet: &mut Packet) -> Option<&mut HsV5Info> {
+    match &mut handshake(packet)?.info {
+        HandshakeVsInfo::V5(info) => Some(info),
+        HandshakeVsInfo::V4(_) => None,
+    }
+}
+
+fn reject_reason(refusal: Refusal) -> RejectReason {
+    RejectReason::Server(match refusal {
+        Refusal::Key(_) => ServerRejectReason::Unauthorized,
+        Refusal::Draining => ServerRejectReason::Down,
+        Refusal::Busy => ServerRejectReason::Overload,
+    })
+}
