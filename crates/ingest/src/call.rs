@@ -114,7 +114,10 @@ fn config(registry: &Arc<Registry>, call: &CallName, record: RecordMode) -> Conf
         token: renew_token().unwrap_or_default(),
         renew_token: Box::new(renew_token),
         record,
-        saving: panorelay_publisher::Saving { spool: None, patience: panorelay_proto::units::TimeDelta::secs(60.0) },
+        saving: panorelay_publisher::Saving {
+            spool: None,
+            patience: panorelay_proto::units::TimeDelta::secs(60.0),
+        },
         has_successor: Box::new(|| false),
         should_stop: Box::new(move || stopping.0.stop_of(&stopping.1) == Some(Stop::End)),
         is_draining: Box::new(move || draining.is_draining()),

@@ -36,7 +36,6 @@ pub struct Config {
     pub report: Box<dyn Fn(Report) + Send>,
 }
 
-
 /// How a publisher keeps frames that are not saved yet.
 #[derive(Clone, Debug)]
 pub struct Saving {

@@ -28,7 +28,10 @@ pub enum Unfinished {
 impl Unfinished {
     /// All that is undone, the worst first.
     pub(crate) fn all(lost: usize, unsaved: Unsaved, spool: Option<&Spool>) -> Vec<Self> {
-        let spooled = |spool: &Spool| Self::Spooled { frames: unsaved.spooled, folder: spool.folder().into() };
+        let spooled = |spool: &Spool| Self::Spooled {
+            frames: unsaved.spooled,
+            folder: spool.folder().into(),
+        };
         let undone = [
             (lost > 0).then_some(Self::Lost(lost)),
             spool.filter(|_| unsaved.spooled > 0).map(spooled),

@@ -15,10 +15,10 @@ use panorelay_proto::unit::TakeId;
 
 pub use self::config::{Config, Saving};
 pub use self::ending::Unfinished;
+pub use self::publisher::Publisher;
 pub use self::report::{Progress, Report};
 pub use self::spool::Spool;
 pub use self::tally::Refused;
-pub use self::publisher::Publisher;
 
 /// Milliseconds since 1970, so that a camera that restarts begins a later take.
 pub fn new_take_id() -> TakeId {

@@ -49,7 +49,8 @@ impl Link {
     ) -> io::Result<Self> {
         let (sender, jobs) = mpsc::channel();
         let outlets = Outlets { news: news.clone(), jobs: spool.is_some().then_some(sender) };
-        let (runner, observer) = (Runner::client(config.entries[0], config.trust.clone(), camera)?, outlets.clone());
+        let (runner, observer) =
+            (Runner::client(config.entries[0], config.trust.clone(), camera)?, outlets.clone());
         let camera = runner.spawn("camera", move |now, camera, _| observer.drain(now, camera))?;
         if let Some(spool) = spool {
             let camera = camera.clone();

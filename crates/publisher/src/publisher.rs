@@ -74,7 +74,12 @@ impl Publisher {
         Self::with(Some(spool), config, camera, tally)?.see_saved().map(|()| true)
     }
 
-    fn with(spool: Option<CallSpool>, config: Config, camera: Camera, tally: Tally) -> anyhow::Result<Self> {
+    fn with(
+        spool: Option<CallSpool>,
+        config: Config,
+        camera: Camera,
+        tally: Tally,
+    ) -> anyhow::Result<Self> {
         let (sender, news) = mpsc::channel();
         let link = Link::start(&config, camera, spool, sender)?;
         let (voices, backlogs, review_at) = (VoiceInbox::default(), Vec::new(), tally.started);
@@ -132,7 +137,9 @@ impl Publisher {
         if !std::mem::take(&mut self.is_overtaken) {
             self.link.camera.act(|now, camera, _| camera.hand_over(now))?;
             let until = clock::now() + TAKE_WAIT;
-            while clock::now() < until && !self.link.camera.ask(|_, camera, _| camera.is_delivered())? {
+            while clock::now() < until
+                && !self.link.camera.ask(|_, camera, _| camera.is_delivered())?
+            {
                 thread::sleep(clock::duration(POLL_INTERVAL));
             }
         }
@@ -150,7 +157,10 @@ impl Publisher {
         loop {
             self.review()?;
             let now = clock::now();
-            ensure!(self.has_purpose() || now < self.tally.started + RELAY_TIMEOUT, "no relay answers");
+            ensure!(
+                self.has_purpose() || now < self.tally.started + RELAY_TIMEOUT,
+                "no relay answers"
+            );
             let is_over = (self.config.should_stop)() || self.tally.refused.is_some();
             if is_over || now >= time {
                 return Ok(!is_over);
@@ -187,7 +197,10 @@ impl Publisher {
         encoded = encoded.and(self.await_backlogs());
         let saved = self.see_saved();
         if self.has_purpose() && self.tally.refused.as_ref().is_none_or(|it| it.was_live) {
-            (self.config.report)(Report::Notice(format!("Ended after {}", self.tally.progress(ended))));
+            (self.config.report)(Report::Notice(format!(
+                "Ended after {}",
+                self.tally.progress(ended)
+            )));
         }
         saved.and(self.check_refusal()).and(encoded)?;
         ensure!(self.has_purpose(), "no relay answered");
@@ -199,7 +212,9 @@ impl Publisher {
             thread::sleep(clock::duration(POLL_INTERVAL));
             self.review()?;
         }
-        self.backlogs.drain(..).try_for_each(|it| it.join().map_err(|_| anyhow!("internal error"))?)
+        self.backlogs
+            .drain(..)
+            .try_for_each(|it| it.join().map_err(|_| anyhow!("internal error"))?)
     }
 
     /// Waits until the camera is done, or has saved nothing for long, and then stops it.
@@ -208,7 +223,8 @@ impl Publisher {
         (self.tally.has_ended, self.tally.moved_at) = (true, clock::now());
         let mut has_told = false;
         loop {
-            let (is_done, unsaved) = self.link.camera.ask(|_, it, _| (it.is_done(), it.unsaved()))?;
+            let (is_done, unsaved) =
+                self.link.camera.ask(|_, it, _| (it.is_done(), it.unsaved()))?;
             let waited = clock::now() - self.tally.moved_at;
             let may_leave = unsaved.in_memory == 0 && (self.config.has_successor)();
             if is_done || may_leave || waited >= self.config.saving.patience {
@@ -226,7 +242,8 @@ impl Publisher {
         self.tally.spooled = unsaved.spooled;
         self.tally.reports.push(Report::Progress(self.tally.progress(clock::now())));
         if self.tally.resumed_saved > 0 {
-            self.tally.notice(format!("Saved {} frames of earlier takes", self.tally.resumed_saved));
+            self.tally
+                .notice(format!("Saved {} frames of earlier takes", self.tally.resumed_saved));
         }
         let spool = self.config.saving.spool.as_ref();
         let mut undone = Unfinished::all(self.tally.lost, unsaved, spool).into_iter();
@@ -257,7 +274,8 @@ impl Publisher {
                 self.config.token.clone_from(&token);
                 self.link.camera.act(|_, camera, _| camera.set_token(token))?;
             }
-            let (is_heard, unsaved) = self.link.camera.ask(|now, it, _| (it.is_heard(now), it.unsaved()))?;
+            let (is_heard, unsaved) =
+                self.link.camera.ask(|now, it, _| (it.is_heard(now), it.unsaved()))?;
             self.take_news();
             self.tally.review(now, is_heard, unsaved);
         }
@@ -283,7 +301,11 @@ fn push(units: Vec<Unit>, camera: &Handle<Camera>, news: &Sender<News>) -> Resul
 }
 
 /// Gives the camera all that an overtaken encoder has left.
-fn encode_rest(mut live: LiveEncoder, camera: &Handle<Camera>, news: &Sender<News>) -> anyhow::Result<()> {
+fn encode_rest(
+    mut live: LiveEncoder,
+    camera: &Handle<Camera>,
+    news: &Sender<News>,
+) -> anyhow::Result<()> {
     loop {
         match live.step()? {
             Step::Frame(units) => push(units, camera, news)?,
@@ -305,7 +327,10 @@ fn announce(config: &Config, take: &Take, tally: &mut Tally) {
     let pixels = width.map_or(String::new(), |width| format!(", {width} pixels around,"));
     let (id, layout, fps) = (take.id.0, take.layout, (take.fps * 100.0).round() / 100.0);
     tally.is_recorded = config.record.is_on();
-    tally.notice(format!("Publishing take {id} of {}: {layout} tiles{pixels} at {fps} frames/s", config.call));
+    tally.notice(format!(
+        "Publishing take {id} of {}: {layout} tiles{pixels} at {fps} frames/s",
+        config.call
+    ));
 }
 
 fn camera_config(config: &Config, mut take: Take) -> camera::Config {

@@ -37,7 +37,7 @@ impl std::fmt::Display for Progress {
         let mbps = bytes as f64 * 8e-6 / seconds;
         write!(out, "{seconds:.0} s: {frames} frames at {mbps:.1} Mbit/s")?;
         saved.map_or(Ok(()), |saved| write!(out, ", {saved} saved"))?;
-if spooled > 0 { write!(out, ", {spooled} in the spool") } else { Ok(()) }
+        if spooled > 0 { write!(out, ", {spooled} in the spool") } else { Ok(()) }
     }
 }
 
@@ -45,7 +45,10 @@ if spooled > 0 { write!(out, ", {spooled} in the spool") } else { Ok(()) }
 pub(crate) enum News {
     Camera(Output),
     /// The camera has been given frames, of this size in all tracks.
-    Pushed { frames: u64, bytes: usize },
+    Pushed {
+        frames: u64,
+        bytes: usize,
+    },
     /// The camera has been given a take that an earlier publisher left in the spool.
     Resumed(TakeId),
     Report(Report),

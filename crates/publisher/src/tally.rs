@@ -172,7 +172,8 @@ impl Tally {
     }
 
     pub fn progress(&self, now: Time) -> Progress {
-        let (seconds, saved) = ((now - self.started).as_secs(), self.is_recorded.then_some(self.saved));
+        let (seconds, saved) =
+            ((now - self.started).as_secs(), self.is_recorded.then_some(self.saved));
         // Under a second's worth is only on its way.
         let is_behind = self.spooled as f64 > self.frames as f64 / seconds;
         let spooled = if is_behind { self.spooled } else { 0 };

@@ -148,7 +148,10 @@ impl Args {
         Publisher::start(config, take)
     }
 
-    pub(super) fn config(&self, should_stop: Box<dyn Fn() -> bool + Send>) -> anyhow::Result<Config> {
+    pub(super) fn config(
+        &self,
+        should_stop: Box<dyn Fn() -> bool + Send>,
+    ) -> anyhow::Result<Config> {
         let reports = AtomicU64::new(1);
         let report = move |report| match report {
             Report::Notice(text) => println!("{text}"),
@@ -169,10 +172,10 @@ impl Args {
             renew_token: Box::new(|| None),
             record: self.record.unwrap_or_default(),
             is_draining: Box::new(|| false),
-saving: self.spool.saving(None)?,
-has_successor: Box::new(|| false),
-should_stop,
-report: Box::new(report),
-})
-}
+            saving: self.spool.saving(None)?,
+            has_successor: Box::new(|| false),
+            should_stop,
+            report: Box::new(report),
+        })
+    }
 }

@@ -34,7 +34,9 @@ pub fn run(args: Args) -> Outcome {
     let status = match error.downcast_ref() {
         Some(Unfinished::Unconfirmed(_)) => UNCONFIRMED,
         Some(Unfinished::Spooled { .. }) => {
-            println!("The call's next `publish --record` saves the spool, and so does `publish --spool-only`");
+            println!(
+                "The call's next `publish --record` saves the spool, and so does `publish --spool-only`"
+            );
             SPOOLED
         }
         Some(Unfinished::Lost(_)) | None => return Err(error),

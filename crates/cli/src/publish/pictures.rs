@@ -66,7 +66,7 @@ fn live(args: &Args, format: Format, source: Box<dyn Source>) -> anyhow::Result<
     };
     let mut live = LiveEncoder::new(source, format, new_take_id(), settings, clock::now)?;
     let mut publisher = args.start(live.encoder().take().clone())?;
-    let outcome = publisher.run(&mut live);
+    let outcome = publisher.run(live);
     // Whatever happened, what was sent must still be saved, and the viewers told.
     outcome.and(publisher.finish())
 }

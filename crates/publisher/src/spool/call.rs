@@ -57,12 +57,13 @@ impl CallSpool {
         let Some((mut folder, file)) = TakeFolder::adopt(path)? else { return Ok(None) };
         let StateFile::First { destination, mut state } = file;
         let key = state.manifest.key();
-        let is_in_place = self.folder.ends_with(key.call.as_str()) && !self.takes.contains_key(&key);
+        let is_in_place =
+            self.folder.ends_with(key.call.as_str()) && !self.takes.contains_key(&key);
         if !state.manifest.is_valid() || !is_in_place {
             return Err(io::Error::other("it is a copy, or no take of this call"));
         }
         if !self.spool.is_shared {
-            state.catalog = None;
+            state.cluster.clear();
         } else if !destination.overlaps(&self.destination) {
             self.set_aside(folder);
             return Ok(None);
@@ -93,7 +94,9 @@ impl CallSpool {
             },
             SpoolRequest::Read(frame) => match self.take(key).and_then(|take| take.read(frame)) {
                 Ok(whole) => (Some(SpoolEvent::Read(whole)), None),
-                Err(error) if segment::is_damage(&error) => (Some(SpoolEvent::Damaged(frame)), Some(error)),
+                Err(error) if segment::is_damage(&error) => {
+                    (Some(SpoolEvent::Damaged(frame)), Some(error))
+                }
                 Err(error) => (Some(SpoolEvent::NotRead(frame)), Some(error)),
             },
             SpoolRequest::Remove => (None, self.takes.remove(key)?.remove().err()),
@@ -112,7 +115,9 @@ impl CallSpool {
     }
 
     fn take(&mut self, key: &Key) -> io::Result<&mut TakeFolder> {
-        self.takes.get_mut(key).ok_or_else(|| io::Error::other("the take's folder could not be made"))
+        self.takes
+            .get_mut(key)
+            .ok_or_else(|| io::Error::other("the take's folder could not be made"))
     }
 
     fn checkpoint(

@@ -26,7 +26,8 @@ impl Head {
     fn encode(&self) -> Vec<u8> {
         let FrameInfo { frame, needs_from, run, bytes } = self.info;
         let level = run.level.map_or(0, |level| level.index() as u32 + 1);
-        let words = [frame, needs_from, run.start, level, bytes, self.body_bytes, self.body_checksum];
+        let words =
+            [frame, needs_from, run.start, level, bytes, self.body_bytes, self.body_checksum];
         let mut head = words.map(u32::to_be_bytes).concat();
         head.extend(checksum(&head).to_be_bytes());
         head

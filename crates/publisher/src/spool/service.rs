@@ -39,7 +39,8 @@ pub(crate) fn serve(
             look_at = Instant::now() + REVIEW_INTERVAL;
         }
         spool.notices.drain(..).for_each(|text| _ = news.send(News::Report(Report::Notice(text))));
-        if let Some(problem) = spool.problems.drain(..).next().filter(|_| Instant::now() >= warn_at) {
+        if let Some(problem) = spool.problems.drain(..).next().filter(|_| Instant::now() >= warn_at)
+        {
             _ = news.send(News::Report(Report::Warning(problem)));
             warn_at = Instant::now() + REVIEW_INTERVAL;
         }

@@ -102,7 +102,8 @@ impl TakeFolder {
 
     /// Finds the frames that an earlier process has written.
     pub fn scan(&mut self) -> io::Result<Vec<FrameInfo>> {
-        let number_of = |path: &Path| path.file_name()?.to_str()?.strip_suffix(".frames")?.parse().ok();
+        let number_of =
+            |path: &Path| path.file_name()?.to_str()?.strip_suffix(".frames")?.parse().ok();
         let mut frames = Vec::new();
         for path in list(&self.path)? {
             let Some(number) = number_of(&path) else { continue };

@@ -21,7 +21,7 @@ fn state() -> TakeState {
         manifest: Manifest::new("hall".parse().unwrap(), sample::take()),
         secret: Default::default(),
         ticket: None,
-        catalog: Some(7),
+        cluster: vec![7],
         end: 0,
         unsaved: FrameSet::default(),
         unconfirmed: Vec::new(),
@@ -42,7 +42,11 @@ fn frame(frame: Frame) -> (FrameInfo, RecordedFrame) {
 }
 
 fn publisher(spool: &Spool, port: u16, token: &str) -> CallSpool {
-    CallSpool::new(spool.clone(), &key().call, Destination::new(&[([127, 0, 0, 1], port).into()], token))
+    CallSpool::new(
+        spool.clone(),
+        &key().call,
+        Destination::new(&[([127, 0, 0, 1], port).into()], token),
+    )
 }
 
 fn checkpoint(publisher: &mut CallSpool, needed: FrameSet) {
@@ -119,7 +123,8 @@ fn a_torn_or_damaged_frame_is_never_read_and_costs_no_other() {
 fn a_take_whose_state_cannot_be_read_is_named_once_and_kept() {
     let (_folder, spool, first) = filled();
     drop(first);
-    fs::write(take_folder(&spool).join("take.json"), r#"{"format": "of a later release"}"#).unwrap();
+    fs::write(take_folder(&spool).join("take.json"), r#"{"format": "of a later release"}"#)
+        .unwrap();
     let mut next = publisher(&spool, 1, "");
     assert_eq!((next.adopt(), next.adopt()), (vec![], vec![]));
     assert!(matches!(&next.problems[..], [one] if one.contains("of a later release")));
@@ -131,9 +136,9 @@ fn a_take_whose_state_cannot_be_read_is_named_once_and_kept() {
 fn a_shared_spool_gives_a_take_only_to_a_publisher_with_its_relay_or_its_token() {
     let (_folder, mut spool, first) = filled();
     drop(first);
-    assert_eq!(publisher(&spool, 2, "another").adopt()[0].state.catalog, None);
+    assert_eq!(publisher(&spool, 2, "another").adopt()[0].state.cluster.len(), 0);
     spool.is_shared = true;
-    assert_eq!(publisher(&spool, 1, "another").adopt()[0].state.catalog, Some(7));
+    assert_eq!(publisher(&spool, 1, "another").adopt()[0].state.cluster, [7]);
     assert_eq!(publisher(&spool, 2, "token").adopt().len(), 1);
     let mut stranger = publisher(&spool, 2, "another");
     assert_eq!(stranger.adopt(), []);

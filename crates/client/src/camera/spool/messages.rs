@@ -29,8 +29,8 @@ pub struct TakeState {
     pub secret: TakeSecret,
     /// What stands in for the take's token, once that has expired.
     pub ticket: Option<Ticket>,
-    /// The number of its cluster's catalog, once a relay has said it. It is saved to no other cluster.
-    pub catalog: Option<u64>,
+    /// The numbers of its cluster's catalog and disks. If there are any, it is saved to no other cluster.
+    pub cluster: Vec<u64>,
     /// How many frames the take has had so far.
     pub end: Frame,
     /// Those that are neither held twice nor given up.

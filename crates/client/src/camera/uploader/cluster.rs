@@ -1,34 +1,72 @@
 //! Keeps a spooled take out of a cluster that merely has the addresses of its own.
+//!
+//! A cluster is known by the random numbers of its catalog and its disks. Any one of them will do, since a
+//! catalog can be rebuilt and a disk replaced.
 
-/// Whether an uploader's homes are of its take's cluster, which is known by the number of its catalog.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Cluster {
-    /// They are, and may have said its number.
-    Own(Option<u64>),
-    /// They are if they say this number. Until then they are told nothing of the take.
-    Expected(u64),
-    Other,
+use std::collections::BTreeSet;
+
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::DiskId;
+
+/// How many of those numbers a take remembers.
+const MAX_IDS: usize = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct Cluster {
+    /// The numbers that the take has met in its cluster, the latest first.
+    pub ids: Vec<u64>,
+    /// Until a home has shown one of those: the homes that have shown only others.
+    strangers: Option<BTreeSet<RelayId>>,
 }
 
 impl Cluster {
-    /// Takes in the number that a home has said.
-    pub fn on_catalog(&mut self, catalog: u64) {
-        *self = match *self {
-            Self::Own(_) => Self::Own(Some(catalog)),
-            Self::Expected(expected) if expected == catalog => Self::Own(Some(catalog)),
-            Self::Expected(_) | Self::Other => Self::Other,
-        };
+    /// The cluster of a take that an earlier process began.
+    pub fn expected(ids: Vec<u64>) -> Self {
+        Self { strangers: (!ids.is_empty()).then(BTreeSet::new), ids }
     }
 
-    pub fn is_own(self) -> bool {
-        matches!(self, Self::Own(_))
-    }
-
-    pub fn catalog(self) -> Option<u64> {
-        match self {
-            Self::Own(catalog) => catalog,
-            Self::Expected(catalog) => Some(catalog),
-            Self::Other => None,
+    /// Takes in what a home says of itself.
+    pub fn meet(&mut self, relay: RelayId, catalog: Option<u64>, disk: Option<DiskId>) {
+        let shown: Vec<_> = catalog.into_iter().chain(disk.map(|disk| disk.0)).collect();
+        self.strangers.take_if(|_| shown.iter().any(|id| self.ids.contains(id)));
+        match &mut self.strangers {
+            Some(strangers) => strangers.extend(catalog.map(|_| relay)),
+            None => {
+                self.ids.retain(|id| !shown.contains(id));
+                self.ids.splice(..0, shown);
+                self.ids.truncate(MAX_IDS);
+            }
         }
+    }
+
+    /// Whether the homes may be told of the take.
+    pub fn is_own(&self) -> bool {
+        self.strangers.is_none()
+    }
+
+    pub fn is_other(&self) -> bool {
+        self.strangers.as_ref().is_some_and(|strangers| strangers.len() >= 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a take of catalog 1 and disks 2 and 3 takes these homes for its own, and for others.
+    fn verdict(homes: [(Option<u64>, u64); 2]) -> (bool, bool) {
+        let mut cluster = Cluster::expected(vec![1, 2, 3]);
+        for (relay, (catalog, disk)) in (0..).map(RelayId).zip(homes) {
+            cluster.meet(relay, catalog, Some(DiskId(disk)));
+        }
+        (cluster.is_own(), cluster.is_other())
+    }
+
+    #[test]
+    fn a_cluster_is_another_only_if_its_catalog_and_both_disks_are_new() {
+        assert_eq!(verdict([(Some(1), 8), (Some(1), 9)]), (true, false));
+        assert_eq!(verdict([(Some(7), 8), (Some(7), 3)]), (true, false));
+        assert_eq!(verdict([(Some(7), 8), (None, 9)]), (false, false));
+        assert_eq!(verdict([(Some(7), 8), (Some(7), 9)]), (false, true));
     }
 }

@@ -104,8 +104,8 @@ impl Uploader {
         Self {
             hello: RecorderHello { secret: Some(secret), ..hello },
             manifest,
-began: None,
-cluster: Cluster::Own(None),
+            began: None,
+            cluster: Cluster::default(),
             buffer,
             told: FrameSet::default(),
             checkpoint_at: None,
@@ -261,7 +261,9 @@ cluster: Cluster::Own(None),
     /// Whether the take has ended, each frame is saved or given up, and the catalog has its end.
     pub fn is_done(&self) -> bool {
         let is_unknown = self.buffer.end() == 0 && self.manifest.pair.turn == 0;
-        self.abandoned || self.cluster == Cluster::Other || self.manifest.is_closed() && (self.is_end_saved || is_unknown)
+        self.abandoned
+            || self.cluster.is_other()
+            || self.manifest.is_closed() && (self.is_end_saved || is_unknown)
     }
 
     /// Whether it waits for relays to do anything.
@@ -349,9 +351,11 @@ cluster: Cluster::Own(None),
         }
         let (from, levels) = (self.buffer.oldest_needed(), self.buffer.levels_to_tell());
         (self.levels_sent, self.told) = ((now, levels.end()), levels.frames());
-let age_ms = self.began.map(|began| (now - began).as_ms() as u64);
+        let age_ms = self.began.map(|began| (now - began).as_ms() as u64);
         for replica in &mut self.replicas {
-            if let Some(conn) = replica.connect(now, &self.hello, net) && self.cluster.is_own() {
+            if let Some(conn) = replica.connect(now, &self.hello, net)
+                && self.cluster.is_own()
+            {
                 let (manifest, levels) = (self.manifest.clone(), levels.clone());
                 RecorderMessage::Save { manifest, from, levels, age_ms }.send(conn, net);
             }
@@ -412,8 +416,8 @@ impl Machine for Uploader {
                 self.count_held(now, net);
             }
             RecorderMessage::Saved { frames, ended } => self.on_saved(&frames, ended),
-            RecorderMessage::Alive { refusal, catalog, .. } => {
-catalog.into_iter().for_each(|catalog| self.cluster.on_catalog(catalog));
+            RecorderMessage::Alive { refusal, catalog, disk, .. } => {
+                self.cluster.meet(relay, catalog, disk);
                 replica.refusing = refusal.is_some();
                 if let Some(why) = refusal {
                     self.report_refusal(relay, why);

@@ -15,12 +15,13 @@ impl Uploader {
     /// An uploader for what an earlier process has left unsaved.
     pub fn resume(now: Time, token: String, take: SpooledTake) -> Self {
         let buffer = Buffer::resume(now, &take);
-        let TakeState { manifest, secret, ticket, catalog, unconfirmed, unconfirmed_by_level, .. } =
-            take.state;
+        let TakeState {
+            manifest, secret, ticket, cluster, unconfirmed, unconfirmed_by_level, ..
+        } = take.state;
         let mut uploader = Self::with(now, token, secret, manifest, buffer);
         uploader.hello.ticket = ticket;
         uploader.receipts = Receipts { held: unconfirmed, by_level: unconfirmed_by_level };
-        uploader.cluster = catalog.map_or(Cluster::Own(None), Cluster::Expected);
+        uploader.cluster = Cluster::expected(cluster);
         uploader.checkpoint_at = Some(now);
         uploader.finish(now);
         uploader
@@ -29,7 +30,8 @@ impl Uploader {
     /// What the spool is to do next.
     pub fn spool_requests(&mut self, now: Time) -> impl Iterator<Item = (Key, SpoolRequest)> + '_ {
         if self.is_done() {
-let last = if self.cluster == Cluster::Other { SpoolRequest::SetAside } else { SpoolRequest::Remove };
+            let last =
+                if self.cluster.is_other() { SpoolRequest::SetAside } else { SpoolRequest::Remove };
             self.requests.extend(self.checkpoint_at.take().map(|_| last));
         } else if self.buffer.end() > 0 {
             let needed = self.buffer.needed().clone();
@@ -74,7 +76,7 @@ let last = if self.cluster == Cluster::Other { SpoolRequest::SetAside } else { S
             manifest: self.manifest.clone(),
             secret: self.secret(),
             ticket: self.hello.ticket.clone(),
-            catalog: self.cluster.catalog(),
+            cluster: self.cluster.ids.clone(),
             end: self.buffer.end(),
             unsaved: self.buffer.unsaved().clone(),
             unconfirmed: self.receipts.held.clone(),
