@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use indicatif::ProgressBar;
 use panorelay_lab::bench::{self, History, Options, Progress, Relays, Role};
-use panorelay_lab::scenario::{Scenario, Target};
+use panorelay_lab::scenario::{CatalogFault, CatalogFaultKind, Scenario, Target};
 
 use crate::experiment::{Experiment, progress_bar};
 use crate::failure::{Outcome, bad_input};
@@ -78,13 +78,24 @@ impl Args {
     fn options(&self, scenario: &Scenario, folder: &Path) -> anyhow::Result<Options> {
         let strategy = self.experiment.strategy();
         let lacks_witness = self.witness.is_empty() && self.drivers.follow.is_none();
-        let relays = if self.cluster.entries.is_empty() && scenario.cluster.regions > 1 {
+        let is_simulated = |fault: &CatalogFault| {
+            fault.rebuild
+                || !matches!(fault.kind, CatalogFaultKind::Outage | CatalogFaultKind::Lose)
+        };
+        let relays = if scenario.catalog_faults().any(|(_, fault)| is_simulated(fault)) {
+            return Err(bad_input(
+                "of the catalog's faults, all but a plain outage or loss need `sim`",
+            ));
+        } else if self.cluster.entries.is_empty() && scenario.cluster.regions > 1 {
             return Err(bad_input("one machine is one region: use `sim`, or a running cluster"));
         } else if self.cluster.entries.is_empty() {
             Relays::Local { program: std::env::current_exe()?, folder: folder.into(), strategy }
         } else if strategy != Default::default() {
             return Err(bad_input("--baseline cannot change a running cluster"));
-        } else if scenario.faults().any(|(_, fault)| !matches!(fault.relay, Target::Index(_))) {
+        } else if scenario
+            .faults()
+            .any(|(_, fault)| !matches!(fault.relay, Target::Index(_) | Target::Zone(_)))
+        {
             return Err(bad_input("you strike a running cluster's faults: name relays by number"));
         } else if lacks_witness && scenario.calls.iter().any(|calls| calls.record.is_on()) {
             return Err(bad_input("to judge a running cluster's recordings, give --witness"));

@@ -1,6 +1,5 @@
 //! `panorelay bench` on real processes. Only promises are asserted, never speed.
 
-use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Output};
 
@@ -73,7 +72,7 @@ fn no_kind_of_fault_breaks_a_promise() {
 fn two_drivers_share_the_clients_on_a_running_cluster() {
     let [relays, leading, following] = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let cluster = LocalCluster::start(Plan::new(PROGRAM.into(), relays.path().into(), 3)).unwrap();
-    let meeting = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let meeting = format!("127.0.0.1:{}", panorelay_node::ports::reserve(1).unwrap());
     let driver = |folder: &Path, role: &[&str]| {
         let mut command = bench(folder, "");
         command.args(role).arg(format!("--relay={}", cluster.entries()[0]));

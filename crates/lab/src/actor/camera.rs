@@ -15,6 +15,10 @@ use crate::population::{Population, stream};
 use crate::scenario::Record;
 use crate::source::{Payload, Source, Structure};
 
+/// What can happen to a camera that goes on running.
+#[derive(Clone, Debug, PartialEq)]
+pub enum CameraFault {}
+
 /// One take of one call, from its start to the end of the run.
 pub struct CameraActor {
     /// What the camera has made and been told. The driver adds what it offered its uplink.
@@ -95,6 +99,16 @@ impl CameraActor {
         }
     }
 
+    /// Takes over from the call's last camera, which has died.
+    pub fn succeed(&mut self, last: Self) {
+        self.log = last.log;
+    }
+
+    /// Has something happen to it.
+    pub fn suffer(&mut self, _now: Time, fault: CameraFault) {
+        match fault {}
+    }
+
     /// Whether the run has ended and all that the camera made has been delivered.
     pub fn is_done(&self) -> bool {
         self.camera.is_done()
@@ -118,7 +132,7 @@ impl CameraActor {
 
     fn record(&mut self, now: Time) {
         for output in self.camera.outputs() {
-            if !matches!(output, Output::Saved { .. }) {
+            if !matches!(output, Output::Saved { .. } | Output::Held { .. }) {
                 tracing::debug!("{now} camera {}: {output:?}", self.log.call);
             }
             match output {
@@ -126,15 +140,18 @@ impl CameraActor {
                     let homes = std::iter::once(ingest).chain(second);
                     self.log.uses(now, &homes.map(|home| home.0 as usize).collect::<Vec<_>>());
                 }
-                Output::Saved { frame, level, holders } => self.log.saved.push(Saved {
+                Output::Held { take, frames, .. } => {
+                    self.log.held.extend(frames.runs().map(|run| (now, take, run)))
+                }
+                Output::Saved { take, frame, level, holders } => self.log.saved.push(Saved {
                     at: now,
-                    take: self.source.take().id,
+                    take,
                     frames: frame..frame + 1,
                     level,
                     holders: holders.map(|holder| holder.0 as usize),
                 }),
                 Output::Uplink(_)
-                | Output::GaveUp(_)
+                | Output::GaveUp { .. }
                 | Output::NotSaving { .. }
                 | Output::Voice(..)
                 | Output::Denied(_)

@@ -17,9 +17,9 @@ use std::net::SocketAddr;
 use fastrand::Rng;
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::Member;
-use panorelay_recorder::{Request, Task};
+use panorelay_reader::{Request, Task};
 
-pub use self::camera::CameraActor;
+pub use self::camera::{CameraActor, CameraFault};
 pub use self::clock::Clock;
 pub use self::source::CameraSource;
 pub use self::viewer::ViewerActor;

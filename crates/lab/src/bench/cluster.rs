@@ -174,6 +174,16 @@ impl ClusterUnderTest {
         }
     }
 
+    pub fn stop_catalog(&mut self) {
+        self.local.iter_mut().for_each(LocalCluster::stop_catalog);
+    }
+
+    pub fn start_catalog(&mut self, is_lost: bool) -> io::Result<()> {
+        let Some(local) = &mut self.local else { return Ok(()) };
+        local.plan().catalog().filter(|_| is_lost).map(std::fs::remove_dir_all).transpose()?;
+        local.start_catalog()
+    }
+
     /// Stops the cluster, enters what it used in the history, and returns a line for each thing
     /// that went wrong.
     pub fn close(mut self, run: &mut Run, began: SystemTime) -> io::Result<Vec<String>> {

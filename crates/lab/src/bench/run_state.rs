@@ -8,7 +8,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 
 use super::client::Actor;
 use crate::population::Population;
-use crate::scenario::Target;
+use crate::scenario::{Cluster, Target};
 
 pub(super) struct RunState {
     /// This process's clock at the run's `Time(0)`.
@@ -64,9 +64,13 @@ impl RunState {
     }
 
     /// The relay that a target names at this moment.
-    pub fn aim(&self, target: Target) -> usize {
+    pub fn aim(&self, target: Target, cluster: &Cluster) -> Vec<usize> {
         let Whereabouts { homes, edges } = &*self.whereabouts();
-        target.aim(|call, rank| homes[call][rank], edges.iter().flatten().copied())
+        target.aim(
+            |zone| cluster.relays_in(zone),
+            |call, rank| homes[call][rank],
+            edges.iter().flatten().copied(),
+        )
     }
 
     fn whereabouts(&self) -> MutexGuard<'_, Whereabouts> {

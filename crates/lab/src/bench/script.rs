@@ -8,7 +8,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use super::cluster::ClusterUnderTest;
 use super::run_state::RunState;
 use crate::history::Struck;
-use crate::scenario::{Fault, Scenario};
+use crate::scenario::{CatalogFaultKind, Cluster, Fault, Scenario};
 
 enum Step {
     /// The warm-up ends, and figures count from here.
@@ -16,20 +16,29 @@ enum Step {
     Strike(Fault),
     /// The end of the fault at this place in [`Script::faults`].
     Recover(usize),
+    StopCatalog,
+    /// The end of a fault of the store.
+    StartCatalog(CatalogFaultKind),
     End,
 }
 
 /// The steps to come, in order of time.
 pub(super) struct Script {
     steps: VecDeque<(Time, Step)>,
+    cluster: Cluster,
     /// Every fault so far, with the times at which it really began and ended.
     pub faults: Vec<Struck>,
 }
 
 impl Script {
     pub fn new(scenario: &Scenario) -> Self {
-        let mut script = Self { steps: VecDeque::new(), faults: Vec::new() };
+        let mut script =
+            Self { steps: VecDeque::new(), cluster: scenario.cluster.clone(), faults: Vec::new() };
         script.add(scenario.warm(), Step::Warm);
+        for (during, fault) in scenario.catalog_faults() {
+            script.add(during.start, Step::StopCatalog);
+            script.add(during.end.min(scenario.end()), Step::StartCatalog(fault.kind));
+        }
         script.add(scenario.end(), Step::End);
         scenario.faults().for_each(|(at, fault)| script.add(at, Step::Strike(fault.clone())));
         script
@@ -50,15 +59,10 @@ impl Script {
         while let Some((_, step)) = self.steps.pop_front_if(|(at, _)| *at <= run_state.now()) {
             match step {
                 Step::Warm => cluster.measure(true),
-                Step::Strike(Fault { kind, relay, for_s }) => {
-                    let relay = run_state.aim(relay);
-                    cluster.settle(relay);
-                    let at = run_state.now();
-                    cluster.strike(kind, relay)?;
-                    if let Some(secs) = for_s {
-                        self.add(at + TimeDelta::secs(secs), Step::Recover(self.faults.len()));
-                    }
-                    self.faults.push(Struck { at, kind, relay, until: None });
+                Step::Strike(fault) => self.strike(&fault, run_state, cluster)?,
+                Step::StopCatalog => cluster.stop_catalog(),
+                Step::StartCatalog(kind) => {
+                    cluster.start_catalog(kind == CatalogFaultKind::Lose)?
                 }
                 Step::Recover(index) => {
                     let fault = &mut self.faults[index];
@@ -70,6 +74,25 @@ impl Script {
                     self.steps.clear();
                 }
             }
+        }
+        Ok(())
+    }
+
+    fn strike(
+        &mut self,
+        &Fault { kind, relay, for_s }: &Fault,
+        run_state: &RunState,
+        cluster: &mut ClusterUnderTest,
+    ) -> io::Result<()> {
+        let relays = run_state.aim(relay, &self.cluster);
+        relays.iter().for_each(|&relay| cluster.settle(relay));
+        for relay in relays {
+            let at = run_state.now();
+            cluster.strike(kind, relay)?;
+            if let Some(secs) = for_s {
+                self.add(at + TimeDelta::secs(secs), Step::Recover(self.faults.len()));
+            }
+            self.faults.push(Struck { at, kind, relay, until: None });
         }
         Ok(())
     }

@@ -1,11 +1,8 @@
 //! Recordings whose relays fail in part, and that are read meanwhile, from either side of a cut.
 
-use std::collections::BTreeSet;
-
 use panorelay_proto::units::{Rate, TimeDelta};
 
 use super::draw::{Dice, RECOVERY_S, TAIL_S};
-use crate::history::Kept;
 use crate::population::{Population, stream};
 use crate::scenario::{Record, Target, moment};
 use crate::sim::{Ailment, Cut, EarlyRead, History, InjectedFault, Options, Peers};
@@ -54,8 +51,7 @@ pub fn draw(seed: u64) -> (Population, Options) {
 /// How many reads in mid-run passed for whole, and lacked a frame that was saved when they began.
 pub fn short_reads(history: &History) -> u64 {
     let is_short = |EarlyRead { call, read, is_sure }: &&EarlyRead| {
-        let given: BTreeSet<_> =
-            read.units.iter().map(|&Kept(take, _, frame, _)| (take, frame)).collect();
+        let given = read.frames();
         let mut saved = history.run.cameras[*call].saved.iter().filter(|saved| saved.at < read.at);
         *is_sure
             && saved.any(|it| it.frames.clone().any(|frame| !given.contains(&(it.take, frame))))

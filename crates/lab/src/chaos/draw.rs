@@ -213,7 +213,7 @@ impl Dice {
                 let kind = self.pick([Kill, Kill, Pause, Isolate, Wipe, Drain]);
                 let fault = Some(Fault { kind, relay, for_s });
                 let storm = self.chance(0.2).then(|| self.storm(call));
-                scenario.events.push(Event { at_s, storm, fault });
+                scenario.events.push(Event { at_s, storm, fault, catalog: None });
             }
             if for_good {
                 if crowded {
@@ -243,7 +243,12 @@ impl Dice {
         for call in 0..scenario.calls.len() {
             if self.chance(0.3) {
                 let at_s = self.between(1.0, scenario.duration_s - TAIL_S);
-                scenario.events.push(Event { at_s, storm: Some(self.storm(call)), fault: None });
+                scenario.events.push(Event {
+                    at_s,
+                    storm: Some(self.storm(call)),
+                    fault: None,
+                    catalog: None,
+                });
             }
         }
     }

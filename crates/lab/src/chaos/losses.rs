@@ -51,7 +51,7 @@ impl Dice {
                 let any = Target::Index(alive[index]);
                 let relay = self.pick([any, Target::Ingest(call), Target::Recorder(call)]);
                 let fault = Some(Fault { kind: FaultKind::Wipe, relay, for_s });
-                scenario.events.push(Event { at_s, storm: None, fault });
+                scenario.events.push(Event { at_s, storm: None, fault, catalog: None });
             } else {
                 self.for_good(at_s, Target::Index(alive.remove(index)), scenario, options);
             }
@@ -79,7 +79,7 @@ impl Dice {
         } else {
             let kind = self.pick([FaultKind::Kill, FaultKind::Pause, FaultKind::Drain]);
             let fault = Some(Fault { kind, relay, for_s: None });
-            scenario.events.push(Event { at_s, storm: None, fault });
+            scenario.events.push(Event { at_s, storm: None, fault, catalog: None });
         }
     }
 }

@@ -4,6 +4,7 @@
 
 mod ailments;
 mod archives;
+mod catalogs;
 mod crowds;
 mod draw;
 mod losses;
@@ -38,6 +39,8 @@ pub const FIRST_LOSSLESS_SEED: u64 = 8_000_000_000;
 pub const FIRST_ARCHIVE_SEED: u64 = 9_000_000_000;
 /// Seeds from this one on have relays that fail in part, and reads from either side of a cut.
 pub const FIRST_AILING_SEED: u64 = 10_000_000_000;
+/// Seeds from this one on have zones that fail, and a catalog whose store fails too.
+pub const FIRST_CATALOG_SEED: u64 = 11_000_000_000;
 
 /// One seed's scenario, with all its faults.
 pub struct Trial {
@@ -56,7 +59,8 @@ impl Trial {
             FIRST_ROUGH_SEED..FIRST_LOSSLESS_SEED => networks::rough(seed),
             FIRST_LOSSLESS_SEED..FIRST_ARCHIVE_SEED => networks::lossless(seed),
             FIRST_ARCHIVE_SEED..FIRST_AILING_SEED => archives::draw(seed),
-            FIRST_AILING_SEED.. => ailments::draw(seed),
+            FIRST_AILING_SEED..FIRST_CATALOG_SEED => ailments::draw(seed),
+            FIRST_CATALOG_SEED.. => catalogs::draw(seed),
         };
         Self { population, options: Options { sabotage, ..options } }
     }
@@ -88,13 +92,16 @@ impl Trial {
         let pauses =
             limit.map(|limit| ("paused", stalls::pauses(&self.population, &history, limit)));
         let short_reads = ailments::short_reads(&history);
+        let is_of_catalog = self.population.scenario.seed >= FIRST_CATALOG_SEED;
+        let of_catalog = is_of_catalog.then(|| catalogs::counts(&self.population, &history));
         let sure_reads = history.early_reads.iter().filter(|read| read.is_sure).count();
         let reads = [sure_reads, history.early_reads.len() - sure_reads];
         let ArchiveAudit { dropped, dropped_early, unarchived } = history.archive;
         let report = crate::judge::judge(&self.population, history.run, &history.viewers, folder)?;
         let counts = report.violations.counts().into_iter().chain(stalls).chain(pauses);
         let counts = counts.chain([("dropped_early", dropped_early), ("unarchived", unarchived)]);
-        let counts = counts.chain([("short_read", short_reads)]);
+        let counts =
+            counts.chain([("short_read", short_reads)]).chain(of_catalog.into_iter().flatten());
         let wrong = counts.filter(|&(_, count)| count > 0);
         Ok(TrialResult {
             wrong: wrong.map(|(name, count)| format!("{name} {count}")).collect(),

@@ -1,11 +1,12 @@
 //! What one call's camera made, sent and was told, and what became of its recording.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use panorelay_proto::unit;
 use panorelay_proto::unit::{Frame, Header, Level, TakeId, Track, Unit, UnitId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_recorder::Finding;
+use panorelay_reader::Finding;
 use serde::{Deserialize, Serialize};
 
 use super::ByteSeries;
@@ -32,6 +33,9 @@ pub struct CameraLog {
     pub sent: ByteSeries,
     /// The camera's homes, from each moment on.
     pub homes: Vec<(Time, Vec<usize>)>,
+    /// When the camera found two disks to hold which frames, before the catalog had them.
+    #[serde(default)]
+    pub held: Vec<(Time, TakeId, Range<Frame>)>,
     /// What the camera was told is saved.
     pub saved: Vec<Saved>,
     /// When which relay's disk was seen to have synced which unit.
@@ -119,6 +123,11 @@ pub struct ReadBack {
 }
 
 impl ReadBack {
+    /// The frames that it gave.
+    pub fn frames(&self) -> BTreeSet<(TakeId, Frame)> {
+        self.units.iter().map(|&Kept(take, _, frame, _)| (take, frame)).collect()
+    }
+
     /// Notes the units of a frame that was read.
     pub fn add(&mut self, finding: &Finding) {
         if let Finding::Frame { frame, .. } = finding {

@@ -21,6 +21,8 @@ impl Scenario {
         within("cluster.threads", self.cluster.threads as f64, 1.0..=256.0)?;
         within("cluster.egress_mbps", self.cluster.egress_mbps, 0.001..=4e6)?;
         within("cluster.regions", self.cluster.regions as f64, 1.0..=self.cluster.relays as f64)?;
+        let relays_per_region = self.cluster.relays / self.cluster.regions;
+        within("cluster.zones", self.cluster.zones as f64, 1.0..=relays_per_region as f64)?;
         within("cluster.region_rtt_ms", self.cluster.region_rtt_ms, 0.0..=1000.0)?;
         require(!self.calls.is_empty(), "there must be at least one [[calls]]")?;
         for (index, calls) in self.calls.iter().enumerate() {
@@ -66,7 +68,12 @@ impl Scenario {
         let calls: usize = self.calls.iter().map(|calls| calls.count).sum();
         let is_call = |key, call: usize| within(key, call as f64, 0.0..=(calls - 1) as f64);
         within("at_s", event.at_s, 0.0..=self.duration_s)?;
-        require(event.storm.is_some() || event.fault.is_some(), "storm or fault must be given")?;
+        let has_effect = event.storm.is_some() || event.fault.is_some() || event.catalog.is_some();
+        require(has_effect, "storm, fault or catalog must be given")?;
+        if let Some(fault) = &event.catalog {
+            within("catalog.for_s", fault.for_s, 0.0..=DAY_S)?;
+            within("catalog.backup_age_s", fault.backup_age_s, 0.0..=DAY_S)?;
+        }
         if let Some(storm) = &event.storm {
             is_call("storm.call", storm.call)?;
             within("storm.share", storm.share, 0.0..=1.0)?;
@@ -79,6 +86,10 @@ impl Scenario {
         within("fault.for_s", fault.for_s.unwrap_or(0.0), 0.0..=DAY_S)?;
         match fault.relay {
             Target::Busiest => Ok(()),
+            Target::Zone(zone) => {
+                let zones = self.cluster.regions * self.cluster.zones;
+                within("fault.relay's zone", zone as f64, 0.0..=(zones - 1) as f64)
+            }
             Target::Index(relay) => {
                 within("fault.relay", relay as f64, 0.0..=(self.cluster.relays - 1) as f64)
             }
@@ -179,6 +190,7 @@ mod tests {
         assert!(error("record = 'best'").starts_with("line 4"));
         let event = "[[events]]\nat_s = 1\nfault = { kind = 'kill', relay = ";
         assert!(error(&format!("{event}'ingest:1' }}")).starts_with("events[0].fault.relay"));
+        assert!(error(&format!("{event}'zone:1' }}")).starts_with("events[0].fault.relay's zone"));
         assert!(error(&format!("{event}'laziest' }}")).starts_with("line 6"));
     }
 }

@@ -5,6 +5,7 @@
 mod audience;
 mod check;
 mod clip;
+mod faults;
 mod footage;
 mod values;
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::audience::{Cohort, Delay, Head, Link, Model, TurnCurve};
 pub use self::clip::LoadedClip;
+pub use self::faults::{CatalogFault, CatalogFaultKind, Fault, FaultKind};
 pub use self::values::{Range, Record, Target};
 use crate::source::{Footage, Motion};
 
@@ -102,6 +104,12 @@ impl Scenario {
     pub fn faults(&self) -> impl Iterator<Item = (Time, &Fault)> {
         self.events.iter().filter_map(|event| Some((moment(event.at_s), event.fault.as_ref()?)))
     }
+
+    /// Every fault of the catalog's store with its period, in the file's order.
+    pub fn catalog_faults(&self) -> impl Iterator<Item = (std::ops::Range<Time>, &CatalogFault)> {
+        let faults = self.events.iter().filter_map(|it| Some((it.at_s, it.catalog.as_ref()?)));
+        faults.map(|(at_s, fault)| (moment(at_s)..moment(at_s + fault.for_s), fault))
+    }
 }
 
 /// The relays, all alike.
@@ -120,6 +128,20 @@ pub struct Cluster {
     pub regions: usize,
     /// What a round trip between two regions adds.
     pub region_rtt_ms: f64,
+    /// The relays of each region are dealt out in turn to so many zones.
+    pub zones: usize,
+}
+
+impl Cluster {
+    /// The number of a relay's zone. No two regions share one.
+    pub fn zone_of(&self, relay: usize) -> usize {
+        relay % (self.regions * self.zones)
+    }
+
+    /// The relays of a zone.
+    pub fn relays_in(&self, zone: usize) -> Vec<usize> {
+        (0..self.relays).filter(|&relay| self.zone_of(relay) == zone).collect()
+    }
 }
 
 impl Default for Cluster {
@@ -131,6 +153,7 @@ impl Default for Cluster {
             floor: Floor::Base,
             regions: 1,
             region_rtt_ms: 80.0,
+            zones: 1,
         }
     }
 }
@@ -253,7 +276,7 @@ impl Camera {
     }
 }
 
-/// A storm, a fault, or both at once.
+/// A storm, a fault, or several at once.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Event {
@@ -261,8 +284,17 @@ pub struct Event {
     pub at_s: f64,
     /// Many heads turn.
     pub storm: Option<Storm>,
-    /// A relay fails.
+    /// A relay or a zone fails.
     pub fault: Option<Fault>,
+    /// The store that holds the catalog fails.
+    pub catalog: Option<CatalogFault>,
+}
+
+impl Event {
+    /// A fault of a relay or a zone, and nothing else.
+    pub fn of_fault(at_s: f64, fault: Fault) -> Self {
+        Self { at_s, storm: None, fault: Some(fault), catalog: None }
+    }
 }
 
 /// Many heads of one call turn to the same place.
@@ -300,33 +332,4 @@ impl Default for Storm {
             look_here: false,
         }
     }
-}
-
-/// Something done to a relay.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Fault {
-    /// The kind of fault.
-    pub kind: FaultKind,
-    /// The relay that it strikes.
-    #[serde(default)]
-    pub relay: Target,
-    /// The relay comes back after so long; never without it.
-    pub for_s: Option<f64>,
-}
-
-/// The ways in which a relay fails.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum FaultKind {
-    /// The relay dies, and nobody is told.
-    Kill,
-    /// The relay stops, and later goes on where it was.
-    Pause,
-    /// The relay lives, and all its packets are lost.
-    Isolate,
-    /// The relay dies, and its disk is erased.
-    Wipe,
-    /// The relay is asked to hand over its work and leave.
-    Drain,
 }

@@ -109,28 +109,34 @@ pub enum Target {
     Ingest(usize),
     /// The replica of this call's recording that is not its ingest.
     Recorder(usize),
+    /// Every relay of the zone with this number.
+    Zone(usize),
 }
 
 impl Target {
-    /// The relay that it names, given a call's homes by their rank, and each viewer's edge.
+    /// The relays that it names, given a zone's relays, a call's homes by their rank, and each viewer's
+    /// edge.
     ///
     /// A home that its call does not have yet is taken to be the busiest relay.
     pub fn aim(
         self,
+        zone: impl Fn(usize) -> Vec<usize>,
         home: impl Fn(usize, usize) -> Option<usize>,
         edges: impl Iterator<Item = usize>,
-    ) -> usize {
+    ) -> Vec<usize> {
         let named = match self {
             Self::Index(index) => Some(index),
             Self::Ingest(call) => home(call, 0),
             Self::Recorder(call) => home(call, 1),
             Self::Busiest => None,
+            Self::Zone(number) => return zone(number),
         };
-        named.unwrap_or_else(|| {
+        let relay = named.unwrap_or_else(|| {
             let mut viewers = std::collections::BTreeMap::<usize, usize>::new();
             edges.for_each(|edge| *viewers.entry(edge).or_default() += 1);
             viewers.into_iter().rev().max_by_key(|&(_, count)| count).map_or(0, |(relay, _)| relay)
-        })
+        });
+        vec![relay]
     }
 }
 
@@ -153,7 +159,10 @@ impl TryFrom<WrittenTarget> for Target {
             None if name == "busiest" => Ok(Self::Busiest),
             Some(("ingest", Ok(call))) => Ok(Self::Ingest(call)),
             Some(("recorder", Ok(call))) => Ok(Self::Recorder(call)),
-            _ => Err(r#"expected a relay's number, "busiest", "ingest:CALL" or "recorder:CALL""#),
+            Some(("zone", Ok(zone))) => Ok(Self::Zone(zone)),
+            _ => Err(
+                r#"expected a relay's number, "busiest", "ingest:CALL", "recorder:CALL" or "zone:ZONE""#,
+            ),
         }
     }
 }
@@ -165,6 +174,7 @@ impl From<Target> for WrittenTarget {
             Target::Busiest => Self::Name("busiest".into()),
             Target::Ingest(call) => Self::Name(format!("ingest:{call}")),
             Target::Recorder(call) => Self::Name(format!("recorder:{call}")),
+            Target::Zone(zone) => Self::Name(format!("zone:{zone}")),
         }
     }
 }

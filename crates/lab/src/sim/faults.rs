@@ -2,6 +2,7 @@
 
 use panorelay_proto::units::{Rate, TimeDelta};
 
+use crate::actor::CameraFault;
 use crate::scenario::Target;
 
 /// A fault that a scenario file cannot ask for.
@@ -43,6 +44,23 @@ pub enum InjectedFault {
         relay: usize,
         /// Whether it refuses frames from now on.
         full: bool,
+    },
+    /// A relay dies, and comes back with its disk as it was some time before. The judge is told that it
+    /// was killed.
+    RollBack {
+        /// Its index.
+        relay: usize,
+        /// How long before.
+        age: TimeDelta,
+        /// How long it is down.
+        span: TimeDelta,
+    },
+    /// Something happens to a camera that goes on running.
+    Camera {
+        /// Its call.
+        call: usize,
+        /// What happens.
+        fault: CameraFault,
     },
     /// A camera dies, and later begins a new take.
     CameraRestart {

@@ -21,6 +21,7 @@ mod recorder;
 mod regions;
 mod relay;
 mod script;
+mod store;
 mod stream;
 mod world;
 

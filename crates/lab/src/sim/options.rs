@@ -42,6 +42,8 @@ pub struct Options {
     pub injected_faults: Vec<(Time, InjectedFault)>,
     /// The archive that relays share, if they have one.
     pub archive: Option<ArchiveOptions>,
+    /// Whether the last read waits until the catalog says that nothing is short of copies.
+    pub awaits_repair: bool,
     /// What is broken on purpose.
     pub sabotage: Option<Sabotage>,
 }
@@ -67,6 +69,7 @@ impl Default for Options {
             lease: None,
             injected_faults: Vec::new(),
             archive: None,
+            awaits_repair: false,
             sabotage: None,
             strategy: Strategy::default(),
         }

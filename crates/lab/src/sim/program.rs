@@ -10,6 +10,7 @@ use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_recorder::ArchiveEvent;
 use panorelay_relay::{EgressBucket, Shard, ShardEnvelope};
+use panorelay_store::{Reply, Request};
 
 use super::packet::Packet;
 use super::recorder::Recording;
@@ -28,6 +29,8 @@ pub enum Input {
     Record(CallName, Option<CameraId>, Arc<Unit>),
     /// From the archive, for the recorder.
     Archive(ArchiveEvent),
+    /// From the store, for the thread that asked.
+    Store(Reply),
 }
 
 /// What a thread is for. The recorder's port follows the shards'.
@@ -70,7 +73,19 @@ impl Program {
                 it.recorder.on_archive(now, event, net);
                 it.queue_requests(now);
             }
+            (Role::Recorder(it), Input::Store(reply)) => {
+                it.recorder.on_store(now, reply, net);
+                it.queue_requests(now);
+            }
             _ => {}
+        }
+    }
+
+    /// What it has for the store.
+    pub fn store_requests(&mut self) -> Vec<Request> {
+        match &mut self.role {
+            Role::Shard(_) => Vec::new(),
+            Role::Recorder(it) => it.recorder.store_requests().into_iter().collect(),
         }
     }
 

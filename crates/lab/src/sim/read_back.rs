@@ -1,8 +1,9 @@
 //! After the run: every recording is read back through the cluster, as an operator would.
 
+use panorelay_catalog::State;
 use panorelay_proto::member::Member;
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_recorder::AdminClient;
+use panorelay_reader::AdminClient;
 
 use super::client::Client;
 use super::reader::{EarlyRead, Reader};
@@ -14,8 +15,9 @@ use crate::link::Link;
 
 /// The longest that cameras may take, after the end, to have their last frames saved.
 const FLUSH_TIMEOUT: TimeDelta = TimeDelta::ms(5000);
-/// What a healthy archive still lacks after so long is counted as left behind.
-const ARCHIVED_WITHIN: TimeDelta = TimeDelta::ms(60_000);
+/// What a healthy archive still lacks after so long is counted as left behind, and so is a rebuild or a
+/// repair that is not over.
+const CAUGHT_UP_WITHIN: TimeDelta = TimeDelta::ms(60_000);
 /// What a read has not brought by then counts as lost.
 const LONGEST_READ: TimeDelta = TimeDelta::ms(3_600_000);
 
@@ -34,9 +36,13 @@ impl World<'_> {
             self.early_reads.push(EarlyRead { call, read, is_sure: !has_doubt });
         }
         self.let_archive_catch_up(script);
+        if !recorded.is_empty() {
+            self.let_catalog_catch_up(script);
+        }
         let reader = |call| self.reader(call, call, &self.members());
         self.readers = recorded.into_iter().map(reader).collect();
-        for Reader { call, read, .. } in self.finish_reads(script) {
+        for Reader { call, read, has_doubt, .. } in self.finish_reads(script) {
+            self.failed_reads += u64::from(has_doubt && !logs[call].saved.is_empty());
             logs[call].read_back = Some(read);
         }
         let calls = crate::actor::calls_by_name(population);
@@ -75,7 +81,7 @@ impl World<'_> {
         let Some(options) = &self.options.archive else { return };
         let well_at = options.faults.iter().map(|(during, _)| during.end).fold(self.now, Time::max);
         self.go_on(script, well_at - self.now, |_| false);
-        let deadline = self.now + ARCHIVED_WITHIN;
+        let deadline = self.now + CAUGHT_UP_WITHIN;
         while let Some(archive) = &mut self.archive {
             archive.audit.unarchived = archive.lacks(&mut self.relays);
             if archive.audit.unarchived == 0 || self.now >= deadline {
@@ -91,6 +97,30 @@ impl World<'_> {
                 relay.set_members(&members);
             }
         }
+    }
+
+    /// Waits until the store has no fault and the catalog is ready. As an operator would, it removes the
+    /// relays that a rebuild waits for and that are gone for good.
+    fn let_catalog_catch_up(&mut self, script: &mut Script) {
+        let ends = self.population.scenario.catalog_faults().map(|(during, _)| during.end);
+        // Relays need a moment to notice what the store has come back with.
+        let well_at = ends.map(|end| end + TimeDelta::ms(2000)).fold(self.now, Time::max);
+        self.go_on(script, well_at - self.now, |_| false);
+        let deadline = self.now + CAUGHT_UP_WITHIN;
+        while self.now < deadline {
+            let status = self.store.status();
+            let is_settled = status.is_clean() && script.deadline() == Time::NEVER;
+            if status.state == State::Ready && (is_settled || !self.options.awaits_repair) {
+                return self.catalog = status;
+            }
+            let gone = self.faults.iter().filter(|fault| fault.until.is_none()).map(|it| it.relay);
+            for relay in gone.filter(|&it| status.awaited.contains(&self.relays[it].member.id)) {
+                self.store.remove_relay(relay);
+            }
+            self.catalog = status;
+            self.go_on(script, TimeDelta::ms(100), |_| false);
+        }
+        tracing::debug!("{} the catalog stays {:?}", self.now, self.catalog);
     }
 
     fn go_on(&mut self, script: &mut Script, longest: TimeDelta, done: impl Fn(&Self) -> bool) {

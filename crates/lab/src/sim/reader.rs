@@ -2,7 +2,7 @@
 
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::units::Time;
-use panorelay_recorder::{AdminClient, Finding};
+use panorelay_reader::{AdminClient, Finding};
 
 use super::client::Witness;
 use crate::history::ReadBack;
@@ -32,12 +32,16 @@ impl Witness for Reader {}
 impl Reader {
     fn collect(&mut self, now: Time, net: &mut dyn Net) {
         while let Some(finding) = self.operator.poll(now, net) {
-            self.has_doubt |= match &finding {
+            let is_doubtful = match &finding {
                 Ok(Finding::Listed(listing)) => listing.may_hide_takes(),
                 Ok(Finding::Read(account)) => !account.is_whole(),
                 Ok(_) => false,
                 Err(_) => true,
             };
+            if is_doubtful {
+                tracing::debug!("{now} a read of call {} fails: {finding:?}", self.call);
+            }
+            self.has_doubt |= is_doubtful;
             let Ok(finding) = finding else { return };
             self.read.add(&finding);
         }

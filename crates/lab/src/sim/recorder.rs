@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use fastrand::Rng;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::recording::{FrameSet, Key, RecordedFrame};
+use panorelay_proto::recording::{DiskId, FrameSet, Key, RecordedFrame};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_recorder::{DiskEvent, DiskRequest, MemoryDisk, Recorder};
 
@@ -16,7 +16,7 @@ const SLOWEST_SYNC: TimeDelta = TimeDelta::ms(20);
 
 /// A relay's disk, which outlives its process. Every death of the process is taken for a loss of
 /// power.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Drive {
     /// Its contents.
     pub disk: MemoryDisk,
@@ -28,6 +28,22 @@ pub struct Drive {
     pub lies: bool,
     /// While set, it finishes no request.
     pub is_hung: bool,
+    /// What it is about to be rolled back to.
+    pub snapshot: Option<MemoryDisk>,
+}
+
+impl Default for Drive {
+    fn default() -> Self {
+        let (synced, dropped, snapshot) = Default::default();
+        Self {
+            disk: MemoryDisk::new(DiskId(0)),
+            synced,
+            dropped,
+            lies: false,
+            is_hung: false,
+            snapshot,
+        }
+    }
 }
 
 /// A recorder at work. All its times are by the relay's clock.
@@ -55,10 +71,7 @@ impl Recording {
                 DiskRequest::Read(..) => (0, TimeDelta(250)),
                 DiskRequest::WriteManifest(_)
                 | DiskRequest::Forget(_)
-                | DiskRequest::FellBehind
-                | DiskRequest::RolledBack
-                | DiskRequest::KeepStamps(_)
-                | DiskRequest::CaughtUp => (1, TimeDelta::ZERO),
+                | DiskRequest::Remember(_) => (1, TimeDelta::ZERO),
                 DiskRequest::Trim(manifest, frames) => {
                     self.drive.dropped.push((manifest.key(), frames.clone()));
                     (1, TimeDelta::ZERO)
@@ -81,7 +94,7 @@ impl Recording {
     pub fn wake(&mut self, now: Time, truth: Time, net: &mut dyn Net) {
         let Drive { disk, synced, lies, is_hung, .. } = &mut self.drive;
         let boot = (!std::mem::replace(&mut self.booted, true)).then(|| disk.boot());
-        let mut events: Vec<DiskEvent> = boot.into_iter().collect();
+        let mut events: Vec<DiskEvent> = boot.into_iter().flatten().collect();
         for queue in self.queues.iter_mut().filter(|_| !*is_hung) {
             while let Some((_, request)) = queue.pop_front_if(|(done, _)| *done <= now) {
                 if matches!(request, DiskRequest::Sync) {

@@ -34,6 +34,11 @@ impl Regions {
         if from.host % self.count == to.host % self.count { TimeDelta::ZERO } else { self.one_way }
     }
 
+    /// What a journey between a host and the first region takes.
+    pub fn delay_to_first(self, host: usize) -> TimeDelta {
+        self.delay(Address { host: host as u32, port: 0 }, Address { host: 0, port: 0 })
+    }
+
     /// The members that a host dials first: those of its region, as GeoDNS would answer.
     pub fn near(self, host: usize, members: &Arc<[Member]>) -> Arc<[Member]> {
         let name = self.name(host);

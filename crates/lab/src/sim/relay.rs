@@ -6,11 +6,13 @@ use std::sync::Arc;
 use fastrand::Rng;
 use panorelay_proto::access::Open;
 use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::recording::DiskId;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_recorder::{ArchiveEvent, ArchiveMode, MemoryDisk, Recorder};
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
 use panorelay_relay::{Config, EgressBucket, Shard};
+use panorelay_store::{Reply, Request};
 use rayon::prelude::*;
 
 use super::ailing::Ailing;
@@ -147,8 +149,11 @@ impl Relay {
             (0..scenario.cluster.threads).map(|port| SocketAddr::from(address(port)).port());
         let (ip, capacity) = (SocketAddr::from(address(0)).ip(), scenario.cluster.egress_mbps);
         let member = Member::new(RelayId(index as u32), ip, ports.collect(), Rate::mbps(capacity));
+        let zone =
+            (scenario.cluster.zones > 1).then(|| scenario.cluster.zone_of(index).to_string());
+        let region = Regions::of(&scenario.cluster).name(index);
         let mut relay = Self {
-            member: Member { region: Regions::of(&scenario.cluster).name(index), ..member },
+            member: Member { region, zone: zone.unwrap_or_default(), ..member },
             listed: true,
             cut: Cut::default(),
             egress: ByteSeries::default(),
@@ -180,10 +185,20 @@ impl Relay {
         };
         let lies = options.sabotage == Some(Sabotage::NoSync)
             || (options.sabotage == Some(Sabotage::OneHolder) && index == 0);
-        let drive = Drive { lies, ..Drive::default() };
+        let drive = Drive { lies, disk: relay.new_disk(), ..Drive::default() };
         relay.threads =
             relay.programs(Time(0), drive).into_iter().enumerate().map(thread).collect();
         relay
+    }
+
+    /// A number that no other run of any relay has.
+    fn run_number(&self) -> u64 {
+        u64::from(self.member.id.0 + 1) << 32 | u64::from(self.process)
+    }
+
+    fn new_disk(&self) -> MemoryDisk {
+        let is_replacement = !self.threads.is_empty();
+        MemoryDisk::new(DiskId(self.run_number() + u64::from(is_replacement)))
     }
 
     fn programs(&mut self, now: Time, drive: Drive) -> Vec<Program> {
@@ -201,7 +216,8 @@ impl Relay {
             Role::Shard(Box::new(Shard::new(clock.local(now), config)))
         };
         let mut roles: Vec<_> = (0..self.member.ports.len()).map(shard).collect();
-        let mut recorder = Recorder::new(clock.local(now), &self.member, Arc::new(Open));
+        let mut recorder =
+            Recorder::new(clock.local(now), &self.member, Arc::new(Open), self.run_number());
         recorder.set_archive(self.archive);
         roles.push(Role::Recorder(Box::new(Recording::new(recorder, drive, self.rng.fork()))));
         let egress = EgressBucket::new(clock.local(now), self.member.capacity);
@@ -223,6 +239,20 @@ impl Relay {
         if let Some(recorder) = self.threads.last_mut() {
             recorder.inputs.push(Input::Archive(event));
         }
+    }
+
+    /// What its threads have for the store, each with its thread's port.
+    pub fn store_requests(&mut self) -> Vec<(usize, Request)> {
+        let mut all = Vec::new();
+        for (port, thread) in self.threads.iter_mut().enumerate() {
+            all.extend(thread.host.machine.store_requests().into_iter().map(|it| (port, it)));
+        }
+        all
+    }
+
+    /// Hands one of its threads an answer of the store's.
+    pub fn answer_store(&mut self, port: usize, reply: Reply) {
+        self.threads[port].inputs.push(Input::Store(reply));
     }
 
     /// Its recorder.
@@ -274,7 +304,7 @@ impl Relay {
     /// Ends its process and empties its disk.
     pub fn wipe(&mut self) {
         self.kill();
-        self.drive().disk = MemoryDisk::default();
+        self.drive().disk = self.new_disk();
     }
 
     /// Has it fail in part, or no longer. A disk that hung goes on at the recorder's next tick.

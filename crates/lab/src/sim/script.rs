@@ -20,6 +20,8 @@ enum Action {
     Heal(usize),
     /// A relay's lease has run out.
     Expire(usize),
+    /// A snapshot is taken of a relay's disk, which will be rolled back to it.
+    Snapshot(usize),
 }
 
 /// The actions to come. Those at one moment keep the order in which they were added.
@@ -36,6 +38,9 @@ impl Script {
         }
         for (at, fault) in &world.options.injected_faults {
             script.add(*at, Action::InjectedFault(fault.clone()));
+            if let &InjectedFault::RollBack { relay, age, .. } = fault {
+                script.add(*at - age, Action::Snapshot(relay));
+            }
             if let &InjectedFault::Arrive { relay } = fault {
                 world.relays[relay].kill();
                 world.list(relay, false);
@@ -66,22 +71,39 @@ impl Script {
                     Action::Recover(kind, relay) => recover(kind, relay, world),
                     Action::Heal(relay) => world.relays[relay].ail(None),
                     Action::Expire(relay) => world.list(relay, false),
+                    Action::Snapshot(relay) => {
+                        let drive = world.relays[relay].drive();
+                        drive.snapshot = Some(drive.disk.clone());
+                    }
                 }
             }
         }
     }
 
-    /// Returns the relay that was struck.
+    /// Returns the relays that were struck.
     fn strike(
         &mut self,
         kind: FaultKind,
         target: Target,
         span: Option<TimeDelta>,
         world: &mut World<'_>,
-    ) -> usize {
+    ) -> Vec<usize> {
         let home = |call: usize, rank| world.cameras[call].host.machine.homes().get(rank).copied();
         let edges = world.viewers.iter().filter_map(|viewer| viewer.host.machine.edge());
-        let (now, index) = (world.now, target.aim(home, edges));
+        let struck =
+            target.aim(|zone| world.population.scenario.cluster.relays_in(zone), home, edges);
+        struck.iter().for_each(|&index| self.strike_relay(kind, index, span, world));
+        struck
+    }
+
+    fn strike_relay(
+        &mut self,
+        kind: FaultKind,
+        index: usize,
+        span: Option<TimeDelta>,
+        world: &mut World<'_>,
+    ) {
+        let now = world.now;
         tracing::debug!("{now} that is relay {index}");
         let relay = &mut world.relays[index];
         match kind {
@@ -101,24 +123,33 @@ impl Script {
                 self.add(now + lease, Action::Expire(index));
             }
         }
-        index
     }
 
     fn befall(&mut self, fault: InjectedFault, world: &mut World<'_>) {
         match fault {
             InjectedFault::Partition { relay, cut, span } => {
-                let relay = self.strike(FaultKind::Isolate, relay, span, world);
-                world.relays[relay].cut = cut;
+                for relay in self.strike(FaultKind::Isolate, relay, span, world) {
+                    world.relays[relay].cut = cut;
+                }
             }
             InjectedFault::Ail { relay, ailment, span } => {
-                let relay = self.strike(FaultKind::Isolate, relay, Some(span), world);
-                world.relays[relay].cut = Cut::default();
-                world.relays[relay].ail(Some(ailment));
-                self.add(world.now + span, Action::Heal(relay));
+                for relay in self.strike(FaultKind::Isolate, relay, Some(span), world) {
+                    world.relays[relay].cut = Cut::default();
+                    world.relays[relay].ail(Some(ailment));
+                    self.add(world.now + span, Action::Heal(relay));
+                }
+            }
+            InjectedFault::RollBack { relay, span, .. } => {
+                self.strike_relay(FaultKind::Kill, relay, Some(span), world);
+                let drive = world.relays[relay].drive();
+                drive.disk = drive.snapshot.take().expect("the script takes one beforehand");
             }
             InjectedFault::Read { call, is_beside_fault } => world.read_now(call, is_beside_fault),
             InjectedFault::Arrive { relay } => recover(FaultKind::Kill, relay, world),
             InjectedFault::Disk { relay, full } => world.relays[relay].drive().disk.full = full,
+            InjectedFault::Camera { call, fault } => {
+                world.cameras[call].host.machine.suffer(world.now, fault)
+            }
             InjectedFault::CameraRestart { call, span } => {
                 // Like any client, a restarted camera is configured with relays' addresses, whether
                 // they are up or not.
@@ -128,7 +159,8 @@ impl Script {
                 let next =
                     camera(world.population, world.options, &members, call, take, now + span);
                 let host = &mut world.cameras[call].host;
-                host.machine.log = host.replace(now, next).log;
+                let last = host.replace(now, next);
+                host.machine.succeed(last);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use panorelay_catalog::Status;
 use panorelay_proto::member::Member;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -15,6 +16,7 @@ use super::options::{Options, STEP, Sabotage};
 use super::reader::{EarlyRead, Reader};
 use super::regions::Regions;
 use super::relay::Relay;
+use super::store::Store;
 use crate::actor::{CameraActor, ViewerActor};
 use crate::history::{ByteSeries, CameraLog, Run, Struck, ViewerLog};
 use crate::link::{Bottleneck, Link};
@@ -39,6 +41,9 @@ pub struct World<'a> {
     pub(super) faults: Vec<Struck>,
     shared_links: Vec<SharedLink>,
     pub(super) archive: Option<Archive>,
+    pub(super) store: Store,
+    pub(super) catalog: Status,
+    pub(super) failed_reads: u64,
     post: Mailboxes,
     /// The shortest round trip of any camera or viewer.
     pub(super) window: TimeDelta,
@@ -80,6 +85,9 @@ impl<'a> World<'a> {
         });
         Self {
             archive,
+            store: Store::new(&population.scenario),
+            catalog: Status::default(),
+            failed_reads: 0,
             population,
             options,
             now,
@@ -129,6 +137,7 @@ impl<'a> World<'a> {
             if let Some(archive) = &mut self.archive {
                 archive.step(now, &mut self.relays);
             }
+            self.store.step(now, &mut self.relays);
             self.now += STEP;
         }
     }
@@ -145,6 +154,8 @@ impl<'a> World<'a> {
         History {
             run,
             early_reads: self.early_reads,
+            failed_reads: self.failed_reads,
+            catalog: self.catalog,
             archive: self.archive.map(|archive| archive.audit).unwrap_or_default(),
             viewers: self.viewers.into_par_iter().map(|viewer| viewer.host.machine.log).collect(),
             egress: self.relays.iter().map(|relay| relay.egress.rate(warm, end - warm)).collect(),
@@ -224,6 +235,10 @@ pub struct History {
     pub viewers: Vec<ViewerLog>,
     /// The reads that began in mid-run.
     pub early_reads: Vec<EarlyRead>,
+    /// How many of the reads after the run failed aloud.
+    pub failed_reads: u64,
+    /// The state of the catalog just before those reads.
+    pub catalog: Status,
     /// What became of the archive.
     pub archive: ArchiveAudit,
     /// Each relay's mean egress after the warm-up, headers included.
