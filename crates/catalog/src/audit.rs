@@ -137,6 +137,7 @@ impl Auditor {
     ) -> Result<(), CatalogError> {
         let Some(pass) = &mut self.pass else { return Ok(()) };
         let Some(page) = pass.lookup.absorb(results)? else { return Ok(()) };
+        pass.record.counts.short_takes += page.damaged.len() as u64;
         let mut work = PageWork::default();
         for item in &page.items {
             work.examine(item, context, &mut pass.record.counts);

@@ -27,6 +27,8 @@ pub struct Item {
 #[derive(Debug)]
 pub struct Page {
     pub items: Vec<Item>,
+    /// An error for each record that cannot be decoded.
+    pub damaged: Vec<CatalogError>,
     pub next: Option<Key>,
 }
 
@@ -60,11 +62,14 @@ impl Lookup {
 
     /// The page, or none if [`Self::ops`] must be run again.
     pub fn absorb(&mut self, results: &Results) -> Result<Option<Page>, CatalogError> {
-        let mut items = Vec::new();
+        let (mut items, mut damaged, mut last) = (Vec::new(), Vec::new(), None);
         for entry in results.under(&self.list.prefix) {
             let key = keys::take_of(&entry.key);
-            let key = key.ok_or_else(|| CatalogError::Unreadable(entry.key.clone()))?;
-            items.push(Item { key, record: encoding::read(entry)?, revision: entry.revision });
+            last = key.clone().or(last);
+            match key.zip(encoding::decode(&entry.value)) {
+                Some((key, record)) => items.push(Item { key, record, revision: entry.revision }),
+                None => damaged.push(CatalogError::Unreadable(entry.key.clone())),
+            }
         }
         let writers: BTreeSet<_> = items.iter().flat_map(|it| it.record.writers.clone()).collect();
         if !self.reads_all_progress() && !writers.is_subset(&self.writers) {
@@ -80,7 +85,6 @@ impl Lookup {
             entries.for_each(|entry| record.progress.merge(entry));
         }
         let has_more = results.has_more(&self.list.prefix) == Some(true);
-        let next = items.last().filter(|_| has_more).map(|item| item.key.clone());
-        Ok(Some(Page { items, next }))
+        Ok(Some(Page { items, damaged, next: last.filter(|_| has_more) }))
     }
 }

@@ -107,12 +107,12 @@ impl Query {
             Purpose::Listing { is_of_all, .. } => {
                 let epoch = results.value::<Epoch>(keys::EPOCH)?.filter(|epoch| epoch.is_ready);
                 let epoch = epoch.ok_or_else(|| view.rebuilding())?;
-                Ok(page?.map(|page| Answer::Listed(Ok(listing(page, *is_of_all, &epoch, view)))))
+                Ok(page?.map(|page| Answer::Listed(listing(page, *is_of_all, &epoch, view))))
             }
             Purpose::Rank { key, began, began_ms, least } => {
-                // Another take's damaged record must not keep this one from being saved.
+                // Another relay's damaged progress must not keep this take from being saved.
                 let Ok(page) = page else { return Ok(Some(Answer::Ranked(key.clone(), *least))) };
-                let Some(Page { items, next }) = page else { return Ok(None) };
+                let Some(Page { items, next, .. }) = page else { return Ok(None) };
                 for other in items.iter().filter(|it| it.key != *key && !it.record.deleted) {
                     let other = other.record.manifest(&other.key);
                     *least = rank::least_beside(&other, now - *began, *began_ms).max(*least);
@@ -124,16 +124,24 @@ impl Query {
     }
 }
 
-fn listing(Page { items, next }: Page, is_of_all: bool, epoch: &Epoch, view: &View) -> Listing {
+fn listing(
+    Page { items, mut damaged, next }: Page,
+    is_of_all: bool,
+    epoch: &Epoch,
+    view: &View,
+) -> Result<Listing, CatalogError> {
+    if let Some(error) = damaged.pop() {
+        return Err(error);
+    }
     let roster = &view.roster;
     let takes: Vec<_> =
         items.iter().map(|it| it.record.listed(&it.key, |it| roster.may_exist(it))).collect();
     let began_ms = takes.iter().map(|take| take.manifest.began_ms).min().flatten();
     let is_later_call = !is_of_all && began_ms > Some(epoch.ready_ms);
-    Listing {
+    Ok(Listing {
         takes,
         next,
         with_archive: roster.those(|it| it.has_archive && it.state != DiskState::Removed),
         warning: epoch.warning().filter(|_| !is_later_call),
-    }
+    })
 }

@@ -31,7 +31,7 @@ pub struct Counts {
     pub takes: u64,
     /// Those of them that have not ended.
     pub open_takes: u64,
-    /// Those of them with frames in any count below.
+    /// Those with frames in any count below, or whose records cannot be decoded.
     pub short_takes: u64,
     /// The saved frames that have a copy, and fewer than the relays that are up could hold.
     pub frames_lacking_copies: u64,

@@ -1,0 +1,117 @@
+//! Repair, zones, seals and retirement.
+
+use panorelay_catalog::Scope;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::units::TimeDelta;
+
+use crate::cluster::Cluster;
+
+#[test]
+fn a_dead_holders_copies_are_made_anew_even_if_it_was_the_auditor() {
+    for dead in 0..3 {
+        let mut cluster = Cluster::new("aaaa");
+        let mut take = cluster.record("hall", [0, 1]);
+        cluster.end(&mut take, 1);
+        cluster.run(5.0);
+        assert_eq!(cluster.holders(3, &take), [0, 1, 2]);
+        assert!(cluster.status().is_clean());
+
+        cluster.kill(dead);
+        cluster.run(7.0);
+        assert_eq!(cluster.relays[3].disk.frames(&take.key()), take.saved);
+        assert_eq!(cluster.relays[3].catalog.presence(cluster.now, RelayId(dead as u32)), None);
+    }
+}
+
+#[test]
+fn the_status_is_not_clean_until_frames_saved_in_a_zones_outage_are_in_two() {
+    let mut cluster = Cluster::new("aaab");
+    cluster.kill(3);
+    let mut take = cluster.record("hall", [0, 1]);
+    cluster.end(&mut take, 1);
+    cluster.run(10.0);
+    assert!(cluster.status().is_clean());
+
+    cluster.restart(3);
+    cluster.run(0.05);
+    while cluster.relays[3].disk.frames(&take.key()) != take.saved {
+        assert!(!cluster.status().is_clean() && cluster.now.0 < 20_000_000);
+        cluster.run(0.01);
+    }
+    cluster.run(3.0);
+    assert!(cluster.status().is_clean());
+}
+
+#[test]
+fn a_disk_that_was_rolled_back_is_refilled_and_owes_no_less() {
+    let mut cluster = Cluster::new("aa");
+    let before = cluster.relays[0].disk.clone();
+    let take = cluster.record("hall", [0, 1]);
+    cluster.relays[0].disk = before;
+    cluster.restart(0);
+    cluster.run(8.0);
+    assert_eq!(cluster.relays[0].disk.frames(&take.key()), (0..30).into());
+    assert_eq!(cluster.find(0, &take).manifest.saved, (0..30).into());
+}
+
+#[test]
+fn the_loss_of_both_disks_is_counted_and_the_frames_are_still_owed() {
+    let mut cluster = Cluster::new("aa");
+    let take = cluster.record("hall", [0, 1]);
+    [0, 1].into_iter().for_each(|relay| cluster.wipe(relay));
+    cluster.run(3.0);
+    let found = cluster.find(0, &take);
+    assert!(found.manifest.saved == (0..30).into() && found.copies.is_empty());
+    assert_eq!(cluster.status().counts.lost_frames, 30);
+}
+
+#[test]
+fn a_take_is_sealed_without_its_homes_and_opened_again_by_its_camera() {
+    let mut cluster = Cluster::new("aaaa");
+    let mut take = cluster.record("hall", [0, 1]);
+    [0, 1].into_iter().for_each(|relay| cluster.kill(relay));
+    cluster.run(115.0);
+    assert!(!cluster.find(2, &take).manifest.is_closed());
+    cluster.run(15.0);
+    let sealed = cluster.find(2, &take).manifest;
+    assert!(sealed.is_end_presumed() && sealed.saved == (0..30).into());
+
+    cluster.save(&mut take, 30..40, [2, 3]);
+    cluster.run(0.2);
+    let reopened = cluster.find(2, &take).manifest;
+    assert!(!reopened.is_closed() && reopened.saved == (0..40).into());
+}
+
+#[test]
+fn a_writer_that_stood_still_until_its_take_was_retired_confirms_nothing_unlisted() {
+    let mut cluster = Cluster::unstarted("aaa", true);
+    cluster.run(1.0);
+    let mut take = cluster.record("hall", [0, 1]);
+    cluster.relays[1].runs_from = cluster.now + TimeDelta::secs(3800.0);
+    cluster.remove_relay(1);
+    cluster.run(3799.9);
+    assert_eq!(cluster.count_keys("takes/") + cluster.count_keys("on/"), 0);
+    assert_eq!(cluster.archive.as_ref().unwrap()[&take.key()].saved, (0..30).into());
+
+    cluster.save(&mut take, 30..40, [0, 1]);
+    while !cluster.told[&take.key()].contains(39) {
+        cluster.run(0.005);
+    }
+    assert!(cluster.find(2, &take).manifest.saved.covers(&(30..40).into()));
+}
+
+#[test]
+fn neither_a_restart_nor_a_rebuild_brings_a_retired_take_or_tombstone_back() {
+    let mut cluster = Cluster::unstarted("aa", true);
+    cluster.run(1.0);
+    let [_, deleted] = ["hall", "yard"].map(|call| cluster.record(call, [0, 1]));
+    cluster.relays[0].catalog.delete(cluster.now, deleted.key());
+    cluster.run(3500.0);
+    assert_eq!(cluster.count_keys("takes/"), 2);
+    cluster.run(300.0);
+    cluster.restart(0);
+    cluster.run(1.0);
+    cluster.rebuild();
+    cluster.run(2.0);
+    assert_eq!(cluster.page(0, Scope::All, None).unwrap().takes, []);
+}

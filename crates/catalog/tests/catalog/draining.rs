@@ -1,0 +1,55 @@
+//! When a relay may go.
+
+use panorelay_catalog::{Drain, State};
+use panorelay_store::MemoryStore;
+
+use crate::cluster::Cluster;
+
+fn run_until_drained(cluster: &mut Cluster, relay: usize) {
+    for _ in 0..500 {
+        if cluster.relays[relay].catalog.drain() == Drain::Done {
+            return cluster.kill(relay);
+        }
+        cluster.run(0.01);
+    }
+    panic!("relay {relay} stays {:?}", cluster.relays[relay].catalog.drain());
+}
+
+#[test]
+fn two_holders_that_drain_at_once_leave_two_copies_even_of_unconfirmed_frames() {
+    let mut cluster = Cluster::new("aaaa");
+    let mut take = cluster.record("hall", [0, 1]);
+    cluster.hold(&mut take, &(30..40).into(), [0, 1]);
+    [0, 1].into_iter().for_each(|relay| cluster.relays[relay].catalog.close(cluster.now));
+    run_until_drained(&mut cluster, 0);
+    for relay in [2, 3] {
+        assert_eq!(cluster.relays[relay].disk.frames(&take.key()), (0..40).into());
+    }
+}
+
+#[test]
+fn a_drain_waits_for_the_store() {
+    let mut cluster = Cluster::new("aaa");
+    cluster.record("hall", [0, 1]);
+    cluster.is_store_up = false;
+    cluster.relays[0].catalog.close(cluster.now);
+    cluster.run(10.0);
+    assert_eq!(cluster.relays[0].catalog.drain(), Drain::Pending(0));
+    cluster.is_store_up = true;
+    run_until_drained(&mut cluster, 0);
+}
+
+#[test]
+fn a_rebuild_waits_for_a_relay_that_drained_unless_two_others_took_its_frames() {
+    for (zones, state) in [("aa", State::Rebuilding), ("aaa", State::Ready)] {
+        let mut cluster = Cluster::new(zones);
+        cluster.record("hall", [0, 1]);
+        cluster.relays[0].catalog.close(cluster.now);
+        run_until_drained(&mut cluster, 0);
+        cluster.relays.iter_mut().for_each(|it| it.catalog.set_members(&cluster.members[1..]));
+        cluster.run(2.0);
+        cluster.store = MemoryStore::default();
+        cluster.run(5.0);
+        assert_eq!(cluster.status().state, state);
+    }
+}

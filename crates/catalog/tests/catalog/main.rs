@@ -1,0 +1,10 @@
+//! Real catalogs on a store in memory, in virtual time.
+
+mod auditing;
+mod cluster;
+mod draining;
+mod exploring;
+mod load;
+mod rebuilding;
+mod relay;
+mod saving;

@@ -1,0 +1,146 @@
+//! New clusters, upgrades, and stores that are lost or restored.
+
+use panorelay_catalog::{CatalogError, Scope, State};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::recording::{FrameSet, Manifest};
+use panorelay_store::{MemoryStore, Op};
+
+use crate::cluster::{Cluster, manifest};
+
+#[test]
+fn a_new_cluster_is_ready_in_well_under_a_second() {
+    for (relays, seconds) in [(1, 0.1), (3, 0.1), (150, 0.4)] {
+        let mut cluster = Cluster::unstarted(&"a".repeat(relays), false);
+        cluster.run(seconds);
+        assert_eq!(cluster.status().state, State::Ready, "{relays} relays");
+    }
+}
+
+#[test]
+fn a_new_cluster_does_without_a_listed_relay_that_never_starts() {
+    let mut cluster = Cluster::unstarted("aaa", false);
+    cluster.kill(2);
+    let take = cluster.record("hall", [0, 1]);
+    cluster.run(2.0);
+    assert_eq!(cluster.holders(0, &take), [0, 1]);
+}
+
+#[test]
+fn after_a_loss_reads_wait_for_every_remembered_relay_and_saving_does_not() {
+    let mut cluster = Cluster::new("aaaa");
+    let take = cluster.record("hall", [0, 1]);
+    [0, 1].into_iter().for_each(|relay| cluster.kill(relay));
+    cluster.run(1.0);
+    cluster.store = MemoryStore::default();
+    for relay in [2, 3] {
+        cluster.restart(relay);
+        cluster.relays[relay].catalog.set_members(&cluster.members[2..]);
+    }
+    cluster.run(10.0);
+    cluster.record("yard", [2, 3]);
+    let awaited = CatalogError::Rebuilding(vec![RelayId(0), RelayId(1)]);
+    assert_eq!(cluster.page(2, Scope::All, None), Err(awaited));
+
+    cluster.restart(0);
+    cluster.remove_relay(1);
+    cluster.run(1.0);
+    assert_eq!(cluster.find(2, &take).manifest.saved, (0..30).into());
+    assert_eq!(cluster.status().warning, None);
+}
+
+#[test]
+fn reads_of_earlier_calls_warn_after_a_rebuild_without_two_disks() {
+    let mut cluster = Cluster::new("aaaa");
+    let hall = cluster.record("hall", [0, 1]);
+    cluster.store = MemoryStore::default();
+    cluster.wipe(0);
+    cluster.kill(1);
+    cluster.run(2.0);
+    cluster.remove_relay(1);
+    cluster.run(1.0);
+    let mut later = Manifest { began_ms: Some(cluster.now.0 as u64 / 1000), ..manifest("yard", 1) };
+    cluster.save(&mut later, 0..9, [2, 3]);
+    cluster.run(1.0);
+    let [hall, yard] = [hall, later].map(|it| cluster.page(2, Scope::Call(it.call), None).unwrap());
+    assert!(hall.warning.unwrap().contains("relays 0, 1") && yard.warning.is_none());
+}
+
+/// Takes a backup, records a take, and restores the backup with no operator's rebuild.
+fn restore_after(meanwhile: impl FnOnce(&mut Cluster), afterwards: impl FnOnce(&mut Cluster)) {
+    let mut cluster = Cluster::new("aaa");
+    let backup = cluster.store.clone();
+    let take = cluster.record("hall", [0, 1]);
+    meanwhile(&mut cluster);
+    cluster.run(2.0);
+    cluster.store = backup;
+    afterwards(&mut cluster);
+    assert!(matches!(cluster.page(2, Scope::All, None), Err(CatalogError::Rebuilding(_))));
+    [0, 1].into_iter().for_each(|relay| cluster.kill(relay));
+    cluster.run(2.0);
+    assert_eq!(cluster.status().awaited.len(), 2);
+    [0, 1].into_iter().for_each(|relay| cluster.restart(relay));
+    cluster.run(1.0);
+    assert_eq!(cluster.find(2, &take).manifest.saved, (0..30).into());
+}
+
+#[test]
+fn a_restore_is_noticed_by_a_relay_that_runs() {
+    restore_after(|_| {}, |_| {});
+}
+
+#[test]
+fn a_restore_is_noticed_by_a_relay_that_was_stopped_for_it() {
+    restore_after(|_| {}, |cluster| cluster.restart(2));
+}
+
+#[test]
+fn a_restore_is_noticed_although_the_stores_revision_was_raised() {
+    restore_after(
+        |_| {},
+        |cluster| {
+            (0..999).for_each(|_| drop(cluster.store.transact(&[Op::Put("x".into(), vec![])])))
+        },
+    );
+}
+
+#[test]
+fn a_backup_from_before_the_last_rebuild_is_noticed() {
+    restore_after(Cluster::rebuild, |_| {});
+}
+
+#[test]
+fn an_upgrade_owes_what_old_manifests_call_saved_and_all_else_that_can_be_decoded() {
+    let mut cluster = Cluster::unstarted("aaa", false);
+    let frames = FrameSet::from(0..50).union(&(100..400).into());
+    let open = Manifest { saved: (0..40).into(), settled: 40, ..manifest("open", 1) };
+    let mut ended = Manifest { unsaved_end: Some(400), ..open.clone() };
+    ended.call = "ended".parse().unwrap();
+    ended.close(400);
+    let lost = Manifest { saved: (0..9).into(), doubted_end: Some(9), ..manifest("lost", 1) };
+    [&open, &ended].into_iter().for_each(|take| cluster.relays[0].disk.write(take, &frames));
+    cluster.relays[1].disk.write(&lost, &FrameSet::default());
+    (0..3).for_each(|relay| cluster.restart(relay));
+    cluster.kill(0);
+    cluster.run(10.0);
+    assert_eq!(cluster.status().state, State::Rebuilding);
+
+    cluster.restart(0);
+    cluster.run(0.5);
+    let decodable = frames.without(&(100..100 + open.take.chain_frames()).into());
+    assert_eq!(cluster.find(2, &open).manifest.saved, decodable);
+    assert_eq!(cluster.find(2, &ended).manifest.saved, (0..40).into());
+    let lost = cluster.find(2, &lost).manifest;
+    assert!(lost.saved == (0..9).into() && lost.is_end_doubted());
+}
+
+#[test]
+fn a_relay_that_no_other_knew_of_adds_its_takes_to_a_catalog_that_is_ready() {
+    let mut cluster = Cluster::unstarted("aaa", false);
+    cluster.kill(2);
+    cluster.run(3.0);
+    let take = manifest("hall", 1);
+    cluster.relays[2].disk.write(&take, &(0..30).into());
+    cluster.restart(2);
+    cluster.run(0.5);
+    assert_eq!(cluster.find(0, &take).manifest.saved, (0..30).into());
+}

@@ -1,0 +1,169 @@
+//! Commits, ranks, listings and deletions.
+
+use panorelay_catalog::{CatalogError, Event, Scope};
+use panorelay_proto::recording::{FrameSet, Manifest};
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_store::Op;
+
+use crate::cluster::{Cluster, manifest};
+
+#[test]
+fn a_confirmed_frame_is_listed_by_any_relay_although_its_writer_is_dead() {
+    let mut cluster = Cluster::new("aaa");
+    let take = cluster.record("hall", [0, 1]);
+    cluster.kill(1);
+    assert_eq!(cluster.find(2, &take).manifest.saved, (0..30).into());
+    assert_eq!(cluster.holders(2, &take), [0, 1]);
+}
+
+#[test]
+fn nothing_is_confirmed_while_the_store_is_out_and_all_is_soon_after() {
+    let mut cluster = Cluster::new("aaa");
+    let mut take = cluster.record("hall", [0, 1]);
+    cluster.is_store_up = false;
+    cluster.save(&mut take, 30..40, [0, 1]);
+    let list = cluster.relays[2].catalog.list(cluster.now, Scope::All, None, 9);
+    cluster.run(20.0);
+    assert_eq!(cluster.told[&take.key()], (0..30).into());
+    assert!(
+        matches!(cluster.answers[..], [Event::Listed(id, Err(CatalogError::Store(_)))] if id == list)
+    );
+
+    cluster.is_store_up = true;
+    cluster.run(0.3);
+    assert_eq!(cluster.told[&take.key()], (0..40).into());
+    cluster.run(2.0);
+    assert!(cluster.status().down.is_empty(), "the outage was taken for the death of relays");
+}
+
+#[test]
+fn an_end_is_neither_listed_nor_confirmed_before_the_frames_that_it_follows() {
+    let mut cluster = Cluster::new("aaaa");
+    let mut take = cluster.record("hall", [0, 1]);
+    let held = cluster.hold(&mut take, &(30..40).into(), [2, 3]);
+    [2, 3].into_iter().for_each(|relay| cluster.kill(relay));
+    cluster.end(&mut take, 1);
+    cluster.run(1.0);
+    assert!(cluster.answers.is_empty() && cluster.find(0, &take).manifest.ended.is_none());
+
+    cluster.relays[1].catalog.commit(cluster.now, &take, &[held], None);
+    cluster.run(1.0);
+    assert!(matches!(cluster.answers[..], [Event::Saved { ended: Some(40), .. }]));
+    assert!(cluster.find(0, &take).manifest.is_closed());
+}
+
+#[test]
+fn a_take_with_thousands_of_gaps_is_refused_and_others_are_still_saved() {
+    let mut cluster = Cluster::new("aa");
+    let mut take = manifest("gaps", 1);
+    for start in (0..12_000).step_by(120) {
+        let frames: FrameSet = (start..start + 120).step_by(2).collect();
+        let held = cluster.hold(&mut take, &frames, [0, 1]);
+        cluster.relays[1].catalog.commit(cluster.now, &take, &[held], None);
+        cluster.run(0.1);
+    }
+    assert_eq!(cluster.answers[0], Event::TooLarge(take.key()));
+    let told = cluster.told[&take.key()].clone();
+    assert!(told.len() > 1000 && cluster.find(0, &take).manifest.saved.covers(&told));
+    cluster.record("hall", [0, 1]);
+}
+
+/// Saves ten seconds of a take that began at `began`, and returns its rank.
+fn rank(cluster: &mut Cluster, mut take: Manifest, began: Time) -> u64 {
+    let held = cluster.hold(&mut take, &(0..300).into(), [0, 1]);
+    cluster.relays[1].catalog.commit(cluster.now, &take, &[held], Some(began));
+    cluster.run(0.2);
+    cluster.find(0, &take).manifest.rank.unwrap()
+}
+
+#[test]
+fn takes_keep_their_order_when_the_cameras_clock_is_set_back() {
+    let mut cluster = Cluster::new("aa");
+    let ranks = [9_000_000, 5000, 16_000].map(|number| {
+        cluster.run(11.0);
+        let began = cluster.now;
+        rank(&mut cluster, manifest("hall", number), began)
+    });
+    assert!(ranks[0] == 9_000_000 && ranks.is_sorted_by(|one, next| one < next), "{ranks:?}");
+}
+
+#[test]
+fn takes_that_began_in_one_outage_keep_their_order_whichever_is_committed_first() {
+    let mut cluster = Cluster::new("aa");
+    let start = cluster.now;
+    cluster.run(30.0);
+    let second = rank(&mut cluster, manifest("hall", 120_000), start + TimeDelta::secs(20.0));
+    let first = rank(&mut cluster, manifest("hall", 100_000), start);
+    assert_eq!((first, second), (100_000, 120_000));
+}
+
+#[test]
+fn a_deleted_take_takes_no_commit_and_a_holder_that_was_down_erases_it_later() {
+    let mut cluster = Cluster::new("aaa");
+    let mut take = cluster.record("hall", [0, 1]);
+    cluster.kill(0);
+    cluster.relays[2].catalog.delete(cluster.now, take.key());
+    cluster.run(0.02);
+    assert!(
+        matches!(&cluster.answers[..], [Event::Deleted(_, Ok(found))] if found.copies.len() == 2)
+    );
+
+    cluster.save(&mut take, 30..40, [0, 1]);
+    cluster.run(2.0);
+    assert_eq!(cluster.told[&take.key()], (0..30).into());
+    cluster.restart(0);
+    cluster.run(2.0);
+    assert!(cluster.relays.iter().all(|relay| relay.disk.frames(&take.key()).is_empty()));
+    let found = cluster.find(2, &take);
+    assert!(found.manifest.deleted && found.copies.is_empty());
+    assert_eq!(cluster.count_keys("on/") + cluster.count_keys("inbox/"), 0);
+}
+
+#[test]
+fn a_deletion_fails_while_the_store_is_out() {
+    let mut cluster = Cluster::new("aa");
+    let take = cluster.record("hall", [0, 1]);
+    cluster.is_store_up = false;
+    cluster.relays[0].catalog.delete(cluster.now, take.key());
+    cluster.run(4.0);
+    assert!(matches!(cluster.answers[..], [Event::Deleted(_, Err(_))]));
+    cluster.is_store_up = true;
+    cluster.run(2.0);
+    assert!(!cluster.find(0, &take).manifest.deleted);
+}
+
+#[test]
+fn a_record_that_cannot_be_decoded_fails_its_call_alone_and_is_left_as_it_is() {
+    let mut cluster = Cluster::new("aaa");
+    let hall = cluster.record("hall", [0, 1]);
+    let key =
+        cluster.store.entries().find(|it| it.key.starts_with("takes/hall")).unwrap().key.clone();
+    cluster.store.transact(&[Op::Put(key.clone(), vec![2, 0])]).unwrap();
+    cluster.restart(0);
+    let yard = cluster.record("yard", [0, 1]);
+    cluster.run(10.0);
+    let listing = cluster.page(2, Scope::Call(hall.call), None);
+    assert_eq!(listing, Err(CatalogError::Unreadable(key.clone())));
+    assert!(cluster.store.entries().any(|it| it.key == key && it.value == [2, 0]));
+    assert_eq!(cluster.holders(2, &yard), [0, 1, 2], "the audit stopped at the damage");
+    assert!(!cluster.status().is_clean());
+}
+
+/// Every kind of value, as this release first wrote it. Later releases must go on reading these.
+#[test]
+fn a_store_of_version_one_is_read() {
+    let mut cluster = Cluster::unstarted("aab", false);
+    for line in include_str!("version-1.txt").lines() {
+        let (key, hex) = line.split_once('=').unwrap();
+        let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
+        let value = (0..hex.len()).step_by(2).map(byte).collect();
+        cluster.store.transact(&[Op::Put(key.into(), value)]).unwrap();
+    }
+    assert_eq!(cluster.status().counts.takes, 1);
+    [0, 1].into_iter().for_each(|relay| cluster.kill(relay));
+    cluster.run(0.1);
+    let [ended, live] = ["ended", "live"].map(|call| manifest(call, 1));
+    assert_eq!(cluster.find(2, &ended).manifest.ended, Some(30));
+    assert_eq!(cluster.find(2, &live).manifest.saved, (0..30).into());
+    assert_eq!(cluster.holders(2, &live), [0, 1]);
+}
