@@ -1,9 +1,10 @@
 //! Finished stretches move to the archive, and leave the relays' disks.
 
-use panorelay_proto::recording::{ArchiveAnswer, FrameSet};
-use panorelay_recorder::{AdminError, ArchiveMode, Finding, Task};
+use panorelay_proto::recording::FrameSet;
+use panorelay_reader::{AdminError, ArchiveAnswer, Finding, Task};
+use panorelay_recorder::ArchiveMode;
 
-use crate::old_disks::{RETURNS, backup};
+use crate::old_disks::{backup, restore};
 use crate::site::{FPS, Site};
 
 fn archived(site: &Site) -> FrameSet {
@@ -73,7 +74,6 @@ fn a_damaged_frame_is_not_archived_and_what_needs_it_is_not_dropped() {
 
 #[test]
 fn a_deletion_reaches_it_late_if_need_be_and_an_old_disk_brings_nothing_back() {
-    for restore in RETURNS {
         let mut site = Site::with_archive(3);
         site.run(10.0);
         site.archive_down = true;
@@ -92,7 +92,6 @@ fn a_deletion_reaches_it_late_if_need_be_and_an_old_disk_brings_nothing_back() {
         assert!(!site.on_disk(2).is_empty());
         site.run(20.0);
         assert!(archived(&site).is_empty() && (0..3).all(|relay| site.on_disk(relay).is_empty()));
-    }
 }
 
 #[test]

@@ -32,8 +32,8 @@ fn say(site: &mut Site, relay: usize, manifest: Manifest, receipt: Option<Receip
 #[test]
 fn what_a_camera_claims_beyond_its_receipts_is_unproven() {
     for mut site in [Site::new(2), Site::new(5), Site::with_archive(3)] {
-        let saved = record(&mut site, 3.0);
-        let mut manifest = manifest_on(&site, 0).unwrap();
+        let saved = site.record(3.0);
+        let mut manifest = site.manifest_on(0).unwrap();
         manifest.saved = (0..1000).into();
         manifest.close(1000);
         // One receipt is true but for too little, and the other is for another take.
@@ -52,7 +52,7 @@ fn what_a_camera_claims_beyond_its_receipts_is_unproven() {
 fn a_camera_that_names_homes_which_it_never_spoke_to_fails_no_read() {
     for homes in [&[][..], &[1, 2], &[8, 9], &[0, 9]] {
         let mut site = Site::new(3);
-        record(&mut site, 3.0);
+        site.record(3.0);
         let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
         manifest.pair = Pair { turn: 1, relays: homes.iter().map(|&it| RelayId(it)).collect() };
         say(&mut site, 0, manifest, None);
@@ -85,8 +85,8 @@ fn frames_are_lost_aloud_when_only_the_camera_remembers_that_they_were_saved() {
 fn frames_are_lost_aloud_when_their_camera_has_no_receipt_that_can_be_checked() {
     for (relays, has_receipt) in [(2, false), (3, false), (5, false), (3, true)] {
         let mut site = Site::new(relays);
-        let saved = record(&mut site, 3.0);
-        let manifest = manifest_on(&site, 0).unwrap();
+        let saved = site.record(3.0);
+        let manifest = site.manifest_on(0).unwrap();
         // Its seal is as unknown as one by another key.
         let other = Manifest { take: Take { id: TakeId(8), ..take() }, ..manifest.clone() };
         let receipt = has_receipt.then(|| Receipt::issue(&Open, &other, &saved));
@@ -101,8 +101,8 @@ fn frames_are_lost_aloud_when_their_camera_has_no_receipt_that_can_be_checked() 
 fn a_camera_without_receipts_is_believed_while_its_earlier_homes_are_out_of_reach() {
     let mut site = Site::new(4);
     (2..4).for_each(|relay| site.kill(relay));
-    let saved = record(&mut site, 8.0);
-    let mut manifest = manifest_on(&site, 0).unwrap();
+    let saved = site.record(8.0);
+    let mut manifest = site.manifest_on(0).unwrap();
     manifest.pair = Pair { turn: 9, relays: vec![RelayId(2), RelayId(3)] };
     (0..2).for_each(|relay| site.kill(relay));
     (2..4).for_each(|relay| site.start(relay));
@@ -114,7 +114,7 @@ fn a_camera_without_receipts_is_believed_while_its_earlier_homes_are_out_of_reac
 #[should_panic(expected = "a broken take fails the read of its call")]
 fn known_issue_a_camera_that_really_saves_broken_frames_fails_reads_of_its_whole_call() {
     let mut site = Site::new(3);
-    record(&mut site, 3.0);
+    site.record(3.0);
     let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
     say(&mut site, 0, manifest.clone(), None);
     // Frame 5 is predicted from one that is never sent.
@@ -159,7 +159,7 @@ fn after_two_lost_disks(relays: usize) -> Site {
     site.kill_camera();
     (0..2).for_each(|home| site.wipe(home));
     site.apart.clear();
-    let heard = (2..relays).find_map(|witness| manifest_on(&site, witness)).unwrap();
+    let heard = (2..relays).find_map(|witness| site.manifest_on(witness)).unwrap();
     assert!(!site.saved().is_empty() && heard.saved.is_empty());
     site
 }
@@ -244,8 +244,8 @@ fn frames_are_lost_aloud_when_homes_forget_them_without_a_restart() {
         let [mut snapshot, mut site] = [Site::new(relays), Site::new(relays)];
         snapshot.run(3.0);
         snapshot.kill_camera();
-        let saved = record(&mut site, 8.0);
-        say(&mut snapshot, 0, manifest_on(&site, 0).unwrap(), None);
+        let saved = site.record(8.0);
+        say(&mut snapshot, 0, site.manifest_on(0).unwrap(), None);
         let account = snapshot.verify();
         assert!(!account.is_whole(), "saved frames are called never saved");
         assert_eq!(account.lost, saved.without(&snapshot.on_disk(0)));
@@ -284,7 +284,7 @@ fn a_home_believes_a_camera_whose_receipt_has_frames_that_it_does_not_remember()
     let mut site = Site::new(2);
     site.run(3.0);
     site.kill_camera();
-    let mut manifest = manifest_on(&site, 0).unwrap();
+    let mut manifest = site.manifest_on(0).unwrap();
     manifest.saved = (0..200).into();
     let receipt = Receipt::issue(&Open, &manifest, &(0..190).into());
     say(&mut site, 0, manifest, Some(receipt));

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use panorelay_proto::access::Open;
 use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::placement;
 use panorelay_proto::recording::FrameSet;
 use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_recorder::{DiskEvent, Recorder, Unread};
 
-use crate::failing_disks::tell;
-use crate::new_disks::{assert_fails_aloud, assert_stays_whole, list_as_lost, relist};
+use crate::checks::{assert_fails_aloud, assert_missed_aloud, assert_stays_whole};
 use crate::repair::recorded;
 use crate::site::Site;
 
@@ -32,15 +32,6 @@ fn running(site: &Site) -> impl Iterator<Item = usize> {
 
 fn holders(site: &Site, frames: &FrameSet) -> Vec<usize> {
     running(site).filter(|&relay| frames.without(&site.on_disk(relay)).is_empty()).collect()
-}
-
-fn witnesses(site: &mut Site) -> Vec<usize> {
-    let running = Vec::from_iter(running(site));
-    let knows = |relay: &usize| {
-        let loaded = site.relays[*relay].disk.boot();
-        matches!(loaded, DiskEvent::Loaded(takes) if !takes.is_empty())
-    };
-    running.into_iter().filter(knows).collect()
 }
 
 fn lacking_copy(site: &Site) -> usize {
@@ -108,7 +99,7 @@ fn a_holder_that_is_listed_as_gone_but_answers_is_a_copy_in_the_status() {
     for is_gone in [false, true] {
         let (mut site, all) = recorded(2);
         let capacity = if is_gone { Rate::ZERO } else { site.members[1].capacity };
-        relist(&mut site, 1, |it| (it.draining, it.capacity) = (true, capacity));
+        site.relist(1, |it| (it.draining, it.capacity) = (true, capacity));
         site.run(3.0);
         assert_eq!(lacking_copy(&site), if is_gone { 0 } else { all.len() });
     }
@@ -117,7 +108,7 @@ fn a_holder_that_is_listed_as_gone_but_answers_is_a_copy_in_the_status() {
 fn fail_reads(site: &mut Site, relay: usize, frames: &FrameSet) {
     site.relays[relay].disk.failing = true;
     for frame in frames.iter() {
-        tell(site, relay, DiskEvent::Unreadable(site.key.clone(), frame, "EIO".into()));
+        site.tell(relay, DiskEvent::Unreadable(site.key.clone(), frame, "EIO".into()));
     }
 }
 
@@ -153,7 +144,7 @@ fn frames_whose_reads_fail_are_not_stranded_if_staying_relays_have_them() {
 fn a_relay_that_cannot_read_a_log_may_have_more_than_it_has_handed_over() {
     let (mut site, _) = recorded(2);
     let unread = Unread { takes: [site.key.clone()].into(), ..Unread::default() };
-    tell(&mut site, 0, DiskEvent::Reloaded(Vec::new(), unread));
+    site.tell(0, DiskEvent::Reloaded(Vec::new(), unread));
     assert!(site.hand_over(0).may_have_more);
 }
 
@@ -161,9 +152,13 @@ fn a_relay_that_cannot_read_a_log_may_have_more_than_it_has_handed_over() {
 fn relays_that_drain_together_hand_all_to_those_that_stay() {
     for is_listed in [false, true] {
         let (mut site, all) = on_three(7);
-        let leaving = witnesses(&mut site);
+        // The holders, and the two relays to which they would hand over first.
+        let mut leaving = holders(&site, &all);
+        let ranked = placement::rank(&site.key.call, &site.members, 7);
+        let next = ranked.iter().map(|it| it.id.0 as usize).filter(|it| !leaving.contains(it));
+        leaving.extend(Vec::from_iter(next.take(2)));
         for &relay in leaving.iter().filter(|_| is_listed) {
-            relist(&mut site, relay, |it| it.draining = true);
+            site.relist(relay, |it| it.draining = true);
         }
         assert_eq!(drain(&mut site, &leaving, 5.0), NONE);
         assert_eq!((leaving.len(), holders(&site, &all).len()), (5, 2));
@@ -203,13 +198,12 @@ fn the_first_of_four_holders_that_drain_together_waits_for_two_replicas_that_sta
 }
 
 #[test]
-fn a_witness_that_drains_hands_over_a_take_whose_holders_are_down() {
+fn a_take_whose_holders_are_down_is_still_missed_after_other_relays_have_drained() {
     let (mut site, _) = recorded(7);
     (0..2).for_each(|home| site.kill(home));
-    let leaving = witnesses(&mut site);
-    assert_eq!(drain(&mut site, &leaving, 5.0), NONE);
+    assert_eq!(drain(&mut site, &[2, 3, 4, 5], 5.0), NONE);
     site.run(0.1);
-    assert!(!witnesses(&mut site).is_empty());
+    assert_missed_aloud(&mut site);
 }
 
 #[test]
@@ -261,10 +255,10 @@ fn repair_does_not_wait_for_a_lost_relay_at_whose_address_another_answers() {
     site.wipe(2);
     site.run(3.0);
     let lost = Member { draining: true, ..site.members[2].clone() };
-    relist(&mut site, 2, |it| it.id = RelayId(3));
+    site.relist(2, |it| it.id = RelayId(3));
     site.members = site.members.iter().cloned().chain([lost]).collect();
     site.start(2);
-    relist(&mut site, 2, |_| {});
+    site.relist(2, |_| {});
     site.grant(Rate::mbps(1.0));
     site.run(8.0);
     assert_eq!(site.on_disk(2), all);
@@ -273,7 +267,7 @@ fn repair_does_not_wait_for_a_lost_relay_at_whose_address_another_answers() {
 #[test]
 fn a_relay_that_still_reads_its_disk_says_so_and_has_handed_nothing_over() {
     let mut site = Site::new(2);
-    let recorder = Recorder::new(site.now, &site.members[0], Arc::new(Open));
+    let recorder = Recorder::new(site.now, &site.members[0], Arc::new(Open), 0);
     assert!(recorder.status().is_loading);
     site.relays[0].recorder = Some(recorder);
     let handover = site.hand_over(0);
@@ -288,16 +282,15 @@ fn drain_beyond_a_cut(groups: &[&[usize]]) -> Site {
     site.set_homes(&[2, 3]);
     site.run(8.0);
     site.kill_camera();
+    let mut has_left = Vec::new();
     for &group in groups {
         let failed = drain(&mut site, group, 10.0);
-        group.iter().for_each(|&relay| match failed.contains(&relay) {
-            true => list_as_lost(&mut site, relay),
-            false => relist(&mut site, relay, |it| (it.draining, it.has_left) = (true, true)),
-        });
+        group.iter().for_each(|&relay| site.list_as_gone(relay));
+        has_left.extend(group.iter().copied().filter(|relay| !failed.contains(relay)));
     }
     site.apart.clear();
     site.run(600.0);
-    while site.members.last().unwrap().has_left {
+    while has_left.contains(&(site.members.len() - 1)) {
         site.unlist_last();
     }
     site
@@ -323,8 +316,8 @@ fn a_take_fails_aloud_if_both_homes_beyond_a_cut_drain_in_turn() {
 fn with_the_second_back() -> Site {
     let mut site = drain_beyond_a_cut(&[&[3], &[2]]);
     site.run(200.0);
-    relist(&mut site, 2, |it| {
-        (it.draining, it.is_lost, it.capacity) = (false, false, Rate::mbps(1e3))
+    site.relist(2, |it| {
+        (it.draining, it.capacity) = (false, Rate::mbps(1e3))
     });
     site.start(2);
     site.run(140.0);
@@ -337,9 +330,33 @@ fn every_frame_is_found_once_the_second_of_those_homes_is_back() {
     assert!(site.saved().without(&site.verify().present).is_empty());
 }
 
-/// A home that has restarted ends a take only once it has compared it with the other's.
 #[test]
-#[should_panic(expected = "a take with all its frames is not read")]
-fn known_issue_a_dead_cameras_take_stays_open_if_one_home_is_removed_and_the_other_restarts() {
+fn a_dead_cameras_take_is_ended_though_one_home_is_removed_and_the_other_restarts() {
     assert_stays_whole(&mut with_the_second_back());
+}
+
+#[test]
+fn a_dead_cameras_take_is_ended_though_both_its_homes_are_removed_within_two_minutes() {
+    let mut site = Site::new(5);
+    site.set_homes(&[3, 4]);
+    site.run(5.0);
+    site.kill_camera();
+    for home in [4, 3] {
+        assert_eq!(drain(&mut site, &[home], 4.0), NONE);
+        site.unlist_last();
+    }
+    assert_stays_whole(&mut site);
+}
+
+#[test]
+fn a_relay_hands_over_without_the_catalog_but_is_released_only_by_it() {
+    for is_catalog_down in [false, true] {
+        let (mut site, all) = on_three(5);
+        site.catalog_down = is_catalog_down;
+        [0, 1].into_iter().for_each(|relay| _ = site.hand_over(relay));
+        site.run(5.0);
+        let handover = site.hand_over(0);
+        assert!(handover.is_over && handover.stranded.is_empty());
+        assert_eq!((handover.is_released, holders(&site, &all).len()), (!is_catalog_down, 4));
+    }
 }

@@ -6,19 +6,12 @@ use std::sync::Arc;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, RecordedFrame};
 use panorelay_proto::unit::{Frame, Header, Unit};
-use panorelay_recorder::{DiskEvent, DiskRequest, Finding, RecorderStatus, Task, Unread};
+use panorelay_reader::{Finding, Task};
+use panorelay_recorder::{DiskEvent, DiskRequest, Unread};
 
+use crate::checks::assert_missed_aloud;
 use crate::repair::recorded;
 use crate::site::{Site, unit};
-
-fn status(site: &Site, relay: usize) -> RecorderStatus {
-    site.relays[relay].recorder.as_ref().unwrap().status()
-}
-
-pub fn tell(site: &mut Site, relay: usize, event: DiskEvent) {
-    let (now, net) = (site.now, &mut panorelay_proto::sample::Wire(0));
-    site.relays[relay].recorder.as_mut().unwrap().on_disk(now, event, net);
-}
 
 #[test]
 fn frames_that_cannot_be_read_for_a_while_are_out_of_reach_and_then_come_back() {
@@ -33,7 +26,7 @@ fn frames_that_cannot_be_read_for_a_while_are_out_of_reach_and_then_come_back() 
     site.run(8.0);
     let account = site.verify();
     assert_eq!((account.present, account.single), (all, FrameSet::default()));
-    assert_eq!(status(&site, 0).damaged_frames, 0);
+    assert_eq!(site.status(0).damaged_frames, 0);
 }
 
 #[test]
@@ -56,19 +49,15 @@ fn a_read_goes_past_a_disk_that_hangs_although_there_is_an_archive_to_wait_for()
 #[test]
 fn relays_that_could_not_read_their_disks_at_the_start_say_so_until_they_have() {
     let (mut site, all) = recorded(2);
-    let disks = [0, 1].map(|relay| std::mem::take(&mut site.relays[relay].disk));
-    for relay in 0..2 {
-        site.start(relay);
-        let unread = Unread { hides_takes: true, ..Unread::default() };
-        tell(&mut site, relay, DiskEvent::Reloaded(Vec::new(), unread));
+    (0..2).for_each(|relay| site.start_unread(relay, Unread { hides_takes: true, ..Unread::default() }));
+    for wait_s in [0.0, 5.0] {
+        site.run(wait_s);
+        let account = site.verify();
+        assert_eq!((account.lost, &account.unreachable), (FrameSet::default(), &all));
     }
-    let findings = site.operate(Task::List, "").unwrap();
-    assert!(matches!(&findings[0], Finding::Listed(listing) if listing.may_hide_takes()));
 
-    for (relay, disk) in disks.into_iter().enumerate() {
-        site.relays[relay].disk = disk;
-        let DiskEvent::Loaded(takes) = site.relays[relay].disk.boot() else { unreachable!() };
-        tell(&mut site, relay, DiskEvent::Reloaded(takes, Unread::default()));
+    for relay in 0..2 {
+        site.tell(relay, DiskEvent::Reloaded(site.takes_on(relay), Unread::default()));
     }
     assert_eq!(site.verify().present, all);
 }
@@ -87,7 +76,7 @@ fn a_fetch_compares_every_copy_of_a_take_whose_log_may_have_a_frame_from_a_paylo
     let (mut site, _) = recorded(2);
     [40, 41].into_iter().for_each(|frame| forge(&mut site, frame));
     let unread = Unread { doubtful: [site.key.clone()].into(), ..Unread::default() };
-    tell(&mut site, 0, DiskEvent::Reloaded(Vec::new(), unread));
+    site.tell(0, DiskEvent::Reloaded(Vec::new(), unread));
     let findings = site.operate(Task::Fetch, "").unwrap();
     let Some(Finding::Read(account)) = findings.last() else { panic!("nothing was read") };
     assert_eq!(account.differing, (40..42).into());
@@ -102,7 +91,7 @@ fn a_frame_that_may_be_from_a_payload_is_out_of_reach_and_not_lost() {
         site.start(relay);
     }
     let unread = Unread { unproven: [(site.key.clone(), last.clone())].into(), ..<_>::default() };
-    tell(&mut site, 0, DiskEvent::Reloaded(Vec::new(), unread));
+    site.tell(0, DiskEvent::Reloaded(Vec::new(), unread));
     site.run(3.0);
     let account = site.verify();
     assert_eq!((account.unreachable, account.lost), (last, FrameSet::default()));
@@ -117,7 +106,7 @@ fn the_third_replica_goes_past_a_disk_that_hangs() {
         site.finish();
         site.run(5.0);
         assert_eq!(site.on_disk(5 - hung), site.saved(), "with relay {hung} hung");
-        assert!(status(&site, hung).refusal.is_some());
+        assert!(site.status(hung).refusal.is_some());
     }
 }
 
@@ -127,22 +116,23 @@ fn frames_that_wait_for_a_sync_still_lack_their_copy_and_hold_up_a_drain() {
     site.relays[2].disk_stuck = true;
     site.wipe(1);
     site.run(3.5);
-    assert_eq!(status(&site, 0).lacking_copy, [(site.key.clone(), all.len())]);
+    assert_eq!(site.status(0).lacking_copy, [(site.key.clone(), all.len())]);
     assert!(!site.relays[0].recorder.as_ref().unwrap().is_drained());
 
     site.relays[2].disk_stuck = false;
     site.run(5.0);
-    assert_eq!((site.on_disk(2), status(&site, 0).lacking_copy), (all, Vec::new()));
+    assert_eq!((site.on_disk(2), site.status(0).lacking_copy), (all, Vec::new()));
 }
 
 #[test]
 fn a_relay_with_more_holes_than_a_message_can_name_still_lists_what_it_can() {
     let (mut site, _) = recorded(2);
-    let DiskEvent::Loaded(mut takes) = site.relays[0].disk.boot() else { unreachable!() };
+    let mut takes = site.takes_on(0);
     takes[0].1 = (0..FrameSet::MAX_RUNS as u32 + 50).map(|run| 1000 + 2 * run).collect();
-    tell(&mut site, 0, DiskEvent::Reloaded(takes, Unread::default()));
-    let findings = site.operate(Task::List, "").unwrap();
-    let Finding::Listed(listing) = &findings[0] else { panic!("no listing") };
+    site.tell(0, DiskEvent::Reloaded(takes, Unread::default()));
+    site.check_lengths();
+    site.run(3.0);
+    let listing = site.listing();
     let held = &listing.takes[&site.key].held[&RelayId(0)];
     let sent: FrameSet = serde_json::from_value(serde_json::to_value(held).unwrap()).unwrap();
     assert_eq!(site.saved().without(&sent), FrameSet::default());
@@ -154,10 +144,13 @@ fn a_relay_that_cannot_believe_its_latest_manifest_does_not_vouch_for_the_end() 
     site.run(3.0);
     site.kill_camera();
     site.wipe(1);
+    let last = site.saved().end() - 1;
+    site.relays[0].disk.damage(&site.key, last);
+    site.start(0);
     let unread = Unread { doubtful: [site.key.clone()].into(), ..Unread::default() };
-    tell(&mut site, 0, DiskEvent::Reloaded(Vec::new(), unread));
+    site.tell(0, DiskEvent::Reloaded(Vec::new(), unread));
     site.run(125.0);
-    assert!(site.verify().tail_unknown);
+    assert_missed_aloud(&mut site);
 }
 
 #[test]
@@ -194,7 +187,7 @@ fn with_unconfirmed(unsure: &FrameSet) -> (Site, FrameSet) {
         let disk = &mut site.relays[relay].disk;
         whole.into_iter().for_each(|it| _ = disk.serve(DiskRequest::Write(key.clone(), it)));
         disk.serve(DiskRequest::Sync);
-        tell(&mut site, relay, DiskEvent::Reloaded(Vec::new(), unread.clone()));
+        site.tell(relay, DiskEvent::Reloaded(Vec::new(), unread.clone()));
     }
     site.run(3.0);
     (site, all)

@@ -88,7 +88,6 @@ fn read(site: &Site, frame: u32) -> RecorderMessage {
         frame,
         archived: false,
         digest: false,
-        apart: None,
     }
 }
 

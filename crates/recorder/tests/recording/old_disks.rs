@@ -1,15 +1,16 @@
 //! Several relays come back with disks from the past.
 
-use panorelay_recorder::{Finding, MemoryDisk, Task};
+use panorelay_reader::Task;
+use panorelay_recorder::MemoryDisk;
 
-use crate::reading::is_deleted;
+use crate::checks::{assert_missed_aloud, lists_all_that_is_saved};
 use crate::site::{CAMERA, Site};
 
 pub fn backup(site: &Site) -> Vec<MemoryDisk> {
     site.relays.iter().map(|relay| relay.disk.clone()).collect()
 }
 
-fn restore(site: &mut Site, backup: &[MemoryDisk], relays: &[usize]) {
+pub fn restore(site: &mut Site, backup: &[MemoryDisk], relays: &[usize]) {
     for &relay in relays {
         site.relays[relay].disk = backup[relay].clone();
         site.start(relay);
@@ -22,43 +23,9 @@ fn record(site: &mut Site) {
     site.kill_camera();
 }
 
-/// Whether a listing has the take, or warns that it may lack some.
-fn is_listed_or_missed_aloud(site: &mut Site) -> bool {
-    let findings = site.operate(Task::List, "").unwrap();
-    let Finding::Listed(listing) = &findings[0] else { return false };
-    listing.kept().count() == 1 || listing.may_hide_takes()
-}
-
-/// Like [`restore`], with files that do not show that they are copies, on hosts that may have booted.
-fn roll_back(site: &mut Site, snapshots: &[MemoryDisk], relays: &[usize], has_booted: bool) {
-    for &relay in relays {
-        site.relays[relay].disk = snapshots[relay].clone();
-        site.relays[relay].disk.is_restored = false;
-        if has_booted {
-            site.power_off(relay);
-        }
-        site.start(relay);
-    }
-}
-
-type Return = fn(&mut Site, &[MemoryDisk], &[usize]);
-
-/// As backups, and as snapshots with and without a boot. Last, with no sign at all on their hosts.
-pub const RETURNS: [Return; 4] = [
-    restore,
-    |site, disks, relays| roll_back(site, disks, relays, false),
-    |site, disks, relays| roll_back(site, disks, relays, true),
-    |site, disks, relays| {
-        relays.iter().for_each(|&relay| site.relays[relay].remembered = Some(disks[relay].stamp));
-        roll_back(site, disks, relays, false)
-    },
-];
-
 #[test]
 fn no_three_relays_hide_a_take_in_silence_whichever_are_down_and_whichever_are_old() {
-    for (relays, (how, restore)) in
-        [3, 5].into_iter().flat_map(|it| RETURNS.iter().enumerate().map(move |how| (it, how)))
-    {
+    for relays in [3, 5] {
         let triples = (0..1u32 << relays).filter(|set| set.count_ones() == 3);
         for (set, down) in triples.flat_map(|set| (1..3).map(move |down| (set, down))) {
             let failed: Vec<_> = (0..relays).filter(|relay| set >> relay & 1 == 1).collect();
@@ -67,14 +34,13 @@ fn no_three_relays_hide_a_take_in_silence_whichever_are_down_and_whichever_are_o
             record(&mut site);
             failed[..down].iter().for_each(|&relay| site.kill(relay));
             restore(&mut site, &before, &failed[down..]);
-            assert!(is_listed_or_missed_aloud(&mut site), "{down} of {failed:?} are down: {how}");
+            assert!(lists_all_that_is_saved(&mut site), "{down} of {failed:?} are down");
         }
     }
 }
 
 #[test]
 fn both_holders_may_come_back_with_half_the_take() {
-    for restore in RETURNS {
         let mut site = Site::new(3);
         site.run(3.0);
         let half = backup(&site);
@@ -83,12 +49,10 @@ fn both_holders_may_come_back_with_half_the_take() {
         assert_eq!(site.verify().present, site.saved());
         site.run(5.0);
         assert_eq!((site.on_disk(0), site.on_disk(1)), (site.saved(), site.saved()));
-    }
 }
 
 #[test]
 fn a_deleted_take_stays_deleted_though_every_disk_is_replaced_before_two_old_ones_return() {
-    for restore in RETURNS {
         let mut site = Site::new(6);
         record(&mut site);
         let before = backup(&site);
@@ -99,10 +63,9 @@ fn a_deleted_take_stays_deleted_though_every_disk_is_replaced_before_two_old_one
             site.run(10.0);
         }
         restore(&mut site, &before, &[0, 1]);
-        assert!(is_deleted(&mut site));
+        assert_eq!(site.listing().kept().count(), 0);
         site.run(5.0);
         assert!((0..6).all(|relay| site.on_disk(relay).is_empty()));
-    }
 }
 
 #[test]
@@ -122,7 +85,6 @@ fn an_empty_disk_that_has_heard_only_the_camera_does_not_call_the_other_homes_fr
 /// the others, and the last relay then dies. Returns the first relay's disk from before those two.
 fn with_a_take_that_only_its_homes_know(relays: usize) -> (Site, MemoryDisk) {
     let (mut site, last) = (Site::new(relays), relays - 1);
-    site.spread();
     record(&mut site);
     let disk = site.relays[0].disk.clone();
     for (call, apart) in [("lane", vec![]), ("yard", vec![0, last, CAMERA])] {
@@ -141,15 +103,14 @@ fn assert_missed_aloud_until_the_last_is_back(site: &mut Site) {
     let last = site.relays.len() - 1;
     for _ in 0..2 {
         site.run(10.0);
-        assert!(is_listed_or_missed_aloud(site), "a take is missed in silence");
+        assert_missed_aloud(site);
         (0..last).for_each(|relay| site.start(relay));
     }
     site.start(last);
     site.run(20.0);
     site.kill(last);
     (0..last).for_each(|relay| site.start(relay));
-    let findings = site.operate(Task::List, "").unwrap();
-    assert!(matches!(&findings[0], Finding::Listed(it) if !it.may_hide_takes()));
+    assert!(!site.listing().may_hide_takes());
     assert_eq!(site.verify().present, (0..site.frames).into());
 }
 
@@ -173,41 +134,34 @@ fn an_empty_disk_of_which_no_peer_knows_any_take_does_not_answer_either() {
     site.kill(2);
     site.wipe(0);
     (0..2).for_each(|relay| site.start(relay));
-    let missed = site.key.clone();
+    let missed = (site.key.clone(), site.outputs.clone(), site.frames);
     site.begin_call("lane".parse().unwrap(), &[0, 1]);
     record(&mut site);
-    site.key = missed;
+    (site.key, site.outputs, site.frames) = missed;
     assert_missed_aloud_until_the_last_is_back(&mut site);
 }
 
 #[test]
-fn a_snapshot_is_found_out_by_a_peer_that_names_it_as_holder_of_a_later_take() {
-    for relays in [3, 5] {
-        let (mut site, snapshot) = with_a_take_that_only_its_homes_know(relays);
-        site.relays[0].disk = snapshot;
-        site.relays[0].disk.is_restored = false;
-        site.start(0);
+fn an_old_disk_does_not_answer_for_a_relay_that_is_down_even_with_a_member_list_as_old() {
+    for (relays, listed) in [(3, 2), (3, 3), (5, 5)] {
+        let (mut site, backup) = with_a_take_that_only_its_homes_know(relays);
+        site.relays[0].disk = backup;
+        site.start_unlisted(0);
+        site.give_list(0, listed);
+        site.run(2.0);
+        site.give_list(0, relays);
         assert_missed_aloud_until_the_last_is_back(&mut site);
     }
 }
 
 #[test]
-fn a_restored_relay_has_not_caught_up_by_a_member_list_that_is_as_old_as_its_disk() {
-    let (mut site, backup) = with_a_take_that_only_its_homes_know(3);
-    site.relays[0].disk = backup;
-    site.start_with_old_list(0);
-    assert_missed_aloud_until_the_last_is_back(&mut site);
-}
-
-#[test]
-fn new_relays_that_share_no_take_part_again_once_they_have_caught_up() {
+fn new_relays_that_share_no_take_do_not_talk() {
     let mut site = Site::new(40);
     site.kill_camera();
     site.run(1.0);
     (0..40).for_each(|relay| site.wipe(relay));
     (0..40).for_each(|relay| site.start(relay));
     site.run(10.0);
-    assert!(site.relays.iter().all(|relay| !relay.disk.is_behind));
     let before = site.received_by_first;
     site.run(10.0);
     assert_eq!(site.received_by_first, before);
@@ -218,8 +172,7 @@ fn with_a_machine_from_a_snapshot() -> Site {
     let mut site = Site::new(3);
     record(&mut site);
     site.kill(2);
-    let mut recorder = site.relays[0].recorder.take().unwrap();
-    recorder.set_calendar(site.now, site.now.0 as u64 / 1000);
+    let recorder = site.relays[0].recorder.take().unwrap();
     let disk = site.relays[0].disk.clone();
     site.start(0);
     site.begin_call("yard".parse().unwrap(), &[0, 1]);
@@ -231,18 +184,13 @@ fn with_a_machine_from_a_snapshot() -> Site {
 }
 
 #[test]
-fn a_machine_that_goes_on_from_a_snapshot_of_its_memory_shows_once_its_clock_is_set() {
-    let mut site = with_a_machine_from_a_snapshot();
-    let recorder = site.relays[0].recorder.as_mut().unwrap();
-    recorder.set_calendar(site.now, site.now.0 as u64 / 1000 + 10_000);
-    assert!(is_listed_or_missed_aloud(&mut site), "a take is missed in silence");
+fn a_machine_that_goes_on_from_a_snapshot_of_its_memory_hides_no_take_whatever_its_clock_says() {
+    for is_clock_set in [false, true] {
+        let mut site = with_a_machine_from_a_snapshot();
+        if is_clock_set {
+            site.set_wall_clock(0, site.now.0 as u64 / 1000 + 10_000);
+        }
+        assert_missed_aloud(&mut site);
+    }
 }
 
-/// Relays 0 and 2 are just as if 1 had died at the time of the snapshot.
-#[test]
-#[should_panic(expected = "a take is missed in silence")]
-fn known_issue_a_machine_that_is_rolled_back_with_its_memory_and_clock_answers_for_a_relay_that_is_down()
- {
-    let mut site = with_a_machine_from_a_snapshot();
-    assert!(is_listed_or_missed_aloud(&mut site), "a take is missed in silence");
-}

@@ -1,8 +1,7 @@
 //! A member that is removed takes its disk with it, and perhaps the end of a take.
 
-use crate::new_disks::{
-    assert_fails_aloud, assert_stays_whole, list_as_lost, lost_beyond_a_cut, relist, replace,
-};
+use crate::checks::{assert_fails_aloud, assert_stays_whole};
+use crate::new_disks::lost_beyond_a_cut;
 use crate::site::Site;
 
 #[test]
@@ -35,7 +34,7 @@ fn a_removal_and_a_new_disk_fail_a_take_aloud_in_either_order_and_across_restart
 fn a_take_fails_aloud_if_both_homes_beyond_a_cut_are_lost_and_deleted_from_etcd() {
     for (down_s, between_s) in [(5.0, 0.0), (200.0, 0.0), (5.0, 200.0), (200.0, 5.0)] {
         let mut site = lost_beyond_a_cut(5, [3, 4], 0.0);
-        [3, 4].into_iter().for_each(|relay| list_as_lost(&mut site, relay));
+        [3, 4].into_iter().for_each(|relay| site.list_as_gone(relay));
         site.run(down_s);
         site.unlist_last();
         site.run(between_s);
@@ -49,7 +48,7 @@ fn a_take_fails_aloud_while_only_one_of_two_lost_homes_beyond_a_cut_has_been_del
     for relays in [4, 5] {
         let homes = [relays - 2, relays - 1];
         let mut site = lost_beyond_a_cut(relays, homes, 0.0);
-        homes.into_iter().for_each(|relay| list_as_lost(&mut site, relay));
+        homes.into_iter().for_each(|relay| site.list_as_gone(relay));
         site.run(200.0);
         site.unlist_last();
         assert_fails_aloud(&mut site);
@@ -60,7 +59,7 @@ fn a_take_fails_aloud_while_only_one_of_two_lost_homes_beyond_a_cut_has_been_del
 fn a_take_fails_aloud_if_one_home_drains_beyond_a_cut_and_the_other_loses_its_disk() {
     for down_s in [5.0, 200.0] {
         let mut site = lost_beyond_a_cut(4, [2, 3], 0.0);
-        site.drain_last(true);
+        site.drain_last();
         site.run(down_s);
         site.start(2);
         site.run(20.0);
@@ -90,7 +89,7 @@ fn making_a_cluster_smaller_fails_no_abandoned_take() {
                 (0..2).filter(|_| is_stopped).for_each(|home| site.kill(home));
                 for relay in relays - removed..relays {
                     site.kill(relay);
-                    relist(&mut site, relay, |it| (it.draining, it.has_left) = (drains, drains));
+                    site.relist(relay, |it| it.draining = drains);
                 }
                 site.run(listed_s);
                 (0..removed).for_each(|_| site.unlist_last());
@@ -108,19 +107,17 @@ fn one_lost_relay_that_is_removed_and_a_disk_that_is_replaced_later_fail_no_aban
         site.run(3.0);
         site.kill_camera();
         site.wipe(4);
-        list_as_lost(&mut site, 4);
+        site.list_as_gone(4);
         site.run(10.0);
         site.unlist_last();
         site.run(10.0);
-        replace(&mut site, &[replaced]);
+        site.replace_disks(&[replaced]);
         assert_stays_whole(&mut site);
     }
 }
 
-/// To its old homes, the camera has died and the cluster has been made smaller.
 #[test]
-#[should_panic(expected = "saved frames are missing in silence")]
-fn known_issue_a_take_ends_early_if_both_homes_beyond_a_cut_are_taken_off_a_static_list() {
+fn a_take_fails_aloud_if_both_homes_beyond_a_cut_are_taken_off_a_static_list() {
     let mut site = lost_beyond_a_cut(4, [2, 3], 0.0);
     site.unlist_last();
     site.unlist_last();

@@ -114,10 +114,10 @@ fn idle_messages_a_second(relays: usize) -> (Site, usize) {
 }
 
 #[test]
-fn what_a_relay_watches_does_not_grow_with_the_cluster_and_it_still_notices_a_loss() {
+fn an_idle_relay_talks_to_nobody_and_still_notices_a_loss() {
     let (_, few) = idle_messages_a_second(40);
     let (mut site, many) = idle_messages_a_second(160);
-    assert!(many < few * 3 / 2, "{many} messages a second among 160 relays, {few} among 40");
+    assert!(many == 0 && few == 0, "{many} messages a second among 160 relays, {few} among 40");
 
     site.wipe(159);
     site.unlist_last();

@@ -1,7 +1,8 @@
 //! Saving while one relay of three is sick, by a camera that changes homes as it sees fit.
 
 use crate::site::{CAMERA, Site};
-use crate::stopped::{after_one_call_on_all_three, misses_a_saved_take_in_silence};
+use crate::checks::lists_all_that_is_saved;
+use crate::stopped::after_one_call_on_all_three;
 
 /// Relay 2 takes in next to no frames. The camera replaces a stuck home with the relay that is left,
 /// until a new frame is saved. Returns how many seconds that took, and the homes that it left.
@@ -36,7 +37,7 @@ fn a_new_take_is_saved_within_a_second_if_either_home_reaches_the_third_relay() 
         site.kill_camera();
         (0..2).for_each(|relay| site.kill(relay));
         site.cuts.clear();
-        assert!(!misses_a_saved_take_in_silence(&mut site));
+        assert!(lists_all_that_is_saved(&mut site));
     }
 }
 

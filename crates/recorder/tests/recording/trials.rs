@@ -4,7 +4,7 @@
 use fastrand::Rng;
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::FrameSet;
-use panorelay_recorder::{Finding, Task};
+use panorelay_reader::{Finding, Task};
 
 use crate::site::{CAMERA, OPERATOR, Site};
 
@@ -14,6 +14,8 @@ const STEPS: usize = 30;
 struct Trial {
     site: Site,
     rng: Rng,
+    /// Whether the relays that are apart are cut off from the catalog too.
+    cuts_catalog: bool,
     /// The earlier calls, and what their cameras counted as saved.
     earlier: Vec<(CallName, FrameSet)>,
     /// All that has been done, for the message of a failure.
@@ -25,9 +27,10 @@ impl Trial {
         let mut rng = Rng::with_seed(seed);
         let kind = rng.usize(..3);
         let mut site = [Site::new, Site::with_two_copies, Site::with_archive][kind](relays);
-        (site.hosts_answer, site.held_up) = (rng.bool(), Some(Vec::new()));
-        let story = format!("{relays} relays, seed {seed}, kind {kind}, {}", site.hosts_answer);
-        Self { site, rng, earlier: Vec::new(), story }
+        site.held_up = Some(Vec::new());
+        let cuts_catalog = rng.bool();
+        let story = format!("{relays} relays, seed {seed}, kind {kind}, {cuts_catalog}");
+        Self { site, rng, cuts_catalog, earlier: Vec::new(), story }
     }
 
     fn calls(&self) -> Vec<(CallName, FrameSet)> {
@@ -92,6 +95,9 @@ impl Trial {
         };
         let seconds = [0.05, 0.3, 1.0, 2.0, 6.0][rng.usize(..5)];
         self.story += &format!("\n{:.2} s: {done}", site.now.0 as f64 / 1e6);
+        for (relay, it) in site.relays.iter_mut().enumerate() {
+            it.catalog_down = self.cuts_catalog && site.apart.contains(&relay);
+        }
         site.run(seconds);
     }
 
@@ -127,7 +133,7 @@ impl Trial {
         self.site.apart.clear();
         for relay in 0..self.site.relays.len() {
             let it = &mut self.site.relays[relay];
-            (it.disk.failing, it.disk_stuck) = (false, false);
+            (it.disk.failing, it.disk_stuck, it.catalog_down) = (false, false, false);
             if it.recorder.is_none() {
                 self.site.start(relay);
             }

@@ -53,12 +53,12 @@ fn on_both_sides(site: &mut Site, first_side: usize, forger_clocks_s: u64) -> [F
         site.relays[relay].recorder.as_mut().unwrap().set_calendar(site.now, seconds * 1000);
     }
     site.apart = (first_side..relays).collect();
-    let first = record(site, 10.0);
+    let first = site.record(10.0);
     site.apart = (0..first_side).collect();
     (site.secret, site.scene) = (TakeSecret::new(b"forger"), 0xbad);
     site.outputs.clear();
     site.begin_call(site.key.call.clone(), &[relays - 2, relays - 1]);
-    [first, record(site, 12.0)]
+    [first, site.record(12.0)]
 }
 
 #[test]
@@ -115,7 +115,7 @@ fn a_later_take_does_not_pass_for_one_that_is_out_of_reach() {
 fn a_take_that_was_first_for_sure_is_archived_and_read_whatever_came_to_the_archive_before_it() {
     let mut site = Site::with_archive(8);
     site.archive_down = true;
-    let saved = record(&mut site, 3.0);
+    let saved = site.record(3.0);
     let (knowing, others) = knowing(&site);
     knowing.iter().for_each(|&relay| site.kill(relay));
     site.archive_down = false;
@@ -134,10 +134,10 @@ fn a_take_that_begins_while_two_relays_are_down_is_archived_and_proven_when_they
     let mut site = Site::with_archive(8);
     (6..8).for_each(|relay| site.kill(relay));
     site.run(15.0);
-    let proof = |site: &Site| manifest_on(site, 0).unwrap().owner.claim().unwrap().proof;
+    let proof = |site: &Site| site.manifest_on(0).unwrap().owner.claim().unwrap().proof;
     assert!(proof(&site).is_none() && site.archive.find(&site.key, 100).is_some());
     site.start(7);
-    let saved = record(&mut site, 5.0);
+    let saved = site.record(5.0);
     site.run(10.0);
     assert_eq!(proof(&site), Some(Proof::All));
     assert_intact(&mut site, &saved);
@@ -172,7 +172,7 @@ fn a_large_cluster_proves_a_take_to_its_archive_without_dialling_everyone_at_onc
         let mut site = Site::with_archive(relays);
         site.kill(relays - 1);
         site.begin_call("yard".parse().unwrap(), &[0, 1]);
-        let saved = record(&mut site, seconds);
+        let saved = site.record(seconds);
         for _ in 0..60 {
             site.run(1.0);
             assert!(site.connections(0) < 80, "{} connections", site.connections(0));
@@ -190,7 +190,7 @@ fn a_take_that_was_archived_and_dropped_while_two_relays_were_down_is_proven_whe
     for (relays, restarts) in [(4, false), (5, false), (5, true), (8, true)] {
         let mut site = Site::with_archive(relays);
         (relays - 2..relays).for_each(|relay| site.kill(relay));
-        let saved = record(&mut site, 10.0);
+        let saved = site.record(10.0);
         site.run(30.0);
         assert!((0..relays).all(|relay| site.on_disk(relay).is_empty()));
         assert!(!from_archive(&mut site, None).0.is_whole());
@@ -207,7 +207,7 @@ fn a_relay_that_cannot_read_its_disk_keeps_no_take_of_others_from_the_archive() 
         let mut site = Site::with_archive(8);
         site.hide_takes(sick);
         site.begin_call("yard".parse().unwrap(), &[0, 1]);
-        let saved = record(&mut site, seconds);
+        let saved = site.record(seconds);
         site.run(15.0);
         assert_eq!(site.archive.frames(&site.key), saved, "relay {sick}");
     }

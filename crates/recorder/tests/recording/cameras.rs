@@ -33,7 +33,7 @@ pub fn forge(site: &mut Site, homes: &[usize]) {
 
 /// The relays that have heard of the take, and the others.
 pub fn knowing(site: &Site) -> (Vec<usize>, Vec<usize>) {
-    (0..site.relays.len()).partition(|&relay| manifest_on(site, relay).is_some())
+    (0..site.relays.len()).partition(|&relay| site.manifest_on(relay).is_some())
 }
 
 pub fn manifest_on(site: &Site, relay: usize) -> Option<Manifest> {
@@ -47,7 +47,7 @@ pub fn manifest_on(site: &Site, relay: usize) -> Option<Manifest> {
 /// Restarts every relay on a disk that has no owner and no stamp, as older relays left it.
 pub fn make_old(site: &mut Site) {
     for relay in 0..site.relays.len() {
-        if let Some(manifest) = manifest_on(site, relay) {
+        if let Some(manifest) = site.manifest_on(relay) {
             let old = Manifest { owner: Owner::Unsaid, heard_ms: None, ..manifest };
             site.relays[relay].disk.serve(DiskRequest::WriteManifest(old.into()));
             site.relays[relay].disk.serve(DiskRequest::Sync);
@@ -69,7 +69,7 @@ fn no_other_camera_can_replace_a_takes_frames_or_add_any_on_whichever_relays() {
     for is_old in [false, true] {
         for homes in [[0, 1], [2, 3], [4, 5], [6, 7]] {
             let mut site = Site::new(8);
-            let saved = record(&mut site, 3.0);
+            let saved = site.record(3.0);
             if is_old {
                 make_old(&mut site);
             }
@@ -84,7 +84,7 @@ fn no_other_camera_can_replace_a_takes_frames_or_add_any_on_whichever_relays() {
 fn what_another_camera_saves_while_no_relay_knows_better_is_kept_apart() {
     for is_old in [false, true] {
         let mut site = Site::new(8);
-        let saved = record(&mut site, 3.0);
+        let saved = site.record(3.0);
         if is_old {
             make_old(&mut site);
         }
@@ -116,12 +116,12 @@ fn what_another_camera_saves_while_no_relay_knows_better_is_kept_apart() {
 fn one_message_from_another_camera_cannot_spoil_a_take() {
     for (is_old, secret) in [(false, None), (true, None), (false, Some(TakeSecret::new(b"x")))] {
         let mut site = Site::new(8);
-        let saved = record(&mut site, 3.0);
+        let saved = site.record(3.0);
         if is_old {
             make_old(&mut site);
         }
         // It says all that a relay would, the true owner's claim included.
-        let mut manifest = manifest_on(&site, 0).unwrap();
+        let mut manifest = site.manifest_on(0).unwrap();
         manifest.saved = (0..1_000_000).into();
         manifest.close(1_000_000);
         let hello =
@@ -164,11 +164,11 @@ fn a_running_take_goes_on_through_an_upgrade_of_its_relays() {
         1,
         &[RecorderMessage::Hello(hello), RecorderMessage::Manifest { manifest: open }],
     );
-    let saved = record(&mut site, 8.0);
+    let saved = site.record(8.0);
     assert_eq!(saved, (0..site.frames).into());
     forge(&mut site, &[0, 1]);
     // Nor can a claim that two relays have seen since push it aside.
-    let mut manifest = manifest_on(&site, 0).unwrap();
+    let mut manifest = site.manifest_on(0).unwrap();
     manifest.owner = Owner::camera(CameraId::of(None, "forger")).cleared();
     (8..10).for_each(|relay| manifest.owner.add_sighting(u64::MAX / 2, RelayId(relay)));
     let hello = RecorderMessage::Hello(RecorderHello::new(String::new(), Right::Peer, None));
@@ -200,7 +200,7 @@ fn copies_that_differ_fail_a_verification() {
 /// Fetches a take of which one relay has another last frame, with a good checksum.
 fn fetch_unequal_copies(relays: usize, is_old: bool) -> Account {
     let mut site = Site::new(relays);
-    let frame = record(&mut site, 3.0).end() - 1;
+    let frame = site.record(3.0).end() - 1;
     let mut other = site.relays[1].disk.frame(&site.key, frame).unwrap().clone();
     let alter = |unit: &Arc<Unit>| Arc::new(Unit::hollow(Header { checksum: 7777, ..unit.header }));
     other.units = other.units.iter().map(alter).collect();
@@ -231,7 +231,7 @@ fn a_fetch_notices_that_a_takes_own_camera_sent_its_homes_different_frames() {
 fn another_camera_does_not_get_into_the_archive_first_while_the_witnesses_are_slow() {
     let mut site = Site::with_archive(8);
     site.archive_down = true;
-    record(&mut site, 3.0);
+    site.record(3.0);
     let (knowing, others) = knowing(&site);
     // The take's own relays have yet to upload to this archive, and are a second away from the others.
     for &relay in &knowing {
@@ -252,7 +252,7 @@ fn a_later_camera_that_is_cut_off_from_the_witnesses_does_not_get_the_numbers_pl
 {
     let mut site = Site::with_archive(8);
     site.archive_down = true;
-    record(&mut site, 3.0);
+    site.record(3.0);
     let (knowing, others) = knowing(&site);
     knowing.iter().for_each(|&relay| site.kill(relay));
     site.archive_down = false;
@@ -263,7 +263,7 @@ fn a_later_camera_that_is_cut_off_from_the_witnesses_does_not_get_the_numbers_pl
 #[test]
 fn another_camera_adds_nothing_to_a_take_that_only_the_archive_knows() {
     let mut site = Site::with_archive(3);
-    let saved = record(&mut site, 3.0);
+    let saved = site.record(3.0);
     (0..3).for_each(|relay| site.wipe(relay));
     (0..3).for_each(|relay| site.start(relay));
     forge(&mut site, &[0, 1]);
@@ -279,7 +279,7 @@ fn another_camera_adds_nothing_to_a_take_that_only_the_archive_knows() {
 #[should_panic(expected = "a made-up take fails the read of its call")]
 fn known_issue_a_camera_can_fail_reads_of_its_whole_call_with_a_take_of_its_own() {
     let mut site = Site::new(3);
-    record(&mut site, 3.0);
+    site.record(3.0);
     let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
     manifest.saved = (0..100).into();
     manifest.close(100);
@@ -303,8 +303,8 @@ fn outlasts_slow_clocks(is_cut_off: bool) -> bool {
         site.relays[relay].recorder.as_mut().unwrap().set_calendar(site.now, seconds * 1000);
     };
     (0..8).for_each(|relay| set_calendar(&mut site, relay, 1000));
-    record(&mut site, 3.0);
-    let (first, (knowing, others)) = (manifest_on(&site, 0).unwrap(), knowing(&site));
+    site.record(3.0);
+    let (first, (knowing, others)) = (site.manifest_on(0).unwrap(), knowing(&site));
     others.iter().for_each(|&relay| set_calendar(&mut site, relay, 900));
     let absent = if is_cut_off { &knowing[..] } else { &[] };
     absent.iter().for_each(|&relay| site.kill(relay));
