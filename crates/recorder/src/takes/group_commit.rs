@@ -55,12 +55,6 @@ impl GroupCommit {
         self.open.manifests.push((key.clone(), tombstone));
     }
 
-    /// Whether a manifest of this take has yet to be synced.
-    pub fn has_manifest(&self, key: &Key) -> bool {
-        let batches = self.syncing.iter().chain([&self.open]);
-        batches.flat_map(|batch| &batch.manifests).any(|(it, _)| it == key)
-    }
-
     /// Whether to ask for a sync now.
     pub fn begin_sync(&mut self, now: Time) -> bool {
         let due = self.syncing.is_none() && !self.open.is_empty();

@@ -74,24 +74,24 @@ fn a_damaged_frame_is_not_archived_and_what_needs_it_is_not_dropped() {
 
 #[test]
 fn a_deletion_reaches_it_late_if_need_be_and_an_old_disk_brings_nothing_back() {
-        let mut site = Site::with_archive(3);
-        site.run(10.0);
-        site.archive_down = true;
-        site.finish();
-        let old = backup(&site);
-        let refused = site.operate(Task::Delete, "").unwrap_err();
-        assert_eq!(refused, AdminError::ArchiveNotErased(site.key.clone()));
-        assert!(!archived(&site).is_empty());
-        site.archive_down = false;
-        site.run(2.0);
-        assert!(archived(&site).is_empty());
+    let mut site = Site::with_archive(3);
+    site.run(10.0);
+    site.archive_down = true;
+    site.finish();
+    let old = backup(&site);
+    let refused = site.operate(Task::Delete, "").unwrap_err();
+    assert_eq!(refused, AdminError::ArchiveNotErased(site.key.clone()));
+    assert!(!archived(&site).is_empty());
+    site.archive_down = false;
+    site.run(2.0);
+    assert!(archived(&site).is_empty());
 
-        (0..3).for_each(|relay| site.wipe(relay));
-        (0..2).for_each(|relay| site.start(relay));
-        restore(&mut site, &old, &[2]);
-        assert!(!site.on_disk(2).is_empty());
-        site.run(20.0);
-        assert!(archived(&site).is_empty() && (0..3).all(|relay| site.on_disk(relay).is_empty()));
+    (0..3).for_each(|relay| site.wipe(relay));
+    (0..2).for_each(|relay| site.start(relay));
+    restore(&mut site, &old, &[2]);
+    assert!(!site.on_disk(2).is_empty());
+    site.run(20.0);
+    assert!(archived(&site).is_empty() && (0..3).all(|relay| site.on_disk(relay).is_empty()));
 }
 
 #[test]

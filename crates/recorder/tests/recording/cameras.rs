@@ -2,33 +2,27 @@
 
 use std::sync::Arc;
 
-use panorelay_client::camera::Output;
 use panorelay_proto::access::Right;
-use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::*;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Header, TakeId, Unit};
 use panorelay_proto::units::TimeDelta;
-use panorelay_recorder::{Account, DiskRequest, Finding, Task};
+use panorelay_reader::{Account, Finding, Task};
+use panorelay_recorder::DiskRequest;
 
 use crate::site::{Relay, Site, take, unit};
+use crate::upgrades::upgrade;
 
-/// Lets the camera run for so long, and end its take. Returns the frames that it saved.
-pub fn record(site: &mut Site, seconds: f64) -> FrameSet {
-    site.run(seconds);
-    site.finish();
-    site.kill_camera();
-    site.run(3.0);
-    site.saved()
-}
-
-/// Another camera films other pictures under the take's number, for longer than the first did.
-pub fn forge(site: &mut Site, homes: &[usize]) {
+/// Another camera films other pictures under the take's number, for longer than the first did. Returns
+/// the key of its take, and leaves the operator asking for the first.
+pub fn forge(site: &mut Site, homes: &[usize]) -> Key {
+    let first = site.key.clone();
     (site.secret, site.scene) = (TakeSecret::new(b"forger"), 0xbad);
-    site.outputs.clear();
     site.begin_call(site.key.call.clone(), homes);
     site.run(10.0);
     site.kill_camera();
+    site.camera = Some(first.camera.unwrap_or_default());
+    std::mem::replace(&mut site.key, first)
 }
 
 /// The relays that have heard of the take, and the others.
@@ -36,24 +30,11 @@ pub fn knowing(site: &Site) -> (Vec<usize>, Vec<usize>) {
     (0..site.relays.len()).partition(|&relay| site.manifest_on(relay).is_some())
 }
 
-pub fn manifest_on(site: &Site, relay: usize) -> Option<Manifest> {
-    let panorelay_recorder::DiskEvent::Loaded(takes) = site.relays[relay].disk.clone().boot()
-    else {
-        return None;
-    };
-    takes.into_iter().map(|(manifest, _)| manifest).find(|it| it.key() == site.key)
-}
-
-/// Restarts every relay on a disk that has no owner and no stamp, as older relays left it.
-pub fn make_old(site: &mut Site) {
-    for relay in 0..site.relays.len() {
-        if let Some(manifest) = site.manifest_on(relay) {
-            let old = Manifest { owner: Owner::Unsaid, heard_ms: None, ..manifest };
-            site.relays[relay].disk.serve(DiskRequest::WriteManifest(old.into()));
-            site.relays[relay].disk.serve(DiskRequest::Sync);
-        }
-        site.start(relay);
-    }
+/// Makes the take one of a release that did not know whose a take is.
+fn make_old(site: &mut Site) {
+    upgrade(site, |manifest| (manifest.camera, manifest.heard_ms) = (None, None));
+    site.key.camera = None;
+    site.run(3.0);
 }
 
 /// [`Site::verify`] checks each frame against what the first camera made.
@@ -74,7 +55,6 @@ fn no_other_camera_can_replace_a_takes_frames_or_add_any_on_whichever_relays() {
                 make_old(&mut site);
             }
             forge(&mut site, &homes);
-            assert!(site.outputs.iter().any(|it| matches!(it, Output::NotSaving { .. })));
             assert_intact(&mut site, &saved);
         }
     }
@@ -90,9 +70,9 @@ fn what_another_camera_saves_while_no_relay_knows_better_is_kept_apart() {
         }
         let (knowing, others) = knowing(&site);
         knowing.iter().for_each(|&relay| site.kill(relay));
-        forge(&mut site, &others[..2]);
+        let other = forge(&mut site, &others[..2]);
         site.run(1.0);
-        let forged = site.on_disk(others[0]);
+        let forged = site.relays[others[0]].disk.synced(&other).count();
         assert!(site.saved().len() > saved.len(), "the forger did save");
 
         knowing.iter().for_each(|&relay| site.start(relay));
@@ -101,13 +81,18 @@ fn what_another_camera_saves_while_no_relay_knows_better_is_kept_apart() {
         site.wipe(0);
         site.run(10.0);
         assert_intact(&mut site, &saved);
-        assert!(!site.verify().rivals.is_empty());
-        assert_eq!(site.on_disk(others[0]), forged, "no frame is thrown away");
+        assert_eq!(
+            site.relays[others[0]].disk.synced(&other).count(),
+            forged,
+            "no frame is thrown away"
+        );
 
         // The later camera's take does not pass for the first while that is out of reach.
-        (0..8).filter(|relay| !others[..2].contains(relay)).for_each(|relay| site.kill(relay));
-        let findings = site.operate(Task::List, "").unwrap();
-        let Finding::Listed(listing) = &findings[0] else { panic!("no listing") };
+        let holders = Vec::from_iter((0..8).filter(|&relay| !site.on_disk(relay).is_empty()));
+        holders.into_iter().for_each(|relay| site.kill(relay));
+        site.camera = None;
+        let listing = site.listing();
+        assert_eq!(listing.kept().count(), 2);
         assert!(!listing.expected(&listing.takes[&site.key]).is_whole());
     }
 }
@@ -120,7 +105,7 @@ fn one_message_from_another_camera_cannot_spoil_a_take() {
         if is_old {
             make_old(&mut site);
         }
-        // It says all that a relay would, the true owner's claim included.
+        // It says all that a relay would, the true camera's name included.
         let mut manifest = site.manifest_on(0).unwrap();
         manifest.saved = (0..1_000_000).into();
         manifest.close(1_000_000);
@@ -149,32 +134,6 @@ fn units_that_another_camera_sends_live_are_not_recorded() {
     }
     site.run(1.0);
     assert_eq!(site.on_disk(0), before);
-}
-
-#[test]
-fn a_running_take_goes_on_through_an_upgrade_of_its_relays() {
-    let mut site = Site::new(3);
-    site.run(3.0);
-    let open = Manifest { owner: Owner::Unsaid, heard_ms: None, ..manifest_on(&site, 0).unwrap() };
-    make_old(&mut site);
-    // A relay that is still old tells one of them of the take.
-    let hello = RecorderHello::new(String::new(), Right::Peer, None);
-    site.pester(
-        0,
-        1,
-        &[RecorderMessage::Hello(hello), RecorderMessage::Manifest { manifest: open }],
-    );
-    let saved = site.record(8.0);
-    assert_eq!(saved, (0..site.frames).into());
-    forge(&mut site, &[0, 1]);
-    // Nor can a claim that two relays have seen since push it aside.
-    let mut manifest = site.manifest_on(0).unwrap();
-    manifest.owner = Owner::camera(CameraId::of(None, "forger")).cleared();
-    (8..10).for_each(|relay| manifest.owner.add_sighting(u64::MAX / 2, RelayId(relay)));
-    let hello = RecorderMessage::Hello(RecorderHello::new(String::new(), Right::Peer, None));
-    site.pester(0, 1, &[hello, RecorderMessage::Manifest { manifest }]);
-    site.run(1.0);
-    assert_intact(&mut site, &saved);
 }
 
 #[test]
@@ -228,7 +187,7 @@ fn a_fetch_notices_that_a_takes_own_camera_sent_its_homes_different_frames() {
 }
 
 #[test]
-fn another_camera_does_not_get_into_the_archive_first_while_the_witnesses_are_slow() {
+fn another_camera_does_not_get_into_the_archive_first_while_the_first_ones_relays_are_slow() {
     let mut site = Site::with_archive(8);
     site.archive_down = true;
     site.record(3.0);
@@ -239,17 +198,17 @@ fn another_camera_does_not_get_into_the_archive_first_while_the_witnesses_are_sl
         site.relays[relay].ignores_relays_until = site.now + TimeDelta::ms(1200);
     }
     (site.secret, site.scene, site.archive_down) = (TakeSecret::new(b"forger"), 0xbad, false);
+    let first = site.key.clone();
     site.begin_call(site.key.call.clone(), &others[..2]);
     site.run(0.2);
     site.end_take();
     site.run(5.0);
-    assert!(!site.on_disk(others[0]).is_empty(), "the forger did write frames");
-    assert!(site.archive.frames(&site.key).is_empty());
+    assert!(!site.archive.frames(&site.key).is_empty(), "the forger did write frames");
+    assert!(site.archive.frames(&first).is_empty());
 }
 
 #[test]
-fn a_later_camera_that_is_cut_off_from_the_witnesses_does_not_get_the_numbers_place_in_the_archive()
-{
+fn a_later_camera_does_not_get_the_first_ones_place_in_the_archive() {
     let mut site = Site::with_archive(8);
     site.archive_down = true;
     site.record(3.0);
@@ -267,7 +226,6 @@ fn another_camera_adds_nothing_to_a_take_that_only_the_archive_knows() {
     (0..3).for_each(|relay| site.wipe(relay));
     (0..3).for_each(|relay| site.start(relay));
     forge(&mut site, &[0, 1]);
-    assert!(site.outputs.iter().any(|it| matches!(it, Output::NotSaving { .. })));
     site.run(130.0);
     assert_eq!(site.archive.frames(&site.key), saved);
     assert_intact(&mut site, &saved);
@@ -276,8 +234,7 @@ fn another_camera_adds_nothing_to_a_take_that_only_the_archive_knows() {
 }
 
 #[test]
-#[should_panic(expected = "a made-up take fails the read of its call")]
-fn known_issue_a_camera_can_fail_reads_of_its_whole_call_with_a_take_of_its_own() {
+fn a_take_that_a_camera_makes_up_fails_no_read_of_its_call() {
     let mut site = Site::new(3);
     site.record(3.0);
     let mut manifest = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
@@ -294,61 +251,4 @@ fn known_issue_a_camera_can_fail_reads_of_its_whole_call_with_a_take_of_its_own(
     }));
     assert!(whole[0], "the true take is still whole");
     assert!(!whole.contains(&false), "a made-up take fails the read of its call");
-}
-
-/// Whether a take stays its camera's when another saves to two relays whose clocks are far behind.
-fn outlasts_slow_clocks(is_cut_off: bool) -> bool {
-    let mut site = Site::new(8);
-    let set_calendar = |site: &mut Site, relay: usize, seconds: u64| {
-        site.relays[relay].recorder.as_mut().unwrap().set_calendar(site.now, seconds * 1000);
-    };
-    (0..8).for_each(|relay| set_calendar(&mut site, relay, 1000));
-    site.record(3.0);
-    let (first, (knowing, others)) = (site.manifest_on(0).unwrap(), knowing(&site));
-    others.iter().for_each(|&relay| set_calendar(&mut site, relay, 900));
-    let absent = if is_cut_off { &knowing[..] } else { &[] };
-    absent.iter().for_each(|&relay| site.kill(relay));
-    forge(&mut site, &others[..2]);
-    absent.iter().for_each(|&relay| site.start(relay));
-    site.run(5.0);
-    let findings = site.operate(Task::List, "").unwrap();
-    let Finding::Listed(listing) = &findings[0] else { panic!("no listing") };
-    !listing.takes[&site.key].manifest.is_rival_of(&first)
-}
-
-#[test]
-fn no_slow_clocks_put_a_later_camera_first_while_a_witness_answers() {
-    assert!(outlasts_slow_clocks(false));
-}
-
-#[test]
-fn rivals_that_only_clocks_could_order_fail_the_read() {
-    const ID: u64 = 1_000_000;
-    for forger_seen_ms in [ID - 90_000, ID + 10_000] {
-        let mut site = Site::new(4);
-        site.kill_camera();
-        site.run(0.1);
-        for relay in 0..4 {
-            let (camera, seen_ms) = [("first", ID + 100), ("forger", forger_seen_ms)][relay / 2];
-            let mut manifest =
-                Manifest::new(site.key.call.clone(), Take { id: TakeId(ID), ..take() });
-            manifest.owner = Owner::camera(CameraId::of(None, camera)).cleared();
-            (0..2).for_each(|it| manifest.owner.add_sighting(seen_ms, RelayId(8 + it)));
-            manifest.add_holder(RelayId(relay as u32));
-            manifest.add_saved(0, None);
-            manifest.close(1);
-            site.wipe(relay);
-            site.relays[relay].disk.serve(DiskRequest::WriteManifest(manifest.into()));
-            site.relays[relay].disk.serve(DiskRequest::Sync);
-            site.start(relay);
-        }
-        let findings = site.operate(Task::Fetch, "").unwrap();
-        let Some(Finding::Read(account)) = findings.last() else { panic!("no account") };
-        assert!(account.claimants.len() == 2 && !account.is_whole(), "{account:?}");
-    }
-}
-
-#[test]
-fn two_slow_clocks_do_not_put_a_later_camera_first_while_no_witness_answers() {
-    assert!(outlasts_slow_clocks(true), "the later camera has the take");
 }

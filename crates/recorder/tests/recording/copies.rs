@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use panorelay_proto::recording::{FrameSet, RecordedFrame};
 use panorelay_proto::unit::{Frame, Unit};
-use panorelay_recorder::{Account, DiskRequest, Finding, Task, read_archive_alone};
+use panorelay_reader::{Account, Finding, Task};
+use panorelay_recorder::DiskRequest;
 
 use crate::site::Site;
 
@@ -83,12 +84,7 @@ fn a_home_keeps_a_frame_that_the_archive_has_otherwise_and_reads_fail_even_once_
     site.wipe(0);
     assert_eq!(fetch(&mut site).differing, (20..21).into());
 
-    let (read, mut last) = (|key: &_, _, frame| site.archive.frame(key, frame).cloned(), None);
-    let note = |finding| {
-        last = Some(finding);
-        Ok::<_, ()>(())
-    };
-    read_archive_alone(site.archive.takes(None), (Task::Fetch, None), read, note).unwrap();
+    let last = site.read_archive_alone().pop();
     assert!(matches!(last, Some(Finding::Read(account)) if account.differing.contains(20)));
 }
 

@@ -75,7 +75,11 @@ fn homes_that_lose_their_disks_before_a_third_relay_knows_them_for_holders_do_no
     assert!(!site.verify().is_whole(), "neither home knows the take");
 
     let hello = RecorderHello::new(String::new(), Right::Peer, None);
-    site.pester(0, 1, &[RecorderMessage::Hello(hello), RecorderMessage::Follow { manifest, wants_repair: false }]);
+    site.pester(
+        0,
+        1,
+        &[RecorderMessage::Hello(hello), RecorderMessage::Follow { manifest, wants_repair: false }],
+    );
     assert_missed_for_good(&mut site);
 }
 

@@ -2,13 +2,14 @@
 
 use panorelay_proto::machine::Event;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{FrameSet, Key, Manifest, RecorderMessage};
+use panorelay_proto::recording::{CameraId, FrameSet, Key, Listed, Manifest, RecorderMessage};
 use panorelay_proto::wire::Message;
+use panorelay_reader::{Account, AdminError, Finding, Task};
 use panorelay_recorder::{
-    Account, AdminError, ArchiveMode, ArchiveRequest, DiskRequest, Finding, MemoryArchive,
-    MemoryDisk, RecorderStatus, Survey, Task, Upload, read_archive_alone,
+    ArchiveMode, ArchiveRequest, DiskRequest, MemoryArchive, MemoryDisk, Survey, Upload,
 };
 
+use crate::checks::assert_missed_aloud;
 use crate::site::{FPS, Site, take};
 
 /// A folder at which these relays have signed in, and whose server is said to be apart from them.
@@ -30,10 +31,6 @@ pub fn record(site: &mut Site) -> FrameSet {
     (0..site.frames).into()
 }
 
-fn status(site: &Site, relay: usize) -> RecorderStatus {
-    site.relays[relay].recorder.as_ref().unwrap().status()
-}
-
 fn listed(site: &mut Site) -> Account {
     let findings = site.operate(Task::List, "").unwrap();
     let [Finding::Listed(listing)] = &findings[..] else { panic!("{findings:?}") };
@@ -50,7 +47,7 @@ fn relays_whose_folders_are_not_shared_keep_their_replicas_and_say_so() {
     let frames = record(&mut site);
     for relay in 0..3 {
         assert_eq!(site.on_disk(relay), frames);
-        assert!(status(&site, relay).archive_trouble.unwrap().contains("has not signed in"));
+        assert!(site.status(relay).archive_trouble.unwrap().contains("has not signed in"));
     }
     site.wipe(1);
     assert_eq!(site.verify().present, frames);
@@ -87,7 +84,7 @@ fn a_folder_on_one_relays_disk_is_no_replica_for_any() {
     let frames = record(&mut site);
     assert_eq!(site.archive.frames(&site.key), frames);
     assert!((0..3).all(|relay| site.on_disk(relay) == frames));
-    assert!(status(&site, 2).archive_doubt.unwrap().contains("own disk of relay 0"));
+    assert!(site.status(2).archive_doubt.unwrap().contains("own disk of relay 0"));
 
     site.kill(1);
     site.kill(2);
@@ -102,7 +99,7 @@ fn drops_for_share(server: [u8; 4], is_said_apart: bool) -> bool {
     (0..3).for_each(|relay| site.survey(relay, survey.clone()));
     let frames = record(&mut site);
     let drops = (0..3).any(|relay| site.on_disk(relay) != frames);
-    assert_eq!(status(&site, 0).archive_doubt.is_none(), drops);
+    assert_eq!(site.status(0).archive_doubt.is_none(), drops);
     drops
 }
 
@@ -144,7 +141,7 @@ fn a_folder_is_relied_on_once_every_member_has_signed_in() {
     (0..3).for_each(|relay| site.survey(relay, folder(&[0, 1, 2], &[])));
     site.run(20.0);
     assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
-    assert_eq!(status(&site, 0).archive_trouble, None);
+    assert_eq!(site.status(0).archive_trouble, None);
     assert!(site.verify().is_whole());
 }
 
@@ -169,14 +166,7 @@ fn an_upload_that_overtakes_a_listing_is_not_taken_for_a_loss() {
 }
 
 pub fn is_whole_in_archive_alone(site: &Site) -> bool {
-    let (takes, mut is_whole) = (site.archive.takes(None), false);
-    let read = |key: &_, _, frame| site.archive.frame(key, frame).cloned();
-    let note = |finding| {
-        is_whole = matches!(finding, Finding::Read(account) if account.is_whole());
-        Ok::<_, ()>(())
-    };
-    read_archive_alone(takes, (Task::Fetch, None), read, note).unwrap();
-    is_whole
+    matches!(site.read_archive_alone().last(), Some(Finding::Read(account)) if account.is_whole())
 }
 
 /// Relays have archived a take's end for its camera, which has just come back and saved more.
@@ -215,7 +205,7 @@ fn unmark_end(site: &mut Site) {
     let mut manifest = site.archive.takes(None).manifests.remove(0);
     manifest.presumed_end = None;
     let frames = 0..manifest.settled;
-    let mut disk = MemoryDisk::default();
+    let mut disk = MemoryDisk::new(Default::default());
     for frame in frames.clone() {
         let whole = site.archive.frame(&site.key, frame).unwrap().clone();
         disk.serve(DiskRequest::Write(site.key.clone(), whole));
@@ -256,6 +246,7 @@ fn an_end_that_a_camera_gave_after_frames_that_it_gave_up_is_believed() {
     site.uplink = false;
     site.run(1.0);
     site.end_take();
+    site.uploader().limit_memory(0);
     site.run(90.0);
     assert!(site.archive.takes(None).manifests[0].ends_unsaved());
     assert!(is_whole_in_archive_alone(&site));
@@ -276,7 +267,7 @@ fn new_relays_do_not_vouch_for_the_old_end_of_a_reopened_take_either() {
         site.archive_down = false;
         (0..3).for_each(|relay| site.start(relay));
         site.run(20.0);
-        assert!(site.verify().tail_unknown, "{is_third_kept}");
+        assert_missed_aloud(&mut site);
     }
 }
 
@@ -337,8 +328,9 @@ fn damage_manifests(mut message: Message) -> Event<'static> {
     if let Message::Recording(note) = &mut message {
         match &mut **note {
             RecorderMessage::Found { .. } => return Event::Opened,
-            RecorderMessage::Listed { archive_report: Some(report), .. } => {
-                report.damaged.push(Key { call: "hall".parse().unwrap(), take: take().id });
+            RecorderMessage::Listed(Listed { archive: Some(report), .. }) => {
+                let camera = Some(CameraId::of(Some(Default::default()), ""));
+                report.damaged.push(Key { call: "hall".parse().unwrap(), take: take().id, camera });
             }
             _ => {}
         }

@@ -316,9 +316,7 @@ fn a_take_fails_aloud_if_both_homes_beyond_a_cut_drain_in_turn() {
 fn with_the_second_back() -> Site {
     let mut site = drain_beyond_a_cut(&[&[3], &[2]]);
     site.run(200.0);
-    site.relist(2, |it| {
-        (it.draining, it.capacity) = (false, Rate::mbps(1e3))
-    });
+    site.relist(2, |it| (it.draining, it.capacity) = (false, Rate::mbps(1e3)));
     site.start(2);
     site.run(140.0);
     site

@@ -49,7 +49,9 @@ fn a_read_goes_past_a_disk_that_hangs_although_there_is_an_archive_to_wait_for()
 #[test]
 fn relays_that_could_not_read_their_disks_at_the_start_say_so_until_they_have() {
     let (mut site, all) = recorded(2);
-    (0..2).for_each(|relay| site.start_unread(relay, Unread { hides_takes: true, ..Unread::default() }));
+    (0..2).for_each(|relay| {
+        site.start_unread(relay, Unread { hides_takes: true, ..Unread::default() })
+    });
     for wait_s in [0.0, 5.0] {
         site.run(wait_s);
         let account = site.verify();

@@ -83,12 +83,7 @@ impl Hoarders {
 }
 
 fn read(site: &Site, frame: u32) -> RecorderMessage {
-    RecorderMessage::Read {
-        key: site.key.clone(),
-        frame,
-        archived: false,
-        digest: false,
-    }
+    RecorderMessage::Read { key: site.key.clone(), frame, archived: false, digest: false }
 }
 
 fn recorded(rate: Rate) -> Site {

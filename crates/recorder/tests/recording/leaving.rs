@@ -200,8 +200,7 @@ fn with_removed_relays(relays: usize, removed: usize) -> Site {
 }
 
 #[test]
-fn what_is_saved_beyond_a_cut_with_a_relay_that_was_removed_by_hand_is_missed_aloud()
-{
+fn what_is_saved_beyond_a_cut_with_a_relay_that_was_removed_by_hand_is_missed_aloud() {
     let mut site = with_removed_relays(4, 1);
     site.apart = vec![2, 3, CAMERA];
     assert!(saves(&mut site, "yard", [2, 3]));
@@ -218,7 +217,7 @@ fn two_relays_that_were_removed_by_hand_and_record_beyond_a_later_cut_are_missed
     let mut site = with_removed_relays(5, 2);
     site.apart = vec![3, 4, CAMERA];
     assert!(saves(&mut site, "yard", [3, 4]));
-assert_missed_aloud(&mut site);
+    assert_missed_aloud(&mut site);
 }
 
 #[test]

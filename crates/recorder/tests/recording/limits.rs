@@ -1,13 +1,12 @@
 //! No call uses up what all calls share, and neither does a long life.
 
-use std::collections::BTreeSet;
-
 use panorelay_proto::access::Right;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::*;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
-use panorelay_recorder::{DiskEvent, DiskRequest, Task};
+use panorelay_reader::Task;
+use panorelay_recorder::DiskRequest;
 
 use crate::site::{FPS, Site, take};
 
@@ -27,15 +26,12 @@ fn save(site: &mut Site, manifest: Manifest) {
     site.pester(
         0,
         1,
-        &[hello(Right::Publish), RecorderMessage::Save { manifest, from: 0, levels }],
+        &[hello(Right::Publish), RecorderMessage::Save { manifest, from: 0, levels, age_ms: None }],
     );
 }
 
 fn on_disk(site: &Site, relay: usize) -> Vec<Manifest> {
-    let DiskEvent::Loaded(takes) = site.relays[relay].disk.clone().boot() else {
-        return Vec::new();
-    };
-    takes.into_iter().map(|(manifest, _)| manifest).collect()
+    site.takes_on(relay).into_iter().map(|(manifest, _)| manifest).collect()
 }
 
 /// Relays that start with these manifests on their disks, and with room for few.
@@ -67,8 +63,7 @@ fn a_cluster_that_has_deleted_more_takes_than_it_may_keep_still_records_and_forg
     let deleted = |id| Manifest {
         deleted: true,
         heard_ms: Some(id as u64),
-        // The oldest has a holder that is away.
-        holders: [RelayId(if id == 0 { 9 } else { 1 })].into(),
+        holders: [RelayId(1)].into(),
         ..manifest(&format!("call-{id}"), id)
     };
     let mut site = cramped(2, &Vec::from_iter((0..2 * MAX_TAKES).map(deleted)));
@@ -77,7 +72,7 @@ fn a_cluster_that_has_deleted_more_takes_than_it_may_keep_still_records_and_forg
     for relay in 0..2 {
         let kept = Vec::from_iter(on_disk(&site, relay).iter().map(|it| it.take.id.0 as usize));
         assert!(kept.len() <= MAX_TAKES / 3, "relay {relay} keeps {}", kept.len());
-        assert!(kept.contains(&0) && kept.contains(&(2 * MAX_TAKES - 1)) && !kept.contains(&1));
+        assert!(kept.contains(&(2 * MAX_TAKES - 1)) && !kept.contains(&1));
     }
 }
 
@@ -85,9 +80,9 @@ fn a_cluster_that_has_deleted_more_takes_than_it_may_keep_still_records_and_forg
 fn deleting_takes_that_never_were_stops_no_other_call_and_displaces_no_other_tombstone() {
     let mut site = cramped(2, &[Manifest { deleted: true, ..manifest("old", 1) }]);
     for round in 0..10 {
-        let made_up = |id| Manifest { holders: [RelayId(9)].into(), ..manifest("yard", id) };
+        let made_up = |id| manifest("yard", id).key();
         let deletions =
-            (0..1000).map(|id| RecorderMessage::Delete { manifest: made_up(1000 * round + id) });
+            (0..1000).map(|id| RecorderMessage::Delete { key: made_up(1000 * round + id) });
         site.pester(0, 1, &Vec::from_iter([hello(Right::Administer)].into_iter().chain(deletions)));
         site.run(0.1);
         assert!(on_disk(&site, 0).len() < 400);
@@ -99,33 +94,6 @@ fn deleting_takes_that_never_were_stops_no_other_call_and_displaces_no_other_tom
         assert!(kept.len() <= MAX_TAKES / 3, "relay {relay} keeps {}", kept.len());
         assert!(kept.iter().any(|it| it.call.as_str() == "old"));
     }
-}
-
-#[test]
-fn a_tombstone_keeps_few_of_the_holders_that_only_its_sender_knows_of() {
-    let known = BTreeSet::from_iter((10..40).map(RelayId));
-    let mut site = cramped(2, &[Manifest { holders: known.clone(), ..manifest("yard", 1) }]);
-    let holders = (100..300).chain([1]).map(RelayId).chain(known.clone()).collect();
-    let delete = RecorderMessage::Delete { manifest: Manifest { holders, ..manifest("yard", 1) } };
-    site.pester(0, 1, &[hello(Right::Administer), delete]);
-    site.run(1.0);
-    for relay in 0..2 {
-        let Manifest { deleted, holders, .. } = &on_disk(&site, relay)[0];
-        assert!(*deleted && holders.contains(&RelayId(1)) && holders.is_superset(&known));
-        assert_eq!(holders.range(RelayId(100)..).count(), 8);
-    }
-}
-
-#[test]
-fn deleting_a_take_again_adds_no_more_made_up_holders() {
-    let mut site = cramped(2, &[]);
-    for round in 1..20 {
-        let holders = (100 * round..100 * round + 8).map(RelayId).collect();
-        let manifest = Manifest { holders, ..manifest("yard", 1) };
-        site.pester(0, 1, &[hello(Right::Administer), RecorderMessage::Delete { manifest }]);
-        site.run(0.5);
-    }
-    assert_eq!(on_disk(&site, 0)[0].holders.len(), 8);
 }
 
 #[test]
@@ -144,33 +112,23 @@ fn made_up_holders_on_a_disk_fail_no_read_of_another_call() {
 }
 
 #[test]
-fn a_relay_that_is_listed_long_after_its_start_catches_up() {
-    let crowd = Manifest {
+fn a_relay_that_is_listed_long_after_its_start_is_given_replicas() {
+    let crowd = |first| Manifest {
         deleted: true,
-        holders: (1000..1250).map(RelayId).collect(),
-        ..manifest("yard", 1)
+        holders: (first..first + 250).map(RelayId).collect(),
+        ..manifest("yard", first as usize)
     };
-    let crowds = [
-        Manifest { holders: (2000..2250).map(RelayId).collect(), ..crowd.clone() },
-        Manifest { take: manifest("yard", 2).take, ..crowd },
-    ];
-    // With made-up relays, there is no room for it as a peer before it is listed.
-    for (late_s, tombstones) in [(10.0, &[][..]), (1.0, &crowds)] {
-        let mut site = cramped(7, tombstones);
+    // Made-up holders must leave room for it as a peer.
+    for (late_s, tombstones) in [(10.0, &[][..]), (1.0, &[1000, 2000].map(crowd))] {
+        let mut site = cramped(3, tombstones);
         let all = site.members.clone();
-        site.wipe(6);
-        site.unlist_last();
-        (0..6).for_each(|relay| site.start(relay));
+        (0..2).for_each(|relay| site.give_list(relay, 2));
+        assert_records(&mut site);
+        let saved = site.record(late_s);
+        assert!(site.on_disk(2).is_empty());
+        site.set_members(all);
         site.run(10.0);
-        site.members = all.clone();
-        site.start(6);
-        site.run(late_s);
-        assert!(site.relays[6].disk.is_behind);
-        for recorder in site.relays.iter_mut().flat_map(|it| &mut it.recorder) {
-            recorder.set_members(all.clone());
-        }
-        site.run(10.0);
-        assert!(!site.relays[6].disk.is_behind, "listed {late_s} s late");
+        assert_eq!(site.on_disk(2), saved, "listed {late_s} s late");
     }
 }
 
@@ -199,23 +157,6 @@ fn a_camera_that_sends_no_frames_makes_relays_keep_little() {
 }
 
 #[test]
-fn a_manifest_with_more_gaps_than_are_allowed_lags_and_calls_no_saved_frame_unsaved() {
-    let mut site = Site::new(2);
-    let saved: FrameSet = (0..4200).map(|run| 2 * run).collect();
-    let mut whole = Manifest { saved: saved.clone(), ..manifest("yard", 1) };
-    whole.close(saved.end());
-    let kept = |site: &mut Site| {
-        save(site, whole.clone());
-        site.run(20.0);
-        on_disk(site, 0).pop().unwrap()
-    };
-    let first = kept(&mut site);
-    assert!(!first.is_closed() && first.saved == saved.before(first.settled));
-    let second = kept(&mut site);
-    assert!(second.is_closed() && second.saved == saved);
-}
-
-#[test]
 fn a_tombstone_that_one_relay_has_forgotten_still_erases_a_take_that_returns_there() {
     let deleted = |id| Manifest {
         deleted: true,
@@ -238,4 +179,19 @@ fn a_tombstone_that_one_relay_has_forgotten_still_erases_a_take_that_returns_the
     site.pester(0, 1, &[hello(Right::Peer), RecorderMessage::Manifest { manifest }]);
     site.run(5.0);
     assert!(oldest(&site).is_some_and(|it| it.deleted), "a deleted take is back");
+}
+
+#[test]
+fn a_holder_that_was_away_erases_a_take_whose_tombstone_every_other_disk_has_forgotten() {
+    let mut site = Site::new(3);
+    site.record(3.0);
+    site.kill(2);
+    site.operate(Task::Delete, "").unwrap();
+    (0..2).for_each(|relay| site.recorder(relay).set_max_takes(0));
+    site.run(125.0);
+    assert!(on_disk(&site, 0).is_empty() && on_disk(&site, 1).is_empty());
+    assert!(!site.on_disk(2).is_empty());
+    site.start(2);
+    site.run(3.0);
+    assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
 }

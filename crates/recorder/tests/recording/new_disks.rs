@@ -300,8 +300,7 @@ fn a_loss_that_shows_after_a_take_was_archived_outlasts_its_homes() {
 }
 
 #[test]
-fn a_take_fails_aloud_if_its_camera_came_back_to_other_homes_and_both_lose_their_disks()
-{
+fn a_take_fails_aloud_if_its_camera_came_back_to_other_homes_and_both_lose_their_disks() {
     let mut site = Site::new(4);
     site.run(3.0);
     site.without_camera(|site| site.run(130.0));
@@ -315,8 +314,7 @@ fn a_take_fails_aloud_if_its_camera_came_back_to_other_homes_and_both_lose_their
 }
 
 #[test]
-fn an_abandoned_take_is_whole_if_two_relays_that_were_not_its_homes_lose_their_disks()
- {
+fn an_abandoned_take_is_whole_if_two_relays_that_were_not_its_homes_lose_their_disks() {
     let mut site = Site::new(4);
     site.run(3.0);
     site.kill_camera();

@@ -41,31 +41,31 @@ fn no_three_relays_hide_a_take_in_silence_whichever_are_down_and_whichever_are_o
 
 #[test]
 fn both_holders_may_come_back_with_half_the_take() {
-        let mut site = Site::new(3);
-        site.run(3.0);
-        let half = backup(&site);
-        record(&mut site);
-        restore(&mut site, &half, &[0, 1]);
-        assert_eq!(site.verify().present, site.saved());
-        site.run(5.0);
-        assert_eq!((site.on_disk(0), site.on_disk(1)), (site.saved(), site.saved()));
+    let mut site = Site::new(3);
+    site.run(3.0);
+    let half = backup(&site);
+    record(&mut site);
+    restore(&mut site, &half, &[0, 1]);
+    assert_eq!(site.verify().present, site.saved());
+    site.run(5.0);
+    assert_eq!((site.on_disk(0), site.on_disk(1)), (site.saved(), site.saved()));
 }
 
 #[test]
 fn a_deleted_take_stays_deleted_though_every_disk_is_replaced_before_two_old_ones_return() {
-        let mut site = Site::new(6);
-        record(&mut site);
-        let before = backup(&site);
-        site.operate(Task::Delete, "").unwrap();
-        for relay in 0..6 {
-            site.wipe(relay);
-            site.start(relay);
-            site.run(10.0);
-        }
-        restore(&mut site, &before, &[0, 1]);
-        assert_eq!(site.listing().kept().count(), 0);
-        site.run(5.0);
-        assert!((0..6).all(|relay| site.on_disk(relay).is_empty()));
+    let mut site = Site::new(6);
+    record(&mut site);
+    let before = backup(&site);
+    site.operate(Task::Delete, "").unwrap();
+    for relay in 0..6 {
+        site.wipe(relay);
+        site.start(relay);
+        site.run(10.0);
+    }
+    restore(&mut site, &before, &[0, 1]);
+    assert_eq!(site.listing().kept().count(), 0);
+    site.run(5.0);
+    assert!((0..6).all(|relay| site.on_disk(relay).is_empty()));
 }
 
 #[test]
@@ -193,4 +193,3 @@ fn a_machine_that_goes_on_from_a_snapshot_of_its_memory_hides_no_take_whatever_i
         assert_missed_aloud(&mut site);
     }
 }
-

@@ -24,13 +24,17 @@ fn cut_in_mid_take(relays: usize, reach_catalog: bool) -> Site {
 
 #[test]
 fn relays_that_are_cut_off_neither_pass_off_their_part_as_the_whole_nor_end_the_take() {
-    for (relays, reach_catalog) in [3, 4, 5, 7].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+    for (relays, reach_catalog) in [3, 4, 5, 7].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut site = cut_in_mid_take(relays, reach_catalog);
         for wait_s in [0.0, 130.0] {
             site.run(wait_s);
             if reach_catalog {
                 let account = honest_read(&mut site);
-                assert!(account.present.end() + 100 < site.saved().end(), "it has heard of the rest");
+                assert!(
+                    account.present.end() + 100 < site.saved().end(),
+                    "it has heard of the rest"
+                );
                 assert!(!account.manifest.is_closed() && !account.is_whole(), "{relays} relays");
             } else {
                 assert!(matches!(site.operate(Task::Verify, ""), Err(AdminError::NoCatalog(_))));
@@ -143,7 +147,7 @@ fn two_old_disks_do_not_answer_for_a_relay_that_is_down() {
     site.run(10.0);
     site.start(2);
     for _ in 0..2 {
-assert_missed_aloud(&mut site);
+        assert_missed_aloud(&mut site);
         site.start(0);
     }
 }
@@ -193,7 +197,7 @@ fn an_old_disk_that_is_started_twice_does_not_answer_for_a_relay_that_is_down() 
     site.start(2);
     site.run(10.0);
     site.start(2);
-assert_missed_aloud(&mut site);
+    assert_missed_aloud(&mut site);
 }
 
 #[test]
@@ -256,4 +260,3 @@ fn one_relay_that_refuses_the_token_is_named_and_stops_no_read() {
     let listing = site.listing();
     assert!(listing.refused.contains_key(&RelayId(1)) && !listing.may_hide_takes());
 }
-

@@ -66,7 +66,7 @@ fn homes_that_come_from_backups_do_not_vouch_for_a_presumed_end() {
         site.start(relay);
     }
     site.run(10.0);
-assert_missed_aloud(&mut site);
+    assert_missed_aloud(&mut site);
 }
 
 #[test]
@@ -101,6 +101,6 @@ fn a_dead_cameras_archived_take_is_whole_after_its_homes_disks_are_replaced() {
             site.run(if is_in_turn { 15.0 } else { 0.0 });
         }
         site.run(15.0);
-assert_whole(&mut site);
+        assert_whole(&mut site);
     }
 }

@@ -25,7 +25,9 @@ fn both_homes_rolled_back() -> Site {
 #[test]
 fn a_take_fails_aloud_if_both_homes_have_booted_from_snapshots() {
     // When each reaches the catalog, and how long after the first the second boots.
-    for (met, lag) in [([0.0, 0.0], 0.0), ([0.0, 3.0], 0.0), ([0.0, 2.0], 30.0), ([200.0, 0.0], 0.0)] {
+    for (met, lag) in
+        [([0.0, 0.0], 0.0), ([0.0, 3.0], 0.0), ([0.0, 2.0], 30.0), ([200.0, 0.0], 0.0)]
+    {
         for does_second_reach_it in [true, false] {
             let mut site = both_homes_rolled_back();
             for home in [0, 1] {
@@ -111,8 +113,8 @@ fn no_power_cut_and_no_step_of_a_wall_clock_looks_like_a_rollback() {
         let mut site = Site::new(relays);
         for round in 0..3 {
             for relay in 0..relays {
- site.set_wall_clock(relay, 1_000_000 * ((step + relay + round) % 4) as u64);
-}
+                site.set_wall_clock(relay, 1_000_000 * ((step + relay + round) % 4) as u64);
+            }
             site.run(3.0 + 0.13 * step as f64);
             // Their last writes are never synced.
             site.relays.iter_mut().for_each(|relay| relay.disk_stuck = true);

@@ -1,7 +1,6 @@
 //! When the camera may count a frame as saved, and what it does while it cannot.
 
 use panorelay_client::camera::Output;
-use panorelay_client::camera::params::params;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::FrameSet;
 use panorelay_proto::units::Rate;
@@ -14,7 +13,7 @@ fn all(site: &Site) -> FrameSet {
 
 fn gave_up(site: &Site) -> FrameSet {
     let runs = site.outputs.iter().filter_map(|output| match output {
-        Output::GaveUp(frames) => Some(frames.clone()),
+        Output::GaveUp { frames, .. } => Some(frames.clone()),
         _ => None,
     });
     runs.flatten().collect()
@@ -62,11 +61,19 @@ fn a_new_holder_counts_only_once_it_has_the_ancestors_and_that_is_soon() {
     site.run(3.0);
     site.kill(1);
     site.set_homes(&[0, 2]);
-    let before = site.outputs.len();
-    while site.outputs.len() == before {
+    site.outputs.clear();
+    let saved_there = |output: &Output| match *output {
+        Output::Saved { frame, holders, .. } if holders.contains(&RelayId(2)) => {
+            Some((frame, holders))
+        }
+        _ => None,
+    };
+    let (frame, holders) = loop {
         site.run(0.01);
-    }
-    let Output::Saved { frame, holders, .. } = site.outputs[before] else { panic!("not a save") };
+        if let Some(first) = site.outputs.iter().find_map(saved_there) {
+            break first;
+        }
+    };
     assert_eq!(holders, [RelayId(0), RelayId(2)]);
     // Of three tracks with keyframes at different frames, one has a chain of at least this length.
     let ancestors = FrameSet::from(frame - KEYFRAME_EVERY / 2..frame + 1);
@@ -102,9 +109,11 @@ fn the_recording_catches_up_after_an_outage_of_the_uplink() {
 #[test]
 fn beyond_its_limit_the_camera_gives_frames_up_aloud_and_a_read_calls_them_never_saved() {
     let mut site = Site::new(2);
+    // Room for a minute: each frame has four units of 1,000 bytes, and their overhead.
+    site.uploader().limit_memory(60 * FPS * 4 * 1128);
     site.run(2.0);
     site.uplink = false;
-    site.run(params().max_unsaved.as_secs() - 1.0);
+    site.run(59.0);
     assert_eq!(gave_up(&site), FrameSet::default());
     site.run(10.0);
     site.uplink = true;
@@ -165,7 +174,7 @@ fn a_camera_that_reuses_a_takes_number_is_not_told_that_the_old_frames_are_its_o
 }
 
 #[test]
-fn no_frame_is_given_up_before_it_is_a_minute_old_even_after_the_take_has_ended() {
+fn no_frame_is_given_up_while_there_is_room_for_it_even_after_the_take_has_ended() {
     for filmed_s in [40, 150] {
         let mut site = Site::new(2);
         site.uplink = false;
@@ -174,11 +183,11 @@ fn no_frame_is_given_up_before_it_is_a_minute_old_even_after_the_take_has_ended(
             if second == filmed_s {
                 site.end_take();
             }
-            let old_enough = (second.max(60) - 60) * FPS;
-            let gave_up = gave_up(&site);
-            assert!(gave_up.end() as usize <= old_enough + 1, "{gave_up} after {second} s");
+            assert_eq!(gave_up(&site), FrameSet::default(), "after {second} s");
         }
-        assert_eq!(gave_up(&site), all(&site));
+        site.uplink = true;
+        site.run(20.0);
+        assert_eq!(site.saved(), all(&site));
     }
 }
 

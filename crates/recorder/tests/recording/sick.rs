@@ -1,7 +1,7 @@
 //! Saving while one relay of three is sick, by a camera that changes homes as it sees fit.
 
-use crate::site::{CAMERA, Site};
 use crate::checks::lists_all_that_is_saved;
+use crate::site::{CAMERA, Site};
 use crate::stopped::after_one_call_on_all_three;
 
 /// Relay 2 takes in next to no frames. The camera replaces a stuck home with the relay that is left,

@@ -44,14 +44,18 @@ impl Site {
     /// Starts a relay whose disk can read no take at first, and says so.
     pub fn start_unread(&mut self, relay: usize, unread: Unread) {
         let [named, _] = self.relays[relay].disk.boot();
-        self.start_with(relay, [named, DiskEvent::Reloaded(Vec::new(), unread), DiskEvent::Loaded(Vec::new())]);
+        self.start_with(
+            relay,
+            [named, DiskEvent::Reloaded(Vec::new(), unread), DiskEvent::Loaded(Vec::new())],
+        );
         self.give_list(relay, self.members.len());
     }
 
     fn start_with(&mut self, relay: usize, events: impl IntoIterator<Item = DiskEvent>) {
         self.kill(relay);
         let boot = self.next_serial();
-        let mut recorder = Recorder::new(self.now, &self.members[relay], self.authority.clone(), boot);
+        let mut recorder =
+            Recorder::new(self.now, &self.members[relay], self.authority.clone(), boot);
         recorder.set_egress(Rate::mbps(100.0));
         recorder.set_redundancy(self.redundancy);
         recorder.set_archive(self.archive_mode);

@@ -60,7 +60,7 @@ pub struct Relay {
 pub struct Site {
     pub now: Time,
     pub relays: Vec<Relay>,
-    /// All that the uploader has said.
+    /// All that the latest camera has said.
     pub outputs: Vec<Output>,
     /// Whether the camera makes frames, and whether its units reach its homes.
     pub filming: bool,
@@ -104,7 +104,7 @@ pub struct Site {
     paused: Option<(usize, Time, Vec<Flying>)>,
     pub members: Arc<[Member]>,
     authority: Arc<dyn Authority>,
-    redundancy: Redundancy,
+    pub redundancy: Redundancy,
     /// The last number that was given to a disk, a boot or an epoch.
     serial: u64,
     wires: Wires,
@@ -227,6 +227,7 @@ impl Site {
     /// A new camera, in place of the last.
     pub fn begin_call(&mut self, call: CallName, homes: &[usize]) {
         self.kill_camera();
+        self.outputs.clear();
         let (token, secret, record) = ("publish".into(), self.secret, RecordMode::Top);
         let config = Config { entries: Vec::new(), call, token, take: take(), secret, record };
         let uploader = self.uploader.insert(Uploader::new(self.now, &config));
@@ -304,7 +305,10 @@ impl Site {
 
     /// The take's manifest on a relay's disk.
     pub fn manifest_on(&self, relay: usize) -> Option<Manifest> {
-        self.takes_on(relay).into_iter().map(|(manifest, _)| manifest).find(|it| it.key() == self.key)
+        self.takes_on(relay)
+            .into_iter()
+            .map(|(manifest, _)| manifest)
+            .find(|it| it.key() == self.key)
     }
 
     fn next_serial(&mut self) -> u64 {
@@ -372,5 +376,4 @@ impl Site {
             self.step();
         }
     }
-
 }

@@ -5,7 +5,9 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{RecordedFrame, recorded_tracks};
 use panorelay_proto::unit::Level;
-use panorelay_reader::{Account, AdminClient, AdminError, Finding, Listing, Request, Task};
+use panorelay_reader::{
+    Account, AdminClient, AdminError, Finding, Listing, Request, Task, read_archive_alone,
+};
 use panorelay_recorder::RecorderStatus;
 
 use super::{OPERATOR, Site, take, unit};
@@ -28,10 +30,14 @@ impl Site {
     }
 
     fn begin_request(&mut self, call: CallName, task: Task, token: &str) {
-        let is_up = |&relay: &usize| self.relays[relay].recorder.is_some() && self.reaches(OPERATOR, relay);
+        let is_up =
+            |&relay: &usize| self.relays[relay].recorder.is_some() && self.reaches(OPERATOR, relay);
         let addresses = self.members.iter().map(|member| member.recorder());
         let entries = addresses.filter(|it| is_up(&it.port().into())).take(1).collect();
-        let request = Request { camera: self.camera, ..Request::new(entries, token.into(), Some(call), task) };
+        let request = Request {
+            camera: self.camera,
+            ..Request::new(entries, token.into(), Some(call), task)
+        };
         self.operator = Some(AdminClient::new(self.now, request));
     }
 
@@ -68,6 +74,20 @@ impl Site {
             }
         }
         account.expect("the take is known")
+    }
+
+    /// Reads the call from the archive, with no relay.
+    pub fn read_archive_alone(&self) -> Vec<Finding> {
+        let request = Request::new(Vec::new(), String::new(), None, Task::Fetch);
+        let request = Request { camera: self.camera, ..request };
+        let mut findings = Vec::new();
+        let read = |key: &_, frame| self.archive.frame(key, frame).cloned();
+        let keep = |finding| {
+            findings.push(finding);
+            Ok::<_, ()>(())
+        };
+        read_archive_alone(self.archive.takes(Some(&self.key.call)), &request, read, keep).unwrap();
+        findings
     }
 
     /// The listing of the call.

@@ -63,7 +63,10 @@ impl Site {
         // The store answers one step after it is asked.
         for request in Vec::from_iter(recorder.store_requests()) {
             let reply = match self.catalog_down || relay.catalog_down {
-                true => Reply { id: request.id, result: Err(StoreError::Unavailable("it is down".into())) },
+                true => Reply {
+                    id: request.id,
+                    result: Err(StoreError::Unavailable("it is down".into())),
+                },
                 false => self.store.answer(&request),
             };
             recorder.on_store(now, reply, net);
@@ -71,7 +74,8 @@ impl Site {
         if recorder.deadline() <= now {
             recorder.wake(now, net);
         }
-        let mut requests = if relay.disk_stuck { vec![] } else { recorder.disk_requests().collect() };
+        let mut requests =
+            if relay.disk_stuck { vec![] } else { recorder.disk_requests().collect() };
         requests.retain(|request| !relay.syncs_stuck || !matches!(request, DiskRequest::Sync));
         for event in requests.into_iter().filter_map(|request| relay.disk.serve(request)) {
             recorder.on_disk(now, event, net);
@@ -144,5 +148,4 @@ impl Site {
         uploader.wake(self.now, self.wires.of(CAMERA));
         self.outputs.extend(uploader.outputs());
     }
-
 }

@@ -72,4 +72,3 @@ impl Wires {
         self.ends.retain(|_, owner| *owner != node);
     }
 }
-

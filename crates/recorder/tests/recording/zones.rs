@@ -1,0 +1,110 @@
+//! Copies are spread over zones, and stay in their region.
+
+use std::collections::BTreeSet;
+
+use panorelay_proto::member::Member;
+use panorelay_recorder::Redundancy;
+
+use crate::checks::assert_whole;
+use crate::site::Site;
+
+fn placed(relays: usize, redundancy: Redundancy, place: impl Fn(&mut Member)) -> Site {
+    Site::prepared(relays, |site| {
+        let mut members = site.members.to_vec();
+        members.iter_mut().for_each(place);
+        (site.members, site.redundancy) = (members.into(), redundancy);
+    })
+}
+
+/// A relay's zone is its number modulo three.
+fn in_three_zones(relays: usize, redundancy: Redundancy) -> Site {
+    placed(relays, redundancy, |member| member.zone = (member.id.0 % 3).to_string())
+}
+
+fn holders(site: &Site) -> Vec<usize> {
+    (0..site.relays.len()).filter(|&relay| site.on_disk(relay).covers(&site.saved())).collect()
+}
+
+fn zone(site: &Site, zone: usize) -> impl Iterator<Item = usize> + use<> {
+    (zone..site.relays.len()).step_by(3)
+}
+
+#[test]
+fn the_three_copies_are_in_three_zones() {
+    let mut site = in_three_zones(12, Redundancy::Three);
+    for call in 0..11 {
+        site.begin_call(format!("call-{call}").parse().unwrap(), &[call, call + 1]);
+        site.record(1.0);
+        let holders = holders(&site);
+        let zones = BTreeSet::from_iter(holders.iter().map(|relay| relay % 3));
+        assert_eq!((holders.len(), zones.len()), (3, 3));
+    }
+}
+
+#[test]
+fn frames_that_were_saved_in_one_zone_get_a_second_and_the_status_is_not_clean_before() {
+    for redundancy in [Redundancy::Two, Redundancy::Three] {
+        let mut site = in_three_zones(12, redundancy);
+        zone(&site, 1).chain(zone(&site, 2)).for_each(|relay| site.kill(relay));
+        site.set_homes(&[0, 3]);
+        site.record(10.0);
+        site.run(30.0);
+        assert!(holders(&site).iter().all(|relay| relay % 3 == 0));
+        zone(&site, 1).for_each(|relay| site.start(relay));
+        let began = site.now;
+        while !site.is_status_clean() {
+            assert!((site.now - began).as_secs() < 10.0, "the spread is not restored");
+            site.run(0.01);
+        }
+        zone(&site, 0).for_each(|relay| site.wipe(relay));
+        assert_whole(&mut site);
+    }
+}
+
+#[test]
+fn the_spread_is_restored_without_the_catalog() {
+    let mut site = in_three_zones(9, Redundancy::Three);
+    zone(&site, 1).chain(zone(&site, 2)).for_each(|relay| site.kill(relay));
+    site.set_homes(&[0, 3]);
+    site.record(20.0);
+    site.catalog_down = true;
+    site.run(30.0);
+    site.start(7);
+    site.run(10.0);
+    assert_eq!(holders(&site), [0, 3, 6, 7]);
+}
+
+#[test]
+fn the_loss_of_a_large_zone_is_repaired_within_ten_seconds() {
+    for is_catalog_down in [false, true] {
+        let mut site = in_three_zones(60, Redundancy::Three);
+        site.record(3.0);
+        site.run(30.0);
+        site.catalog_down = is_catalog_down;
+        zone(&site, 1).for_each(|relay| site.wipe(relay));
+        site.run(10.0);
+        assert_eq!(holders(&site).len(), 3, "{is_catalog_down}");
+    }
+}
+
+#[test]
+fn no_copy_leaves_its_region_in_a_repair_or_a_drain() {
+    let mut site =
+        placed(12, Redundancy::Three, |member| member.region = (member.id.0 / 4).to_string());
+    for call in 0..8 {
+        site.begin_call(format!("call-{call}").parse().unwrap(), &[0, 1]);
+        site.record(1.0);
+    }
+    site.wipe(0);
+    site.hand_over(1);
+    site.run(20.0);
+    assert_eq!(holders(&site), [1, 2, 3]);
+    assert!((4..12).all(|relay| site.takes_on(relay).is_empty()));
+}
+
+#[test]
+fn relays_that_are_each_alone_in_a_region_still_make_three_copies() {
+    let mut site = placed(3, Redundancy::Three, |member| member.region = member.id.to_string());
+    site.record(3.0);
+    assert_eq!(holders(&site), [0, 1, 2]);
+}
