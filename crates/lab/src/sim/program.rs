@@ -25,6 +25,8 @@ pub enum Input {
     Members(Arc<[Member]>),
     /// The relay is to hand over its work.
     Drain,
+    /// Its shards have done so, and its recorder is to do the same.
+    HandOver,
     /// From a shard, for the recorder.
     Record(CallName, Option<CameraId>, Arc<Unit>),
     /// From the archive, for the recorder.
@@ -71,6 +73,10 @@ impl Program {
             }
             (Role::Recorder(it), Input::Archive(event)) => {
                 it.recorder.on_archive(now, event, net);
+                it.queue_requests(now);
+            }
+            (Role::Recorder(it), Input::HandOver) => {
+                it.has_handed_over = it.recorder.hand_over(now, net).is_over;
                 it.queue_requests(now);
             }
             (Role::Recorder(it), Input::Store(reply)) => {
@@ -128,7 +134,7 @@ impl Program {
     pub fn is_drained(&self) -> bool {
         match &self.role {
             Role::Shard(shard) => shard.is_drained(),
-            Role::Recorder(it) => it.recorder.is_drained(),
+            Role::Recorder(it) => it.has_handed_over,
         }
     }
 

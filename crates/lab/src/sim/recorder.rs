@@ -52,6 +52,8 @@ pub struct Recording {
     pub recorder: Recorder,
     /// Its disk.
     pub drive: Drive,
+    /// Whether it drains, and has no reason left to stay.
+    pub has_handed_over: bool,
     booted: bool,
     /// Reads, and everything else, each with the time at which it will be done.
     queues: [VecDeque<(Time, DiskRequest)>; 2],
@@ -61,7 +63,14 @@ pub struct Recording {
 impl Recording {
     /// A recorder that has just started.
     pub fn new(recorder: Recorder, drive: Drive, rng: Rng) -> Self {
-        Self { recorder, drive, booted: false, queues: Default::default(), rng }
+        Self {
+            recorder,
+            drive,
+            has_handed_over: false,
+            booted: false,
+            queues: Default::default(),
+            rng,
+        }
     }
 
     /// Hands the disk whatever the recorder has for it.

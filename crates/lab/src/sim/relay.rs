@@ -282,8 +282,12 @@ impl Relay {
             self.threads.iter_mut().for_each(|it| it.host.machine.sync_egress(now + STEP));
         }
         let drained = |thread: &Thread| thread.host.machine.is_drained();
-        if self.state == State::Draining && self.threads.iter().all(drained) {
-            self.kill();
+        let (recorder, shards) = self.threads.split_last_mut().expect("a relay has a recorder");
+        if self.state == State::Draining && shards.iter().all(drained) {
+            match drained(recorder) {
+                true => self.kill(),
+                false => recorder.inputs.push(Input::HandOver),
+            }
         }
     }
 
