@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::recording::{Key, Manifest};
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_store::Op;
 
 use crate::interface::{CatalogError, Listing, QueryId, Scope};
@@ -19,7 +19,7 @@ use crate::view::View;
 #[derive(Clone, Debug)]
 enum Purpose {
     Listing { is_of_all: bool, fails_at: Time },
-    Rank { key: Key, began: Time, began_ms: Option<u64>, least: u64 },
+    Rank { key: Key, began: Time, length: TimeDelta, least: u64 },
 }
 
 #[derive(Clone, Debug)]
@@ -48,9 +48,9 @@ impl Queries {
     }
 
     pub fn rank(&mut self, now: Time, id: QueryId, manifest: &Manifest, began: Time) {
-        let (key, began_ms) = (manifest.key(), manifest.began_ms);
+        let (key, length) = (manifest.key(), rank::length(manifest));
         let lookup = Lookup::new(&Scope::Call(key.call.clone()), None, MAX_PAGE);
-        let purpose = Purpose::Rank { least: key.take.0, key, began, began_ms };
+        let purpose = Purpose::Rank { least: key.take.0, key, began, length };
         self.0.insert(id, Query { purpose, lookup, due: now });
     }
 
@@ -109,13 +109,13 @@ impl Query {
                 let epoch = epoch.ok_or_else(|| view.rebuilding())?;
                 Ok(page?.map(|page| Answer::Listed(listing(page, *is_of_all, &epoch, view))))
             }
-            Purpose::Rank { key, began, began_ms, least } => {
+            Purpose::Rank { key, began, length, least } => {
                 // Another relay's damaged progress must not keep this take from being saved.
                 let Ok(page) = page else { return Ok(Some(Answer::Ranked(key.clone(), *least))) };
                 let Some(Page { items, next, .. }) = page else { return Ok(None) };
                 for other in items.iter().filter(|it| it.key != *key && !it.record.deleted) {
                     let other = other.record.manifest(&other.key);
-                    *least = rank::least_beside(&other, now - *began, *began_ms).max(*least);
+                    *least = rank::least_beside(&other, now - *began, *length).max(*least);
                 }
                 self.lookup = Lookup::new(&Scope::Call(key.call.clone()), next.as_ref(), MAX_PAGE);
                 Ok(next.is_none().then(|| Answer::Ranked(key.clone(), *least)))

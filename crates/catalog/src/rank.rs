@@ -6,12 +6,15 @@
 use panorelay_proto::recording::Manifest;
 use panorelay_proto::units::TimeDelta;
 
-/// The least rank that a new take may have beside `other`, given its age and when its homes say that it
-/// began.
-pub fn least_beside(other: &Manifest, age: TimeDelta, began_ms: Option<u64>) -> u64 {
-    let rank = other.rank.unwrap_or(other.take.id.0);
-    let length_ms = (f64::from(other.saved.end()) * 1e3 / other.take.fps) as u64;
-    let by_length = rank.saturating_add(length_ms).saturating_sub(age.as_ms() as u64);
-    let began_later = other.began_ms.is_some() && other.began_ms < began_ms;
-    if began_later { by_length.max(rank.saturating_add(1)) } else { by_length }
+/// How long a take has run, by its saved frames.
+pub fn length(manifest: &Manifest) -> TimeDelta {
+    TimeDelta::secs(f64::from(manifest.saved.end()) / manifest.take.fps)
+}
+
+/// The least rank that a new take of some age and length may have beside `other`.
+pub fn least_beside(other: &Manifest, age: TimeDelta, own_length: TimeDelta) -> u64 {
+    // Had the other begun later, both would have had to run within the new take's age.
+    let came_before = length(other) + own_length > age;
+    let lead_ms = ((length(other) - age).as_ms() as u64).max(1);
+    if came_before { other.rank.unwrap_or(other.take.id.0).saturating_add(lead_ms) } else { 0 }
 }

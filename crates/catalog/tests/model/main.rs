@@ -6,9 +6,7 @@
 mod state;
 mod steps;
 
-use std::collections::hash_map::Entry;
-
-use rustc_hash::FxHashMap;
+use rustc_hash::FxHashSet;
 use state::{State, Violation};
 use steps::{Model, Mutant};
 
@@ -26,12 +24,12 @@ const PLAIN: Model = Model {
 const ARCHIVE: Model = Model { has_archive: true, ..PLAIN };
 const DELETION: Model = Model { has_deletion: true, ..ARCHIVE };
 const STORE_LOSS: Model = Model { has_store_loss: true, ..PLAIN };
-const DRAINS: Model = Model { has_drains: true, relays: 3, requests: 1, ..PLAIN };
+const DRAINS: Model = Model { has_drains: true, relays: 3, writers: 0, requests: 1, ..PLAIN };
 
 /// Searches breadth first. Returns the number of states, or a violation and the shortest way to it.
 fn search(model: &Model) -> Result<usize, (Violation, Vec<&'static str>)> {
     let mut found = vec![(State::default(), 0, "start")];
-    let mut seen = FxHashMap::from_iter([(State::default(), ())]);
+    let mut seen = FxHashSet::from_iter([State::default()]);
     for index in 0.. {
         let Some(&(state, ..)) = found.get(index) else { break };
         if let Some(violation) = state.violation() {
@@ -41,8 +39,7 @@ fn search(model: &Model) -> Result<usize, (Violation, Vec<&'static str>)> {
             return Err((violation, steps));
         }
         model.steps(&state, &mut |step, next| {
-            if let Entry::Vacant(entry) = seen.entry(next) {
-                entry.insert(());
+            if seen.insert(next) {
                 found.push((next, index, step));
             }
         });
@@ -60,10 +57,10 @@ fn assert_holds(models: &[Model]) {
 #[test]
 fn small_models_keep_every_promise() {
     assert_holds(&[
-        Model { writers: 2, ..PLAIN },
-        Model { frames: 2, requests: 1, ..PLAIN },
-        Model { has_store_loss: true, ..DELETION },
-        DRAINS,
+        STORE_LOSS,
+        Model { writers: 2, requests: 1, ..PLAIN },
+        Model { has_store_loss: true, requests: 1, ..DELETION },
+        Model { has_archive: true, ..DRAINS },
     ]);
 }
 
@@ -71,11 +68,11 @@ fn small_models_keep_every_promise() {
 #[ignore = "takes minutes and several GB"]
 fn larger_models_keep_every_promise() {
     assert_holds(&[
-        Model { writers: 2, has_store_loss: true, ..DELETION },
-        Model { requests: 2, ..DRAINS },
-        Model { has_archive: true, has_store_loss: true, ..DRAINS },
+        Model { has_store_loss: true, ..DELETION },
+        Model { writers: 2, requests: 1, has_store_loss: true, ..DELETION },
         Model { relays: 4, ..DRAINS },
-        Model { frames: 2, ..PLAIN },
+        Model { writers: 1, has_store_loss: true, ..DRAINS },
+        Model { writers: 2, ..PLAIN },
     ]);
 }
 

@@ -29,6 +29,8 @@ pub enum DiskState {
     #[default]
     Open,
     Closed,
+    /// It has been told that it may go.
+    Drained,
     /// It was lost, or switched off for good after a drain.
     Gone,
 }

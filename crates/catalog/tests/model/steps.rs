@@ -183,7 +183,9 @@ impl Steps<'_> {
         }
         let counts = |&other: &usize| match state.disks[other].state {
             DiskState::Open => true,
-            DiskState::Closed => other != relay && model.is(DrainCountsClosedDisks),
+            DiskState::Closed | DiskState::Drained => {
+                other != relay && model.is(DrainCountsClosedDisks)
+            }
             DiskState::Gone => false,
         };
         let listed =
@@ -195,6 +197,9 @@ impl Steps<'_> {
             && !state.is_rebuilding
             && disk.frames & !safe & !skipped == 0
         {
+            self.step("end the drain", |next| next.disks[relay].state = DiskState::Drained);
+        }
+        if disk.state == DiskState::Drained {
             self.step("go for good", |next| next.disks[relay] = gone(disk));
         }
     }
