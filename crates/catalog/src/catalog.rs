@@ -176,6 +176,11 @@ impl Catalog {
         own.is_some_and(|own| own.boot == self.config.seed)
     }
 
+    /// The number of the last epoch that the relay has seen. Every rebuild changes it.
+    pub fn epoch(&self) -> Option<u64> {
+        self.view.memory.position.epoch
+    }
+
     /// Whether the store answered the relay's last transaction.
     pub fn is_reachable(&self) -> bool {
         self.schedule.is_reachable
