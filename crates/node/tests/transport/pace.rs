@@ -64,8 +64,9 @@ fn a_flood_of_short_messages_delays_no_other_call_nor_its_camera_nor_a_relay() {
 
 #[test]
 fn a_reader_may_ask_for_ten_thousand_frames_a_second() {
-    let (mut world, key) = (server(), Key { call: "hall".parse().unwrap(), take: TakeId(1 << 40) });
-    let ask = RecorderMessage::Read { key, frame: 100_000, archived: false, digest: false, apart: None }.into();
+    let (mut world, key) =
+        (server(), Key { call: "hall".parse().unwrap(), take: TakeId(1 << 40), camera: None });
+    let ask = RecorderMessage::Read { key, frame: 100_000, archived: false, digest: false }.into();
     flood(&mut world, (Right::Read, "hall"), &ask, 30_000);
     world.run(SECOND * 3.0);
     assert_eq!(read(&world, &ask), 30_000);
