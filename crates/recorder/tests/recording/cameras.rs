@@ -113,7 +113,12 @@ fn one_message_from_another_camera_cannot_spoil_a_take() {
             RecorderHello::new("publish".into(), Right::Publish, Some(site.key.call.clone()));
         let notes = [
             RecorderMessage::Hello(RecorderHello { secret, ..hello }),
-            RecorderMessage::Save { manifest, from: 0, levels: Levels::new(RecordMode::Top) },
+            RecorderMessage::Save {
+                manifest,
+                from: 0,
+                levels: Levels::new(RecordMode::Top),
+                age_ms: None,
+            },
         ];
         (0..8).for_each(|relay| site.pester(relay, 1, &notes));
         site.run(5.0);
@@ -241,7 +246,12 @@ fn a_take_that_a_camera_makes_up_fails_no_read_of_its_call() {
     manifest.saved = (0..100).into();
     manifest.close(100);
     let hello = RecorderHello::new(String::new(), Right::Publish, Some(site.key.call.clone()));
-    let save = RecorderMessage::Save { manifest, from: 0, levels: Levels::new(RecordMode::Top) };
+    let save = RecorderMessage::Save {
+        manifest,
+        from: 0,
+        levels: Levels::new(RecordMode::Top),
+        age_ms: None,
+    };
     site.pester(0, 1, &[RecorderMessage::Hello(hello), save]);
     site.run(3.0);
     let findings = site.operate(Task::Fetch, "").unwrap().into_iter();

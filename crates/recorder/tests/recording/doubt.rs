@@ -175,7 +175,7 @@ fn reopened(is_archive_down: bool) -> Site {
     site.run(9.0);
     site.without_camera(|site| site.run(140.0));
     let ended = site.archive.frames(&site.key).end();
-    assert!(site.archive.takes(None).manifests[0].is_closed() && site.verify().is_whole());
+    assert!(site.archive.manifest(&site.key).unwrap().is_closed() && site.verify().is_whole());
     site.archive_down = is_archive_down;
     while site.saved().end() <= ended {
         site.run(0.1);
@@ -189,7 +189,7 @@ fn reopened(is_archive_down: bool) -> Site {
 fn the_archive_alone_does_not_pass_a_reopened_take_for_whole() {
     let mut site = reopened(false);
     assert!(!is_whole_in_archive_alone(&site));
-    assert!(!site.archive.takes(None).manifests[0].is_closed());
+    assert!(!site.archive.manifest(&site.key).unwrap().is_closed());
     site.finish();
     site.run(15.0);
     assert!(is_whole_in_archive_alone(&site));
@@ -202,7 +202,7 @@ fn an_archive_that_was_down_when_a_take_was_reopened_does_not_vouch_for_its_old_
 
 /// Leaves in the archive what an earlier release would have.
 fn unmark_end(site: &mut Site) {
-    let mut manifest = site.archive.takes(None).manifests.remove(0);
+    let mut manifest = site.archive.manifest(&site.key).unwrap();
     manifest.presumed_end = None;
     let frames = 0..manifest.settled;
     let mut disk = MemoryDisk::new(Default::default());
@@ -248,7 +248,7 @@ fn an_end_that_a_camera_gave_after_frames_that_it_gave_up_is_believed() {
     site.end_take();
     site.uploader().limit_memory(0);
     site.run(90.0);
-    assert!(site.archive.takes(None).manifests[0].ends_unsaved());
+    assert!(site.archive.manifest(&site.key).unwrap().ends_unsaved());
     assert!(is_whole_in_archive_alone(&site));
 }
 

@@ -1,6 +1,5 @@
 //! While the catalog is out of reach or lost, all goes on but confirming and reading.
 
-use panorelay_proto::recording::FrameSet;
 use panorelay_reader::{Finding, Task};
 use panorelay_store::MemoryStore;
 

@@ -3,7 +3,7 @@
 use panorelay_catalog::admin::{Overview, took_effect};
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{RecordedFrame, recorded_tracks};
+use panorelay_proto::recording::{ListRequest, ListSource, RecordedFrame, recorded_tracks};
 use panorelay_proto::unit::Level;
 use panorelay_reader::{
     Account, AdminClient, AdminError, Finding, Listing, Request, Task, read_archive_alone,
@@ -86,7 +86,9 @@ impl Site {
             findings.push(finding);
             Ok::<_, ()>(())
         };
-        read_archive_alone(self.archive.takes(Some(&self.key.call)), &request, read, keep).unwrap();
+        let takes =
+            self.archive.takes(&ListRequest::new(ListSource::Archive, Some(self.key.call.clone())));
+        read_archive_alone(takes, &request, read, keep).unwrap();
         findings
     }
 
