@@ -10,6 +10,11 @@
 set -uo pipefail
 cd "$(dirname "$0")/.."
 
+# Cameras that tests kill leave spools behind, which do not belong in the user's home.
+XDG_STATE_HOME=$(mktemp -d)
+export XDG_STATE_HOME
+trap 'rm -rf "$XDG_STATE_HOME"' EXIT
+
 virtual_time='package(/^panorelay-(proto|cc|client|relay|recorder|wasm|lab)$/)'
 bench='binary_id(panorelay::bench)'
 long_simulations='package(panorelay-lab) & (test(/^chaos::/) | (kind(test) - binary(rate_control)))'
