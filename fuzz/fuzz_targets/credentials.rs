@@ -38,7 +38,7 @@ libfuzzer_sys::fuzz_target!(|splices: Vec<Splice>| {
         assert!(keys.check(&token, &call, Right::Peer).is_err());
     }
 
-    let pass = Pass::new(&keys, ViewerId(7), Terms { inside_ms: 1, ..Terms::default() });
+    let pass = Pass::new(&keys, ViewerId(7), Terms { has_arrived: true, ..Terms::default() });
     let Ticket(genuine) = Ticket::issue(&keys, &call, "token", &pass);
     let forged = Ticket(altered(&genuine, &splices));
     let admitted = forged.check(&keys, &call, "token").is_some();

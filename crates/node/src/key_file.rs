@@ -1,8 +1,12 @@
 //! The lines of a key file. People edit it by hand, and whatever passes for a key can sign any
 //! token, so a line that might be a slip is an error.
 
+use panorelay_proto::access::Withdrawal;
+
 /// What starts a line of the key file that revokes a token.
 pub const REVOKED: &str = "revoked ";
+/// What starts a line that lets a token admit nobody new, and leaves those who are in.
+pub const REPLACED: &str = "replaced ";
 /// A key should be as long as the hash, says RFC 7518.
 pub const MIN_KEY_BYTES: usize = 32;
 /// HS256's signature, in base64url.
@@ -11,26 +15,31 @@ const SIGNATURE_LEN: usize = 43;
 /// A line that is neither empty nor a comment.
 pub enum Line<'a> {
     Key,
-    Revoked(&'a str),
+    Withdrawn(&'a str, Withdrawal),
 }
 
 /// Reads a trimmed line. The error follows "line 3", and never quotes it.
 pub fn read_line(line: &str) -> Result<Line<'_>, &'static str> {
-    if let Some(token) = line.strip_prefix(REVOKED).map(str::trim) {
-        return match is_token(token) {
-            true => Ok(Line::Revoked(token)),
-            false => Err("must have one whole token after `revoked`, and nothing else"),
-        };
+    for (word, how) in [(REVOKED, Withdrawal::Revoked), (REPLACED, Withdrawal::Replaced)] {
+        if let Some(token) = line.strip_prefix(word).map(str::trim) {
+            return match is_token(token) {
+                true => Ok(Line::Withdrawn(token, how)),
+                false => {
+                    Err("must have one whole token after `revoked` or `replaced`, and nothing else")
+                }
+            };
+        }
     }
     let is_plain = line.bytes().all(|byte| byte.is_ascii_graphic() && byte != b'.');
     // Each of the first two parts of a token starts with `{"` in base64.
     let is_slip = line.starts_with("eyJ")
-        || line.to_ascii_lowercase().starts_with("revok")
+        || ["revok", "replaced"].iter().any(|word| line.to_ascii_lowercase().starts_with(word))
         || is_stream_key(line);
     if line.len() < MIN_KEY_BYTES {
         Err("is shorter than 32 characters")
     } else if !is_plain || is_slip {
-        Err("is neither `revoked TOKEN` nor a key, which is ASCII without a space or a full stop")
+        Err("is neither `revoked TOKEN`, `replaced TOKEN` nor a key, \
+             which is ASCII without a space or a full stop")
     } else {
         Ok(Line::Key)
     }
@@ -74,7 +83,7 @@ mod tests {
             format!("revoked \"{token}\""),
             format!("revoked {token} {token}"),
             format!("revoked https://relay.example.com/?call=hall#token={token}"),
-            format!("revoked {token} # Mallory left on 3.1."),
+            format!("replaced: {token}"),
             "this is a remark that lacks its number sign".into(),
             "third-floor-east-7k3m-9xq2-4hd8-tw5c".into(),
         ];
@@ -89,6 +98,7 @@ mod tests {
             "q0v+8rZ/1yUuP3m2Yc9hT7kLw5sJd4XbN6aGf0eRi1o=",
             "0b7e2f1c-9a44-4c1e-8d53-6f2a7c90be11",
         ];
+        Keys::parse(&format!("{key} # since May\nrevoked {token} # Mallory left on 3.1.")).unwrap();
         Keys::parse(&format!("{key}\r\n  revoked  {token} \r\n{}", others.join("\n"))).unwrap();
     }
 }

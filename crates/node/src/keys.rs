@@ -2,29 +2,31 @@
 //!
 //! A token is a JWT signed with HS256. Every key verifies and the first signs, so a key can be
 //! replaced without a moment at which two relays disagree. A line `revoked TOKEN` among the keys
-//! stops that token from admitting anyone.
+//! puts that token's bearers out, and `replaced TOKEN` only stops it from admitting anyone new.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 use std::time::{Duration, SystemTime};
-use std::{fmt, fs, thread};
+use std::{fmt, thread};
 
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
-use panorelay_proto::access::{Authority, Right, Secret, Withdrawal};
+use panorelay_proto::access::{Authority, EXPIRED, Right, Secret, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::room::Role;
 use serde::{Deserialize, Serialize};
 
-pub use crate::key_file::REVOKED;
 use crate::key_file::{self, Line, MIN_KEY_BYTES};
+pub use crate::key_file::{REPLACED, REVOKED};
+use crate::typed_file;
 
 /// What a token names in place of a call, to be good for all of them.
 pub const EVERY_CALL: &str = "*";
 /// How often the file is polled. Unlike a signal, polling also works where files are swapped under
-/// a container.
-pub const READ_EVERY: Duration = Duration::from_secs(1);
+/// a container. It leaves time to put a revoked token's bearers out within a second.
+pub const READ_EVERY: Duration = Duration::from_millis(250);
 /// A bad token costs a shard one hash for each.
 const MAX_KEYS: usize = 8;
 /// A relay's token is used at once, but relays' clocks may differ by minutes.
@@ -36,13 +38,17 @@ const PEER_TOKEN_LIFE: Duration = Duration::from_secs(600);
 pub struct KeysError(PathBuf, String);
 
 /// The keys of a cluster, which can be replaced while it runs.
-pub struct Keys(RwLock<KeyFile>);
+pub struct Keys {
+    file: RwLock<KeyFile>,
+    /// Counts the changes of the file.
+    generation: AtomicU64,
+}
 
 #[derive(PartialEq)]
 struct KeyFile {
     keys: Vec<Key>,
-    /// The [`signed_part`] of each revoked token.
-    revoked: BTreeSet<String>,
+    /// The [`signed_part`] of each token that is revoked or replaced.
+    withdrawn: BTreeMap<String, Withdrawal>,
 }
 
 /// A token without its signature. Unlike that, it cannot be spelt in another way that is valid.
@@ -109,18 +115,19 @@ impl Keys {
 
     /// Reads a file of keys.
     pub fn load(path: &Path) -> Result<Self, KeysError> {
-        let text = fs::read_to_string(path).map_err(|why| why.to_string());
+        let text = typed_file::read(path).map_err(|why| why.to_string());
         text.and_then(|text| Self::parse(&text)).map_err(|why| KeysError(path.into(), why))
     }
 
-    /// Reads one key from each line that is not empty and does not start with `#` or [`REVOKED`].
+    /// Reads one key from each line that is no remark, and starts with neither [`REVOKED`] nor [`REPLACED`].
     pub fn parse(text: &str) -> Result<Self, String> {
-        let lines = (1..).zip(text.lines().map(str::trim));
-        let (mut keys, mut revoked) = (Vec::new(), BTreeSet::new());
-        for (number, line) in lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#')) {
+        let (mut keys, mut withdrawn) = (Vec::new(), BTreeMap::new());
+        for (number, line) in typed_file::lines(text) {
+            let line = typed_file::without_comment(line);
             let read = key_file::read_line(line).map_err(|why| format!("line {number} {why}"))?;
-            if let Line::Revoked(token) = read {
-                revoked.insert(signed_part(token).to_owned());
+            if let Line::Withdrawn(token, how) = read {
+                let stands = withdrawn.entry(signed_part(token).to_owned()).or_insert(how);
+                *stands = if how == Withdrawal::Revoked { how } else { *stands };
                 continue;
             }
             let peers = blake3::derive_key("panorelay 1 peer tokens", line.as_bytes());
@@ -128,7 +135,9 @@ impl Keys {
             keys.push(Key { text: line.into(), peers, tickets });
         }
         match keys.len() {
-            1..=MAX_KEYS => Ok(Self(RwLock::new(KeyFile { keys, revoked }))),
+            1..=MAX_KEYS => {
+                Ok(Self { file: RwLock::new(KeyFile { keys, withdrawn }), generation: 0.into() })
+            }
             _ => Err(format!("expected 1 to {MAX_KEYS} keys, as `panorelay key` makes them")),
         }
     }
@@ -160,9 +169,11 @@ impl Keys {
 
     /// Uses other keys from now on. Returns whether they differ.
     pub fn replace(&self, other: Self) -> bool {
-        let other = other.0.into_inner().unwrap_or_else(PoisonError::into_inner);
-        let mut keys = self.0.write().unwrap_or_else(PoisonError::into_inner);
-        std::mem::replace(&mut *keys, other) != *keys
+        let other = other.file.into_inner().unwrap_or_else(PoisonError::into_inner);
+        let mut keys = self.file.write().unwrap_or_else(PoisonError::into_inner);
+        let differs = std::mem::replace(&mut *keys, other) != *keys;
+        self.generation.fetch_add(differs.into(), Ordering::SeqCst);
+        differs
     }
 
     /// A token that gives rights in one call, or in [`EVERY_CALL`].
@@ -195,10 +206,9 @@ impl Keys {
         self.sign(&Claims { call, right: Rights::One(right), exp, viewer: None, jti }, right)
     }
 
-    /// Whether a link's token is signed by a key and not revoked, though it may have expired.
+    /// Whether a link's token is signed by a key and not withdrawn, though it may have expired.
     pub fn stands_by(&self, token: &str) -> bool {
-        let is_revoked = self.file().revoked.contains(signed_part(token));
-        !is_revoked && self.decode(token, Right::Watch, false).is_ok()
+        self.withdrawal(token, Right::Watch).is_none()
     }
 
     fn sign(&self, claims: &Claims, signed_as: Right) -> String {
@@ -222,11 +232,11 @@ impl Keys {
         }
     }
 
-    fn claims(&self, token: &str, right: Right) -> Result<Claims, &'static str> {
-        if self.file().revoked.contains(signed_part(token)) {
-            return Err("the token has been revoked");
+    fn claims(&self, token: &str, right: Right) -> Result<Claims, String> {
+        if let Some(withdrawal) = self.file().withdrawn.get(signed_part(token)) {
+            return Err(withdrawal.to_string());
         }
-        self.decode(token, right, true)
+        Ok(self.decode(token, right, true)?)
     }
 
     fn decode(
@@ -250,7 +260,7 @@ impl Keys {
             };
             return Err(match error.kind() {
                 ErrorKind::InvalidSignature => continue,
-                ErrorKind::ExpiredSignature => "the token has expired",
+                ErrorKind::ExpiredSignature => EXPIRED,
                 ErrorKind::ImmatureSignature => "the token is not valid yet",
                 _ => "the token is not a JWT signed with HS256 that has call, right and exp",
             });
@@ -259,7 +269,7 @@ impl Keys {
     }
 
     fn file(&self) -> RwLockReadGuard<'_, KeyFile> {
-        self.0.read().unwrap_or_else(PoisonError::into_inner)
+        self.file.read().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -275,10 +285,14 @@ impl Authority for Keys {
     }
 
     fn withdrawal(&self, token: &str, right: Right) -> Option<Withdrawal> {
-        if self.file().revoked.contains(signed_part(token)) {
-            return Some(Withdrawal::Revoked);
+        if let Some(&withdrawal) = self.file().withdrawn.get(signed_part(token)) {
+            return Some(withdrawal);
         }
         self.decode(token, right, false).err().map(|_| Withdrawal::KeyRemoved)
+    }
+
+    fn generation(&self) -> u64 {
+        self.generation.load(Ordering::SeqCst)
     }
 
     fn viewer(&self, token: &str) -> Option<String> {
@@ -371,14 +385,30 @@ mod tests {
     }
 
     #[test]
-    fn a_revoked_token_admits_nobody_and_its_replacement_does() {
+    fn a_revoked_or_replaced_token_admits_nobody_and_its_replacement_does() {
         let old = Keys::parse(KEY).unwrap().issue(Some(&hall()), &[Right::Speak], HOUR);
-        let keys = Keys::parse(&format!("{KEY}\n{REVOKED}{old}")).unwrap();
-        assert!(keys.check(&old, &hall(), Right::Watch).is_err_and(|why| why.contains("revoked")));
-        let new = keys.issue_link(&hall(), Right::Speak, keys.calendar_s() + HOUR.as_secs());
-        assert_eq!(keys.check(&new, &hall(), Right::Speak), Ok(()));
-        // Those who are in, by their tickets, may go on speaking.
-        assert_eq!(keys.role(&old), Role::Speaker);
+        for word in [REVOKED, REPLACED] {
+            let keys = Keys::parse(&format!("{KEY}\n{word}{old}")).unwrap();
+            assert!(
+                keys.check(&old, &hall(), Right::Watch).is_err_and(|why| why.contains(word.trim()))
+            );
+            let new = keys.issue_link(&hall(), Right::Speak, keys.calendar_s() + HOUR.as_secs());
+            assert_eq!(keys.check(&new, &hall(), Right::Speak), Ok(()));
+        }
+    }
+
+    #[test]
+    fn a_revocation_outranks_a_replacement_in_either_order_and_each_change_is_counted() {
+        let keys = Keys::parse(KEY).unwrap();
+        let token = keys.issue(Some(&hall()), &[Right::Speak], HOUR);
+        let after = |words: [&str; 2]| {
+            let [first, second] = words.map(|word| format!("{word}{token}"));
+            keys.replace(Keys::parse(&format!("{KEY}\n{first}\n{second}")).unwrap());
+            (keys.withdrawal(&token, Right::Watch).unwrap(), keys.generation())
+        };
+        assert_eq!(after([REPLACED; 2]), (Withdrawal::Replaced, 1));
+        assert_eq!(after([REPLACED, REVOKED]), (Withdrawal::Revoked, 2));
+        assert_eq!(after([REVOKED, REPLACED]), (Withdrawal::Revoked, 2));
     }
 
     #[test]

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::call::CallName;
-use crate::room::{Author, ParticipantId, Role};
+use crate::decisions::Decisions;
+use crate::room::{ParticipantId, Role};
 use crate::unit::TakeId;
 
 /// What a token allows.
@@ -49,12 +50,18 @@ impl std::fmt::Display for Right {
 /// A MAC key that all relays of a cluster share.
 pub type Secret = [u8; 32];
 
+/// What the bearer of an expired token is told.
+pub const EXPIRED: &str = "the token has expired";
+
 /// How a token that was once good has been taken away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Withdrawal {
-    /// The key file revokes it.
+    /// The key file revokes it, which puts its bearers out.
     #[error("the token has been revoked")]
     Revoked,
+    /// The key file says that another link has taken its place. Those who are in stay.
+    #[error("the link has been replaced")]
+    Replaced,
     /// The key that signed it has been removed.
     #[error("the token is not signed with a key of this cluster")]
     KeyRemoved,
@@ -69,6 +76,10 @@ pub trait Authority: Send + Sync {
     /// Whether a token that once gave `right` has been withdrawn. Its expiry is no withdrawal.
     fn withdrawal(&self, _token: &str, _right: Right) -> Option<Withdrawal> {
         None
+    }
+    /// A number that changes whenever [`Self::withdrawal`] may answer otherwise. It is far cheaper.
+    fn generation(&self) -> u64 {
+        0
     }
     /// The viewer that a token is bound to, if it names one, even if it has expired since.
     fn viewer(&self, _token: &str) -> Option<String> {
@@ -126,6 +137,11 @@ impl ViewerId {
     /// publish.
     pub const CAMERA: Self = Self(0);
 
+    /// This viewer, once it has been given a seat. The rest of its id stays random.
+    pub fn in_seat(self, seat: ParticipantId) -> Self {
+        Self(self.0 & !ParticipantId::MAX.0 | seat.0)
+    }
+
     /// The id of a viewer whose token names it. It is the same at each admission, so collecting
     /// more tickets gains the viewer no more sessions.
     pub fn named(name: &str) -> Self {
@@ -141,8 +157,8 @@ pub struct Pass {
     pub viewer: ViewerId,
     /// Until when, in seconds since 1970, it excuses the expiry of the token.
     pub expiry_s: u64,
-    /// The rest. A ticket that a relay of an earlier release can read has none.
-    pub terms: Option<Terms>,
+    /// The rest.
+    pub terms: Terms,
 }
 
 /// What a ticket allows beyond its token's expiry, and what it keeps that the token cannot.
@@ -158,84 +174,33 @@ pub struct Terms {
     /// Whether the bearer has yet to be admitted, as when it waits for the camera.
     #[serde(skip_serializing_if = "is_default")]
     pub waiting: bool,
-    /// Until when, by the call's [clock](crate::room::ClockReading), the bearer counts as being in
-    /// the call. So long the ticket passes a lock or the withdrawal of its token.
+    /// Whether the bearer has used its seat, and not only been given it.
     #[serde(skip_serializing_if = "is_default")]
-    pub inside_ms: u64,
-    /// When the bearer last came in as anybody with its token could have. A lock from before that
-    /// puts it out, since its relay cannot have heard of it.
+    pub has_arrived: bool,
+    /// Whether the bearer was in the call when its link or its token's key was replaced.
     #[serde(skip_serializing_if = "is_default")]
-    pub entered_ms: u64,
-    /// Above the version of the [last removal](crate::decisions::Decisions::last_removal) after which
-    /// the guide has had time to see the bearer. Until the next, the ticket passes a lock from
-    /// before `inside_ms` after that time too.
-    #[serde(skip_serializing_if = "is_default")]
-    pub seen: u32,
-    /// As `inside_ms`, but only of a stay of half a minute without a break. If it is after the lock,
-    /// the bearer keeps its place through others' removals, unless its token is withdrawn.
-    #[serde(skip_serializing_if = "is_default")]
-    pub settled_ms: u64,
-    /// Whether the bearer was also seen after its token was withdrawn.
-    #[serde(skip_serializing_if = "is_default")]
-    pub seen_withdrawn: bool,
-    /// The absences through which the bearer has kept its place, oldest first.
-    #[serde(skip_serializing_if = "is_default")]
-    pub absences: Vec<Absence>,
-    /// The one take that a camera's ticket is good for.
+    pub outlasts_link: bool,
+    /// The take during which it was issued. A camera's ticket is good for no other.
     #[serde(skip_serializing_if = "is_default")]
     pub take: Option<TakeId>,
-    /// The call's [`lock_changes`](crate::room::RoomState::lock_changes), so that the lock outlives
-    /// all relays.
+    /// The run in which it was issued, and [some of its decisions](Decisions::for_ticket).
     #[serde(skip_serializing_if = "is_default")]
-    pub lock: u32,
-    /// Who made that change, and when.
-    #[serde(skip_serializing_if = "is_default")]
-    pub lock_by: Option<Author>,
-    /// In a guide's or a camera's ticket likewise the newest rulings, [packed](crate::decisions::Decisions::pack).
-    #[serde(skip_serializing_if = "is_default")]
-    pub ruled: String,
-    /// [Their turns](crate::decisions::Decisions::pack_turns).
-    #[serde(skip_serializing_if = "is_default")]
-    pub turns: String,
+    pub decisions: Decisions,
 }
 
-/// A return, and the [`Terms`] as they were before it. A lock or a removal that its relay had not heard of is applied to these.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Absence {
-    /// [`Terms::inside_ms`].
-    pub inside_ms: u64,
-    /// [`Terms::seen`].
-    pub seen: u32,
-    /// [`Terms::settled_ms`].
-    pub settled_ms: u64,
-    /// When the bearer came back.
-    pub returned_ms: u64,
-    /// Whether its token had been withdrawn by then.
-    #[serde(skip_serializing_if = "is_default")]
-    pub withdrawn: bool,
-    /// The version of the lock that its relay knew of.
-    #[serde(skip_serializing_if = "is_default")]
-    pub lock: u32,
-    /// The version of the last removal that its relay knew of.
-    #[serde(skip_serializing_if = "is_default")]
-    pub removal: u32,
-}
-
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
 impl Pass {
     /// A pass that is good for [`Ticket::LIFE_S`] from now.
     pub fn new(keys: &dyn Authority, viewer: ViewerId, terms: Terms) -> Self {
-        Self { viewer, expiry_s: keys.calendar_s() + Ticket::LIFE_S, terms: Some(terms) }
+        Self { viewer, expiry_s: keys.calendar_s() + Ticket::LIFE_S, terms }
     }
 
     /// Whether it is a camera's, and good for this take.
     pub fn publishes(&self, take: TakeId) -> bool {
-        self.viewer == ViewerId::CAMERA
-            && self.terms.as_ref().is_none_or(|it| it.take == Some(take))
+        self.viewer == ViewerId::CAMERA && self.terms.take == Some(take)
     }
 }
 
@@ -251,10 +216,9 @@ impl std::fmt::Debug for Ticket {
 }
 
 impl Ticket {
-    /// How long a ticket is good for. A viewer's relay renews it long before that.
+    /// How long a ticket is good for, unless its take is still live. A relay renews it long before that.
     pub const LIFE_S: u64 = 600;
-    /// How much longer a camera's is, since a relay whose calendar is ahead may be the only one left
-    /// to save to. It covers a wrong time zone, and lets the camera go on with its own take alone.
+    /// How much longer a camera's is, so that it can return to its own take after a long outage.
     pub const CAMERA_GRACE_S: u64 = 24 * 3600;
 
     /// A ticket for the bearer of `token`.
@@ -265,26 +229,16 @@ impl Ticket {
 
     /// Like [`Self::issue`], but good only for as long as this `secret` is.
     pub fn under(secret: &Secret, call: &CallName, token: &str, pass: &Pass) -> Self {
-        let mut claim = format!("{:x}.{:x}", pass.viewer.0, pass.expiry_s);
-        if let Some(terms) = &pass.terms {
-            claim = format!("{claim}.{}", serde_json::to_string(terms).expect("it is plain data"));
-        }
+        let terms = serde_json::to_string(&pass.terms).expect("it is plain data");
+        let claim = format!("{:x}.{:x}.{terms}", pass.viewer.0, pass.expiry_s);
         Self(format!("{claim}.{}", seal(secret, &claim, call, token)))
     }
 
-    /// What the ticket says, if it is genuine, unexpired, and for this call and token.
+    /// What the ticket says, if it is genuine, unexpired, and for this call and token. A camera's is
+    /// good whatever its date, since a wrong wall clock must never keep frames from being saved.
     pub fn check(&self, keys: &dyn Authority, call: &CallName, token: &str) -> Option<Pass> {
-        let (pass, calendar_s) = (self.open(keys, call, token)?, keys.calendar_s());
-        if pass.expiry_s > calendar_s {
-            return Some(pass);
-        }
-        let Terms { role, named, take, .. } = pass.terms?;
-        let has_grace = pass.viewer == ViewerId::CAMERA
-            && take.is_some()
-            && calendar_s - pass.expiry_s < Self::CAMERA_GRACE_S;
-        // The guide's decisions lapse with the ticket's date.
-        let terms = Some(Terms { role, named, take, ..Terms::default() });
-        has_grace.then_some(Pass { terms, viewer: pass.viewer, expiry_s: pass.expiry_s })
+        self.open(keys, call, token)
+            .filter(|pass| pass.expiry_s > keys.calendar_s() || pass.viewer == ViewerId::CAMERA)
     }
 
     /// Like [`Self::check`], but the ticket may have expired.
@@ -296,7 +250,7 @@ impl Ticket {
         let mut parts = (genuine && !claim.contains(' ')).then(|| claim.splitn(3, '.'))?;
         let mut number = || u64::from_str_radix(parts.next()?, 16).ok();
         let (viewer, expiry_s) = (ViewerId(number()?), number()?);
-        let terms = parts.next().map(serde_json::from_str).transpose().ok()?;
+        let terms = serde_json::from_str(parts.next()?).ok()?;
         Some(Pass { viewer, expiry_s, terms })
     }
 }
@@ -306,9 +260,8 @@ fn seal(secret: &Secret, claim: &str, call: &CallName, token: &str) -> blake3::H
 }
 
 impl From<ViewerId> for ParticipantId {
-    /// Keeps 48 bits, which JavaScript's numbers hold exactly.
     fn from(viewer: ViewerId) -> Self {
-        Self(viewer.0 & ((1 << 48) - 1))
+        Self(viewer.0 & Self::MAX.0)
     }
 }
 
@@ -337,7 +290,7 @@ mod tests {
     fn a_ticket_is_good_only_for_its_call_token_secret_and_time() {
         let (hall, yard) = ("hall".parse().unwrap(), "yard".parse().unwrap());
         let keys = Keys(vec![[1; 32]], 1000);
-        let terms = Terms { role: Role::Guide, inside_ms: 5, ..Terms::default() };
+        let terms = Terms { role: Role::Guide, take: Some(TakeId(5)), ..Terms::default() };
         let pass = Pass::new(&keys, ViewerId(7), terms);
         let ticket = Ticket::issue(&keys, &hall, "token", &pass);
         assert_eq!(ticket.check(&keys, &hall, "token"), Some(pass.clone()));
@@ -355,23 +308,12 @@ mod tests {
     }
 
     #[test]
-    fn a_ticket_from_an_earlier_release_is_still_read() {
-        let (keys, hall) = (Keys(vec![[1; 32]], 1000), "hall".parse().unwrap());
-        let old = Ticket(format!("7.640.{}", blake3::keyed_hash(&[1; 32], b"hall 7.640 token")));
-        let pass = Pass { viewer: ViewerId(7), expiry_s: 1600, terms: None };
-        assert_eq!(old.check(&keys, &hall, "token"), Some(pass));
-    }
-
-    #[test]
-    fn a_cameras_ticket_outlasts_its_date_but_the_decisions_in_it_do_not() {
+    fn a_cameras_ticket_saves_its_own_take_whatever_its_date() {
         let (keys, hall) = (|late_s| Keys(vec![[1; 32]], 1000 + late_s), "hall".parse().unwrap());
-        let bare = Terms { take: Some(TakeId(5)), ..Terms::default() };
-        let terms = Terms { lock: 1, ruled: "1".into(), turns: "1-1".into(), ..bare.clone() };
-        let pass = Pass::new(&keys(0), ViewerId::CAMERA, terms.clone());
+        let terms = Terms { take: Some(TakeId(5)), ..Terms::default() };
+        let pass = Pass::new(&keys(0), ViewerId::CAMERA, terms);
         let ticket = Ticket::issue(&keys(0), &hall, "token", &pass);
-        let terms_after = |late_s| ticket.check(&keys(late_s), &hall, "token")?.terms;
-        assert_eq!(terms_after(Ticket::LIFE_S - 1), Some(terms));
-        assert_eq!(terms_after(Ticket::LIFE_S), Some(bare));
-        assert_eq!(terms_after(Ticket::LIFE_S + Ticket::CAMERA_GRACE_S), None);
+        let pass = ticket.check(&keys(30 * Ticket::CAMERA_GRACE_S), &hall, "token").unwrap();
+        assert!(pass.publishes(TakeId(5)) && !pass.publishes(TakeId(6)));
     }
 }

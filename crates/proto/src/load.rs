@@ -32,10 +32,7 @@ pub struct Load {
     pub work: Vec<u32>,
     /// Each shard's viewers of this call, without standbys.
     pub viewers: Vec<u32>,
-    /// Whether the call links the sender with a relay of a release that reads no ticket's terms.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_old_peer: bool,
-    /// The sender's calendar, in seconds since 1970. A relay of an earlier release does not say.
+    /// The sender's calendar, in seconds since 1970.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub calendar_s: Option<u64>,
 }
@@ -81,7 +78,6 @@ mod tests {
             strained: false,
             work: vec![u32::MAX],
             viewers: vec![u32::MAX],
-            has_old_peer: false,
             calendar_s: None,
         };
         assert!(!load.is_valid() && load.clamped().is_valid());

@@ -8,24 +8,31 @@ use std::cmp::Reverse;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::access::is_default;
 use crate::sphere::Gaze;
+use crate::wire::Seat;
 
 /// In a call of up to so many viewers, each is listed and can see where the others look.
 pub const SMALL_CALL: u32 = 40;
 /// The most participants that are listed.
 pub const MAX_LISTED: usize = 64;
-/// The most rulings in one [`RoomState`]. A call's [`Decisions`](crate::decisions::Decisions) have all.
-pub const MAX_RULINGS: usize = 256;
 /// The longest name.
 pub const MAX_NAME_CHARS: usize = 32;
 /// The columns and rows of the heat map, which is equirectangular.
 pub const HEAT_GRID: [usize; 2] = [24, 12];
 
-/// One person in a call. It stays the same when they change relay.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// One person in a call: the number of their seat. It stays the same when they change relay.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct ParticipantId(pub u64);
 
 impl ParticipantId {
+    /// The author of what is decided by a token that may administer the call. No seat has this number.
+    pub const OWNER: Self = Self(0);
+    /// The highest. JavaScript's numbers hold it exactly.
+    pub const MAX: Self = Self((1 << 48) - 1);
+
     /// Enough of it to tell the people in a small call apart.
     pub fn short(self) -> i32 {
         (self.0 % 10_000_000) as i32
@@ -61,17 +68,30 @@ pub enum Role {
 #[serde(default)]
 pub struct Presence {
     /// What others see it called. Plain text, cut to [`MAX_NAME_CHARS`].
+    #[serde(skip_serializing_if = "is_default")]
     pub name: String,
     /// Whether the viewer acts as the guide, if its token allows that.
+    #[serde(skip_serializing_if = "is_default")]
     pub guide: bool,
     /// Whether its hand is raised.
+    #[serde(skip_serializing_if = "is_default")]
     pub hand: bool,
     /// Whether its microphone is on.
+    #[serde(skip_serializing_if = "is_default")]
     pub microphone: bool,
     /// Whether the viewer wants voices on this connection although it takes no video on it.
+    #[serde(skip_serializing_if = "is_default")]
     pub listening: bool,
     /// Whether it can read voices that come in bundles.
+    #[serde(skip_serializing_if = "is_default")]
     pub bundles: bool,
+}
+
+impl Presence {
+    /// Leaves only what may be shown of its name.
+    pub fn tidy(&mut self) {
+        self.name = self.name.chars().filter(|it| !it.is_control()).take(MAX_NAME_CHARS).collect();
+    }
 }
 
 /// One entry of the list of participants.
@@ -99,21 +119,10 @@ pub enum Ruling {
     Allowed,
     /// The participant may not speak.
     Muted,
-    /// The participant is put out of the call, and not let in again.
+    /// The participant may come in: past the present lock, and although it was removed.
+    Admitted,
+    /// The participant is put out of the call, or its knock is declined.
     Removed,
-}
-
-/// When a decision was made, and by whom. Decisions are taken in this order, and one falls if its
-/// guide had been removed by then.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Author {
-    /// By the call's [clock](ClockReading), but later than every decision known where it was made.
-    pub at_ms: u64,
-    /// Who made it.
-    pub guide: ParticipantId,
-    /// Where it comes among that guide's own. A guide or a relay of an earlier release does not say.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub turn: Option<Turn>,
 }
 
 /// A guide's own count of its decisions: a random number for its page, and one that grows with each.
@@ -121,31 +130,8 @@ pub struct Author {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Turn(pub u32, pub u32);
 
-/// A guide's locking or unlocking of the call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LockChange {
-    /// What it makes of [`RoomState::lock_changes`].
-    pub version: u32,
-    /// Who made it, and when.
-    pub by: Author,
-}
-
-/// A ruling, as a last-writer-wins register: the highest version about a participant stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VersionedRuling {
-    /// Whom it is about.
-    pub participant: ParticipantId,
-    /// Higher than that of any ruling about the participant known where it was made.
-    pub version: u32,
-    /// What it says.
-    pub ruling: Ruling,
-    /// Who made it, and when. A relay of an earlier release does not say.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub by: Option<Author>,
-}
-
-/// A reading of the clock that the relays of a call share, by which tickets are judged. Their own
-/// calendars may differ by minutes.
+/// A reading of the clock that the relays of a call share, which orders decisions that were made on
+/// two sides of a cut. Their own wall clocks may differ by minutes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockReading {
     /// Milliseconds since 1970, by the calendar of the relay that started the clock.
@@ -154,12 +140,44 @@ pub struct ClockReading {
     pub age_ms: u64,
 }
 
-/// Marks a [`RoomState`] that only passes on decisions, and says nothing of who is there.
+/// What everyone in a call is told of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Briefing {
-    /// Given once the sender knows the call's decisions, and has sent them all.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub clock: Option<ClockReading>,
+pub struct CallMarks {
+    /// Whether pictures and voices are being recorded.
+    pub recorded: bool,
+    /// Whether newcomers must knock.
+    pub locked: bool,
+}
+
+/// What the owner of a call may have done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Order {
+    /// Lock it, as a guide does, but for however long it lies idle.
+    Lock,
+    /// Unlock it.
+    Unlock,
+    /// Put out its viewers and its camera, and let none in.
+    End,
+    /// Begin a new run of a call that has been ended.
+    Open,
+}
+
+impl std::fmt::Display for Order {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(out)
+    }
+}
+
+/// What the owner of a call is told of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallState {
+    /// Whether newcomers must knock.
+    pub locked: bool,
+    /// Whether it has been ended, and not opened again.
+    pub ended: bool,
+    /// As [`RoomView::pending`].
+    pub pending: bool,
 }
 
 /// What one shard, one relay or one home knows of the people in a call.
@@ -174,28 +192,12 @@ pub struct RoomState {
     pub heat: Vec<u32>,
     /// The listed participants: guides, then speakers, then raised hands, then the rest.
     pub participants: Vec<Participant>,
-    /// The newest rulings. A briefing also has some that were replaced, in case those that replaced them fall.
-    pub rulings: Vec<VersionedRuling>,
-    /// Grows when a guide locks or unlocks the call, and is odd while it is locked. The highest stands.
-    pub lock_changes: u32,
-    /// The latest of those changes, with their authors.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub locks: Vec<LockChange>,
-    /// See [`Briefing`].
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub briefing: Option<Briefing>,
 }
 
 impl RoomState {
     /// Whether anybody uses the room. One that is unused causes no traffic.
     pub fn is_in_use(&self) -> bool {
-        !self.participants.is_empty() || !self.rulings.is_empty() || self.lock_changes > 0
-    }
-
-    /// Those of its rulings' participants whom a guide has put out of the call.
-    pub fn removed(&self) -> Vec<ParticipantId> {
-        let removals = self.rulings.iter().filter(|it| it.ruling == Ruling::Removed);
-        removals.map(|it| it.participant).collect()
+        !self.participants.is_empty()
     }
 
     /// Whether the call is too large to list everyone.
@@ -209,7 +211,6 @@ impl RoomState {
             && self.watchers.len() <= SMALL_CALL as usize
             && self.participants.len() <= MAX_LISTED
             && self.participants.iter().all(|it| it.name.chars().count() <= MAX_NAME_CHARS)
-            && self.rulings.len().max(self.locks.len()) <= MAX_RULINGS
     }
 
     /// Counts one gaze in the heat map.
@@ -231,7 +232,7 @@ impl RoomState {
         }
     }
 
-    /// Adds the viewers on other connections, such as another shard's. Decisions are left out.
+    /// Adds the viewers on other connections, such as another shard's.
     pub fn add(&mut self, other: &Self) {
         other.watchers.iter().for_each(|&id| self.add_watcher(id));
         let unnamed = other.audience.saturating_sub(other.watchers.len() as u32);
@@ -243,7 +244,7 @@ impl RoomState {
         self.list(&other.participants);
     }
 
-    /// Merges another view of the same viewers, such as the other home's. Decisions are left out.
+    /// Merges another view of the same viewers, such as the other home's.
     pub fn union(&mut self, other: &Self) {
         if other.audience > self.audience {
             self.audience = other.audience;
@@ -277,11 +278,14 @@ pub struct RoomView {
     pub you: ParticipantId,
     /// What it may do.
     pub role: Role,
+    /// Whether a guide has muted it.
+    pub muted: bool,
     /// Whether newcomers are kept out, unless their token names them or is a guide's.
     pub locked: bool,
     /// For a guide: whether the call takes no ruling on anyone who has none yet.
     pub saturated: bool,
-    /// For a guide: whether the camera's relays have yet to confirm a decision, which may not hold so long.
+    /// For a guide: whether the camera's relays or the catalog have yet to confirm a decision, which
+    /// may not hold so long.
     pub pending: bool,
     /// How many are watching; to two digits in a large call, unless the viewer is a guide.
     pub audience: u32,
@@ -290,6 +294,10 @@ pub struct RoomView {
     pub participants: Vec<Participant>,
     /// [`RoomState::heat`], for a guide.
     pub heat: Vec<u32>,
+    /// For a guide: the first of those who ask to be let in.
+    pub knocking: Vec<Seat>,
+    /// For a guide: how many ask.
+    pub knocks: u32,
 }
 
 /// What a relay tells a viewer when its [`RoomView`] has changed. Gazes change all the time, and
@@ -300,6 +308,9 @@ pub struct RoomUpdate {
     pub you: ParticipantId,
     /// [`RoomView::role`].
     pub role: Role,
+    /// [`RoomView::muted`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub muted: bool,
     /// [`RoomView::locked`].
     pub locked: bool,
     /// [`RoomView::saturated`].
@@ -316,13 +327,31 @@ pub struct RoomUpdate {
     pub gazes: Vec<[i32; 3]>,
     /// [`RoomView::heat`].
     pub heat: Vec<u32>,
+    /// [`RoomView::knocking`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub knocking: Vec<Seat>,
+    /// [`RoomView::knocks`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub knocks: u32,
 }
 
 impl RoomUpdate {
     /// The view that it describes. `listed` is the viewer's list, which it brings up to date.
     pub fn into_view(self, listed: &mut Vec<Participant>) -> RoomView {
-        let Self { you, role, locked, saturated, pending, audience, participants, gazes, heat } =
-            self;
+        let Self {
+            you,
+            role,
+            muted,
+            locked,
+            saturated,
+            pending,
+            audience,
+            participants,
+            gazes,
+            heat,
+            knocking,
+            knocks,
+        } = self;
         if let Some(participants) = participants {
             *listed = participants;
         }
@@ -331,7 +360,19 @@ impl RoomUpdate {
             participant.gaze = gaze.map(|&[_, yaw, pitch]| [yaw as i16, pitch as i16]);
         }
         let participants = listed.clone();
-        RoomView { you, role, locked, saturated, pending, audience, participants, heat }
+        RoomView {
+            you,
+            role,
+            muted,
+            locked,
+            saturated,
+            pending,
+            audience,
+            participants,
+            heat,
+            knocking,
+            knocks,
+        }
     }
 }
 

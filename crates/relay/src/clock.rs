@@ -1,5 +1,5 @@
-//! The clock that the relays of one call share. Tickets pass a lock for less time than the relays'
-//! calendars may differ by, so they are judged by this.
+//! The clock that the relays of one call share. It orders decisions that were made on two sides of a
+//! cut, for which the relays' wall clocks may differ too much. No seat or ticket is judged by it.
 
 use panorelay_proto::room::ClockReading;
 use panorelay_proto::units::{Time, TimeDelta};
@@ -34,8 +34,12 @@ impl CallClock {
         (at - self.zero).as_ms() as u64
     }
 
+    pub fn age(self, now: Time) -> TimeDelta {
+        now - self.started
+    }
+
     pub fn reading(self, now: Time) -> ClockReading {
-        ClockReading { now_ms: self.ms(now), age_ms: (now - self.started).as_ms() as u64 }
+        ClockReading { now_ms: self.ms(now), age_ms: self.age(now).as_ms() as u64 }
     }
 
     /// The clock that stands when two meet: the older, or of two of an age the one that is ahead.

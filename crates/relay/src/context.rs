@@ -1,6 +1,6 @@
 //! The state and the network that every part of a shard may use.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use panorelay_proto::access::{Secret, Ticket};
@@ -15,45 +15,32 @@ use panorelay_proto::wire::{Message, Refusal};
 
 use super::Counters;
 use super::calendars::Calendars;
-use super::claim::Answer;
 use super::config::Config;
-use super::egress::Summary;
+use super::egress::{Feeds, Summary};
 use super::events::{EventKind, Events, RelayEvent};
 use super::limits::RateLimit;
 use super::pacer::Pacer;
+use super::room_store::Requests;
 use super::shard_message::{ShardEnvelope, ShardMessage};
 use super::shares::Curb;
 use crate::admission::threshold;
 use crate::params::session::params;
-
-/// A relay of an earlier release counts as being in the cluster for this long after it was heard of.
-const OLD_RELAY_MEMORY: TimeDelta = TimeDelta::ms(5000);
 
 /// The part of a shard that belongs to no one call.
 pub(super) struct ShardState {
     pub config: Config,
     pub members: Arc<[Member]>,
     pub summary: Arc<Summary>,
-    /// The secrets of tickets, as of this tick.
+    /// The secrets of tickets, the generation of the keys, and the expiry of a new ticket, as of this tick.
     pub secrets: Vec<Secret>,
-    /// When a relay that reads no ticket's terms was last heard of.
-    pub old_relay_at: Option<Time>,
+    pub key_generation: u64,
+    pub ticket_expiry_s: u64,
+    /// None in a cluster without a catalog.
+    pub catalog: Option<Requests>,
     pub calendars: Calendars,
     pub pacer: Pacer,
-    /// The bitrate of its viewers' bases at the last tick, and of those that have started since.
-    pub bases: Rate,
-    /// When the relay last had no room for a failure of some other.
-    pub crowded_at: Time,
-    /// When such a failure would last have left it overfull.
-    pub tight_at: Time,
-    /// When it last carried more than admission gives a relay.
-    pub filled_at: Time,
-    /// When the last round of questions for seats was due.
-    pub asked_at: Time,
-    /// Until when feeds that have borrowed their room make way for one that has just claimed it.
-    pub reclaims_until: Time,
-    /// The relays that have been asked whether they live, and have answered.
-    pub answered: BTreeMap<RelayId, Answer>,
+    /// Its viewers' feeds at the last tick, and those that have started since.
+    pub feeds: Feeds,
     /// Limits how fast the shard's viewers are found new standbys.
     pub moves: RateLimit,
     /// The least time between two bursts to one viewer.
@@ -61,6 +48,8 @@ pub(super) struct ShardState {
     /// Whether it had viewers or routers of several calls at the last tick.
     pub is_shared: bool,
     pub random: fastrand::Rng,
+    /// Where each of its routers begins to number seats.
+    pub seat_numbers: fastrand::Rng,
     pub counters: Counters,
     pub events: Events,
     pub outbox: Vec<(usize, ShardEnvelope)>,
@@ -90,21 +79,18 @@ impl ShardState {
         Self {
             members: Arc::new([config.member.clone()]),
             summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),
+            key_generation: config.authority.generation(),
             secrets: config.authority.secrets(),
-            old_relay_at: None,
+            ticket_expiry_s: config.authority.calendar_s() + Ticket::LIFE_S,
+            catalog: None,
             calendars: Calendars::default(),
             pacer: Pacer::new(now, config.member.capacity, shards),
             moves: RateLimit::new(now, params().move_burst),
-            bases: Rate::ZERO,
-            crowded_at: now,
-            tight_at: now,
-            filled_at: now,
-            asked_at: now,
-            reclaims_until: now,
-            answered: BTreeMap::new(),
+            feeds: Feeds::default(),
             gap: TimeDelta::ZERO,
             is_shared: false,
             random: fastrand::Rng::with_seed(config.seed),
+            seat_numbers: fastrand::Rng::with_seed(!config.seed ^ (now.0 as u64).rotate_left(32)),
             counters: Counters::default(),
             events: Events::default(),
             outbox: Vec::new(),
@@ -125,20 +111,6 @@ impl ShardState {
         self.config.member.draining
     }
 
-    /// Whether clients may have to change to a relay that reads no ticket's terms.
-    pub fn has_old_relay(&self, now: Time) -> bool {
-        self.old_relay_at.is_some_and(|at| now - at < OLD_RELAY_MEMORY)
-    }
-
-    /// Tells every shard that there is such a relay, unless they have just been told.
-    pub fn note_old_relay(&mut self, now: Time) {
-        if !self.has_old_relay(now + OLD_RELAY_MEMORY * 0.8) {
-            self.old_relay_at = Some(now);
-            (0..self.config.member.ports.len())
-                .for_each(|it| self.post(it, ShardMessage::OldRelay));
-        }
-    }
-
     /// Tells every shard of another relay's calendar, if that is news.
     pub fn note_calendar(&mut self, now: Time, relay: RelayId, calendar_s: u64) {
         if self.calendars.note(now, relay, calendar_s) {
@@ -147,9 +119,11 @@ impl ShardState {
         }
     }
 
-    /// When a ticket that is issued now expires.
-    pub fn ticket_expiry_s(&self, now: Time) -> u64 {
-        self.calendars.read(now, self.config.authority.calendar_s()) + Ticket::LIFE_S
+    /// Reads the keys and the wall clock, which is too dear to do for each viewer.
+    pub fn read_authority(&mut self, now: Time) {
+        let authority = &self.config.authority;
+        (self.key_generation, self.secrets) = (authority.generation(), authority.secrets());
+        self.ticket_expiry_s = self.calendars.read(now, authority.calendar_s()) + Ticket::LIFE_S;
     }
 
     /// The most that a call may send, if it is greedy and has the relay not to itself.

@@ -16,7 +16,6 @@ use panorelay_proto::wire::Want;
 use panorelay_recorder::Need;
 
 use super::fair_share::water_level;
-use super::seat::{Rank, Ranking};
 use super::shares::{self, CallUsage, Greedy};
 use crate::admission::params::params as admission_params;
 use crate::params::egress::params;
@@ -48,6 +47,16 @@ impl MaxLevel {
     }
 }
 
+/// What the feeds of one shard take.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Feeds {
+    pub bases: Rate,
+    /// The part of that which is covered by [leases](super::seats).
+    pub leased_bases: Rate,
+    /// All that is reserved for leases, those of absent viewers too.
+    pub leases: Rate,
+}
+
 /// What one shard would send.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Usage {
@@ -55,11 +64,10 @@ pub(super) struct Usage {
     /// Its viewers and its trunks, counted in viewers.
     pub work: u32,
     pub bases: Rate,
-    /// Whether a viewer has just started in room that others have.
-    pub is_reclaiming: bool,
-    /// The feeds that give way to older [seats](super::seat), if they have no claim or the relay is overfull.
-    pub ranked: Vec<(Rank, Rate)>,
-    /// The bases of feeds that have stopped and still have their claims. No newcomer is given that room.
+    /// As in [`Feeds`].
+    pub leased_bases: Rate,
+    pub leases: Rate,
+    /// The part of `leases` that is kept for absent viewers. No newcomer is given that room.
     pub dormant: Rate,
     /// The room that the bases to viewers and relays need, which is more if their keyframes are huge.
     pub base_reservations: Rate,
@@ -84,6 +92,11 @@ pub(super) struct Usage {
 }
 
 impl Usage {
+    pub fn feeds(&self) -> Feeds {
+        let Self { bases, leased_bases, leases, .. } = *self;
+        Feeds { bases, leased_bases: leased_bases.min(bases), leases }
+    }
+
     /// What it sends to other relays under a level cap.
     pub fn trunks_under(&self, max_level: MaxLevel) -> Rate {
         self.trunks[max_level as usize]
@@ -105,11 +118,8 @@ pub(super) struct Summary {
     /// Whether it was cut off from the other relays, or the last alive, when it last tried them.
     pub partitioned: bool,
     pub work: Vec<u32>,
-    /// By shard, the bitrate of its viewers' bases.
-    pub bases: Vec<Rate>,
-    /// As in [`Usage`], for all shards.
-    pub is_reclaiming: bool,
-    pub ranking: Ranking,
+    /// By shard.
+    pub feeds: Vec<Feeds>,
     pub max_level: MaxLevel,
     /// By shard, the mean bitrate for its viewers.
     pub budgets: Vec<Rate>,
@@ -190,9 +200,7 @@ impl Accounts {
             strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
             partitioned: self.partitioned,
             work: self.shards.iter().map(|shard| shard.work).collect(),
-            bases: self.shards.iter().map(|shard| shard.bases).collect(),
-            is_reclaiming: self.shards.iter().any(|shard| shard.is_reclaiming),
-            ranking: Ranking::of(self.shards.iter().flat_map(|it| it.ranked.iter().copied())),
+            feeds: self.shards.iter().map(Usage::feeds).collect(),
             max_level: self.max_level,
             budgets: divide(&self.shards, for_viewers),
             for_recorder: Some(

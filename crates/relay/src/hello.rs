@@ -4,6 +4,7 @@ use panorelay_proto::access::{Pass, Right, Terms, Ticket, ViewerId, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::CameraId;
+use panorelay_proto::room::Presence;
 use panorelay_proto::wire::{Hello, Message, Reason, Refusal, VERSION, misbehaved};
 
 use super::context::Context;
@@ -14,8 +15,8 @@ const MAX_TOKEN_BYTES: usize = 4096;
 
 /// Who a connection has proved to be.
 pub(super) enum Identity {
-    /// A viewer that has yet to be admitted.
-    Newcomer(Credentials),
+    /// A viewer that has yet to be admitted, and who it says that it is.
+    Newcomer(Credentials, Option<Box<Presence>>),
     /// A viewer with a ticket. Whether the call's decisions let it in is for its room to say.
     Viewer(Credentials),
     Camera {
@@ -39,29 +40,28 @@ pub(super) fn identify(
         _ => return Err(misbehaved("the first message must be join, publish or link")),
     };
     let call = call(hello)?;
-    let token = hello.token.clone();
-    let pass = authorise(&call, &token, ticket, right, cx)?;
-    let authority = cx.shard.config.authority.clone();
-    let identity = match (&first, pass) {
-        (&Message::Link { relay, .. }, _) => Identity::Relay(relay, token),
-        (&Message::Publish { insist, .. }, pass) => {
-            let of_token = || Pass::new(&*authority, ViewerId::CAMERA, Terms::default());
-            let credentials = Credentials::new(token, pass.unwrap_or_else(of_token), right, cx);
-            let camera = CameraId::of(hello.secret, &hello.token);
-            Identity::Camera { credentials, insist, camera }
+    if hello.token.len() > MAX_TOKEN_BYTES {
+        return Err(Refusal::new(Reason::Denied, "the token is too long"));
+    }
+    let identity = match first {
+        Message::Link { relay, .. } => {
+            cx.shard.config.authority.check(&hello.token, &call, right).map_err(denial)?;
+            Identity::Relay(relay, hello.token.clone())
         }
-        (_, Some(pass)) => match Credentials::new(token, pass, right, cx) {
-            credentials if credentials.is_waiting() => Identity::Newcomer(credentials),
-            credentials => Identity::Viewer(credentials),
+        Message::Publish { insist, .. } => {
+            let credentials = authorise(&call, &hello.token, ticket, right, cx)?;
+            Identity::Camera {
+                credentials,
+                insist,
+                camera: CameraId::of(hello.secret, &hello.token),
+            }
+        }
+        _ => match authorise(&call, &hello.token, ticket, right, cx)? {
+            it if it.is_waiting() || hello.newcomer.is_some() => {
+                Identity::Newcomer(it, hello.newcomer.clone())
+            }
+            it => Identity::Viewer(it),
         },
-        (_, None) => {
-            let named = authority.viewer(&token).as_deref().map(ViewerId::named);
-            let terms =
-                Terms { role: authority.role(&token), named: named.is_some(), ..Terms::default() };
-            let viewer = named.unwrap_or_else(|| ViewerId(cx.shard.random.u64(1..)));
-            let pass = Pass::new(&*authority, viewer, terms);
-            Identity::Newcomer(Credentials::new(token, pass, right, cx))
-        }
     };
     Ok((call, identity))
 }
@@ -73,36 +73,55 @@ fn call(hello: &Hello) -> Result<CallName, Refusal> {
     hello.call.parse().map_err(|error| Refusal::new(Reason::BadCall, error))
 }
 
-/// Checks the ticket and the token. Returns what a good ticket says.
+/// Checks the token of a viewer or a camera, unless its ticket excuses that.
 fn authorise(
     call: &CallName,
     token: &str,
     ticket: Option<&Ticket>,
     right: Right,
-    cx: &Context<'_>,
-) -> Result<Option<Pass>, Refusal> {
-    if token.len() > MAX_TOKEN_BYTES {
-        return Err(Refusal::new(Reason::Denied, "the token is too long"));
-    }
-    let authority = &*cx.shard.config.authority;
-    let is_camera = right == Right::Publish;
-    let pass = ticket.and_then(|ticket| ticket.check(authority, call, token));
+    cx: &mut Context<'_>,
+) -> Result<Credentials, Refusal> {
+    let (authority, is_camera) = (cx.shard.config.authority.clone(), right == Right::Publish);
     let by_token = || authority.check(token, call, right).map_err(denial);
-    let Some(pass) = pass.filter(|pass| (pass.viewer == ViewerId::CAMERA) == is_camera) else {
-        return by_token().map(|()| None);
+    let pass = ticket.and_then(|ticket| ticket.open(&*authority, call, token));
+    let Some(mut pass) = pass.filter(|pass| (pass.viewer == ViewerId::CAMERA) == is_camera) else {
+        by_token()?;
+        let pass = first_pass(token, is_camera, cx);
+        return Ok(Credentials::new(token.to_owned(), pass, right, cx));
     };
-    // A camera's ticket binds it to one take, which a good token does not.
-    if is_camera && by_token().is_ok() {
-        let terms = Some(Terms { take: None, ..pass.terms.unwrap_or_default() });
-        return Ok(Some(Pass { terms, ..pass }));
+    if authority.withdrawal(token, right) == Some(Withdrawal::Revoked) {
+        return Err(denial(Withdrawal::Revoked));
     }
-    let is_waiting = pass.terms.as_ref().is_some_and(|terms| terms.waiting);
-    match (is_camera || is_waiting).then(|| authority.withdrawal(token, right)).flatten() {
-        Some(why) if is_waiting || why == Withdrawal::Revoked || pass.terms.is_none() => {
-            Err(denial(why))
+    let late_s = authority.calendar_s().checked_sub(pass.expiry_s);
+    let mut overdue = None;
+    if is_camera || late_s.is_some() {
+        let grace_s = if is_camera { Ticket::CAMERA_GRACE_S } else { 0 };
+        match by_token() {
+            // A ticket binds its bearer to one take, which a good token does not.
+            Ok(()) => pass.terms.take = None,
+            Err(refusal) if pass.terms.take.is_none() => return Err(refusal),
+            Err(refusal) => overdue = (late_s >= Some(grace_s)).then(|| Box::new(refusal)),
         }
-        _ => Ok(Some(pass)),
     }
+    if late_s.is_some() {
+        // The decisions in it may be of an earlier run, and a viewer must be admitted again.
+        (pass.terms.decisions, pass.terms.waiting) = (Default::default(), !is_camera);
+    }
+    let mut credentials = Credentials::new(token.to_owned(), pass, right, cx);
+    credentials.overdue = overdue;
+    Ok(credentials)
+}
+
+/// What a good token says of a bearer that has no ticket.
+fn first_pass(token: &str, is_camera: bool, cx: &mut Context<'_>) -> Pass {
+    let authority = &*cx.shard.config.authority;
+    if is_camera {
+        return Pass::new(authority, ViewerId::CAMERA, Terms::default());
+    }
+    let named = authority.viewer(token).as_deref().map(ViewerId::named);
+    let viewer = named.unwrap_or_else(|| ViewerId(cx.shard.random.u64(1..)));
+    let (role, named) = (authority.role(token), named.is_some());
+    Pass::new(authority, viewer, Terms { role, named, waiting: true, ..Terms::default() })
 }
 
 fn other_version(version: u32) -> Refusal {

@@ -9,7 +9,7 @@ pub mod admission;
 mod bucket;
 mod bundle;
 mod calendars;
-mod claim;
+mod calls;
 mod clock;
 mod config;
 mod context;
@@ -22,35 +22,36 @@ mod fair_share;
 pub mod feed;
 mod frames;
 mod freshness;
-mod headroom;
 mod hello;
 mod limits;
+mod newcomers;
 mod pacer;
 pub mod params;
-mod place;
 mod room;
 mod room_decisions;
+mod room_store;
+mod room_sweeper;
+mod rooms;
 mod router;
-mod seat;
+mod seats;
 mod session;
+mod session_messages;
 mod shard_message;
 mod shares;
 mod signals;
 mod snapshot;
-mod stale_decisions;
 mod status;
 mod subscribers;
 mod throttle;
 mod timers;
 mod viewers;
-mod vouching;
+mod viewers_tick;
 mod watched;
 mod work;
 
 use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
-use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
 use panorelay_proto::recording::CameraId;
@@ -61,14 +62,15 @@ use panorelay_proto::wire::{Message, misbehaved};
 use rustc_hash::FxHashMap;
 
 pub use self::bucket::{EgressBucket, SocketGate};
+use self::calls::Calls;
 pub use self::config::Config;
 use self::config::TICK;
 use self::context::{Context, ShardState};
 use self::egress::Accounts;
 use self::hello::Identity;
+use self::room_sweeper::Sweeper;
 use self::router::{CallRouter, Origin};
 use self::shard_message::ShardMessage;
-use self::timers::Timers;
 use self::viewers::Viewers;
 use crate::admission::threshold;
 pub use counters::Counters;
@@ -91,53 +93,9 @@ pub struct Shard {
     unauthenticated: FxHashMap<ConnId, Time>,
     /// Only the first shard keeps these.
     accounts: Option<Accounts>,
+    /// Likewise, and only with a catalog.
+    sweepers: Vec<Sweeper>,
     tick_at: Time,
-}
-
-/// A shard's routers.
-struct Calls {
-    routers: FxHashMap<CallName, CallRouter>,
-    /// The call of each camera's connection and each link.
-    calls: FxHashMap<ConnId, CallName>,
-    timers: Timers<CallName>,
-    /// The decisions of calls that have no router here any longer, and since when. A camera that
-    /// restarts in an empty call must find it as it was.
-    remembered: FxHashMap<CallName, (Arc<Decisions>, Time)>,
-}
-
-impl Calls {
-    fn new() -> Self {
-        let (routers, calls, remembered) = Default::default();
-        Self { routers, calls, timers: Timers::new(), remembered }
-    }
-
-    /// Acts on a call's router, making one if need be.
-    fn with(&mut self, now: Time, call: &CallName, act: impl FnOnce(&mut CallRouter)) {
-        let router = self.routers.entry(call.clone()).or_insert_with(|| {
-            let (decisions, _) = self.remembered.remove(call).unwrap_or_default();
-            CallRouter::new(now, call.clone(), decisions)
-        });
-        act(router);
-        let deadline = router.deadline();
-        self.timers.set(call, &mut router.alarm, deadline);
-    }
-
-    fn drop_idle(&mut self, now: Time) {
-        self.remembered.retain(|_, (_, since)| now - *since < params::room::params().memory);
-        for (call, router) in self.routers.extract_if(|_, router| router.is_idle(now)) {
-            if !router.decisions.is_empty() {
-                self.remembered.insert(call, (router.decisions, now));
-            }
-        }
-    }
-
-    fn with_all(&mut self, mut act: impl FnMut(&mut CallRouter)) {
-        for (call, router) in &mut self.routers {
-            act(router);
-            let deadline = router.deadline();
-            self.timers.set(call, &mut router.alarm, deadline);
-        }
-    }
 }
 
 impl Shard {
@@ -148,6 +106,7 @@ impl Shard {
             calls: Calls::new(),
             unauthenticated: FxHashMap::default(),
             accounts: (config.shard == 0).then(|| Accounts::new(now, config.member.ports.len())),
+            sweepers: Vec::new(),
             tick_at: now,
             state: ShardState::new(now, config),
         }
@@ -194,34 +153,6 @@ impl Shard {
         &mut self,
     ) -> impl Iterator<Item = (CallName, Option<CameraId>, Arc<Unit>)> + '_ {
         self.state.recorded.drain(..)
-    }
-
-    /// Takes the decisions that should be saved, so that they outlast a restart: those of each call that
-    /// have changed, or were last taken long ago.
-    pub fn take_decisions(&mut self, now: Time) -> Vec<(CallName, Arc<Decisions>)> {
-        let routers = self.calls.routers.iter_mut();
-        routers.filter_map(|(call, it)| Some((call.clone(), it.take_decisions(now)?))).collect()
-    }
-
-    /// Gives a new shard a call's decisions that were saved `age` ago. Every shard should be given them.
-    pub fn recall(
-        &mut self,
-        now: Time,
-        call: &CallName,
-        decisions: Arc<Decisions>,
-        age: TimeDelta,
-    ) {
-        // The call may have run on until they were due to be saved again.
-        let age = (age - params::room::params().save_interval).max(TimeDelta::ZERO);
-        if self.state.routers(call) && age < params::room::params().memory {
-            self.calls.remembered.insert(call.clone(), (decisions, now - age));
-        }
-    }
-
-    /// Notes that the machine has been suspended for `span`, which its monotonic clock has not counted.
-    pub fn note_suspension(&mut self, span: TimeDelta) {
-        self.tick_at -= span;
-        self.calls.remembered.values_mut().for_each(|(_, since)| *since -= span);
     }
 
     /// Starts sending its cameras and viewers to other relays. Every shard should be told.
@@ -283,7 +214,9 @@ impl Shard {
             Err(refusal) => return cx.refuse(conn, refusal),
         };
         match identity {
-            Identity::Newcomer(credentials) => self.viewers.receive(conn, call, credentials, cx),
+            Identity::Newcomer(credentials, presence) => {
+                self.viewers.receive((conn, call), credentials, presence, cx)
+            }
             Identity::Viewer(credentials) => self.viewers.admit(conn, call, credentials, cx),
             Identity::Camera { credentials, insist, camera } => {
                 cx.net.send(conn, router::candidates(&call, cx.shard));
@@ -315,13 +248,16 @@ impl Shard {
             let conns = self.viewers.sessions.keys().chain(self.calls.calls.keys());
             conns.for_each(|&conn| net.close(conn));
             self.viewers = Viewers::new(self.state.config.member.capacity);
-            (self.calls, self.tick_at) = (Calls::new(), now);
+            self.calls.drop_all(std::mem::replace(&mut self.tick_at, now));
         }
     }
 
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.tick_at = now + TICK;
-        self.state.secrets = self.state.config.authority.secrets();
+        self.state.read_authority(now);
+        if let Some(requests) = &mut self.state.catalog {
+            self.sweepers.iter_mut().for_each(|sweeper| sweeper.tick(now, requests));
+        }
         let mut calls = self.viewers.by_call.keys().chain(self.calls.routers.keys());
         self.state.is_shared = calls.next().is_some_and(|first| calls.any(|call| call != first));
         let cx = &mut Context { now, net, shard: &mut self.state };
@@ -329,7 +265,6 @@ impl Shard {
             self.unauthenticated.iter().filter(|&(_, &since)| now - since > HELLO_TIMEOUT);
         overdue.for_each(|(&conn, _)| cx.close(conn));
         let mut usage = self.viewers.tick(cx);
-        vouching::ask(&mut self.viewers, cx);
         self.calls.with_all(|router| router.tick(&mut usage, cx));
         self.calls.drop_idle(now);
         let Some(accounts) = &mut self.accounts else {
@@ -373,7 +308,6 @@ impl Shard {
             ShardMessage::Calendar(relay, calendar_s) => {
                 _ = cx.shard.calendars.note(now, relay, calendar_s)
             }
-            ShardMessage::OldRelay => cx.shard.old_relay_at = Some(now),
             ShardMessage::Interest(call, shard, interest) => {
                 let interest = interest.map(|interest| *interest);
                 self.calls.with(now, &call, |router| router.on_interest(shard, interest, cx));
@@ -401,7 +335,7 @@ impl Shard {
                     .and_modify(|subscribers| subscribers.on_partitioned(is_cut_off, cx));
             }
             ShardMessage::Decided(call, decisions) => {
-                self.calls.with(now, &call, |router| router.on_decisions(None, &decisions, cx));
+                self.calls.with(now, &call, |router| router.on_own_decisions(&decisions, cx));
             }
             ShardMessage::Briefing(call, news, clock) => {
                 self.viewers.on_briefing(&call, &news, clock, cx);
@@ -421,27 +355,27 @@ impl Shard {
                 self.calls.with(now, &call, |router| router.on_signal(None, signal, cx));
             }
             ShardMessage::SignalDown(call, signal) => {
-                if let Some(subscribers) =
-                    by_call.get_mut(&call).filter(|it| it.room.decided.clock.is_some())
-                {
-                    let attendance = |conn| Some(self.viewers.sessions.get(&conn)?.attendance(now));
+                if let Some(subscribers) = by_call.get_mut(&call) {
+                    let attendance = |conn| self.viewers.sessions.get(&conn)?.attendance(now);
                     subscribers.room.broadcast(&signal, attendance, cx);
                 }
             }
-            ShardMessage::Inquire(call, relay, question) => {
-                self.calls.with(now, &call, |router| router.inquire(relay, &question, cx));
+            ShardMessage::Seats(call, changes) => {
+                self.calls.with(now, &call, |router| router.on_own_seats(changes, cx));
             }
-            ShardMessage::Asked(call, from, question) => {
-                vouching::answer(&mut self.viewers, &call, from, &question, cx);
+            ShardMessage::Verdicts(call, verdicts) => {
+                self.viewers.on_verdicts(&call, &verdicts, cx)
             }
-            ShardMessage::Vouch(call, relay, seats) => {
-                self.calls.with(now, &call, |router| router.vouch(relay, &seats, cx));
+            ShardMessage::Census(call, census) => {
+                by_call.entry(call).and_modify(|it| it.room.decided.on_census(&census));
             }
-            ShardMessage::Vouched(call, edge, seats) => {
-                vouching::on_answer(&mut self.viewers, &call, edge, &seats, cx);
+            ShardMessage::Find(call, asker, query) => {
+                self.calls.with(now, &call, |router| router.find_seats(asker, query, cx));
             }
-            ShardMessage::Answered(relay, asked) => {
-                _ = cx.shard.answered.insert(relay, claim::Answer { asked, heard: now })
+            ShardMessage::Found(conn, page) => {
+                if self.viewers.sessions.contains_key(&conn) {
+                    cx.net.send(conn, Message::SeatPage(page));
+                }
             }
             ShardMessage::Migrate(call, migration) => self.viewers.migrate(&call, migration, cx),
             ShardMessage::Units(call, units) => {

@@ -8,12 +8,11 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::{
-    MAX_LISTED, MAX_NAME_CHARS, Participant, ParticipantId, Presence, Role, RoomState, RoomUpdate,
-    Ruling,
+    MAX_LISTED, Participant, ParticipantId, Presence, Role, RoomState, RoomUpdate,
 };
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Message, Refusal, Signal, SignalBody};
+use panorelay_proto::wire::{Datagram, Message, Seat, Signal, SignalBody};
 
 use super::bundle::Bundle;
 use super::context::Context;
@@ -38,8 +37,6 @@ pub(super) struct Attendance {
     pub id: ParticipantId,
     /// What its token allows.
     pub token_role: Role,
-    /// Whether a newcomer with its token would be kept out of an open call, and of a locked one.
-    pub is_barred: [bool; 2],
     /// Where the viewer looks, if it takes video on this connection.
     pub gaze: Option<Gaze>,
     /// Whether its reports are arriving.
@@ -81,11 +78,11 @@ impl Attendee {
 
 /// What a participant may do, by its token, its own wish to guide, and the rulings.
 fn role(id: ParticipantId, token_role: Role, guides: bool, decisions: &Decisions) -> Role {
-    match decisions.ruling(id) {
-        Some(Ruling::Removed) => Role::Listener,
+    match decisions.may_speak(id) {
+        _ if decisions.is_removed(id) => Role::Listener,
         _ if token_role == Role::Guide && guides => Role::Guide,
-        Some(Ruling::Allowed) => Role::Speaker,
-        Some(Ruling::Muted) => Role::Listener,
+        Some(true) => Role::Speaker,
+        Some(false) => Role::Listener,
         None => token_role.min(Role::Speaker),
     }
 }
@@ -114,20 +111,30 @@ struct Published {
     state: RoomState,
     /// [`RoomUpdate::gazes`].
     gazes: Vec<[i32; 3]>,
+    for_guides: GuidesPart,
+}
+
+/// The fields of a [`RoomUpdate`] that only guides are told.
+#[derive(Default, PartialEq)]
+struct GuidesPart {
+    saturated: bool,
+    pending: bool,
+    knocking: Vec<Seat>,
+    knocks: u32,
 }
 
 impl Published {
-    fn update(&mut self, mut state: RoomState) {
+    fn update(&mut self, mut state: RoomState, for_guides: GuidesPart) {
         let mut gazes = Vec::new();
         for participant in &mut state.participants {
             if let Some([yaw, pitch]) = participant.gaze.take() {
                 gazes.push([participant.id.short(), yaw.into(), pitch.into()]);
             }
         }
-        self.version += u32::from(self.state != state || self.gazes != gazes);
+        self.version +=
+            u32::from(self.state != state || self.gazes != gazes || self.for_guides != for_guides);
         self.list_version += u32::from(self.state.participants != state.participants);
-        self.state = state;
-        self.gazes = gazes;
+        (self.state, self.gazes, self.for_guides) = (state, gazes, for_guides);
     }
 }
 
@@ -135,8 +142,8 @@ impl Published {
 #[derive(Clone, Copy, PartialEq)]
 struct Told {
     role: Role,
-    saturated: bool,
-    pending: bool,
+    muted: bool,
+    locked: bool,
     version: u32,
     list: u32,
 }
@@ -161,11 +168,9 @@ impl Room {
         &mut self,
         conn: ConnId,
         credentials: &Credentials,
-        mut presence: Presence,
+        presence: Presence,
         cx: &Context<'_>,
     ) {
-        let printable = presence.name.chars().filter(|message| !message.is_control());
-        presence.name = printable.take(MAX_NAME_CHARS).collect();
         let attendee = self.attendees.entry(conn).or_insert_with(|| Attendee {
             id: credentials.viewer.into(),
             presence: Presence::default(),
@@ -179,31 +184,21 @@ impl Room {
         attendee.presence = presence;
     }
 
-    /// Takes a ruling or a lock from a guide. Anyone else's is ignored: its role may have just changed.
+    pub fn is_guide(&self, conn: ConnId) -> bool {
+        self.attendees.get(&conn).is_some_and(|it| it.role(&self.decided.decisions) == Role::Guide)
+    }
+
+    /// Takes a decision from a guide. Anyone else's is ignored: its role may have just changed.
     pub fn on_request(
         &mut self,
         conn: ConnId,
         call: &CallName,
         request: Request,
         cx: &mut Context<'_>,
-    ) -> Result<(), Refusal> {
-        let is_guide = |it: &&Attendee| it.role(&self.decided.decisions) == Role::Guide;
-        let Some(guide) = self.attendees.get(&conn).filter(is_guide) else { return Ok(()) };
-        self.refresh_at = None;
-        self.decided.obey((conn, guide.id), call, request, cx)
-    }
-
-    /// Takes the requests that have been held, once it is known who is still a guide.
-    pub fn obey_held(&mut self, call: &CallName, cx: &mut Context<'_>) {
-        if self.decided.clock.is_none() {
-            return;
-        }
-        self.decided.release(call, cx);
-        for (conn, request) in std::mem::take(&mut self.decided.held) {
-            if let Err(refusal) = self.on_request(conn, call, request, cx) {
-                self.forget(conn);
-                cx.refuse(conn, refusal);
-            }
+    ) {
+        if self.is_guide(conn) {
+            self.refresh_at = None;
+            self.decided.obey(self.attendees[&conn].id, call, request, cx);
         }
     }
 
@@ -215,8 +210,7 @@ impl Room {
         signal: Signal,
         cx: &mut Context<'_>,
     ) {
-        let attendee = self.attendees.get_mut(&conn).filter(|_| self.decided.clock.is_some());
-        let Some(attendee) = attendee else { return };
+        let Some(attendee) = self.attendees.get_mut(&conn) else { return };
         let needed = match signal.body {
             SignalBody::Voice { .. } | SignalBody::Pointer(_) => Role::Speaker,
             SignalBody::LookHere { .. } => Role::Guide,
@@ -326,8 +320,7 @@ impl Room {
     }
 
     pub fn on_state(&mut self, state: &RoomState) {
-        let (rulings, locks, watchers) = Default::default();
-        self.known = RoomState { rulings, locks, watchers, ..state.clone() };
+        self.known = RoomState { watchers: Vec::new(), ..state.clone() };
     }
 
     pub fn forget(&mut self, conn: ConnId) {
@@ -411,11 +404,8 @@ impl Room {
             || hand
             || microphone
             || has_signalled
-            || decisions.ruling(viewer.id) == Some(Ruling::Allowed);
-        // A silent connection keeps a place that its bearer could not get anew.
-        let holds_place = viewer.is_barred[usize::from(decisions.is_locked())];
-        let is_here = viewer.is_present || holds_place;
-        if !is_here || (self.known.is_large() && !stands_out) {
+            || decisions.may_speak(viewer.id) == Some(true);
+        if !viewer.is_present || (self.known.is_large() && !stands_out) {
             return None;
         }
         let is_small = self.known.is_in_use() && !self.known.is_large();
@@ -431,7 +421,6 @@ impl Room {
         if self.known.participants.is_empty() {
             return;
         }
-        self.known.lock_changes = self.decided.decisions.lock_changes();
         let mut public = RoomState { heat: Vec::new(), ..self.known.clone() };
         if public.is_large() {
             public.participants.retain(|it| it.role >= Role::Speaker);
@@ -441,8 +430,16 @@ impl Room {
             let step = 10u32.pow(public.audience.ilog10() - 1);
             public.audience = public.audience / step * step;
         }
-        self.for_others.update(public);
-        self.for_guides.update(self.known.clone());
+        self.for_others.update(public, GuidesPart::default());
+        let Decided { decisions, census, .. } = &self.decided;
+        let for_guides = GuidesPart {
+            saturated: decisions.is_saturated(),
+            pending: self.decided.is_pending(),
+            knocking: census.knocking.clone(),
+            knocks: census.knocks,
+        };
+        self.for_guides.update(self.known.clone(), for_guides);
+        let locked = decisions.is_locked();
         for (&conn, attendee) in &mut self.attendees {
             let role = attendee.role(&self.decided.decisions);
             let published = if role == Role::Guide { &self.for_guides } else { &self.for_others };
@@ -451,12 +448,11 @@ impl Room {
                 attendee.listed_at = cx.now;
                 continue;
             };
-            let saturated = role == Role::Guide && self.decided.decisions.is_saturated();
-            let pending = role == Role::Guide && self.decided.is_pending();
+            let muted = role < Role::Guide && decisions.may_speak(attendee.id) == Some(false);
             let told = Told {
                 role,
-                saturated,
-                pending,
+                muted,
+                locked,
                 version: published.version,
                 list: published.list_version,
             };
@@ -474,9 +470,12 @@ impl Room {
                 let update = RoomUpdate {
                     you: attendee.id,
                     role,
-                    locked: self.decided.decisions.is_locked(),
-                    saturated,
-                    pending,
+                    muted,
+                    locked,
+                    saturated: published.for_guides.saturated,
+                    pending: published.for_guides.pending,
+                    knocking: published.for_guides.knocking.clone(),
+                    knocks: published.for_guides.knocks,
                     audience: published.state.audience,
                     participants: (!has_list).then(|| published.state.participants.clone()),
                     gazes: published.gazes.clone(),

@@ -4,26 +4,38 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
-use panorelay_proto::decisions::Decisions;
-use panorelay_proto::machine::ConnId;
-use panorelay_proto::room::{ParticipantId, Ruling, Turn};
+use panorelay_proto::decisions::{Decision, Decisions};
+use panorelay_proto::room::{ParticipantId, Turn};
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::{Reason, Refusal};
+use panorelay_proto::wire::{Census, Message};
 
 use super::clock::CallClock;
 use super::context::Context;
-use super::credentials::for_now;
 use super::shard_message::ShardMessage;
 use crate::params::room::params;
 
-/// The most requests that wait for the shard to be briefed.
-const MAX_HELD: usize = 256;
-
 /// What a guide asks for.
 #[derive(Clone, Copy)]
-pub(super) enum Request {
-    Rule { participant: ParticipantId, ruling: Ruling, turn: Option<Turn> },
-    Lock { locked: bool, turn: Option<Turn>, undoes: bool },
+pub(super) struct Request {
+    decision: Decision,
+    turn: Option<Turn>,
+    /// As in [`Message::Lock`].
+    undoes: bool,
+}
+
+impl Request {
+    pub fn of(message: &Message) -> Option<Self> {
+        let (decision, turn, undoes) = match *message {
+            Message::Rule { participant, ruling, turn } => {
+                (Decision::Rule(participant, ruling), turn, false)
+            }
+            Message::Lock { locked: true, turn, undoes } => (Decision::Lock, turn, undoes),
+            Message::Lock { locked: false, turn, undoes } => (Decision::Unlock, turn, undoes),
+            Message::End => (Decision::End, None, false),
+            _ => return None,
+        };
+        Some(Self { decision, turn, undoes })
+    }
 }
 
 #[derive(Default)]
@@ -34,8 +46,8 @@ pub(super) struct Decided {
     pub clock: Option<CallClock>,
     /// The decisions that the camera's relays are known to have.
     pub confirmed: Arc<Decisions>,
-    /// Requests that came before the clock.
-    pub held: Vec<(ConnId, Request)>,
+    /// Who knocks, and the seats that were last known to be held, while there is a guide here.
+    pub census: Census,
     /// Decisions made while the shard might not have heard of their guide's removal. They have their
     /// place in time, and take effect once it would have.
     withheld: Decisions,
@@ -52,6 +64,11 @@ impl Decided {
     /// Whether a decision may not hold yet where the frames are.
     pub fn is_pending(&self) -> bool {
         !self.withheld.is_empty() || !self.confirmed.includes(&self.decisions)
+    }
+
+    pub fn on_census(&mut self, census: &Census) {
+        let held = census.held.clone().or(self.census.held.take());
+        self.census = Census { held, knocking: census.knocking.clone(), ..*census };
     }
 
     /// Takes in decisions that have been made or found here, and tells the router.
@@ -79,49 +96,36 @@ impl Decided {
         }
     }
 
-    /// Does what a guide asks, or holds that until it is known whether the guide has been removed.
+    /// Does what a guide asks, or withholds that until it is known whether the guide has been removed.
     pub fn obey(
         &mut self,
-        (conn, guide): (ConnId, ParticipantId),
+        guide: ParticipantId,
         call: &CallName,
         request: Request,
         cx: &mut Context<'_>,
-    ) -> Result<(), Refusal> {
-        let Some(clock) = self.clock.filter(|_| self.held.is_empty()) else {
-            if self.held.len() >= MAX_HELD {
-                return Err(for_now(
-                    Refusal::new(Reason::Full, "the relay cannot find the call"),
-                    cx,
-                ));
-            }
-            self.held.push((conn, request));
-            return Ok(());
+    ) {
+        let (Some(clock), Request { decision, turn, undoes }) = (self.clock, request) else {
+            return;
         };
         self.release(call, cx);
-        let (now_ms, is_current) = (clock.ms(cx.now), self.is_current(cx.now));
+        let is_current = self.is_current(cx.now);
         let mut known = Cow::Borrowed(&self.decisions);
         if !self.withheld.is_empty() {
             known.to_mut().adopt(&self.withheld);
         }
-        let decision = match request {
-            Request::Lock { locked, turn, undoes } => {
-                let is_known = known.lock_author().is_some_and(|by| by.turn == turn);
-                if is_current && locked == known.is_locked() && (is_known || !undoes) {
-                    return Ok(());
-                }
-                known.locking(locked, guide, now_ms).in_turn(turn, &known)
-            }
-            // The guide's view of the room says when no more rulings are taken.
-            Request::Rule { participant, ruling, turn } => {
-                let decision = known.ruling_on(participant, ruling, guide, now_ms);
-                decision.unwrap_or_default().in_turn(turn, &known)
-            }
-        };
-        if is_current {
-            self.adopt(call, &decision, cx);
-        } else {
-            self.withheld.adopt(&decision);
+        let as_it_is = if known.is_locked() { Decision::Lock } else { Decision::Unlock };
+        if decision == as_it_is && is_current && !undoes {
+            return;
         }
-        Ok(())
+        // The guide's view of the room says when no more rulings are taken.
+        let mut made = known.deciding(decision, (guide, turn), clock.ms(cx.now));
+        if is_current {
+            return self.adopt(call, &made, cx);
+        }
+        // By the time that it takes effect, others may have come in beyond the cut.
+        if let Some((lock, held)) = made.lock().zip(self.census.held.as_ref()) {
+            made.adopt(&Decisions::naming(lock, held.clone()));
+        }
+        self.withheld.adopt(&made);
     }
 }

@@ -3,42 +3,43 @@
 
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::CallName;
-use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
+use panorelay_proto::room::Presence;
 use panorelay_proto::sphere::Gaze;
-use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{
-    Constraints, Datagram, Message, Reason, Refusal, RelayHeartbeat, Report, misbehaved,
+    Constraints, Datagram, Message, Refusal, RelayHeartbeat, Report, SeatUse, misbehaved,
 };
 
-use super::claim::{Claim, Use};
 use super::context::Context;
-use super::credentials::{Credentials, for_now, removal};
-use super::events::{EventKind, RelayEvent};
+use super::credentials::Credentials;
 use super::freshness::Freshness;
-use super::headroom;
 use super::limits::RateLimit;
 use super::room::Attendance;
-use super::room_decisions::Request;
-use super::shard_message::{AssignRequest, AssignResponse, ShardMessage};
+use super::seats::capacity;
+use super::shard_message::{AssignRequest, ShardMessage};
 use super::snapshot::SnapshotSender;
 use super::subscribers::Subscribers;
 use super::timers::Alarm;
 use super::work::ViewerWork;
 use crate::admission::base_reservation;
-use crate::admission::params::params as admission_params;
 use crate::feed::Feed;
 use crate::params::session::params;
-
-/// The most turn-to-sharp samples that are kept until the driver collects them.
-const MAX_TURNS_KEPT: usize = 1 << 16;
 
 pub(super) struct ViewerSession {
     pub call: CallName,
     pub credentials: Credentials,
     /// Whether the viewer came with a ticket. Only then is it among the call's subscribers.
     pub admitted: bool,
+    /// Whether the call's decisions are known to let it in. Until then it is neither fed, heard nor obeyed.
+    pub is_in: bool,
+    /// What it has asked for meanwhile.
+    pub deferred: Vec<Message>,
+    /// Who it says that it is, if it came without a ticket.
+    pub newcomer: Option<Box<Presence>>,
+    /// When to ask again whether it is let in, while it knocks.
+    pub knock_at: Option<Time>,
     /// Whether it came without one, and has been sent its assignment.
     pub is_assigned: bool,
     /// What sends the viewer media. None until it first asks for any, which most standbys never do.
@@ -47,7 +48,6 @@ pub(super) struct ViewerSession {
     pub started: Option<Time>,
     /// The viewer's edge, if this relay is its standby.
     pub beside: Option<RelayId>,
-    pub claim: Claim,
     pub alarm: Alarm,
     /// The session's key in the pacer's queue, while it waits there.
     pub turn: Option<Time>,
@@ -68,7 +68,7 @@ pub(super) struct ViewerSession {
     /// Whether the last heartbeat said that this relay is partitioned.
     told_partitioned: bool,
     /// Whether a request for an assignment is pending at the router. A session may have only one.
-    assign_pending: bool,
+    pub assign_pending: bool,
     /// When the viewer arrived, or was last asked to migrate.
     migration_asked_at: Time,
     /// The `count` of the viewer's last start.
@@ -76,7 +76,7 @@ pub(super) struct ViewerSession {
     starts: RateLimit,
     bytes: RateLimit,
     reports: RateLimit,
-    messages: RateLimit,
+    pub messages: RateLimit,
 }
 
 impl ViewerSession {
@@ -85,11 +85,14 @@ impl ViewerSession {
             call,
             credentials,
             admitted,
+            is_in: false,
+            deferred: Vec::new(),
+            newcomer: None,
+            knock_at: None,
             is_assigned: false,
             feed: None,
             started: None,
             beside: None,
-            claim: Claim::new(now),
             alarm: Alarm::OFF,
             turn: None,
             since: now,
@@ -118,12 +121,12 @@ impl ViewerSession {
         self.feed.as_deref().filter(|feed| feed.is_active() && may_send)
     }
 
-    /// What it counts as in the relay's load.
-    pub fn usage(&self, now: Time) -> Use {
-        match self.beside.filter(|_| self.is_present(now)) {
-            _ if self.active_feed(now).is_some() => Use::Feed,
-            Some(edge) => Use::Standby(edge),
-            None => Use::Idle,
+    /// How it uses its seat.
+    pub fn seat_use(&self, now: Time) -> SeatUse {
+        match self.active_feed(now) {
+            _ if !self.is_in => SeatUse::Asking,
+            Some(_) => SeatUse::Fed,
+            None => SeatUse::Connected,
         }
     }
 
@@ -132,20 +135,19 @@ impl ViewerSession {
         now - self.heard < params().report_timeout
     }
 
-    /// What the call's room needs to know of it.
-    pub fn attendance(&self, now: Time) -> Attendance {
+    /// What the call's room needs to know of it, if it is in the call.
+    pub fn attendance(&self, now: Time) -> Option<Attendance> {
         let feed = self.active_feed(now);
         let spare = feed.map_or(Rate::UNLIMITED, |feed| feed.spare_rate(now));
-        Attendance {
-            id: self.credentials.viewer.into(),
+        self.is_in.then(|| Attendance {
+            id: self.credentials.seat(),
             token_role: self.credentials.role(),
-            is_barred: [false, true].map(|is_locked| self.credentials.is_barred(is_locked)),
             gaze: self.active_feed(now).map(|_| self.gaze),
             is_heard: self.is_heard(now),
             is_present: self.is_present(now),
             spare,
             spare_for_bundles: feed.map_or(spare, |feed| feed.spare_for_bundles(now, spare)),
-        }
+        })
     }
 
     pub fn is_gone(&self, now: Time) -> bool {
@@ -212,13 +214,9 @@ impl ViewerSession {
         }
         if report.active && !had_room && self.is_heard(cx.now) {
             let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.base_rate());
+            let has_lease = subscribers.leases.covers(self.credentials.seat(), conn);
             let has_room = subscribers.feeds < cx.shard.most_viewers(&self.call)
-                && headroom::start(
-                    (cx.now, self.claim.starting_rank(cx.now, conn, cx.shard)),
-                    base,
-                    &mut subscribers.bases,
-                    cx.shard,
-                );
+                && capacity::start(has_lease, base, &mut subscribers.bases, cx.shard);
             subscribers.feeds += u32::from(has_room);
             self.started = has_room.then_some(cx.now);
             if self.started.is_none() {
@@ -279,68 +277,6 @@ impl ViewerSession {
         }
     }
 
-    pub fn on_message(
-        &mut self,
-        conn: ConnId,
-        message: Message,
-        subscribers: &mut Subscribers,
-        cx: &mut Context<'_>,
-    ) -> Result<(), Refusal> {
-        if !self.messages.allows(cx.now, params().message_interval) {
-            return Err(misbehaved("too many messages"));
-        }
-        let Subscribers { room, cache, moves, snapshots, .. } = subscribers;
-        match message {
-            Message::Move(constraints) if constraints.avoid.len() <= Constraints::MAX_AVOIDED => {
-                let cost = if cx.shard.gap > TimeDelta::ZERO {
-                    params().move_interval * 2.0
-                } else {
-                    params().move_interval
-                };
-                // An edge is reserved for each request that asks for one, whether or not it is used.
-                let reserved = admission_params().assignment_timeout;
-                let own_cost = if constraints.edge.is_some() {
-                    params().viewer_move_interval
-                } else {
-                    reserved
-                };
-                let limit = moves.entry(self.credentials.viewer);
-                let limit = limit.or_insert_with(|| RateLimit::new(cx.now, reserved * 2.0));
-                if limit.allows(cx.now, own_cost) && cx.shard.moves.allows(cx.now, cost) {
-                    self.ask(conn, constraints, cx);
-                }
-            }
-            Message::Standby { beside } => self.beside = Some(beside),
-            Message::Switched { from, cause } => {
-                self.claim.on_moved(cx.now, from, cx.shard);
-                let kind = EventKind::Failover(cause);
-                cx.shard.events.push(RelayEvent::of_call(kind, &self.call, Some(from)));
-            }
-            Message::Presence(presence) => {
-                room.on_presence(conn, &self.credentials, presence, cx);
-            }
-            Message::Rule { participant, ruling, turn } => {
-                room.on_request(conn, &self.call, Request::Rule { participant, ruling, turn }, cx)?;
-            }
-            Message::Lock { locked, turn, undoes } => {
-                room.on_request(conn, &self.call, Request::Lock { locked, turn, undoes }, cx)?
-            }
-            Message::Snapshot(request) => {
-                self.snapshot = snapshots.ask(conn, request, cache.as_ref(), cx);
-            }
-            Message::Gauge => {
-                let rate = self.feed.as_ref().map(|feed| feed.rate()).unwrap_or_default();
-                cx.net.send(conn, Message::Estimate { rate });
-            }
-            Message::Turns { sharp_ms } => {
-                let room = Message::MAX_TURNS.min(MAX_TURNS_KEPT - cx.shard.turns_ms.len());
-                cx.shard.turns_ms.extend(sharp_ms.into_iter().take(room));
-            }
-            _ => return Err(misbehaved("a viewer may not send that")),
-        }
-        Ok(())
-    }
-
     /// Gives up a snapshot that is not getting sent, and tells the viewer that there is none.
     pub fn expire_snapshot(&mut self, conn: ConnId, cx: &mut Context<'_>) {
         if self.snapshot.take_if(|snapshot| snapshot.is_overdue(cx.now)).is_some() {
@@ -354,7 +290,8 @@ impl ViewerSession {
             let request = AssignRequest {
                 shard: cx.shard.config.shard,
                 conn,
-                newcomer: !self.admitted,
+                newcomer: (!self.admitted).then(|| self.credentials.newcomer()),
+                presence: self.newcomer.clone(),
                 constraints,
             };
             cx.shard.post_to_router(
@@ -362,56 +299,6 @@ impl ViewerSession {
                 ShardMessage::AssignRequest(self.call.clone(), request),
             );
         }
-    }
-
-    /// Passes on the router's answer. `room` has the decisions that the shard knows itself.
-    pub fn on_answer(
-        &mut self,
-        conn: ConnId,
-        answer: AssignResponse,
-        room: Option<&Decisions>,
-        cx: &mut Context<'_>,
-    ) -> Result<(), Refusal> {
-        self.assign_pending = false;
-        let AssignResponse::Assigned { endpoints, take, locked, removed, decisions, clock } =
-            answer
-        else {
-            return self.keep_waiting(conn, cx);
-        };
-        let id = self.credentials.viewer.into();
-        if removed.contains(&id) || decisions.is_removed(id) {
-            return Err(removal());
-        }
-        let ticket = if self.admitted {
-            self.credentials.ticket(&self.call, room.unwrap_or(&decisions), cx)
-        } else {
-            self.credentials.check_newcomer(locked || decisions.is_locked(), cx)?;
-            if endpoints.is_empty() {
-                return Err(for_now(Refusal::new(Reason::Full, "the call is full"), cx));
-            }
-            // `assign_pending` stays set, so that one connection cannot be admitted twice.
-            cx.shard.counters.admitted += 1;
-            (self.assign_pending, self.is_assigned) = (true, true);
-            self.credentials.first_ticket(&self.call, &decisions, clock, cx)
-        };
-        cx.net.send(conn, Message::Assignment { endpoints, ticket, take: take.map(|take| *take) });
-        Ok(())
-    }
-
-    /// Asks again, since no home has answered.
-    fn keep_waiting(&mut self, conn: ConnId, cx: &mut Context<'_>) -> Result<(), Refusal> {
-        if cx.shard.is_draining() {
-            cx.net.send(conn, Message::Leave);
-            return Ok(());
-        }
-        if !self.admitted {
-            self.credentials.check_newcomer(false, cx)?;
-            self.credentials.renew_waiting(&self.call, conn, cx);
-        }
-        self.heard = cx.now;
-        cx.net.send(conn, Message::Waiting);
-        self.ask(conn, Constraints::default(), cx);
-        Ok(())
     }
 
     /// When the viewer's next burst is due.
@@ -442,7 +329,7 @@ impl ViewerSession {
     ) -> usize {
         let has_waited = self.turn.take().is_some();
         let Some(feed) = &mut self.feed else { return 0 };
-        let may_send = !subscribers.is_stale() && subscribers.room.decided.clock.is_some();
+        let may_send = self.is_in && !subscribers.is_stale();
         let Some(cache) = subscribers.cache.as_ref().filter(|_| may_send) else {
             feed.idle(cx.now);
             return 0;
@@ -473,4 +360,8 @@ impl ViewerSession {
         }
         sent
     }
+}
+
+pub(super) fn out_of_turn() -> Refusal {
+    misbehaved("a viewer may not send that")
 }

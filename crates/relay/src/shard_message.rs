@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::Catalog;
-use panorelay_proto::decisions::Decisions;
+use panorelay_proto::decisions::{Decisions, Entry};
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Endpoint, RelayId};
-use panorelay_proto::room::{ParticipantId, RoomState};
-use panorelay_proto::take::Take;
+use panorelay_proto::room::{ParticipantId, Presence, RoomState};
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::{Constraints, Migration, Signal};
+use panorelay_proto::wire::{
+    Census, Constraints, Migration, Newcomer, SeatChange, SeatPage, SeatQuery, Signal, Verdict,
+};
 
 use super::clock::CallClock;
 use super::egress::{Summary, Usage};
-use super::seat::{Question, Seats};
 use super::watched::Watched;
 
 /// What one shard of a relay says to another. The driver carries it, reliably and in order.
@@ -28,8 +28,6 @@ pub(super) enum ShardMessage {
     Usage(usize, Usage),
     /// From the first shard: each shard's share of the egress.
     Summary(Arc<Summary>),
-    /// To every shard: a relay that reads no ticket's terms has been heard of.
-    OldRelay,
     /// To every shard: what another relay's calendar reads, in seconds.
     Calendar(RelayId, u64),
     /// To a call's router: what a shard's subscribers watch; none once the last has gone.
@@ -47,16 +45,16 @@ pub(super) enum ShardMessage {
     InterRegionDelay(CallName, u16),
     /// From a router to each shard with subscribers: whether no other relay answers the router.
     Partitioned(CallName, bool),
-    /// To a call's router: the room of viewers depends on whether this relay lives, or on its word.
-    Inquire(CallName, RelayId, Question),
-    /// From a router to each shard with subscribers: a relay asks for seats.
-    Asked(CallName, RelayId, Arc<Question>),
-    /// To a call's router: a shard's answer, for this relay.
-    Vouch(CallName, RelayId, Seats),
-    /// From a router to a shard: an edge's word on its standbys.
-    Vouched(CallName, RelayId, Seats),
-    /// From a router to every shard: a relay that was asked at this time has answered.
-    Answered(RelayId, Time),
+    /// To a call's router: what has changed of a shard's seats.
+    Seats(CallName, Vec<SeatChange>),
+    /// From a router to a shard: what the homes say of its seats.
+    Verdicts(CallName, Vec<(ParticipantId, Verdict)>),
+    /// From a router to each shard with a guide: who knocks, and which seats are held.
+    Census(CallName, Arc<Census>),
+    /// To a call's router: the guide on this shard and connection looks for seats.
+    Find(CallName, (usize, u64), SeatQuery),
+    /// From a router: the answer to a `Find`.
+    Found(ConnId, Box<SeatPage>),
     /// From a router to one shard with subscribers: one of its viewers should migrate.
     Migrate(CallName, Migration),
     /// To a call's router: decisions that a guide has made at a shard, or that a ticket has brought.
@@ -86,6 +84,7 @@ pub(super) enum ShardMessage {
 pub(super) struct Interest {
     pub viewers: u32,
     pub watched: Watched,
+    pub has_guide: bool,
 }
 
 /// A viewer's request for assignments, and where to send the answer.
@@ -93,24 +92,26 @@ pub(super) struct Interest {
 pub(super) struct AssignRequest {
     pub shard: usize,
     pub conn: ConnId,
-    pub newcomer: bool,
+    pub newcomer: Option<Newcomer>,
+    /// Who a newcomer says that it is. It is a guide only if its token allows that.
+    pub presence: Option<Box<Presence>>,
     pub constraints: Constraints,
 }
 
 #[derive(Debug)]
-pub(super) enum AssignResponse {
-    Assigned {
-        /// None, for a newcomer, means that the cluster is full.
-        endpoints: Vec<Endpoint>,
-        take: Option<Box<Take>>,
-        /// Whether the home says that the call is locked.
-        locked: bool,
-        /// Whom the home names as removed. One of an earlier release sends no other word of them.
-        removed: Vec<ParticipantId>,
-        /// What the router knows. A shard without viewers of the call has not been briefed.
-        decisions: Arc<Decisions>,
-        clock: Option<CallClock>,
-    },
+pub(super) struct AssignResponse {
+    pub outcome: AssignOutcome,
+    pub homes: Option<Arc<Homes>>,
+    /// What the router knows. A shard without viewers of the call has not been briefed.
+    pub decisions: Arc<Decisions>,
+}
+
+#[derive(Debug)]
+pub(super) enum AssignOutcome {
+    /// Where to connect, and a newcomer's seat. A newcomer without one finds the cluster full.
+    Assigned(Vec<Endpoint>, Option<ParticipantId>),
+    /// The decisions keep a newcomer out.
+    Barred(Entry),
     /// No home has answered.
     Nobody,
 }

@@ -10,14 +10,15 @@ use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::room::CallMarks;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
-use super::claim::Bequests;
 use super::context::Context;
 use super::limits::RateLimit;
 use super::room::Room;
+use super::seats::leases::Leases;
 use super::shard_message::Interest;
 use super::snapshot::SnapshotQueue;
 use super::work::CallWork;
@@ -47,7 +48,7 @@ pub(super) struct Subscribers {
     pub conns: BTreeSet<(ViewerId, ConnId)>,
     /// Limits each viewer's requests to move, however many connections it makes.
     pub moves: BTreeMap<ViewerId, RateLimit>,
-    pub bequests: Bequests,
+    pub leases: Leases,
     pub snapshots: SnapshotQueue,
     pub work: CallWork,
     /// What the router was last told, and what is being counted for it now.
@@ -64,6 +65,7 @@ pub(super) struct Subscribers {
     /// Whether all the cached frames were already old when the router handed them over.
     has_only_old: bool,
     notice: Notice,
+    marks: CallMarks,
     /// The last relay that ceased to be the ingest or a home, and when.
     dropped: Option<(RelayId, Time)>,
     inter_region_delay_ms: u16,
@@ -81,7 +83,7 @@ impl Subscribers {
             common_target: CommonTarget::default(),
             conns,
             moves: BTreeMap::new(),
-            bequests: Bequests::default(),
+            leases: Leases::default(),
             snapshots: SnapshotQueue::new(now),
             work: CallWork::new(now),
             told,
@@ -92,6 +94,7 @@ impl Subscribers {
             advanced: now,
             has_only_old: false,
             notice: Notice::Live,
+            marks: CallMarks::default(),
             dropped: None,
             inter_region_delay_ms: 0,
             uplink: None,
@@ -142,9 +145,22 @@ impl Subscribers {
 
     /// Sends a new viewer the state that the others have been told already.
     pub fn brief(&self, conn: ConnId, cx: &mut Context<'_>) {
+        if self.marks != CallMarks::default() {
+            cx.net.send(conn, Message::Marks(self.marks));
+        }
         self.send_notice(conn, cx);
         if let Some((summary, _)) = self.uplink {
             cx.net.send(conn, Message::Uplink(summary));
+        }
+    }
+
+    /// Tells everyone whether the call is recorded and whether it is locked, if that has changed.
+    pub fn send_marks(&mut self, cx: &mut Context<'_>) {
+        let recorded =
+            self.homes.as_ref().is_some_and(|homes| homes.record.is_on() && !homes.ended);
+        let marks = CallMarks { recorded, locked: self.room.decided.decisions.is_locked() };
+        if std::mem::replace(&mut self.marks, marks) != marks {
+            self.conns.iter().for_each(|&(_, conn)| cx.net.send(conn, Message::Marks(marks)));
         }
     }
 
@@ -175,6 +191,7 @@ impl Subscribers {
             self.dropped = old.relays().find(is_gone).map(|relay| (relay, cx.now)).or(self.dropped);
         }
         self.homes = Some(homes);
+        self.send_marks(cx);
         if is_new || notice == Notice::Ended {
             self.announce(notice, cx);
         }
@@ -229,7 +246,6 @@ impl Subscribers {
         if self.notice == Notice::Live && cx.now - self.advanced > self.camera_timeout() {
             self.announce(Notice::Waiting, cx);
         }
-        self.bequests.expire(cx.now, cx.shard);
         self.send_uplink_summary(cx);
     }
 

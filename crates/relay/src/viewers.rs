@@ -1,34 +1,24 @@
 //! All the viewers of one shard.
 
-use panorelay_cc::filter::Selection;
 use panorelay_proto::access::ViewerId;
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event};
+use panorelay_proto::member::Endpoint;
 use panorelay_proto::prefetch::prefetch;
+use panorelay_proto::room::{ParticipantId, Role};
 use panorelay_proto::units::{Rate, Time};
-use panorelay_proto::wire::{
-    Constraints, Datagram, Message, Migration, Reason, Refusal, misbehaved,
-};
+use panorelay_proto::wire::{Datagram, Message, Migration, MigrationCause, SeatUse, Verdict};
 use rustc_hash::FxHashMap;
 
 use super::clock::CallClock;
 use super::context::Context;
-use super::credentials::{Credentials, removal};
-use super::egress::Usage;
-use super::events::{EventKind, RelayEvent, Resource};
-use super::excess::{Stake, base_stake, uncounted};
-use super::fair_share::water_level;
-use super::headroom;
-use super::room_decisions::Decided;
-use super::seat::{Question, Rank};
-use super::session::ViewerSession;
-use super::shard_message::{AssignResponse, ShardMessage};
+use super::credentials::Credentials;
+use super::session::{ViewerSession, out_of_turn};
+use super::shard_message::ShardMessage;
 use super::subscribers::Subscribers;
 use super::throttle::Throttle;
 use super::timers::{Batch, Timers};
-use crate::admission::base_reservation;
-use crate::admission::params::params;
 use crate::feed::Feed;
 use crate::params::room::params as room_params;
 
@@ -49,7 +39,7 @@ pub(super) struct Viewers {
     pub is_short: bool,
     /// When each viewer last asked to be admitted. Capacity is reserved for each request, so a
     /// viewer may not repeat it at once.
-    last_join: FxHashMap<(CallName, ViewerId), Time>,
+    pub last_join: FxHashMap<(CallName, ViewerId), Time>,
     timers: Timers<ConnId>,
 }
 
@@ -67,26 +57,6 @@ impl Viewers {
         }
     }
 
-    /// Takes in a viewer without a ticket, and asks for its admission.
-    pub fn receive(
-        &mut self,
-        conn: ConnId,
-        call: CallName,
-        credentials: Credentials,
-        cx: &mut Context<'_>,
-    ) {
-        let key = (call.clone(), credentials.viewer);
-        if self.last_join.contains_key(&key) {
-            let refusal = Refusal::new(Reason::Full, "this viewer has only just been let in");
-            let retry_ms = Some(params().assignment_timeout.as_ms() as u32);
-            return cx.refuse(conn, Refusal { retry_ms, ..refusal });
-        }
-        self.last_join.insert(key, cx.now);
-        let mut session = ViewerSession::new(cx.now, call, credentials, false);
-        session.ask(conn, Constraints::default(), cx);
-        self.sessions.insert(conn, session);
-    }
-
     /// Takes in a viewer with a ticket, unless the call's decisions keep it out. If those are not
     /// known yet, it is welcomed meanwhile, so that it is ready when they and the frames come.
     pub fn admit(
@@ -101,15 +71,15 @@ impl Viewers {
         let is_first = !self.by_call.contains_key(&call);
         let subscribers =
             self.by_call.entry(call.clone()).or_insert_with(|| Subscribers::new(cx.now));
-        let decided = &mut subscribers.room.decided;
-        decided.adopt(&call, &credentials.take_decisions(), cx);
+        subscribers.room.decided.adopt(&call, &credentials.take_decisions(), cx);
         if is_first {
             tell(&call, subscribers, cx);
-        } else if let Some(clock) = decided.clock
-            && let Err(refusal) = credentials.check_viewer(&decided.decisions, clock, cx)
-        {
+        }
+        let mut session = ViewerSession::new(cx.now, call, credentials, true);
+        if let Err(refusal) = session.check(conn, None, subscribers, cx) {
             return cx.refuse(conn, refusal);
         }
+        let credentials = &session.credentials;
         let same = subscribers
             .conns
             .range((credentials.viewer, ConnId(0))..=(credentials.viewer, ConnId(u64::MAX)));
@@ -125,7 +95,6 @@ impl Viewers {
         if cx.shard.is_draining() {
             cx.net.send(conn, Message::Leave);
         }
-        let mut session = ViewerSession::new(cx.now, call, credentials, true);
         subscribers.work.on_join(session.credentials.viewer, &mut session.work);
         self.sessions.insert(conn, session);
     }
@@ -154,9 +123,11 @@ impl Viewers {
                 self.timers.set(&conn, &mut session.alarm, next);
             }
             (Event::Datagram(Datagram::Signal(signal)), Some(subscribers)) => {
-                subscribers.room.on_signal(conn, &session.call, signal, cx);
+                if session.is_in {
+                    subscribers.room.on_signal(conn, &session.call, signal, cx);
+                }
             }
-            (Event::Message(message), Some(subscribers)) => {
+            (Event::Message(message), subscribers) => {
                 if let Err(refusal) = session.on_message(conn, message, subscribers, cx) {
                     cx.refuse(conn, refusal);
                 }
@@ -164,21 +135,9 @@ impl Viewers {
             // A viewer whose ticket has lapsed cannot know that until it is answered.
             (Event::Datagram(Datagram::Report(_)), None) if !session.is_assigned => {}
             (Event::Closed, _) => self.forget(cx.now, conn),
-            _ => cx.refuse(conn, misbehaved("a viewer may not send that")),
+            _ => cx.refuse(conn, out_of_turn()),
         }
         None
-    }
-
-    pub fn on_answer(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
-        let Some(session) = self.sessions.get_mut(&conn) else { return };
-        if matches!(answer, AssignResponse::Nobody) && !session.admitted {
-            // Nothing has been reserved, and a viewer that waits for a camera soon asks again.
-            self.last_join.remove(&(session.call.clone(), session.credentials.viewer));
-        }
-        let room = self.by_call.get(&session.call).map(|it| &it.room.decided.decisions);
-        if let Err(refusal) = session.on_answer(conn, answer, room, cx) {
-            cx.refuse(conn, refusal);
-        }
     }
 
     /// Takes in decisions, and puts out whom they keep out. With the first `clock` all are known, so
@@ -190,32 +149,59 @@ impl Viewers {
         clock: Option<CallClock>,
         cx: &mut Context<'_>,
     ) {
-        let Some(Subscribers { room, conns, .. }) = self.by_call.get_mut(call) else { return };
-        room.decided.on_news(call, news, cx);
-        let first_clock = clock.filter(|_| room.decided.clock.is_none());
-        room.decided.clock = clock.or(room.decided.clock);
-        for &(viewer, conn) in conns.iter() {
-            let decisions = &room.decided.decisions;
-            if !news.is_empty() {
-                self.sessions.entry(conn).and_modify(|it| it.credentials.on_new_decisions());
-            }
-            let credentials = self.sessions.get(&conn).map(|it| &it.credentials);
-            let outcome = match room.decided.clock.zip(credentials) {
-                Some((clock, it)) if first_clock.is_some() || it.is_in_doubt() => {
-                    it.check_viewer(decisions, clock, cx)
-                }
-                Some((clock, it)) => it.check_entry(decisions, clock, cx),
-                None if decisions.is_removed(viewer.into()) => Err(removal()),
-                None => Ok(()),
-            };
-            if let Err(refusal) = outcome {
-                room.forget(conn);
-                cx.refuse(conn, refusal);
-                // It has been sent nothing, or is out for good, so it is no passer-by to list.
-                self.sessions.entry(conn).and_modify(|session| session.since = Time::NEVER);
+        let Some(subscribers) = self.by_call.get_mut(call) else { return };
+        let decided = &mut subscribers.room.decided;
+        decided.on_news(call, news, cx);
+        decided.clock = clock.or(decided.clock);
+        subscribers.send_marks(cx);
+        for (_, conn) in subscribers.conns.clone() {
+            let Some(session) = self.sessions.get_mut(&conn) else { continue };
+            session.credentials.on_new_decisions(news);
+            if let Err(refusal) = session.check(conn, None, subscribers, cx) {
+                session.put_out(conn, refusal, subscribers, cx);
             }
         }
-        room.obey_held(call, cx);
+    }
+
+    /// Takes what the homes say of the shard's seats.
+    pub fn on_verdicts(
+        &mut self,
+        call: &CallName,
+        verdicts: &[(ParticipantId, Verdict)],
+        cx: &mut Context<'_>,
+    ) {
+        let Some(subscribers) = self.by_call.get_mut(call) else { return };
+        let mut answers = FxHashMap::default();
+        for &(seat, verdict) in verdicts {
+            subscribers.leases.on_verdict(cx.now, seat, verdict);
+            if matches!(verdict, Verdict::Held | Verdict::Lapsed) {
+                answers.insert(seat, verdict == Verdict::Held);
+            }
+        }
+        let conns = subscribers.conns.iter().take_while(|_| !answers.is_empty());
+        let answered =
+            conns.filter_map(|&(viewer, conn)| Some((conn, *answers.get(&viewer.into())?)));
+        for (conn, is_held) in answered.collect::<Vec<_>>() {
+            let Some(session) = self.sessions.get_mut(&conn) else { continue };
+            if let Err(refusal) = session.check(conn, Some(is_held), subscribers, cx) {
+                session.put_out(conn, refusal, subscribers, cx);
+            }
+        }
+    }
+
+    /// Asks a call's guides to move, each with a ticket that holds the latest decisions.
+    pub fn send_guides(&mut self, call: &CallName, endpoint: &Endpoint, cx: &mut Context<'_>) {
+        let Some(Subscribers { room, conns, .. }) = self.by_call.get(call) else { return };
+        for &(_, conn) in conns {
+            let credentials =
+                self.sessions.get(&conn).filter(|it| it.is_in).map(|it| &it.credentials);
+            if let Some(guide) = credentials.filter(|it| it.role() == Role::Guide) {
+                let ticket = guide.ticket(call, &room.decided.decisions);
+                cx.net.send(conn, Message::Ticket { ticket, pass_on: false });
+                let (endpoint, cause) = (endpoint.clone(), MigrationCause::Imbalance);
+                cx.net.send(conn, Message::Migrate(Migration { endpoint, beside: None, cause }));
+            }
+        }
     }
 
     /// Asks one of a call's viewers to move. Viewers' numbers are random, so this draws evenly.
@@ -239,12 +225,13 @@ impl Viewers {
         if let Some(subscribers) = self.by_call.get_mut(&session.call) {
             subscribers.conns.remove(&(session.credentials.viewer, conn));
             subscribers.room.forget(conn);
-            subscribers.bequests.leave(now, session.credentials.viewer, &session.claim);
+            let usage = session.seat_use(now).min(SeatUse::Connected);
+            let credentials = &session.credentials;
+            subscribers.leases.count(credentials.seat(), conn, usage, credentials.passes_lock());
             subscribers.work.on_leave(now, session.credentials.viewer, &session.work);
-            let is_brief =
-                now >= session.since && now - session.since < room_params().refresh_interval * 3.0;
-            if is_brief && subscribers.room.decided.clock.is_some() {
-                subscribers.room.note_passer(now, session.attendance(now));
+            let is_brief = now - session.since < room_params().refresh_interval * 3.0;
+            if let Some(passer) = session.attendance(now).filter(|_| is_brief) {
+                subscribers.room.note_passer(now, passer);
             }
         }
     }
@@ -309,172 +296,9 @@ impl Viewers {
     pub fn deadline(&self) -> Time {
         self.timers.next()
     }
-
-    /// Counts the viewers, shares the shard's budget among them, and tells the routers.
-    pub fn tick(&mut self, cx: &mut Context<'_>) -> Usage {
-        self.last_join.retain(|_, &mut at| cx.now - at < params().assignment_timeout);
-        let (mut usage, demands) = self.count(cx);
-        let egress = cx.shard.summary.budgets[cx.shard.config.shard];
-        let egress = cx.shard.pacer.set_budget(cx.now, egress);
-        let budget = egress.min(self.throttle.step(&usage));
-        cx.shard.gap = self.throttle.step_gap();
-        usage.strained = self.throttle.is_strained(&usage);
-        self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);
-        let scarce = if budget < egress { Resource::Cpu } else { Resource::Egress };
-        self.set_short(usage.demand > budget, scarce, cx);
-        self.by_call.retain(|call, subscribers| {
-            let counted = std::mem::take(&mut subscribers.counted);
-            let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.base_rate());
-            subscribers.bases = base * counted.viewers.into();
-            subscribers.feeds = counted.viewers;
-            subscribers.moves.retain(|_, limit| !limit.is_rested(cx.now));
-            let has_passers = subscribers.room.has_passers(cx.now);
-            if subscribers.conns.is_empty() && subscribers.moves.is_empty() && !has_passers {
-                let gone = ShardMessage::Interest(call.clone(), cx.shard.config.shard, None);
-                cx.shard.post_to_router(call, gone);
-                return false;
-            }
-            if subscribers.told != counted {
-                subscribers.told = counted;
-                tell(call, subscribers, cx);
-            }
-            subscribers.tick(cx);
-            if subscribers.is_partitioned(cx) {
-                subscribers.room.decided.partitioned_at = Some(cx.now);
-            }
-            subscribers.room.obey_held(call, cx);
-            subscribers.snapshots.retain(|conn| self.sessions.contains_key(&conn));
-            while let Some((conn, it)) = subscribers.snapshots.next(subscribers.cache.as_ref(), cx)
-            {
-                self.sessions.get_mut(&conn).expect("it is present").snapshot = Some(it);
-            }
-            let now = cx.now;
-            let conns = subscribers.conns.iter().map(|&(_, conn)| conn);
-            let attendance = |conn| Some(self.sessions.get(&conn)?.attendance(now));
-            usage.signals.extend(subscribers.room.demand(now, attendance));
-            subscribers.room.tick(call, conns, attendance, cx);
-            true
-        });
-        usage
-    }
-
-    fn set_short(&mut self, is_short: bool, scarce: Resource, cx: &mut Context<'_>) {
-        if std::mem::replace(&mut self.is_short, is_short) != is_short {
-            let kind = if is_short { EventKind::Shortage(scarce) } else { EventKind::ShortageOver };
-            cx.shard.events.push(RelayEvent::new(kind));
-        }
-    }
-
-    fn count(&mut self, cx: &mut Context<'_>) -> (Usage, Vec<Rate>) {
-        let (mut usage, mut demands) = (Usage::default(), Vec::new());
-        headroom::review(cx.now, cx.shard);
-        let is_overfull = headroom::is_overfull(cx.shard);
-        let (floor, mut doubted) = (cx.shard.config.floor, FxHashMap::default());
-        for (call, subscribers) in &self.by_call {
-            let cache = subscribers.cache.as_ref();
-            let stake = cache.map_or(Stake::Tiles, |it| base_stake(it, &cx.shard.members));
-            usage.calls.entry(call.clone()).or_default().stake = stake;
-            // A call whose base is at stake gives way to others, so it keeps no room from them.
-            if let Some(cache) = cache.filter(|_| stake < Stake::Base) {
-                usage.dormant += cache.base_rate() * subscribers.bequests.dormant() as f64;
-            }
-        }
-        for (&conn, session) in &mut self.sessions {
-            if session.is_gone(cx.now) {
-                cx.close(conn);
-                continue;
-            }
-            let subscribers = self.by_call.get_mut(&session.call).filter(|_| session.admitted);
-            let Some(subscribers) = subscribers else { continue };
-            let Decided { decisions, clock, .. } = &subscribers.room.decided;
-            let to = (&session.call, conn);
-            session.credentials.attend(cx.now, session.is_present(cx.now), decisions);
-            let is_cut_off = subscribers.is_cut_off || cx.shard.summary.partitioned;
-            let clock = session.credentials.renewal_clock(
-                *clock,
-                is_cut_off,
-                subscribers.is_live(),
-                cx.now,
-            );
-            if let Err(refusal) = session.credentials.renew_viewer(to, decisions, clock, cx) {
-                cx.refuse(conn, refusal);
-                continue;
-            }
-            session.expire_snapshot(conn, cx);
-            let rates = subscribers
-                .cache
-                .as_ref()
-                .map(|cache| (cache.base_rate(), floor.reservation(cache)));
-            let (base, reservation) = rates.unwrap_or_default();
-            let reservation = reservation + subscribers.room.reservation(cx.now, conn);
-            subscribers.bequests.inherit(session.credentials.viewer, &mut session.claim);
-            if let Some(edge) = session.claim.note(cx.now, session.usage(cx.now), cx.shard) {
-                doubted.entry(edge).or_insert_with(|| session.call.clone());
-            }
-            let rank = session.claim.rank(conn);
-            let lacks_room = headroom::lacks_room(rank, base, subscribers.bases, cx.shard);
-            if session.claim.is_in_vain(cx.now, lacks_room) {
-                cx.close(conn);
-                continue;
-            }
-            if let Some(started) = session.active_feed(cx.now).and(session.started) {
-                if subscribers.counted.viewers >= cx.shard.most_viewers(&session.call)
-                    || headroom::stop(
-                        (cx.now, started, rank),
-                        base,
-                        &mut subscribers.bases,
-                        cx.shard,
-                    )
-                {
-                    session.started = None;
-                } else if subscribers.cache.is_none() {
-                    // What it costs is not known yet.
-                    session.started = Some(cx.now);
-                }
-            }
-            let of_call = usage.calls.get_mut(&session.call).expect("it has subscribers");
-            if session.claim.is_dormant() && of_call.stake < Stake::Base {
-                usage.dormant += base;
-            }
-            if let Some(feed) = session.active_feed(cx.now) {
-                let demand = feed.demand().max(base);
-                of_call.viewers.add(base, reservation, demand);
-                if let Some(cache) =
-                    subscribers.cache.as_ref().filter(|_| of_call.stake == Stake::Base)
-                {
-                    of_call.viewers.uncounted += uncounted(Selection::BASE, cache);
-                }
-                demands.push(demand);
-                usage.viewers += 1;
-                usage.bases += base;
-                if rank != Rank::Firm && (is_overfull || !session.claim.holds()) {
-                    usage.ranked.push((rank, base));
-                }
-                usage.reservations += reservation;
-                usage.base_reservations +=
-                    subscribers.cache.as_ref().map_or(Rate::ZERO, base_reservation);
-                usage.demand += demand;
-                subscribers.counted.viewers += 1;
-                subscribers.counted.watched.add_viewer(feed.watched());
-            } else if let Some(edge) = session.beside.filter(|_| session.is_present(cx.now)) {
-                *usage.handovers.entry(edge).or_default() += reservation;
-                if of_call.stake == Stake::Base {
-                    *of_call.handovers.entry(edge).or_default() += reservation;
-                }
-            }
-        }
-        for (edge, call) in doubted {
-            let inquiry = ShardMessage::Inquire(call.clone(), edge, Question::default());
-            cx.shard.post_to_router(&call, inquiry);
-        }
-        usage.is_reclaiming = cx.now < cx.shard.reclaims_until;
-        usage.work = usage.viewers;
-        cx.shard.bases = usage.bases;
-        (usage, demands)
-    }
 }
 
-fn tell(call: &CallName, subscribers: &Subscribers, cx: &mut Context<'_>) {
+pub(super) fn tell(call: &CallName, subscribers: &Subscribers, cx: &mut Context<'_>) {
     let interest = Some(Box::new(subscribers.told.clone()));
     cx.shard.post_to_router(
         call,

@@ -8,15 +8,15 @@ use panorelay_proto::access::Ticket;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Host, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
-use panorelay_proto::room::{ParticipantId, Presence, RoomView, Ruling};
+use panorelay_proto::room::{CallMarks, ParticipantId, Presence, RoomView, Ruling};
 use panorelay_proto::sphere::{self, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES, TakeId, Track};
 use panorelay_proto::units::{Rate, Time};
-use panorelay_proto::wire::{Datagram, Message, SnapshotRequest};
+use panorelay_proto::wire::{Datagram, Message, SeatPage, SeatQuery, SnapshotRequest};
 use serde::{Deserialize, Serialize};
 
-pub use crate::status::Status;
+pub use crate::status::{Cause, Status};
 
 /// The least that QUIC promises for a datagram, less WebTransport's header.
 const MAX_DATAGRAM_BYTES: usize = 1150;
@@ -69,6 +69,10 @@ pub enum RoomInput {
     LookHere(Gaze),
     /// As a guide, it locks or unlocks the call.
     Lock(bool),
+    /// As a guide, it ends the call.
+    End,
+    /// As a guide, it looks for seats. Answered by [`Output::Seats`].
+    FindSeats(SeatQuery),
     /// As a guide, it decides about a participant.
     Rule {
         /// Whom the ruling is about.
@@ -204,6 +208,15 @@ pub enum Output<'a> {
     Status {
         /// To what.
         status: Status,
+        /// Why it is denied, if that is known.
+        cause: Option<Cause>,
+    },
+    /// Whether the call is recorded or locked has changed.
+    Call(CallMarks),
+    /// The seats that a guide has looked for.
+    Seats {
+        /// One page of them.
+        page: &'a SeatPage,
     },
     /// What the viewer has learned has changed.
     Memory {

@@ -4,7 +4,7 @@ use panorelay_client::viewer::{self, Config, Discovery, RoomEvent, Viewer};
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Endpoint;
-use panorelay_proto::room::Voice;
+use panorelay_proto::room::{CallMarks, Voice};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::unit::{Header, Level};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -36,6 +36,7 @@ pub struct Session {
     tracker: StatusTracker,
     /// What the page was last told.
     status: Status,
+    marks: CallMarks,
     link_at: Time,
     /// The edge's latest bandwidth estimate.
     estimate: Rate,
@@ -88,6 +89,8 @@ impl Session {
                 RoomInput::Point(spot) => viewer.point(spot.into(), &mut self.outbox),
                 RoomInput::LookHere(spot) => viewer.look_here(now, spot.into(), &mut self.outbox),
                 RoomInput::Lock(locked) => viewer.lock(locked, &mut self.outbox),
+                RoomInput::End => viewer.end_call(&mut self.outbox),
+                RoomInput::FindSeats(query) => viewer.find_seats(query),
                 RoomInput::Rule { participant, ruling } => {
                     viewer.rule(participant, ruling, &mut self.outbox)
                 }
@@ -134,7 +137,7 @@ impl Session {
 
     fn join(&mut self, invitation: &Invitation) {
         let Ok(call) = invitation.call.parse() else {
-            return self.outbox.push(&Output::Status { status: Status::Denied }, &[]);
+            return self.outbox.push(&Output::Status { status: Status::Denied, cause: None }, &[]);
         };
         let mut config = Config::new(Vec::new(), call, invitation.token.clone(), invitation.seed);
         config.discovery = Discovery::Probe { secure: invitation.secure };
@@ -231,6 +234,9 @@ impl Session {
     /// Passes the viewer's outputs on.
     fn publish(&mut self) {
         let Some(viewer) = &mut self.viewer else { return };
+        if std::mem::replace(&mut self.marks, viewer.marks()) != viewer.marks() {
+            self.outbox.push(&Output::Call(self.marks), &[]);
+        }
         for output in viewer.outputs() {
             self.tracker.note(self.now, &output);
             match output {
@@ -255,6 +261,9 @@ impl Session {
                 viewer::Output::Room(RoomEvent::LookHere(from, spot)) => {
                     self.outbox.push(&Output::LookHere { from, spot: spot.into() }, &[])
                 }
+                viewer::Output::Room(RoomEvent::Seats(page)) => {
+                    self.outbox.push(&Output::Seats { page: &page }, &[])
+                }
                 viewer::Output::Uplink(uplink) => self.uplink = Some(uplink),
                 _ => {}
             }
@@ -271,7 +280,7 @@ impl Session {
         }
         let status = self.tracker.status(self.now);
         if std::mem::replace(&mut self.status, status) != status {
-            self.outbox.push(&Output::Status { status }, &[]);
+            self.outbox.push(&Output::Status { status, cause: self.tracker.cause() }, &[]);
         }
     }
 }
@@ -330,7 +339,10 @@ mod tests {
             assert!(outputs(&mut session).is_empty());
             session.on_stream(Time(0), ConnId(1), &[byte]);
         }
-        assert_eq!(outputs(&mut session), [json!({ "type": "status", "status": "waiting" })]);
+        assert_eq!(
+            outputs(&mut session),
+            [json!({ "type": "status", "status": "waiting", "cause": null })]
+        );
     }
 
     #[test]
@@ -371,7 +383,7 @@ mod tests {
 
     #[test]
     fn a_name_that_no_call_can_have_is_denied_without_asking() {
-        let denied = json!({ "type": "status", "status": "denied" });
+        let denied = json!({ "type": "status", "status": "denied", "cause": null });
         assert_eq!(tell(&mut Session::default(), invitation("../hall")), [denied]);
     }
 }

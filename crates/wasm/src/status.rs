@@ -1,6 +1,7 @@
 //! What to tell the user about the call, from what the viewer has reported.
 
 use panorelay_client::viewer::Output;
+use panorelay_proto::access::{EXPIRED, Withdrawal};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Reason;
 use serde::Serialize;
@@ -30,7 +31,7 @@ pub enum Status {
     Reconnecting,
     /// It was refused for now, and will try again.
     Full,
-    /// The guide has locked the call. It will try again.
+    /// The call is locked, and the guide is being asked to let the viewer in.
     Locked,
     /// The camera has finished.
     Ended,
@@ -40,14 +41,43 @@ pub enum Status {
     Denied,
     /// The relay speaks another version of the protocol.
     Outdated,
-    /// The guide has put the viewer out of the call.
+    /// The guide has put the viewer out of the call. It will try again, in case that is undone.
     Removed,
+    /// The guide has not let the viewer in. It will try again.
+    Declined,
+    /// A guide or the owner has ended the call. It will try again.
+    Closed,
+}
+
+/// Why a token that was once good is [denied](Status::Denied).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Cause {
+    /// Its time is over.
+    Expired,
+    /// It has been revoked.
+    Revoked,
+    /// Another link has taken its place.
+    Replaced,
+}
+
+impl Cause {
+    fn of(detail: &str) -> Option<Self> {
+        let withdrawals =
+            [(Withdrawal::Revoked, Self::Revoked), (Withdrawal::Replaced, Self::Replaced)];
+        let withdrawn = withdrawals.into_iter().find(|(how, _)| how.to_string() == detail);
+        withdrawn.map(|(_, cause)| cause).or((detail == EXPIRED).then_some(Self::Expired))
+    }
 }
 
 /// Follows a viewer's outputs.
 #[derive(Debug, Default)]
 pub(crate) struct StatusTracker {
     status: Status,
+    /// That of the last refusal.
+    cause: Option<Cause>,
+    /// Whether it has been refused, and has had nothing new since.
+    is_out: bool,
     /// When `Connecting` or `Live` turns into `Lost`.
     lost_at: Time,
     frame_interval: TimeDelta,
@@ -76,6 +106,10 @@ impl StatusTracker {
         }
     }
 
+    pub fn cause(&self) -> Option<Cause> {
+        self.cause.filter(|_| self.status == Status::Denied)
+    }
+
     /// Notes that something has come from a relay.
     pub fn on_heard(&mut self, now: Time) {
         self.heard_at = Some(now);
@@ -95,6 +129,8 @@ impl StatusTracker {
             }
             // The frames that were in the jitter buffer follow the word that the call has ended.
             Output::Picture(_) | Output::Waiting if self.status == Status::Ended => {}
+            Output::Picture(_) if self.is_out => {}
+            Output::Admitted(_) | Output::Unit(_) => self.is_out = false,
             Output::Picture(_) => {
                 (self.status, self.picture_at) = (Status::Live, now);
                 self.lost_at = now + self.frame_interval + NEXT_PICTURE_TIMEOUT;
@@ -103,10 +139,14 @@ impl StatusTracker {
             Output::Waiting => self.status = Status::Waiting,
             Output::Ended => self.status = Status::Ended,
             Output::Refused(refusal) | Output::Dropped(refusal) => {
+                (self.cause, self.is_out) = (Cause::of(&refusal.detail), true);
+                let has_knocked = matches!(self.status, Status::Locked | Status::Declined);
                 self.status = match refusal.reason {
                     Reason::Full => Status::Full,
                     Reason::Locked => Status::Locked,
+                    Reason::Removed if has_knocked => Status::Declined,
                     Reason::Removed => Status::Removed,
+                    Reason::Ended => Status::Closed,
                     Reason::Version => Status::Outdated,
                     _ => Status::Denied,
                 };

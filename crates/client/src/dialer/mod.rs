@@ -114,10 +114,9 @@ impl Dialer {
         self.redials.check(now, endpoint, prober.can_probe(endpoint), net)
     }
 
-    /// Notes that a relay has welcomed the client.
+    /// Notes that a relay has welcomed the client. It may yet refuse it, once it knows the call.
     pub fn on_welcome(&mut self, relay: RelayId) {
         self.redials.on_welcome(relay);
-        self.on_accepted();
     }
 
     /// Notes that a relay has found the client's token or ticket good.

@@ -1,11 +1,12 @@
 //! What a viewer makes of a refusal.
 //!
 //! It gives up only when a guide has put it out, or when its token, call or version is not good and
-//! the dialer finds that the refusal stands. Any other refusal costs it one connection.
+//! the dialer finds that the refusal stands. At a call that is locked against it or has been ended, it
+//! asks to be admitted again. Any other refusal costs it one connection.
 
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_proto::wire::{Reason, Refusal};
+use panorelay_proto::wire::{Message, Reason, Refusal};
 
 use super::Viewer;
 use super::candidate::Candidate;
@@ -13,6 +14,19 @@ use super::output::Output;
 use crate::dialer::{self, is_brief};
 
 impl Viewer {
+    /// Takes the word that the guide is being asked to let it in, and answers with its present name.
+    pub(super) fn on_knocking(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
+        self.signaling.dialer.on_accepted();
+        self.signaling.dialer.be_patient(now);
+        net.send(conn, Message::Presence(self.signaling.presence.clone()));
+        if !self.is_knocking {
+            let refusal =
+                Refusal::new(Reason::Locked, "the call is locked, and its guide is being asked");
+            self.report(Refusal { retry_ms: Some(rest_ms()), ..refusal });
+            self.is_knocking = true;
+        }
+    }
+
     /// Takes a refusal of its request to be admitted.
     pub(super) fn on_attempt_refused(
         &mut self,
@@ -45,7 +59,9 @@ impl Viewer {
         // A relay that has served the viewer until now may be the only one, and is dialled again.
         let is_worth_redialling = welcomed_at.is_some() && refusal.reason == Reason::Misbehaved;
         let peer = peer.filter(|_| !is_worth_redialling && !self.is_served());
+        let is_decided = matches!(refusal.reason, Reason::Locked | Reason::Ended);
         if refusal.reason == Reason::Removed
+            || (is_decided && !self.is_served())
             || peer.is_some_and(|peer| self.signaling.dialer.on_refused(now, peer, &refusal))
         {
             self.obey(now, refusal, net);
@@ -61,8 +77,7 @@ impl Viewer {
         if refusal.retry_ms.is_none() && !has_started && !self.signaling.dialer.is_probing() {
             return self.obey(now, refusal, net);
         }
-        let rest = dialer::params::params().second_opinion_timeout;
-        let retry_ms = refusal.retry_ms.or(Some(rest.as_ms() as u32));
+        let retry_ms = refusal.retry_ms.or(Some(rest_ms()));
         self.report(Refusal { retry_ms, ..refusal });
     }
 
@@ -71,9 +86,17 @@ impl Viewer {
         self.pool.candidates.iter().any(|it| it.welcomed_at.is_some() && it.state.is_answering())
     }
 
-    /// Leaves, or waits for as long as it is told. It keeps its ticket, which may yet be good.
+    /// Leaves, or waits for as long as it is told. It keeps its ticket, which may yet be good. A page
+    /// that has been removed stays open, so it goes on asking in case that is undone.
     fn obey(&mut self, now: Time, refusal: Refusal, net: &mut dyn Net) {
-        let retry_ms = refusal.retry_ms;
+        let is_removed_page =
+            refusal.reason == Reason::Removed && self.signaling.dialer.is_probing();
+        let retry_ms = refusal.retry_ms.or(is_removed_page.then(rest_ms));
+        if matches!(refusal.reason, Reason::Locked | Reason::Ended | Reason::Removed) {
+            self.pool.close_where(|_| true, net);
+            self.signaling.become_newcomer();
+            self.room.on_put_out();
+        }
         self.report(refusal);
         match retry_ms {
             Some(retry_ms) => self.signaling.pause(now + TimeDelta::ms(retry_ms.into()), net),
@@ -83,11 +106,16 @@ impl Viewer {
 
     fn report(&mut self, refusal: Refusal) {
         self.takes.on_refused();
-        let was_admitted = self.signaling.ticket.is_some();
-        self.outputs.push(if was_admitted {
+        self.is_knocking = false;
+        self.outputs.push(if self.signaling.was_admitted {
             Output::Dropped(refusal)
         } else {
             Output::Refused(refusal)
         });
     }
+}
+
+/// When to try again, if no relay has said.
+fn rest_ms() -> u32 {
+    dialer::params::params().second_opinion_timeout.as_ms() as u32
 }

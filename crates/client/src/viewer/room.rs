@@ -5,13 +5,16 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use panorelay_proto::decisions::Decision;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::room::{
-    Participant, ParticipantId, Presence, RoomUpdate, RoomView, Ruling, Turn, Voice,
+    CallMarks, Participant, ParticipantId, Presence, RoomUpdate, RoomView, Turn, Voice,
 };
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Signal, SignalBody};
+use panorelay_proto::wire::{
+    Datagram, DuplicateFilter, Message, SeatPage, SeatQuery, Signal, SignalBody,
+};
 use smallvec::SmallVec;
 
 use super::candidate::Candidate;
@@ -40,23 +43,8 @@ pub enum RoomEvent {
     Pointer(ParticipantId, Gaze),
     /// A guide asks everyone to turn to a spot.
     LookHere(ParticipantId, Gaze),
-}
-
-/// What a guide decides.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Decision {
-    Rule(ParticipantId, Ruling),
-    Lock(bool),
-}
-
-impl Decision {
-    /// Whom it is about. None for the lock.
-    fn subject(self) -> Option<ParticipantId> {
-        match self {
-            Self::Rule(participant, _) => Some(participant),
-            Self::Lock(_) => None,
-        }
-    }
+    /// The seats that the viewer, as a guide, has looked for.
+    Seats(SeatPage),
 }
 
 /// A decision, and its place among the guide's others.
@@ -73,7 +61,8 @@ impl Made {
         let turn = Some(self.turn);
         match self.decision {
             Decision::Rule(participant, ruling) => Message::Rule { participant, ruling, turn },
-            Decision::Lock(locked) => Message::Lock { locked, turn, undoes: self.undoes },
+            Decision::End => Message::End,
+            either => Message::Lock { locked: either == Decision::Lock, turn, undoes: self.undoes },
         }
     }
 }
@@ -90,6 +79,10 @@ struct Sent {
 pub(super) struct Room {
     /// None for a viewer that only watches.
     pub presence: Option<Presence>,
+    /// What its relays last said of the call.
+    pub marks: CallMarks,
+    /// A search for seats that has yet to be sent.
+    pub query: Option<SeatQuery>,
     /// The list of participants, which a relay sends only when it has changed.
     listed: Vec<Participant>,
     /// A view that is held back, and until when.
@@ -137,7 +130,7 @@ impl Room {
 
     /// Sends a guide's decision, as soon as a relay answers and the protocol's limit allows.
     pub fn decide(&mut self, decision: Decision, pool: &mut Pool, net: &mut dyn Net) {
-        let is_rival = |it: &&Made| it.decision.subject() == decision.subject();
+        let is_rival = |it: &&Made| it.decision.is_rival_of(decision);
         let waiting = self.decisions.iter().rev().find(is_rival);
         if waiting.is_none_or(|it| it.decision != decision) && self.decisions.len() < MAX_DECISIONS
         {
@@ -147,6 +140,22 @@ impl Room {
             self.decisions.push_back(Made { decision, turn: self.turn, undoes });
         }
         self.send_decisions(pool, net);
+    }
+
+    /// Drops the decisions that have yet to arrive, which must not be made in a later run of the call.
+    pub fn on_put_out(&mut self) {
+        (self.decisions, self.sent, self.marks) = Default::default();
+    }
+
+    /// Takes the call's marks from the relays that have said how it stands. Any one's word that it is
+    /// recorded will do.
+    pub fn review_marks(&mut self, pool: &Pool) {
+        let informed =
+            || pool.candidates.iter().filter(|it| it.word.is_some() && it.state != State::Failed);
+        if let Some(best) = informed().max_by_key(|it| it.role == Role::Edge) {
+            self.marks =
+                CallMarks { recorded: informed().any(|it| it.marks.recorded), ..best.marks };
+        }
     }
 
     /// Each decision goes to every relay that knows the viewer's presence, and has not failed.
@@ -164,7 +173,7 @@ impl Room {
                 net.send(candidate.conn, made.message());
                 conns.push(candidate.conn);
             }
-            self.sent.retain(|it| it.made.decision.subject() != made.decision.subject());
+            self.sent.retain(|it| !it.made.decision.is_rival_of(made.decision));
             self.sent.push(Sent { made, at: now, conns });
         }
     }
@@ -269,6 +278,11 @@ impl Room {
         }
         self.review_sent(pool);
         self.send_decisions(pool, net);
+        if let Some(edge) = pool.edge().filter(|it| it.presence.is_some()).map(|it| it.conn)
+            && let Some(query) = self.query.take_if(|_| pool.may_send(now, edge))
+        {
+            net.send(edge, Message::FindSeats(query));
+        }
     }
 
     fn repeat_look_here(&mut self, now: Time, pool: &Pool, net: &mut dyn Net) {

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use panorelay_proto::access::Ticket;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::room::Presence;
 use panorelay_proto::take::Take;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Constraints, Hello, Message, Migration};
@@ -18,10 +19,14 @@ use crate::dialer::{Dialer, is_same_host};
 
 pub(super) struct Signaling {
     pub dialer: Dialer,
-    /// None until it has been admitted.
+    /// None while it has to be admitted.
     pub ticket: Option<Ticket>,
-    /// What stands for its token while it waits to be admitted.
+    /// What stands for its token and its seat meanwhile.
     pub waiting_ticket: Option<Ticket>,
+    /// Who it says that it is while it asks to be admitted.
+    pub presence: Presence,
+    /// Whether it has ever been admitted.
+    pub was_admitted: bool,
     hello: Hello,
     wants_standby: bool,
     /// Whether it has ever had a standby, and so knows that there are other relays to find.
@@ -48,6 +53,8 @@ impl Signaling {
             },
             ticket: None,
             waiting_ticket: None,
+            presence: Presence::default(),
+            was_admitted: false,
             wants_standby: config.standby,
             has_had_standby: false,
             ask_at: None,
@@ -293,9 +300,22 @@ impl Signaling {
         pool.add(candidate, net);
     }
 
+    /// The ticket that says which seat it has, or asks for.
+    pub fn any_ticket(&self) -> Option<&Ticket> {
+        self.ticket.as_ref().or(self.waiting_ticket.as_ref())
+    }
+
+    /// Has it ask to be admitted again, in the seat that it had.
+    pub fn become_newcomer(&mut self) {
+        self.waiting_ticket = self.ticket.take().or(self.waiting_ticket.take());
+    }
+
     fn join(&self) -> Message {
-        let ticket = self.ticket.as_ref().or(self.waiting_ticket.as_ref()).cloned();
-        Message::Join { hello: self.hello.clone(), ticket }
+        let newcomer = self.ticket.is_none().then(|| Box::new(self.presence.clone()));
+        Message::Join {
+            hello: Hello { newcomer, ..self.hello.clone() },
+            ticket: self.any_ticket().cloned(),
+        }
     }
 }
 

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http_body_util::{BodyExt, Limited};
-use hyper::Request;
 use hyper::client::conn::http1;
 use hyper::header::{AUTHORIZATION, HOST};
+use hyper::{Method, Request};
 use hyper_util::rt::TokioIo;
+use panorelay_proto::call::CallName;
+use panorelay_proto::room::{CallState, Order};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
@@ -32,7 +34,27 @@ pub struct Client {
 impl Client {
     /// The body of a relay's answer. If that is not a success, it is the text of the error.
     pub async fn get(&self, relay: SocketAddr, path: &str) -> io::Result<String> {
-        let answer = tokio::time::timeout(self.timeout, self.converse(relay, path)).await;
+        self.request(relay, Method::GET, path).await
+    }
+
+    /// Has a relay carry out an order about a call, if there is one, and returns how the call then stands.
+    pub async fn order(
+        &self,
+        relay: SocketAddr,
+        call: &CallName,
+        order: Option<Order>,
+    ) -> io::Result<CallState> {
+        let answer = match order {
+            Some(order) => {
+                self.request(relay, Method::POST, &format!("/calls/{call}/{order}")).await
+            }
+            None => self.get(relay, &format!("/calls/{call}")).await,
+        };
+        Ok(serde_json::from_str(&answer?)?)
+    }
+
+    async fn request(&self, relay: SocketAddr, method: Method, path: &str) -> io::Result<String> {
+        let answer = tokio::time::timeout(self.timeout, self.converse(relay, method, path)).await;
         answer.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "no answer"))?
     }
 
@@ -42,14 +64,16 @@ impl Client {
         runtime.block_on(self.get(relay, path))
     }
 
-    async fn converse(&self, relay: SocketAddr, path: &str) -> io::Result<String> {
+    async fn converse(&self, relay: SocketAddr, method: Method, path: &str) -> io::Result<String> {
         let tls = TlsConnector::from(Arc::new(self.trust.clone().client_config()));
         let stream = tls.connect(relay.ip().into(), TcpStream::connect(relay).await?).await?;
         let (mut sender, connection) =
             http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
         // It ends when the sender is dropped.
         tokio::spawn(connection);
-        let request = Request::get(path)
+        let request = Request::builder()
+            .method(method)
+            .uri(path)
             .header(HOST, relay.to_string())
             .header(AUTHORIZATION, format!("Bearer {}", self.token))
             .body(String::new())

@@ -1,5 +1,6 @@
 //! A relay's HTTP server: health, status, the viewer's page, and the WebSocket fallback.
 
+mod calls;
 mod client;
 mod fair;
 mod listener;
@@ -64,6 +65,7 @@ pub(crate) fn spawn(
         .route("/entry", get(entry))
         .route("/ws", get(websocket::upgrade).layer(Extension(websockets)))
         .merge(operator::routes(&control, sync_log))
+        .merge(calls::routes())
         .fallback(get(move |uri: Uri| async move { page.respond(uri.path()).await }))
         .layer(middleware::map_response(add_headers))
         .with_state(control);

@@ -1,5 +1,5 @@
 //! Keeps the guides' decisions in a file. If the camera and all relays restart while a call
-//! is empty, nothing else is left of its lock and its removals.
+//! is empty and no catalog answers, nothing else is left of its lock and its removals.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
@@ -11,8 +11,8 @@ use std::time::{Duration, SystemTime};
 
 use crossbeam_channel::{Receiver, Sender};
 use panorelay_proto::call::CallName;
-use panorelay_proto::decisions::Decisions;
-use panorelay_proto::room::RoomState;
+use panorelay_proto::decisions::{Author, Decision, Decisions};
+use panorelay_proto::room::{ParticipantId, Ruling};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_relay::Shard;
 use panorelay_relay::params::room::params;
@@ -29,7 +29,53 @@ type Calls = BTreeMap<CallName, (Arc<Decisions>, SystemTime)>;
 #[derive(Serialize, Deserialize)]
 struct Saved {
     at: SystemTime,
-    parts: Vec<RoomState>,
+    #[serde(default)]
+    decisions: Decisions,
+    /// The decisions as release 06bdbae wrote them.
+    #[serde(default, skip_serializing)]
+    parts: Vec<OldPart>,
+}
+
+#[derive(Deserialize)]
+struct OldPart {
+    rulings: Vec<OldRuling>,
+    /// The version of the lock that stands, which is odd if the call is locked.
+    lock_changes: u32,
+    #[serde(default)]
+    locks: Vec<OldLock>,
+}
+
+#[derive(Deserialize)]
+struct OldRuling {
+    participant: ParticipantId,
+    version: u32,
+    ruling: Ruling,
+    by: Option<Author>,
+}
+
+#[derive(Deserialize)]
+struct OldLock {
+    version: u32,
+    by: Author,
+}
+
+impl OldPart {
+    fn decisions(&self) -> Decisions {
+        // Versions counted seconds.
+        let unknown = |version| Author {
+            at_ms: u64::from(version) * 1000,
+            guide: ParticipantId::MAX,
+            turn: None,
+        };
+        let ruling = |it: &OldRuling| {
+            (it.by.unwrap_or(unknown(it.version)), Decision::Rule(it.participant, it.ruling))
+        };
+        let standing = self.locks.iter().find(|lock| lock.version == self.lock_changes);
+        let by = standing.map_or(unknown(self.lock_changes), |lock| lock.by);
+        let decision = if self.lock_changes % 2 == 1 { Decision::Lock } else { Decision::Unlock };
+        let lock = (self.lock_changes > 0).then_some((by, decision));
+        Decisions::of(self.rulings.iter().map(ruling).chain(lock))
+    }
 }
 
 /// The file of decisions. A thread writes it, so that a slow disk holds up no shard.
@@ -82,7 +128,10 @@ fn keep_writing(path: &Path, calls: &Mutex<Calls>, changes: &Receiver<()>) {
     let mut has_failed = false;
     for () in changes {
         let mut calls = calls.lock().expect("no holder panics");
-        calls.retain(|_, (_, at)| age(*at) < params().memory * 2.0);
+        calls.retain(|_, (decisions, at)| {
+            age(*at) < params().memory * 2.0
+                || (age(*at) < params().lasting_memory && !decisions.lasting().is_empty())
+        });
         let copy = calls.clone();
         drop(calls);
         let outcome = write(path, &copy);
@@ -96,9 +145,8 @@ fn keep_writing(path: &Path, calls: &Mutex<Calls>, changes: &Receiver<()>) {
 
 fn read(path: &Path) -> io::Result<Calls> {
     let saved: BTreeMap<CallName, Saved> = serde_json::from_slice(&fs::read(path)?)?;
-    let merge = |(call, Saved { at, parts })| {
-        let mut decisions = Decisions::default();
-        parts.iter().for_each(|part| _ = decisions.adopt(&Decisions::of(part)));
+    let merge = |(call, Saved { at, mut decisions, parts })| {
+        parts.iter().for_each(|part| _ = decisions.adopt(&part.decisions()));
         (call, (Arc::new(decisions), at))
     };
     Ok(saved.into_iter().map(merge).collect())
@@ -106,7 +154,9 @@ fn read(path: &Path) -> io::Result<Calls> {
 
 /// After a crash the file holds either the old text or the new.
 fn write(path: &Path, calls: &Calls) -> io::Result<()> {
-    let saved = calls.iter().map(|(call, (it, at))| (call, Saved { at: *at, parts: it.parts() }));
+    let saved = calls.iter().map(|(call, (it, at))| {
+        (call, Saved { at: *at, decisions: (**it).clone(), parts: Vec::new() })
+    });
     let folder = path.parent().unwrap_or(Path::new("."));
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     let next = path.with_extension("new");

@@ -4,19 +4,24 @@ use std::io;
 use std::sync::Arc;
 
 use panorelay_proto::access::Authority;
+use panorelay_proto::call::CallName;
 use panorelay_proto::member::Member;
+use panorelay_proto::placement::router_shard;
+use panorelay_proto::room::{CallState, Order};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_relay as relay;
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
 use panorelay_relay::{EgressBucket, Shard, ShardEnvelope};
 use prometheus_client::metrics::histogram::Histogram;
+use tokio::sync::oneshot;
 
+use super::Control;
 use super::decisions::DecisionFile;
 use super::event_log::EventSink;
 use crate::clock;
 use crate::recording::Tap;
-use crate::runner::{Handle, Runner, Running};
+use crate::runner::{Handle, Runner, Running, Stopped};
 use crate::socket::Socket;
 use crate::store::StoreClient;
 use crate::transport::{Config, Host};
@@ -44,7 +49,6 @@ pub(super) struct Outputs {
     /// What guides have decided, if the relay has a file for that.
     pub decisions: Option<DecisionFile>,
     /// The same for the whole cluster, if that has a catalog.
-    #[expect(dead_code)]
     pub catalog: Option<StoreClient>,
 }
 
@@ -63,6 +67,9 @@ pub(super) fn spawn_all(
             relay::Config { member, shard, authority, strategy, floor, seed: fastrand::u64(..) };
         let mut shard = Shard::new(clock::now(), config);
         outputs.decisions.iter().for_each(|file| file.recall(clock::now(), &mut shard));
+        if outputs.catalog.is_some() {
+            shard.use_catalog();
+        }
         Runner::new(socket, Host::new(transport, shard), TICK)
     };
     let runners = sockets.into_iter().enumerate().map(prepare).collect::<io::Result<Vec<_>>>()?;
@@ -72,12 +79,27 @@ pub(super) fn spawn_all(
             AfterPoll::new(index, shards.clone(), outputs.clone(), clock::suspended());
         runner.spawn(&format!("shard-{index}"), move |now, shard, _| {
             after_poll.forward_messages(shard);
+            after_poll.ask_catalog(shard);
             after_poll.report_load(now, clock::suspended(), shard);
             after_poll.report_events(now, shard);
             after_poll.outputs.tap.serve(shard);
         })
     };
     runners.into_iter().enumerate().map(spawn).collect()
+}
+
+impl Control {
+    /// As [`Shard::order`], on the shard that has the call's router.
+    pub(crate) async fn order(
+        &self,
+        call: &CallName,
+        order: Option<Order>,
+    ) -> Result<Option<CallState>, Stopped> {
+        let ((answer, answered), call) = (oneshot::channel(), call.clone());
+        self.shards[router_shard(&call, &self.member())]
+            .act(move |now, shard, net| _ = answer.send(shard.order(now, (&call, order), net)))?;
+        answered.await.map_err(|_| Stopped)
+    }
 }
 
 /// What is done for a shard after each turn.
@@ -128,6 +150,16 @@ impl AfterPoll {
         }
     }
 
+    fn ask_catalog(&self, shard: &mut Shard) {
+        let Some(catalog) = &self.outputs.catalog else { return };
+        for request in shard.store_requests() {
+            let asker = self.shards[self.index].clone();
+            catalog.ask(request, move |reply| {
+                asker.act(|now, shard, net| shard.on_store(now, reply, net)).ok();
+            });
+        }
+    }
+
     fn report_events(&mut self, now: Time, shard: &mut Shard) {
         if now >= self.next_events_at {
             for event in shard.take_events() {
@@ -164,8 +196,7 @@ impl AfterPoll {
 #[cfg(test)]
 mod tests {
     use panorelay_proto::access::Open;
-    use panorelay_proto::call::CallName;
-    use panorelay_proto::decisions::Decisions;
+    use panorelay_proto::decisions::{Decision, Decisions};
     use panorelay_proto::machine::{ConnId, Event, Machine};
     use panorelay_proto::member::RelayId;
     use panorelay_proto::room::ParticipantId;
@@ -216,7 +247,7 @@ mod tests {
         let after_poll = AfterPoll::new(0, vec![runner.handle()], outputs, BEFORE);
         let now = after_poll.window_start;
         let mut shard = new_shard(now);
-        let lock = Decisions::default().locking(true, ParticipantId(1), 1000);
+        let lock = Decisions::default().deciding(Decision::Lock, (ParticipantId(1), None), 1000);
         shard.recall(now, &hall(), Arc::new(lock), TimeDelta::ZERO);
         (now, shard, after_poll)
     }

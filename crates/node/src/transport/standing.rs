@@ -62,10 +62,10 @@ fn has_too_many_values(json: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use panorelay_proto::access::{Absence, Open, Pass, Terms, Ticket, ViewerId};
+    use panorelay_proto::access::{Open, Pass, Terms, Ticket, ViewerId};
     use panorelay_proto::catalog::{CatalogUpdate, TrackInfo};
-    use panorelay_proto::decisions::Decisions;
-    use panorelay_proto::room::{ParticipantId, Role, Ruling, Turn};
+    use panorelay_proto::decisions::{Decision, Decisions};
+    use panorelay_proto::room::{ParticipantId, Presence, Role, Ruling, Turn};
     use panorelay_proto::unit::{Frame, TakeId, Track};
     use panorelay_proto::units::Rate;
     use panorelay_proto::wire::{Hello, SnapshotRequest};
@@ -95,43 +95,22 @@ mod tests {
     }
 
     #[test]
-    fn a_ticket_with_all_its_rulings_passes_beside_the_longest_token() {
-        let (mut all, ms) = (Decisions::default(), 1 << 42);
-        for id in (0..300).map(|it| ParticipantId((1 << 48) - 1 - it)) {
-            all.adopt(&all.ruling_on(id, Ruling::Removed, id, ms).unwrap());
-            all.adopt(&all.locking(true, id, ms));
+    fn a_ticket_with_all_its_rulings_and_seats_passes_beside_the_longest_token() {
+        let (ms, take) = (1 << 42, Some(TakeId(u64::MAX - 1)));
+        let guide @ (bearer, _) = (ParticipantId::MAX, Some(Turn(u32::MAX, u32::MAX)));
+        let mut all = Decisions::default().reopening(take, ms).after_idle();
+        let seats = || (0..300).map(|it| ParticipantId(bearer.0 - (it << 38)));
+        for decision in seats().map(|it| Decision::Rule(it, Ruling::Muted)).chain([Decision::Lock])
+        {
+            all.adopt(&all.deciding(decision, guide, ms));
         }
-        let (lock, lock_by, ruled) = (u32::MAX, all.lock_author(), all.pack());
-        let (role, seen, inside_ms, returned_ms) = (Role::Guide, u32::MAX, ms, ms);
-        let (settled_ms, withdrawn, removal) = (0, true, u32::MAX);
-        let absences =
-            vec![Absence { inside_ms, seen, settled_ms, returned_ms, withdrawn, lock, removal }];
-        let terms = Terms { role, seen, inside_ms, lock, lock_by, ruled, ..Terms::default() };
-        let terms = Terms { seen_withdrawn: true, absences, ..terms };
-        let hello = Hello::new(&"x".repeat(64).parse().unwrap(), &"x".repeat(4096));
-        let pass = Pass::new(&Open, ViewerId(u64::MAX), terms);
-        let ticket = Some(Ticket::issue(&Open, &"hall".parse().unwrap(), "", &pass));
-        assert!(passes(Standing::Stranger, &Message::Join { hello, ticket }));
-    }
-
-    #[test]
-    fn so_it_does_with_their_turns() {
-        let (mut all, ms, turn) = (Decisions::default(), 1 << 42, Some(Turn(u32::MAX, u32::MAX)));
-        for id in (0..300).map(|it| ParticipantId((1 << 48) - 1 - it)) {
-            all.adopt(&all.ruling_on(id, Ruling::Allowed, id, ms).unwrap().in_turn(turn, &all));
-            all.adopt(&all.locking(true, id, ms).in_turn(turn, &all));
-        }
-        assert!(all.parts().iter().all(|it| serde_json::to_vec(it).unwrap().len() < 12_000));
-        let (lock, lock_by, ruled, turns) =
-            (u32::MAX, all.lock_author(), all.pack(), all.pack_turns());
-        let (role, seen, inside_ms, returned_ms) = (Role::Guide, u32::MAX, ms, ms);
-        let (settled_ms, withdrawn, removal) = (0, true, u32::MAX);
-        let absences =
-            vec![Absence { inside_ms, seen, settled_ms, returned_ms, withdrawn, lock, removal }];
-        let terms =
-            Terms { role, seen, inside_ms, lock, lock_by, ruled, turns, ..Terms::default() };
-        let terms = Terms { seen_withdrawn: true, absences, ..terms };
-        let hello = Hello::new(&"x".repeat(64).parse().unwrap(), &"x".repeat(4096));
+        all.adopt(&Decisions::naming(all.lock().unwrap(), seats().collect()));
+        let (role, decisions) = (Role::Guide, all.for_ticket(bearer, true));
+        let [named, waiting, has_arrived, outlasts_link] = [true; 4];
+        let terms = Terms { role, named, waiting, has_arrived, outlasts_link, take, decisions };
+        let mut hello = Hello::new(&"x".repeat(64).parse().unwrap(), &"x".repeat(4096));
+        hello.newcomer =
+            Some(Box::new(Presence { name: "🙂".repeat(32), ..Presence::default() }));
         let pass = Pass::new(&Open, ViewerId(u64::MAX), terms);
         let ticket = Some(Ticket::issue(&Open, &"hall".parse().unwrap(), "", &pass));
         assert!(passes(Standing::Stranger, &Message::Join { hello, ticket }));

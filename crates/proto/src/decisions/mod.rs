@@ -1,339 +1,268 @@
-//! What the guides of a call have decided: the lock, and the rulings about participants.
+//! What the guides and the owner of a call have decided: the lock, the end, and rulings about
+//! participants.
 //!
 //! Any two accounts merge to the same in any order, so relays pass on what is new to them and never
-//! have to agree. Beyond a cut a guide may be obeyed after its removal. So each decision names its
-//! author and falls once that removal is known, and the last few that it replaced are kept.
+//! have to agree. The latest decision about each subject stands, with three exceptions.
 //!
-//! A guide sends a decision to two relays, and each gives it a version when it reads it. One that was
-//! paused or cut off reads it late. So a decision also names its [`Turn`], and is void once a later one
-//! of that guide's is known, or a much earlier reading of the same.
+//! - One from an earlier [`Run`] of the call is void.
+//! - Beyond a cut a guide may be obeyed after its removal. Its decisions fall once that removal is
+//!   known, so the last few that they replaced are kept.
+//! - A guide sends a decision to two relays, and one that was paused or cut off reads it late. So a
+//!   decision is void once a later [`Turn`] of its guide is known, or a much earlier reading of the same.
+
+mod act;
+mod run;
+mod seat_set;
+mod text;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crate::access::Terms;
-use crate::room::{
-    Author, LockChange, MAX_RULINGS, ParticipantId, RoomState, Ruling, Turn, VersionedRuling,
-};
+use self::act::{Act, Subject};
+pub use self::act::{Author, Decision, LockId};
+pub use self::run::Run;
+use self::seat_set::NamedSeats;
+pub use self::seat_set::SeatSet;
+use crate::room::{ParticipantId, Ruling, Turn};
 
-/// The most participants that guides may rule on in one call. No ruling is ever forgotten, so one
-/// about somebody else is then refused.
+/// The most rulings in one run of a call. None is ever forgotten, so one about somebody else is
+/// then refused.
 pub const MAX_RULED: usize = 4096;
 /// Relays that cannot reach each other may each take rulings up to [`MAX_RULED`].
 const MAX_MERGED: usize = 4 * MAX_RULED;
 /// How many decisions are kept about one subject. Relays on the other side of a cut have the rest.
-/// As many void ones are kept besides, so that a copy without its turn is known for what it is.
+/// As many void ones are kept besides, so that they are not taken for news again.
 const KEPT: usize = 4;
-/// A relay that reads a decision this many milliseconds after another has read it late. Versions count
-/// seconds, so after less the two readings rank alike.
-const LATE_MS: u64 = 1000;
-/// So many of a ticket's rulings have their turns, the newest first. One that was read late is among those.
-const PACKED_TURNS: usize = 8;
-/// So many rulings fit in a message that may follow a link's hello before that has been accepted.
-const RULINGS_PER_PART: usize = 64;
-/// The hexadecimal digits of a packed ruling's participant, version, kind, time and guide. In JSON a
-/// ticket's rulings would not fit in a viewer's message.
-const PACKED: [usize; 5] = [12, 8, 1, 11, 12];
-const KINDS: [Ruling; 3] = [Ruling::Allowed, Ruling::Muted, Ruling::Removed];
 
-/// Whom a decision is about. None for the lock.
-type Subject = Option<ParticipantId>;
-
-/// One decision. Of two about one subject, the greater stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Act {
-    is_removal: bool,
-    version: u32,
-    /// None for the lock, whose version says which way it went.
-    ruling: Option<Ruling>,
-    by: Option<Author>,
-}
-
-impl Act {
-    fn new(version: u32, ruling: Option<Ruling>, by: Option<Author>) -> Self {
-        Self { is_removal: ruling == Some(Ruling::Removed), version, ruling, by }
-    }
-
-    /// Whether `other` says no more. A relay of an earlier release passes it on without its author,
-    /// or without its turn.
-    fn includes(self, other: Self) -> bool {
-        let without_turn = self.by.map(|by| Author { turn: None, ..by });
-        [self.by, without_turn, None].into_iter().any(|by| other == Self { by, ..self })
-    }
-
-    /// Whether `other`, about the same subject, is its guide's earlier word or a late reading of this.
-    fn voids(self, other: Self) -> bool {
-        let (Some(own), Some(by)) = (self.by, other.by) else { return false };
-        let (Some(Turn(own_page, later)), Some(Turn(page, number))) = (own.turn, by.turn) else {
-            return false;
-        };
-        let is_late = later == number && by.at_ms.saturating_sub(own.at_ms) >= LATE_MS;
-        !other.is_removal
-            && (own.guide, own_page) == (by.guide, page)
-            && (later > number || is_late)
-    }
-
-    fn about(self, subject: Subject) -> Option<VersionedRuling> {
-        let Self { version, by, .. } = self;
-        Some(VersionedRuling { participant: subject?, version, ruling: self.ruling?, by })
-    }
+/// What the decisions say of one seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Entry {
+    /// Anybody with its token may come in, or a guide has let it in.
+    Open,
+    /// The call is locked, and the lock names the seat.
+    Named,
+    /// The call has only just been locked, and the seats that stay have yet to be named.
+    Undecided,
+    /// The call is locked against it.
+    Locked,
+    /// A guide has put it out.
+    Removed,
+    /// The call has been ended.
+    Ended,
 }
 
 /// The decisions of a call, or some of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Decisions {
+    run: Run,
     acts: BTreeMap<Subject, Vec<Act>>,
-    /// The first removal of each participant that has not fallen, if it names its author.
-    ousted: BTreeMap<ParticipantId, Author>,
-    last_removal: Option<Act>,
-    /// When each removal that names its author was made, in order, and the highest version until then.
-    removal_times: Vec<(u64, u32)>,
+    /// The seats that each lock names.
+    named: BTreeMap<LockId, NamedSeats>,
+    /// Each removal (true) and each undoing of one that has not fallen, by participant and time.
+    removals: BTreeMap<(ParticipantId, Author), bool>,
 }
 
 impl Decisions {
-    /// The decisions that a message states.
-    pub fn of(state: &RoomState) -> Self {
-        let locks = state.locks.iter().map(|it| (it.version, Some(it.by)));
-        Self::new(state.rulings.iter().copied(), locks.chain([(state.lock_changes, None)]))
+    /// An account of decisions that have been made already.
+    pub fn of(made: impl IntoIterator<Item = (Author, Decision)>) -> Self {
+        Self::new(Run::default(), made.into_iter().map(|(by, decision)| Act { by, decision }))
     }
 
-    fn new(
-        rulings: impl IntoIterator<Item = VersionedRuling>,
-        locks: impl IntoIterator<Item = (u32, Option<Author>)>,
-    ) -> Self {
-        let ruling = |it: VersionedRuling| {
-            (Some(it.participant), Act::new(it.version, Some(it.ruling), it.by))
-        };
-        let locks = locks.into_iter().filter(|&(version, _)| version > 0);
-        let locks = locks.map(|(version, by)| (None, Act::new(version, None, by)));
-        let mut decisions = Self::default();
-        for (subject, act) in rulings.into_iter().map(ruling).chain(locks) {
-            decisions.insert(subject, act);
-        }
-        decisions.review();
+    fn new(run: Run, acts: impl IntoIterator<Item = Act>) -> Self {
+        let mut decisions = Self { run, ..Self::default() };
+        acts.into_iter().for_each(|act| _ = decisions.insert(act));
+        decisions.review_removals();
         decisions
     }
 
-    /// Whether nothing has been decided.
+    /// Whether it says nothing at all.
     pub fn is_empty(&self) -> bool {
-        self.acts.is_empty()
+        !self.has_any() && self.named.is_empty() && self.run == Run::default()
     }
 
-    /// Whether newcomers are kept out, unless their token names them or is a guide's.
+    /// Whether anything has been decided in this run.
+    pub fn has_any(&self) -> bool {
+        !self.acts.is_empty()
+    }
+
+    /// Whether it holds nothing but rulings about participants.
+    pub fn has_only_rulings(&self) -> bool {
+        self.run == Run::default()
+            && self.named.is_empty()
+            && self.acts.keys().all(|subject| subject.is_participant())
+    }
+
+    /// The run that it belongs to.
+    pub fn run(&self) -> Run {
+        self.run
+    }
+
+    /// The lock that keeps newcomers out, unless their token names them or is a guide's.
+    pub fn lock(&self) -> Option<LockId> {
+        self.standing(Subject::Lock)?.lock()
+    }
+
+    /// Whether there is a [lock](Self::lock).
     pub fn is_locked(&self) -> bool {
-        self.lock_changes() % 2 == 1
+        self.lock().is_some()
     }
 
-    /// Whether there are rulings on [`MAX_RULED`] participants.
+    /// The seats that the lock names, once they are known.
+    pub fn named_seats(&self) -> Option<&SeatSet> {
+        Some(self.named.get(&self.lock()?)?.seats())
+    }
+
+    /// Whether the call has been ended, and not opened again.
+    pub fn is_ended(&self) -> bool {
+        self.standing(Subject::End).is_some()
+    }
+
+    /// Whether there are [`MAX_RULED`] rulings.
     pub fn is_saturated(&self) -> bool {
-        self.acts.len() - usize::from(self.acts.contains_key(&None)) >= MAX_RULED
+        let others = self.acts.keys().take_while(|subject| !subject.is_participant()).count();
+        self.acts.len() - others >= MAX_RULED
     }
 
-    /// See [`RoomState::lock_changes`].
-    pub fn lock_changes(&self) -> u32 {
-        self.standing(None).map_or(0, |it| it.version)
-    }
-
-    /// Who last locked or unlocked the call, and when.
-    pub fn lock_author(&self) -> Option<Author> {
-        self.standing(None)?.by
-    }
-
-    /// The version of the latest removal, which is above all before it, or else 0.
-    pub fn last_removal(&self) -> u32 {
-        self.last_removal.map_or(0, |it| it.version)
-    }
-
-    /// Like [`Self::last_removal`], of those that were made before `ms` on the call's clock.
-    pub fn last_removal_before(&self, ms: u64) -> u32 {
-        let count = self.removal_times.partition_point(|&(at_ms, _)| at_ms < ms);
-        self.removal_times[..count].last().map_or(0, |&(_, version)| version)
-    }
-
-    /// The ruling that stands about a participant.
-    pub fn ruling(&self, participant: ParticipantId) -> Option<Ruling> {
-        self.standing(Some(participant))?.ruling
+    /// Whether a guide has let a participant speak or has muted it, if either.
+    pub fn may_speak(&self, participant: ParticipantId) -> Option<bool> {
+        Some(self.standing(Subject::Voice(participant))?.ruling()? == Ruling::Allowed)
     }
 
     /// Whether a guide has put a participant out of the call.
     pub fn is_removed(&self, participant: ParticipantId) -> bool {
-        self.ruling(participant) == Some(Ruling::Removed)
+        self.standing(Subject::Entry(participant)).and_then(Act::ruling) == Some(Ruling::Removed)
+    }
+
+    /// Whether there is any ruling about a participant.
+    pub fn is_ruled_on(&self, participant: ParticipantId) -> bool {
+        [Subject::Entry, Subject::Voice].iter().any(|it| self.acts.contains_key(&it(participant)))
+    }
+
+    /// Those about whom there is a ruling, some of them twice.
+    pub fn ruled_on(&self) -> impl Iterator<Item = ParticipantId> + '_ {
+        self.acts.keys().filter_map(|subject| match *subject {
+            Subject::Entry(participant) | Subject::Voice(participant) => Some(participant),
+            Subject::Lock | Subject::End => None,
+        })
+    }
+
+    /// Whether a seat may be used. One whose token names its viewer or is a guide's `passes_lock`.
+    pub fn entry(&self, seat: ParticipantId, passes_lock: bool) -> Entry {
+        if self.is_ended() {
+            return Entry::Ended;
+        } else if self.is_removed(seat) {
+            return Entry::Removed;
+        }
+        let is_let_in = self.standing(Subject::Entry(seat)) > self.standing(Subject::Lock);
+        match self.named_seats() {
+            _ if passes_lock || is_let_in || !self.is_locked() => Entry::Open,
+            Some(named) if named.contains(seat) => Entry::Named,
+            Some(_) => Entry::Locked,
+            None => Entry::Undecided,
+        }
     }
 
     /// The guides whose decisions these are, some more than once.
     pub fn guides(&self) -> impl Iterator<Item = ParticipantId> + '_ {
-        self.all().filter_map(|(_, act)| Some(act.by?.guide))
+        self.all().map(|act| act.by.guide)
     }
 
-    /// The lock, and as many rulings as one [`RoomState`] holds: removals first, then the newest.
-    pub fn summary(&self) -> RoomState {
-        let standing = self.acts.iter().filter_map(|(&it, acts)| Some((self.best(acts)?, it)));
-        let mut standing: Vec<_> = standing.collect();
-        standing.sort_by_key(|&(act, _)| Reverse(act));
-        let rulings = standing.into_iter().filter_map(|(act, subject)| act.about(subject));
-        let lock_changes = self.lock_changes();
-        RoomState {
-            rulings: rulings.take(MAX_RULINGS).collect(),
-            lock_changes,
-            locks: Vec::from_iter(
-                self.lock_author().map(|by| LockChange { version: lock_changes, by }),
-            ),
-            ..RoomState::default()
-        }
+    /// A checksum of the decisions that stand.
+    pub fn digest(&self) -> u32 {
+        let text: String = self.all_standing().map(|act| act.to_string()).collect();
+        crate::unit::checksum(text.as_bytes())
     }
 
-    /// All that it holds, in one part or more. Removals go first, since they say which of the rest stand.
-    pub fn parts(&self) -> Vec<RoomState> {
-        let mut rulings: Vec<_> = self.all().filter_map(|(it, act)| act.about(it)).collect();
-        rulings.sort_by_key(|it| (it.ruling != Ruling::Removed, it.by));
-        let part =
-            |it: &[VersionedRuling]| RoomState { rulings: it.into(), ..RoomState::default() };
-        let mut parts: Vec<_> = rulings.chunks(RULINGS_PER_PART).map(part).collect();
-        let locks = self.acts.get(&None).into_iter().flatten();
-        let locks = locks.filter_map(|it| Some(LockChange { version: it.version, by: it.by? }));
-        let (locks, lock_changes) = (locks.collect(), self.lock_changes());
-        let last = parts.pop().unwrap_or_default();
-        parts.push(RoomState { locks, lock_changes, ..last });
-        parts
-    }
-
-    /// The rulings of its summary, as text for a ticket.
-    pub fn pack(&self) -> String {
-        let pack = |it: VersionedRuling| {
-            let by = it.by.map_or([0, 0], |by| [by.at_ms, by.guide.0]);
-            let fields = [it.participant.0, it.version.into(), it.ruling as u64, by[0], by[1]];
-            let digits = fields.into_iter().zip(PACKED).map(|(it, width)| format!("{it:0width$x}"));
-            // No participant has a number that does not fit.
-            Some(digits.collect::<String>()).filter(|it| it.len() == PACKED.iter().sum::<usize>())
+    /// A `guide`'s new decision at `now_ms` on the call's clock, which outranks all that are known.
+    /// It is empty if those make it void, or leave no room for it.
+    pub fn deciding(
+        &self,
+        decision: Decision,
+        (guide, turn): (ParticipantId, Option<Turn>),
+        now_ms: u64,
+    ) -> Self {
+        let act = Act { by: Author { at_ms: now_ms.max(self.next_ms()), guide, turn }, decision };
+        let is_taken = match (self.acts.get(&act.subject()), decision) {
+            (Some(others), _) => !self.is_void(act, others),
+            (None, Decision::Rule(whom, _)) => self.is_ruled_on(whom) || !self.is_saturated(),
+            (None, _) => true,
         };
-        self.summary().rulings.into_iter().filter_map(pack).collect()
+        Self::new(Run::default(), (is_taken && act.is_proper()).then_some(act))
     }
 
-    /// The turns of the first of those rulings that are no removals, likewise.
-    pub fn pack_turns(&self) -> String {
-        let rulings = self.summary().rulings.into_iter();
-        let turns = rulings.filter(|it| it.ruling != Ruling::Removed && it.participant.0 < 1 << 48);
-        let turns = turns.take(PACKED_TURNS).map(|it| match it.by.and_then(|by| by.turn) {
-            Some(Turn(page, number)) => format!("{page:x}-{number:x}"),
-            None => String::new(),
-        });
-        turns.collect::<Vec<_>>().join("/").trim_end_matches('/').to_owned()
-    }
-
-    /// The decisions that a ticket carries.
-    pub fn unpack(terms: &Terms) -> Self {
-        let mut rest = terms.ruled.as_str();
-        let mut turns = terms.turns.split('/').map(|turn| {
-            let (page, number) = turn.split_once('-')?;
-            Some(Turn(u32::from_str_radix(page, 16).ok()?, u32::from_str_radix(number, 16).ok()?))
-        });
-        let next = || {
-            let [participant, version, kind, at_ms, guide] = PACKED.map(|width| {
-                let (digits, after) = rest.split_at_checked(width)?;
-                rest = after;
-                u64::from_str_radix(digits, 16).ok()
-            });
-            let ruling = *KINDS.get(kind? as usize)?;
-            let turn = if ruling == Ruling::Removed { None } else { turns.next().flatten() };
-            let by = Author { at_ms: at_ms?, guide: ParticipantId(guide?), turn };
-            Some(VersionedRuling {
-                participant: ParticipantId(participant?),
-                version: version? as u32,
-                ruling,
-                by: (by.at_ms > 0).then_some(by),
-            })
-        };
-        Self::new(std::iter::from_fn(next), [(terms.lock, terms.lock_by)])
+    /// The account which says that a lock names these seats.
+    pub fn naming(lock: LockId, seats: SeatSet) -> Self {
+        Self { named: [(lock, NamedSeats::new(seats, true))].into(), ..Self::default() }
     }
 
     /// Takes in another account, and returns what was new in it.
     pub fn adopt(&mut self, other: &Self) -> Self {
         let mut news = Self::default();
-        for (subject, act) in other.all() {
-            if self.insert(subject, act) {
-                news.acts.entry(subject).or_default().push(act);
-            }
+        if self.run.merge(other.run) != self.run {
+            self.run = self.run.merge(other.run);
+            news.run = self.run;
+            self.acts.values_mut().for_each(|acts| acts.retain(|it| self.run.has(it.by)));
+            self.acts.retain(|_, acts| !acts.is_empty());
         }
-        if news.all().any(|(_, act)| act.is_removal) {
-            self.review();
+        for act in other.all().filter(|&act| self.insert(act)) {
+            news.acts.entry(act.subject()).or_default().push(act);
         }
-        news.acts.retain(|subject, new| {
-            let mut all = self.acts.remove(subject).unwrap_or_default();
-            all.sort_by_key(|&act| Reverse(self.rank(act)));
-            let kept = |is_void| {
-                let (this, all) = (&*self, &all);
-                all.iter().copied().filter(move |&it| this.is_void(it, all) == is_void).take(KEPT)
-            };
-            let acts: Vec<_> = kept(false).chain(kept(true)).collect();
-            new.retain(|act| acts.contains(act));
-            self.acts.insert(*subject, acts);
+        let has_entries = news.acts.keys().any(|it| matches!(it, Subject::Entry(_)));
+        if has_entries || news.run != Run::default() {
+            self.review_removals();
+        }
+        news.acts.retain(|&subject, new| {
+            let kept = self.trim(subject);
+            new.retain(|act| kept.contains(act));
             !new.is_empty()
         });
-        news.review();
+        if has_entries {
+            self.review_removals();
+            news.review_removals();
+        }
+        let locks: Vec<_> = self.locks().collect();
+        self.named.retain(|lock, _| locks.contains(lock));
+        for (&lock, named) in &other.named {
+            if self.lacks_seats(lock, named) {
+                let merged = self.named.get(&lock).map_or(named.clone(), |own| own.merge(named));
+                self.named.insert(lock, merged);
+                news.named.insert(lock, named.clone());
+            }
+        }
         news
     }
 
     /// Whether `other` has nothing that this lacks.
     pub fn includes(&self, other: &Self) -> bool {
-        !other.all().any(|(subject, act)| self.lacks(subject, act))
+        self.run.merge(other.run) == self.run
+            && !other.all().any(|act| self.lacks(act))
+            && !other.named.iter().any(|(&lock, named)| self.lacks_seats(lock, named))
     }
 
-    /// The decision of a `guide` that locks or unlocks the call at `now_ms` on its clock. Versions follow
-    /// the clock, so that a decision outranks earlier ones that are not known where it is made.
-    pub fn locking(&self, locked: bool, guide: ParticipantId, now_ms: u64) -> Self {
-        let least = next_version(self.lock_changes(), now_ms);
-        let version = least.saturating_add(u32::from((least % 2 == 1) != locked));
-        Self::new([], [(version, Some(self.author(guide, now_ms)))])
+    /// The earliest time that is later than all it knows of.
+    fn next_ms(&self) -> u64 {
+        self.all().map(|act| act.by.at_ms.saturating_add(1)).fold(self.run.since_ms, u64::max)
     }
 
-    /// The decision that replaces any ruling about a participant, except a removal. None if the
-    /// call has as many as it may.
-    pub fn ruling_on(
-        &self,
-        participant: ParticipantId,
-        ruling: Ruling,
-        guide: ParticipantId,
-        now_ms: u64,
-    ) -> Option<Self> {
-        let rival = self.last_removal.filter(|_| ruling == Ruling::Removed);
-        let last = rival.or(self.standing(Some(participant))).map_or(0, |it| it.version);
-        let (version, by) = (next_version(last, now_ms), Some(self.author(guide, now_ms)));
-        (self.acts.contains_key(&Some(participant)) || !self.is_saturated())
-            .then(|| Self::new([VersionedRuling { participant, version, ruling, by }], []))
+    fn all(&self) -> impl Iterator<Item = Act> + '_ {
+        self.acts.values().flatten().copied()
     }
 
-    /// This new decision, as made in that turn of its guide's. Nothing, if what is `known` makes it void.
-    pub fn in_turn(mut self, turn: Option<Turn>, known: &Self) -> Self {
-        self.acts.retain(|subject, acts| {
-            acts.iter_mut().filter_map(|act| act.by.as_mut()).for_each(|by| by.turn = turn);
-            let others = known.acts.get(subject).map_or(&[][..], |it| it);
-            !acts.iter().any(|&act| known.is_void(act, others))
-        });
-        self.review();
-        self
+    fn all_standing(&self) -> impl Iterator<Item = Act> + '_ {
+        self.acts.values().filter_map(|acts| self.best(acts))
     }
 
-    fn author(&self, guide: ParticipantId, now_ms: u64) -> Author {
-        let latest = self.all().filter_map(|(_, act)| act.by).max().map_or(0, |it| it.at_ms);
-        Author { at_ms: now_ms.max(latest.saturating_add(1)), guide, turn: None }
+    fn locks(&self) -> impl Iterator<Item = LockId> + '_ {
+        self.acts.get(&Subject::Lock).into_iter().flatten().filter_map(|act| act.lock())
     }
 
-    fn all(&self) -> impl Iterator<Item = (Subject, Act)> + '_ {
-        self.acts.iter().flat_map(|(&subject, acts)| acts.iter().map(move |&act| (subject, act)))
-    }
-
-    fn has_fallen(&self, act: Act) -> bool {
-        act.by.is_some_and(|by| self.ousted.get(&by.guide).is_some_and(|&removal| removal < by))
+    fn has_fallen(&self, Act { by, .. }: Act) -> bool {
+        let last = self.removals.range(..(by.guide, by)).next_back();
+        last.is_some_and(|(&(participant, _), &is_removed)| participant == by.guide && is_removed)
     }
 
     fn is_void(&self, act: Act, others: &[Act]) -> bool {
         others.iter().any(|&other| other.voids(act) && !self.has_fallen(other))
-    }
-
-    /// Which decisions about a subject are kept. A guide's first removal is, since it fells the most.
-    fn rank(&self, act: Act) -> impl Ord + use<> {
-        let age = act.by.filter(|_| act.is_removal).map(Reverse);
-        (!self.has_fallen(act), act.is_removal, age, act)
     }
 
     fn best(&self, acts: &[Act]) -> Option<Act> {
@@ -344,43 +273,53 @@ impl Decisions {
         self.best(self.acts.get(&subject)?)
     }
 
-    fn lacks(&self, subject: Subject, act: Act) -> bool {
-        match self.acts.get(&subject) {
-            Some(acts) => !acts.iter().any(|it| it.includes(act)),
-            None => subject.is_none() || self.acts.len() < MAX_MERGED,
-        }
+    fn lacks(&self, act: Act) -> bool {
+        self.run.has(act.by)
+            && match self.acts.get(&act.subject()) {
+                Some(acts) => !acts.contains(&act),
+                None => !act.subject().is_participant() || self.acts.len() < MAX_MERGED,
+            }
     }
 
-    fn insert(&mut self, subject: Subject, act: Act) -> bool {
-        let lacks = self.lacks(subject, act);
+    fn lacks_seats(&self, lock: LockId, named: &NamedSeats) -> bool {
+        self.locks().any(|it| it == lock)
+            && self.named.get(&lock).is_none_or(|own| !own.includes(named))
+    }
+
+    fn insert(&mut self, act: Act) -> bool {
+        let lacks = self.lacks(act);
         if lacks {
-            let acts = self.acts.entry(subject).or_default();
-            acts.retain(|&it| !act.includes(it));
-            acts.push(act);
+            self.acts.entry(act.subject()).or_default().push(act);
         }
         lacks
     }
 
+    /// Drops all but the few decisions about a subject that are kept, and returns those.
+    fn trim(&mut self, subject: Subject) -> &[Act] {
+        let mut all = self.acts.remove(&subject).unwrap_or_default();
+        all.sort_by_key(|&act| (self.has_fallen(act), Reverse(act)));
+        let (void, valid): (Vec<_>, Vec<_>) = all.iter().partition(|&&it| self.is_void(it, &all));
+        let kept = [valid, void].into_iter().flat_map(|acts| acts.into_iter().take(KEPT));
+        self.acts.entry(subject).or_insert(kept.collect())
+    }
+
     /// Takes the removals in their order, so that of two guides who have removed each other the first wins.
-    fn review(&mut self) {
-        let mut removals: Vec<_> = self.all().filter(|(_, act)| act.is_removal).collect();
-        removals.sort_by_key(|(_, act)| act.by);
-        (self.ousted, self.last_removal, self.removal_times) = Default::default();
-        for (subject, act) in removals {
-            if let Some(participant) = subject.filter(|_| !self.has_fallen(act)) {
-                self.last_removal = self.last_removal.max(Some(act));
-                if let Some(by) = act.by {
-                    self.ousted.entry(participant).or_insert(by);
-                    let version = act.version.max(self.last_removal_before(u64::MAX));
-                    self.removal_times.push((by.at_ms, version));
-                }
+    fn review_removals(&mut self) {
+        let mut rulings = Vec::new();
+        for (subject, acts) in &self.acts {
+            let Subject::Entry(participant) = *subject else { continue };
+            let was_read_late = |act: Act| acts.iter().any(|&it| it < act && it.voids(act));
+            rulings
+                .extend(acts.iter().filter(|&&it| !was_read_late(it)).map(|&it| (it, participant)));
+        }
+        rulings.sort_unstable();
+        self.removals.clear();
+        for (act, participant) in rulings {
+            if !self.has_fallen(act) {
+                self.removals.insert((participant, act.by), act.ruling() == Some(Ruling::Removed));
             }
         }
     }
-}
-
-fn next_version(last: u32, now_ms: u64) -> u32 {
-    last.saturating_add(1).max((now_ms / 1000).try_into().unwrap_or(u32::MAX))
 }
 
 #[cfg(test)]

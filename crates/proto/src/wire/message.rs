@@ -3,14 +3,19 @@
 use serde::{Deserialize, Serialize};
 
 use super::bytes::{Malformed, VERSION};
-use super::{MigrationCause, Piece, SwitchCause};
-use crate::access::{Ticket, ViewerId};
+use super::{
+    Census, MigrationCause, Newcomer, Piece, SeatChange, SeatPage, SeatQuery, SwitchCause, Verdict,
+};
+use crate::access::Ticket;
 use crate::call::{CallName, Homes};
 use crate::catalog::{CatalogUpdate, UplinkSummary};
+use crate::decisions::Decisions;
 use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
 use crate::recording::{RecorderMessage, TakeSecret};
-use crate::room::{ParticipantId, Presence, RoomState, RoomUpdate, Ruling, Turn};
+use crate::room::{
+    CallMarks, ClockReading, ParticipantId, Presence, RoomState, RoomUpdate, Ruling, Turn,
+};
 use crate::take::Take;
 use crate::unit::{Frame, TakeId, Track};
 use crate::units::Rate;
@@ -28,7 +33,8 @@ const PIECE: u8 = 0;
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Message {
     /// A viewer's first message. Without a ticket it asks to be admitted, and is answered by
-    /// `Assignment`, `Waiting` or `Refused`. With one it is answered by `Welcome`, and may send reports.
+    /// `Assignment`, `Waiting`, `Knocking` or `Refused`. With one it is answered by `Welcome`, and may
+    /// send reports.
     #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
     Join {
         /// Who asks.
@@ -110,6 +116,12 @@ pub enum Message {
     Uplink(UplinkSummary),
     /// To a viewer: the call has no camera at the moment. It should stay connected.
     Waiting,
+    /// To a newcomer that has said who it is, twice a second: the call is locked, and the guide is
+    /// being asked to let it in. It should stay connected.
+    Knocking,
+    /// To a viewer, before any picture or voice and at each change. It is left out while nothing is marked.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
+    Marks(CallMarks),
     /// To a viewer: the camera has finished. If it stays connected, it gets any later take.
     #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Ended {
@@ -186,12 +198,66 @@ pub enum Message {
         #[serde(default)]
         undoes: bool,
     },
+    /// From a guide, to each of its relays: ends the call for everyone.
+    End,
+    /// From a guide: asks for some of the call's seats. Answered by `SeatPage`.
+    #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
+    FindSeats(SeatQuery),
+    /// To a guide: the answer to `FindSeats`.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
+    SeatPage(Box<SeatPage>),
     /// To a viewer that has sent its presence: who is in the call.
     #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Room(Box<RoomUpdate>),
     /// To a home: the sender's own viewers. From a home: everyone in the call.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     RoomState(Box<RoomState>),
+    /// From relay to relay: first on every link all the call's decisions, and then each new one.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Briefing {
+        /// Some of them.
+        decisions: Box<Decisions>,
+        /// Given once the sender knows the call's decisions, and has sent them all.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        clock: Option<ClockReading>,
+    },
+    /// To a home: first all the sender's seats, and then each change.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Seats {
+        /// Each replaces the last about that seat and shard.
+        changes: Vec<SeatChange>,
+    },
+    /// From a home: what it makes of `Seats`.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Verdicts {
+        /// Each with its shard and its seat.
+        verdicts: Vec<(usize, ParticipantId, Verdict)>,
+    },
+    /// From a guide's relay to a home. Answered by `Census`.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    AskCensus {
+        /// Whether to include the seats that are held.
+        with_seats: bool,
+    },
+    /// From a home: the answer to `AskCensus`.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Census(Box<Census>),
+    /// From a guide's relay to a home: a guide's `FindSeats`. Answered by `Found`.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Find {
+        /// The guide's shard, and its connection there.
+        asker: (usize, u64),
+        /// What it looks for.
+        query: SeatQuery,
+    },
+    /// From a home: the answer to `Find`.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Found {
+        /// That of the `Find`.
+        asker: (usize, u64),
+        /// What was found.
+        page: Box<SeatPage>,
+    },
 
     /// From a viewer, to its edge. It replaces any earlier one, and is answered by `SnapshotSize`.
     #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
@@ -256,25 +322,10 @@ pub enum Message {
     /// From a relay whose trunks have gone unanswered: asks whether any relay still hears it.
     /// Answered by `Pong`.
     #[cfg_attr(target_family = "wasm", serde(skip))]
-    Ping {
-        /// From a relay that is short of room: viewers of the receiver's who have their standby at
-        /// the sender, each with a number for that connection. Answered by `Seats`.
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        standbys: Vec<(ViewerId, u64)>,
-        /// Those that `Seats` has vouched for, and that have since taken over.
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        taken: Vec<(ViewerId, u64)>,
-    },
+    Ping,
     /// From relay to relay: the answer to `Ping`.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Pong,
-    /// From relay to relay: those of a `Ping`'s standbys that the sender vouches for.
-    #[cfg_attr(target_family = "wasm", serde(skip))]
-    Seats {
-        /// Each as it was asked for, and for how many milliseconds its viewer has had a seat. Null
-        /// takes back an earlier word, since the seat is promised to another connection.
-        seats: Vec<(ViewerId, u64, Option<u64>)>,
-    },
     /// From the relay that dialled: what to send it from now on.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Pull {
@@ -288,24 +339,21 @@ pub enum Message {
     Assign {
         /// Matches the answer to the question.
         request_id: u64,
-        /// Whether the viewer has yet to be admitted.
-        newcomer: bool,
+        /// Who the viewer is, if it has yet to be admitted.
+        newcomer: Option<Newcomer>,
         /// Which relays the viewer needs, and which to avoid.
         constraints: Constraints,
     },
     /// From a home: the answer to `Assign`. No endpoints, for a newcomer, means that the cluster is
-    /// full.
+    /// full, or that the call's decisions keep it out.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Assigned {
         /// The `request_id` of the `Assign`.
         request_id: u64,
         /// The edge, unless the viewer has one, then the standby.
         endpoints: Vec<Endpoint>,
-        /// Whether a guide has locked the call. The asker knows whether that keeps its viewer out.
-        locked: bool,
-        /// Those whom a guide has put out of the call.
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        removed: Vec<ParticipantId>,
+        /// The seat that a newcomer has been given.
+        seat: Option<ParticipantId>,
     },
 
     /// To or from a recorder. A shard only says where its relay's recorder is.
@@ -330,12 +378,17 @@ pub struct Hello {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(target_family = "wasm", serde(skip))]
     pub secret: Option<TakeSecret>,
+    /// Who a viewer is that asks to be admitted, and would knock at a locked call. A ticket that
+    /// comes with this only says which seat the viewer has had, and stands in for its token.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub newcomer: Option<Box<Presence>>,
 }
 
 impl Hello {
     /// A hello in this version.
     pub fn new(call: &CallName, token: &str) -> Self {
-        Self { version: VERSION, call: call.to_string(), token: token.to_owned(), secret: None }
+        let (call, token) = (call.to_string(), token.to_owned());
+        Self { version: VERSION, call, token, secret: None, newcomer: None }
     }
 }
 

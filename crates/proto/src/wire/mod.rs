@@ -11,6 +11,7 @@ mod datagram;
 mod heartbeat;
 mod message;
 mod report;
+mod seats;
 mod signal;
 mod whole;
 
@@ -22,6 +23,9 @@ pub use message::{
     SnapshotRequest, Want,
 };
 pub use report::{Due, Limits, Partial, Report, Start, Stop, TransportFeedback, View};
+pub use seats::{
+    Census, Newcomer, Seat, SeatChange, SeatPage, SeatQuery, SeatState, SeatUse, Verdict,
+};
 pub use signal::{DuplicateFilter, Signal, SignalBody};
 pub use whole::Piece;
 

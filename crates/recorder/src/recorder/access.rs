@@ -36,7 +36,7 @@ pub(super) fn withdrawal(
     call: &CallName,
 ) -> Option<Withdrawal> {
     let pass = || ticket.as_ref().and_then(|ticket| ticket.open(authority, call, token));
-    let has_ticket = || right == Right::Publish && pass().is_some_and(|it| it.terms.is_some());
+    let has_ticket = || right == Right::Publish && pass().is_some();
     authority.withdrawal(token, right).filter(|&why| why == Withdrawal::Revoked || !has_ticket())
 }
 

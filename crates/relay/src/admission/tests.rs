@@ -28,7 +28,6 @@ impl Home {
             reserved_for: None,
             demand: Rate::ZERO,
             strained: false,
-            has_old_peer: false,
             calendar_s: None,
             work: vec![0; 3],
             viewers: vec![0; 3],

@@ -27,10 +27,18 @@ panorelay_proto::params! {
         /// How often gazes are sampled and viewers are told of changes, and how often an unchanged
         /// state is repeated between relays. A state is dropped after three such intervals.
         refresh_interval: TimeDelta = TimeDelta::ms(500),
-        /// A call's decisions are kept for this long after its camera and its viewers have gone.
+        /// A run of a call ends when it has had no camera, no guide and nobody waiting for this long.
         memory: TimeDelta = TimeDelta::ms(600_000),
+        /// For this long a relay itself remembers an end or an owner's lock, and the catalog that a run
+        /// is over.
+        lasting_memory: TimeDelta = TimeDelta::ms(86_400_000),
+        /// The tickets of a finished take are good for a next one that begins within this time.
+        next_take_time: TimeDelta = TimeDelta::ms(120_000),
         /// How often the decisions of a running call are saved again, so that their age is known.
-        save_interval: TimeDelta = TimeDelta::ms(60_000),
+        save_interval: TimeDelta = TimeDelta::ms(20_000),
+        /// How often a guide's relay asks the homes for seats and knocks, and how long a lock waits for
+        /// their answer.
+        census_interval: TimeDelta = TimeDelta::ms(1000),
         /// How often relays compare their readings of the clock of a call that has a guide.
         clock_interval: TimeDelta = TimeDelta::ms(2000),
         /// How often a guide is sent to a relay that may lack a decision.

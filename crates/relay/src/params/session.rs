@@ -9,13 +9,11 @@ panorelay_proto::params! {
         report_timeout: TimeDelta = TimeDelta::ms(1000),
         /// A viewer's or a camera's connection is closed after this long without a report or media.
         idle_timeout: TimeDelta = TimeDelta::ms(30_000),
-        /// The longest interval between two tickets to a viewer.
-        ticket_interval: TimeDelta = TimeDelta::ms(10_000),
-        /// A viewer counts as being in the call for this long after its last ticket, and so passes a
-        /// lock or the withdrawal of its token.
-        inside_time: TimeDelta = TimeDelta::ms(30_000),
-        /// What replaces `inside_time` for a ticket that has not been used yet.
-        first_inside_time: TimeDelta = TimeDelta::ms(10_000),
+        /// A seat is held for this long after its viewer's last connection has closed, and room is kept
+        /// for it for this long after its feed has stopped.
+        seat_time: TimeDelta = TimeDelta::ms(30_000),
+        /// A new seat is held for this long before its viewer has used it.
+        arrival_time: TimeDelta = TimeDelta::ms(10_000),
         /// A viewer that has been sent nothing for this long has its next report answered by a
         /// heartbeat.
         heartbeat_interval: TimeDelta = TimeDelta::ms(45),

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::room::Presence;
 use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wire::{Constraints, Newcomer};
 
 use crate::admission::params::params;
 use crate::admission::{Applicant, LoadTable};
@@ -27,6 +29,9 @@ pub(super) struct AdmissionQueue {
 pub(super) struct Request {
     pub from: Asker,
     pub applicant: Applicant,
+    pub newcomer: Option<Newcomer>,
+    /// Who a newcomer at this relay says that it is.
+    pub presence: Option<Box<Presence>>,
     pub since: Time,
     /// How many homes it has been passed to, and when last.
     pub passes: usize,
@@ -34,6 +39,16 @@ pub(super) struct Request {
 }
 
 impl Request {
+    pub fn new(
+        now: Time,
+        (from, region): (Asker, String),
+        newcomer: Option<Newcomer>,
+        constraints: Constraints,
+    ) -> Self {
+        let applicant = Applicant { constraints, newcomer: newcomer.is_some(), region };
+        Self { from, applicant, newcomer, presence: None, since: now, passes: 0, passed_at: now }
+    }
+
     /// Whether its viewer is at this relay.
     pub fn is_local(&self) -> bool {
         matches!(self.from, Asker::Shard(..))

@@ -2,21 +2,22 @@
 
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::Catalog;
+use panorelay_proto::decisions::Entry;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::placement;
 use panorelay_proto::room::ParticipantId;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Constraints, Message};
+use panorelay_proto::wire::{Constraints, Message, Newcomer};
 
 use super::CallRouter;
 use super::admission_queue::{Asker, Request};
 use super::links::MAX_WIDTH;
 use crate::admission::params::params;
-use crate::admission::{AdmissionContext, Applicant, threshold, voice_reservation};
+use crate::admission::{AdmissionContext, threshold, voice_reservation};
 use crate::context::Context;
 use crate::params::room::params as room_params;
-use crate::shard_message::{AssignRequest, AssignResponse, ShardMessage};
+use crate::shard_message::{AssignOutcome, AssignRequest, AssignResponse, ShardMessage};
 
 /// How many members hold a call's homes for whoever asks: its two homes, usually, and one more.
 pub(super) const DIRECTORY_WIDTH: usize = 3;
@@ -26,16 +27,18 @@ const MAX_WAITING: usize = 1 << 16;
 impl CallRouter {
     /// Takes a request from a viewer at this relay.
     pub(crate) fn on_assign_request(&mut self, request: AssignRequest, cx: &mut Context<'_>) {
-        let AssignRequest { shard, conn, newcomer, constraints } = request;
+        let AssignRequest { shard, conn, newcomer, presence, constraints } = request;
         let region = cx.shard.config.member.region.clone();
-        self.enqueue(Asker::Shard(shard, conn), Applicant { constraints, newcomer, region }, cx);
+        let request =
+            Request::new(cx.now, (Asker::Shard(shard, conn), region), newcomer, constraints);
+        self.enqueue(Request { presence, ..request }, cx);
     }
 
     /// Takes a request that another relay has passed on.
     pub(super) fn on_assign(
         &mut self,
         (conn, request_id): (ConnId, u64),
-        newcomer: bool,
+        newcomer: Option<Newcomer>,
         constraints: Constraints,
         cx: &mut Context<'_>,
     ) {
@@ -43,8 +46,8 @@ impl CallRouter {
             && constraints.avoid.len() <= Constraints::MAX_AVOIDED
         {
             let region = self.links.open.get(&conn).and_then(|link| link.region.clone());
-            let applicant = Applicant { constraints, newcomer, region: region.unwrap_or_default() };
-            self.enqueue(Asker::Relay(conn, request_id), applicant, cx);
+            let from = (Asker::Relay(conn, request_id), region.unwrap_or_default());
+            self.enqueue(Request::new(cx.now, from, newcomer, constraints), cx);
         }
     }
 
@@ -53,12 +56,12 @@ impl CallRouter {
         &mut self,
         request_id: u64,
         endpoints: Vec<Endpoint>,
-        locked: bool,
-        removed: Vec<ParticipantId>,
+        seat: Option<ParticipantId>,
         cx: &mut Context<'_>,
     ) {
         if let Some(request) = self.admissions.waiting.remove(&request_id) {
-            self.answer(&request, Some(endpoints), locked, removed, cx);
+            let outcome = self.bar(&request).unwrap_or(AssignOutcome::Assigned(endpoints, seat));
+            self.answer(&request, outcome, cx);
         }
     }
 
@@ -78,39 +81,66 @@ impl CallRouter {
             self.admissions.review_at.map(|at| at.min(now + TimeDelta::ms(1)));
     }
 
-    fn enqueue(&mut self, from: Asker, applicant: Applicant, cx: &mut Context<'_>) {
+    fn enqueue(&mut self, request: Request, cx: &mut Context<'_>) {
         let was_busy = self.admissions.is_busy(cx.now);
         self.admissions.asked_at = Some(cx.now);
         if !was_busy {
             self.reconcile(cx);
         }
         self.admissions.numbered += 1;
-        let request = Request { from, applicant, since: cx.now, passes: 0, passed_at: cx.now };
         self.attend(self.admissions.numbered, request, cx);
     }
 
     /// Answers a request, passes it on, or leaves it waiting.
     fn attend(&mut self, number: u64, mut request: Request, cx: &mut Context<'_>) {
-        if self.decides(&request, cx) {
+        let is_overdue = cx.now - request.since >= params().answer_timeout;
+        let is_briefed = self.clock.is_some() || self.links.have_answered(cx.now, None);
+        if let Some(outcome) = self.bar(&request).filter(|_| is_briefed || is_overdue) {
+            return self.answer(&request, outcome, cx);
+        } else if self.decides(&request, cx) {
             if let Some(mut endpoints) = self.choose(&request, cx) {
                 let constraints = &request.applicant.constraints;
                 let edge = edge_without_standby(constraints, &endpoints);
                 endpoints.extend(edge.and_then(|edge| self.guess(edge, constraints, cx)));
-                return self.answer(
-                    &request,
-                    Some(endpoints),
-                    self.decisions.is_locked(),
-                    self.room.decided.removed(),
-                    cx,
-                );
+                let admitted = request.newcomer.filter(|_| !endpoints.is_empty());
+                let seat = admitted.map(|newcomer| self.give_seat(newcomer, cx));
+                return self.answer(&request, AssignOutcome::Assigned(endpoints, seat), cx);
             }
-        } else if cx.now - request.since >= params().answer_timeout {
-            return self.answer(&request, None, false, Vec::new(), cx);
+        } else if is_overdue {
+            let outcome = self.seat_early_guide(&request, cx).unwrap_or(AssignOutcome::Nobody);
+            return self.answer(&request, outcome, cx);
         } else if request.is_local() {
             self.pass_on(number, &mut request, cx);
         }
         self.admissions.waiting.insert(number, request);
         self.admissions.review_at.get_or_insert(cx.now + params().review_interval);
+    }
+
+    /// The answer to a newcomer whom the decisions keep out.
+    fn bar(&self, request: &Request) -> Option<AssignOutcome> {
+        let Newcomer { seat, keeps_seat, passes_lock } = request.newcomer?;
+        match self.decisions.entry(seat, passes_lock) {
+            Entry::Open => None,
+            Entry::Named if keeps_seat => None,
+            entry => Some(AssignOutcome::Barred(entry)),
+        }
+    }
+
+    /// Lets a guide into a call that has no camera, at the relays where those who wait will knock.
+    fn seat_early_guide(
+        &mut self,
+        request: &Request,
+        cx: &mut Context<'_>,
+    ) -> Option<AssignOutcome> {
+        let guide =
+            request.newcomer.filter(|_| request.presence.as_ref().is_some_and(|it| it.guide))?;
+        let is_heard =
+            |&relay: &RelayId| relay == cx.shard.id() || self.links.is_alive(cx.now, relay);
+        let member = |id| cx.shard.members.iter().find(|it| it.id == id && !it.ports.is_empty());
+        let best = self.links.listed().filter(is_heard).filter_map(member).take(2);
+        let endpoints: Vec<_> = best.map(|member| placement::router(&self.call, member)).collect();
+        (!endpoints.is_empty())
+            .then(|| AssignOutcome::Assigned(endpoints, Some(self.give_seat(guide, cx))))
     }
 
     /// Whether it is for this relay to give the assignments: as a home, or for want of one that answers.
@@ -225,36 +255,34 @@ impl CallRouter {
         homes.sort_by_key(|&home| !self.links.is_alive(cx.now, home));
         let mut conns = homes.into_iter().filter_map(|home| self.links.to(home));
         if let Some(conn) = conns.nth(request.passes) {
-            let (newcomer, constraints) =
-                (request.applicant.newcomer, request.applicant.constraints.clone());
+            let (newcomer, constraints) = (request.newcomer, request.applicant.constraints.clone());
             cx.net.send(conn, Message::Assign { request_id, newcomer, constraints });
             (request.passes, request.passed_at) = (request.passes + 1, cx.now);
         }
     }
 
-    fn answer(
-        &self,
-        request: &Request,
-        endpoints: Option<Vec<Endpoint>>,
-        locked: bool,
-        removed: Vec<ParticipantId>,
-        cx: &mut Context<'_>,
-    ) {
-        match (request.from, endpoints) {
-            (Asker::Shard(shard, conn), endpoints) => {
-                let take = self.homes.as_ref().map(|homes| Box::new(homes.take.clone()));
-                let answer = endpoints.map_or(AssignResponse::Nobody, |endpoints| {
-                    let (decisions, clock) = (self.decisions.clone(), self.clock);
-                    AssignResponse::Assigned { endpoints, take, locked, removed, decisions, clock }
-                });
-                cx.shard.post(shard, ShardMessage::AssignResponse(conn, answer));
+    fn answer(&mut self, request: &Request, outcome: AssignOutcome, cx: &mut Context<'_>) {
+        if let AssignOutcome::Barred(Entry::Locked | Entry::Undecided | Entry::Named) = outcome
+            && let Some((newcomer, presence)) = request.newcomer.zip(request.presence.as_ref())
+        {
+            self.on_knock(cx.now, newcomer.seat, presence.name.clone());
+        }
+        match request.from {
+            Asker::Shard(shard, conn) => {
+                let (homes, decisions) = (self.homes.clone(), self.decisions.clone());
+                let response = AssignResponse { outcome, homes, decisions };
+                cx.shard.post(shard, ShardMessage::AssignResponse(conn, response));
             }
-            (Asker::Relay(conn, request_id), Some(endpoints))
-                if self.links.open.contains_key(&conn) =>
-            {
-                cx.net.send(conn, Message::Assigned { request_id, endpoints, locked, removed });
+            Asker::Relay(conn, request_id) if self.links.open.contains_key(&conn) => {
+                let (endpoints, seat) = match outcome {
+                    AssignOutcome::Assigned(endpoints, seat) => (endpoints, seat),
+                    // The decisions have gone ahead on this link, so the asker knows why.
+                    AssignOutcome::Barred(_) => (Vec::new(), None),
+                    AssignOutcome::Nobody => return,
+                };
+                cx.net.send(conn, Message::Assigned { request_id, endpoints, seat });
             }
-            (Asker::Relay(..), _) => {}
+            Asker::Relay(..) => {}
         }
     }
 }

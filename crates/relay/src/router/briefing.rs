@@ -8,34 +8,64 @@ use std::sync::Arc;
 
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::room::{Briefing, Role, RoomState};
+use panorelay_proto::room::{ClockReading, Role};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Message;
 
 use super::CallRouter;
 use crate::clock::CallClock;
 use crate::context::Context;
+use crate::credentials::ended;
 use crate::params::room::params;
 use crate::shard_message::ShardMessage;
 
 impl CallRouter {
-    /// Takes in decisions from a shard or a camera's ticket, or from the relay on the link `from`.
-    pub(crate) fn on_decisions(
+    /// Takes in decisions that have been made at this relay, or that a viewer's ticket has brought.
+    pub(crate) fn on_own_decisions(&mut self, decisions: &Decisions, cx: &mut Context<'_>) {
+        if !self.disputes(decisions, cx.now) {
+            self.adopt(None, decisions, cx);
+            self.begin_naming(true, cx);
+        }
+    }
+
+    /// Takes in decisions from the catalog or a camera's ticket, or from the relay on the link `from`.
+    pub(super) fn on_decisions(
         &mut self,
         from: Option<ConnId>,
         decisions: &Decisions,
         cx: &mut Context<'_>,
     ) {
-        if self.decisions.includes(decisions) {
-            return;
+        if !self.disputes(decisions, cx.now) {
+            self.adopt(from, decisions, cx);
+            self.begin_naming(false, cx);
         }
-        let news = Arc::new(Arc::make_mut(&mut self.decisions).adopt(decisions));
+    }
+
+    pub(super) fn adopt(
+        &mut self,
+        from: Option<ConnId>,
+        decisions: &Decisions,
+        cx: &mut Context<'_>,
+    ) {
+        if !self.decisions.includes(decisions) {
+            let news = Arc::make_mut(&mut self.decisions).adopt(decisions);
+            self.spread(from, Arc::new(news), cx);
+        }
+    }
+
+    /// Tells everyone but the relay on the link `from` what is new.
+    pub(super) fn spread(
+        &mut self,
+        from: Option<ConnId>,
+        news: Arc<Decisions>,
+        cx: &mut Context<'_>,
+    ) {
         if news.is_empty() {
             return;
         }
-        (self.room.decided, self.saved_at) = (self.decisions.summary(), None);
+        (self.saved_at, self.stored.is_behind, self.censuses.is_outdated) = (None, true, true);
         self.confirmation.await_since(cx.now);
-        self.sources.values_mut().for_each(|source| source.credentials.on_new_decisions());
+        self.sources.values_mut().for_each(|source| source.credentials.on_new_decisions(&news));
         for (&conn, link) in &self.links.open {
             if link.is_briefed && Some(conn) != from {
                 send(conn, &news, None, cx);
@@ -43,6 +73,10 @@ impl CallRouter {
         }
         for &shard in self.shards.keys() {
             cx.shard.post(shard, ShardMessage::Briefing(self.call.clone(), news.clone(), None));
+        }
+        if self.decisions.is_ended() {
+            let live = self.sources.iter().filter(|(_, source)| source.homes.is_some());
+            live.for_each(|(&conn, _)| cx.refuse(conn, ended()));
         }
     }
 
@@ -55,51 +89,49 @@ impl CallRouter {
         })
     }
 
-    /// Takes in the decisions and the clock that another relay's account of the room has.
-    pub(super) fn on_briefing(&mut self, conn: ConnId, state: &RoomState, cx: &mut Context<'_>) {
-        self.on_decisions(Some(conn), &Decisions::of(state), cx);
-        let Some(briefing) = state.briefing else { return };
-        self.links.open.entry(conn).and_modify(|link| link.briefs = true);
-        if let Some(other) = briefing.clock.map(|reading| CallClock::of(cx.now, reading)) {
+    /// Takes in the decisions and the clock of the relay on a link.
+    pub(super) fn on_briefing(
+        &mut self,
+        conn: ConnId,
+        (decisions, clock): (&Decisions, Option<ClockReading>),
+        cx: &mut Context<'_>,
+    ) {
+        self.on_decisions(Some(conn), decisions, cx);
+        if let Some(other) = clock.map(|reading| CallClock::of(cx.now, reading)) {
             self.set_clock(self.clock.map_or(other, |own| own.merge(other)), cx);
         }
     }
 
-    /// Starts the call's clock, since what this relay knows is all that there is to know.
-    pub(super) fn conclude_briefing(&mut self, cx: &mut Context<'_>) {
-        if self.clock.is_none() {
-            self.set_clock(CallClock::start(cx.now, cx.shard.config.authority.calendar_ms()), cx);
-        }
-    }
-
-    /// Briefs the new links, and stops waiting to be briefed if no relay knows more. Only a home
-    /// gives up on relays that are silent: any other may just be cut off from the call.
+    /// Briefs the new links, and stops waiting to be briefed if no relay knows more. A relay that hears
+    /// nobody may just be cut off from the call, so it gives up on the silent only if it is a home.
     pub(super) fn tend_briefings(&mut self, cx: &mut Context<'_>) {
         for (&conn, link) in &mut self.links.open {
             if !std::mem::replace(&mut link.is_briefed, true) {
                 send(conn, &self.decisions, self.clock, cx);
             }
         }
+        if self.clock.is_some() {
+            return;
+        }
         let is_home = self.is_home(cx) && self.has_camera();
-        let seeks_call = self.homes.is_none() && !self.shards.is_empty();
-        let timeout = is_home.then(|| params().briefing_timeout);
-        if self.clock.is_none()
-            && (is_home || seeks_call)
-            && self.links.have_answered(cx.now, timeout)
-        {
-            self.conclude_briefing(cx);
+        let is_in_touch = self.links.hears(cx.now) || self.stored.has_answered == Some(true);
+        let seeks_call =
+            (self.homes.is_none() && !self.shards.is_empty()) || self.has_owner(cx.now);
+        let gives_up = is_home || (is_in_touch && self.is_directed(cx.now));
+        let timeout = gives_up.then(|| params().briefing_timeout);
+        if (is_home || seeks_call) && self.links.have_answered(cx.now, timeout) {
+            self.set_clock(CallClock::start(cx.now, cx.shard.config.authority.calendar_ms()), cx);
         }
     }
 
-    /// Repeats the clock while there is a guide. Only it orders a lock and an admission beyond a cut, and
-    /// a link's first reading may have been held up.
+    /// Repeats the clock while there is a guide. A link's first reading may have been held up.
     pub(super) fn repeat_clock(&mut self, cx: &mut Context<'_>) {
         let first = self.room.everyone.participants.first();
         let has_guide = first.is_some_and(|it| it.role == Role::Guide);
         if has_guide && self.clock.is_some() && cx.now - self.clock_sent >= params().clock_interval
         {
             self.clock_sent = cx.now;
-            for (&conn, _) in self.links.open.iter().filter(|(_, it)| it.is_briefed && it.briefs) {
+            for (&conn, _) in self.links.open.iter().filter(|(_, it)| it.is_briefed) {
                 send(conn, &Decisions::default(), self.clock, cx);
             }
         }
@@ -119,8 +151,10 @@ impl CallRouter {
         if before == Some(clock) {
             return;
         }
-        if before.is_none() && !self.decisions.is_empty() {
-            self.sources.values_mut().for_each(|source| source.credentials.on_new_decisions());
+        if before.is_none() {
+            self.sources
+                .values_mut()
+                .for_each(|it| it.credentials.on_new_decisions(&self.decisions));
         }
         self.shards.keys().for_each(|&shard| self.brief_shard(shard, cx));
         for (&conn, _) in self.links.open.iter().filter(|(_, link)| link.is_briefed) {
@@ -140,7 +174,6 @@ pub(super) fn send(
     let mut parts = decisions.parts().into_iter().peekable();
     while let Some(part) = parts.next() {
         let clock = clock.filter(|_| parts.peek().is_none()).map(|it| it.reading(cx.now));
-        let state = RoomState { briefing: Some(Briefing { clock }), ..part };
-        cx.net.send(conn, Message::RoomState(Box::new(state)));
+        cx.net.send(conn, Message::Briefing { decisions: Box::new(part), clock });
     }
 }

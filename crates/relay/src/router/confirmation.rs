@@ -1,6 +1,6 @@
-//! Whether the guides' decisions have reached the relays that have the camera.
+//! Whether the guides' decisions have reached the relays that have the camera, and the catalog.
 //!
-//! To those a cut looks like the death of the guide's relays, so they go on feeding and admitting. The
+//! To the homes a cut looks like the death of the guide's relays, so they go on feeding and admitting. The
 //! guide is told that a decision is pending until a home is seen to know it. Meanwhile it is sent to the
 //! relays that are not heard here, in case it reaches them: its ticket holds the decisions.
 
@@ -35,23 +35,44 @@ impl Confirmation {
     pub fn await_since(&mut self, now: Time) {
         self.since = Some(now);
     }
+
+    pub fn is_awaited(&self) -> bool {
+        self.since.is_some()
+    }
 }
 
 impl CallRouter {
-    /// Tells the shards that the decisions hold, once frames still come and a home knows them. Every relay
-    /// that has frames to give then does too, since they come along the same links.
+    /// Tells the shards that the decisions hold, once they are in effect and stored.
     pub(super) fn confirm_decisions(&mut self, cx: &mut Context<'_>) {
         let Some(since) = self.confirmation.since else { return };
-        let has_frames = self.cache.as_ref().and_then(Cache::newest).is_some();
-        let mut cameras = self.sources.values().filter(|source| source.take.is_some());
-        let is_source = self.is_home(cx) && cameras.any(|source| source.heard > since);
-        if has_frames && self.advanced > since && (is_source || self.room.is_echoed()) {
+        let is_stored = cx.shard.catalog.is_none() || !self.stored.is_behind;
+        let is_whole = !self.decisions.is_locked() || self.decisions.named_seats().is_some();
+        if is_stored && is_whole && self.are_in_effect(since, cx) {
             let confirmed = self.decisions.clone();
             self.confirmation = Confirmation { confirmed, ..Confirmation::default() };
             self.shards.keys().for_each(|&shard| self.confirm_to(shard, cx));
         } else if cx.now - since < params().carry_time {
             self.send_guides_across(cx);
         }
+    }
+
+    /// Whether a home that has the camera knows the decisions. Every relay that has frames to give then
+    /// does too, since they come along the same links. A call without a take has no frames to withhold.
+    fn are_in_effect(&self, since: Time, cx: &Context<'_>) -> bool {
+        let mut answers =
+            self.censuses.since(since).filter(|it| it.digest == self.decisions.digest());
+        if self.homes.as_ref().is_none_or(|homes| homes.ended) || self.decisions.is_ended() {
+            let is_known = self.homes.is_none() || self.is_home(cx) || answers.next().is_some();
+            return is_known && (cx.shard.catalog.is_some() || self.links.hears_all_sought(cx.now));
+        }
+        let has_frames =
+            self.cache.as_ref().and_then(Cache::newest).is_some() && self.advanced > since;
+        (has_frames || self.shards.is_empty())
+            && (self.has_heard_camera_since(since, cx) || answers.any(|census| census.has_camera))
+    }
+
+    pub(super) fn has_heard_camera_since(&self, since: Time, cx: &Context<'_>) -> bool {
+        self.is_home(cx) && self.sources.values().any(|it| it.homes.is_some() && it.heard > since)
     }
 
     pub(super) fn confirm_to(&self, shard: usize, cx: &mut Context<'_>) {

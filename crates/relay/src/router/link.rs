@@ -16,7 +16,7 @@ use panorelay_proto::wire::{Hello, Holds, Message, Want};
 
 use super::allowance::OPENING_STEP_COST;
 use crate::context::Context;
-use crate::credentials::{REVIEW_INTERVAL, denial};
+use crate::credentials::denial;
 use crate::egress::MaxLevel;
 use crate::limits::RateLimit;
 use crate::params::peers::params;
@@ -35,14 +35,12 @@ pub(super) struct Link {
     pub since: Time,
     /// When its last heartbeat came.
     pub heard: Option<Time>,
-    /// The token of the far end, if that dialled, and when it was last looked at.
-    pub token: Option<(String, Time)>,
+    /// The token of the far end, if that dialled, and the generation of the keys by which it is good.
+    pub token: Option<(String, u64)>,
     /// The secret of the key that signed this end's token, if this end dialled.
     pub signed_with: Option<Secret>,
     /// Whether the far end has been sent the call's decisions.
     pub is_briefed: bool,
-    /// Whether the far end sends briefings. A relay of an earlier release does not.
-    pub briefs: bool,
     /// The newest [`Homes`] that the far end is known to have.
     pub knows: Option<(TakeId, u32)>,
     /// A take whose number, at the far end, is another camera's. None of it crosses the link.
@@ -82,7 +80,6 @@ impl Link {
             token: None,
             signed_with: None,
             is_briefed: false,
-            briefs: false,
             knows: None,
             rival: None,
             catalog_sent: Default::default(),
@@ -112,23 +109,16 @@ impl Link {
         if self.signed_with.is_some_and(|secret| secret != cx.shard.secrets[0]) {
             self.greet(call, conn, cx);
         }
-        if let Some((token, at)) = &mut self.token
-            && cx.now - *at >= REVIEW_INTERVAL
+        if let Some((token, generation)) = &mut self.token
+            && std::mem::replace(generation, cx.shard.key_generation) != cx.shard.key_generation
+            && let Some(withdrawal) = cx.shard.config.authority.withdrawal(token, Right::Peer)
         {
-            *at = cx.now;
-            if let Some(withdrawal) = cx.shard.config.authority.withdrawal(token, Right::Peer) {
-                cx.refuse(conn, denial(withdrawal));
-            }
+            cx.refuse(conn, denial(withdrawal));
         }
     }
 
     pub fn is_alive(&self, now: Time) -> bool {
         self.heard.is_some_and(|heard| now - heard < params().suspect_after)
-    }
-
-    /// Whether its relay is of an earlier release, which shows in a load that no briefing came before.
-    pub fn is_old(&self) -> bool {
-        self.region.is_some() && !self.briefs
     }
 
     pub fn is_dead(&self, now: Time) -> bool {

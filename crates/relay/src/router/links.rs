@@ -126,6 +126,15 @@ impl Links {
         overdue && !self.is_alive(now, relay)
     }
 
+    /// Whether any relay that it was linked with has fallen silent, and has not been heard since.
+    pub fn misses_any(&self) -> bool {
+        !self.silent.is_empty()
+    }
+
+    pub fn hears_all_sought(&self, now: Time) -> bool {
+        self.sought.keys().all(|&relay| self.is_alive(now, relay))
+    }
+
     /// Whether it has been trying some relay for long enough to expect an answer.
     pub fn has_tried(&self, now: Time) -> bool {
         self.sought.values().any(|sought| now - sought.since > params().suspect_after)

@@ -9,36 +9,39 @@ mod admission_queue;
 mod admissions;
 mod allowance;
 mod briefing;
+mod cameras;
 mod catalog;
+mod census;
 mod confirmation;
 mod finishers;
-mod inquiry;
 mod link;
+mod link_messages;
 mod links;
 mod media;
 mod migration;
 mod partition;
 mod room;
+mod runs;
+mod seats;
 mod source;
+mod stored;
 mod tap;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use panorelay_proto::access::Right;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::CameraId;
 use panorelay_proto::room::RoomState;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::Unit;
+use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{
-    Datagram, Message, Reason, Refusal, Signal, TransportFeedback, Want, misbehaved,
+    Datagram, Message, Refusal, Signal, TransportFeedback, Want, misbehaved,
 };
 pub(super) use room::Origin;
 pub(super) use source::candidates;
@@ -46,27 +49,27 @@ pub(super) use source::candidates;
 use self::absence::Absence;
 use self::admission_queue::AdmissionQueue;
 use self::allowance::{Allowance, Fanout, OPENING_BURST};
+use self::census::Censuses;
 use self::confirmation::Confirmation;
 use self::finishers::Finisher;
-use self::inquiry::Inquiries;
 use self::link::Link;
 use self::links::Links;
 use self::partition::PartitionDetector;
 use self::room::{Destinations, RoomRouter};
+use self::runs::Runs;
+use self::seats::Seats;
 use self::source::Source;
+use self::stored::Stored;
 use self::tap::Tap;
 use super::clock::CallClock;
 use super::context::Context;
-use super::credentials::{Credentials, denial};
 use super::events::{EventKind, RelayEvent};
-use super::excess::afford;
 use super::limits::RateLimit;
-use super::seat::Question;
 use super::shard_message::{Interest, ShardMessage};
 use super::timers::Alarm;
-use super::watched::Watched;
 use crate::params::egress::params as egress_params;
 use crate::params::peers::params as peer_params;
+use crate::params::room::params as room_params;
 
 /// A camera that reconnects leaves a dead connection behind. Beyond this many, one that has
 /// declared no take goes, or else the oldest.
@@ -75,6 +78,14 @@ const MAX_SOURCES: usize = 4;
 const MAX_TAKE_RATE: Rate = Rate::mbps(500.0);
 /// The base goes before all that other calls send, so it has a limit of its own: ten times that of 8K.
 const MAX_BASE_RATE: Rate = Rate::mbps(10.0);
+
+/// What a relay remembers of a call once it has no router for it.
+#[derive(Default)]
+pub(super) struct Memory {
+    pub decisions: Arc<Decisions>,
+    /// The last take, if its camera has finished it, and when that was heard.
+    pub finished: Option<(TakeId, Time)>,
+}
 
 pub(super) struct CallRouter {
     pub homes: Option<Arc<Homes>>,
@@ -96,7 +107,10 @@ pub(super) struct CallRouter {
     finishers: BTreeMap<ConnId, Finisher>,
     links: Links,
     absence: Absence,
-    inquiries: Inquiries,
+    seats: Seats,
+    censuses: Censuses,
+    stored: Stored,
+    runs: Runs,
     partition: PartitionDetector,
     /// Whether it last reported itself as partitioned.
     was_partitioned: bool,
@@ -126,8 +140,10 @@ pub(super) struct CallRouter {
 }
 
 impl CallRouter {
-    /// A router that has only the `decisions` that this relay remembers of the call.
-    pub fn new(now: Time, call: CallName, decisions: Arc<Decisions>) -> Self {
+    /// A router that has only what this relay remembers of the call.
+    pub fn new(now: Time, call: CallName, Memory { decisions, finished }: Memory) -> Self {
+        let mut runs = Runs::default();
+        runs.finished = finished;
         Self {
             homes: None,
             cache: None,
@@ -142,7 +158,10 @@ impl CallRouter {
             finishers: BTreeMap::new(),
             links: Links::default(),
             absence: Absence::new(now),
-            inquiries: Inquiries::default(),
+            seats: Seats::default(),
+            censuses: Censuses::default(),
+            stored: Stored::default(),
+            runs,
             partition: PartitionDetector::default(),
             was_partitioned: false,
             was_curbed: false,
@@ -154,7 +173,7 @@ impl CallRouter {
             watched_at: None,
             watched_sent: now,
             inter_region_delay_ms: 0,
-            room: RoomRouter::new(&decisions),
+            room: RoomRouter::default(),
             decisions,
             allowance: Allowance::new(now),
             fanout: Fanout::default(),
@@ -164,30 +183,14 @@ impl CallRouter {
         }
     }
 
-    pub fn add_camera(
-        &mut self,
-        conn: ConnId,
-        mut credentials: Credentials,
-        camera: CameraId,
-        cx: &mut Context<'_>,
-    ) {
-        if self.sources.len() >= MAX_SOURCES {
-            let stalest = self.sources.iter().min_by_key(|(_, it)| (it.take.is_some(), it.heard));
-            if let Some((&stalest, _)) = stalest {
-                cx.close(stalest);
-            }
-        }
-        self.on_decisions(None, &credentials.take_decisions(), cx);
-        let mut source = Source::new(credentials, camera, cx);
-        source.send_partitioned(conn, self.is_partitioned(cx), cx);
-        cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
-        self.sources.insert(conn, source);
-        self.reconcile(cx);
+    pub fn into_memory(self) -> Memory {
+        Memory { decisions: self.decisions, finished: self.runs.finished }
     }
 
     pub fn add_link(&mut self, conn: ConnId, relay: RelayId, token: String, cx: &mut Context<'_>) {
         let mut link = Link::new(cx.now, relay, false);
-        (link.token, link.is_briefed) = (Some((token, cx.now)), true);
+        (link.token, link.is_briefed) = (Some((token, cx.shard.key_generation)), true);
+        self.void_tickets_of_finished_take(cx);
         briefing::send(conn, &self.decisions, self.clock, cx);
         link.send_heartbeat(conn, &self.load(cx), cx);
         if let (Some(homes), Some(cache)) = (&self.homes, &self.cache) {
@@ -209,6 +212,7 @@ impl CallRouter {
             return;
         };
         self.flush(cx);
+        self.void_tickets_of_finished_take(cx);
         let before = self.shards.insert(shard, interest);
         if before.is_none() {
             self.catch_up(shard, cx);
@@ -316,12 +320,33 @@ impl CallRouter {
 
     /// Whether nothing at all refers to it.
     pub fn is_idle(&self, now: Time) -> bool {
-        let unused = self.shards.is_empty() && !self.admissions.is_busy(now);
+        let unused = self.shards.is_empty()
+            && !self.admissions.is_busy(now)
+            && !self.has_owner(now)
+            && !self.awaits_catalog();
         unused && self.sources.is_empty() && self.finishers.is_empty() && self.links.open.is_empty()
     }
 
     fn is_home(&self, cx: &Context<'_>) -> bool {
         self.homes.as_ref().is_some_and(|homes| homes.include(cx.shard.id()))
+    }
+
+    fn is_ingest(&self, cx: &Context<'_>) -> bool {
+        self.homes.as_ref().is_some_and(|homes| homes.ingest == cx.shard.id())
+    }
+
+    /// Whether it is one of the homes, or hears one.
+    fn hears_home(&self, cx: &Context<'_>) -> bool {
+        let mut homes = self.homes.iter().flat_map(|homes| homes.relays());
+        homes.any(|home| home == cx.shard.id() || self.links.is_alive(cx.now, home))
+    }
+
+    /// Whether the base is reaching it.
+    fn is_live(&self, now: Time) -> bool {
+        let cache = self.cache.as_ref().filter(|cache| cache.newest().is_some());
+        cache.is_some_and(|it| {
+            now - self.advanced <= room_params().absent_after + it.take().frame_interval()
+        })
     }
 
     fn on_feedback(&mut self, conn: ConnId, arrivals: &TransportFeedback, cx: &mut Context<'_>) {
@@ -332,132 +357,6 @@ impl CallRouter {
         self.set_reachable(PartitionDetector::Answered, cx);
     }
 
-    fn on_camera_message(
-        &mut self,
-        conn: ConnId,
-        message: Message,
-        cx: &mut Context<'_>,
-    ) -> Result<(), Refusal> {
-        let Some(source) = self.sources.get_mut(&conn) else { return Ok(()) };
-        if !source.allows_message(cx.now) {
-            return Err(source::too_many_messages());
-        }
-        let homes = match message {
-            Message::Homes(homes) => Homes { camera: Some(source.camera), ..*homes },
-            Message::Catalog(catalog) if source.take == Some(catalog.take) => {
-                return self.on_catalog(*catalog, cx);
-            }
-            Message::Backlog { take, secret } => {
-                source.backlog = Some((take, CameraId::of(Some(secret), "")));
-                return Ok(());
-            }
-            _ => return Err(misbehaved("a camera may not send that")),
-        };
-        if self.homes.as_ref().is_some_and(|known| known.is_rival_of(&homes)) {
-            return Err(Refusal::new(Reason::Denied, "another camera began a take of this number"));
-        }
-        if *source.take.get_or_insert(homes.take.id) != homes.take.id {
-            return Err(misbehaved("a new take needs a new connection"));
-        }
-        check_take(&homes.take)?;
-        afford(&homes, &cx.shard.members)?;
-        source.homes = Some(homes.clone());
-        self.learn(homes, cx).inspect_err(|_| {
-            self.sources.entry(conn).and_modify(|source| source.homes = None);
-        })?;
-        self.dismiss_old_cameras(cx);
-        Ok(())
-    }
-
-    fn on_link_message(
-        &mut self,
-        conn: ConnId,
-        message: Message,
-        cx: &mut Context<'_>,
-    ) -> Result<(), Refusal> {
-        let Some(link) = self.links.open.get_mut(&conn) else { return Ok(()) };
-        match message {
-            Message::Load(load) if load.is_valid() && load.member.id == link.relay => {
-                link.heard = Some(cx.now);
-                link.region = Some(load.member.region.clone());
-                if link.is_old() || load.has_old_peer {
-                    cx.shard.note_old_relay(cx.now);
-                }
-                if let Some(calendar_s) = load.calendar_s {
-                    cx.shard.note_calendar(cx.now, link.relay, calendar_s);
-                }
-                self.links.meet(&load.member);
-                if self.links.is_sought(load.member.id)
-                    || self.admissions.load_table.has_use_for(&load)
-                {
-                    self.admissions.load_table.update(cx.now, load);
-                    self.nudge_admissions(cx.now);
-                }
-                if self.clock.is_none() {
-                    self.tend_briefings(cx);
-                }
-            }
-            Message::Link { hello, .. } if !link.dialled => {
-                let authority = &cx.shard.config.authority;
-                authority.check(&hello.token, &self.call, Right::Peer).map_err(denial)?;
-                link.token = Some((hello.token, cx.now));
-            }
-            Message::Ping { standbys, taken } => {
-                let relay = link.relay;
-                self.on_ping((relay, conn), Question { standbys, taken }, cx);
-            }
-            Message::Seats { seats } => {
-                let relay = link.relay;
-                self.on_seats(relay, seats, cx);
-            }
-            Message::Pong => {
-                let relay = link.relay;
-                self.on_pong(relay, cx);
-                self.set_reachable(PartitionDetector::Answered, cx);
-            }
-            Message::Homes(homes)
-                if self.homes.as_ref().is_some_and(|it| it.is_rival_of(&homes)) =>
-            {
-                link.rival = Some(homes.take.id);
-            }
-            Message::Homes(homes) => {
-                link.knows = link.knows.max(Some(homes.stamp()));
-                if !link.briefs {
-                    self.conclude_briefing(cx);
-                }
-                self.learn(*homes, cx)?;
-                self.dismiss_old_cameras(cx);
-            }
-            Message::Catalog(catalog) if link.dialled => self.on_catalog(*catalog, cx)?,
-            Message::Pull { take, want } if !link.dialled => {
-                link.pull = link::Pull { take, want };
-                self.reconcile(cx);
-            }
-            Message::Watched { tracks, viewers } if !link.dialled => {
-                link.watched = Watched::new(tracks, viewers);
-            }
-            Message::Holds(holds) if !link.dialled => link.on_holds(holds),
-            Message::Assign { request_id, newcomer, constraints } => {
-                self.on_assign((conn, request_id), newcomer, constraints, cx)
-            }
-            Message::Assigned { request_id, endpoints, locked, removed } => {
-                self.on_assigned(request_id, endpoints, locked, removed, cx)
-            }
-            Message::Migrate(migration) => self.on_migration(migration, cx),
-            Message::InterRegionDelay { ms } if link.dialled => link.inter_region_delay_ms = ms,
-            Message::RoomState(state) if state.is_valid() => {
-                let origin = if link.dialled { Origin::Home(conn) } else { Origin::Edge(conn) };
-                self.on_briefing(conn, &state, cx);
-                if state.briefing.is_none() {
-                    self.on_room_state(cx.now, origin, state.into());
-                }
-            }
-            Message::Refused(_) => cx.close(conn),
-            _ => return Err(misbehaved("a relay may not send that")),
-        }
-        Ok(())
-    }
-
     /// Adopts homes that are newer than those it has.
     fn learn(&mut self, mut homes: Homes, cx: &mut Context<'_>) -> Result<(), Refusal> {
         check_take(&homes.take)?;
@@ -465,6 +364,7 @@ impl CallRouter {
             return Ok(());
         }
         self.flush(cx);
+        self.note_take(&homes, cx);
         match &self.cache {
             // A take's facts never change, whatever a camera says later.
             Some(cache) if cache.take().id == homes.take.id => {

@@ -1,13 +1,13 @@
 //! A router's part in a call's room. Signals and each relay's part of the state go up to both homes,
 //! and from each home down to every relay that pulls the call, as the base does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::room::{MAX_LISTED, Participant, ParticipantId, Role, RoomState, Ruling};
+use panorelay_proto::room::{MAX_LISTED, Participant, ParticipantId, Role, RoomState};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Signal, SignalBody, Want};
 
@@ -84,8 +84,6 @@ pub(super) struct RoomRouter {
     gathered: Arc<RoomState>,
     /// What was last sent to the shards: everyone in the call.
     pub everyone: Arc<RoomState>,
-    /// A summary of the call's decisions. Relays of an earlier release learn them only from this.
-    pub decided: RoomState,
     /// Who has lately had the floor, and when last.
     heard: BTreeMap<ParticipantId, Time>,
     refresh_at: Option<Time>,
@@ -95,10 +93,6 @@ pub(super) struct RoomRouter {
 }
 
 impl RoomRouter {
-    pub fn new(decisions: &Decisions) -> Self {
-        Self { decided: decisions.summary(), ..Self::default() }
-    }
-
     /// Whether to pass a signal on: it is the first copy, and its sender has the floor.
     fn admit(&mut self, now: Time, Signal { from, number, body }: &Signal) -> bool {
         if self.seen.contains(*from, *number) {
@@ -129,7 +123,7 @@ impl RoomRouter {
         let entry = |&id: &ParticipantId| {
             let last = self.everyone.participants.iter().find(|it| it.id == id);
             let name = last.map(|it| it.name.clone()).unwrap_or_default();
-            let is_muted = decisions.ruling(id) == Some(Ruling::Muted);
+            let is_muted = decisions.may_speak(id) == Some(false);
             let role = if is_muted { Role::Listener } else { Role::Speaker };
             Participant { id, name, role, hand: false, microphone: false, gaze: None }
         };
@@ -143,18 +137,6 @@ impl RoomRouter {
             excess -= 1;
         }
         room.list(&missing);
-    }
-
-    /// Whether a home's account has the lock and the rulings that stand here.
-    pub fn is_echoed(&self) -> bool {
-        let versions = |state: &RoomState| -> BTreeSet<_> {
-            state.rulings.iter().map(|it| (it.participant, it.version)).collect()
-        };
-        self.accounts.iter().any(|(origin, (_, state))| {
-            matches!(origin, Origin::Home(_))
-                && state.lock_changes == self.decided.lock_changes
-                && versions(state).is_superset(&versions(&self.decided))
-        })
     }
 
     pub fn on_state(&mut self, now: Time, origin: Origin, state: Arc<RoomState>) {
@@ -192,14 +174,10 @@ impl RoomRouter {
     /// Merges the accounts of the room, and sends on what has changed or is due to be repeated.
     pub fn tick(&mut self, to: Destinations<'_>, cx: &mut Context<'_>) {
         self.accounts.retain(|_, (at, _)| cx.now - *at < params().refresh_interval * 3.0);
-        if self.accounts.is_empty()
-            && !self.everyone.is_in_use()
-            && !self.decided.is_in_use()
-            && self.heard.is_empty()
-        {
+        if self.accounts.is_empty() && !self.everyone.is_in_use() && self.heard.is_empty() {
             return;
         }
-        let [mut own, mut edges, mut homes] = [(); 3].map(|()| self.decided.clone());
+        let [mut own, mut edges, mut homes] = [(); 3].map(|()| RoomState::default());
         for (origin, (_, state)) in &self.accounts {
             match origin {
                 Origin::Shard(_) => own.add(state),

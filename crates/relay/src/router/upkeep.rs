@@ -45,7 +45,7 @@ impl CallRouter {
         let mut homes = self.homes.iter().flat_map(|homes| homes.relays());
         let is_apart = homes.any(|home| self.links.is_missing(cx.now, home));
         for (&conn, source) in &mut self.sources {
-            source.credentials.set_pass_on(is_apart && !self.decisions.is_empty());
+            source.credentials.set_pass_on(is_apart && self.decisions.has_any());
             source.tick(&self.call, conn, &self.decisions, cx);
         }
         for (&conn, finisher) in &mut self.finishers {
@@ -57,6 +57,8 @@ impl CallRouter {
         self.report_partition(cx);
         self.tap.tick(cx.now);
         self.fanout.tick(cx.now, cx.shard.is_contended());
+        self.admit_overdue_cameras(cx);
+        self.tend_run(cx);
         self.reconcile(cx);
         self.give_tiles(cx);
         if cx.now - self.watched_sent >= WATCHED_EVERY {
@@ -67,6 +69,9 @@ impl CallRouter {
         }
         let (room, to) = self.room();
         room.tick(to, cx);
+        self.tend_seats(cx);
+        self.tend_census(cx);
+        self.tend_stored(cx);
         self.confirm_decisions(cx);
         self.repeat_clock(cx);
         self.rebalance(cx);
@@ -161,7 +166,8 @@ impl CallRouter {
     /// to be found, to find the homes, or to assign viewers.
     fn wanted(&mut self, cx: &Context<'_>) -> Vec<RelayId> {
         let has_subscribers = !self.shards.is_empty();
-        if self.sources.is_empty() && !has_subscribers && !self.admissions.is_busy(cx.now) {
+        let seeks_call = has_subscribers || self.has_owner(cx.now);
+        if self.sources.is_empty() && !seeks_call && !self.admissions.is_busy(cx.now) {
             return Vec::new();
         }
         let mut wanted: Vec<_> = self.homes.iter().flat_map(|homes| homes.relays()).collect();
@@ -171,7 +177,7 @@ impl CallRouter {
         let missing = wanted.iter().any(|&home| self.links.is_missing(cx.now, home));
         let width = if self.is_home(cx) {
             DIRECTORY_WIDTH.max(self.admissions.widened(cx.now))
-        } else if has_subscribers && self.homes.is_none() {
+        } else if seeks_call && self.homes.is_none() {
             // Its viewers wait, and the best two may be the ones that they have just lost.
             DIRECTORY_WIDTH + 1
         } else if stalled || missing || self.admissions.is_kept_waiting(cx.now) {
@@ -187,7 +193,6 @@ impl CallRouter {
                 wanted.extend(self.links.best_in(cx.now, &self.call, region, width));
             }
         }
-        wanted.extend(self.inquiries.relays(cx.now));
         // Hanging up on a silent relay and dialling it again would begin the wait for its briefing anew.
         if self.clock.is_none() {
             wanted.extend(self.links.listed().filter(|&relay| self.links.is_sought(relay)));
@@ -229,7 +234,6 @@ impl CallRouter {
             strained: summary.strained,
             work: summary.work.clone(),
             viewers: (0..summary.work.len()).map(viewers).collect(),
-            has_old_peer: self.links.open.values().any(|it| it.is_old() && it.is_alive(cx.now)),
             calendar_s: Some(cx.shard.config.authority.calendar_s()).filter(|&it| it > 0),
         }
         .clamped()
@@ -281,7 +285,7 @@ impl CallRouter {
         self.shards.values().for_each(|subscribers| watched.merge(&subscribers.watched));
         let beyond = self.links.open.values().filter(|it| !it.dialled && it.pull.want == Want::All);
         beyond.for_each(|link| watched.merge(&link.watched));
-        let is_ingest = self.homes.as_ref().is_some_and(|homes| homes.ingest == cx.shard.id());
+        let is_ingest = self.is_ingest(cx);
         let cameras = self.sources.iter_mut().filter(|_| is_ingest);
         let cameras = cameras.map(|(conn, source)| (conn, &mut source.watched));
         let pulls =
@@ -305,8 +309,7 @@ impl CallRouter {
             let filters = self.links.open.values().filter_map(|link| link.filter.as_ref());
             let rtt = filters.filter_map(|filter| filter.trunk.rtt()).min();
             let pinged = self.partition.pinged(cx.now, rtt.unwrap_or(params().initial_rtt));
-            let ping = Message::Ping { standbys: Vec::new(), taken: Vec::new() };
-            self.links.open.keys().for_each(|&conn| cx.net.send(conn, ping.clone()));
+            self.links.open.keys().for_each(|&conn| cx.net.send(conn, Message::Ping));
             self.set_reachable(pinged, cx);
         }
     }

@@ -12,7 +12,7 @@ use crate::calls::ingest;
 use crate::places::{EVE, GUS, cut_off, homes_and_others, lock, remove, stay};
 use crate::returns::guide_at;
 use crate::room::watched;
-use crate::tickets::{LINK, Puppet, admitted, door, revoke};
+use crate::tickets::{LINK, Puppet, admitted, door, replace_link};
 use crate::world::{Node, World};
 
 /// A call with two guides on relays that are not its homes, and a viewer's ticket.
@@ -107,7 +107,7 @@ fn a_second_removal_beyond_a_cut_does_not_save_a_spare_from_the_first() {
     for is_replaced in [false, true] {
         let mut story = Story::new();
         if is_replaced {
-            revoke(&story.world, LINK);
+            replace_link(&story.world, LINK);
         }
         story.come(3000).lock().leave(40_000).cut().remove_another().come(3000).remove_another();
         let reason = if is_replaced { Reason::Denied } else { Reason::Locked };
@@ -118,7 +118,7 @@ fn a_second_removal_beyond_a_cut_does_not_save_a_spare_from_the_first() {
 #[test]
 fn a_second_return_beyond_a_cut_does_not_save_a_spare_whose_link_was_replaced() {
     let mut story = Story::new();
-    revoke(&story.world, LINK);
+    replace_link(&story.world, LINK);
     story.come(3000).lock().leave(40_000).cut().remove_another().come(3000).remove_another();
     story.leave(40_000).come(3000);
     assert_eq!(story.heal(), Some(Reason::Denied));
@@ -155,7 +155,7 @@ fn a_viewer_who_has_long_been_in_keeps_its_place_through_many_absences_and_remov
 fn a_guide_whose_link_was_replaced_keeps_its_place_through_many_absences_but_not_a_hidden_removal()
 {
     let mut story = Story::with("good guide");
-    revoke(&story.world, story.token);
+    replace_link(&story.world, story.token);
     story.come(3000).lock();
     for _ in 0..3 {
         story.leave(35_000).come(1000).remove_another().wait(42_000);
@@ -172,7 +172,7 @@ fn a_viewer_whose_ticket_is_full_of_absences_changes_relay_at_once_with_a_replac
     let node = story.world.add_viewer_with(0, |config| Config { token: LINK.into(), ..config });
     story.world.wires.far.node = Some(node);
     story.wait(1000);
-    revoke(&story.world, LINK);
+    replace_link(&story.world, LINK);
     story.wait(5000).lock();
     for _ in 0..7 {
         story.world.wires.far.is_cut = true;
@@ -197,7 +197,7 @@ fn a_viewer_whose_ticket_is_full_of_absences_changes_relay_at_once_with_a_replac
 #[should_panic(expected = "the viewer is put out")]
 fn known_issue_a_stay_beyond_a_cut_earns_no_absence_after_a_removal_that_the_cut_hides() {
     let mut story = Story::new();
-    revoke(&story.world, LINK);
+    replace_link(&story.world, LINK);
     story.come(3000).lock().cut().remove_another().wait(45_000).leave(40_000).come(3000);
     assert_eq!(story.heal(), None, "the viewer is put out");
 }

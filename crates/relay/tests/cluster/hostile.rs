@@ -41,7 +41,7 @@ fn address(world: &World, call: &str) -> SocketAddr {
 }
 
 pub fn hello(call: &str) -> Hello {
-    Hello { version: VERSION, call: call.into(), token: TOKEN.into(), secret: None }
+    Hello { version: VERSION, call: call.into(), token: TOKEN.into(), secret: None, newcomer: None }
 }
 
 fn heard(world: &World, puppet: usize) -> (&[Message], usize) {

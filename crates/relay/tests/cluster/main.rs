@@ -27,6 +27,5 @@ mod slow_calendars;
 mod stale_homes;
 mod status;
 mod tickets;
-mod upgrades;
 mod work;
 mod world;

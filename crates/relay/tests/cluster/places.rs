@@ -9,7 +9,7 @@ use panorelay_proto::wire::{Message, Reason};
 use crate::calls::{ingest, running};
 use crate::decisions::{assert_guarded, guarded, leave, restart, stop_camera};
 use crate::returns::guide_at;
-use crate::tickets::{LINK, Puppet, admitted, door, knock, revoke};
+use crate::tickets::{LINK, Puppet, admitted, door, knock, replace_link};
 use crate::world::{World, take};
 
 pub const GUS: &str = "good guide for gus";
@@ -73,12 +73,12 @@ fn minutes_away_cost_no_place_unless_the_link_was_replaced_meanwhile() {
         let mut world = running(2, 1000.0, 0);
         let (guide, ticket) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
         if is_replaced_before {
-            revoke(&world, LINK);
+            replace_link(&world, LINK);
         }
         let ticket = visit(&mut world, guide, ticket, 2500);
         lock(&mut world, guide);
         if is_replaced_after {
-            revoke(&world, LINK);
+            replace_link(&world, LINK);
         }
         let refusal = after_long(&mut world, guide, ticket);
         assert_eq!(refusal, is_replaced_after.then_some(Reason::Denied));
@@ -375,12 +375,12 @@ fn after_a_removal_and_a_new_link(is_replaced_before: bool) -> Option<Reason> {
     let mut world = running(2, 1000.0, 0);
     let (guide, ticket) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
     if is_replaced_before {
-        revoke(&world, LINK);
+        replace_link(&world, LINK);
     }
     let ticket = visit(&mut world, guide, ticket, 60_000);
     lock(&mut world, guide);
     remove(&mut world, guide, ParticipantId(1));
-    revoke(&world, LINK);
+    replace_link(&world, LINK);
     after_long(&mut world, guide, ticket)
 }
 

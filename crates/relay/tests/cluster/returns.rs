@@ -14,7 +14,9 @@ use panorelay_proto::wire::{Constraints, Message, Reason};
 use crate::calls::{ingest, running};
 use crate::decisions::{guarded, leave, restart, rule, stop_camera};
 use crate::room::{join, names, room, watched};
-use crate::tickets::{LINK, NEXT_KEY, Puppet, admitted, door, knock, lock, revoke, shards};
+use crate::tickets::{
+    LINK, NEXT_KEY, Puppet, admitted, door, knock, lock, replace_link, revoke, shards,
+};
 use crate::world::{Node, TOKEN, World, take};
 
 /// A guide that the test speaks for, at one relay.
@@ -131,7 +133,7 @@ fn whoever_has_just_come_in_changes_relay_though_the_call_is_then_locked_and_its
         });
         world.run(100);
         lock(&mut world, guide);
-        revoke(&world, LINK);
+        replace_link(&world, LINK);
         world.keys.expired.store(true, Ordering::Relaxed);
         world.run(wait_ms);
         // Each relay in turn is lost, and comes back knowing nothing.
@@ -180,7 +182,7 @@ fn known_issue_a_large_call_does_not_show_who_keeps_a_spare_ticket_good() {
     let (address, ticket) = (door(&world, 0), admitted(&mut world, LINK));
     let mut spare = Puppet::join(&mut world, address, LINK, ticket);
     lock(&mut world, guide);
-    revoke(&world, LINK);
+    replace_link(&world, LINK);
     for _ in 0..2 {
         world.run(20_000);
         // The guide removes everyone else whom it sees.

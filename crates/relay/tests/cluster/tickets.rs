@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 
 use panorelay_client::viewer::{Config, Output};
-use panorelay_proto::access::{Pass, Ticket, ViewerId};
+use panorelay_proto::access::Ticket;
 use panorelay_proto::call::Homes;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
@@ -138,6 +138,11 @@ pub fn revoke(world: &World, token: &str) {
     world.keys.revoked.lock().unwrap().push(token.into());
 }
 
+/// Has a link admit nobody new.
+pub fn replace_link(world: &World, token: &str) {
+    world.keys.replaced.lock().unwrap().push(token.into());
+}
+
 fn set_keys(world: &mut World, keys: &[u8]) {
     *world.keys.file.lock().unwrap() = keys.into();
     world.run(1000);
@@ -190,7 +195,7 @@ fn a_spare_ticket_passes_neither_a_lock_nor_a_revocation() {
         if reason == Reason::Locked {
             lock(&mut world, guide)
         } else {
-            revoke(&world, LINK)
+            replace_link(&world, LINK)
         }
         world.run(10_000);
         for shard in shards(&world) {
@@ -225,7 +230,7 @@ fn looking_in_now_and_then_keeps_no_spare_ticket_good_in_a_locked_call() {
 }
 
 #[test]
-fn whoever_is_in_changes_relay_with_an_expired_and_revoked_token_in_a_locked_call() {
+fn whoever_is_in_changes_relay_with_an_expired_and_replaced_token_in_a_locked_call() {
     let mut world = running(4, 1000.0, 0);
     let guide = join(&mut world, "guide", "gus");
     let inside = [0, 1, 2].map(|entry| {
@@ -233,7 +238,7 @@ fn whoever_is_in_changes_relay_with_an_expired_and_revoked_token_in_a_locked_cal
     });
     world.run(1500);
     lock(&mut world, guide);
-    revoke(&world, LINK);
+    replace_link(&world, LINK);
     world.keys.expired.store(true, Ordering::Relaxed);
     for _ in 0..2 {
         world.run(45_000);
@@ -375,21 +380,4 @@ fn tickets_that_were_collected_one_by_one_start_no_more_feeds_than_a_relay_can_c
         let gap = viewer.longest_gap.max(world.now() - viewer.last_picture.unwrap().0);
         assert!(gap.as_ms() <= 500.0, "{gap:?}");
     }
-}
-
-#[test]
-fn a_ticket_from_an_earlier_release_passes_a_lock_only_while_it_would_be_the_newest() {
-    let mut world = running(2, 1000.0, 0);
-    let guide = join(&mut world, "guide", "gus");
-    world.run(1500);
-    lock(&mut world, guide);
-    let refusals = [150, 200].map(|age_s| {
-        let pass = Pass { viewer: ViewerId(5), expiry_s: Ticket::LIFE_S - age_s, terms: None };
-        let ticket = Ticket::issue(&*world.keys, &"hall".parse().unwrap(), LINK, &pass);
-        let address = door(&world, 0);
-        let viewer = Puppet::join(&mut world, address, LINK, Some(ticket));
-        world.run(300);
-        viewer.refusal(&world)
-    });
-    assert_eq!(refusals, [None, Some(Reason::Locked)]);
 }

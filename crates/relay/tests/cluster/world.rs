@@ -1,6 +1,7 @@
 //! A cluster in memory. Every packet takes [`DELAY`], and a dead relay is silent.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -24,6 +25,7 @@ use panorelay_proto::wire::{Datagram, Message};
 use panorelay_relay as relay;
 use panorelay_relay::admission::Floor;
 use panorelay_relay::{CallStatus, EgressBucket, Shard};
+use panorelay_store::{MemoryStore, Reply, Request, StoreError};
 
 const DELAY: TimeDelta = TimeDelta::ms(10);
 /// What packets to and from a [`Far`] node take.
@@ -41,6 +43,7 @@ pub struct Keys {
     /// The milliseconds beyond that.
     pub calendar_part_ms: AtomicU64,
     pub revoked: Mutex<Vec<String>>,
+    pub replaced: Mutex<Vec<String>>,
     /// The key file, if it is not just [`FIRST_KEY`].
     pub file: Mutex<Vec<u8>>,
     /// By how many seconds the calendars of some relays are behind.
@@ -56,6 +59,9 @@ impl Authority for KeysOf {
     }
     fn withdrawal(&self, token: &str, right: Right) -> Option<Withdrawal> {
         self.1.withdrawal(token, right)
+    }
+    fn generation(&self) -> u64 {
+        self.1.generation()
     }
     fn viewer(&self, token: &str) -> Option<String> {
         self.1.viewer(token)
@@ -90,10 +96,6 @@ impl Keys {
         let key = token.strip_prefix("peer ").map_or(FIRST_KEY, |key| key.parse().unwrap());
         self.keys().contains(&key)
     }
-
-    fn is_revoked(&self, token: &str) -> bool {
-        self.revoked.lock().unwrap().iter().any(|it| it == token)
-    }
 }
 
 impl Authority for Keys {
@@ -102,12 +104,18 @@ impl Authority for Keys {
             Right::Peer => token.starts_with("peer"),
             _ => token.starts_with(TOKEN) && !self.expired.load(Ordering::Relaxed),
         };
-        let good = good && self.has_key_of(token) && !self.is_revoked(token);
+        let good = good && self.withdrawal(token, right).is_none();
         good.then_some(()).ok_or_else(|| "no".to_owned())
     }
     fn withdrawal(&self, token: &str, _: Right) -> Option<Withdrawal> {
-        let revoked = self.is_revoked(token).then_some(Withdrawal::Revoked);
-        revoked.or((!self.has_key_of(token)).then_some(Withdrawal::KeyRemoved))
+        let is_in = |list: &Mutex<Vec<String>>| list.lock().unwrap().iter().any(|it| it == token);
+        let revoked = is_in(&self.revoked).then_some(Withdrawal::Revoked);
+        let replaced = is_in(&self.replaced).then_some(Withdrawal::Replaced);
+        revoked.or(replaced).or((!self.has_key_of(token)).then_some(Withdrawal::KeyRemoved))
+    }
+    fn generation(&self) -> u64 {
+        let lists = [&self.revoked, &self.replaced].map(|list| list.lock().unwrap().clone());
+        rustc_hash::FxBuildHasher.hash_one((self.keys(), lists))
     }
     fn viewer(&self, token: &str) -> Option<String> {
         token.split_once(" for ").map(|(_, viewer)| viewer.to_owned())
@@ -291,7 +299,20 @@ impl Net for Wires {
 
 type Disk = BTreeMap<CallName, (Arc<Decisions>, Time)>;
 
+/// The cluster's catalog.
+#[derive(Default)]
+pub struct Catalog {
+    pub store: MemoryStore,
+    /// The relays that do not reach it.
+    pub cut_off: Vec<RelayId>,
+    /// How many requests have been made.
+    pub requests: usize,
+    /// Each with when it is answered, and its shard's node.
+    under_way: Vec<(Time, usize, Request)>,
+}
+
 pub struct World {
+    pub catalog: Option<Catalog>,
     pub members: Vec<Member>,
     pub floor: Floor,
     pub keys: Arc<Keys>,
@@ -339,11 +360,48 @@ impl World {
         };
         let (nodes, keys, wires, isolated, deserted, island, disks) = Default::default();
         let (members, is_cut) = ((0..relays).map(member).collect(), Box::new(|_, _| false));
-        let mut world =
-            Self { members, floor, keys, nodes, wires, is_cut, isolated, deserted, island, disks };
+        let mut world = Self {
+            catalog: None,
+            members,
+            floor,
+            keys,
+            nodes,
+            wires,
+            is_cut,
+            isolated,
+            deserted,
+            island,
+            disks,
+        };
         let list = world.members.clone().into();
         (0..relays).for_each(|id| world.start(RelayId(id), &list));
         world
+    }
+
+    /// Gives a new cluster a catalog.
+    pub fn with_catalog(mut self) -> Self {
+        self.catalog = Some(Catalog::default());
+        for relay in 0..self.members.len() as u32 {
+            self.each_shard(RelayId(relay), |_, shard, _| shard.use_catalog());
+        }
+        self
+    }
+
+    /// Answers the requests to the catalog that are due.
+    fn serve_catalog(&mut self) {
+        let (Some(catalog), now) = (&mut self.catalog, self.wires.now) else { return };
+        for (_, node, request) in catalog.under_way.extract_if(.., |(at, ..)| *at <= now) {
+            let Node::Shard(relay, shard) = &mut self.nodes[node] else { continue };
+            let reply = match catalog.cut_off.contains(relay) {
+                true => {
+                    Reply { id: request.id, result: Err(StoreError::Unavailable("cut".into())) }
+                }
+                false => catalog.store.answer(&request),
+            };
+            assert!(!matches!(reply.result, Err(StoreError::Invalid(_))), "{reply:?}");
+            self.wires.sender = node;
+            shard.on_store(now, reply, &mut self.wires);
+        }
     }
 
     pub fn now(&self) -> Time {
@@ -363,6 +421,7 @@ impl World {
                 relay::Config { member, shard, authority, strategy, floor: self.floor, seed };
             let mut shard = Box::new(Shard::new(self.now(), config));
             shard.set_members(self.now(), list.clone());
+            self.catalog.iter().for_each(|_| shard.use_catalog());
             for (call, (saved, at)) in self.disks.iter().filter_map(|it| it.get(&relay)).flatten() {
                 shard.recall(self.now(), call, saved.clone(), self.now() - *at);
             }
@@ -515,6 +574,7 @@ impl World {
             {
                 self.deliver(conn, packet);
             }
+            self.serve_catalog();
             (0..self.nodes.len()).for_each(|index| self.step(index));
         }
     }
@@ -589,6 +649,17 @@ impl World {
         match &mut self.nodes[index] {
             Node::Shard(id, shard) => {
                 wake(&mut **shard);
+                if let Some(catalog) = &mut self.catalog {
+                    let wait = if catalog.cut_off.contains(id) {
+                        TimeDelta::ms(3000)
+                    } else {
+                        DELAY * 2.0
+                    };
+                    for request in shard.store_requests() {
+                        catalog.requests += 1;
+                        catalog.under_way.push((now + wait, index, request));
+                    }
+                }
                 if let Some(disks) = &mut self.disks {
                     let saved = shard.take_decisions(now).into_iter();
                     disks.entry(*id).or_default().extend(saved.map(|(call, it)| (call, (it, now))));

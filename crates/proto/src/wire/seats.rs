@@ -1,0 +1,152 @@
+//! What relays tell each other, and guides, about the seats of a call.
+//!
+//! A seat is one admission of one viewer. Its number is the viewer's [`ParticipantId`].
+
+use serde::{Deserialize, Serialize};
+
+use crate::access::is_default;
+use crate::decisions::{LockId, SeatSet};
+use crate::room::ParticipantId;
+
+/// A viewer who asks to be admitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Newcomer {
+    /// The number by which it is known so far.
+    pub seat: ParticipantId,
+    /// Whether it keeps that number, since its token names it or it has been in the call.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub keeps_seat: bool,
+    /// Whether its token names it or is a guide's.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub passes_lock: bool,
+}
+
+/// How a shard has a seat. A seat with several connections there has the greatest of theirs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SeatUse {
+    /// Not at all.
+    #[default]
+    Gone,
+    /// Its viewer asks to be let into a locked call.
+    Knocking,
+    /// Its viewer may come in only if the seat is still held, which the shard asks.
+    Asking,
+    /// Its viewer is in the call, and takes no video here.
+    Connected,
+    /// Its viewer has stopped taking video, and room is kept for its return.
+    Reserved,
+    /// Its viewer takes video.
+    Fed,
+}
+
+/// A change in how one shard has one seat.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SeatChange {
+    /// The seat.
+    pub seat: ParticipantId,
+    /// The shard of the relay that says so.
+    pub shard: usize,
+    /// How that has it now.
+    pub usage: SeatUse,
+    /// Whether the shard takes it to have a lease on the cluster's capacity.
+    #[serde(skip_serializing_if = "is_default")]
+    pub has_lease: bool,
+    /// As in [`Newcomer`].
+    #[serde(skip_serializing_if = "is_default")]
+    pub passes_lock: bool,
+    /// The name that its viewer has given.
+    #[serde(skip_serializing_if = "is_default")]
+    pub name: String,
+}
+
+/// What a home tells a shard about one of its seats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// It has a lease.
+    Lease,
+    /// It has none, and may only use room that is free.
+    NoLease,
+    /// It is fed elsewhere, so no room need be kept for it here.
+    Moved,
+    /// To [`SeatUse::Asking`]: it is held.
+    Held,
+    /// To [`SeatUse::Asking`]: it is no longer held.
+    Lapsed,
+}
+
+/// What a home knows of a call, for a guide's relay.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    /// The [digest](crate::decisions::Decisions::digest) of its decisions.
+    pub digest: u32,
+    /// Whether it hears the camera.
+    pub has_camera: bool,
+    /// The lock that it knows of, since when it has given no new seat.
+    pub lock: Option<LockId>,
+    /// The seats that a lock would have to name, if they were asked for.
+    pub held: Option<SeatSet>,
+    /// The first of those who knock.
+    pub knocking: Vec<Seat>,
+    /// How many knock.
+    pub knocks: u32,
+}
+
+/// One seat, as a guide is shown it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// Its number.
+    pub id: ParticipantId,
+    /// The name that its viewer last gave, if that is known.
+    pub name: String,
+    /// Where its viewer is.
+    pub state: SeatState,
+    /// Whether a guide has muted it.
+    pub muted: bool,
+}
+
+/// Where the viewer of a [`Seat`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SeatState {
+    /// In the call.
+    Here,
+    /// Not connected, and free to come back.
+    Away,
+    /// Asking to be let in.
+    Knocking,
+    /// Put out by a guide.
+    Removed,
+}
+
+/// Which seats a guide looks for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SeatQuery {
+    /// Part of a name in any case, or the last digits of a number. Empty for all.
+    pub query: String,
+    /// The last seat of the page before, if there was one.
+    pub after: Option<ParticipantId>,
+}
+
+/// The answer to a [`SeatQuery`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatPage {
+    /// As it was asked.
+    pub query: String,
+    /// Likewise.
+    pub after: Option<ParticipantId>,
+    /// How many seats match, on all pages.
+    pub total: u32,
+    /// Up to [`Self::SIZE`] of them, in order.
+    pub seats: Vec<Seat>,
+    /// Whether there is a further page.
+    pub more: bool,
+}
+
+impl SeatPage {
+    /// The most seats on a page, and the most knocks that a guide is shown without asking.
+    pub const SIZE: usize = 50;
+}

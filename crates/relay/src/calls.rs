@@ -1,0 +1,97 @@
+//! A shard's routers, and what it remembers of calls that have none any longer.
+
+use std::sync::Arc;
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::units::{Time, TimeDelta};
+use rustc_hash::FxHashMap;
+
+use crate::params::room::params;
+use crate::router::{CallRouter, Memory};
+use crate::timers::Timers;
+
+pub(super) struct Calls {
+    pub routers: FxHashMap<CallName, CallRouter>,
+    /// The call of each camera's connection and each link.
+    pub calls: FxHashMap<ConnId, CallName>,
+    pub timers: Timers<CallName>,
+    /// A camera that restarts in an empty call must find it as it was.
+    remembered: FxHashMap<CallName, Remembered>,
+}
+
+struct Remembered {
+    memory: Memory,
+    since: Time,
+    /// Whether only what outlasts a run is left of it.
+    is_lasting: bool,
+}
+
+impl Remembered {
+    /// Forgets what is too old, and returns whether anything is left.
+    fn age(&mut self, now: Time) -> bool {
+        if !self.is_lasting && now - self.since >= params().memory {
+            let decisions = Arc::new(self.memory.decisions.lasting());
+            (self.memory, self.is_lasting) = (Memory { decisions, finished: None }, true);
+        }
+        let has_any = !self.memory.decisions.is_empty() || self.memory.finished.is_some();
+        has_any && now - self.since < params().lasting_memory
+    }
+}
+
+impl Calls {
+    pub fn new() -> Self {
+        let (routers, calls, remembered) = Default::default();
+        Self { routers, calls, timers: Timers::new(), remembered }
+    }
+
+    /// Acts on a call's router, making one if need be.
+    pub fn with<T>(
+        &mut self,
+        now: Time,
+        call: &CallName,
+        act: impl FnOnce(&mut CallRouter) -> T,
+    ) -> T {
+        let router = self.routers.entry(call.clone()).or_insert_with(|| {
+            let memory =
+                self.remembered.remove(call).and_then(|mut it| it.age(now).then_some(it.memory));
+            CallRouter::new(now, call.clone(), memory.unwrap_or_default())
+        });
+        let outcome = act(router);
+        let deadline = router.deadline();
+        self.timers.set(call, &mut router.alarm, deadline);
+        outcome
+    }
+
+    pub fn with_all(&mut self, mut act: impl FnMut(&mut CallRouter)) {
+        for (call, router) in &mut self.routers {
+            act(router);
+            let deadline = router.deadline();
+            self.timers.set(call, &mut router.alarm, deadline);
+        }
+    }
+
+    pub fn remember(&mut self, call: CallName, memory: Memory, since: Time) {
+        if !memory.decisions.is_empty() || memory.finished.is_some() {
+            self.remembered.insert(call, Remembered { memory, since, is_lasting: false });
+        }
+    }
+
+    pub fn drop_idle(&mut self, now: Time) {
+        self.remembered.retain(|_, remembered| remembered.age(now));
+        let idle: Vec<_> = self.routers.extract_if(|_, router| router.is_idle(now)).collect();
+        idle.into_iter().for_each(|(call, router)| self.remember(call, router.into_memory(), now));
+    }
+
+    /// Drops every router, as if it had been idle `since` then.
+    pub fn drop_all(&mut self, since: Time) {
+        (self.calls, self.timers) = (FxHashMap::default(), Timers::new());
+        for (call, router) in std::mem::take(&mut self.routers) {
+            self.remember(call, router.into_memory(), since);
+        }
+    }
+
+    pub fn note_suspension(&mut self, span: TimeDelta) {
+        self.remembered.values_mut().for_each(|remembered| remembered.since -= span);
+    }
+}

@@ -1,0 +1,116 @@
+//! A shard's side of admission: it asks the router for assignments, and tells the viewer the answer.
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Entry;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::room::{Presence, Role};
+use panorelay_proto::wire::{Constraints, Message, Reason, Refusal};
+
+use super::context::Context;
+use super::credentials::{Credentials, LONG_WAIT, barred, for_now};
+use super::session::ViewerSession;
+use super::shard_message::{AssignOutcome, AssignResponse};
+use super::viewers::Viewers;
+use crate::admission::params::params;
+use crate::params::room::params as room_params;
+
+impl Viewers {
+    /// Takes in a viewer that has no seat or must ask for it again, and asks for its admission.
+    pub fn receive(
+        &mut self,
+        (conn, call): (ConnId, CallName),
+        credentials: Credentials,
+        presence: Option<Box<Presence>>,
+        cx: &mut Context<'_>,
+    ) {
+        let key = (call.clone(), credentials.viewer);
+        if self.last_join.contains_key(&key) {
+            let refusal = Refusal::new(Reason::Full, "this viewer has only just been let in");
+            let retry_ms = Some(params().assignment_timeout.as_ms() as u32);
+            return cx.refuse(conn, Refusal { retry_ms, ..refusal });
+        }
+        self.last_join.insert(key, cx.now);
+        let mut session = ViewerSession::new(cx.now, call, credentials, false);
+        presence.into_iter().for_each(|presence| session.introduce(*presence));
+        session.ask(conn, Constraints::default(), cx);
+        self.sessions.insert(conn, session);
+    }
+
+    pub fn on_answer(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
+        let Some(session) = self.sessions.get_mut(&conn) else { return };
+        if !matches!(answer.outcome, AssignOutcome::Assigned(..)) && !session.admitted {
+            // Nothing has been reserved, and a viewer that waits or knocks soon asks again.
+            self.last_join.remove(&(session.call.clone(), session.credentials.viewer));
+        }
+        session.assign_pending = false;
+        if session.admitted {
+            session.on_move_answered(conn, answer, cx);
+        } else if let Err(refusal) = session.on_admission_answered(conn, answer, cx) {
+            cx.refuse(conn, refusal);
+        }
+    }
+}
+
+impl ViewerSession {
+    /// Notes who a newcomer says that it is.
+    pub fn introduce(&mut self, mut presence: Presence) {
+        presence.tidy();
+        presence.guide &= self.credentials.role() == Role::Guide;
+        self.newcomer = Some(Box::new(presence));
+    }
+
+    fn on_move_answered(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
+        let AssignOutcome::Assigned(endpoints, _) = answer.outcome else { return };
+        // The new ticket is of the present run, so the old one must not be of an earlier.
+        if let Err(refusal) = self.credentials.check_run(&self.call, answer.decisions.run(), cx) {
+            return cx.refuse(conn, refusal);
+        }
+        let ticket = self.credentials.ticket(&self.call, &answer.decisions);
+        let take = answer.homes.map(|homes| homes.take.clone());
+        cx.net.send(conn, Message::Assignment { endpoints, ticket, take });
+    }
+
+    fn on_admission_answered(
+        &mut self,
+        conn: ConnId,
+        AssignResponse { outcome, homes, decisions }: AssignResponse,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let live = homes.as_ref().filter(|homes| !homes.ended).map(|homes| homes.take.id);
+        self.credentials.check_newcomer((&self.call, live), &decisions, cx)?;
+        self.heard = cx.now;
+        match outcome {
+            AssignOutcome::Assigned(endpoints, Some(seat)) => {
+                // `assign_pending` stays set, so that one connection cannot be admitted twice.
+                cx.shard.counters.admitted += 1;
+                (self.assign_pending, self.is_assigned) = (true, true);
+                let take = homes.map(|homes| homes.take.clone());
+                let during = (&self.call, take.as_ref().map(|take| take.id));
+                let ticket = self.credentials.first_ticket(during, seat, &decisions, cx);
+                cx.net.send(conn, Message::Assignment { endpoints, ticket, take });
+            }
+            AssignOutcome::Assigned(_, None) => {
+                return Err(for_now(Refusal::new(Reason::Full, "the call is full"), cx));
+            }
+            AssignOutcome::Barred(entry)
+                if self.newcomer.is_none() || matches!(entry, Entry::Removed | Entry::Ended) =>
+            {
+                return Err(barred(entry, cx));
+            }
+            _ if cx.shard.is_draining() => cx.net.send(conn, Message::Leave),
+            AssignOutcome::Barred(_) => {
+                self.credentials.renew_waiting((&self.call, conn), &decisions, cx);
+                cx.net.send(conn, Message::Knocking);
+                self.knock_at = Some(cx.now + room_params().refresh_interval);
+            }
+            AssignOutcome::Nobody => {
+                if cx.now - self.since >= LONG_WAIT {
+                    self.credentials.renew_waiting((&self.call, conn), &decisions, cx);
+                }
+                cx.net.send(conn, Message::Waiting);
+                self.ask(conn, Constraints::default(), cx);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! The rooms in the catalog: their keys, and a shard's requests.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `rooms/state/CALL` | The call's run, its lock and its rulings |
+//! | `seats/CALL` | The seats that the lock names |
+//! | `rooms/active/CALL` | Nothing. It is written again and again while the run goes on |
+//! | `rooms/idle/CALL` | Nothing. It marks a call whose run has ended, for deletion |
+//!
+//! A call in which nothing is decided has no keys.
+
+use std::collections::BTreeMap;
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
+use panorelay_store::{Op, Outcome, Request, RequestId, Revision};
+
+pub(super) const ACTIVE: &str = "rooms/active/";
+pub(super) const IDLE: &str = "rooms/idle/";
+
+pub(super) fn state_key(call: &str) -> String {
+    format!("rooms/state/{call}")
+}
+
+pub(super) fn seats_key(call: &str) -> String {
+    format!("seats/{call}")
+}
+
+/// What reads a room, for [`read`].
+pub(super) fn gets(call: &str) -> Vec<Op> {
+    vec![Op::Get(state_key(call)), Op::Get(seats_key(call))]
+}
+
+/// A room's decisions, and the revision of its state. What cannot be read counts as not stored.
+pub(super) fn read(outcomes: &[Outcome]) -> (Decisions, Revision) {
+    let mut decisions = Decisions::default();
+    for outcome in outcomes {
+        if let Outcome::Got(Some(entry)) = outcome {
+            decisions.adopt(&serde_json::from_slice(&entry.value).unwrap_or_default());
+        }
+    }
+    match outcomes.first() {
+        Some(Outcome::Got(Some(state))) => (decisions, state.revision),
+        _ => (decisions, Revision::ABSENT),
+    }
+}
+
+/// What replaces the `stored` decisions of a room. A lock's seats are written only if they differ.
+pub(super) fn puts(call: &str, decisions: &Decisions, stored: &Decisions) -> Vec<Op> {
+    let put = |key, it| Op::Put(key, serde_json::to_vec(it).expect("it is plain data"));
+    let ([state, seats], [_, stored_seats]) = (decisions.essence(), stored.essence());
+    let seats = (seats != stored_seats).then(|| put(seats_key(call), &seats));
+    [put(state_key(call), &state)].into_iter().chain(seats).collect()
+}
+
+/// What says that a call's run goes on.
+pub(super) fn marks(call: &str) -> [Op; 2] {
+    [Op::Put(format!("{ACTIVE}{call}"), Vec::new()), Op::Delete(format!("{IDLE}{call}"))]
+}
+
+/// Whom a reply is for.
+pub(super) enum Asker {
+    Router(CallName),
+    /// The sweeper of the keys with this prefix.
+    Sweeper(&'static str),
+}
+
+/// A shard's requests to the catalog.
+#[derive(Default)]
+pub(super) struct Requests {
+    pub unsent: Vec<Request>,
+    askers: BTreeMap<RequestId, Asker>,
+    count: u64,
+}
+
+impl Requests {
+    pub fn ask(&mut self, asker: Asker, op: Op) -> RequestId {
+        self.count += 1;
+        self.askers.insert(RequestId(self.count), asker);
+        self.unsent.push(Request { id: RequestId(self.count), ops: vec![op] });
+        RequestId(self.count)
+    }
+
+    pub fn take_asker(&mut self, id: RequestId) -> Option<Asker> {
+        self.askers.remove(&id)
+    }
+}

@@ -1,0 +1,96 @@
+//! What a shard's driver does for the calls' rooms: it carries requests to the catalog, saves the
+//! decisions in a file, and brings the owner's orders.
+
+use std::sync::Arc;
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::Decisions;
+use panorelay_proto::machine::Net;
+use panorelay_proto::room::{CallState, Order};
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_store::{Reply, Request};
+
+use super::Shard;
+use crate::context::Context;
+use crate::params::room::params;
+use crate::room_store::{Asker, Requests};
+use crate::room_sweeper::Sweeper;
+use crate::router::Memory;
+
+impl Shard {
+    /// Has a new shard keep the rooms in the cluster's catalog too. Every shard should be told.
+    pub fn use_catalog(&mut self) {
+        self.state.catalog = Some(Requests::default());
+        if self.state.config.shard == 0 {
+            self.sweepers = Sweeper::both(self.tick_at);
+        }
+    }
+
+    /// Takes its requests to the catalog. Each must be answered once, by [`Self::on_store`].
+    pub fn store_requests(&mut self) -> impl Iterator<Item = Request> + '_ {
+        self.state.catalog.iter_mut().flat_map(|requests| requests.unsent.drain(..))
+    }
+
+    /// Handles a reply of the catalog.
+    pub fn on_store(&mut self, now: Time, Reply { id, result }: Reply, net: &mut dyn Net) {
+        self.forget_if_paused(now, net);
+        let Some(requests) = &mut self.state.catalog else { return };
+        match requests.take_asker(id) {
+            Some(Asker::Sweeper(prefix)) => {
+                if let Some(sweeper) = self.sweepers.iter_mut().find(|it| it.prefix == prefix) {
+                    sweeper.on_reply(now, result.ok(), requests);
+                }
+            }
+            Some(Asker::Router(call)) => {
+                let cx = &mut Context { now, net, shard: &mut self.state };
+                self.calls.with(now, &call, |router| router.on_stored(id, result.ok(), cx));
+                self.settle(now, net);
+            }
+            None => {}
+        }
+    }
+
+    /// Carries out an order of a call's owner, if there is one, and says how the call stands. It must be
+    /// given to the shard that has the call's [router](panorelay_proto::placement::router_shard), and
+    /// again and again until that knows the call and answers.
+    pub fn order(
+        &mut self,
+        now: Time,
+        (call, order): (&CallName, Option<Order>),
+        net: &mut dyn Net,
+    ) -> Option<CallState> {
+        self.forget_if_paused(now, net);
+        let cx = &mut Context { now, net, shard: &mut self.state };
+        let state = self.calls.with(now, call, |router| router.order(order, cx));
+        self.settle(now, net);
+        state
+    }
+
+    /// Takes the decisions that should be saved, so that they outlast a restart: those of each call that
+    /// have changed, or were last taken long ago.
+    pub fn take_decisions(&mut self, now: Time) -> Vec<(CallName, Arc<Decisions>)> {
+        let routers = self.calls.routers.iter_mut();
+        routers.filter_map(|(call, it)| Some((call.clone(), it.take_decisions(now)?))).collect()
+    }
+
+    /// Gives a new shard a call's decisions that were saved `age` ago. Every shard should be given them.
+    pub fn recall(
+        &mut self,
+        now: Time,
+        call: &CallName,
+        decisions: Arc<Decisions>,
+        age: TimeDelta,
+    ) {
+        // The call may have run on until they were due to be saved again.
+        let age = (age - params().save_interval).max(TimeDelta::ZERO);
+        if self.state.routers(call) {
+            self.calls.remember(call.clone(), Memory { decisions, finished: None }, now - age);
+        }
+    }
+
+    /// Notes that the machine has been suspended for `span`, which its monotonic clock has not counted.
+    pub fn note_suspension(&mut self, span: TimeDelta) {
+        self.tick_at -= span;
+        self.calls.note_suspension(span);
+    }
+}

@@ -1,0 +1,96 @@
+//! How a router takes in cameras, and what they say.
+
+use panorelay_proto::call::Homes;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::recording::CameraId;
+use panorelay_proto::wire::{Message, Reason, Refusal, misbehaved};
+
+use super::source::{self, Source};
+use super::{CallRouter, MAX_SOURCES, check_take};
+use crate::context::Context;
+use crate::credentials::{Credentials, ended};
+use crate::excess::afford;
+use crate::params::room::params;
+
+impl CallRouter {
+    pub(crate) fn add_camera(
+        &mut self,
+        conn: ConnId,
+        mut credentials: Credentials,
+        camera: CameraId,
+        cx: &mut Context<'_>,
+    ) {
+        if self.sources.len() >= MAX_SOURCES {
+            let stalest = self.sources.iter().min_by_key(|(_, it)| (it.take.is_some(), it.heard));
+            if let Some((&stalest, _)) = stalest {
+                cx.close(stalest);
+            }
+        }
+        self.on_decisions(None, &credentials.take_decisions(), cx);
+        let mut source = Source::new(credentials, camera, cx);
+        source.send_partitioned(conn, self.is_partitioned(cx), cx);
+        if source.credentials.overdue.is_none() {
+            cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
+        }
+        self.sources.insert(conn, source);
+        self.admit_overdue_cameras(cx);
+        self.reconcile(cx);
+        self.tend_stored(cx);
+    }
+
+    /// Welcomes each camera whose token and ticket are both past their date, if another relay says that
+    /// its take is live. It refuses the others, once no relay is left to say so.
+    pub(super) fn admit_overdue_cameras(&mut self, cx: &mut Context<'_>) {
+        let live = self.homes.as_ref().filter(|homes| !homes.ended).map(|homes| homes.take.id);
+        for (&conn, source) in &mut self.sources {
+            let Some(refusal) = &source.credentials.overdue else { continue };
+            if source.take == live {
+                source.credentials.overdue = None;
+                cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
+            } else if cx.now - source.heard >= params().briefing_timeout || live.is_some() {
+                cx.refuse(conn, *refusal.clone());
+            }
+        }
+    }
+
+    pub(super) fn on_camera_message(
+        &mut self,
+        conn: ConnId,
+        message: Message,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let Some(source) = self.sources.get_mut(&conn) else { return Ok(()) };
+        if !source.allows_message(cx.now) {
+            return Err(source::too_many_messages());
+        }
+        if let Some(refusal) = &source.credentials.overdue {
+            return Err(*refusal.clone());
+        }
+        let homes = match message {
+            Message::Homes(_) if self.decisions.is_ended() => return Err(ended()),
+            Message::Homes(homes) => Homes { camera: Some(source.camera), ..*homes },
+            Message::Catalog(catalog) if source.take == Some(catalog.take) => {
+                return self.on_catalog(*catalog, cx);
+            }
+            Message::Backlog { take, secret } => {
+                source.backlog = Some((take, CameraId::of(Some(secret), "")));
+                return Ok(());
+            }
+            _ => return Err(misbehaved("a camera may not send that")),
+        };
+        if self.homes.as_ref().is_some_and(|known| known.is_rival_of(&homes)) {
+            return Err(Refusal::new(Reason::Denied, "another camera began a take of this number"));
+        }
+        if *source.take.get_or_insert(homes.take.id) != homes.take.id {
+            return Err(misbehaved("a new take needs a new connection"));
+        }
+        check_take(&homes.take)?;
+        afford(&homes, &cx.shard.members)?;
+        source.homes = Some(homes.clone());
+        self.learn(homes, cx).inspect_err(|_| {
+            self.sources.entry(conn).and_modify(|source| source.homes = None);
+        })?;
+        self.dismiss_old_cameras(cx);
+        Ok(())
+    }
+}

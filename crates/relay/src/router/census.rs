@@ -1,0 +1,142 @@
+//! What a guide's relay learns from the homes: who knocks, and which seats a lock must name.
+//!
+//! A lock keeps newcomers out at once. A home gives no seat once it has heard of it, so the seats that
+//! it then reports are all that the lock has to name, however fast viewers were joining. If the homes do
+//! not answer, the lock names those that they last reported, and whoever has come since must knock.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use panorelay_proto::decisions::{Decisions, LockId, SeatSet};
+use panorelay_proto::member::RelayId;
+use panorelay_proto::units::Time;
+use panorelay_proto::wire::{Census, Message};
+
+use super::CallRouter;
+use crate::context::Context;
+use crate::params::room::params;
+use crate::params::session::params as session_params;
+use crate::shard_message::ShardMessage;
+
+#[derive(Default)]
+pub(super) struct Censuses {
+    /// The last of each relay that has answered, with the last seats that it has told of, and when it came.
+    latest: BTreeMap<RelayId, (Census, Time)>,
+    /// When seats were last asked for.
+    asked_at: Option<Time>,
+    /// Whether the decisions have changed since the homes were last asked.
+    pub is_outdated: bool,
+    naming: Option<Naming>,
+}
+
+/// A lock that names no seats yet.
+struct Naming {
+    lock: LockId,
+    since: Time,
+    /// Whether it was made at this relay. If not, this one names them only if that fails to.
+    is_own: bool,
+}
+
+impl Censuses {
+    /// The answers that have come since then.
+    pub fn since(&self, since: Time) -> impl Iterator<Item = &Census> {
+        self.latest.values().filter(move |&&(_, at)| at >= since).map(|(census, _)| census)
+    }
+}
+
+impl CallRouter {
+    /// What this relay knows itself.
+    pub(super) fn own_census(&mut self, with_seats: bool, cx: &Context<'_>) -> Census {
+        let (held, (knocking, knocks)) = self.with_ledger(cx.now, |ledger, setting| {
+            (with_seats.then(|| ledger.held(cx.now)), ledger.knocks(setting))
+        });
+        let has_camera = self.has_heard_camera_since(cx.now - params().absent_after, cx);
+        let (digest, lock) = (self.decisions.digest(), self.decisions.lock());
+        Census { digest, has_camera, lock, held, knocking, knocks }
+    }
+
+    pub(super) fn on_census(&mut self, relay: RelayId, mut census: Census, cx: &mut Context<'_>) {
+        let latest = &mut self.censuses.latest;
+        if let Some((last, _)) = latest.remove(&relay).filter(|_| census.held.is_none()) {
+            (census.lock, census.held) = (last.lock, last.held);
+        }
+        // Beyond a cut, a relay without the camera knows less than the homes did.
+        if census.has_camera {
+            latest.retain(|_, (_, at)| cx.now - *at < session_params().arrival_time);
+        }
+        latest.insert(relay, (census, cx.now));
+        self.name_seats(cx);
+    }
+
+    /// Notes a lock that has yet to name its seats, if that is what has just been decided.
+    pub(super) fn begin_naming(&mut self, is_own: bool, cx: &mut Context<'_>) {
+        let unnamed = self.decisions.lock().filter(|_| self.decisions.named_seats().is_none());
+        if unnamed != self.censuses.naming.as_ref().map(|naming| naming.lock) {
+            self.censuses.naming = unnamed.map(|lock| Naming { lock, since: cx.now, is_own });
+            if is_own && unnamed.is_some() {
+                self.ask_for_census(true, cx);
+                self.name_seats(cx);
+            }
+        }
+    }
+
+    /// Keeps the guides here up to date.
+    pub(super) fn tend_census(&mut self, cx: &mut Context<'_>) {
+        self.name_seats(cx);
+        let is_due =
+            self.censuses.asked_at.is_none_or(|at| cx.now - at >= params().census_interval);
+        if !self.is_directed(cx.now) || !(is_due || self.censuses.is_outdated) {
+            return;
+        }
+        self.ask_for_census(is_due, cx);
+        let own = self.own_census(false, cx);
+        let recent = self.censuses.since(cx.now - params().census_interval * 2.0);
+        let most = recent.chain([&own]).max_by_key(|it| it.knocks).unwrap_or(&own);
+        let (knocking, knocks) = (most.knocking.clone(), most.knocks);
+        let held = is_due.then(|| self.held_seats(cx)).flatten();
+        let census = Arc::new(Census { held, knocking, knocks, ..Census::default() });
+        for (&shard, _) in self.shards.iter().filter(|(_, interest)| interest.has_guide) {
+            cx.shard.post(shard, ShardMessage::Census(self.call.clone(), census.clone()));
+        }
+    }
+
+    fn ask_for_census(&mut self, with_seats: bool, cx: &mut Context<'_>) {
+        self.censuses.is_outdated = false;
+        self.censuses.asked_at = Some(cx.now).filter(|_| with_seats).or(self.censuses.asked_at);
+        for conn in self.ledger_keepers(cx).into_iter().filter_map(|it| self.links.to(it)) {
+            cx.net.send(conn, Message::AskCensus { with_seats });
+        }
+    }
+
+    /// All the seats that are known to be held, unless this relay has never known the whole call's.
+    fn held_seats(&mut self, cx: &Context<'_>) -> Option<SeatSet> {
+        let own = self.with_ledger(cx.now, |ledger, _| ledger.held(cx.now));
+        let mut others =
+            self.censuses.latest.values().filter_map(|(it, _)| it.held.as_ref()).peekable();
+        let knows_call = others.peek().is_some() || self.homes.is_none() || self.is_home(cx);
+        knows_call.then(|| others.fold(own, |all, other| all.union(other)))
+    }
+
+    /// Names a new lock's seats, once every home has answered or has had time to.
+    fn name_seats(&mut self, cx: &mut Context<'_>) {
+        let Some(Naming { lock, since, is_own }) = self.censuses.naming else { return };
+        let keepers = self.ledger_keepers(cx);
+        let has_answered = |relay: &RelayId| {
+            *relay == cx.shard.id()
+                || self
+                    .censuses
+                    .latest
+                    .get(relay)
+                    .is_some_and(|(it, _)| it.lock == Some(lock) && it.held.is_some())
+        };
+        let is_time = if is_own {
+            keepers.iter().all(has_answered) || cx.now - since >= params().census_interval
+        } else {
+            let is_keeper = self.is_home(cx) || self.homes.is_none();
+            is_keeper && cx.now - since >= params().census_interval + params().catch_up
+        };
+        if is_time && let Some(held) = self.held_seats(cx) {
+            self.on_decisions(None, &Decisions::naming(lock, held), cx);
+        }
+    }
+}

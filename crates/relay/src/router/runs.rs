@@ -1,0 +1,114 @@
+//! What a router contributes to the end of a [run](panorelay_proto::decisions::Run), and the owner's
+//! orders, one of which begins the next.
+
+use panorelay_proto::call::Homes;
+use panorelay_proto::decisions::{Decision, Decisions};
+use panorelay_proto::room::{CallState, Order, ParticipantId};
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Time;
+
+use super::CallRouter;
+use crate::context::Context;
+use crate::params::room::params;
+
+#[derive(Default)]
+pub(super) struct Runs {
+    /// The last take, if its camera has finished it, and when that was heard.
+    pub finished: Option<(TakeId, Time)>,
+    /// An account that takes the call for idle although this take seems to be live, and when it came.
+    disputed: Option<(Decisions, TakeId, Time)>,
+    /// When the owner last asked about the call here.
+    ordered_at: Option<Time>,
+}
+
+impl CallRouter {
+    /// Carries out an order of the owner's, if there is one, and says how the call stands. It does
+    /// neither until it knows the call's decisions, and should then be asked again.
+    pub(crate) fn order(
+        &mut self,
+        order: Option<Order>,
+        cx: &mut Context<'_>,
+    ) -> Option<CallState> {
+        self.runs.ordered_at = Some(cx.now);
+        self.reconcile(cx);
+        self.tend_stored(cx);
+        let has_asked_all = self.links.have_answered(cx.now, Some(params().briefing_timeout))
+            && (cx.shard.catalog.is_none()
+                || self.stored.has_answered.is_some()
+                || self.homes.is_some());
+        let now_ms = self.clock.filter(|_| has_asked_all)?.ms(cx.now);
+        let known = &self.decisions;
+        let decide = |decision| known.deciding(decision, (ParticipantId::OWNER, None), now_ms);
+        let news = match order {
+            Some(Order::Lock) if !known.is_locked() => decide(Decision::Lock),
+            Some(Order::Unlock) if known.is_locked() => decide(Decision::Unlock),
+            Some(Order::End) if !known.is_ended() => decide(Decision::End),
+            Some(Order::Open) if known.is_ended() => {
+                known.reopening(self.homes.as_ref().map(|homes| homes.take.id), now_ms)
+            }
+            _ => Decisions::default(),
+        };
+        self.on_own_decisions(&news, cx);
+        let (locked, ended) = (self.decisions.is_locked(), self.decisions.is_ended());
+        Some(CallState { locked, ended, pending: self.confirmation.is_awaited() })
+    }
+
+    /// Whether a guide or the owner is at this relay.
+    pub(super) fn is_directed(&self, now: Time) -> bool {
+        self.has_owner(now) || self.shards.values().any(|interest| interest.has_guide)
+    }
+
+    /// Whether the owner has lately asked, or an order of its has yet to be confirmed.
+    pub(super) fn has_owner(&self, now: Time) -> bool {
+        let time = if self.confirmation.is_awaited() { params().memory } else { params().catch_up };
+        self.runs.ordered_at.is_some_and(|at| now - at < time)
+    }
+
+    /// Whether the run goes on: there is a guide, a live take, or someone who waits for one.
+    pub(super) fn is_active(&self, now: Time) -> bool {
+        let is_awaited =
+            self.runs.finished.is_none() && (!self.shards.is_empty() || self.seats.has_knocks());
+        self.is_live(now) || is_awaited || self.shards.values().any(|interest| interest.has_guide)
+    }
+
+    /// Notes the newest homes, which may finish a take or follow a finished one.
+    pub(super) fn note_take(&mut self, homes: &Homes, cx: &mut Context<'_>) {
+        self.void_tickets_of_finished_take(cx);
+        let earlier = self.runs.finished.filter(|&(take, _)| take == homes.take.id);
+        self.runs.finished = homes.ended.then(|| earlier.unwrap_or((homes.take.id, cx.now)));
+    }
+
+    /// Whoever was told long ago that the call had ended needs a good token for its next take.
+    pub(super) fn void_tickets_of_finished_take(&mut self, cx: &mut Context<'_>) {
+        if let Some((take, at)) = self.runs.finished
+            && cx.now - at >= params().next_take_time
+        {
+            self.on_decisions(None, &Decisions::voiding_tickets_of(take), cx);
+        }
+    }
+
+    /// Sets aside an account by which the call has lain idle, if it seems to have been live all that
+    /// time. Either its relays could not reach the catalog, or this one has stood still.
+    pub(super) fn disputes(&mut self, other: &Decisions, now: Time) -> bool {
+        let has_long_run = self.clock.is_some_and(|clock| clock.age(now) >= params().memory);
+        let is_disputed =
+            other.run().follows_idle(self.decisions.run()) && has_long_run && self.is_live(now);
+        let Some(homes) = self.homes.as_ref().filter(|_| is_disputed) else { return false };
+        let new = || (Decisions::default(), homes.take.id, now);
+        self.runs.disputed.get_or_insert_with(new).0.adopt(other);
+        true
+    }
+
+    /// Settles a dispute: if that take is still live, its run has not ended.
+    pub(super) fn tend_run(&mut self, cx: &mut Context<'_>) {
+        self.void_tickets_of_finished_take(cx);
+        let is_ripe = |(.., at): &mut (_, _, Time)| cx.now - *at >= params().catch_up;
+        let Some((other, take, _)) = self.runs.disputed.take_if(is_ripe) else { return };
+        if self.is_live(cx.now) && self.homes.as_ref().is_some_and(|homes| homes.take.id == take) {
+            self.decisions = self.decisions.outliving(other.run()).into();
+            // Others may have dropped the decisions, so all of them are news.
+            self.spread(None, self.decisions.clone(), cx);
+        }
+        self.adopt(None, &other, cx);
+    }
+}

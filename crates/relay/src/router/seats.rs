@@ -1,0 +1,202 @@
+//! A router's part in the call's [seats](crate::seats): it reports its relay's to the homes, and as a
+//! home it numbers new ones and keeps the ledger.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::decisions::LockId;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::{Member, RelayId};
+use panorelay_proto::room::ParticipantId;
+use panorelay_proto::units::Time;
+use panorelay_proto::wire::{Message, Newcomer, SeatChange, SeatQuery, SeatUse, Verdict};
+
+use super::CallRouter;
+use crate::context::Context;
+use crate::params::room::params;
+use crate::seats::ledger::{Ledger, Reporter, Setting};
+use crate::shard_message::ShardMessage;
+
+/// What stands for the shard of a knock, which the router itself keeps.
+const KNOCKS: usize = Member::MAX_SHARDS;
+/// The most changes in one message. A new home gets a large call's seats over several ticks.
+const MAX_CHANGES: usize = 512;
+
+/// A seat, and the shard that has it.
+type Key = (ParticipantId, usize);
+
+#[derive(Default)]
+pub(super) struct Seats {
+    ledger: Ledger,
+    /// What the shards of this relay last said.
+    own: BTreeMap<Key, SeatChange>,
+    /// For each link on which those are reported, the ones that it has yet to be told of.
+    unsent: BTreeMap<ConnId, BTreeSet<Key>>,
+    /// When each viewer last knocked here.
+    knocks: BTreeMap<ParticipantId, Time>,
+    /// The number of the last seat that it has given.
+    last: Option<ParticipantId>,
+    /// The lock, and whether this relay was the ingest, when all seats were last reviewed.
+    reviewed: (Option<LockId>, bool),
+}
+
+impl Seats {
+    fn note(&mut self, now: Time, change: SeatChange) {
+        let key = (change.seat, change.shard);
+        self.ledger.on_change(now, None, &change);
+        self.unsent.values_mut().for_each(|unsent| _ = unsent.insert(key));
+        if change.usage == SeatUse::Gone {
+            self.own.remove(&key);
+        } else {
+            self.own.insert(key, change);
+        }
+    }
+
+    pub fn has_knocks(&self) -> bool {
+        !self.knocks.is_empty()
+    }
+}
+
+impl CallRouter {
+    /// Gives a newcomer its seat. A home numbers them from a random start, so two never give the same.
+    pub(super) fn give_seat(&mut self, newcomer: Newcomer, cx: &mut Context<'_>) -> ParticipantId {
+        let mut seat = newcomer.seat;
+        if !newcomer.keeps_seat && !self.decisions.is_ruled_on(seat) {
+            let start = || cx.shard.seat_numbers.u64(..ParticipantId::MAX.0 / 2);
+            let last = self.seats.last.map_or_else(start, |last| last.0);
+            seat = *self.seats.last.insert(ParticipantId(last + 1));
+        }
+        self.seats.ledger.issue(cx.now, seat, newcomer.passes_lock);
+        seat
+    }
+
+    /// Takes what a shard of this relay says of its seats.
+    pub(crate) fn on_own_seats(&mut self, changes: Vec<SeatChange>, cx: &mut Context<'_>) {
+        changes.into_iter().for_each(|change| self.seats.note(cx.now, change));
+        self.report_seats(cx);
+        self.review_seats(cx);
+    }
+
+    /// Takes what the relay on a link says of its seats.
+    pub(super) fn on_seats(&mut self, conn: ConnId, changes: &[SeatChange], cx: &mut Context<'_>) {
+        changes.iter().for_each(|change| self.seats.ledger.on_change(cx.now, Some(conn), change));
+        self.review_seats(cx);
+    }
+
+    /// Notes that a viewer at this relay still knocks.
+    pub(super) fn on_knock(&mut self, now: Time, seat: ParticipantId, name: String) {
+        let usage = SeatUse::Knocking;
+        let change = SeatChange { seat, shard: KNOCKS, usage, name, ..SeatChange::default() };
+        self.seats.knocks.insert(seat, now);
+        if self.seats.own.get(&(seat, KNOCKS)) != Some(&change) {
+            self.seats.note(now, change);
+        }
+    }
+
+    /// Hands a home's verdicts to the shards that they are for.
+    pub(super) fn on_verdicts(
+        &self,
+        verdicts: Vec<(usize, ParticipantId, Verdict)>,
+        cx: &mut Context<'_>,
+    ) {
+        let mut by_shard = BTreeMap::<usize, Vec<_>>::new();
+        for (shard, seat, verdict) in verdicts {
+            by_shard.entry(shard).or_default().push((seat, verdict));
+        }
+        for (shard, verdicts) in by_shard.into_iter().filter(|it| self.shards.contains_key(&it.0)) {
+            cx.shard.post(shard, ShardMessage::Verdicts(self.call.clone(), verdicts));
+        }
+    }
+
+    /// Has the first home that answers look for seats, for the guide on a shard's connection.
+    pub(crate) fn find_seats(
+        &mut self,
+        asker: (usize, u64),
+        query: SeatQuery,
+        cx: &mut Context<'_>,
+    ) {
+        let me = cx.shard.id();
+        let mut keepers = self.ledger_keepers(cx).into_iter();
+        let keeper = keepers.find(|&it| it == me || self.links.is_alive(cx.now, it));
+        if let Some(conn) = keeper.and_then(|keeper| self.links.to(keeper)) {
+            return cx.net.send(conn, Message::Find { asker, query });
+        }
+        let page = self.with_ledger(cx.now, |ledger, setting| ledger.find(query, setting));
+        cx.shard.post(asker.0, ShardMessage::Found(ConnId(asker.1), Box::new(page)));
+    }
+
+    pub(super) fn tend_seats(&mut self, cx: &mut Context<'_>) {
+        let is_over = |_: &_, at: &mut Time| cx.now - *at >= params().refresh_interval * 3.0;
+        for (seat, _) in self.seats.knocks.extract_if(.., is_over).collect::<Vec<_>>() {
+            self.seats.note(cx.now, SeatChange { seat, shard: KNOCKS, ..SeatChange::default() });
+        }
+        self.seats.ledger.expire_reporters(cx.now, |conn| self.links.open.contains_key(&conn));
+        self.report_seats(cx);
+        self.review_seats(cx);
+    }
+
+    /// The relays that keep a ledger of the whole call: the homes or, while none of those is heard,
+    /// the call's best relays, which everyone then dials.
+    pub(super) fn ledger_keepers(&self, cx: &Context<'_>) -> Vec<RelayId> {
+        match self.homes.as_ref().filter(|_| self.hears_home(cx)) {
+            Some(homes) => homes.relays().collect(),
+            None => {
+                let is_asked = |&it: &RelayId| it == cx.shard.id() || self.links.is_sought(it);
+                self.links.listed().filter(is_asked).collect()
+            }
+        }
+    }
+
+    pub(super) fn with_ledger<T>(
+        &mut self,
+        now: Time,
+        act: impl FnOnce(&mut Ledger, &Setting<'_>) -> T,
+    ) -> T {
+        let is_heard = |reporter: Reporter| {
+            reporter
+                .is_none_or(|conn| self.links.open.get(&conn).is_some_and(|it| it.is_alive(now)))
+        };
+        act(
+            &mut self.seats.ledger,
+            &Setting { now, decisions: &self.decisions, is_heard: &is_heard },
+        )
+    }
+
+    fn report_seats(&mut self, cx: &mut Context<'_>) {
+        let keepers = if self.seats.own.is_empty() { Vec::new() } else { self.ledger_keepers(cx) };
+        let Seats { own, unsent, .. } = &mut self.seats;
+        unsent.retain(|conn, _| self.links.open.contains_key(conn));
+        let heard = keepers.into_iter().filter(|&keeper| self.links.is_alive(cx.now, keeper));
+        for conn in heard.filter_map(|keeper| self.links.to(keeper)) {
+            unsent.entry(conn).or_insert_with(|| own.keys().copied().collect());
+        }
+        let describe = |key @ (seat, shard): Key| {
+            own.get(&key).cloned().unwrap_or(SeatChange { seat, shard, ..SeatChange::default() })
+        };
+        for (&conn, unsent) in unsent.iter_mut().filter(|(_, unsent)| !unsent.is_empty()) {
+            let keys = std::iter::from_fn(|| unsent.pop_first()).take(MAX_CHANGES);
+            cx.net.send(conn, Message::Seats { changes: keys.map(describe).collect() });
+        }
+    }
+
+    /// Reviews the ledger, and sends its verdicts. Ledgers differ for a moment, so only the ingest's
+    /// gives or takes anything but the word that a seat is held.
+    fn review_seats(&mut self, cx: &mut Context<'_>) {
+        let state @ (_, is_ingest) = (self.decisions.lock(), self.is_ingest(cx));
+        if std::mem::replace(&mut self.seats.reviewed, state) != state {
+            self.with_ledger(cx.now, Ledger::reconsider);
+        }
+        self.with_ledger(cx.now, Ledger::review_due);
+        for (reporter, mut verdicts) in std::mem::take(&mut self.seats.ledger.verdicts) {
+            verdicts.retain(|&(.., verdict)| is_ingest || verdict == Verdict::Held);
+            match reporter {
+                None => self.on_verdicts(verdicts, cx),
+                Some(conn) if self.links.open.contains_key(&conn) => {
+                    for part in verdicts.chunks(MAX_CHANGES) {
+                        cx.net.send(conn, Message::Verdicts { verdicts: part.to_vec() });
+                    }
+                }
+                Some(_) => {}
+            }
+        }
+    }
+}

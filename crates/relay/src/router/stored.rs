@@ -1,0 +1,112 @@
+//! Keeps a router's decisions and the catalog's in step.
+//!
+//! The catalog is one more party that is briefed, and the one that never forgets. Nothing waits for
+//! it: what it says is merged whenever it comes, and what it lacks is written by compare-and-swap.
+
+use std::sync::Arc;
+
+use panorelay_proto::decisions::Decisions;
+use panorelay_proto::units::Time;
+use panorelay_store::{Applied, Op, Outcome, RequestId, Revision};
+
+use super::CallRouter;
+use crate::context::Context;
+use crate::params::room::params;
+use crate::room_store::{self, Asker, state_key};
+
+#[derive(Default)]
+pub(super) struct Stored {
+    /// What the catalog was last seen to hold, and at which revision.
+    decisions: Arc<Decisions>,
+    revision: Revision,
+    /// Whether the router may know more than that.
+    pub is_behind: bool,
+    /// Whether the catalog answered the last request. None before the first has ended.
+    pub has_answered: Option<bool>,
+    under_way: Option<(RequestId, Exchange)>,
+    asked_at: Option<Time>,
+    marked_at: Option<Time>,
+}
+
+/// A request: the decisions that it writes, if any, and whether it marks the run as going on.
+struct Exchange {
+    writes: Option<Arc<Decisions>>,
+    marks: bool,
+}
+
+impl CallRouter {
+    /// Reads or writes the room, if that is due. Most routers never do, since the ingest briefs them.
+    pub(super) fn tend_stored(&mut self, cx: &mut Context<'_>) {
+        let is_concerned = self.is_ingest(cx) || self.is_directed(cx.now) || self.lacks_home(cx);
+        if cx.shard.catalog.is_none() || self.stored.under_way.is_some() || !is_concerned {
+            return;
+        }
+        let is_due = |last: Option<Time>, interval| last.is_none_or(|at| cx.now - at >= interval);
+        // While a relay is not heard, the catalog may bring what a guide has decided beyond the cut.
+        let is_urgent = self.stored.has_answered == Some(false) || self.links.misses_any();
+        let interval = if is_urgent { params().census_interval } else { params().save_interval };
+        let marks = self.stored.is_behind
+            || (!self.decisions.is_empty()
+                && self.is_active(cx.now)
+                && is_due(self.stored.marked_at, params().save_interval));
+        if is_due(self.stored.asked_at, interval)
+            || (marks && self.stored.has_answered == Some(true))
+        {
+            let writes = self.stored.is_behind.then(|| self.decisions.clone());
+            self.ask_catalog(Exchange { writes, marks }, cx);
+        }
+    }
+
+    fn ask_catalog(&mut self, exchange: Exchange, cx: &mut Context<'_>) {
+        let Some(requests) = &mut cx.shard.catalog else { return };
+        let (call, mut then) = (self.call.as_str(), Vec::new());
+        if let Some(decisions) = &exchange.writes {
+            then = room_store::puts(call, decisions, &self.stored.decisions);
+        }
+        if exchange.marks {
+            then.extend(room_store::marks(call));
+        }
+        let unchanged = vec![(state_key(call), self.stored.revision)];
+        let op = Op::If { unchanged, then, otherwise: room_store::gets(call) };
+        let id = requests.ask(Asker::Router(self.call.clone()), op);
+        (self.stored.under_way, self.stored.asked_at) = (Some((id, exchange)), Some(cx.now));
+    }
+
+    /// Takes the catalog's reply, or none if it was out of reach.
+    pub(crate) fn on_stored(
+        &mut self,
+        id: RequestId,
+        applied: Option<Applied>,
+        cx: &mut Context<'_>,
+    ) {
+        let under_way = self.stored.under_way.take_if(|(asked, _)| *asked == id);
+        let Some((_, Exchange { writes, marks })) = under_way else { return };
+        self.stored.has_answered = Some(applied.is_some());
+        let Some(Applied { revision, outcomes }) = applied else { return };
+        if let [Outcome::Otherwise(room)] = &outcomes[..] {
+            let (decisions, revision) = room_store::read(room);
+            self.on_decisions(None, &decisions, cx);
+            (self.stored.decisions, self.stored.revision) = (Arc::new(decisions), revision);
+        } else {
+            self.stored.marked_at =
+                if marks { self.stored.asked_at } else { self.stored.marked_at };
+            if let Some(written) = writes {
+                (self.stored.decisions, self.stored.revision) = (written, revision);
+            }
+        }
+        let stored = &self.stored.decisions;
+        self.stored.is_behind = !self.decisions.essence().iter().all(|part| stored.includes(part));
+        self.tend_stored(cx);
+    }
+
+    /// Whether a reply of the catalog is on its way to this router.
+    pub(super) fn awaits_catalog(&self) -> bool {
+        self.stored.under_way.is_some()
+    }
+
+    /// Whether it has clients, and no home to brief it.
+    fn lacks_home(&self, cx: &Context<'_>) -> bool {
+        let is_asked = !self.shards.is_empty() || self.admissions.is_busy(cx.now);
+        !self.hears_home(cx) && (self.has_camera() || (is_asked && !self.links.is_settling(cx.now)))
+    }
+}

@@ -1,0 +1,115 @@
+//! The seats that one call's viewers have on one shard.
+
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::room::ParticipantId;
+use panorelay_proto::units::Time;
+use panorelay_proto::wire::{SeatChange, SeatUse, Verdict};
+use rustc_hash::FxHashMap;
+
+use crate::params::session::params;
+
+#[derive(Default)]
+struct LocalSeat {
+    has_lease: bool,
+    /// The one connection that is fed under its lease.
+    feed: Option<ConnId>,
+    /// When its feed last lost a lease. It gets no other for as long as one lasts.
+    lost_at: Option<Time>,
+    /// Until when room is kept for it, if its feed stops now.
+    reserved_until: Option<Time>,
+    /// The greatest use of its connections that have been counted in this tick.
+    counted: SeatUse,
+    /// What the router was last told, unless its name has changed since.
+    told: Option<(SeatUse, bool)>,
+    passes_lock: bool,
+    name: String,
+}
+
+impl LocalSeat {
+    fn offer_lease(&mut self, now: Time) {
+        self.has_lease |= self.lost_at.is_none_or(|at| now - at >= params().seat_time);
+    }
+
+    fn end_lease(&mut self, now: Time) {
+        self.lost_at = self.feed.take().map(|_| now).or(self.lost_at);
+        (self.has_lease, self.reserved_until) = (false, None);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Leases(FxHashMap<ParticipantId, LocalSeat>);
+
+impl Leases {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether a feed on `conn` is covered by the seat's lease. The first that asks is.
+    pub fn covers(&mut self, id: ParticipantId, conn: ConnId) -> bool {
+        self.0.get_mut(&id).is_some_and(|it| it.has_lease && *it.feed.get_or_insert(conn) == conn)
+    }
+
+    pub fn lost_at(&self, id: ParticipantId) -> Option<Time> {
+        self.0.get(&id)?.lost_at
+    }
+
+    /// Gives a seat a lease on room that admission would give a newcomer.
+    pub fn offer_lease(&mut self, now: Time, id: ParticipantId) {
+        self.0.entry(id).or_default().offer_lease(now);
+    }
+
+    pub fn end_lease(&mut self, now: Time, id: ParticipantId) {
+        self.0.entry(id).and_modify(|seat| seat.end_lease(now));
+    }
+
+    /// Frees the room of a viewer that has left for good.
+    pub fn give_up(&mut self, id: ParticipantId) {
+        if let Some(seat) = self.0.get_mut(&id) {
+            (seat.has_lease, seat.feed, seat.reserved_until) = (false, None, None);
+        }
+    }
+
+    pub fn on_verdict(&mut self, now: Time, id: ParticipantId, verdict: Verdict) {
+        let Some(seat) = self.0.get_mut(&id) else { return };
+        match verdict {
+            Verdict::Lease => seat.offer_lease(now),
+            Verdict::NoLease => seat.end_lease(now),
+            Verdict::Moved => seat.reserved_until = None,
+            Verdict::Held | Verdict::Lapsed => {}
+        }
+    }
+
+    pub fn set_name(&mut self, id: ParticipantId, name: &str) {
+        let seat = self.0.entry(id).or_default();
+        if seat.name != name {
+            (seat.name, seat.told) = (name.to_owned(), None);
+        }
+    }
+
+    /// Counts one connection: in each tick, and as it closes.
+    pub fn count(&mut self, id: ParticipantId, conn: ConnId, usage: SeatUse, passes_lock: bool) {
+        let seat = self.0.entry(id).or_default();
+        (seat.counted, seat.passes_lock) = (seat.counted.max(usage), passes_lock);
+        seat.feed.take_if(|feed| *feed == conn && usage != SeatUse::Fed);
+    }
+
+    /// Ends the tick of a `shard`. Returns what has changed, and for how many absent viewers room is kept.
+    pub fn settle(&mut self, now: Time, shard: usize) -> (Vec<SeatChange>, u32) {
+        let (mut changes, mut absent) = (Vec::new(), 0);
+        self.0.retain(|&id, seat| {
+            let mut usage = std::mem::take(&mut seat.counted);
+            if seat.feed.is_some() {
+                seat.reserved_until = Some(now + params().seat_time);
+            } else if usage < SeatUse::Fed && seat.reserved_until.is_some_and(|until| now < until) {
+                (usage, absent) = (SeatUse::Reserved, absent + 1);
+            }
+            let LocalSeat { has_lease, passes_lock, .. } = *seat;
+            if seat.told.replace((usage, has_lease)) != Some((usage, has_lease)) {
+                let name = seat.name.clone();
+                changes.push(SeatChange { seat: id, shard, usage, has_lease, passes_lock, name });
+            }
+            usage != SeatUse::Gone
+        });
+        (changes, absent)
+    }
+}

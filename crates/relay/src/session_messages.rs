@@ -1,0 +1,153 @@
+//! What a viewer may ask of a shard, and the check that comes before any of it is done.
+
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::units::TimeDelta;
+use panorelay_proto::wire::{Constraints, Message, Reason, Refusal, misbehaved};
+
+use super::context::Context;
+use super::credentials::for_now;
+use super::events::{EventKind, RelayEvent};
+use super::limits::RateLimit;
+use super::room_decisions::Request;
+use super::session::{ViewerSession, out_of_turn};
+use super::shard_message::ShardMessage;
+use super::subscribers::Subscribers;
+use crate::admission::params::params as admission_params;
+use crate::params::session::params;
+
+/// The most turn-to-sharp samples that are kept until the driver collects them.
+const MAX_TURNS_KEPT: usize = 1 << 16;
+/// The most requests of one viewer that wait until it is known to be in the call.
+const MAX_DEFERRED: usize = 256;
+
+impl ViewerSession {
+    /// Checks its ticket against the call's decisions, once those are known, and then does what it
+    /// has asked for. `is_held` is a home's word on its seat, if that has just come.
+    pub fn check(
+        &mut self,
+        conn: ConnId,
+        is_held: Option<bool>,
+        subscribers: &mut Subscribers,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let (decided, is_held) =
+            (&subscribers.room.decided, self.is_in.then_some(true).or(is_held));
+        if decided.clock.is_none() && !decided.decisions.is_ended() {
+            return Ok(());
+        }
+        self.is_in = self.credentials.check_viewer(&self.call, &decided.decisions, is_held, cx)?;
+        let mut deferred = std::mem::take(&mut self.deferred).into_iter();
+        deferred.try_for_each(|request| self.on_request(conn, request, subscribers, cx))
+    }
+
+    /// Refuses it, and frees the room of its seat at once.
+    pub fn put_out(
+        &mut self,
+        conn: ConnId,
+        refusal: Refusal,
+        subscribers: &mut Subscribers,
+        cx: &mut Context<'_>,
+    ) {
+        if std::mem::take(&mut self.is_in) {
+            subscribers.leases.give_up(self.credentials.seat());
+        }
+        subscribers.room.forget(conn);
+        cx.refuse(conn, refusal);
+    }
+
+    /// Takes a message. One that has yet to be admitted has no `subscribers`.
+    pub fn on_message(
+        &mut self,
+        conn: ConnId,
+        message: Message,
+        subscribers: Option<&mut Subscribers>,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        if !self.messages.allows(cx.now, params().message_interval) {
+            return Err(misbehaved("too many messages"));
+        }
+        let Some(subscribers) = subscribers else {
+            let Message::Presence(presence) = message else { return Err(out_of_turn()) };
+            self.introduce(presence);
+            return Ok(());
+        };
+        match message {
+            Message::Move(constraints) if constraints.avoid.len() <= Constraints::MAX_AVOIDED => {
+                let cost = if cx.shard.gap > TimeDelta::ZERO {
+                    params().move_interval * 2.0
+                } else {
+                    params().move_interval
+                };
+                // An edge is reserved for each request that asks for one, whether or not it is used.
+                let reserved = admission_params().assignment_timeout;
+                let own_cost = if constraints.edge.is_some() {
+                    params().viewer_move_interval
+                } else {
+                    reserved
+                };
+                let limit = subscribers.moves.entry(self.credentials.viewer);
+                let limit = limit.or_insert_with(|| RateLimit::new(cx.now, reserved * 2.0));
+                if limit.allows(cx.now, own_cost) && cx.shard.moves.allows(cx.now, cost) {
+                    self.ask(conn, constraints, cx);
+                }
+            }
+            Message::Standby { beside } => self.beside = Some(beside),
+            Message::Switched { from, cause } => {
+                let kind = EventKind::Failover(cause);
+                cx.shard.events.push(RelayEvent::of_call(kind, &self.call, Some(from)));
+            }
+            Message::Presence(mut presence) => {
+                presence.tidy();
+                subscribers.leases.set_name(self.credentials.seat(), &presence.name);
+                subscribers.room.on_presence(conn, &self.credentials, presence, cx);
+            }
+            Message::Leave => subscribers.leases.give_up(self.credentials.seat()),
+            Message::Gauge => {
+                let rate = self.feed.as_ref().map(|feed| feed.rate()).unwrap_or_default();
+                cx.net.send(conn, Message::Estimate { rate });
+            }
+            Message::Turns { sharp_ms } => {
+                let room = Message::MAX_TURNS.min(MAX_TURNS_KEPT - cx.shard.turns_ms.len());
+                cx.shard.turns_ms.extend(sharp_ms.into_iter().take(room));
+            }
+            request => self.on_request(conn, request, subscribers, cx)?,
+        }
+        Ok(())
+    }
+
+    /// Takes a message that only a viewer who is in the call may send.
+    fn on_request(
+        &mut self,
+        conn: ConnId,
+        request: Message,
+        subscribers: &mut Subscribers,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let Subscribers { room, cache, snapshots, .. } = subscribers;
+        match (Request::of(&request), request) {
+            (_, Message::FindSeats(query)) => {
+                if self.is_in && room.is_guide(conn) {
+                    let find = ShardMessage::Find(
+                        self.call.clone(),
+                        (cx.shard.config.shard, conn.0),
+                        query,
+                    );
+                    cx.shard.post_to_router(&self.call, find);
+                }
+            }
+            (Some(request), _) if self.is_in => room.on_request(conn, &self.call, request, cx),
+            (_, Message::Snapshot(request)) if self.is_in => {
+                self.snapshot = snapshots.ask(conn, request, cache.as_ref(), cx);
+            }
+            _ if self.deferred.len() >= MAX_DEFERRED => {
+                return Err(for_now(
+                    Refusal::new(Reason::Full, "the relay cannot find the call"),
+                    cx,
+                ));
+            }
+            (Some(_), request) | (_, request @ Message::Snapshot(_)) => self.deferred.push(request),
+            _ => return Err(out_of_turn()),
+        }
+        Ok(())
+    }
+}

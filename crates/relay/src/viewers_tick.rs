@@ -1,0 +1,246 @@
+//! What is done for the viewers of a shard ten times a second: their tickets are looked at, their
+//! feeds are held within the relay's capacity, and all that they take is counted.
+
+use panorelay_cc::filter::Selection;
+use panorelay_proto::access::Right;
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::room::Role;
+use panorelay_proto::units::Rate;
+use panorelay_proto::wire::Constraints;
+
+use super::context::Context;
+use super::egress::Usage;
+use super::events::{EventKind, RelayEvent, Resource};
+use super::excess::{Stake, base_stake, uncounted};
+use super::fair_share::water_level;
+use super::seats::capacity::{self, RunningFeed};
+use super::session::ViewerSession;
+use super::shard_message::ShardMessage;
+use super::subscribers::Subscribers;
+use super::viewers::{Viewers, tell};
+use crate::admission::base_reservation;
+use crate::admission::params::params;
+
+/// What has been counted so far in one tick.
+struct Tally {
+    usage: Usage,
+    /// What each feed would take.
+    demands: Vec<Rate>,
+    /// The room on which the shard may still give leases.
+    unleased: Rate,
+}
+
+impl Viewers {
+    /// Counts the viewers, shares the shard's budget among them, and tells the routers.
+    pub fn tick(&mut self, cx: &mut Context<'_>) -> Usage {
+        self.last_join.retain(|_, &mut at| cx.now - at < params().assignment_timeout);
+        if capacity::is_overfull(cx.shard) {
+            self.hold_to_capacity(cx);
+        }
+        let Tally { mut usage, demands, .. } = self.count(cx);
+        let egress = cx.shard.summary.budgets[cx.shard.config.shard];
+        let egress = cx.shard.pacer.set_budget(cx.now, egress);
+        let budget = egress.min(self.throttle.step(&usage));
+        cx.shard.gap = self.throttle.step_gap();
+        usage.strained = self.throttle.is_strained(&usage);
+        self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);
+        let scarce = if budget < egress { Resource::Cpu } else { Resource::Egress };
+        self.set_short(usage.demand > budget, scarce, cx);
+        self.by_call.retain(|call, subscribers| {
+            let counted = std::mem::take(&mut subscribers.counted);
+            let base = subscribers.cache.as_ref().map_or(Rate::ZERO, |it| it.base_rate());
+            subscribers.bases = base * counted.viewers.into();
+            subscribers.feeds = counted.viewers;
+            subscribers.moves.retain(|_, limit| !limit.is_rested(cx.now));
+            settle_seats(call, subscribers, &mut usage, cx);
+            let has_absent = subscribers.room.has_passers(cx.now) || !subscribers.leases.is_empty();
+            if subscribers.conns.is_empty() && subscribers.moves.is_empty() && !has_absent {
+                let gone = ShardMessage::Interest(call.clone(), cx.shard.config.shard, None);
+                cx.shard.post_to_router(call, gone);
+                return false;
+            }
+            if subscribers.told != counted {
+                subscribers.told = counted;
+                tell(call, subscribers, cx);
+            }
+            subscribers.tick(cx);
+            if subscribers.is_partitioned(cx) {
+                subscribers.room.decided.partitioned_at = Some(cx.now);
+            }
+            subscribers.room.decided.release(call, cx);
+            subscribers.snapshots.retain(|conn| self.sessions.contains_key(&conn));
+            while let Some((conn, it)) = subscribers.snapshots.next(subscribers.cache.as_ref(), cx)
+            {
+                self.sessions.get_mut(&conn).expect("it is present").snapshot = Some(it);
+            }
+            let now = cx.now;
+            let conns = subscribers.conns.iter().map(|&(_, conn)| conn);
+            let attendance = |conn| self.sessions.get(&conn)?.attendance(now);
+            usage.signals.extend(subscribers.room.demand(now, attendance));
+            subscribers.room.tick(call, conns, attendance, cx);
+            true
+        });
+        cx.shard.feeds = usage.feeds();
+        usage
+    }
+
+    fn set_short(&mut self, is_short: bool, scarce: Resource, cx: &mut Context<'_>) {
+        if std::mem::replace(&mut self.is_short, is_short) != is_short {
+            let kind = if is_short { EventKind::Shortage(scarce) } else { EventKind::ShortageOver };
+            cx.shard.events.push(RelayEvent::new(kind));
+        }
+    }
+
+    /// Takes leases from new feeds, and stops feeds without one, as far as the relay is too full.
+    fn hold_to_capacity(&mut self, cx: &mut Context<'_>) {
+        let mut feeds = Vec::new();
+        for (&conn, session) in &self.sessions {
+            if let Some(started) = session.active_feed(cx.now).and(session.started)
+                && let Some(Subscribers { cache: Some(cache), leases, bases, .. }) =
+                    self.by_call.get_mut(&session.call)
+                && !capacity::is_small(*bases, cx.shard)
+            {
+                let (seat, base) = (session.credentials.seat(), cache.base_rate());
+                let (has_lease, lost_at) = (leases.covers(seat, conn), leases.lost_at(seat));
+                feeds.push(RunningFeed { conn, base, started, has_lease, lost_at });
+            }
+        }
+        for conn in capacity::beyond_egress(&feeds, cx.shard) {
+            self.sessions.entry(conn).and_modify(|session| session.started = None);
+        }
+        for conn in capacity::beyond_leases(cx.now, &feeds, cx.shard) {
+            let ViewerSession { call, credentials, .. } = &self.sessions[&conn];
+            let leases = &mut self.by_call.get_mut(call).expect("it is being fed").leases;
+            leases.end_lease(cx.now, credentials.seat());
+        }
+    }
+
+    fn count(&mut self, cx: &mut Context<'_>) -> Tally {
+        let unleased = capacity::unleased(cx.shard);
+        let mut tally = Tally { usage: Usage::default(), demands: Vec::new(), unleased };
+        for (call, subscribers) in &self.by_call {
+            let cache = subscribers.cache.as_ref();
+            let stake = cache.map_or(Stake::Tiles, |it| base_stake(it, &cx.shard.members));
+            tally.usage.calls.entry(call.clone()).or_default().stake = stake;
+        }
+        for (&conn, session) in &mut self.sessions {
+            let subscribers = self.by_call.get_mut(&session.call).filter(|_| session.admitted);
+            if session.is_gone(cx.now) {
+                cx.close(conn);
+            } else if session.knock_at.take_if(|at| cx.now >= *at).is_some() {
+                session.ask(conn, Constraints::default(), cx);
+            } else if let Some(subscribers) = subscribers {
+                match session.credentials.review(Right::Watch, cx) {
+                    Ok(()) => {
+                        session.tend(conn, subscribers, cx);
+                        tally.add(conn, session, subscribers, cx);
+                    }
+                    Err(refusal) => session.put_out(conn, refusal, subscribers, cx),
+                }
+            }
+        }
+        tally.usage.work = tally.usage.viewers;
+        tally
+    }
+}
+
+impl ViewerSession {
+    fn tend(&mut self, conn: ConnId, subscribers: &mut Subscribers, cx: &mut Context<'_>) {
+        if self.is_in {
+            let take = subscribers.homes.as_ref().map(|homes| homes.take.id);
+            let decisions = &subscribers.room.decided.decisions;
+            self.credentials.renew_viewer((&self.call, conn), take, decisions, cx);
+        }
+        self.expire_snapshot(conn, cx);
+        if self.active_feed(cx.now).is_some() {
+            if subscribers.counted.viewers >= cx.shard.most_viewers(&self.call) {
+                self.started = None;
+            } else if subscribers.cache.is_none() {
+                // What it costs is not known yet.
+                self.started = Some(cx.now);
+            }
+        }
+        // A home is asked about a seat only once the answer can be acted on.
+        if subscribers.room.decided.clock.is_some() {
+            let (seat, passes_lock) = (self.credentials.seat(), self.credentials.passes_lock());
+            subscribers.leases.count(seat, conn, self.seat_use(cx.now), passes_lock);
+        }
+        subscribers.counted.has_guide |=
+            self.credentials.role() == Role::Guide && subscribers.room.is_guide(conn);
+    }
+}
+
+impl Tally {
+    fn add(
+        &mut self,
+        conn: ConnId,
+        session: &ViewerSession,
+        subscribers: &mut Subscribers,
+        cx: &Context<'_>,
+    ) {
+        let Subscribers { cache, room, leases, counted, .. } = subscribers;
+        let (cache, usage) = (cache.as_ref(), &mut self.usage);
+        let rates =
+            cache.map(|cache| (cache.base_rate(), cx.shard.config.floor.reservation(cache)));
+        let (base, reservation) = rates.unwrap_or_default();
+        let reservation = reservation + room.reservation(cx.now, conn);
+        let of_call = usage.calls.get_mut(&session.call).expect("it has subscribers");
+        let Some(feed) = session.active_feed(cx.now) else {
+            if let Some(edge) = session.beside.filter(|_| session.is_present(cx.now)) {
+                *usage.handovers.entry(edge).or_default() += reservation;
+                if of_call.stake == Stake::Base {
+                    *of_call.handovers.entry(edge).or_default() += reservation;
+                }
+            }
+            return;
+        };
+        let (seat, demand) = (session.credentials.seat(), feed.demand().max(base));
+        let mut has_lease = leases.covers(seat, conn);
+        if !has_lease && session.is_in && cache.is_some() && self.unleased > Rate::ZERO {
+            leases.offer_lease(cx.now, seat);
+            has_lease = leases.covers(seat, conn);
+            self.unleased -= if has_lease { reservation } else { Rate::ZERO };
+        }
+        if has_lease {
+            usage.leased_bases += base;
+            usage.leases += reservation;
+        }
+        of_call.viewers.add(base, reservation, demand);
+        if let Some(cache) = cache.filter(|_| of_call.stake == Stake::Base) {
+            of_call.viewers.uncounted += uncounted(Selection::BASE, cache);
+        }
+        self.demands.push(demand);
+        usage.viewers += 1;
+        usage.bases += base;
+        usage.reservations += reservation;
+        usage.base_reservations += cache.map_or(Rate::ZERO, base_reservation);
+        usage.demand += demand;
+        counted.viewers += 1;
+        counted.watched.add_viewer(feed.watched());
+    }
+}
+
+/// Reports what has changed of a call's seats, and counts the room that is kept for absent viewers.
+fn settle_seats(
+    call: &CallName,
+    subscribers: &mut Subscribers,
+    usage: &mut Usage,
+    cx: &mut Context<'_>,
+) {
+    if subscribers.room.decided.clock.is_none() && !subscribers.conns.is_empty() {
+        return;
+    }
+    let (changes, absent) = subscribers.leases.settle(cx.now, cx.shard.config.shard);
+    if !changes.is_empty() {
+        cx.shard.post_to_router(call, ShardMessage::Seats(call.clone(), changes));
+    }
+    // A call whose base is at stake gives way to others, and one that is over needs no room.
+    let keeps_room = usage.calls.get(call).is_some_and(|it| it.stake < Stake::Base)
+        && subscribers.homes.as_ref().is_some_and(|homes| !homes.ended);
+    if let Some(cache) = subscribers.cache.as_ref().filter(|_| keeps_room && absent > 0) {
+        let kept = cx.shard.config.floor.reservation(cache) * absent.into();
+        usage.dormant += kept;
+        usage.leases += kept;
+    }
+}
