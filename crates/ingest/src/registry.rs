@@ -459,6 +459,20 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn the_width_is_the_encoders_and_is_a_problem_while_it_is_lowered() {
+        let ((registry, key), call) = (testing::registry(), "site".parse().unwrap());
+        flap(&registry, &key, 1).await;
+        registry.reserve(&call, Size { width: 1280, height: 640 }, 10.0, false).unwrap();
+        let lowered =
+            "the picture is lowered from 768 to 384 wide, because encoding cannot keep up";
+        for (width, problem) in [(384, Some(lowered)), (768, None)] {
+            registry.set_width(&call, width);
+            let status = &registry.status().calls[&call];
+            assert_eq!((status.width, status.problem.as_deref()), (width, problem));
+        }
+    }
+
+    #[tokio::test]
     async fn connections_that_wait_are_all_played_in_order() {
         let (registry, key) = testing::registry();
         assert_eq!(flap(&registry, &key, 3).await, [0, 1, 2]);

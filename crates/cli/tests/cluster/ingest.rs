@@ -3,7 +3,9 @@
 use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex};
 
+use panorelay_ingest::StreamKey;
 use panorelay_node::http::Client;
 use panorelay_node::local::{self, LocalCluster, Plan};
 use panorelay_node::tls::Trust;
@@ -138,7 +140,7 @@ fn wrong_keys_and_hostile_or_unusable_streams_harm_no_other_call() {
     let status = ingest.status();
     assert_eq!(
         (status["calls"].as_object().unwrap().len(), status["refusals"]["key"].as_u64()),
-        (1, Some(3))
+        (1, Some(4))
     );
 
     let (mut random, udp) = (fastrand::Rng::with_seed(1), UdpSocket::bind("127.0.0.1:0").unwrap());
@@ -150,11 +152,8 @@ fn wrong_keys_and_hostile_or_unusable_streams_harm_no_other_call() {
         let _ = TcpStream::connect(ingest.address("rtmp")).unwrap().write_all(&bytes);
     }
 
-    let circles =
-        "color=gray:s=768x384:r=10,geq=lum='if(lt(hypot(mod(X,H)-H/2,Y-H/2),H/2),128,16)':cb=128";
     for (call, picture, words) in [
         ("flat", "testsrc2=s=640x360:r=10", "twice as wide as it is high"),
-        ("lenses", circles, "dual fisheye"),
         ("large", "color=s=3840x1920:r=30", "needs at least"),
         ("mute", "sine", "no H.264 or HEVC"),
     ] {
@@ -179,6 +178,76 @@ fn wrong_keys_and_hostile_or_unusable_streams_harm_no_other_call() {
     );
     let stranger = Client { token: String::new(), ..ingest.client.clone() };
     assert!(stranger.get_blocking(ingest.address("http").parse().unwrap(), "/status").is_err());
+}
+
+#[test]
+fn a_key_is_found_wherever_an_app_puts_it() {
+    let cluster = Cluster::start(2);
+    let ingest = cluster.ingest("--cores 2");
+    let [in_server, slashed] = ["server", "slash"].map(|call| cluster.key(call));
+    // Two spaces make an empty name.
+    let whole = format!("-rtmp_app live/{in_server} -rtmp_playpath  {}", ingest.url("rtmp", "x"));
+    for (call, url) in [("server", whole), ("slash", ingest.url("rtmp", &format!("{slashed}/")))] {
+        let _camera = camera(PATTERN, &url);
+        ingest.saves_more(call);
+    }
+}
+
+/// A UDP address that passes datagrams to and from `server`, and all that its client sends.
+fn tap(server: &str) -> (String, Arc<Mutex<Vec<u8>>>) {
+    let (socket, server) = (UdpSocket::bind("127.0.0.1:0").unwrap(), server.parse().unwrap());
+    let (address, heard) = (socket.local_addr().unwrap(), Arc::<Mutex<Vec<u8>>>::default());
+    let (kept, mut client, mut buffer) = (heard.clone(), server, [0; 1500]);
+    std::thread::spawn(move || {
+        while let Ok((len, from)) = socket.recv_from(&mut buffer) {
+            if from != server {
+                client = from;
+                kept.lock().unwrap().extend(&buffer[..len]);
+            }
+            let _ = socket.send_to(&buffer[..len], if from == server { client } else { server });
+        }
+    });
+    (address.to_string(), heard)
+}
+
+#[test]
+fn with_a_passphrase_neither_the_key_nor_the_stream_can_be_overheard() {
+    let cluster = Cluster::start(2);
+    let ingest = cluster.ingest("--cores 4");
+    let renewing = "&pbkeylen=32&kmrefreshrate=300&kmpreannounce=140";
+    for (call, options) in [("clear", None), ("usual", Some("")), ("renewed", Some(renewing))] {
+        let (key, (address, heard)) = (cluster.key(call), tap(&ingest.address("srt")));
+        let (id, passphrase) = StreamKey::split(&key);
+        let query = options.map_or(key.clone(), |it| format!("{id}&passphrase={passphrase}{it}"));
+        let _camera = camera(PATTERN, &format!("srt://{address}?latency=5000000&streamid={query}"));
+        eventually("keys have been renewed", || heard.lock().unwrap().len() > 1_000_000);
+        ingest.saves_more(call);
+        ingest.saves_more(call);
+        assert_eq!(ingest.status()["calls"][call]["dropped"], 0, "{call}");
+        for secret in [passphrase, "FFmpeg"] {
+            let is_heard =
+                heard.lock().unwrap().windows(secret.len()).any(|it| it == secret.as_bytes());
+            assert_eq!(is_heard, options.is_none(), "{call}");
+        }
+    }
+}
+
+#[test]
+fn the_status_tells_of_a_lowered_picture_and_of_a_guess_about_lenses() {
+    let cluster = Cluster::start(2);
+    let ingest = cluster.ingest("--cores 1");
+    let _wide = camera("color=s=2560x1280:r=10", &ingest.url("rtmp", &cluster.key("wide")));
+    ingest.finds_problem("wide", "lowered from 2560 to");
+    let status = &ingest.status()["calls"]["wide"];
+    let width = format!("to {} wide, because too few", status["width"]);
+    assert!(status["problem"].to_string().contains(&width), "{status}");
+
+    let ingest = cluster.ingest("--cores 1");
+    let circles =
+        "color=gray:s=768x384:r=10,geq=lum='if(lt(hypot(mod(X,H)-H/2,Y-H/2),H/2),128,16)':cb=128";
+    let _lenses = camera(circles, &ingest.url("srt", &cluster.key("lenses")));
+    ingest.finds_problem("lenses", "looks like dual fisheye");
+    ingest.saves_more("lenses");
 }
 
 #[test]

@@ -18,7 +18,7 @@ const BT709: (Primaries, Weights) = ([[0.64, 0.33], [0.3, 0.6], [0.15, 0.06]], [
 const BT2020: (Primaries, Weights) =
     ([[0.708, 0.292], [0.17, 0.797], [0.131, 0.046]], [0.2627, 0.0593]);
 /// The steps of the tables that stand in for transfer functions.
-const STEPS: usize = 4096;
+const STEPS: usize = 8192;
 
 /// How a signal stands for light.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,8 +34,9 @@ impl Transfer {
     /// The light of a signal from 0 to 1, by ITU-R BT.1886 and BT.2100. White is 1, which in HDR is
     /// the 203 cd/m² of BT.2408.
     fn light(self, signal: f32) -> f32 {
+        let signal = if self.is_hdr() { signal.clamp(0.0, 1.0) } else { signal };
         match self {
-            Self::Gamma => signal.powf(2.4),
+            Self::Gamma => signal.abs().powf(2.4).copysign(signal),
             Self::Linear => signal,
             Self::Pq => {
                 let root = signal.powf(32.0 / 2523.0);
@@ -68,6 +69,7 @@ pub struct Recolour {
 
 /// The part of a conversion that is done in linear light.
 struct Regrade {
+    /// For signals from -0.5 to 1.5: a colour outside a narrow gamut may be inside BT.709's.
     to_light: [f32; STEPS],
     gamut: Mat3A,
     is_hdr: bool,
@@ -87,7 +89,7 @@ impl Recolour {
             std::array::from_fn(|step| of(step as f32 / (STEPS - 1) as f32))
         };
         let regrade = (transfer != Transfer::Gamma || primaries != BT709.0).then(|| Regrade {
-            to_light: table(&|signal| transfer.light(signal)),
+            to_light: table(&|share| transfer.light(2.0 * share - 0.5)),
             gamut: rgb_to_xyz(BT709.0).inverse() * rgb_to_xyz(primaries),
             is_hdr: transfer.is_hdr(),
             to_signal: table(&|root| root.powf(2.0 / 2.4)),
@@ -154,7 +156,7 @@ impl Recolour {
     fn pixel(&self, yuv: Vec3A) -> Vec3A {
         let rgb = self.to_rgb * yuv;
         let Some(regrade) = &self.regrade else { return self.from_rgb * rgb };
-        let mut light = regrade.gamut * look_up(&regrade.to_light, rgb);
+        let mut light = regrade.gamut * look_up(&regrade.to_light, rgb / 2.0 + 0.25);
         // Light above half of white is compressed smoothly, and keeps its hue.
         let peak = light.max_element();
         if regrade.is_hdr && peak > 0.5 {

@@ -81,6 +81,7 @@ pub struct LogReader {
     /// If the last picture was a keyframe: whether it had an orientation.
     after_key: Option<bool>,
     has_orientation_changed: bool,
+    has_been_wide_hlg: bool,
     /// A projection that ffmpeg has no name for, such as a mesh.
     unknown_projection: Option<String>,
 }
@@ -152,8 +153,16 @@ impl LogReader {
         let has_lost_orientation =
             !is_key && !is_turned && after_key.is_some_and(|was_turned| was_turned || has_changed);
 
-        let [matrix, primaries, transfer] =
+        let [matrix, primaries, mut transfer] =
             [" color_space:", " color_primaries:", " color_trc:"].map(|it| field(it).to_owned());
+        // HEVC's decoder goes on saying HLG after the stream has gone back to ordinary colours.
+        if transfer.starts_with("arib-std-b67") {
+            if primaries.starts_with("bt2020") {
+                self.has_been_wide_hlg = true;
+            } else if self.has_been_wide_hlg {
+                transfer = "unknown".into();
+            }
+        }
         Some(Description {
             shape,
             colours: ColourTags { matrix, primaries, transfer },
@@ -163,9 +172,9 @@ impl LogReader {
     }
 }
 
-/// The rest of the line after whichever of the `labels` this version of ffmpeg uses.
+/// The rest of the last line with whichever of the `labels` this version of ffmpeg uses.
 fn entry<'a>(text: &'a str, labels: [&str; 3]) -> Option<&'a str> {
-    labels.iter().find_map(|label| text.split_once(label))?.1.lines().next()
+    labels.iter().find_map(|label| text.rsplit_once(label))?.1.lines().next()
 }
 
 fn stereo(text: &str) -> Option<Stereo> {

@@ -21,7 +21,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{ChildStdin, Command};
 use std::sync::mpsc::{self, Receiver};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 pub use self::command::{Pushed, TIME_OFFSET_S, is_live};
@@ -56,19 +56,11 @@ pub enum Packet {
     Sound(f64, Vec<Sample>),
 }
 
-/// What the threads that read from ffmpeg have found.
-#[derive(Default)]
-struct Findings {
-    fisheye: Option<Fisheye>,
-    /// Whether the input has sound that is neither mono nor stereo.
-    has_many_channels: bool,
-}
-
 /// The child process of a [`Decoder`], which ends when this is dropped.
 pub struct Process {
     ffmpeg: Ffmpeg,
     input_name: String,
-    findings: Arc<Mutex<Findings>>,
+    fisheye: Arc<Mutex<Option<Fisheye>>>,
 }
 
 impl Process {
@@ -88,7 +80,7 @@ impl Process {
 
     /// What has been done about its latest picture, if that was taken for dual fisheye.
     pub fn fisheye(&self) -> Option<Fisheye> {
-        lock(&self.findings).fisheye
+        *self.fisheye.lock().expect("nothing panics with it")
     }
 
     /// Waits for it to end. The error holds its own words.
@@ -120,7 +112,7 @@ pub struct Decoder {
     frames: nut::Reader<UnixStream>,
     descriptions: Receiver<Description>,
     converter: Converter,
-    findings: Arc<Mutex<Findings>>,
+    fisheye: Arc<Mutex<Option<Fisheye>>>,
     /// What was read up to the first picture.
     opening: VecDeque<Packet>,
 }
@@ -133,21 +125,20 @@ impl Decoder {
         fisheye_fov_deg: Option<f32>,
         timeout: Duration,
     ) -> Result<(Process, Self), Error> {
+        let sound_line = Arc::<OnceLock<String>>::default();
         let open = |ambisonic_order| {
             let command = command::named(name, options, ambisonic_order);
-            Self::start(name, command, |_| (), fisheye_fov_deg, timeout)
+            Self::start(name, command, |_| (), sound_line.clone(), fisheye_fov_deg, timeout)
         };
         // ffmpeg takes ambisonic sound for loudspeakers if only the container says what it is, and
         // fails if the codec does. Either way the input is opened again, with a mix of our own.
         let opened = open(None);
         let can_be_read_twice = name.starts_with("http") || Path::new(name).is_file();
-        let order = match &opened {
-            Ok((process, _)) if can_be_read_twice && lock(&process.findings).has_many_channels => {
-                Prober::ambisonic_order_of(name)
-            }
-            Err(Error::Unreadable(words)) => probe::order_in(words),
-            _ => None,
-        };
+        let is_plain = |line: &&String| line.contains(", mono") || line.contains(", stereo");
+        let order = sound_line.get().filter(|line| !is_plain(line)).and_then(|line| {
+            let of_container = || can_be_read_twice.then(|| Prober::ambisonic_order_of(name))?;
+            probe::order_in(line).or_else(of_container)
+        });
         if order.is_none() {
             return opened;
         }
@@ -174,25 +165,25 @@ impl Decoder {
             ffmpeg.limit_memory(MEMORY_BYTES + probe.size.area() * bytes_a_pixel);
             feed(ffmpeg.take_stdin().expect("it is piped"));
         };
-        Self::start("pipe:0", command, confine_and_feed, fisheye_fov_deg, timeout)
+        Self::start("pipe:0", command, confine_and_feed, Arc::default(), fisheye_fov_deg, timeout)
     }
 
+    /// `sound_line` is set to what ffmpeg logs of the input's first track of sound.
     fn start(
         name: &str,
         mut command: Command,
         on_spawn: impl FnOnce(&mut Ffmpeg),
+        sound_line: Arc<OnceLock<String>>,
         fisheye_fov_deg: Option<f32>,
         timeout: Duration,
     ) -> Result<(Process, Self), Error> {
         // A socket has a larger buffer than a pipe, and can time out.
         let (socket, theirs) = UnixStream::pair()?;
         socket.set_read_timeout(Some(timeout))?;
-        let (findings, (describe, descriptions)) = (Arc::default(), mpsc::channel());
-        let (mut log, found) = (LogReader::default(), Arc::clone(&findings));
+        let (mut log, (describe, descriptions)) = (LogReader::default(), mpsc::channel());
         let read_log = move |line: &str| {
-            if line.contains(": Audio: ") && !line.contains(", mono") && !line.contains(", stereo")
-            {
-                lock(&found).has_many_channels = true;
+            if line.contains(" Stream #") && line.contains(": Audio: ") {
+                sound_line.get_or_init(|| line.into());
             }
             // The decoder may have been dropped.
             let _ = log.read(line).map(|description| describe.send(description));
@@ -201,7 +192,7 @@ impl Decoder {
         // The command holds the other end, which must close when ffmpeg ends.
         drop(command);
         on_spawn(&mut ffmpeg);
-        let mut process = Process { ffmpeg, input_name: name.into(), findings: findings.clone() };
+        let mut process = Process { ffmpeg, input_name: name.into(), fisheye: Arc::default() };
 
         let stalled = |error| stall_or(error, timeout);
         let frames = nut::Reader::new(socket.try_clone()?).map_err(stalled)?;
@@ -209,8 +200,9 @@ impl Decoder {
         let streams =
             Streams { size: [0, 0].into(), fps: frames.fps, has_sound: frames.has_sound() };
         let (converter, opening) = (Converter::new(fisheye_fov_deg), VecDeque::new());
+        let fisheye = process.fisheye.clone();
         let mut decoder =
-            Self { streams, socket, frames, descriptions, converter, findings, opening };
+            Self { streams, socket, frames, descriptions, converter, fisheye, opening };
         while decoder.streams.size.area() == 0 {
             let packet =
                 decoder.read(|| None).map_err(stalled)?.ok_or_else(|| process.refusal())?;
@@ -247,13 +239,9 @@ impl Decoder {
         let said = self.descriptions.recv_timeout(Duration::from_secs(30));
         let said = said.map_err(|_| Error::Ffmpeg("it has not described a picture".into()))?;
         let picture = self.converter.convert(&said, len, |to| bytes.read_exact(to), spare())?;
-        lock(&self.findings).fisheye = self.converter.fisheye();
+        *self.fisheye.lock().expect("nothing panics with it") = self.converter.fisheye();
         Ok(Some(Packet::Picture(time_s, picture)))
     }
-}
-
-fn lock(findings: &Mutex<Findings>) -> MutexGuard<'_, Findings> {
-    findings.lock().expect("nothing panics with it")
 }
 
 /// Why ffmpeg's first output could not be read. Only a timeout means that the input has stalled.
@@ -275,7 +263,7 @@ mod tests {
     fn failure(script: &str, timeout: Duration) -> Option<Error> {
         let mut command = Command::new("sh");
         command.args(["-c", script]).stderr(std::process::Stdio::piped());
-        Decoder::start("input", command, |_| (), None, timeout).err()
+        Decoder::start("input", command, |_| (), Arc::default(), None, timeout).err()
     }
 
     #[test]

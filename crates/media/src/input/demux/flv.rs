@@ -7,7 +7,7 @@ use bytes::Buf;
 
 use super::flv_tag::{self, Format, Packet};
 use super::piece::{Codec, Demuxer, Kind, Piece, SECOND};
-use super::{duration, matroska, starts};
+use super::{duration, matroska, orientation, starts};
 
 const FILE_HEADER_BYTES: usize = 13;
 const TAG_HEADER_BYTES: usize = 11;
@@ -21,6 +21,8 @@ struct Track {
     codec: Arc<Codec>,
     /// Parameter sets that a running decoder has yet to be given.
     new_parameters: Vec<u8>,
+    /// The unit that says how pictures are turned.
+    orientation: Option<Vec<u8>>,
 }
 
 impl Track {
@@ -28,8 +30,14 @@ impl Track {
     fn new(kind: Kind, packet: &Packet, old: Option<Self>) -> Self {
         let (number, format) = (packet.track, packet.format.clone());
         let config = if packet.is_setup { packet.data.to_vec() } else { Vec::new() };
-        let mut track =
-            Self { number, format, config, codec: Arc::default(), new_parameters: vec![] };
+        let mut track = Self {
+            number,
+            format,
+            config,
+            codec: Arc::default(),
+            new_parameters: vec![],
+            orientation: None,
+        };
         // A decoder of pictures takes new parameter sets as it goes.
         let goes_on = old.as_ref().is_some_and(|old| {
             let is_framed_alike =
@@ -88,17 +96,34 @@ impl Track {
 
     /// The units in the configuration record, each after its length as in a picture.
     fn parameter_sets(&self) -> Option<Vec<u8>> {
-        let (length_bytes, is_hevc) = (self.length_bytes()?, self.format == Format::Hevc);
+        let is_hevc = self.format == Format::Hevc;
         let (mut rest, mut units) = (self.config.get(if is_hevc { 22 } else { 5 }..)?, Vec::new());
         for _ in 0..if is_hevc { rest.try_get_u8().ok()? } else { 2 } {
             let head = rest.try_get_uint(if is_hevc { 3 } else { 1 }).ok()?;
             for _ in 0..head & if is_hevc { 0xffff } else { 0x1f } {
-                let len = u64::from(rest.try_get_u16().ok()?);
-                units.extend(&len.to_be_bytes()[8 - length_bytes..]);
-                units.extend(rest.split_off(..len as usize)?);
+                let len = rest.try_get_u16().ok()?;
+                units.extend(self.framed(rest.split_off(..len.into())?));
             }
         }
         Some(units)
+    }
+
+    /// A unit after its length.
+    fn framed(&self, unit: &[u8]) -> Vec<u8> {
+        [&(unit.len() as u32).to_be_bytes()[4 - self.length_bytes().unwrap_or(4)..], unit].concat()
+    }
+
+    /// The units that the decoder is to be given before a packet.
+    fn preface(&mut self, packet: &Packet) -> Vec<u8> {
+        let mut preface = std::mem::take(&mut self.new_parameters);
+        if self.format == Format::H264 {
+            let stated = self.units(packet.data).find_map(orientation::stated_in);
+            if stated.is_some() || packet.is_key {
+                self.orientation = stated.flatten();
+            }
+            preface.extend(self.orientation.iter().flat_map(|unit| self.framed(unit)));
+        }
+        preface
     }
 
     /// The units of a packet of H.264 or HEVC.
@@ -151,7 +176,7 @@ impl Flv {
         let stamp_ms = u32::from_be_bytes([tag[7], tag[4], tag[5], tag[6]]);
         let [time, shown_after] =
             [stamp_ms.into(), packet.composition_ms].map(|it| it * SECOND / 1000);
-        let data = [&std::mem::take(&mut track.new_parameters), packet.data];
+        let data = [&track.preface(&packet), packet.data];
         Some(Piece {
             kind,
             codec: track.codec.clone(),

@@ -24,6 +24,8 @@ impl Track<'_> {
         parts.push(element(0x86, self.codec_id.as_bytes()));
         parts.push(element(0x63a2, self.codec_private));
         parts.extend(self.name.map(|name| element(0x536e, name.as_bytes())));
+        // Without a `Video` element, ffmpeg takes the container to say that there is one eye.
+        parts.extend((kind == Kind::Picture).then(|| element(0xe0, &element(0x9a, &[0]))));
         if let Some((rate, channels)) = self.sampling {
             let rate = element(0xb5, &f64::from(rate).to_be_bytes());
             let audio = [rate, element(0x9f, &[channels]), element(0x6264, &[16])];

@@ -6,6 +6,8 @@ mod flv;
 mod flv_tag;
 mod matroska;
 mod mpegts;
+mod orientation;
+mod pes;
 mod piece;
 mod starts;
 

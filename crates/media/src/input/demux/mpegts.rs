@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use super::duration;
 use super::piece::{Codec, Demuxer, Kind, Piece};
-use super::starts::Scanner;
+use super::starts::{self, Scanner};
+use super::{duration, orientation, pes};
 
 const PACKET_BYTES: usize = 188;
 const SYNC_BYTE: u8 = 0x47;
-const STAMP_MASK: i64 = (1 << 33) - 1;
 /// The PIDs of the stream that ffmpeg is given.
 const PICTURE_PID: u16 = 0x100;
 const SOUND_PID: u16 = 0x101;
@@ -20,6 +19,8 @@ const PRIVATE: u8 = 0x06;
 /// The most of a track's descriptors that is kept, so that the program map fits one packet.
 const MAX_DESCRIPTOR_BYTES: usize = 72;
 const MAX_SECTION_BYTES: usize = 1024;
+/// The most of a PES packet that is held until it is whole: more than a keyframe of 8K.
+const MAX_HELD_BYTES: usize = 8 << 20;
 
 struct Track {
     pid: u16,
@@ -37,8 +38,21 @@ pub struct MpegTs {
     sections: [Vec<u8>; 2],
     picture: Option<Track>,
     sound: Option<Track>,
-    /// A packet of sound that is not yet whole, and the PES packet in it.
-    open_sound: Option<(Piece, Vec<u8>)>,
+    /// For each kind, the newest piece and the PES packet in it. Sound and keyframes are held until they
+    /// are whole, for which ffmpeg would wait too.
+    held: [Option<(Piece, Vec<u8>)>; 2],
+    /// The unit that says how pictures are turned.
+    orientation: Option<Vec<u8>>,
+    /// How many transport packets have been added for that, by which the continuity counter is ahead.
+    added: u8,
+}
+
+/// A transport packet whose adaptation field makes up for a short payload.
+fn stuffed([high, low]: [u8; 2], counter: u8, payload: &[u8]) -> Option<Vec<u8>> {
+    let start = PACKET_BYTES.checked_sub(payload.len()).filter(|&start| start >= 6)?;
+    let mut packet = vec![SYNC_BYTE, high, low, 0x30 | counter & 15, start as u8 - 5, 0];
+    packet.resize(start, 0xff);
+    Some([&packet, payload].concat())
 }
 
 impl MpegTs {
@@ -57,18 +71,21 @@ impl MpegTs {
         let payload = &packet[payload_at..];
         let mut times = None;
         if is_start {
-            let stamps = timestamps(payload);
+            let stamps = pes::timestamps(payload);
             (track.is_in_packet, times) = (stamps.is_some(), stamps.flatten());
         }
         let codec = track.is_in_packet.then(|| track.codec.clone())?;
         let begins_picture = match (codec.id, is_start) {
-            (H264 | HEVC, true) => self.scanner.begin(codec.id == HEVC, pes_payload(payload)),
+            (H264 | HEVC, true) => self.scanner.begin(codec.id == HEVC, pes::payload(payload)),
             (H264 | HEVC, false) => {
                 self.scanner.scan(codec.id == HEVC, payload);
                 false
             }
             _ => false,
         };
+        if is_start {
+            pieces.extend(self.release(kind));
+        }
         let piece = || Piece {
             kind,
             time: times.map(|it| it.0),
@@ -80,22 +97,57 @@ impl MpegTs {
             codec,
             bytes: Vec::new(),
         };
-        if kind == Kind::Sound {
-            if is_start {
-                pieces.extend(self.finish());
-            }
-            let (piece, pes) = self.open_sound.get_or_insert_with(|| (piece(), Vec::new()));
-            piece.bytes.extend(packet);
-            pes.extend(payload);
-            if piece.time.is_none() || is_whole(pes) {
-                pieces.extend(self.finish());
-            }
-        } else {
-            if is_start || pieces.last().is_none_or(|last| last.kind != kind) {
-                pieces.push(piece());
-            }
-            pieces.last_mut()?.bytes.extend(packet);
+        let (piece, pes) = self.held[kind as usize].get_or_insert_with(|| (piece(), Vec::new()));
+        piece.bytes.extend(packet);
+        pes.extend(payload);
+        if pes::is_whole(pes) || pes.len() > MAX_HELD_BYTES {
+            pieces.extend(self.release_unless_key());
+            pieces.extend(self.release(kind));
         }
+        Some(())
+    }
+
+    /// What has come of a picture that is not held until it is whole.
+    fn release_unless_key(&mut self) -> Option<Piece> {
+        let (piece, _) = self.held[Kind::Picture as usize].as_ref()?;
+        if piece.is_key { None } else { self.release(Kind::Picture) }
+    }
+
+    fn release(&mut self, kind: Kind) -> Option<Piece> {
+        let (mut piece, pes) = self.held[kind as usize].take()?;
+        let data = if piece.time.is_some() { pes::payload(&pes) } else { &[] };
+        match piece.codec.id {
+            0x03 | 0x04 => piece.length = duration::mpeg(data),
+            0x0f => piece.length = duration::adts(data),
+            PRIVATE => piece.length = duration::opus_in_mpegts(data),
+            H264 => {
+                if piece.is_key {
+                    self.orientation =
+                        starts::units(data).find_map(orientation::stated_in).flatten();
+                }
+                self.repeat_orientation(&mut piece);
+            }
+            _ => {}
+        }
+        Some(piece)
+    }
+
+    /// Splits a picture's first transport packet in two, with the orientation after the PES header.
+    fn repeat_orientation(&mut self, piece: &mut Piece) -> Option<()> {
+        for packet in piece.bytes.chunks_mut(PACKET_BYTES) {
+            packet[3] = packet[3] & 0xf0 | packet[3].wrapping_add(self.added) & 15;
+        }
+        let unit = self.orientation.as_ref().filter(|_| piece.begins_picture)?;
+        let packet: [u8; PACKET_BYTES] = *piece.bytes.first_chunk()?;
+        let pes = &packet[payload_at(&packet)?..];
+        let data = pes::payload(pes);
+        let mut start = [&pes[..pes.len() - data.len()], &[0, 0, 0, 1], unit].concat();
+        // A picture's PES packet need not state its length.
+        start[4..6].fill(0);
+        let first = stuffed([packet[1], packet[2]], packet[3], &start)?;
+        let second = stuffed(PICTURE_PID.to_be_bytes(), packet[3].wrapping_add(1), data)?;
+        piece.bytes.splice(..PACKET_BYTES, [first, second].concat());
+        self.added = self.added.wrapping_add(1);
         Some(())
     }
 
@@ -155,6 +207,7 @@ impl Demuxer for MpegTs {
                 *bytes = &bytes[1..];
             }
         }
+        pieces.extend(self.release_unless_key());
     }
 
     fn announces_sound(&self) -> bool {
@@ -162,14 +215,7 @@ impl Demuxer for MpegTs {
     }
 
     fn finish(&mut self) -> Option<Piece> {
-        let (mut piece, pes) = self.open_sound.take()?;
-        let measure = match piece.codec.id {
-            0x03 | 0x04 => duration::mpeg,
-            0x0f => duration::adts,
-            _ => duration::opus_in_mpegts,
-        };
-        piece.length = piece.time.and_then(|_| measure(pes_payload(&pes)));
-        Some(piece)
+        self.release(Kind::Picture).or_else(|| self.release(Kind::Sound))
     }
 }
 
@@ -219,53 +265,18 @@ fn payload_at(packet: &[u8; PACKET_BYTES]) -> Option<usize> {
     (packet[3] & 0x10 != 0 && at < PACKET_BYTES).then_some(at)
 }
 
-/// The decoding time of a PES packet, and how much later it is shown. None if its header is broken, and
-/// some none if it has no timestamp.
-fn timestamps(pes: &[u8]) -> Option<Option<(i64, i64)>> {
-    let [0, 0, 1, _, _, _, _, flags, _, rest @ ..] = pes else { return None };
-    let stamps = rest.as_chunks::<5>().0.get(..stamp_count(*flags))?;
-    let read = |bytes: &[u8; 5]| {
-        let [a, b, c, d, e] = bytes.map(i64::from);
-        (a >> 1 & 7) << 30 | b << 22 | c >> 1 << 15 | d << 7 | e >> 1
-    };
-    Some(stamps.last().map(read).map(|time| (time, (read(&stamps[0]) - time) << 31 >> 31)))
-}
-
-fn stamp_count(pes_flags: u8) -> usize {
-    usize::from(pes_flags >> 6).saturating_sub(1)
-}
-
 /// Sets the timestamps of the PES packet that starts in the first of these transport packets.
 pub fn restamp(packets: &mut [u8], decoding: i64, shown: i64) {
-    let Some(at) = packets.first_chunk().and_then(payload_at) else { return };
-    let [_, _, _, _, _, _, _, flags, _, rest @ ..] = &mut packets[at..] else { return };
-    let stamps = rest.as_chunks_mut::<5>().0.iter_mut().take(stamp_count(*flags));
-    for (stamp, time) in stamps.zip([shown, decoding]) {
-        let new = time & STAMP_MASK;
-        let first = i64::from(stamp[0] & 0xf0) | new >> 29 | 1;
-        *stamp = [first, new >> 22, new >> 14 | 1, new >> 7, new << 1 | 1].map(|it| it as u8);
+    if let Some(at) = packets.first_chunk().and_then(payload_at) {
+        pes::restamp(&mut packets[at..], decoding, shown);
     }
-}
-
-/// Whether a PES packet has the length that it states, or else the most that it could state.
-fn is_whole(pes: &[u8]) -> bool {
-    let [_, _, _, _, high, low, rest @ ..] = pes else { return false };
-    let stated = u16::from_be_bytes([*high, *low]);
-    rest.len() >= usize::from(if stated == 0 { u16::MAX } else { stated })
-}
-
-/// What follows the header, in the first bytes of a PES packet.
-fn pes_payload(pes: &[u8]) -> &[u8] {
-    pes.get(8).and_then(|&len| pes.get(9 + usize::from(len)..)).unwrap_or_default()
 }
 
 /// Whether a sequence parameter set is among the first bytes of a PES packet.
 fn starts_keyframe(pes: &[u8], codec: &Codec) -> bool {
-    pes.windows(4).skip(9).any(|bytes| match (codec.id, bytes) {
-        (H264, [0, 0, 1, unit]) => unit & 0x9f == 7,
-        (HEVC, [0, 0, 1, unit]) => matches!(unit >> 1, 32 | 33),
-        _ => false,
-    })
+    matches!(codec.id, H264 | HEVC)
+        && starts::units(pes::payload(pes))
+            .any(|it| starts::is_sequence_header(codec.id == HEVC, it))
 }
 
 /// A packet with a whole table, of program or stream number 1.
@@ -293,7 +304,7 @@ fn crc(bytes: &[u8]) -> u32 {
 pub fn has_whole_frames(start: &[u8]) -> bool {
     let packets = start.as_chunks::<PACKET_BYTES>().0;
     packets.iter().all(|packet| packet[0] == SYNC_BYTE)
-        && packets.iter().filter_map(pes_start).all(starts_frame)
+        && packets.iter().filter_map(pes_start).all(pes::starts_frame)
 }
 
 /// The first bytes of the PES packet that starts in a transport packet, if one does.
@@ -301,19 +312,6 @@ fn pes_start(packet: &[u8; PACKET_BYTES]) -> Option<&[u8]> {
     let is_start = packet[1] & 0x40 != 0;
     let payload = &packet[payload_at(packet)?..];
     (is_start && payload.starts_with(&[0, 0, 1])).then_some(payload)
-}
-
-fn starts_frame(pes: &[u8]) -> bool {
-    let [_, _, _, stream_id, length_high, length_low, _, _, header_bytes, rest @ ..] = pes else {
-        return false;
-    };
-    match (stream_id, rest.get(usize::from(*header_bytes)..)) {
-        // A muxer that states lengths must split pictures of over 64 kB, and may do so only later.
-        (0xe0..=0xef, Some([0, 0, 0, 1, ..])) => [*length_high, *length_low] == [0, 0],
-        // The sync word of ADTS (ISO/IEC 13818-7).
-        (0xc0..=0xdf, Some([0xff, second, ..])) => second & 0xf6 == 0xf0,
-        _ => false,
-    }
 }
 
 #[cfg(test)]

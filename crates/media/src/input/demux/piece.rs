@@ -62,7 +62,7 @@ pub trait Demuxer: Send {
     /// Takes what is whole from the start of `bytes`, and adds what is of use in it to `pieces`.
     fn split(&mut self, bytes: &mut &[u8], pieces: &mut Vec<Piece>);
 
-    /// At the stream's end: what has come of a packet that is not whole.
+    /// At the stream's end: what has come of a packet that is not whole. Ask until there is none.
     fn finish(&mut self) -> Option<Piece> {
         None
     }

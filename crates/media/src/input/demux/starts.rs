@@ -36,6 +36,23 @@ pub fn is_first_slice(is_hevc: bool, unit: &[u8]) -> bool {
     role(is_hevc, unit) == Role::FirstSlice
 }
 
+/// The units in some bytes that have start codes. Each may end in the first zero of the next's.
+pub fn units(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let find = |bytes: &[u8]| bytes.windows(3).position(|it| it == [0, 0, 1]);
+    let mut rest = &bytes[find(bytes).unwrap_or(bytes.len())..];
+    std::iter::from_fn(move || {
+        rest.split_off(..3)?;
+        rest.split_off(..find(rest).unwrap_or(rest.len()))
+    })
+}
+
+/// Whether a unit is a parameter set of the video or the sequence, which only keyframes have.
+pub fn is_sequence_header(is_hevc: bool, unit: &[u8]) -> bool {
+    unit.first().is_some_and(|header| {
+        if is_hevc { matches!(header >> 1, 32 | 33) } else { header & 0x9f == 7 }
+    })
+}
+
 /// Follows units that have start codes, in packets of which only the first bytes are known when they begin.
 #[derive(Default)]
 pub struct Scanner {

@@ -1,0 +1,78 @@
+//! Range, matrix, primaries, transfer function and depth. ffmpeg's `zscale` is the reference.
+
+use crate::chart::{BT709, H264, HEVC, changing, clip};
+use crate::ways::{is_refused, shows_chart};
+
+/// The filter and the encoding for primaries, a transfer function, a matrix, a range and a sampling.
+fn graded(codec: &str, tags: &str) -> (String, String) {
+    let [p, t, m, r, sampling] = Vec::from_iter(tags.split(' ')).try_into().unwrap();
+    let from = "pin=bt709:tin=bt709:min=gbr:rin=pc";
+    let filter = format!("zscale={from}:p={p}:t={t}:m={m}:r={r}:npl=203,format={sampling}");
+    (
+        filter,
+        format!("{codec} -color_primaries {p} -color_trc {t} -colorspace {m} -color_range {r}"),
+    )
+}
+
+const ORDINARY: &str = "bt709 bt709 bt709 tv yuv420p";
+const PQ: &str = "bt2020 smpte2084 bt2020nc tv yuv420p10";
+const HLG: &str = "bt2020 arib-std-b67 bt2020nc tv yuv420p10";
+const FULL_601: &str = "smpte170m smpte170m smpte170m pc yuv420p";
+
+#[test]
+fn every_grade_becomes_bt709() {
+    for (tags, codec, extension) in [
+        (PQ, HEVC, "ts"),
+        (HLG, H264, "flv"),
+        (FULL_601, H264, "flv"),
+        ("bt2020 smpte2084 bt2020nc pc yuv420p12", HEVC, "ts"),
+        ("bt2020 bt709 bt2020nc tv yuv422p10", H264, "ts"),
+        ("smpte432 bt709 bt709 tv yuv444p", H264, "flv"),
+        ("bt709 bt709 bt709 pc yuv420p10", HEVC, "ts"),
+    ] {
+        let (filter, encoding) = graded(codec, tags);
+        shows_chart(tags, &clip(&filter, &encoding, extension), 10);
+    }
+}
+
+#[test]
+fn a_grade_that_changes_is_followed_from_its_first_picture() {
+    for (tags, codec, extension) in [
+        ([ORDINARY, HLG], HEVC, "ts"),
+        ([PQ, ORDINARY], H264, "ts"),
+        ([ORDINARY, FULL_601], H264, "flv"),
+        ([FULL_601, ORDINARY], H264, "ts"),
+    ] {
+        let parts = tags.map(|tags| graded(codec, tags));
+        let stream = changing(parts.each_ref().map(|(a, b)| (&**a, &**b)), extension);
+        shows_chart(&tags.join(" to "), &stream, 20);
+    }
+}
+
+fn hlg_and_then_no_tags(codec: &str) -> Vec<u8> {
+    let (filter, encoding) = graded(codec, HLG);
+    changing([(&filter, &encoding), (BT709, codec)], "ts")
+}
+
+#[test]
+fn tags_end_with_the_encoder_that_gave_them() {
+    shows_chart("HEVC", &hlg_and_then_no_tags(HEVC), 20);
+}
+
+#[test]
+#[should_panic = "H.264, File"]
+fn known_issue_a_file_of_h264_that_stops_stating_its_colours_keeps_the_last() {
+    shows_chart("H.264", &hlg_and_then_no_tags(H264), 20);
+}
+
+#[test]
+fn colours_that_cannot_be_converted_are_refused_by_name() {
+    is_refused(
+        &clip(BT709, &format!("{H264} -x264-params colormatrix=YCgCo"), "flv"),
+        "matrix ycgco",
+    );
+    is_refused(
+        &clip(BT709, &format!("{H264} -x264-params transfer=log100"), "ts"),
+        "function log100",
+    );
+}

@@ -1,0 +1,134 @@
+//! Plays the same bytes as a file, from a URL, and as a camera pushes them.
+
+use std::io::{BufRead, BufReader, Cursor, Write};
+use std::net::TcpListener;
+use std::time::Duration;
+
+use panorelay_media::sound::Sample;
+use panorelay_media::{
+    Advance, Container, Error, Fisheye, Format, Input, Picture, Push, Size, Source,
+};
+use panorelay_proto::sphere::{Layout, Projection, Tile};
+
+use crate::chart;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Way {
+    File,
+    Url,
+    Push,
+}
+
+/// All that an input gave.
+#[derive(Default)]
+pub struct Played {
+    pub pictures: Vec<Picture>,
+    pub widths: Vec<usize>,
+    pub guesses: Vec<Option<Fisheye>>,
+    pub sound: Vec<Sample>,
+}
+
+impl Way {
+    /// Those by which a clip in its container can come.
+    pub fn all_for(clip: &[u8]) -> impl Iterator<Item = Self> {
+        [Self::File, Self::Url].into_iter().chain(container(clip).map(|_| Self::Push))
+    }
+
+    pub fn play(self, clip: &[u8]) -> Result<Played, Error> {
+        self.play_with_lenses(clip, None)
+    }
+
+    pub fn play_with_lenses(self, clip: &[u8], fov_deg: Option<f32>) -> Result<Played, Error> {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&file, clip)?;
+        let open = |name: &str| {
+            Input::open_with_lenses(name, &[], Some(10.0), fov_deg, Duration::from_secs(120))
+        };
+        let mut input = match self {
+            Self::File => open(file.path().to_str().unwrap())?,
+            Self::Url => open(&serve(clip.into()))?,
+            Self::Push => {
+                let mut push = Push::probe(container(clip).unwrap(), Cursor::new(clip.to_vec()))?;
+                push.set_lenses(fov_deg);
+                push.skip_nothing();
+                push.decode(10.0)?
+            }
+        };
+        let layout = Layout::grid(Projection::Erp, 1, 1);
+        let format = Format { layout, width: 256, fps: 10.0, top_rate: None };
+        input.prepare(&format);
+        let mut played = Played::default();
+        loop {
+            match input.advance()? {
+                Advance::Frame => played.add(&input),
+                Advance::Stalled => {}
+                Advance::Ended => {
+                    let Some(sequel) = input.sequel() else { return Ok(played) };
+                    input = Push::resume(sequel)?.decode(10.0)?;
+                    input.prepare(&format);
+                }
+            }
+        }
+    }
+}
+
+impl Played {
+    fn add(&mut self, input: &Input) {
+        let mut picture = Picture::new(Size { width: 256, height: 128 });
+        input.paint(Tile(0), &mut picture);
+        self.pictures.push(picture);
+        self.widths.push(input.present_size().width);
+        self.guesses.push(input.fisheye());
+        self.sound.extend(input.sound());
+    }
+}
+
+/// Checks that by every way there are so many frames at least, and that each is the chart.
+#[track_caller]
+pub fn shows_chart(case: &str, clip: &[u8], frames: usize) {
+    for way in Way::all_for(clip) {
+        let played = way.play(clip).unwrap_or_else(|error| panic!("{case}, {way:?}: {error}"));
+        let errors = Vec::from_iter(played.pictures.iter().map(chart::error));
+        let is_right = errors.len() >= frames && errors.iter().all(|&error| error < 10.0);
+        assert!(is_right, "{case}, {way:?}: {errors:.0?}");
+    }
+}
+
+#[track_caller]
+pub fn is_refused(clip: &[u8], words: &str) {
+    for way in Way::all_for(clip) {
+        let why = way.play(clip).err().map(|error| error.to_string());
+        assert!(why.as_ref().is_some_and(|why| why.contains(words)), "{words}, {way:?}: {why:?}");
+    }
+}
+
+fn container(clip: &[u8]) -> Option<Container> {
+    match clip[0] {
+        b'F' => Some(Container::Flv),
+        b'G' => Some(Container::MpegTs),
+        _ => None,
+    }
+}
+
+/// The URL of a web server that has the clip.
+fn serve(clip: Vec<u8>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}/clip", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            let request = BufReader::new(&socket).lines().map_while(Result::ok);
+            let ranges = request.take_while(|line| !line.is_empty()).filter_map(|line| {
+                line.strip_prefix("Range: bytes=")?.split('-').next()?.parse().ok()
+            });
+            let (from, len): (usize, _) = (ranges.last().unwrap_or(0), clip.len());
+            let head = format!(
+                "HTTP/1.1 206 Partial Content\r\nConnection: close\r\n\
+                 Content-Range: bytes {from}-{}/{len}\r\n\r\n",
+                len - 1
+            );
+            let answer = [head.as_bytes(), &clip[from..]].concat();
+            std::thread::spawn(move || socket.write_all(&answer));
+        }
+    });
+    url
+}
