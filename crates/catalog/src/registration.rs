@@ -61,6 +61,9 @@ impl Registration {
         let report = Report { epoch: epoch.number, is_done, is_blank, is_partial: false, awaits };
         self.wanted.report = stored.map_or(report, |stored| stored.report.clone());
         self.joined_at = now;
+        if !inventory.hides_takes() {
+            self.redo_partial_report();
+        }
     }
 
     /// Whether the disk's takes have yet to be reported to this epoch.
@@ -73,6 +76,11 @@ impl Registration {
             self.wanted.report.is_done = true;
             self.wanted.report.is_partial = inventory.hides_takes();
         }
+    }
+
+    /// Has the relay report anew, if its disk could not read everything for its last report.
+    pub fn redo_partial_report(&mut self) {
+        self.wanted.report.is_done &= !self.wanted.report.is_partial;
     }
 
     pub fn state(&self) -> DiskState {

@@ -31,6 +31,8 @@ pub struct Scan {
     /// What remains of the last page of the index.
     indexed: Vec<Key>,
     due: Option<Time>,
+    /// Whether the disk could not read all that it has, at some time since the scan began.
+    pub is_partial: bool,
 }
 
 impl Scan {

@@ -34,6 +34,8 @@ pub struct Update<'a> {
     pub config: &'a Config,
     /// What its disk has.
     pub stored: Option<Stored>,
+    /// Whether its disk may have more, which it cannot read at present.
+    pub may_have_more: bool,
     /// Whether that is its report to a rebuild.
     pub is_recovery: bool,
     /// The take's entry in its progress key.
@@ -116,10 +118,15 @@ impl Update<'_> {
     /// Lists this relay for exactly what its disk has. That never shrinks what is owed, so a disk that
     /// has been rolled back need not be recognised as such.
     fn report(&self, record: &mut Record) {
-        let relay = self.config.relay;
-        record.progress.copies.remove(relay);
-        let (Some(stored), Some(disk)) = (&self.stored, self.config.disk) else { return };
-        record.progress.copies.add(Holder { relay, disk: disk.0 }, &stored.frames);
+        let own = Holder { relay: self.config.relay, disk: self.config.disk.unwrap_or_default().0 };
+        let listed = record.progress.copies.on(|holder| holder == own).without(record.archived());
+        record.progress.copies.remove(own.relay);
+        let has_erased = self.stored.as_ref().is_some_and(|stored| stored.manifest.deleted);
+        if self.may_have_more && !has_erased {
+            record.progress.copies.add(own, &listed);
+        }
+        let Some(stored) = &self.stored else { return };
+        record.progress.copies.add(own, &stored.frames);
         if self.is_recovery {
             record.recover(&stored.manifest, &stored.frames);
         }

@@ -195,6 +195,7 @@ impl Writer {
             key: &key,
             config: turn.config,
             stored: turn.inventory.stored(&key),
+            may_have_more: turn.inventory.hides_takes(),
             is_recovery: turn.is_recovery,
             progress: self.progress.get(&key),
             commit: demands.commit.as_ref(),

@@ -129,14 +129,24 @@ impl Catalog {
         ops
     }
 
+    fn may_begin_handover(&self) -> bool {
+        self.handover.is_none()
+            && self.registration.state() != DiskState::Open
+            && self.registration.is_stored(&self.view)
+            && self.view.is_ready()
+    }
+
     /// Moves the scan on, and with it the relay's report to a rebuild and its drain.
     fn advance_scan(&mut self, now: Time, inventory: &dyn Inventory) -> Option<Op> {
         let is_closed = self.registration.state() != DiskState::Open;
-        let may_drain =
-            is_closed && self.view.is_ready() && self.registration.is_stored(&self.view);
-        if may_drain && self.handover.is_none() {
+        if self.may_begin_handover() {
             (self.handover, self.scan) = (Some(Handover::default()), Scan::default());
         }
+        if self.scan.is_partial && !inventory.hides_takes() {
+            self.scan = Scan::default();
+            self.registration.redo_partial_report();
+        }
+        self.scan.is_partial |= inventory.hides_takes();
         let pace = match self.registration.owes_report() || is_closed {
             true => TimeDelta::ZERO,
             false => spacing(self.relay_count(), params().scans_per_second),
@@ -210,6 +220,7 @@ impl Catalog {
         if !self.schedule.has_joined
             || self.writer.is_urgent(self.view.is_ready())
             || self.scan.is_due(now)
+            || self.may_begin_handover()
             || self.lease.is_free() && self.view.is_ready()
             || self.registration.next_write(now, 0, &self.view).is_some()
         {

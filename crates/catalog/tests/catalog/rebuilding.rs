@@ -144,3 +144,23 @@ fn a_relay_that_no_other_knew_of_adds_its_takes_to_a_catalog_that_is_ready() {
     cluster.run(0.5);
     assert_eq!(cluster.find(0, &take).manifest.saved, (0..30).into());
 }
+
+#[test]
+fn disks_that_cannot_be_read_stay_listed_and_report_to_a_rebuild_once_they_can() {
+    let mut cluster = Cluster::new("aa");
+    let take = cluster.record("hall", [0, 1]);
+    for relay in 0..2 {
+        cluster.relays[relay].disk.toggle_reads();
+        cluster.restart(relay);
+    }
+    cluster.run(3.0);
+    assert_eq!(cluster.holders(0, &take), [0, 1]);
+    cluster.store = MemoryStore::default();
+    cluster.run(3.0);
+    assert!(cluster.page(0, Scope::All, None).unwrap().warning.is_some());
+
+    cluster.relays.iter_mut().for_each(|relay| relay.disk.toggle_reads());
+    cluster.run(3.0);
+    assert_eq!(cluster.find(0, &take).manifest.saved, (0..30).into());
+    assert_eq!(cluster.status().warning, None);
+}

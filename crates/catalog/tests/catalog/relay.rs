@@ -13,6 +13,8 @@ use panorelay_store::Reply;
 pub struct Disk {
     pub id: DiskId,
     pub takes: BTreeMap<Key, Stored>,
+    /// Takes that it cannot read at present.
+    pub hidden: BTreeMap<Key, Stored>,
     pub memory: Vec<u8>,
     pub is_new: bool,
 }
@@ -20,6 +22,11 @@ pub struct Disk {
 impl Disk {
     pub fn new(id: u64) -> Self {
         Self { id: DiskId(id), is_new: true, ..Self::default() }
+    }
+
+    /// Makes all its takes unreadable, or readable again.
+    pub fn toggle_reads(&mut self) {
+        std::mem::swap(&mut self.takes, &mut self.hidden);
     }
 
     pub fn frames(&self, key: &Key) -> FrameSet {
@@ -48,7 +55,7 @@ impl Inventory for Disk {
     }
 
     fn hides_takes(&self) -> bool {
-        false
+        !self.hidden.is_empty()
     }
 }
 
