@@ -42,14 +42,7 @@ pub fn calls_by_name(population: &Population) -> BTreeMap<CallName, usize> {
 /// How a call's recording is read back after a run.
 pub fn read_request(call: usize, members: &[Member], token: String) -> Request {
     let entries = entries(members, &mut Rng::with_seed(call as u64));
-    Request {
-        entries,
-        token,
-        call: Some(call_name(call)),
-        take: None,
-        camera: None,
-        task: Task::Fetch,
-    }
+    Request::new(entries, token, Some(call_name(call)), Task::Fetch)
 }
 
 /// A few relays' addresses for a client to dial first, whether they are alive or not.

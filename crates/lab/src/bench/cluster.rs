@@ -60,6 +60,7 @@ impl ClusterUnderTest {
                 let floor = format!("--floor={:?}", spec.floor).to_lowercase();
                 let local = LocalCluster::start(Plan {
                     threads: spec.threads,
+                    zones: spec.zones,
                     egress: Rate::mbps(spec.egress_mbps),
                     arguments: vec![strategy.into(), floor.into()],
                     ..Plan::new(program.clone(), folder.clone(), spec.relays)

@@ -190,7 +190,8 @@ mod tests {
 
     #[test]
     fn drivers_take_distinct_slices_start_together_and_pool_their_logs() {
-        let address = ([127, 0, 0, 1], panorelay_node::ports::reserve(1).unwrap()).into();
+        let address: SocketAddr =
+            ([127, 0, 0, 1], panorelay_node::ports::reserve(1).unwrap()).into();
         let scenario = Scenario::parse("name = 'x'\nduration_s = 9\n[[calls]]").unwrap();
         let drive = |role| {
             let mut drivers = Drivers::meet(&role, &scenario).unwrap();

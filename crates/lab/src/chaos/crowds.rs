@@ -35,7 +35,12 @@ pub fn draw(seed: u64) -> (Population, Options) {
         let kind = dice.pick([Wipe, Wipe, Wipe, Kill, Pause, Isolate, Drain]);
         let relay = dice.pick([Target::Busiest, Target::Ingest(0), Target::Recorder(0)]);
         let fault = Fault { kind, relay, for_s: Some(dice.between(0.05, RECOVERY_S)) };
-        Event { at_s: first_s + f64::from(nth) * (APART_S + 0.1), storm: None, fault: Some(fault) }
+        Event {
+            at_s: first_s + f64::from(nth) * (APART_S + 0.1),
+            storm: None,
+            fault: Some(fault),
+            catalog: None,
+        }
     };
     let events: Vec<_> = (0..3).map(fail).collect();
     let (name, duration_s) = (format!("chaos {seed}"), events[2].at_s + RECOVERY_S + TAIL_S);

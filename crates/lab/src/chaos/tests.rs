@@ -62,6 +62,19 @@ fn no_read_is_short_in_silence_while_relays_fail_in_part_or_are_cut_off() {
 }
 
 #[test]
+fn no_saved_frame_is_lost_or_left_out_while_zones_and_the_catalog_fail() {
+    let sweep = Sweep::run(FIRST_CATALOG_SEED..FIRST_CATALOG_SEED + 64, None, || {});
+    assert!(sweep.failures.is_empty() && sweep.reads.iter().all(|&it| it > 32), "{sweep:#?}");
+}
+
+#[test]
+fn a_store_that_gives_stale_listings_is_caught() {
+    let seeds = FIRST_CATALOG_SEED..FIRST_CATALOG_SEED + 4;
+    let sweep = Sweep::run(seeds, Some(Sabotage::StaleListings), || {});
+    assert!(sweep.failures.iter().any(|(_, what)| what.contains("short_read")), "{sweep:#?}");
+}
+
+#[test]
 fn an_archive_that_confirms_what_it_does_not_keep_is_caught() {
     let sweep =
         Sweep::run(FIRST_ARCHIVE_SEED..FIRST_ARCHIVE_SEED + 4, Some(Sabotage::ArchiveLies), || {});

@@ -97,7 +97,7 @@ impl Archive {
         let mut lacking = 0;
         for relay in relays.iter_mut().filter(|relay| relay.is_running()) {
             for (key, frames) in relay.drive().disk.takes() {
-                lacking += frames.filter(|&frame| self.objects.find(key, frame).is_none()).count();
+                lacking += frames.filter(|&frame| self.objects.frame(key, frame).is_none()).count();
             }
         }
         lacking as u64
@@ -105,11 +105,11 @@ impl Archive {
 
     /// Whether the archive has a frame, and every ancestor of it that the dropping relay still has.
     fn is_safe(&self, key: &Key, frame: Frame, dropper: &Recording) -> bool {
-        let Some(whole) = self.objects.find(key, frame) else { return false };
+        let Some(whole) = self.objects.frame(key, frame) else { return false };
         whole.split().1.iter().all(|unit| {
             let Header { track, mut parent, .. } = unit.header;
             while let Some(frame) = parent {
-                let Some(whole) = self.objects.find(key, frame) else {
+                let Some(whole) = self.objects.frame(key, frame) else {
                     return dropper.drive.disk.frame(key, frame).is_none();
                 };
                 let ancestor = whole.split().1.iter().find(|unit| unit.header.track == track);

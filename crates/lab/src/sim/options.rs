@@ -22,6 +22,8 @@ pub enum Sabotage {
     NoSync,
     /// The archive confirms uploads without keeping them.
     ArchiveLies,
+    /// The catalog's store leaves takes out of listings until they have stood still for a while.
+    StaleListings,
     /// A tile that is late stays on the screen, in place of the base.
     StaleTile,
 }

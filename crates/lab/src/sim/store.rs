@@ -8,7 +8,7 @@ use panorelay_catalog::Status;
 use panorelay_catalog::admin::Overview;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_store::{MemoryStore, Op, Reply, Request, StoreError};
+use panorelay_store::{Applied, MemoryStore, Op, Outcome, Reply, Request, StoreError};
 
 use super::regions::Regions;
 use super::relay::Relay;
@@ -48,18 +48,21 @@ pub struct Store {
     faults: Vec<(Range<Time>, CatalogFault)>,
     backups: BTreeMap<usize, MemoryStore>,
     steps: BTreeMap<Time, Vec<Step>>,
+    /// Sabotage: listings leave out what has lately been written.
+    lies: bool,
     regions: Regions,
     rng: Rng,
 }
 
 impl Store {
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(scenario: &Scenario, lies: bool) -> Self {
         let faults = scenario.catalog_faults().map(|(during, fault)| (during, fault.clone()));
         let mut store = Self {
             contents: MemoryStore::default(),
             faults: faults.collect(),
             backups: BTreeMap::new(),
             steps: BTreeMap::new(),
+            lies,
             regions: Regions::of(&scenario.cluster),
             rng: stream(scenario.seed, "store", 0),
         };
@@ -118,7 +121,7 @@ impl Store {
         Overview::read(self.run(&Overview::ops())).expect("only this release has written here")
     }
 
-    fn run(&mut self, ops: &[Op]) -> panorelay_store::Applied {
+    fn run(&mut self, ops: &[Op]) -> Applied {
         self.contents.transact(ops).expect("every request is within the store's limits")
     }
 
@@ -154,7 +157,11 @@ impl Store {
     fn carry_out(&mut self, now: Time, request: &Request, asker: Option<Asker>) {
         let (reply, wait_us) = match self.fault_at(now) {
             None | Some((_, CatalogFaultKind::Flaky)) => {
-                (Reply { id: request.id, result: Ok(self.run(&request.ops)) }, 0)
+                let mut applied = self.run(&request.ops);
+                if self.lies {
+                    hide_recent_entries(&mut applied);
+                }
+                (Reply { id: request.id, result: Ok(applied) }, 0)
             }
             Some((_, CatalogFaultKind::Election)) => {
                 (unavailable(request), self.rng.i64(TIMEOUT_US))
@@ -186,4 +193,12 @@ impl Store {
 
 fn unavailable(request: &Request) -> Reply {
     Reply { id: request.id, result: Err(StoreError::Unavailable("it gave no answer".into())) }
+}
+
+fn hide_recent_entries(Applied { revision, outcomes }: &mut Applied) {
+    for outcome in outcomes {
+        if let Outcome::Listed(page) = outcome {
+            page.entries.retain(|entry| entry.revision.0 + 20 < revision.0);
+        }
+    }
 }

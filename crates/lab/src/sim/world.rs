@@ -85,7 +85,10 @@ impl<'a> World<'a> {
         });
         Self {
             archive,
-            store: Store::new(&population.scenario),
+            store: Store::new(
+                &population.scenario,
+                options.sabotage == Some(Sabotage::StaleListings),
+            ),
             catalog: Status::default(),
             failed_reads: 0,
             population,
