@@ -94,8 +94,7 @@ pub(crate) struct Peers {
     /// Only members are peers, so no client can make up more.
     all: BTreeMap<RelayId, Peer>,
     by_conn: BTreeMap<ConnId, RelayId>,
-    /// The members that the catalog does not show to be running, if it shows any.
-    absent: BTreeSet<RelayId>,
+    suspects: BTreeSet<RelayId>,
     grace_until: Time,
     pub changes: Changes,
     /// Connections that have ended.
@@ -104,8 +103,8 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(members: Members) -> Self {
-        let (all, by_conn, absent, grace_until, changes, closed) = Default::default();
-        Self { members, has_members: false, all, by_conn, absent, grace_until, changes, closed }
+        let (all, by_conn, suspects, grace_until, changes, closed) = Default::default();
+        Self { members, has_members: false, all, by_conn, suspects, grace_until, changes, closed }
     }
 
     pub fn set_members(&mut self, members: Members) {
@@ -142,9 +141,9 @@ impl Peers {
         !self.is_down(relay) && self.all.get(&relay).is_none_or(|it| !it.is_refusing)
     }
 
-    /// Whether the catalog shows other relays to be running, and not this one.
-    pub fn is_absent(&self, relay: RelayId) -> bool {
-        self.absent.contains(&relay)
+    /// Whether a relay is likely to be down, though it has not timed out.
+    pub fn is_suspect(&self, relay: RelayId) -> bool {
+        self.suspects.contains(&relay)
     }
 
     /// Whether a relay has missed no heartbeat.
@@ -233,6 +232,23 @@ impl Peers {
         self.closed.push(conn);
     }
 
+    /// The members that the catalog does not show to be running. Without the catalog, those that have
+    /// not been heard in a zone where another is down: to try them all in turn would take minutes.
+    fn find_suspects(&self, presence: impl Fn(RelayId) -> Option<u64>) -> BTreeSet<RelayId> {
+        let listed = self.members.list.iter().map(|it| it.id);
+        let mut suspects = BTreeSet::from_iter(listed.filter(|&relay| presence(relay).is_none()));
+        if suspects.len() == self.members.list.len() {
+            let down = self.all.iter().filter(|(_, peer)| peer.is_down);
+            let zones = BTreeSet::from_iter(down.map(|(&relay, _)| self.members.zone(relay)));
+            let is_heard = |peer: &Peer| peer.conn.is_some() && peer.heard > peer.dialled;
+            suspects.retain(|&relay| {
+                zones.contains(self.members.zone(relay))
+                    && !self.all.get(&relay).is_some_and(is_heard)
+            });
+        }
+        suspects
+    }
+
     /// Notices silence and restarts, dials those that need a connection, and hangs up on the rest.
     /// `presence` gives the boot of each relay that the catalog shows to be running.
     pub fn tend(
@@ -242,11 +258,7 @@ impl Peers {
         keys: &dyn Authority,
         net: &mut dyn Net,
     ) {
-        let listed = self.members.list.iter().map(|it| it.id);
-        self.absent = listed.filter(|&relay| presence(relay).is_none()).collect();
-        if self.absent.len() == self.members.list.len() {
-            self.absent.clear();
-        }
+        self.suspects = self.find_suspects(&presence);
         let mut ended = Vec::new();
         for (&relay, peer) in &mut self.all {
             let Some(member) = self.members.get(relay) else {

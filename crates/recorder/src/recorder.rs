@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use panorelay_catalog::{Catalog, Config, Drain};
+use panorelay_catalog::{Catalog, Config, Drain, State};
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::Net;
@@ -187,10 +187,13 @@ impl Recorder {
         let stranded = shortfalls.iter().filter(|(_, it)| it.is_stranded);
         let stranded = Vec::from_iter(stranded.map(|(key, _)| key.clone()));
         let is_copying = !stale.is_empty() || shortfalls.values().any(|it| it.is_handing_over);
-        if shortfalls.values().any(|it| it.is_handing_over && it.is_short) {
+        let catalog = self.catalog.get().filter(|catalog| catalog.status().state == State::Ready);
+        let drain = catalog.map(Catalog::drain);
+        let is_catalog_checking = drain == Some(Drain::Pending(0)) && stranded.is_empty();
+        if is_catalog_checking || shortfalls.values().any(|it| it.is_handing_over && it.is_short) {
             self.clocks.handed_over_at = now;
         }
-        let is_released = self.catalog.get().is_some_and(|it| it.drain() == Drain::Done);
+        let is_released = drain == Some(Drain::Done);
         // A relay that has only just come back may still be taken for down, and the catalog hears of
         // new copies a little later.
         let has_waited = now - self.clocks.handed_over_at > params().peer_timeout * 2.0;

@@ -12,7 +12,7 @@ use super::queue::ReplicationQueue;
 use super::repair::{Planner, Policy};
 use super::{handover, replicas};
 use crate::peers::Peers;
-use crate::takes::{Comparison, Question, Shortfall, TakeState, Takes};
+use crate::takes::{Comparison, Question, TakeState, Takes};
 
 /// Takes in an event on a connection that this recorder opened to a peer.
 pub(crate) fn on_peer_event(
@@ -83,10 +83,6 @@ pub(crate) fn replicate(
     let me = takes.me;
     let Some(take) = takes.all.get_mut(key) else { return };
     let Some(mut comparison) = take.comparison.take() else { return };
-    if !take.has_frames() && take.session.is_none() && !take.manifest().deleted {
-        end(now, key, &comparison, peers, net);
-        return takes.set_shortfall(key, Shortfall::default());
-    }
     let replicas = &replicas::answered(&comparison, peers);
     let (jobs_before, comparing) = (queue.jobs.len(), &mut *comparison);
     let mut planner =

@@ -246,7 +246,7 @@ impl<'a> Planner<'a> {
         };
         let can_spread = members.has_zone_beyond(holders);
         let flaws = |&relay: &RelayId| {
-            let may_be_dead = peers.is_absent(relay) && self.replica(relay).is_none();
+            let may_be_dead = peers.is_suspect(relay) && self.replica(relay).is_none();
             (may_be_dead, can_spread && !is_new_zone(relay))
         };
         let candidates = &self.comparison.candidates;

@@ -98,7 +98,8 @@ impl Takes {
     pub fn learn(&mut self, now: Time, manifest: &Manifest) -> &mut TakeState {
         let key = manifest.key();
         if !self.all.contains_key(&key) {
-            self.all.insert(key.clone(), Box::new(TakeState::new(now, manifest.clone())));
+            let take = Box::new(TakeState::new(now, manifest.clone()));
+            self.all.entry(key.clone()).or_insert(take).compare();
             self.unreported.insert(key.clone());
         }
         self.edit(now, &key, |own| own.merge(manifest));
@@ -337,7 +338,8 @@ impl Takes {
             if let Some(session) = &mut take.session {
                 session.expire(now);
             }
-            if take.session.is_some() || stale.contains(key) && !take.manifest().deleted {
+            let may_lack = take.has_frames() || self.shortfalls.contains_key(key);
+            if take.session.is_some() || may_lack && stale.contains(key) {
                 take.compare();
             }
         }

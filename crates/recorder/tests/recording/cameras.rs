@@ -10,6 +10,7 @@ use panorelay_proto::units::TimeDelta;
 use panorelay_reader::{Account, Finding, Task};
 use panorelay_recorder::DiskRequest;
 
+use crate::checks::is_call_whole;
 use crate::site::{Relay, Site, take, unit};
 use crate::upgrades::upgrade;
 
@@ -122,6 +123,8 @@ fn one_message_from_another_camera_cannot_spoil_a_take() {
         ];
         (0..8).for_each(|relay| site.pester(relay, 1, &notes));
         site.run(5.0);
+        assert!(is_call_whole(&mut site));
+        site.camera = Some(site.key.camera.unwrap_or_default());
         assert_intact(&mut site, &saved);
     }
 }

@@ -108,6 +108,9 @@ fn the_third_replica_goes_past_a_disk_that_hangs() {
         site.finish();
         site.run(5.0);
         assert_eq!(site.on_disk(5 - hung), site.saved(), "with relay {hung} hung");
+        // Only a disk that has been given something to write can be seen to hang.
+        site.wipe(5 - hung);
+        site.run(10.0);
         assert!(site.status(hung).refusal.is_some());
     }
 }

@@ -42,6 +42,7 @@ fn relays_that_are_cut_off_neither_pass_off_their_part_as_the_whole_nor_end_the_
             assert!(!site.manifest_on(0).unwrap().is_closed());
         }
         site.apart.clear();
+        site.relays.iter_mut().for_each(|it| it.catalog_down = false);
         site.finish();
         site.run(3.0);
         assert_eq!(site.verify().present, site.saved());
@@ -104,10 +105,9 @@ fn a_take_of_a_relay_that_is_removed_while_it_runs_beyond_a_cut_is_missed_aloud(
     site.begin_call("yard".parse().unwrap(), &[2, 3]);
     site.run(5.0);
     site.finish();
-    assert!(site.listing().may_hide_takes());
+    assert_missed_aloud(&mut site);
     site.unlist_last();
-    let listing = site.listing();
-    assert!(listing.may_hide_takes() || listing.kept().count() == 1, "a take is missed in silence");
+    assert_missed_aloud(&mut site);
 }
 
 /// Relays 0 and 1 record two calls while relay 2 is away. Then 1 is down, and 0 has lost the second.

@@ -2,7 +2,7 @@
 
 use panorelay_client::camera::Output;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::FrameSet;
+use panorelay_proto::recording::{FrameSet, TakeSecret};
 use panorelay_proto::units::Rate;
 
 use crate::site::{FPS, KEYFRAME_EVERY, Site};
@@ -167,10 +167,12 @@ fn a_holder_that_lost_power_is_not_believed_to_have_what_it_had_not_synced() {
 fn a_camera_that_reuses_a_takes_number_is_not_told_that_the_old_frames_are_its_own() {
     let mut site = Site::new(2);
     site.run(3.0);
-    site.outputs.clear();
+    (site.secret, site.uplink) = (TakeSecret::new(b"second"), false);
     site.begin_call(site.key.call.clone(), &[0, 1]);
     site.run(2.0);
-    assert!(matches!(&site.outputs[..], [Output::NotSaving { .. }]), "{:?}", site.outputs);
+    assert_eq!(site.outputs, []);
+    site.uplink = true;
+    assert_eq!(site.record(2.0), site.on_disk(1));
 }
 
 #[test]
