@@ -63,18 +63,12 @@ struct Peer {
     is_down: bool,
     /// Whether its disk takes no frames.
     is_refusing: bool,
-    /// Which run of its process it last was, by its own word and by the catalog's.
-    boots: [Option<u64>; 2],
+    /// Whether its present run has said that it drains.
+    is_draining: bool,
+    /// Which run of its process it last was by its own word, and by the catalog's.
+    boot: Option<u64>,
+    listed_boot: Option<u64>,
     window: Window,
-}
-
-impl Peer {
-    /// Notes what one of the two sources of `boots` says. Returns whether that shows a restart.
-    fn note_boot(&mut self, is_own_word: bool, boot: u64) -> bool {
-        let is_restart = self.boots != [None; 2] && !self.boots.contains(&Some(boot));
-        self.boots[usize::from(!is_own_word)] = Some(boot);
-        is_restart
-    }
 }
 
 /// What has happened to peers since their takes were last looked at.
@@ -141,6 +135,19 @@ impl Peers {
         !self.is_down(relay) && self.all.get(&relay).is_none_or(|it| !it.is_refusing)
     }
 
+    /// Whether a relay drains, by the member list or by its own word. A static list never says so.
+    pub fn is_leaving(&self, relay: RelayId) -> bool {
+        self.members.get(relay).is_some_and(|it| it.draining)
+            || self.all.get(&relay).is_some_and(|it| it.is_draining)
+    }
+
+    /// Notes that the peer on a connection has said that it drains.
+    pub fn on_draining(&mut self, conn: ConnId) {
+        if let Some(peer) = self.by_conn.get(&conn).and_then(|relay| self.all.get_mut(relay)) {
+            peer.is_draining = true;
+        }
+    }
+
     /// Whether a relay is likely to be down, though it has not timed out.
     pub fn is_suspect(&self, relay: RelayId) -> bool {
         self.suspects.contains(&relay)
@@ -170,7 +177,9 @@ impl Peers {
         let peer = self.all.get_mut(&from.relay).filter(|peer| peer.conn == Some(conn));
         let Some(peer) = peer else { return };
         peer.heard = now;
-        if peer.note_boot(true, from.boot) | std::mem::take(&mut peer.is_down) {
+        let has_restarted = peer.boot.replace(from.boot).is_some_and(|last| last != from.boot);
+        peer.is_draining &= !has_restarted;
+        if has_restarted | std::mem::take(&mut peer.is_down) {
             self.changes.holders.insert(from.relay);
         }
         if is_refusing {
@@ -183,7 +192,8 @@ impl Peers {
     /// Gives every peer something to answer with its heartbeat.
     pub fn send_heartbeats(&self, net: &mut dyn Net) {
         for &conn in self.by_conn.keys() {
-            RecorderMessage::Alive { refusal: None, from: None }.send(conn, net);
+            RecorderMessage::Alive { refusal: None, from: None, catalog: None, disk: None }
+                .send(conn, net);
         }
     }
 
@@ -240,7 +250,8 @@ impl Peers {
         if suspects.len() == self.members.list.len() {
             let down = self.all.iter().filter(|(_, peer)| peer.is_down);
             let zones = BTreeSet::from_iter(down.map(|(&relay, _)| self.members.zone(relay)));
-            let is_heard = |peer: &Peer| peer.conn.is_some() && peer.heard > peer.dialled;
+            let is_heard =
+                |peer: &Peer| peer.conn.is_some() && !peer.is_down && peer.heard > peer.dialled;
             suspects.retain(|&relay| {
                 zones.contains(self.members.zone(relay))
                     && !self.all.get(&relay).is_some_and(is_heard)
@@ -266,10 +277,19 @@ impl Peers {
                 continue;
             };
             let boot = presence(relay);
-            if boot.is_some_and(|boot| peer.note_boot(false, boot)) {
-                self.changes.holders.insert(relay);
+            if boot.is_some()
+                && std::mem::replace(&mut peer.listed_boot, boot).is_some_and(|it| Some(it) != boot)
+                && boot != peer.boot
+                && peer.boot.is_some()
+            {
+                // Its earlier run will never answer.
+                ended.extend(peer.conn);
+                (peer.heard, peer.next_dial) = (now, now);
+                continue;
             }
-            if boot.is_some() && now >= peer.in_use_until && !peer.is_down && !peer.is_refusing {
+            let is_as_it_was =
+                boot.is_some() && boot == peer.boot && !peer.is_down && !peer.is_refusing;
+            if is_as_it_was && now >= peer.in_use_until {
                 peer.heard = now;
                 ended.extend(peer.conn);
                 continue;

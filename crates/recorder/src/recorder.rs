@@ -23,7 +23,7 @@ use crate::params::params;
 use crate::peers::Peers;
 use crate::replication::{Claim, Need, Policy};
 use crate::status::{Handover, RecorderStatus};
-use crate::takes::Takes;
+use crate::takes::{HandoverStage, Takes};
 
 mod events;
 
@@ -186,11 +186,12 @@ impl Recorder {
         let Takes { shortfalls, stale, .. } = &self.takes;
         let stranded = shortfalls.iter().filter(|(_, it)| it.is_stranded);
         let stranded = Vec::from_iter(stranded.map(|(key, _)| key.clone()));
-        let is_copying = !stale.is_empty() || shortfalls.values().any(|it| it.is_handing_over);
+        let stage = shortfalls.values().map(|it| it.handover).max().unwrap_or_default();
+        let is_busy = stage != HandoverStage::Over || !stale.is_empty();
         let catalog = self.catalog.get().filter(|catalog| catalog.status().state == State::Ready);
         let drain = catalog.map(Catalog::drain);
         let is_catalog_checking = drain == Some(Drain::Pending(0)) && stranded.is_empty();
-        if is_catalog_checking || shortfalls.values().any(|it| it.is_handing_over && it.is_short) {
+        if is_catalog_checking || stage == HandoverStage::Copying {
             self.clocks.handed_over_at = now;
         }
         let is_released = drain == Some(Drain::Done);
@@ -199,7 +200,7 @@ impl Recorder {
         let has_waited = now - self.clocks.handed_over_at > params().peer_timeout * 2.0;
         let may_go = stranded.is_empty() && is_released || has_waited;
         Handover {
-            is_over: self.is_loaded && self.takes.has_read_all() && !is_copying && may_go,
+            is_over: self.is_loaded && self.takes.has_read_all() && !is_busy && may_go,
             stranded,
             may_have_more: !self.is_loaded || !self.takes.unread.is_empty(),
             is_released,

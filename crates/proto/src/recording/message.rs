@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Found, FrameDigest, FrameSet, HeldTwice, Key, Levels, ListRequest, Listed, Manifest, Receipt,
-    TakeSecret, Unfinished,
+    DiskId, Found, FrameDigest, FrameSet, HeldTwice, Key, Levels, ListRequest, Listed, Manifest,
+    Receipt, TakeSecret, Unfinished,
 };
 use crate::access::{Right, Ticket};
 use crate::call::CallName;
@@ -147,6 +147,13 @@ pub enum RecorderMessage {
         /// Between recorders: who speaks.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         from: Option<Incarnation>,
+        /// To a camera: the catalog's epoch, which changes when that is rebuilt. By this or by `disk` a
+        /// camera knows the cluster that a spooled take was meant for.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        catalog: Option<u64>,
+        /// To a camera: the relay's disk.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        disk: Option<DiskId>,
     },
     /// One take of a listing.
     Found(Found),

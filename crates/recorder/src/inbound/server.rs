@@ -303,7 +303,9 @@ impl Server<'_> {
 
     fn heartbeat(&self, to: Right) -> RecorderMessage {
         let from = (to == Right::Peer).then_some(self.me);
-        RecorderMessage::Alive { refusal: self.takes.syncs.refusal(), from }
+        let catalog = self.catalog.get().filter(|_| to == Right::Publish).and_then(|it| it.epoch());
+        let disk = self.takes.disk.filter(|_| to == Right::Publish);
+        RecorderMessage::Alive { refusal: self.takes.syncs.refusal(), from, catalog, disk }
     }
 
     fn is_kept_waiting(&self, conn: ConnId) -> bool {

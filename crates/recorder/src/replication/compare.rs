@@ -12,7 +12,7 @@ use super::queue::ReplicationQueue;
 use super::repair::{Planner, Policy};
 use super::{handover, replicas};
 use crate::peers::Peers;
-use crate::takes::{Comparison, Question, TakeState, Takes};
+use crate::takes::{Comparison, HandoverStage, Question, TakeState, Takes};
 
 /// Takes in an event on a connection that this recorder opened to a peer.
 pub(crate) fn on_peer_event(
@@ -28,7 +28,7 @@ pub(crate) fn on_peer_event(
         _ => return,
     };
     match message {
-        RecorderMessage::Alive { refusal, from: Some(from) } => {
+        RecorderMessage::Alive { refusal, from: Some(from), .. } => {
             peers.on_alive(now, conn, from, refusal.is_some())
         }
         RecorderMessage::Manifest { manifest, .. } if manifest.is_valid() => {
@@ -46,6 +46,9 @@ pub(crate) fn on_peer_event(
 }
 
 fn on_status(now: Time, conn: ConnId, status: ReplicaStatus, takes: &mut Takes, peers: &mut Peers) {
+    if status.draining {
+        peers.on_draining(conn);
+    }
     let Some(take) = takes.all.get_mut(&status.key) else { return };
     // A peer may drop a frame that the archive has before it has reported it.
     let archived = &take.manifest().archived.frames;
@@ -99,7 +102,7 @@ pub(crate) fn replicate(
     let is_answered = ask(now, (me, take), &mut comparison, peers, net);
     let has_work = queue.jobs.len() > jobs_before || shortfall.can_be_mended;
     let is_growing = take.session.is_some() || now < comparison.lasts_until;
-    if has_work || shortfall.is_handing_over || is_growing || !is_answered {
+    if has_work || shortfall.handover != HandoverStage::Over || is_growing || !is_answered {
         take.comparison = Some(comparison);
     } else {
         end(now, key, &comparison, peers, net);
@@ -124,8 +127,11 @@ fn ask(
     let relays = named_in(take.manifest()).chain(comparison.invited.iter().copied());
     let mut is_answered = true;
     for relay in BTreeSet::from_iter(relays.filter(|&relay| relay != me)) {
-        let Some(conn) = peers.address(now, relay).filter(|_| !peers.is_down(relay)) else {
-            is_answered &= peers.is_down(relay);
+        // A camera may be waiting for a relay that is down, so its take is asked about with each dial.
+        let is_down = peers.is_down(relay);
+        let Some(conn) = peers.address(now, relay).filter(|_| !is_down || take.session.is_some())
+        else {
+            is_answered &= is_down;
             continue;
         };
         let unasked = || Question { conn, version: 0, answer: None };
@@ -137,7 +143,7 @@ fn ask(
             let (manifest, wants_repair) = (take.manifest().clone(), comparison.wants_repair);
             RecorderMessage::Follow { manifest, wants_repair }.send(conn, net);
         }
-        is_answered &= question.answer.is_some();
+        is_answered &= is_down || question.answer.is_some();
     }
     is_answered
 }

@@ -9,7 +9,7 @@
 use super::queue::Class;
 use super::repair::{Lack, Planner};
 use super::replicas::{Group, group_by_holders};
-use crate::takes::Shortfall;
+use crate::takes::{HandoverStage, Shortfall};
 
 /// Sends the frames that staying relays have too seldom, and notes what is left.
 pub(crate) fn plan(planner: &mut Planner<'_>, shortfall: &mut Shortfall) {
@@ -18,8 +18,8 @@ pub(crate) fn plan(planner: &mut Planner<'_>, shortfall: &mut Shortfall) {
     let staying = planner.replicas.iter().filter(|it| !it.is_leaving);
     let holdings = staying.map(|it| (it.relay, &it.held));
     let unreadable = take.unreadable.without(archived);
-    let is_awaiting = planner.awaits_holder();
-    shortfall.is_handing_over = is_awaiting;
+    let is_awaiting = planner.awaited_holders().any(|relay| !planner.peers.is_leaving(relay));
+    shortfall.handover = if is_awaiting { HandoverStage::Asking } else { HandoverStage::Over };
     shortfall.is_stranded =
         !holdings.clone().fold(unreadable, |left, (_, held)| left.without(held)).is_empty();
 
@@ -31,7 +31,7 @@ pub(crate) fn plan(planner: &mut Planner<'_>, shortfall: &mut Shortfall) {
         }
         shortfall.is_short = true;
         let Some(to) = planner.target(&others, Lack::Copy) else { continue };
-        shortfall.is_handing_over = true;
+        shortfall.handover = HandoverStage::Copying;
         let class = match others.len() {
             0 => Class::Rescue,
             _ => Class::Third { other: me, is_helping: false },

@@ -86,10 +86,14 @@ impl<'a> Planner<'a> {
         self.replicas.iter().find(|replica| replica.relay == relay)
     }
 
-    /// Whether a peer that may hold frames has yet to answer, or to time out.
-    pub fn awaits_holder(&self) -> bool {
-        let mut others = self.take.manifest().holders.iter().filter(|&&relay| relay != self.me);
-        others.any(|&relay| self.replica(relay).is_none() && !self.peers.is_down(relay))
+    /// The peers that may hold frames, and have yet to answer or to time out.
+    pub fn awaited_holders(&self) -> impl Iterator<Item = RelayId> {
+        let others = self.take.manifest().holders.iter().copied().filter(|&it| it != self.me);
+        others.filter(|&relay| self.replica(relay).is_none() && !self.peers.is_down(relay))
+    }
+
+    fn awaits_holder(&self) -> bool {
+        self.awaited_holders().next().is_some()
     }
 
     /// The frames that this relay has to see replicated.
@@ -241,7 +245,7 @@ impl<'a> Planner<'a> {
         let accepts = |&relay: &RelayId| {
             !holders.contains(&relay)
                 && peers.is_willing(relay)
-                && self.replica(relay).is_none_or(|it| !it.is_leaving)
+                && !peers.is_leaving(relay)
                 && (lack == Lack::Copy || is_new_zone(relay))
         };
         let can_spread = members.has_zone_beyond(holders);

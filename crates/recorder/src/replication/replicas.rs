@@ -15,7 +15,6 @@ pub(crate) struct Replica {
     /// Those, and the frames on their way to its disk, which need not be sent again.
     pub has: FrameSet,
     pub lacks_chains_from: Option<Frame>,
-    /// Whether it drains, by the member list or by its own word. A static list never says so.
     pub is_leaving: bool,
     /// Whether it is listed as gone, yet runs. Without etcd the list cannot say that it is back.
     pub is_back: bool,
@@ -30,7 +29,7 @@ pub(crate) fn answered(comparison: &Comparison, peers: &Peers) -> Vec<Replica> {
             held: status.held.clone(),
             has: status.has(),
             lacks_chains_from: status.lacks_chains_from,
-            is_leaving: status.draining || member.draining,
+            is_leaving: peers.is_leaving(status.relay),
             is_back: !status.draining && member.is_gone(),
         })
     };

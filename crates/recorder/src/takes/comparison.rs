@@ -37,6 +37,16 @@ pub(crate) struct Comparison {
     pub served_turn: usize,
 }
 
+/// How far a relay that drains is with one take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum HandoverStage {
+    /// To wait would leave no more with the relays that stay.
+    #[default]
+    Over,
+    Asking,
+    Copying,
+}
+
 /// What the last comparison found a take to be short of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Shortfall {
@@ -48,8 +58,7 @@ pub(crate) struct Shortfall {
     pub is_short: bool,
     /// Whether some peer could take such a frame.
     pub can_be_mended: bool,
-    /// In a drain: whether waiting could leave more with the relays that stay.
-    pub is_handing_over: bool,
+    pub handover: HandoverStage,
     /// In a drain: whether it has frames that no relay that stays is known to have.
     pub is_stranded: bool,
 }

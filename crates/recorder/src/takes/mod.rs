@@ -16,7 +16,7 @@ use panorelay_proto::recording::{DiskId, FrameSet, Key, Manifest, RecordedFrame}
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
-pub(crate) use self::comparison::{Comparison, Question, Shortfall};
+pub(crate) use self::comparison::{Comparison, HandoverStage, Question, Shortfall};
 use self::group_commit::GroupCommit;
 use self::rereads::Rereads;
 pub(crate) use self::session::Session;
@@ -170,7 +170,7 @@ impl Takes {
     pub fn begin_drain(&mut self) {
         for (key, _) in self.all.iter().filter(|(_, it)| it.has_frames() || !it.coming.is_empty()) {
             let shortfall = self.shortfalls.entry(key.clone()).or_default();
-            (shortfall.is_handing_over, shortfall.is_stranded) = (true, true);
+            (shortfall.handover, shortfall.is_stranded) = (HandoverStage::Asking, true);
             self.stale.insert(key.clone());
         }
     }

@@ -187,6 +187,7 @@ fn a_holder_that_was_away_erases_a_take_whose_tombstone_every_other_disk_has_for
     site.record(3.0);
     site.kill(2);
     site.operate(Task::Delete, "").unwrap();
+    site.run(5.0);
     (0..2).for_each(|relay| site.recorder(relay).set_max_takes(0));
     site.run(125.0);
     assert!(on_disk(&site, 0).is_empty() && on_disk(&site, 1).is_empty());
