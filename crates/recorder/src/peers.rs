@@ -71,6 +71,39 @@ struct Peer {
     window: Window,
 }
 
+/// What to do about a peer's connection.
+enum Need {
+    Nothing,
+    Dial,
+    HangUp,
+}
+
+impl Peer {
+    /// Notices that it is down. `presence` is its boot, if the catalog shows it to be running.
+    fn review(&mut self, now: Time, presence: Option<u64>, may_time_out: bool) -> Need {
+        let listed_before = self.listed_boot;
+        self.listed_boot = presence.or(listed_before);
+        if self.listed_boot != listed_before && self.boot.is_some() && listed_before == self.boot {
+            // Its earlier run will never answer.
+            (self.heard, self.next_dial) = (now, now);
+            return Need::HangUp;
+        }
+        let is_as_it_was = presence.is_some() && presence == self.boot;
+        if is_as_it_was && !self.is_down && !self.is_refusing && now >= self.in_use_until {
+            self.heard = now;
+            return Need::HangUp;
+        }
+        let is_silent = now - self.heard > params().peer_timeout;
+        self.is_down |= is_silent && may_time_out;
+        let is_dead = is_silent && now - self.dialled > params().peer_timeout;
+        match self.conn {
+            None if now >= self.next_dial => Need::Dial,
+            Some(_) if is_dead || self.window.is_stalled(now) => Need::HangUp,
+            _ => Need::Nothing,
+        }
+    }
+}
+
 /// What has happened to peers since their takes were last looked at.
 #[derive(Debug, Default)]
 pub(crate) struct Changes {
@@ -272,43 +305,20 @@ impl Peers {
         self.suspects = self.find_suspects(&presence);
         let mut ended = Vec::new();
         for (&relay, peer) in &mut self.all {
-            let Some(member) = self.members.get(relay) else {
-                ended.extend(peer.conn);
-                continue;
-            };
-            let boot = presence(relay);
-            if boot.is_some()
-                && std::mem::replace(&mut peer.listed_boot, boot).is_some_and(|it| Some(it) != boot)
-                && boot != peer.boot
-                && peer.boot.is_some()
-            {
-                // Its earlier run will never answer.
-                ended.extend(peer.conn);
-                (peer.heard, peer.next_dial) = (now, now);
-                continue;
+            let (member, was_down) = (self.members.get(relay), peer.is_down);
+            match (member, peer.review(now, presence(relay), now > self.grace_until)) {
+                (None, _) | (_, Need::HangUp) => ended.extend(peer.conn),
+                (Some(member), Need::Dial) => {
+                    let conn = net.dial(member.recorder());
+                    let hello = RecorderHello::new(keys.peer_token(), Right::Peer, None);
+                    RecorderMessage::Hello(hello).send(conn, net);
+                    (peer.conn, peer.dialled) = (Some(conn), now);
+                    peer.next_dial = now + params().redial_interval;
+                    self.by_conn.insert(conn, relay);
+                }
+                (_, Need::Nothing) => {}
             }
-            let is_as_it_was =
-                boot.is_some() && boot == peer.boot && !peer.is_down && !peer.is_refusing;
-            if is_as_it_was && now >= peer.in_use_until {
-                peer.heard = now;
-                ended.extend(peer.conn);
-                continue;
-            }
-            let is_silent = now - peer.heard > params().peer_timeout;
-            if is_silent && now > self.grace_until && !std::mem::replace(&mut peer.is_down, true) {
-                self.changes.holders.insert(relay);
-            }
-            let is_dead = is_silent && now - peer.dialled > params().peer_timeout;
-            if peer.conn.is_none() && now >= peer.next_dial {
-                let conn = net.dial(member.recorder());
-                let hello = RecorderHello::new(keys.peer_token(), Right::Peer, None);
-                RecorderMessage::Hello(hello).send(conn, net);
-                (peer.conn, peer.dialled) = (Some(conn), now);
-                peer.next_dial = now + params().redial_interval;
-                self.by_conn.insert(conn, relay);
-            } else if is_dead || peer.window.is_stalled(now) {
-                ended.extend(peer.conn);
-            }
+            self.changes.holders.extend((peer.is_down && !was_down).then_some(relay));
         }
         for conn in ended {
             net.close(conn);

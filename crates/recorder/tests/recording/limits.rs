@@ -176,7 +176,11 @@ fn a_tombstone_that_one_relay_has_forgotten_still_erases_a_take_that_returns_the
     site.relays[0].recorder.as_mut().unwrap().set_max_takes(16 * MAX_TAKES);
     let pair = Pair { turn: 1, relays: vec![RelayId(0), RelayId(1)] };
     let manifest = Manifest { deleted: false, pair, ..deleted(0) };
-    site.pester(0, 1, &[hello(Right::Peer), RecorderMessage::Manifest { manifest }]);
+    site.pester(
+        0,
+        1,
+        &[hello(Right::Peer), RecorderMessage::Follow { manifest, wants_repair: false }],
+    );
     site.run(5.0);
     assert!(oldest(&site).is_some_and(|it| it.deleted), "a deleted take is back");
 }

@@ -67,8 +67,10 @@ impl Wires {
         conns
     }
 
-    /// A node's process ends. Nobody is told.
+    /// A node's process ends. Nobody is told. A dial that has yet to arrive may reach its next one.
     pub fn forget(&mut self, node: usize) {
-        self.ends.retain(|_, owner| *owner != node);
+        let is_opening =
+            |end| self.flying.iter().any(|it| matches!(it, (conn, Event::Opened) if *conn == end));
+        self.ends.retain(|&end, owner| *owner != node || is_opening(end));
     }
 }
