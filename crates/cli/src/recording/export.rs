@@ -9,7 +9,7 @@ use panorelay_media::{Cut, Export, Exported, WidthCheck};
 use panorelay_node::recording::{Record, read_fetched};
 use panorelay_proto::recording::FrameSet;
 use panorelay_proto::take::Take;
-use panorelay_recorder::Account;
+use panorelay_reader::Account;
 
 use super::target::Target;
 use super::{fetch, read};

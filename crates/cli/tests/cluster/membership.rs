@@ -1,5 +1,7 @@
 //! Relays meet in a real etcd, and nothing waits on it.
 
+use std::process::Command;
+
 use panorelay_node::local::Plan;
 use panorelay_node::relay::RelayStatus;
 use panorelay_node::tls::Trust;
