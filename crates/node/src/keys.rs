@@ -295,6 +295,10 @@ impl Authority for Keys {
         self.generation.load(Ordering::SeqCst)
     }
 
+    fn expiry_s(&self, token: &str) -> Option<u64> {
+        Some(self.decode(token, Right::Watch, false).ok()?.exp.as_f64()? as u64)
+    }
+
     fn viewer(&self, token: &str) -> Option<String> {
         self.decode(token, Right::Watch, false).ok()?.viewer
     }
@@ -359,7 +363,8 @@ mod tests {
     fn a_token_that_has_expired_still_names_its_viewer() {
         let claims = serde_json::json!({"call": "*", "right": "watch", "exp": 9, "viewer": "eve"});
         let token = signed(Algorithm::HS256, claims);
-        assert_eq!(Keys::parse(KEY).unwrap().viewer(&token), Some("eve".into()));
+        let keys = Keys::parse(KEY).unwrap();
+        assert_eq!((keys.viewer(&token), keys.expiry_s(&token)), (Some("eve".into()), Some(9)));
     }
 
     #[test]

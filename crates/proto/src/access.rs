@@ -81,6 +81,10 @@ pub trait Authority: Send + Sync {
     fn generation(&self) -> u64 {
         0
     }
+    /// When a genuine token expires or has expired, in seconds since 1970.
+    fn expiry_s(&self, _token: &str) -> Option<u64> {
+        None
+    }
     /// The viewer that a token is bound to, if it names one, even if it has expired since.
     fn viewer(&self, _token: &str) -> Option<String> {
         None

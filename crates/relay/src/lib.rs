@@ -366,8 +366,10 @@ impl Shard {
             ShardMessage::Verdicts(call, verdicts) => {
                 self.viewers.on_verdicts(&call, &verdicts, cx)
             }
-            ShardMessage::Census(call, census) => {
-                by_call.entry(call).and_modify(|it| it.room.decided.on_census(&census));
+            ShardMessage::Census(call, census, hears_catalog) => {
+                by_call
+                    .entry(call)
+                    .and_modify(|it| it.room.decided.on_census(&census, hears_catalog));
             }
             ShardMessage::Find(call, asker, query) => {
                 self.calls.with(now, &call, |router| router.find_seats(asker, query, cx));

@@ -53,12 +53,15 @@ pub(super) struct Decided {
     withheld: Decisions,
     /// When this relay was last seen to be partitioned.
     pub partitioned_at: Option<Time>,
+    /// Whether the router reaches the catalog, which then tells it what other relays cannot.
+    hears_catalog: bool,
 }
 
 impl Decided {
     /// Whether the shard would have heard of a guide's removal.
     fn is_current(&self, now: Time) -> bool {
-        self.clock.is_some() && self.partitioned_at.is_none_or(|at| now - at >= params().catch_up)
+        let hears_relays = self.partitioned_at.is_none_or(|at| now - at >= params().catch_up);
+        self.clock.is_some() && (hears_relays || self.hears_catalog)
     }
 
     /// Whether a decision may not hold yet where the frames are.
@@ -66,7 +69,8 @@ impl Decided {
         !self.withheld.is_empty() || !self.confirmed.includes(&self.decisions)
     }
 
-    pub fn on_census(&mut self, census: &Census) {
+    pub fn on_census(&mut self, census: &Census, hears_catalog: bool) {
+        self.hears_catalog = hears_catalog;
         let held = census.held.clone().or(self.census.held.take());
         self.census = Census { held, knocking: census.knocking.clone(), ..*census };
     }

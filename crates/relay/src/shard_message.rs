@@ -49,8 +49,9 @@ pub(super) enum ShardMessage {
     Seats(CallName, Vec<SeatChange>),
     /// From a router to a shard: what the homes say of its seats.
     Verdicts(CallName, Vec<(ParticipantId, Verdict)>),
-    /// From a router to each shard with a guide: who knocks, and which seats are held.
-    Census(CallName, Arc<Census>),
+    /// From a router to each shard with a guide: who knocks, which seats are held, and whether the
+    /// catalog answers.
+    Census(CallName, Arc<Census>, bool),
     /// To a call's router: the guide on this shard and connection looks for seats.
     Find(CallName, (usize, u64), SeatQuery),
     /// From a router: the answer to a `Find`.

@@ -91,7 +91,11 @@ impl Viewer {
     fn obey(&mut self, now: Time, refusal: Refusal, net: &mut dyn Net) {
         let is_removed_page =
             refusal.reason == Reason::Removed && self.signaling.dialer.is_probing();
-        let retry_ms = refusal.retry_ms.or(is_removed_page.then(rest_ms));
+        let retry_ms = match refusal.reason {
+            // It has yet to knock.
+            Reason::Locked if self.signaling.ticket.is_some() => Some(0),
+            _ => refusal.retry_ms.or(is_removed_page.then(rest_ms)),
+        };
         if matches!(refusal.reason, Reason::Locked | Reason::Ended | Reason::Removed) {
             self.pool.close_where(|_| true, net);
             self.signaling.become_newcomer();

@@ -34,8 +34,10 @@ pub enum SeatUse {
     Asking,
     /// Its viewer is in the call, and takes no video here.
     Connected,
-    /// Its viewer has stopped taking video, and room is kept for its return.
-    Reserved,
+    /// Its viewer has gone without a word, and room is kept for its return.
+    Absent,
+    /// Its viewer is connected but has stopped taking video, and room is kept likewise.
+    Paused,
     /// Its viewer takes video.
     Fed,
 }

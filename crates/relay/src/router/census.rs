@@ -95,8 +95,12 @@ impl CallRouter {
         let (knocking, knocks) = (most.knocking.clone(), most.knocks);
         let held = is_due.then(|| self.held_seats(cx)).flatten();
         let census = Arc::new(Census { held, knocking, knocks, ..Census::default() });
+        let hears_catalog = self.stored.has_answered == Some(true);
         for (&shard, _) in self.shards.iter().filter(|(_, interest)| interest.has_guide) {
-            cx.shard.post(shard, ShardMessage::Census(self.call.clone(), census.clone()));
+            cx.shard.post(
+                shard,
+                ShardMessage::Census(self.call.clone(), census.clone(), hears_catalog),
+            );
         }
     }
 

@@ -101,7 +101,12 @@ impl Leases {
             if seat.feed.is_some() {
                 seat.reserved_until = Some(now + params().seat_time);
             } else if usage < SeatUse::Fed && seat.reserved_until.is_some_and(|until| now < until) {
-                (usage, absent) = (SeatUse::Reserved, absent + 1);
+                usage = match usage {
+                    SeatUse::Gone => SeatUse::Absent,
+                    SeatUse::Connected => SeatUse::Paused,
+                    asking => asking,
+                };
+                absent += 1;
             }
             let LocalSeat { has_lease, passes_lock, .. } = *seat;
             if seat.told.replace((usage, has_lease)) != Some((usage, has_lease)) {

@@ -17,6 +17,8 @@ use crate::params::session::params;
 
 /// The most seats of a lock that a search looks at: ten times the largest call.
 const MAX_SEARCHED: usize = 1 << 20;
+/// The uses of a seat whose viewer is in the call.
+const PRESENT: [SeatUse; 3] = [SeatUse::Connected, SeatUse::Paused, SeatUse::Fed];
 
 /// The link on which a relay reports its seats. None for this relay itself.
 pub(crate) type Reporter = Option<ConnId>;
@@ -53,7 +55,7 @@ impl Record {
     }
 
     fn is_present(&self) -> bool {
-        self.has(&[SeatUse::Connected, SeatUse::Fed])
+        self.has(&PRESENT)
     }
 }
 
@@ -149,7 +151,7 @@ impl Ledger {
             until => until,
         };
         let is_counted =
-            record.holders.iter().any(|it| it.has_lease && it.usage >= SeatUse::Reserved);
+            record.holders.iter().any(|it| it.has_lease && it.usage >= SeatUse::Absent);
         record.held_until = renew(record.held_until, record.is_present(), params().seat_time);
         record.leased_until =
             renew(record.leased_until, is_counted, admission_params().assignment_timeout);
@@ -235,7 +237,7 @@ impl Ledger {
                 Some(SeatState::Knocking)
             }
             Entry::Locked | Entry::Ended => None,
-            _ if is_used(&[SeatUse::Connected, SeatUse::Fed]) => Some(SeatState::Here),
+            _ if is_used(&PRESENT) => Some(SeatState::Here),
             Entry::Named => Some(SeatState::Away),
             _ => (is_held || setting.decisions.is_ruled_on(id)).then_some(SeatState::Away),
         }
@@ -262,7 +264,9 @@ fn verdicts(
             SeatUse::Gone | SeatUse::Knocking => return None,
             SeatUse::Asking if is_held => Verdict::Held,
             SeatUse::Asking => Verdict::Lapsed,
-            SeatUse::Reserved if edge != Some((holder.reporter, holder.shard)) => Verdict::Moved,
+            SeatUse::Absent | SeatUse::Paused if edge != Some((holder.reporter, holder.shard)) => {
+                Verdict::Moved
+            }
             _ if holder.has_lease == has_lease => return None,
             _ if has_lease => Verdict::Lease,
             _ => Verdict::NoLease,

@@ -144,8 +144,13 @@ fn a_relay_that_is_cut_off_does_not_make_a_lapsed_ticket_good_for_a_call_that_is
         guide.watch(&mut world, 3000);
         world.is_cut = Box::new(|_, _| false);
         guide.watch(&mut world, 2000);
-        assert_eq!(early.ticket(&world).is_some(), !locked);
         assert_eq!(early.refusal(&world), locked.then_some(Reason::Locked));
+        for shard in shards(&world) {
+            let renewed = early.ticket(&world);
+            let again = Puppet::join(&mut world, shard, LINK, renewed);
+            again.watch(&mut world, 300);
+            assert_eq!(again.was_fed(&world), !locked);
+        }
     }
 }
 

@@ -8,7 +8,8 @@ use panorelay_proto::wire::{Message, Reason};
 
 use crate::calls::{ranked, running};
 use crate::decisions::{restart, stop_camera};
-use crate::places::{EVE, GUS, cut_off, lock, show, stay};
+use crate::knocks::assert_let_in;
+use crate::locks::{EVE, GUS, cut_off, lock, show, stay};
 use crate::returns::guide_at;
 use crate::tickets::{LINK, Puppet, admitted, door, knock};
 use crate::world::{World, take};
@@ -20,12 +21,18 @@ fn set_calendar(world: &World, ahead_ms: i64) {
     world.keys.calendar_part_ms.store(ms as u64 % 1000, Ordering::Relaxed);
 }
 
-/// What three viewers are told when the cut ends: one from before it, and two who came in beyond it `gap_ms` before the lock and after it.
-/// The calendar there is `ahead_ms` ahead, and the camera comes there `wait_ms` into the cut.
-fn after_two_clocks_meet(ahead_ms: i64, wait_ms: i64, gap_ms: i64) -> [Option<Reason>; 3] {
-    let (mut world, all @ [_, _, old, early, late]) = with_two_clocks(ahead_ms, wait_ms, gap_ms);
+/// Of three viewers, one is from before the cut, and two came in beyond it `gap_ms` before the lock and after it.
+/// The calendar there is `ahead_ms` ahead, and the camera comes there `wait_ms` into the cut. When that
+/// ends, the two whom the guide could not see are out, and get in by knocking.
+#[track_caller]
+fn assert_lock_holds(ahead_ms: i64, wait_ms: i64, gap_ms: i64) {
+    let (mut world, all @ [guide, _, old, early, late]) =
+        with_two_clocks(ahead_ms, wait_ms, gap_ms);
     heal(&mut world, &all);
-    [old, early, late].map(|it| it.refusal(&world))
+    let locked = Some(Reason::Locked);
+    assert_eq!([old, early, late].map(|it| it.refusal(&world)), [None, locked, locked]);
+    let ticket = early.ticket(&world);
+    assert_let_in(&mut world, guide, ticket);
 }
 
 fn heal(world: &mut World, puppets: &[Puppet]) {
@@ -86,14 +93,8 @@ fn with_two_clocks(ahead_ms: i64, wait_ms: i64, gap_ms: i64) -> (World, [Puppet;
 }
 
 #[test]
-fn two_clocks_that_were_set_by_true_calendars_order_a_lock_and_an_entry() {
-    for wait_ms in (0..1000).step_by(200) {
-        assert_eq!(
-            after_two_clocks_meet(0, wait_ms, 400),
-            [None, None, Some(Reason::Locked)],
-            "{wait_ms}"
-        );
-    }
+fn a_lock_holds_against_a_call_that_began_anew_beyond_a_cut() {
+    (0..1000).step_by(200).for_each(|wait_ms| assert_lock_holds(0, wait_ms, 400));
 }
 
 #[test]
@@ -122,23 +123,17 @@ fn a_lock_puts_out_nobody_whose_entry_was_dated_by_a_clock_that_was_ahead_and_is
 }
 
 #[test]
-#[should_panic(expected = "it came in after the lock, and stays")]
-fn known_issue_a_calendar_that_is_behind_beyond_a_cut_lets_a_newcomer_stay_past_the_lock() {
-    let [_, _, late] = after_two_clocks_meet(-10_000, 0, 2000);
-    assert_eq!(late, Some(Reason::Locked), "it came in after the lock, and stays");
+fn a_calendar_that_is_behind_beyond_a_cut_lets_no_newcomer_stay_past_the_lock() {
+    assert_lock_holds(-10_000, 0, 2000);
 }
 
 #[test]
-#[should_panic(expected = "it came in before the lock, and is put out")]
-fn known_issue_a_calendar_that_is_ahead_beyond_a_cut_puts_out_whoever_came_just_before_the_lock() {
-    let [_, early, _] = after_two_clocks_meet(10_000, 0, 2000);
-    assert_eq!(early, None, "it came in before the lock, and is put out");
+fn whoever_came_just_before_the_lock_beyond_a_cut_is_let_in_though_the_calendar_there_is_ahead() {
+    assert_lock_holds(10_000, 0, 2000);
 }
 
-/// An entry that is dated after the present is taken for one whose clock was lost with its relays.
 #[test]
-#[should_panic(expected = "it came in after the lock, and stays")]
-fn known_issue_a_calendar_that_is_ahead_beyond_a_cut_lets_a_newcomer_return_past_the_lock() {
+fn a_calendar_that_is_ahead_beyond_a_cut_lets_no_newcomer_return_past_the_lock() {
     let (mut world, [guide, peer, _, _, late]) = with_two_clocks(60_000, 0, 2000);
     let ticket = late.ticket(&world);
     world.wires.close(late.conn);

@@ -5,9 +5,9 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::room::Ruling;
 use panorelay_proto::wire::{Message, Reason};
 
-use crate::calls::{ingest, ranked, running};
+use crate::calls::{ingest, ranked, running, running_with_catalog};
 use crate::decisions::{rule, stop_camera};
-use crate::places::{EVE, GUS, cut_off, homes_and_others, lock, remove, show, stay};
+use crate::locks::{EVE, GUS, cut_off, homes_and_others, lock, not_homes, remove, show, stay};
 use crate::refusals::relays;
 use crate::returns::guide_at;
 use crate::room::{join, room};
@@ -43,9 +43,9 @@ fn the_camera_carries_a_removal_across_a_cut_between_its_homes() {
 }
 
 #[test]
-#[should_panic(expected = "the removed viewer still watches")]
-fn known_issue_a_removed_viewer_watches_for_as_long_as_a_cut_keeps_the_guide_from_both_homes() {
-    let (world, far) = homes_and_others();
+fn the_catalog_carries_a_removal_across_a_cut_that_keeps_the_guide_from_both_homes() {
+    let world = running_with_catalog(4);
+    let far = not_homes(&world);
     assert!(is_removed_across_a_cut(world, far), "the removed viewer still watches");
 }
 
@@ -71,7 +71,7 @@ fn whoever_gets_in_beyond_a_cut_just_after_the_lock_is_out_once_that_is_heard() 
 }
 
 /// Whether a guide was last told that a decision may not hold.
-fn is_pending(world: &World, guide: Puppet) -> bool {
+pub fn is_pending(world: &World, guide: Puppet) -> bool {
     let last = guide.messages(world).iter().rev().find_map(|message| match message {
         Message::Room(update) => Some(update.pending),
         _ => None,

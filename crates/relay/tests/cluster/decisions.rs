@@ -21,7 +21,11 @@ pub fn rule(world: &mut World, guide: usize, participant: ParticipantId, ruling:
 
 /// A call whose guide has locked it and removed [`EVE`]. Returns the guide too.
 pub fn guarded(relays: u32) -> (World, usize) {
-    let mut world = running(relays, 1000.0, 0);
+    guard(running(relays, 1000.0, 0))
+}
+
+/// The same in any running call.
+pub fn guard(mut world: World) -> (World, usize) {
     let [guide, eve] =
         [("guide", "gus"), ("speaker", "eve")].map(|it| join(&mut world, it.0, it.1));
     world.run(2500);
@@ -181,9 +185,15 @@ fn a_new_ingest_admits_nobody_before_it_has_heard_of_the_lock() {
     world.run(35_000);
     let waiting = knock(&mut world, first.0, LINK);
     world.run(1000);
-    assert!(waiting.messages(&world).contains(&Message::Waiting));
     world.add_camera(first.0 as usize, take(2));
-    world.run(3000);
+    let address = door(&world, first.0);
+    let come = |_| {
+        world.run(10);
+        Puppet::join(&mut world, address, LINK, None)
+    };
+    let meanwhile: Vec<_> = (0..30).map(come).collect();
+    world.run(2700);
+    assert!(meanwhile.iter().all(|it| it.refusal(&world) == Some(Reason::Locked)));
     assert_eq!((ingest(&world), waiting.refusal(&world)), (first, Some(Reason::Locked)));
 }
 

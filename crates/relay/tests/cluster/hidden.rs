@@ -9,9 +9,11 @@ use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Message, Reason};
 
 use crate::calls::ingest;
-use crate::places::{EVE, GUS, cut_off, homes_and_others, lock, remove, stay};
+use crate::knocks::assert_let_in;
+use crate::locks::{EVE, GUS, cut_off, homes_and_others, lock, remove, stay};
 use crate::returns::guide_at;
 use crate::room::watched;
+use crate::spares::{remove_strangers, strangers};
 use crate::tickets::{LINK, Puppet, admitted, door, replace_link};
 use crate::world::{Node, World};
 
@@ -82,6 +84,12 @@ impl Story {
         self.wait(1000)
     }
 
+    /// The guide removes every seat that it finds, but for the guides'.
+    fn remove_spares(&mut self) -> &mut Self {
+        remove_strangers(&mut self.world, self.guides[0]);
+        self.wait(1000)
+    }
+
     fn cut(&mut self) -> &mut Self {
         cut_off(&mut self.world, self.far);
         self.wait(5000)
@@ -98,8 +106,8 @@ impl Story {
 #[test]
 fn a_long_stay_beyond_a_cut_does_not_save_a_spare_from_a_hidden_removal_in_a_locked_call() {
     let mut story = Story::new();
-    story.come(3000).lock().leave(40_000).cut().remove_another().come(45_000);
-    assert_eq!(story.heal(), Some(Reason::Locked));
+    story.come(3000).lock().leave(40_000).cut().remove_spares().come(45_000);
+    assert_eq!(story.heal(), Some(Reason::Removed));
 }
 
 #[test]
@@ -109,9 +117,8 @@ fn a_second_removal_beyond_a_cut_does_not_save_a_spare_from_the_first() {
         if is_replaced {
             replace_link(&story.world, LINK);
         }
-        story.come(3000).lock().leave(40_000).cut().remove_another().come(3000).remove_another();
-        let reason = if is_replaced { Reason::Denied } else { Reason::Locked };
-        assert_eq!(story.heal(), Some(reason));
+        story.come(3000).lock().leave(40_000).cut().remove_spares().come(3000).remove_another();
+        assert_eq!(story.heal(), Some(Reason::Removed));
     }
 }
 
@@ -119,9 +126,9 @@ fn a_second_removal_beyond_a_cut_does_not_save_a_spare_from_the_first() {
 fn a_second_return_beyond_a_cut_does_not_save_a_spare_whose_link_was_replaced() {
     let mut story = Story::new();
     replace_link(&story.world, LINK);
-    story.come(3000).lock().leave(40_000).cut().remove_another().come(3000).remove_another();
+    story.come(3000).lock().leave(40_000).cut().remove_spares().come(3000).remove_another();
     story.leave(40_000).come(3000);
-    assert_eq!(story.heal(), Some(Reason::Denied));
+    assert_eq!(story.heal(), Some(Reason::Removed));
 }
 
 #[test]
@@ -134,12 +141,13 @@ fn whoever_was_away_when_the_call_was_locked_anew_beyond_a_cut_is_out_once_that_
 #[test]
 fn what_is_decided_beyond_a_cut_while_a_viewer_watches_does_not_put_it_out() {
     let mut story = Story::new();
-    story.come(3000).lock().leave(40_000).cut().come(3000).remove_another().lock_anew();
+    story.come(3000).lock().leave(40_000).cut().come(3000).remove_another();
     assert_eq!(story.remove_another().heal(), None);
+    assert_eq!(story.cut().lock_anew().remove_another().heal(), None);
 }
 
 #[test]
-fn a_viewer_who_has_long_been_in_keeps_its_place_through_many_absences_and_removals() {
+fn a_viewer_who_has_long_been_in_keeps_its_seat_through_many_absences_and_removals() {
     let mut story = Story::new();
     story.come(3000).lock();
     for round in 0..10 {
@@ -152,8 +160,7 @@ fn a_viewer_who_has_long_been_in_keeps_its_place_through_many_absences_and_remov
 }
 
 #[test]
-fn a_guide_whose_link_was_replaced_keeps_its_place_through_many_absences_but_not_a_hidden_removal()
-{
+fn a_guide_whose_link_was_replaced_keeps_its_seat_through_many_absences_but_not_a_hidden_removal() {
     let mut story = Story::with("good guide");
     replace_link(&story.world, story.token);
     story.come(3000).lock();
@@ -162,12 +169,17 @@ fn a_guide_whose_link_was_replaced_keeps_its_place_through_many_absences_but_not
     }
     story.leave(35_000).cut().lock_anew().come(3000);
     assert_eq!(story.heal(), None);
-    story.leave(35_000).cut().remove_another().come(45_000).leave(35_000).come(3000);
-    assert_eq!(story.heal(), Some(Reason::Denied));
+    let [guide] = strangers(&mut story.world, story.guides[0])[..] else {
+        panic!("it is not found")
+    };
+    story.leave(35_000).cut();
+    remove(&mut story.world, story.guides[0], guide);
+    story.wait(1000).come(45_000).leave(35_000).come(3000);
+    assert_eq!(story.heal(), Some(Reason::Removed));
 }
 
 #[test]
-fn a_viewer_whose_ticket_is_full_of_absences_changes_relay_at_once_with_a_replaced_link() {
+fn a_viewer_who_was_often_away_changes_relay_at_once_with_a_replaced_link() {
     let mut story = Story::new();
     let node = story.world.add_viewer_with(0, |config| Config { token: LINK.into(), ..config });
     story.world.wires.far.node = Some(node);
@@ -179,8 +191,7 @@ fn a_viewer_whose_ticket_is_full_of_absences_changes_relay_at_once_with_a_replac
         story.wait(45_000).world.wires.far.is_cut = false;
         story.wait(50_000).remove_another().wait(45_000);
     }
-    let Node::Viewer(viewer, seen) = &mut story.world.nodes[node] else { unreachable!() };
-    assert_eq!(viewer.memory().0.unwrap().0.matches("returned_ms").count(), 5);
+    let Node::Viewer(_, seen) = &mut story.world.nodes[node] else { unreachable!() };
     seen.longest_gap = TimeDelta::ZERO;
     for _ in 0..2 {
         let edge = watched(&story.world, node).edge.unwrap();
@@ -192,12 +203,19 @@ fn a_viewer_whose_ticket_is_full_of_absences_changes_relay_at_once_with_a_replac
     assert!(gap.as_ms() <= 500.0, "it froze for {gap:?}");
 }
 
-/// No guide can have seen it since the removal, however long it has watched.
 #[test]
-#[should_panic(expected = "the viewer is put out")]
-fn known_issue_a_stay_beyond_a_cut_earns_no_absence_after_a_removal_that_the_cut_hides() {
+fn a_removal_that_a_cut_hides_costs_no_other_viewer_its_seat() {
     let mut story = Story::new();
     replace_link(&story.world, LINK);
     story.come(3000).lock().cut().remove_another().wait(45_000).leave(40_000).come(3000);
     assert_eq!(story.heal(), None, "the viewer is put out");
+}
+
+#[test]
+fn whoever_came_back_beyond_a_cut_before_the_call_was_locked_anew_is_let_in_by_the_guide() {
+    let mut story = Story::new();
+    story.come(3000).lock().leave(40_000).cut().come(3000).remove_another().lock_anew();
+    assert_eq!(story.remove_another().heal(), Some(Reason::Locked));
+    story.leave(0);
+    assert_let_in(&mut story.world, story.guides[0], story.ticket);
 }

@@ -56,7 +56,7 @@ fn collected_tickets_that_pose_as_standbys_of_other_edges_leave_the_room_for_a_f
                 world.kill(edge);
             }
             for (place, (puppet, beside)) in (0..).zip(&hoard) {
-                // With a period they take turns, each resting for long enough to claim its room again.
+                // With a period they take turns, each resting for over a second.
                 let rests =
                     period_ms > 0 && at_ms < 8000 && (at_ms + place / 3 * 100) % period_ms >= 400;
                 puppet.report_as(&mut world, *beside != edge && at_ms >= 6000 - lead_ms && !rests);
@@ -105,8 +105,8 @@ fn collected_tickets_leave_the_room_for_a_second_failover() {
     assert!(freeze_ms(&[4000, 12_000]) <= 500.0, "the viewer found no room");
 }
 
-/// Has standbys claim all the room of three relays, and more of them then keep new claims from being
-/// given. The viewer loses its edge meanwhile, which comes back after `away_ms`. Much later the
+/// Has standbys ask for all the room of three relays, and then for more.
+/// The viewer loses its edge meanwhile, which comes back after `away_ms`. Much later the
 /// standbys take over, after the third relay has died if `is_true`. Returns the viewer's longest freeze.
 fn freeze_ms_after_a_move(away_ms: i64, is_true: bool) -> f64 {
     let mut world = running(3, 5.0, 1);
@@ -194,7 +194,7 @@ fn freeze_ms_beside_paused_feeds(hangs_up: bool) -> Option<f64> {
             let is_fed = (place * 100..13_000).contains(&at_ms) || at_ms >= 17_000 + place * 150;
             puppet.report_as(&mut world, is_fed);
         }
-        // Half the time these all name one edge, so no claim is given or given up. Between, there seems to be room.
+        // Half the time these all name one edge. Between, there seems to be room.
         for (place, puppet) in (0..).zip(&standbys) {
             if at_ms >= 12_800 && at_ms % 200 == 0 {
                 let beside = RelayId(if at_ms % 400 == 0 { 9 } else { 10 + place });

@@ -6,7 +6,7 @@ use panorelay_proto::wire::{Message, Reason};
 
 use crate::calls::running;
 use crate::decisions::rule;
-use crate::places::{GUS, stay};
+use crate::locks::{GUS, stay};
 use crate::refusals::relays;
 use crate::returns::guide_at;
 use crate::room::{act, join, room};

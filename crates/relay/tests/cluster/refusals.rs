@@ -14,9 +14,10 @@ use panorelay_proto::units::Rate;
 use panorelay_proto::wire::{Message, Reason, Refusal, misbehaved};
 
 use crate::calls::running;
+use crate::keys::Keys;
 use crate::room::{act, join, room, watched};
 use crate::tickets::{LINK, lock};
-use crate::world::{Keys, Node, World, take};
+use crate::world::{Node, World, take};
 
 /// Restarts a relay so that it takes no token or ticket, and the others do not hear it.
 pub fn lose_key(world: &mut World, relay: RelayId) {
@@ -240,6 +241,8 @@ fn a_viewer_that_slept_through_a_lock_or_a_revocation_is_told_so() {
         world.run(2000);
         let asleep = std::mem::replace(&mut world.nodes[node], Node::Dead);
         if reason == Reason::Locked {
+            // A lock that is made before its seat has run out names it.
+            world.run(62_000);
             lock(&mut world, guide);
         } else {
             world.keys.revoked.lock().unwrap().push(LINK.into());

@@ -12,7 +12,7 @@ use panorelay_proto::room::{Presence, Ruling};
 use panorelay_proto::wire::{Constraints, Message, Reason};
 
 use crate::calls::{ingest, running};
-use crate::decisions::{guarded, leave, restart, rule, stop_camera};
+use crate::decisions::{guarded, leave, restart, stop_camera};
 use crate::room::{join, names, room, watched};
 use crate::tickets::{
     LINK, NEXT_KEY, Puppet, admitted, door, knock, lock, replace_link, revoke, shards,
@@ -172,27 +172,4 @@ fn an_empty_call_stays_locked_when_its_camera_and_all_relays_restart() {
     world.add_camera(0, take(2));
     world.run(2000);
     assert!(!knock(&mut world, 0, LINK).is_assigned(&world), "the call is open again");
-}
-
-#[test]
-#[should_panic(expected = "the spare ticket got in unseen")]
-fn known_issue_a_large_call_does_not_show_who_keeps_a_spare_ticket_good() {
-    let mut world = running(2, 1000.0, 45);
-    let guide = join(&mut world, "guide", "gus");
-    let (address, ticket) = (door(&world, 0), admitted(&mut world, LINK));
-    let mut spare = Puppet::join(&mut world, address, LINK, ticket);
-    lock(&mut world, guide);
-    replace_link(&world, LINK);
-    for _ in 0..2 {
-        world.run(20_000);
-        // The guide removes everyone else whom it sees.
-        let (you, listed) = (room(&world, guide).you, room(&world, guide).participants.clone());
-        for other in listed.iter().filter(|it| it.id != you) {
-            rule(&mut world, guide, other.id, Ruling::Removed);
-        }
-        let ticket = spare.ticket(&world);
-        spare = Puppet::join(&mut world, address, LINK, ticket);
-    }
-    spare.watch(&mut world, 1000);
-    assert!(!spare.was_fed(&world), "the spare ticket got in unseen");
 }

@@ -46,7 +46,7 @@ pub fn names(room: &RoomView) -> Vec<&str> {
 }
 
 /// Has these participants speak for so long, with a packet every 20 ms.
-fn talk(world: &mut World, speakers: &[usize], ms: i64) {
+pub fn talk(world: &mut World, speakers: &[usize], ms: i64) {
     for _ in 0..ms / 20 {
         for &speaker in speakers {
             act(world, speaker, |viewer, now, net| {

@@ -8,8 +8,9 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::wire::Message;
 
 use crate::calls::running;
-use crate::tickets::{LINK, Puppet, admitted};
-use crate::world::{SHARDS, World};
+use crate::decisions::leave;
+use crate::tickets::{LINK, Puppet, admitted, knock};
+use crate::world::{Node, SHARDS, World};
 
 const RELAYS: u32 = 3;
 const STEP_MS: i64 = 50;
@@ -49,7 +50,7 @@ impl Siege {
         self.hoard.push((puppet, self.now_ms() + after_ms));
     }
 
-    /// Fills a relay so slowly that every feed has a claim.
+    /// Fills a relay so slowly that each feed has time to get a lease.
     fn fill(&mut self, relay: u32) {
         (0..50).for_each(|it| self.show(80 + it, (relay, it), None, it as i64 * 150));
     }
@@ -116,9 +117,8 @@ fn viewers_survive_a_second_failure_though_collected_tickets_have_slowly_filled_
     }
 }
 
-/// One viewer's move has the edge pinged just before it dies, at a relay that has yet to ask for any seats.
 #[test]
-fn standbys_are_not_disowned_because_their_edge_has_answered_another_question() {
+fn viewers_survive_two_failures_that_come_just_as_collected_tickets_fill_every_relay() {
     for (relays, viewers, wait_ms, is_deserted) in [(3, 6, 6100, false), (4, 15, 5450, true)] {
         let mut siege = Siege::new(relays);
         siege.add_viewers(viewers);
@@ -169,14 +169,14 @@ fn a_viewer_whom_the_cluster_has_moved_is_not_displaced_by_tickets_that_came_aft
 }
 
 #[test]
-fn a_newcomer_who_is_kept_from_a_claim_is_not_displaced_by_tickets_that_came_after_it() {
+fn a_newcomer_among_posing_standbys_is_not_displaced_by_tickets_that_came_after_it() {
     for kills_edge in [false, true] {
         let mut siege = Siege::new(2);
         (0..120).for_each(|it| siege.show(it / 2, (it as u32 % 2, it / 2), None, 1 << 30));
         let (posers, mut edge) = (siege.hoard.clone(), None);
         siege.run(2000);
         for step in 0..120 {
-            // Half the time they all name one edge, so no claim is given. Between, there seems to be room.
+            // Half the time they all name one edge. Between, there seems to be room.
             for (place, (poser, _)) in (0..).zip(&posers) {
                 if edge.is_none_or(|it| it == place % 2) {
                     let beside = RelayId(if step % 2 == 0 { 9 } else { 10 + place });
@@ -202,7 +202,7 @@ fn a_newcomer_who_is_kept_from_a_claim_is_not_displaced_by_tickets_that_came_aft
 }
 
 #[test]
-fn posers_that_their_edge_has_disowned_displace_nobody_when_it_dies() {
+fn posers_displace_nobody_when_the_relay_that_they_call_their_edge_dies() {
     let mut siege = Siege::new(2);
     (0..20).for_each(|it| siege.show(it, (1, it), Some(0), 14_500));
     siege.run(2000);
@@ -271,8 +271,7 @@ fn older_seats_that_crowd_onto_one_relay_take_neither_a_viewers_edge_nor_its_sta
 }
 
 #[test]
-#[should_panic(expected = "a viewer found no room")]
-fn known_issue_collected_tickets_take_the_room_of_a_viewer_during_its_own_outage() {
+fn collected_tickets_leave_the_room_of_a_viewer_during_its_own_outage() {
     let mut siege = Siege::new(RELAYS);
     siege.add_viewers(1);
     let viewer = siege.world.nodes.len() - 1;
@@ -300,8 +299,7 @@ fn a_viewer_moves_its_standby_from_a_relay_that_older_seats_have_crowded_onto() 
 }
 
 #[test]
-#[should_panic(expected = "a viewer found no room")]
-fn known_issue_older_seats_that_crowd_onto_the_last_relay_take_the_room_for_a_second_failover() {
+fn older_seats_that_crowd_onto_the_last_relay_leave_the_room_for_a_second_failover() {
     for step in 1..RELAYS {
         let mut siege = behind_older_seats(RELAYS, 18);
         (0..RELAYS).for_each(|relay| siege.fill(relay));
@@ -315,8 +313,7 @@ fn known_issue_older_seats_that_crowd_onto_the_last_relay_take_the_room_for_a_se
 }
 
 #[test]
-#[should_panic(expected = "it was displaced")]
-fn known_issue_older_seats_push_a_viewer_who_has_moved_to_a_full_relay_on_to_its_standby() {
+fn older_seats_do_not_displace_a_viewer_who_has_moved_to_a_full_relay() {
     let mut siege = behind_older_seats(RELAYS, 18);
     let first = siege.edge().0;
     let add = |siege: &mut Siege, relay, count| {
@@ -336,4 +333,45 @@ fn known_issue_older_seats_push_a_viewer_who_has_moved_to_a_full_relay_on_to_its
     crowd_onto(&mut siege, second);
     siege.assert_no_freeze();
     assert_eq!(siege.edge().0, second, "it was displaced");
+}
+
+#[test]
+fn seats_that_leave_their_edges_to_crowd_onto_one_relay_leave_room_for_a_failover() {
+    for relay in 0..RELAYS {
+        let mut siege = behind_older_seats(RELAYS, 18);
+        for ticket in (0..54).filter(|it| it % RELAYS != relay) {
+            siege.show(ticket as usize, (relay, ticket as usize / 3), Some(ticket % RELAYS), 1000);
+        }
+        siege.run(1000);
+        let left = (0..54).zip(&siege.hoard).filter(|(ticket, _)| ticket % RELAYS != relay);
+        left.for_each(|(_, (puppet, _))| siege.world.wires.close(puppet.conn));
+        siege.run(1000);
+        (0..RELAYS).for_each(|relay| siege.fill(relay));
+        siege.run(9000);
+        assert!((0..RELAYS).all(|relay| siege.fed(relay) >= 43));
+        siege.kill_edge();
+        siege.assert_no_freeze();
+    }
+}
+
+#[test]
+fn the_room_of_an_absent_viewer_is_kept_for_half_a_minute_and_that_of_one_who_has_left_is_not() {
+    let mut world = running(1, 5.0, 40);
+    let is_watching =
+        |it: &Node| matches!(it, Node::Viewer(_, seen) if seen.last_picture.is_some());
+    let watching: Vec<_> =
+        (0..world.nodes.len()).filter(|&it| is_watching(&world.nodes[it])).collect();
+    let refused =
+        world.nodes.iter_mut().filter(|it| matches!(it, Node::Viewer(..)) && !is_watching(it));
+    refused.for_each(|node| *node = Node::Dead);
+    let has_room = |world: &mut World| knock(world, 0, LINK).is_assigned(world);
+    world.nodes[watching[0]] = Node::Dead;
+    world.run(25_000);
+    assert!(!has_room(&mut world));
+    world.run(8000);
+    let next = world.add_viewer(0);
+    world.run(3000);
+    assert!(is_watching(&world.nodes[next]) && !has_room(&mut world));
+    leave(&mut world, next);
+    assert!(has_room(&mut world));
 }

@@ -2,14 +2,15 @@
 
 use std::sync::atomic::Ordering;
 
+use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::wire::Reason;
 
 use crate::calls::ranked;
-use crate::decisions::restart;
-use crate::places::stay;
-use crate::tickets::{LINK, Puppet, door, knock, shards};
-use crate::world::{World, take};
+use crate::decisions::{restart, stop_camera};
+use crate::locks::{show, stay};
+use crate::tickets::{LINK, Puppet, door, knock, publish, shards};
+use crate::world::{TOKEN, World, take};
 
 /// A call at three relays, of which the one of this rank is 11 minutes behind.
 fn call(rank: usize, entry: usize) -> (World, RelayId) {
@@ -57,10 +58,8 @@ fn every_ticket_that_it_gives_a_viewer_is_good_at_another_relay() {
     }
 }
 
-/// It is in every bit a relay whose calendar is right, 11 minutes earlier.
 #[test]
-#[should_panic(expected = "its ticket is good at no other relay")]
-fn known_issue_a_relay_that_has_heard_no_other_dates_tickets_by_a_calendar_that_is_behind() {
+fn a_newcomers_ticket_is_good_though_a_relay_that_had_heard_no_other_dated_it_early() {
     let mut world = World::new(3, 1000.0);
     let slow = ranked(&world.members)[0];
     world.keys.calendar_s.store(1_000_000, Ordering::Relaxed);
@@ -72,15 +71,12 @@ fn known_issue_a_relay_that_has_heard_no_other_dates_tickets_by_a_calendar_that_
     stay(&mut world, &[first], 3000);
     let ticket = first.ticket(&world).expect("it is admitted");
     world.keys.expired.store(true, Ordering::Relaxed);
+    world.keys.expiry_s.store(1_000_000, Ordering::Relaxed);
     world.kill(slow);
     let address = door(&world, (slow.0 + 1) % 3);
     let viewer = Puppet::join(&mut world, address, LINK, Some(ticket));
     viewer.watch(&mut world, 500);
-    assert_ne!(
-        viewer.refusal(&world),
-        Some(Reason::Denied),
-        "its ticket is good at no other relay"
-    );
+    assert!(viewer.is_assigned(&world), "its ticket is good at no other relay");
 }
 
 /// Whether a camera whose token has expired gets a new second home, of which the calendar is so far ahead.
@@ -103,7 +99,35 @@ fn a_relay_whose_calendar_is_hours_ahead_takes_a_camera_whose_token_has_expired(
 }
 
 #[test]
-#[should_panic(expected = "it has one home")]
-fn known_issue_a_relay_whose_calendar_is_days_ahead_takes_no_camera_whose_token_has_expired() {
+fn a_relay_whose_calendar_is_days_ahead_takes_a_camera_whose_token_has_expired() {
     assert!(replaces_a_home(2 * 24 * 3600), "it has one home");
+}
+
+#[test]
+fn a_ticket_that_is_past_its_date_is_good_only_while_its_take_is_live() {
+    let mut world = World::new(2, 1000.0);
+    let first = publish(&mut world, TOKEN, None, 1);
+    world.wires.close(first.conn);
+    world.add_camera(0, take(2));
+    world.run(2000);
+    let (cameras, viewers) = (first.ticket(&world), knock(&mut world, 0, LINK).ticket(&world));
+    assert!(cameras.is_some());
+    world.keys.calendar_s.store(2 * 24 * 3600, Ordering::Relaxed);
+    world.keys.expired_tokens.lock().unwrap().push(LINK.into());
+    let early = show(&mut world, 1, viewers.clone());
+    world.run(500);
+    assert!(early.is_assigned(&world));
+    stop_camera(&mut world);
+    world.add_camera(0, take(3));
+    world.run(2000);
+    world.keys.expired.store(true, Ordering::Relaxed);
+    for _ in ["beside a later take", "in an empty call"] {
+        let address = door(&world, 1);
+        let viewer = Puppet::join(&mut world, address, LINK, viewers.clone());
+        let camera = publish(&mut world, TOKEN, cameras.clone(), 1);
+        world.run(1000);
+        assert_eq!([viewer, camera].map(|it| it.refusal(&world)), [Some(Reason::Denied); 2]);
+        stop_camera(&mut world);
+        restart(&mut world, &[0, 1]);
+    }
 }

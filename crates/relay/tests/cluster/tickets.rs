@@ -15,8 +15,9 @@ use panorelay_proto::wire::{
 };
 
 use crate::calls::{ingest, running};
+use crate::keys::FIRST_KEY;
 use crate::room::{act, join, room, watched};
-use crate::world::{FIRST_KEY, Node, SHARDS, TOKEN, World, take};
+use crate::world::{Node, SHARDS, TOKEN, World, take};
 
 /// A shared link.
 pub const LINK: &str = "good speaker";
@@ -186,7 +187,7 @@ pub fn publish_at(
 }
 
 #[test]
-fn a_spare_ticket_passes_neither_a_lock_nor_a_revocation() {
+fn a_spare_ticket_passes_neither_a_lock_nor_the_replacement_of_its_link() {
     for reason in [Reason::Locked, Reason::Denied] {
         let mut world = running(3, 1000.0, 0);
         let guide = join(&mut world, "guide", "gus");
@@ -205,28 +206,6 @@ fn a_spare_ticket_passes_neither_a_lock_nor_a_revocation() {
             assert!(!again.was_fed(&world) && again.ticket(&world).is_none());
         }
     }
-}
-
-#[test]
-fn looking_in_now_and_then_keeps_no_spare_ticket_good_in_a_locked_call() {
-    let mut world = running(2, 1000.0, 0);
-    let guide = join(&mut world, "guide", "gus");
-    world.run(1500);
-    let mut spare = admitted(&mut world, LINK);
-    let mut look_in = |world: &mut World| {
-        let again = Puppet::join(world, door(world, 0), LINK, spare.clone());
-        again.watch(world, 300);
-        world.wires.close(again.conn);
-        spare = again.ticket(world).or(spare.take());
-        again.refusal(world)
-    };
-    assert_eq!(look_in(&mut world), None);
-    lock(&mut world, guide);
-    let answers = [(); 7].map(|()| {
-        world.run(5000);
-        look_in(&mut world)
-    });
-    assert_eq!([answers[0], answers[6]], [None, Some(Reason::Locked)]);
 }
 
 #[test]

@@ -1,22 +1,19 @@
 //! A cluster in memory. Every packet takes [`DELAY`], and a dead relay is silent.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::BuildHasher;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use panorelay_client::camera::Camera;
 use panorelay_client::viewer::{Output, RoomEvent, Viewer};
 use panorelay_client::{camera, viewer};
-use panorelay_proto::access::{Authority, Right, Secret, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::{ConnId, Event, Host, Machine, Net};
 use panorelay_proto::member::{Endpoint, Member, RelayId};
 use panorelay_proto::recording::RecordMode;
-use panorelay_proto::room::{Role, RoomView};
+use panorelay_proto::room::RoomView;
 use panorelay_proto::sphere::{Gaze, Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId, Track, Unit, UnitId};
@@ -27,119 +24,14 @@ use panorelay_relay::admission::Floor;
 use panorelay_relay::{CallStatus, EgressBucket, Shard};
 use panorelay_store::{MemoryStore, Reply, Request, StoreError};
 
+use crate::keys::{Keys, KeysOf};
+
 const DELAY: TimeDelta = TimeDelta::ms(10);
 /// What packets to and from a [`Far`] node take.
 pub const FAR_DELAY: TimeDelta = TimeDelta::ms(75);
 const FRAME: TimeDelta = TimeDelta::ms(40);
 pub const SHARDS: usize = 2;
 pub const TOKEN: &str = "good";
-
-/// Takes [`TOKEN`] for anything, until that expires. "good for NAME" names a viewer, and a
-/// second word "guide" or "speaker" gives that role.
-#[derive(Default)]
-pub struct Keys {
-    pub expired: AtomicBool,
-    pub calendar_s: AtomicU64,
-    /// The milliseconds beyond that.
-    pub calendar_part_ms: AtomicU64,
-    pub revoked: Mutex<Vec<String>>,
-    pub replaced: Mutex<Vec<String>>,
-    /// The key file, if it is not just [`FIRST_KEY`].
-    pub file: Mutex<Vec<u8>>,
-    /// By how many seconds the calendars of some relays are behind.
-    pub behind_s: Mutex<BTreeMap<RelayId, u64>>,
-}
-
-/// The keys as one relay has them, with its own calendar.
-struct KeysOf(RelayId, Arc<Keys>);
-
-impl Authority for KeysOf {
-    fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String> {
-        self.1.check(token, call, right)
-    }
-    fn withdrawal(&self, token: &str, right: Right) -> Option<Withdrawal> {
-        self.1.withdrawal(token, right)
-    }
-    fn generation(&self) -> u64 {
-        self.1.generation()
-    }
-    fn viewer(&self, token: &str) -> Option<String> {
-        self.1.viewer(token)
-    }
-    fn role(&self, token: &str) -> Role {
-        self.1.role(token)
-    }
-    fn peer_token(&self) -> String {
-        self.1.peer_token()
-    }
-    fn secrets(&self) -> Vec<Secret> {
-        self.1.secrets()
-    }
-    fn calendar_s(&self) -> u64 {
-        self.calendar_ms() / 1000
-    }
-    fn calendar_ms(&self) -> u64 {
-        self.1.calendar_ms() - self.1.behind_s.lock().unwrap().get(&self.0).unwrap_or(&0) * 1000
-    }
-}
-
-/// The key that has signed every token but the relays' later ones.
-pub const FIRST_KEY: u8 = 7;
-
-impl Keys {
-    fn keys(&self) -> Vec<u8> {
-        let file = self.file.lock().unwrap();
-        if file.is_empty() { vec![FIRST_KEY] } else { file.clone() }
-    }
-
-    fn has_key_of(&self, token: &str) -> bool {
-        let key = token.strip_prefix("peer ").map_or(FIRST_KEY, |key| key.parse().unwrap());
-        self.keys().contains(&key)
-    }
-}
-
-impl Authority for Keys {
-    fn check(&self, token: &str, _: &CallName, right: Right) -> Result<(), String> {
-        let good = match right {
-            Right::Peer => token.starts_with("peer"),
-            _ => token.starts_with(TOKEN) && !self.expired.load(Ordering::Relaxed),
-        };
-        let good = good && self.withdrawal(token, right).is_none();
-        good.then_some(()).ok_or_else(|| "no".to_owned())
-    }
-    fn withdrawal(&self, token: &str, _: Right) -> Option<Withdrawal> {
-        let is_in = |list: &Mutex<Vec<String>>| list.lock().unwrap().iter().any(|it| it == token);
-        let revoked = is_in(&self.revoked).then_some(Withdrawal::Revoked);
-        let replaced = is_in(&self.replaced).then_some(Withdrawal::Replaced);
-        revoked.or(replaced).or((!self.has_key_of(token)).then_some(Withdrawal::KeyRemoved))
-    }
-    fn generation(&self) -> u64 {
-        let lists = [&self.revoked, &self.replaced].map(|list| list.lock().unwrap().clone());
-        rustc_hash::FxBuildHasher.hash_one((self.keys(), lists))
-    }
-    fn viewer(&self, token: &str) -> Option<String> {
-        token.split_once(" for ").map(|(_, viewer)| viewer.to_owned())
-    }
-    fn role(&self, token: &str) -> Role {
-        match token.split(' ').nth(1).filter(|_| self.has_key_of(token)) {
-            Some("guide") => Role::Guide,
-            Some("speaker") => Role::Speaker,
-            _ => Role::Listener,
-        }
-    }
-    fn peer_token(&self) -> String {
-        format!("peer {}", self.keys()[0])
-    }
-    fn secrets(&self) -> Vec<Secret> {
-        self.keys().into_iter().map(|key| [key; 32]).collect()
-    }
-    fn calendar_s(&self) -> u64 {
-        self.calendar_s.load(Ordering::Relaxed)
-    }
-    fn calendar_ms(&self) -> u64 {
-        self.calendar_s() * 1000 + self.calendar_part_ms.load(Ordering::Relaxed)
-    }
-}
 
 /// A base of 0.1 Mbit/s, and eight tiles.
 pub fn take(id: u64) -> Take {
@@ -313,6 +205,8 @@ pub struct Catalog {
 
 pub struct World {
     pub catalog: Option<Catalog>,
+    /// A relay whose monotonic clock has stood still, and for how long.
+    pub lost_time: Option<(RelayId, TimeDelta)>,
     pub members: Vec<Member>,
     pub floor: Floor,
     pub keys: Arc<Keys>,
@@ -328,6 +222,11 @@ pub struct World {
     pub island: Vec<RelayId>,
     /// The decisions that each relay has saved and when, if relays have disks.
     pub disks: Option<BTreeMap<RelayId, Disk>>,
+}
+
+/// What a relay's monotonic clock reads.
+fn time_at(relay: RelayId, now: Time, lost_time: Option<(RelayId, TimeDelta)>) -> Time {
+    lost_time.filter(|&(it, _)| it == relay).map_or(now, |(_, lost)| now - lost)
 }
 
 impl World {
@@ -362,6 +261,7 @@ impl World {
         let (members, is_cut) = ((0..relays).map(member).collect(), Box::new(|_, _| false));
         let mut world = Self {
             catalog: None,
+            lost_time: None,
             members,
             floor,
             keys,
@@ -400,7 +300,7 @@ impl World {
             };
             assert!(!matches!(reply.result, Err(StoreError::Invalid(_))), "{reply:?}");
             self.wires.sender = node;
-            shard.on_store(now, reply, &mut self.wires);
+            shard.on_store(time_at(*relay, now, self.lost_time), reply, &mut self.wires);
         }
     }
 
@@ -566,6 +466,11 @@ impl World {
         }
     }
 
+    /// Lets time pass in which nothing runs.
+    pub fn skip(&mut self, span: TimeDelta) {
+        self.wires.now += span;
+    }
+
     pub fn run(&mut self, ms: i64) {
         for _ in 0..ms {
             self.wires.now += TimeDelta::ms(1);
@@ -625,7 +530,9 @@ impl World {
         let (now, net) = (self.wires.now, &mut self.wires);
         net.sender = owner;
         match (&mut self.nodes[owner], &packet) {
-            (Node::Shard(_, shard), _) => shard.handle(now, conn, event, net),
+            (Node::Shard(id, shard), _) => {
+                shard.handle(time_at(*id, now, self.lost_time), conn, event, net)
+            }
             (Node::Camera(camera, ..), _) => camera.handle(now, conn, event, net),
             (Node::Viewer(viewer, _), _) => viewer.handle(now, conn, event, net),
             (Node::Puppet(got, _), Packet::Message(message)) => got.push((**message).clone()),
@@ -641,6 +548,10 @@ impl World {
             return;
         }
         net.sender = index;
+        let now = match self.nodes[index] {
+            Node::Shard(id, _) => time_at(id, now, self.lost_time),
+            _ => now,
+        };
         let mut wake = |machine: &mut dyn Machine| {
             if machine.deadline() <= now {
                 machine.wake(now, net);

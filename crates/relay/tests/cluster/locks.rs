@@ -1,13 +1,14 @@
-//! Who keeps a place in a locked call through an absence, and what a cut's end takes back.
+//! Who keeps a seat in a locked call through an absence, and what a cut's end takes back.
 
 use panorelay_proto::access::{Ticket, ViewerId};
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::room::{ParticipantId, Presence, Ruling};
+use panorelay_proto::room::{ParticipantId, Ruling};
 use panorelay_proto::wire::{Message, Reason};
 
 use crate::calls::{ingest, running};
 use crate::decisions::{assert_guarded, guarded, leave, restart, stop_camera};
+use crate::knocks::assert_let_in;
 use crate::returns::guide_at;
 use crate::tickets::{LINK, Puppet, admitted, door, knock, replace_link};
 use crate::world::{World, take};
@@ -28,7 +29,7 @@ pub fn show(world: &mut World, relay: u32, ticket: Option<Ticket>) -> Puppet {
 }
 
 /// Shows a ticket beside a guide, stays for so long, and leaves with the newest.
-fn visit(world: &mut World, guide: Puppet, ticket: Option<Ticket>, ms: i64) -> Option<Ticket> {
+pub fn visit(world: &mut World, guide: Puppet, ticket: Option<Ticket>, ms: i64) -> Option<Ticket> {
     let visitor = show(world, 0, ticket);
     stay(world, &[guide, visitor], ms);
     assert!(visitor.was_fed(world));
@@ -47,7 +48,7 @@ pub fn lock(world: &mut World, guide: Puppet) {
 }
 
 /// What the bearer of a ticket is told after five minutes away.
-fn after_long(world: &mut World, guide: Puppet, ticket: Option<Ticket>) -> Option<Reason> {
+pub fn after_long(world: &mut World, guide: Puppet, ticket: Option<Ticket>) -> Option<Reason> {
     stay(world, &[guide], 300_000);
     let back = show(world, 0, ticket);
     stay(world, &[guide, back], 1000);
@@ -62,13 +63,18 @@ pub fn cut_off(world: &mut World, far: [RelayId; 2]) {
 /// Four relays, and the two that are not the call's homes.
 pub fn homes_and_others() -> (World, [RelayId; 2]) {
     let world = running(4, 1000.0, 0);
+    let others = not_homes(&world);
+    (world, others)
+}
+
+pub fn not_homes(world: &World) -> [RelayId; 2] {
     let is_home = |it: &RelayId| world.hall().iter().any(|(id, call)| id == it && call.camera);
     let others: Vec<_> = (0..4).map(RelayId).filter(|it| !is_home(it)).collect();
-    (world, others.try_into().unwrap())
+    others.try_into().unwrap()
 }
 
 #[test]
-fn minutes_away_cost_no_place_unless_the_link_was_replaced_meanwhile() {
+fn minutes_away_cost_no_seat_unless_the_link_was_replaced_meanwhile() {
     for (is_replaced_before, is_replaced_after) in [(false, false), (true, false), (false, true)] {
         let mut world = running(2, 1000.0, 0);
         let (guide, ticket) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
@@ -86,25 +92,12 @@ fn minutes_away_cost_no_place_unless_the_link_was_replaced_meanwhile() {
 }
 
 #[test]
-fn after_a_removal_only_half_a_minute_in_sight_makes_a_ticket_outlast_an_absence() {
-    for (in_sight_ms, refusal) in [(0, true), (20_000, true), (45_000, false)] {
-        let mut world = running(2, 1000.0, 0);
-        let (guide, spare) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
-        let mut spare = visit(&mut world, guide, spare, 5000);
-        lock(&mut world, guide);
-        remove(&mut world, guide, ParticipantId(1));
-        if in_sight_ms > 0 {
-            spare = visit(&mut world, guide, spare, in_sight_ms);
-        }
-        assert_eq!(after_long(&mut world, guide, spare), refusal.then_some(Reason::Locked));
-    }
-}
-
-#[test]
 fn whoever_homes_admitted_beyond_a_cut_after_the_lock_is_out_once_they_hear_of_it() {
     let (mut world, far) = homes_and_others();
     let (home, guide) = (ingest(&world).0, guide_at(&mut world, far[0].0, GUS));
     let peer = guide_at(&mut world, far[1].0, EVE);
+    let old = admitted(&mut world, LINK);
+    let old = show(&mut world, home, old);
     stay(&mut world, &[guide, peer], 2000);
     cut_off(&mut world, far);
     stay(&mut world, &[guide, peer], 5000);
@@ -122,33 +115,14 @@ fn whoever_homes_admitted_beyond_a_cut_after_the_lock_is_out_once_they_hear_of_i
     assert!(early.was_fed(&world) && late.was_fed(&world), "the homes had not heard of the lock");
     world.is_cut = Box::new(|_, _| false);
     stay(&mut world, &[guide, peer, early, late], 2000);
-    assert_eq!([early, late].map(|it| it.refusal(&world)), [None, Some(Reason::Locked)]);
+    assert_eq!([old, late].map(|it| it.refusal(&world)), [None, Some(Reason::Locked)]);
+    let ticket = early.ticket(&world);
+    assert_let_in(&mut world, guide, ticket);
     for relay in 0..4 {
         let again = [early, late].map(|it| it.ticket(&world)).map(|it| show(&mut world, relay, it));
         stay(&mut world, &again, 500);
         assert_eq!(again.map(|it| it.was_fed(&world)), [true, false]);
     }
-}
-
-#[test]
-fn a_spare_that_came_back_beyond_a_cut_after_a_removal_is_out_once_that_is_heard() {
-    let (mut world, far) = homes_and_others();
-    let (home, guide) = (ingest(&world).0, guide_at(&mut world, far[0].0, GUS));
-    let peer = guide_at(&mut world, far[1].0, EVE);
-    let spare = admitted(&mut world, LINK);
-    let spare = visit(&mut world, guide, spare, 3000);
-    lock(&mut world, guide);
-    stay(&mut world, &[peer, guide], 40_000);
-    cut_off(&mut world, far);
-    stay(&mut world, &[guide, peer], 5000);
-    remove(&mut world, guide, ParticipantId(1));
-    stay(&mut world, &[guide, peer], 2000);
-    let back = show(&mut world, home, spare);
-    stay(&mut world, &[guide, peer, back], 5000);
-    assert!(back.was_fed(&world), "the homes had not heard of the removal");
-    world.is_cut = Box::new(|_, _| false);
-    stay(&mut world, &[guide, peer, back], 2000);
-    assert_eq!(back.refusal(&world), Some(Reason::Locked));
 }
 
 #[test]
@@ -198,19 +172,6 @@ fn saved_decisions_outlast_a_restart_of_everything_but_not_the_call() {
             assert!(knock(&mut world, 0, LINK).is_assigned(&world));
         }
     }
-}
-
-/// No process, client or file is left that knew of the lock.
-#[test]
-#[should_panic(expected = "the call is open again")]
-fn known_issue_relays_without_a_folder_lose_the_lock_when_they_restart_with_the_camera() {
-    let (mut world, guide) = guarded(2);
-    leave(&mut world, guide);
-    stop_camera(&mut world);
-    restart(&mut world, &[0, 1]);
-    world.add_camera(0, take(2));
-    world.run(2000);
-    assert!(!knock(&mut world, 0, LINK).is_assigned(&world), "the call is open again");
 }
 
 #[test]
@@ -300,7 +261,7 @@ fn after_returns_beyond_a_cut(
 #[test]
 fn whoever_was_in_at_the_lock_and_came_back_beyond_a_cut_stays_once_that_is_heard() {
     for (stay_ms, absences, has_removal) in
-        [(3000, [0, 1], false), (3000, [5, 3], false), (45_000, [0, 1], true)]
+        [(3000, [0, 1], false), (3000, [5, 3], false), (45_000, [0, 1], true), (3000, [0, 1], true)]
     {
         let refusal = after_returns_beyond_a_cut(stay_ms, absences, has_removal);
         assert_eq!(refusal, None, "in for {stay_ms} ms, and away {absences:?} times");
@@ -315,18 +276,11 @@ fn five_long_absences_after_a_lock_within_one_cut_put_no_viewer_out() {
     assert_eq!(after_returns_beyond_a_cut(3000, [0, 9], false), None);
 }
 
-/// A ticket tells of five absences, and the earliest count as one.
 #[test]
-#[should_panic(expected = "a viewer who was in at the lock is put out")]
-fn known_issue_one_long_absence_before_a_lock_and_five_after_it_within_one_cut_put_a_viewer_out() {
+fn one_long_absence_before_a_lock_and_five_after_it_within_one_cut_put_no_viewer_out() {
     assert_eq!(after_returns_beyond_a_cut(3000, [3, 4], false), None);
     let refusal = after_returns_beyond_a_cut(3000, [1, 5], false);
     assert_eq!(refusal, None, "a viewer who was in at the lock is put out");
-}
-
-#[test]
-fn a_long_stay_beyond_a_cut_does_not_save_a_spare_from_the_lock_and_the_removal_that_it_hid() {
-    assert_eq!(after_returns_beyond_a_cut(3000, [0, 1], true), Some(Reason::Locked));
 }
 
 #[test]
@@ -335,8 +289,9 @@ fn no_number_of_returns_beyond_a_cut_hides_that_a_viewer_had_left_before_the_loc
     let (home, guide) = (ingest(&world).0, guide_at(&mut world, far[0].0, GUS));
     let (peer, ticket) = (guide_at(&mut world, far[1].0, EVE), admitted(&mut world, LINK));
     let mut ticket = visit(&mut world, guide, ticket, 3000);
+    stay(&mut world, &[peer, guide], 35_000);
     cut_off(&mut world, far);
-    stay(&mut world, &[peer, guide], 40_000);
+    stay(&mut world, &[peer, guide], 5000);
     lock(&mut world, guide);
     let mut tickets = Vec::new();
     for _ in 0..10 {
@@ -358,40 +313,7 @@ fn no_number_of_returns_beyond_a_cut_hides_that_a_viewer_had_left_before_the_loc
 }
 
 #[test]
-fn a_spare_that_only_looked_in_before_the_lock_does_not_outlast_a_removal_for_an_earlier_stay() {
-    let mut world = running(2, 1000.0, 0);
-    let (guide, spare) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
-    let spare = visit(&mut world, guide, spare, 60_000);
-    stay(&mut world, &[guide], 60_000);
-    let spare = visit(&mut world, guide, spare, 3000);
-    lock(&mut world, guide);
-    remove(&mut world, guide, ParticipantId(1));
-    assert_eq!(after_long(&mut world, guide, spare), Some(Reason::Locked));
-}
-
-/// What a viewer who has long been in a locked call is told on its return, if somebody was removed while
-/// it was away, and its link was replaced before it left or after.
-fn after_a_removal_and_a_new_link(is_replaced_before: bool) -> Option<Reason> {
-    let mut world = running(2, 1000.0, 0);
-    let (guide, ticket) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
-    if is_replaced_before {
-        replace_link(&world, LINK);
-    }
-    let ticket = visit(&mut world, guide, ticket, 60_000);
-    lock(&mut world, guide);
-    remove(&mut world, guide, ParticipantId(1));
-    replace_link(&world, LINK);
-    after_long(&mut world, guide, ticket)
-}
-
-#[test]
-fn a_removal_is_final_once_the_link_is_replaced_however_long_a_spare_was_in_the_call() {
-    assert_eq!([true, false].map(after_a_removal_and_a_new_link), [Some(Reason::Denied); 2]);
-}
-
-#[test]
-#[should_panic(expected = "the viewer is locked out")]
-fn known_issue_a_removal_puts_out_whoever_has_only_just_come_and_is_then_away_for_half_a_minute() {
+fn a_removal_does_not_put_out_whoever_has_only_just_come_and_is_then_away_for_long() {
     let mut world = running(2, 1000.0, 0);
     let (guide, ticket) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
     let ticket = visit(&mut world, guide, ticket, 20_000);
@@ -401,8 +323,7 @@ fn known_issue_a_removal_puts_out_whoever_has_only_just_come_and_is_then_away_fo
 }
 
 #[test]
-#[should_panic(expected = "the viewer is locked out")]
-fn known_issue_a_lock_puts_out_whoever_has_been_away_for_half_a_minute_when_it_is_made() {
+fn a_lock_names_whoever_has_been_silent_for_half_a_minute_when_it_is_made() {
     let mut world = running(2, 1000.0, 0);
     let (guide, ticket) = (guide_at(&mut world, 0, GUS), admitted(&mut world, LINK));
     let viewer = show(&mut world, 0, ticket);
@@ -415,27 +336,4 @@ fn known_issue_a_lock_puts_out_whoever_has_been_away_for_half_a_minute_when_it_i
     let back = show(&mut world, 0, ticket);
     stay(&mut world, &[guide, back], 1000);
     assert_eq!(back.refusal(&world), None, "the viewer is locked out");
-}
-
-#[test]
-#[should_panic(expected = "the second window is back")]
-fn known_issue_a_removed_viewers_second_window_passes_the_lock_until_the_link_is_replaced() {
-    let mut world = running(2, 1000.0, 0);
-    let guide = guide_at(&mut world, 0, GUS);
-    let [first, second] = [(); 2].map(|()| admitted(&mut world, LINK));
-    let first = show(&mut world, 0, first);
-    world.wires.send(first.conn, Message::Presence(Presence::default()));
-    let second = show(&mut world, 0, second);
-    stay(&mut world, &[guide, first, second], 60_000);
-    world.wires.close(second.conn);
-    let you = first.messages(&world).iter().find_map(|message| match message {
-        Message::Room(update) => Some(update.you),
-        _ => None,
-    });
-    lock(&mut world, guide);
-    remove(&mut world, guide, you.unwrap());
-    stay(&mut world, &[guide], 1000);
-    assert_eq!(first.refusal(&world), Some(Reason::Removed));
-    let ticket = second.ticket(&world);
-    assert!(after_long(&mut world, guide, ticket).is_some(), "the second window is back");
 }

@@ -1,0 +1,128 @@
+//! The keys and the wall clocks of a cluster in memory.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use panorelay_proto::access::{Authority, Right, Secret, Withdrawal};
+use panorelay_proto::call::CallName;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::room::Role;
+
+use crate::world::TOKEN;
+
+/// Takes [`TOKEN`] for anything, until that expires. "good for NAME" names a viewer, and a
+/// second word "guide" or "speaker" gives that role.
+#[derive(Default)]
+pub struct Keys {
+    pub expired: AtomicBool,
+    /// Those that have expired before the rest.
+    pub expired_tokens: Mutex<Vec<String>>,
+    /// When tokens expire, by a true calendar.
+    pub expiry_s: AtomicU64,
+    pub calendar_s: AtomicU64,
+    /// The milliseconds beyond that.
+    pub calendar_part_ms: AtomicU64,
+    pub revoked: Mutex<Vec<String>>,
+    pub replaced: Mutex<Vec<String>>,
+    /// The key file, if it is not just [`FIRST_KEY`].
+    pub file: Mutex<Vec<u8>>,
+    /// By how many seconds the calendars of some relays are behind.
+    pub behind_s: Mutex<BTreeMap<RelayId, u64>>,
+}
+
+/// The keys as one relay has them, with its own calendar.
+pub struct KeysOf(pub RelayId, pub Arc<Keys>);
+
+impl Authority for KeysOf {
+    fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String> {
+        self.1.check(token, call, right)
+    }
+    fn withdrawal(&self, token: &str, right: Right) -> Option<Withdrawal> {
+        self.1.withdrawal(token, right)
+    }
+    fn expiry_s(&self, _: &str) -> Option<u64> {
+        Some(self.1.expiry_s.load(Ordering::Relaxed))
+    }
+    fn generation(&self) -> u64 {
+        self.1.generation()
+    }
+    fn viewer(&self, token: &str) -> Option<String> {
+        self.1.viewer(token)
+    }
+    fn role(&self, token: &str) -> Role {
+        self.1.role(token)
+    }
+    fn peer_token(&self) -> String {
+        self.1.peer_token()
+    }
+    fn secrets(&self) -> Vec<Secret> {
+        self.1.secrets()
+    }
+    fn calendar_s(&self) -> u64 {
+        self.calendar_ms() / 1000
+    }
+    fn calendar_ms(&self) -> u64 {
+        self.1.calendar_ms() - self.1.behind_s.lock().unwrap().get(&self.0).unwrap_or(&0) * 1000
+    }
+}
+
+/// The key that has signed every token but the relays' later ones.
+pub const FIRST_KEY: u8 = 7;
+
+impl Keys {
+    fn keys(&self) -> Vec<u8> {
+        let file = self.file.lock().unwrap();
+        if file.is_empty() { vec![FIRST_KEY] } else { file.clone() }
+    }
+
+    fn has_key_of(&self, token: &str) -> bool {
+        let key = token.strip_prefix("peer ").map_or(FIRST_KEY, |key| key.parse().unwrap());
+        self.keys().contains(&key)
+    }
+}
+
+impl Authority for Keys {
+    fn check(&self, token: &str, _: &CallName, right: Right) -> Result<(), String> {
+        let good = match right {
+            Right::Peer => token.starts_with("peer"),
+            _ if self.expired_tokens.lock().unwrap().iter().any(|it| it == token) => false,
+            _ => token.starts_with(TOKEN) && !self.expired.load(Ordering::Relaxed),
+        };
+        let good = good && self.withdrawal(token, right).is_none();
+        good.then_some(()).ok_or_else(|| "no".to_owned())
+    }
+    fn withdrawal(&self, token: &str, _: Right) -> Option<Withdrawal> {
+        let is_in = |list: &Mutex<Vec<String>>| list.lock().unwrap().iter().any(|it| it == token);
+        let revoked = is_in(&self.revoked).then_some(Withdrawal::Revoked);
+        let replaced = is_in(&self.replaced).then_some(Withdrawal::Replaced);
+        revoked.or(replaced).or((!self.has_key_of(token)).then_some(Withdrawal::KeyRemoved))
+    }
+    fn generation(&self) -> u64 {
+        let lists = [&self.revoked, &self.replaced].map(|list| list.lock().unwrap().clone());
+        rustc_hash::FxBuildHasher.hash_one((self.keys(), lists))
+    }
+    fn viewer(&self, token: &str) -> Option<String> {
+        token.split_once(" for ").map(|(_, viewer)| viewer.to_owned())
+    }
+    fn role(&self, token: &str) -> Role {
+        match token.split(' ').nth(1).filter(|_| self.has_key_of(token)) {
+            Some("guide") => Role::Guide,
+            Some("speaker") => Role::Speaker,
+            _ => Role::Listener,
+        }
+    }
+    fn peer_token(&self) -> String {
+        format!("peer {}", self.keys()[0])
+    }
+    fn secrets(&self) -> Vec<Secret> {
+        self.keys().into_iter().map(|key| [key; 32]).collect()
+    }
+    fn calendar_s(&self) -> u64 {
+        self.calendar_s.load(Ordering::Relaxed)
+    }
+    fn calendar_ms(&self) -> u64 {
+        self.calendar_s() * 1000 + self.calendar_part_ms.load(Ordering::Relaxed)
+    }
+}

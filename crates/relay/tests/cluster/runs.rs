@@ -1,0 +1,166 @@
+//! Ending a call and opening it again, and how long tokens and tickets are good.
+
+use panorelay_client::viewer::Output;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::placement::router_shard;
+use panorelay_proto::room::{CallState, Order};
+use panorelay_proto::wire::Reason;
+
+use crate::calls::{running, running_with_catalog};
+use crate::decisions::{guard, restart, stop_camera};
+use crate::knocks::{close_page, is_watching, last_refusal, open_page};
+use crate::locks::{show, stay};
+use crate::room::{act, join, talk, voices, watched};
+use crate::tickets::{LINK, knock, publish_at, replace_link, revoke};
+use crate::world::{Node, TOKEN, World, take};
+
+/// Gives a relay an order of the owner's as its HTTP server does, and waits for up to two seconds.
+pub fn order(world: &mut World, relay: u32, mut order: Option<Order>) -> CallState {
+    let call = "hall".parse().unwrap();
+    let (router, mut state) = (router_shard(&call, &world.members[relay as usize]), None);
+    for _ in 0..100 {
+        let mut shards = 0..;
+        world.each_shard(RelayId(relay), |now, shard, net| {
+            if shards.next() == Some(router) {
+                state = shard.order(now, (&call, order), net).or(state);
+            }
+        });
+        order = order.filter(|_| state.is_none());
+        if state.is_some_and(|it: CallState| !it.pending) {
+            break;
+        }
+        world.run(20);
+    }
+    state.expect("the relay finds the call")
+}
+
+fn state(locked: bool, ended: bool) -> CallState {
+    CallState { locked, ended, pending: false }
+}
+
+fn expire_link(world: &World) {
+    world.keys.expired_tokens.lock().unwrap().push(LINK.into());
+}
+
+#[test]
+fn revoking_a_token_puts_its_bearers_out_within_a_second_and_replacing_or_expiry_does_not() {
+    let mut world = running(3, 1000.0, 0);
+    let (lea, ann) = (join(&mut world, "listener", "lea"), open_page(&mut world, "ann", None));
+    world.run(2000);
+    replace_link(&world, LINK);
+    expire_link(&world);
+    talk(&mut world, &[ann], 2000);
+    assert!(is_watching(&world, ann) && watched(&world, ann).longest_gap.as_ms() < 100.0);
+    revoke(&world, LINK);
+    talk(&mut world, &[ann], 500);
+    let heard = voices(&world, lea).len();
+    talk(&mut world, &[ann], 500);
+    assert!(!is_watching(&world, ann) && is_watching(&world, lea));
+    assert_eq!(
+        (last_refusal(&world, ann), voices(&world, lea).len()),
+        (Some(Reason::Denied), heard)
+    );
+    let ticket = close_page(&mut world, ann);
+    let again = show(&mut world, 0, ticket);
+    stay(&mut world, &[again], 500);
+    assert!(!again.was_fed(&world) && again.refusal(&world) == Some(Reason::Denied));
+}
+
+#[test]
+fn a_call_that_its_guide_has_ended_carries_nothing_until_the_owner_opens_it_for_a_new_run() {
+    for mut world in [running(3, 1000.0, 0), running_with_catalog(3)] {
+        let ann = open_page(&mut world, "ann", None);
+        let (mut world, guide) = guard(world);
+        let lea = join(&mut world, "speaker", "lea");
+        act(&mut world, lea, |viewer, _, net| viewer.end_call(net));
+        world.run(2000);
+        assert!(is_watching(&world, ann), "only a guide ends a call");
+        act(&mut world, guide, |viewer, _, net| viewer.end_call(net));
+        talk(&mut world, &[ann], 100);
+        let heard = voices(&world, guide).len();
+        talk(&mut world, &[ann], 900);
+        assert_eq!([guide, ann, lea].map(|it| last_refusal(&world, it)), [Some(Reason::Ended); 3]);
+        for (relay, id) in (0..3).zip(2..) {
+            assert_eq!(
+                publish_at(&mut world, relay, TOKEN, None, id).refusal(&world),
+                Some(Reason::Ended)
+            );
+            talk(&mut world, &[ann], 5000);
+            assert_eq!(order(&mut world, relay, None), state(true, true));
+        }
+        assert!(voices(&world, guide).len() == heard && !is_watching(&world, lea));
+        expire_link(&world);
+        assert_eq!(order(&mut world, 2, Some(Order::Open)), state(false, false));
+        stop_camera(&mut world);
+        world.add_camera(0, take(9));
+        let eve = join(&mut world, "speaker", "eve");
+        world.run(15_000);
+        assert_eq!([lea, eve, ann].map(|it| is_watching(&world, it)), [true, true, false]);
+        assert_eq!(last_refusal(&world, ann), Some(Reason::Denied));
+    }
+}
+
+#[test]
+fn a_ticket_outlives_its_token_into_a_take_that_follows_soon_and_not_into_a_later_visit() {
+    for (gap_ms, is_good) in [(20_000, true), (150_000, false)] {
+        for stays_open in [true, false] {
+            let mut world = running(3, 1000.0, 0);
+            let mut page = open_page(&mut world, "ann", None);
+            world.run(2000);
+            let now = world.now();
+            for node in &mut world.nodes {
+                if let Node::Camera(camera, ..) = node {
+                    camera.finish(now);
+                }
+            }
+            while !watched(&world, page).notes.contains(&Output::Ended) {
+                assert!((world.now() - now).as_ms() < 120_000.0, "the take does not end");
+                world.run(100);
+            }
+            stop_camera(&mut world);
+            let ticket = (!stays_open).then(|| close_page(&mut world, page));
+            expire_link(&world);
+            world.run(gap_ms);
+            world.add_camera(0, take(2));
+            world.run(2000);
+            page = ticket.map_or(page, |ticket| open_page(&mut world, "ann", ticket));
+            world.run(3000);
+            let shown = watched(&world, page).last_picture.is_some_and(|(_, take)| take.0 == 2);
+            assert_eq!(shown, is_good, "after {gap_ms} ms, open {stays_open}");
+            assert_eq!(last_refusal(&world, page), (!is_good).then_some(Reason::Denied));
+        }
+    }
+}
+
+#[test]
+fn the_owner_locks_a_call_around_its_viewers_by_a_relay_that_had_no_part_in_it() {
+    let mut world = running_with_catalog(6);
+    let ann = open_page(&mut world, "ann", None);
+    world.run(5000);
+    for relay in 0..6 {
+        assert_eq!(order(&mut world, relay, Some(Order::Lock)), state(true, false));
+        assert_eq!(knock(&mut world, 0, LINK).refusal(&world), Some(Reason::Locked));
+        world.run(4000);
+        assert_eq!(order(&mut world, 5 - relay, Some(Order::Unlock)), state(false, false));
+        assert!(knock(&mut world, 0, LINK).is_assigned(&world));
+    }
+    assert!(is_watching(&world, ann) && last_refusal(&world, ann).is_none());
+}
+
+#[test]
+fn an_end_and_the_owners_lock_outlast_idle_time_and_restarts() {
+    for (given, reason) in [(Order::End, Reason::Ended), (Order::Lock, Reason::Locked)] {
+        for has_catalog in [true, false] {
+            let mut world = World::new(2, 1000.0);
+            world.disks = (!has_catalog).then(Default::default);
+            world = if has_catalog { world.with_catalog() } else { world };
+            assert!(!order(&mut world, 0, Some(given)).pending);
+            world.run(1_500_000);
+            restart(&mut world, &[0, 1]);
+            world.add_camera(0, take(1));
+            let stranger = knock(&mut world, 1, LINK);
+            world.run(1000);
+            assert_eq!(stranger.refusal(&world), Some(reason), "with a catalog: {has_catalog}");
+        }
+    }
+}
