@@ -235,9 +235,10 @@ mod tests {
         let socket = || Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (transport, now) = (Config::client(Trust::loopback()), clock::now());
         let egress = EgressBucket::new(now, member().capacity);
-        let recorder = Recorder::new(now, &member(), Arc::new(Open));
+        let recorder = Recorder::new(now, &member(), Arc::new(Open), 1);
         let (_, tap) =
-            recording::start(recorder, socket(), &transport, None, None, egress.clone()).unwrap();
+            recording::start(recorder, socket(), &transport, None, None, None, egress.clone())
+                .unwrap();
         let (log, events) = EventLog::start().unwrap();
         // Dropping it would wait for the sink.
         std::mem::forget(log);
