@@ -74,6 +74,9 @@ fn a_drain_ends_although_the_disk_hangs() {
     let draft = live.cluster.plan().folder.join("members-1.draft");
     let make_pipe = || Command::new("mkfifo").arg(&draft).status().unwrap().success();
     eventually("the member list cannot be written", make_pipe);
+    live.cluster.add(1).unwrap();
+    // Relay 1 hangs on the new list, and so its lease runs out.
+    eventually("it hangs", || live.cluster.log(0).contains("listed=3 working=2"));
     live.cluster.drain(1).unwrap();
     eventually("the relay ends", || !live.cluster.is_running(1));
     assert!(live.cluster.log(1).contains("cannot stop in order"));
