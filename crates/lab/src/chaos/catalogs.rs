@@ -23,7 +23,7 @@ const CONFIRMED_WITHIN: TimeDelta = TimeDelta::ms(2000);
 /// The population and the options that a seed stands for.
 pub fn draw(seed: u64) -> (Population, Options) {
     let dice = &mut Dice(stream(seed, "catalogs", 0));
-    let calls: Vec<_> = (0..dice.pick([1, 2, 3])).map(|_| dice.small_recorded_calls()).collect();
+    let calls: Vec<_> = (0..dice.pick([1, 1, 2, 3])).map(|_| dice.small_recorded_calls()).collect();
     let (zones, relays) =
         dice.pick([(1, 2), (1, 3), (1, 5), (2, 4), (3, 3), (3, 6), (3, 6), (3, 8)]);
     let egress_mbps = 40.0 * calls.iter().map(|calls| calls.camera.top_mbps).sum::<f64>();
@@ -46,7 +46,8 @@ impl Dice {
         let mut calls = self.light_calls(1.0);
         calls.record = self.pick([Record::Top, Record::Fit]);
         (calls.camera.projection, calls.camera.grid) = (Calls::default().camera.projection, [2, 1]);
-        calls.camera.top_mbps = 3.0;
+        (calls.camera.top_mbps, calls.camera.fps) = (2.0, self.pick([15.0, 15.0, 30.0]));
+        calls.viewers = scenario::Range::exactly(self.pick([0.0, 0.0, 1.0]));
         calls.camera.uplink.mbps = Some(scenario::Range::exactly(20.0));
         calls
     }
@@ -117,12 +118,16 @@ impl Dice {
 }
 
 /// What these trials demand beyond the judge, each with its name and how often it was not met.
-pub fn counts(population: &Population, history: &History) -> [(&'static str, u64); 4] {
+pub fn counts(population: &Population, history: &History) -> [(&'static str, u64); 5] {
     let cameras = history.run.cameras.iter();
     let late = cameras.clone().map(|log| late_confirmations(population, history, log));
     [
         ("unread", cameras.map(unread_frames).sum()),
         ("failed_read", history.failed_reads),
+        (
+            "failed_early_read",
+            history.early_reads.iter().filter(|it| !it.is_sure && !it.may_fail).count() as u64,
+        ),
         ("unrepaired", u64::from(!history.catalog.is_clean())),
         ("confirmed_late", late.sum()),
     ]

@@ -55,11 +55,17 @@ fn is_unsaved(population: &Population, history: &History, log: &CameraLog) -> bo
     let uplink = population.uplink(log.call).rate.steps([from, end]);
     let has_room = uplink.iter().all(|&(_, rate)| rate.as_mbps() >= needed)
         && cluster.egress_mbps >= 8.0 * all_mbps;
+    // Frames must go on reaching two disks without the catalog, but cannot be confirmed.
+    let lacks_catalog = population.scenario.catalog_faults().any(|(during, _)| during.end > from);
+    let last_progress = match lacks_catalog {
+        true => log.held.last().map(|held| held.0),
+        false => log.saved.last().map(|saved| saved.at),
+    };
     spec.record.is_on()
         && has_room
         && is_filming(population, log, from, end)
         && (0..cluster.relays).filter(is_well).count() >= 2
-        && log.saved.last().is_none_or(|saved| saved.at < from)
+        && last_progress.is_none_or(|at| at < from)
 }
 
 /// Whether one take ran, on a working uplink, all through a period.

@@ -65,6 +65,7 @@ impl Program {
                 shard.deliver(now, envelope, net)
             }
             (Role::Shard(shard), Input::Members(members)) => shard.set_members(now, members),
+            (Role::Shard(shard), Input::Store(reply)) => shard.on_store(now, reply, net),
             (Role::Shard(shard), Input::Drain) => shard.drain(now, net),
             (Role::Recorder(it), Input::Members(members)) => it.recorder.set_members(members),
             (Role::Recorder(it), Input::Record(call, camera, unit)) => {
@@ -90,8 +91,8 @@ impl Program {
     /// What it has for the store.
     pub fn store_requests(&mut self) -> Vec<Request> {
         match &mut self.role {
-            Role::Shard(_) => Vec::new(),
-            Role::Recorder(it) => it.recorder.store_requests().into_iter().collect(),
+            Role::Shard(shard) => shard.store_requests().collect(),
+            Role::Recorder(it) => it.recorder.store_requests().collect(),
         }
     }
 

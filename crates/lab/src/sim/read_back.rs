@@ -32,8 +32,8 @@ impl World<'_> {
             recorded.iter().all(|&call| world.cameras[call].host.machine.is_done())
         });
         let mut logs: Vec<_> = self.cameras.drain(..).map(|it| it.host.machine.log).collect();
-        for Reader { call, read, has_doubt, .. } in self.finish_reads(script) {
-            self.early_reads.push(EarlyRead { call, read, is_sure: !has_doubt });
+        for Reader { call, read, has_doubt, may_fail, .. } in self.finish_reads(script) {
+            self.early_reads.push(EarlyRead { call, read, is_sure: !has_doubt, may_fail });
         }
         self.let_archive_catch_up(script);
         if !recorded.is_empty() {
@@ -66,7 +66,9 @@ impl World<'_> {
             }
             entries = [self.relays[struck].member.clone()].into();
         }
-        self.readers.push(self.reader(call, number, &entries));
+        let mut reader = self.reader(call, number, &entries);
+        reader.host.machine.may_fail = is_beside_fault;
+        self.readers.push(reader);
     }
 
     fn finish_reads(&mut self, script: &mut Script) -> Vec<Reader> {
@@ -139,8 +141,13 @@ impl World<'_> {
     fn reader(&self, call: usize, number: usize, entries: &[Member]) -> Client<Reader> {
         let request = read_request(call, entries, String::new());
         let read = ReadBack { at: self.now, ..ReadBack::default() };
-        let reader =
-            Reader { call, operator: AdminClient::new(self.now, request), read, has_doubt: false };
+        let reader = Reader {
+            call,
+            operator: AdminClient::new(self.now, request),
+            read,
+            has_doubt: false,
+            may_fail: false,
+        };
         let link = Link { rtt: self.window, ..Link::default() };
         let host = self.reader_host(number);
         Client::new(host, reader, [link.backward(), link.backward()], Time(0)..Time(0))

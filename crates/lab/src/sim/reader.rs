@@ -2,7 +2,7 @@
 
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::units::Time;
-use panorelay_reader::{AdminClient, Finding};
+use panorelay_reader::{AdminClient, AdminError, Finding};
 
 use super::client::Witness;
 use crate::history::ReadBack;
@@ -14,6 +14,7 @@ pub struct Reader {
     pub read: ReadBack,
     /// Whether a command would have failed.
     pub has_doubt: bool,
+    pub may_fail: bool,
 }
 
 /// A read that began while the run went on.
@@ -25,6 +26,8 @@ pub struct EarlyRead {
     pub read: ReadBack,
     /// Whether it passed that for all that had been saved.
     pub is_sure: bool,
+    /// Whether it was cut off from some relays, or found no catalog.
+    pub may_fail: bool,
 }
 
 impl Witness for Reader {}
@@ -42,6 +45,7 @@ impl Reader {
                 tracing::debug!("{now} a read of call {} fails: {finding:?}", self.call);
             }
             self.has_doubt |= is_doubtful;
+            self.may_fail |= matches!(finding, Err(AdminError::NoCatalog(_)));
             let Ok(finding) = finding else { return };
             self.read.add(&finding);
         }

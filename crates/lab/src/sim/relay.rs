@@ -213,7 +213,9 @@ impl Relay {
                 floor: self.floor,
                 seed,
             };
-            Role::Shard(Box::new(Shard::new(clock.local(now), config)))
+            let mut shard = Shard::new(clock.local(now), config);
+            shard.use_catalog();
+            Role::Shard(Box::new(shard))
         };
         let mut roles: Vec<_> = (0..self.member.ports.len()).map(shard).collect();
         let mut recorder =
