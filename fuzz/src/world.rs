@@ -10,14 +10,16 @@ use panorelay_client::{camera, viewer};
 use panorelay_proto::access::Open;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::recording::RecordMode;
+use panorelay_proto::recording::{DiskId, RecordMode};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::unit::{Frame, Unit, UnitId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message};
-use panorelay_recorder::{AdminClient, MemoryDisk, Recorder, Request, Task};
+use panorelay_reader::{AdminClient, Request, Task};
+use panorelay_recorder::{MemoryDisk, Recorder};
 use panorelay_relay as relay;
 use panorelay_relay::Shard;
+use panorelay_store::MemoryStore;
 
 use crate::take;
 use crate::tamper::{Plot, decode, encode};
@@ -122,6 +124,7 @@ struct World {
     now: Time,
     wires: Wires,
     relays: [Relay; 2],
+    store: MemoryStore,
     camera: Camera,
     viewer: Viewer,
     operator: Option<AdminClient>,
@@ -166,14 +169,7 @@ fn run(hostile: Hostile, plot: Plot) -> usize {
         }
         if step == READ_STEP {
             let (entries, token) = (vec![member(0).endpoint(0).address], String::new());
-            let request = Request {
-                entries,
-                token,
-                call: None,
-                take: None,
-                camera: None,
-                task: Task::Verify,
-            };
+            let request = Request::new(entries, token, None, Task::Verify);
             world.operator = Some(AdminClient::new(world.now, request));
         }
         world.viewer.look(world.now, Gaze::new(step as f32 * 3.0 - 180.0, 0.0));
@@ -190,11 +186,11 @@ impl World {
         let (now, members) = (Time(0), Arc::<[_]>::from(SHARDS.map(member)));
         let mut wires = Wires { hostile, plot, ends: vec![], under_way: [].into(), acting: 0 };
         let relays = SHARDS.map(|port| {
-            let (mut shard, mut disk) = (shard(member(port)), MemoryDisk::default());
-            let mut recorder = Recorder::new(now, &member(port), Arc::new(Open));
+            let (mut shard, mut disk) = (shard(member(port)), MemoryDisk::new(DiskId(port as u64)));
+            let mut recorder = Recorder::new(now, &member(port), Arc::new(Open), port as u64);
             shard.set_members(now, members.clone());
             recorder.set_members(members.clone());
-            recorder.on_disk(now, disk.boot(), wires.of(port + 1));
+            disk.boot().into_iter().for_each(|it| recorder.on_disk(now, it, wires.of(port + 1)));
             Relay { shard, recorder, disk }
         });
         let entries: Vec<_> = members.iter().map(|member| member.endpoint(0).address).collect();
@@ -210,7 +206,16 @@ impl World {
         let camera::Config { entries, call, token, .. } = camera.clone();
         let viewer = Viewer::new(now, viewer::Config::new(entries, call, token, 1));
         let camera = Camera::new(now, camera);
-        Self { now, wires, relays, camera, viewer, operator: None, pictures: 0 }
+        Self {
+            now,
+            wires,
+            relays,
+            store: MemoryStore::default(),
+            camera,
+            viewer,
+            operator: None,
+            pictures: 0,
+        }
     }
 
     fn capture(&mut self, frame: Frame) {
@@ -263,6 +268,9 @@ impl World {
             shard
                 .recorded()
                 .for_each(|(call, camera, unit)| recorder.record(now, call, camera, unit));
+            for request in Vec::from_iter(recorder.store_requests()) {
+                recorder.on_store(now, self.store.answer(&request), self.wires.of(port + 1));
+            }
             let events: Vec<_> = recorder.disk_requests().filter_map(|it| disk.serve(it)).collect();
             events.into_iter().for_each(|it| recorder.on_disk(now, it, self.wires.of(port + 1)));
         }
