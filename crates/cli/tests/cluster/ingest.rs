@@ -155,7 +155,7 @@ fn wrong_keys_and_hostile_or_unusable_streams_harm_no_other_call() {
     for (call, picture, words) in [
         ("flat", "testsrc2=s=640x360:r=10", "twice as wide as it is high"),
         ("large", "color=s=3840x1920:r=30", "needs at least"),
-        ("mute", "sine", "no H.264 or HEVC"),
+        ("mute", "sine", "pictures"),
     ] {
         let url = ingest.url("rtmp", &cluster.key(call));
         // Sound alone is given up after ten seconds of it, which need not take as long.
@@ -224,9 +224,11 @@ fn with_a_passphrase_neither_the_key_nor_the_stream_can_be_overheard() {
         ingest.saves_more(call);
         ingest.saves_more(call);
         assert_eq!(ingest.status()["calls"][call]["dropped"], 0, "{call}");
-        for secret in [passphrase, "FFmpeg"] {
-            let is_heard =
-                heard.lock().unwrap().windows(secret.len()).any(|it| it == secret.as_bytes());
+        let heard = heard.lock().unwrap().clone();
+        // The stream ID is sent in little-endian words.
+        let swapped = Vec::from_iter(heard.chunks(4).flat_map(|word| word.iter().rev().copied()));
+        for (bytes, secret) in [(swapped, passphrase), (heard, "FFmpeg")] {
+            let is_heard = bytes.windows(secret.len()).any(|it| it == secret.as_bytes());
             assert_eq!(is_heard, options.is_none(), "{call}");
         }
     }

@@ -4,6 +4,7 @@ use std::io::Read;
 use std::time::Duration;
 
 use srt_protocol::packet::SeqNumber;
+use srt_protocol::settings::{DataEncryption, KeySettings, KeySize, StreamEncryptionKeys};
 
 use super::receiver::Receiver;
 use super::wire::{ACK, ACK_ACK, FLAG, HANDSHAKE, NAK, SHUTDOWN, packet, word};
@@ -268,4 +269,32 @@ fn what_waits_behind_a_gap_is_passed_on_when_the_connection_ends() {
     assert_eq!(receiver.payload(now), None);
     receiver.close(now);
     assert_eq!(receiver.payload(now).unwrap(), packet([9]));
+}
+
+#[test]
+fn an_overheard_handshake_admits_nobody_and_plain_data_cannot_join_an_encrypted_stream() {
+    let listener = Listener::start();
+    let (id, passphrase) = crate::StreamKey::split(&listener.key);
+    let (key_size, passphrase) = (KeySize::AES128, passphrase.to_owned().try_into().unwrap());
+    let keys = StreamEncryptionKeys::new_random(key_size);
+    let material = keys.wrap_with(&KeySettings { key_size, passphrase }).unwrap();
+    let connect = |caller: &Caller| {
+        let mut conclusion = caller.conclusion(7, caller.induction(7));
+        // The flag for key material, and then that: two keys for AES-CTR, and their salt.
+        conclusion[23] |= 2;
+        conclusion.extend(packet([3 << 16 | 18, 0x1220_2903, 0, 0x0200_0200, 0x0404]));
+        caller.send(&[&conclusion[..], &material.salt, &material.wrapped_keys].concat());
+        let answer = caller.next(HANDSHAKE);
+        word(&answer, 10).filter(|_| word(&answer, 9) == Some(u32::MAX))
+    };
+    let [camera, other] = [(); 2].map(|()| Caller { key: id.into(), ..listener.caller() });
+    let to = connect(&camera).expect("the camera is admitted");
+    assert_eq!(connect(&other), None);
+
+    camera.send(&data(FIRST, 0, to, u32::from_be_bytes(*b"fake")));
+    let mut text = *b"real";
+    keys.encrypt(DataEncryption::Even, SeqNumber::new_truncate(FIRST), &mut text).unwrap();
+    camera.send(&packet([FIRST, 1 << 27, 0, to, u32::from_be_bytes(text)]));
+    camera.send(&packet([SHUTDOWN, 0, 0, to, 0]));
+    assert_eq!(listener.stream(), b"real");
 }
