@@ -4,15 +4,18 @@
 //! the environment, and `http-port = 80` in the file. A flag outranks the environment, and that
 //! outranks the file.
 
+use std::collections::BTreeMap;
+use std::env;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
-use std::{env, fs};
 
 use anyhow::{Context, bail};
+use clap::error::ErrorKind;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command};
 use panorelay_node::local::VARIABLE_PREFIX;
-use toml::{Table, Value};
+use panorelay_node::typed_file;
+use toml::{Spanned, Value};
 
 /// Gives each flag of `relay` and `catalog` its environment variable.
 pub fn with_variables(program: Command) -> Command {
@@ -62,35 +65,54 @@ fn read(
     command: &Command,
     given: &ArgMatches,
 ) -> anyhow::Result<Vec<OsString>> {
-    let text = fs::read_to_string(path)?;
-    let table: Table = text.parse().map_err(|error: toml::de::Error| {
+    let text = typed_file::read(path)?;
+    let line =
+        |at: usize| format!("line {}", text.get(..at).unwrap_or_default().split('\n').count());
+    let table: BTreeMap<Spanned<String>, Value> = toml::from_str(&text).map_err(|error| {
         // The TOML parser's own message would quote the line, which is a secret if this is the
         // wrong file.
-        let before = text.get(..error.span().unwrap_or_default().start).unwrap_or_default();
-        anyhow::anyhow!("line {}: {}", before.split('\n').count(), error.message())
+        anyhow::anyhow!("{}: {}", line(error.span().unwrap_or_default().start), error.message())
     })?;
     let mut flags = Vec::new();
     for (key, value) in table {
-        let flag = relay.get_arguments().find(|flag| flag.get_long() == Some(&key));
-        let Some(flag) = flag.filter(|flag| flag.get_id() != "config") else {
-            bail!("{key:?} is not a setting: they are named as the flags are (see --help)");
-        };
-        if command.get_arguments().all(|own| own.get_id() != flag.get_id()) {
-            continue;
-        }
-        let source = given.value_source(flag.get_id().as_str());
-        if source.is_some_and(|source| source != ValueSource::DefaultValue) {
-            continue;
-        }
-        match value {
-            _ if flag.get_action().takes_values() => {
-                flags.push(format!("--{key}={}", text_of(value)).into());
-            }
-            Value::Boolean(is_on) => flags.extend(is_on.then(|| format!("--{key}").into())),
-            _ => bail!("{key:?} must be true or false, without quotes"),
-        }
+        let flag = flag_for(key.get_ref(), value, relay, command, given);
+        flags.extend(flag.with_context(|| line(key.span().start))?.map(OsString::from));
     }
     Ok(flags)
+}
+
+/// The flag that a setting stands for. None if it is outranked, or turns nothing on.
+fn flag_for(
+    key: &str,
+    value: Value,
+    relay: &Command,
+    command: &Command,
+    given: &ArgMatches,
+) -> anyhow::Result<Option<String>> {
+    let flag = relay.get_arguments().find(|flag| flag.get_long() == Some(key));
+    let Some(flag) = flag.filter(|flag| flag.get_id() != "config") else {
+        bail!("{key:?} is not a setting: they are named as the flags are (see --help)");
+    };
+    if command.get_arguments().all(|own| own.get_id() != flag.get_id()) {
+        return Ok(None);
+    }
+    let source = given.value_source(flag.get_id().as_str());
+    if source.is_some_and(|source| source != ValueSource::DefaultValue) {
+        return Ok(None);
+    }
+    let argument = match value {
+        _ if flag.get_action().takes_values() => format!("--{key}={}", text_of(value)),
+        Value::Boolean(is_on) => return Ok(is_on.then(|| format!("--{key}"))),
+        _ => bail!("{key:?} must be true or false, without quotes"),
+    };
+    // The full parse would find a bad value too, but could not say where it came from.
+    if let Err(error) = relay.clone().try_get_matches_from(["relay", &argument])
+        && matches!(error.kind(), ErrorKind::InvalidValue | ErrorKind::ValueValidation)
+        && let Some(why) = error.to_string().lines().find(|it| it.contains(&format!("--{key} ")))
+    {
+        bail!("{}", why.trim_start_matches("error: "));
+    }
+    Ok(Some(argument))
 }
 
 fn text_of(value: Value) -> String {
