@@ -50,7 +50,7 @@ pub fn draw(seed: u64) -> (Population, Options) {
 
 /// How many reads in mid-run passed for whole, and lacked a frame that was saved when they began.
 pub fn short_reads(history: &History) -> u64 {
-    let is_short = |EarlyRead { call, read, is_sure }: &&EarlyRead| {
+    let is_short = |EarlyRead { call, read, is_sure, .. }: &&EarlyRead| {
         let given = read.frames();
         let mut saved = history.run.cameras[*call].saved.iter().filter(|saved| saved.at < read.at);
         *is_sure
