@@ -35,7 +35,8 @@ pub struct Call {
     /// Who has closed it. No camera is admitted until it is opened again.
     #[serde(default)]
     pub closed_by: Option<ClosedBy>,
-    /// When each visit was ended by hand, in milliseconds since 1970. No recording spans one.
+    /// A moment after each visit that was ended by hand and before the next, in milliseconds since
+    /// 1970. No recording spans one.
     #[serde(default)]
     pub ends_ms: Vec<u64>,
 }

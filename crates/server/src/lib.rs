@@ -8,6 +8,7 @@ mod api;
 mod calls;
 mod config;
 mod data;
+mod ending;
 mod exports;
 mod front;
 mod links;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use panorelay_ingest::{Ingest, Ports, bind_tcp};
+use panorelay_ingest::{CallState, Ingest, Ports, bind_tcp};
 use panorelay_node::keys::{Keys, READ_EVERY};
 use panorelay_node::tls::{Identity, Trust, self_signed_pem};
 use panorelay_proto::unit::TakeId;
@@ -31,6 +32,7 @@ pub use self::acme::Acme;
 use self::calls::Calls;
 pub use self::config::Config;
 use self::data::Folder;
+use self::ending::Ending;
 use self::exports::Exports;
 use self::links::Links;
 use self::recordings::Recording;
@@ -92,6 +94,14 @@ impl Server {
             tiling: config.tiling,
         })?;
         let cluster = Cluster { entries: relays.entries(), trust, keys: keys.clone() };
+        let (ingest, upstreams) = (Arc::new(ingest), relays.upstreams(config.listen));
+        let ending = Ending {
+            calls: calls.clone(),
+            ingest: ingest.clone(),
+            cluster: cluster.clone(),
+            relays: upstreams.iter().map(|it| it.http).collect(),
+            opening: Default::default(),
+        };
         let exports = Exports::new(config.program, folder.path("exports"), cluster.clone(), pin);
         let site = Arc::new(Site {
             host: match (&config.acme, config.address) {
@@ -105,16 +115,17 @@ impl Server {
             links,
             calls,
             ingest,
+            ending,
             cluster,
             keep_recordings: config.keep_recordings,
             exports: exports.context("cannot make the folder for exports")?,
             _folder: folder,
         });
         let _entered = runtime.enter();
-        let upstreams = relays.upstreams(config.listen);
         runtime.spawn(front::serve(listener.try_into()?, identity, site.clone(), upstreams));
         runtime.spawn(clean_up(site.clone()));
         runtime.spawn(follow_keys(site.clone()));
+        runtime.spawn(follow_guides(site.clone()));
         Ok(Self { _runtime: runtime, site, relays })
     }
 
@@ -161,6 +172,19 @@ async fn follow_keys(site: Arc<Site>) {
     loop {
         tokio::time::sleep(READ_EVERY).await;
         tokio::task::block_in_place(|| site.links.keep_true());
+    }
+}
+
+/// Cuts off the camera of any call that its guide has ended at a relay, for ever.
+async fn follow_guides(site: Arc<Site>) {
+    loop {
+        tokio::time::sleep(READ_EVERY).await;
+        for (name, camera) in site.ingest.status().calls {
+            if camera.state != CallState::Ended {
+                // The next turn tries again, and the camera's status says if no relay answers.
+                let _ = site.ending.reconcile(&name).await;
+            }
+        }
     }
 }
 

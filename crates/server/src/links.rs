@@ -5,10 +5,11 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::{fs, io, mem};
+use std::{io, mem};
 
-use panorelay_node::keys::{Keys, REVOKED};
-use panorelay_proto::access::Right;
+use panorelay_node::keys::{Keys, REPLACED, REVOKED};
+use panorelay_node::typed_file;
+use panorelay_proto::access::{Authority, Right, Withdrawal};
 use panorelay_proto::call::CallName;
 use parking_lot::Mutex;
 
@@ -47,7 +48,7 @@ impl Links {
         state.said = why;
     }
 
-    /// Revokes a call's viewers' link, and makes another.
+    /// Gives a call a new link for viewers. Those who came by the old one stay.
     pub fn replace(&self, name: &CallName) -> io::Result<()> {
         self.change(name, |call| self.renew(name, call, Right::Speak))
     }
@@ -66,39 +67,47 @@ impl Links {
     }
 
     fn settle(&self, state: &mut State) -> io::Result<()> {
-        let mut text = fs::read_to_string(&self.file)?;
+        let mut text = typed_file::read(&self.file)?;
         if state.settled.as_ref() == Some(&text) {
             return Ok(());
         }
         state.settled = None;
         self.adopt(&text)?;
-        let mut withdrawn = Vec::new();
+        let mut lines = String::new();
         for (name, call) in self.calls.all() {
-            withdrawn.extend(call.former_tokens);
+            lines.extend(self.missing_lines(&call));
             for (token, right) in
                 [(call.viewer_token, Right::Speak), (call.guide_token, Right::Guide)]
             {
-                if call.deleted {
-                    withdrawn.push(token);
-                } else if !self.keys.stands_by(&token) {
+                if !call.deleted && !self.keys.stands_by(&token) {
                     self.calls.update(&name, |call| self.renew(&name, call, right))?;
                 }
             }
         }
-        withdrawn.retain(|token| self.keys.stands_by(token));
-        if !withdrawn.is_empty() {
+        if !lines.is_empty() {
             // Renewing takes time, and an edit made meanwhile must not be overwritten.
-            if fs::read_to_string(&self.file)? != text {
+            if typed_file::read(&self.file)? != text {
                 return Err(io::Error::other("the key file is being edited: try again"));
             }
-            let lines: String =
-                withdrawn.iter().map(|token| format!("{REVOKED}{token}\n")).collect();
             text = format!("{}\n{lines}", text.trim_end());
             data::replace(&self.file, &text)?;
             self.adopt(&text)?;
         }
         state.settled = Some(text);
         Ok(())
+    }
+
+    /// What the key file has yet to say of a call's tokens. Those who came in by a link that has been
+    /// replaced may stay, until the call is deleted.
+    fn missing_lines(&self, call: &Call) -> impl Iterator<Item = String> {
+        let present = [&call.viewer_token, &call.guide_token].into_iter().filter(|_| call.deleted);
+        call.former_tokens.iter().chain(present).filter_map(|token| {
+            match (self.keys.withdrawal(token, Right::Watch), call.deleted) {
+                (None | Some(Withdrawal::Replaced), true) => Some(format!("{REVOKED}{token}\n")),
+                (None, false) => Some(format!("{REPLACED}{token}\n")),
+                _ => None,
+            }
+        })
     }
 
     fn adopt(&self, text: &str) -> io::Result<()> {

@@ -9,6 +9,7 @@ use panorelay_proto::access::Right;
 
 use crate::calls::Calls;
 use crate::data::Folder;
+use crate::ending::Ending;
 use crate::exports::Exports;
 use crate::links::Links;
 use crate::origin::origin;
@@ -27,7 +28,8 @@ pub struct Site {
     pub keys: Arc<Keys>,
     pub links: Links,
     pub calls: Arc<Calls>,
-    pub ingest: Ingest,
+    pub ingest: Arc<Ingest>,
+    pub ending: Ending,
     pub cluster: Cluster,
     pub keep_recordings: Option<Duration>,
     pub exports: Exports,

@@ -374,4 +374,5 @@ fn a_name_gets_a_certificate_that_is_renewed_for_the_pages_and_the_relays() {
     );
     Process::start(&watch).sees("frames come", |seen| seen["frames"].as_u64() > Some(5));
     server.saves_more();
+    server.ask("POST", "/api/calls/site/close");
 }

@@ -1,5 +1,6 @@
 //! The requests about calls: the owner's, and those that a guide's or a viewer's link allows.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::Json;
@@ -7,6 +8,7 @@ use axum::extract::Path;
 use axum::extract::rejection::JsonRejection;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
+use futures_util::{StreamExt, stream};
 use panorelay_ingest::{Ports, StreamKey};
 use panorelay_node::http::bearer;
 use panorelay_proto::access::{Authority, Right};
@@ -16,14 +18,18 @@ use qrcode::{EcLevel, QrCode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
+use tokio::time::sleep;
 
 use super::answer::{Answer, Failure, Shared, unauthorized};
 use crate::calls::{Call, ClosedBy};
+use crate::ending::READ_TIMEOUT;
 use crate::site::Site;
 
 const DAY_S: u64 = 86_400;
 const MAX_TITLE_CHARS: usize = 100;
 const MAX_VALID_DAYS: u64 = 3650;
+/// Each read is a connection to each relay.
+const READS_AT_ONCE: usize = 16;
 /// The pages know this error by its words.
 const DELETED: &str = "the call has been deleted";
 
@@ -46,8 +52,12 @@ impl Default for NewCall {
 }
 
 pub async fn list_calls(site: Shared) -> Json<Value> {
-    let calls: Vec<_> =
-        site.calls.list().iter().map(|(name, call)| describe(&site, name, call)).collect();
+    let mut names = Vec::from_iter(site.calls.list().into_iter().map(|(name, _)| name));
+    let cameras = site.ingest.status().calls;
+    names.sort_by_key(|name| !cameras.contains_key(name));
+    let locks = read_locks(&site, names).await;
+    let describe = |(name, call)| describe(&site, &name, &call, locks.get(&name).copied());
+    let calls: Vec<_> = site.calls.list().into_iter().map(describe).collect();
     Json(json!({ "calls": calls }))
 }
 
@@ -82,11 +92,21 @@ pub async fn create_call(
         ends_ms: Vec::new(),
     };
     let (name, call) = block_in_place(|| site.calls.add(title, make))?;
-    Ok((StatusCode::CREATED, Json(describe_with_codes(&site, &name, &call))))
+    Ok((StatusCode::CREATED, Json(describe_with_codes(&site, &name, &call, Some(false)))))
 }
 
 pub async fn show_call(site: Shared, Path(name): Path<CallName>) -> Answer {
-    Ok(Json(describe_with_codes(&site, &name, &find_call(&site, &name)?)))
+    find_call(&site, &name)?;
+    let locked = read_locks(&site, vec![name.clone()]).await.remove(&name);
+    Ok(Json(describe_with_codes(&site, &name, &find_call(&site, &name)?, locked)))
+}
+
+/// Whether each call is locked, for as many of the first as the relays answer for in time.
+async fn read_locks(site: &Site, names: Vec<CallName>) -> BTreeMap<CallName, bool> {
+    let read = |name| async move { site.ending.reconcile(&name).await.map(|it| (name, it)) };
+    let answers = stream::iter(names).map(read).buffer_unordered(READS_AT_ONCE);
+    let answers: Vec<_> = answers.take_until(sleep(READ_TIMEOUT)).collect().await;
+    answers.into_iter().flatten().collect()
 }
 
 /// The call whose guide's token a request bears. A stream key will not do: RTMP sends it in the clear.
@@ -118,11 +138,11 @@ pub async fn show_to_viewer(
         return Err(unauthorized(DELETED));
     }
     site.keys.verify(token, Some(&name), Right::Watch).map_err(unauthorized)?;
-    let Call { title, record, closed_by, .. } = find_call(&site, &name)?;
-    Ok(Json(json!({ "title": title, "record": record, "closed_by": closed_by })))
+    let Call { title, record, .. } = find_call(&site, &name)?;
+    Ok(Json(json!({ "title": title, "record": record })))
 }
 
-/// Revokes the viewers' link and makes another. Relays read the revocation within a second.
+/// Makes a new link for viewers. Within a second the old one admits nobody new.
 pub async fn replace_link(site: Shared, Path(name): Path<CallName>) -> Answer {
     find_call(&site, &name)?;
     block_in_place(|| site.links.replace(&name))?;
@@ -133,54 +153,33 @@ pub async fn replace_link_for_guide(site: Shared, headers: HeaderMap) -> Answer 
     replace_link(site.clone(), guided_call(&site, &headers)?).await
 }
 
-/// Ends the visit and its recording. The next camera begins another.
 pub async fn end_call(site: Shared, Path(name): Path<CallName>) -> Answer<StatusCode> {
-    end(&site, &name, None)
+    find_call(&site, &name)?;
+    site.ending.end_visit(&name)?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
-/// The same, and refuses cameras until the call is opened.
 pub async fn close_call(site: Shared, Path(name): Path<CallName>) -> Answer<StatusCode> {
-    end(&site, &name, Some(ClosedBy::Owner))
+    find_call(&site, &name)?;
+    site.ending.close(&name, ClosedBy::Owner).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 pub async fn close_for_guide(site: Shared, headers: HeaderMap) -> Answer<StatusCode> {
-    end(&site, &guided_call(&site, &headers)?.0, Some(ClosedBy::Guide))
-}
-
-fn end(site: &Site, name: &CallName, closed_by: Option<ClosedBy>) -> Answer<StatusCode> {
-    find_call(site, name)?;
-    let note_end = |call: &mut Call| {
-        if call.closed_by.is_none() {
-            call.ends_ms.push(site.keys.calendar_ms());
-        }
-        call.closed_by = call.closed_by.max(closed_by);
-    };
-    let noted = block_in_place(|| site.calls.update(name, note_end));
-    // Also on a full disk, since the picture must stop.
-    site.ingest.end(name);
-    noted.map_err(|error| {
-        let why = format!("the camera is cut off, but may come back: {error}");
-        Failure(StatusCode::SERVICE_UNAVAILABLE, why)
-    })?;
+    site.ending.close(&guided_call(&site, &headers)?.0, ClosedBy::Guide).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 pub async fn open_call(site: Shared, Path(name): Path<CallName>) -> Answer<StatusCode> {
-    open(&site, &name, ClosedBy::Owner)
+    find_call(&site, &name)?;
+    site.ending.open(&name, ClosedBy::Owner).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 pub async fn open_for_guide(site: Shared, headers: HeaderMap) -> Answer<StatusCode> {
-    open(&site, &guided_call(&site, &headers)?.0, ClosedBy::Guide)
-}
-
-fn open(site: &Site, name: &CallName, asker: ClosedBy) -> Answer<StatusCode> {
-    let reopen = |call: &mut Call| call.closed_by = call.closed_by.filter(|&by| by > asker);
-    block_in_place(|| site.calls.update(name, reopen))?;
-    if find_call(site, name)?.closed_by.is_some_and(|by| by > asker) {
-        let why = "the owner has ended the call, and only the owner can open it again";
-        return Err(Failure(StatusCode::FORBIDDEN, why.into()));
-    }
-    Ok(StatusCode::NO_CONTENT)
+    let is_open = site.ending.open(&guided_call(&site, &headers)?.0, ClosedBy::Guide).await?;
+    let why = "the owner has ended the call, and only the owner can open it again";
+    is_open.then_some(StatusCode::NO_CONTENT).ok_or(Failure(StatusCode::FORBIDDEN, why.into()))
 }
 
 pub async fn delete_call(site: Shared, Path(name): Path<CallName>) -> Answer<StatusCode> {
@@ -197,23 +196,25 @@ fn find_call(site: &Site, name: &CallName) -> Answer<Call> {
     site.calls.get(name).ok_or(Failure(StatusCode::NOT_FOUND, "there is no such call".into()))
 }
 
-fn describe(site: &Site, name: &CallName, call: &Call) -> Value {
+fn describe(site: &Site, name: &CallName, call: &Call, locked: Option<bool>) -> Value {
     let key = StreamKey::new(name.clone(), call.record, Duration::from_secs(call.expires_s))
         .sign(&*site.keys);
     let (Ports { rtmp, rtmps, srt, .. }, host, origin) =
         (site.ingest.ports(), &site.host, site.origin());
+    let (stream_id, passphrase) = StreamKey::split(&key);
     let rtmp_port = if rtmp == 1935 { String::new() } else { format!(":{rtmp}") };
     json!({
         "name": name,
         "title": call.title,
         "record": call.record,
+        "locked": locked,
         "closed_by": call.closed_by,
         "created_s": call.created_s,
         "expires_s": call.expires_s,
         "stream_key": key,
         "rtmp_url": format!("rtmp://{host}{rtmp_port}/live"),
         "rtmps_url": format!("rtmps://{host}:{rtmps}/live"),
-        "srt_url": format!("srt://{host}:{srt}?streamid={key}"),
+        "srt_url": format!("srt://{host}:{srt}?streamid={stream_id}&passphrase={passphrase}"),
         "viewer_link": format!("{origin}/?call={name}#token={}", call.viewer_token),
         "guide_link": format!("{origin}/guide#token={}", call.guide_token),
         "talk_link": format!("{origin}/?call={name}&guide&video=off#token={}", call.guide_token),
@@ -223,8 +224,8 @@ fn describe(site: &Site, name: &CallName, call: &Call) -> Value {
 }
 
 /// A call's description, with a QR code of each link as SVG.
-fn describe_with_codes(site: &Site, name: &CallName, call: &Call) -> Value {
-    let mut call = describe(site, name, call);
+fn describe_with_codes(site: &Site, name: &CallName, call: &Call, locked: Option<bool>) -> Value {
+    let mut call = describe(site, name, call, locked);
     for (link, code) in [("viewer_link", "viewer_qr"), ("guide_link", "guide_qr")] {
         // A screen is never dirty or torn, so the least redundancy gives the largest modules.
         let qr = QrCode::with_error_correction_level(

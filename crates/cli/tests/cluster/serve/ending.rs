@@ -30,21 +30,22 @@ fn a_guide_opens_what_it_has_closed_and_a_viewer_only_reads() {
     let call = server.make_call();
     let (guide, viewer) = (token_of(&call, "guide_link"), token_of(&call, "viewer_link"));
     let told = |token| server.request(token, "GET", "/api/viewer/site", &Value::Null);
+    let closed_by = || server.ask("GET", "/api/calls/site")["closed_by"].clone();
     for path in ["guide/close", "guide/open", "calls/site/close", "calls/site/open"] {
         assert_eq!(server.status(viewer, "POST", &format!("/api/{path}")), 401, "{path}");
     }
     assert_eq!(told("x").0, 401);
-    assert_eq!(told(viewer).1, json!({ "title": "Site", "record": true, "closed_by": null }));
+    assert_eq!(told(viewer).1, json!({ "title": "Site", "record": true }));
 
     assert_eq!(server.status(guide, "POST", "/api/guide/close"), 204);
-    assert_eq!(told(viewer).1["closed_by"], "guide");
+    assert_eq!(closed_by(), "guide");
     assert_eq!(server.status(guide, "POST", "/api/guide/open"), 204);
-    assert_eq!(told(viewer).1["closed_by"], Value::Null);
+    assert_eq!(closed_by(), Value::Null);
 
     server.ask("POST", "/api/calls/site/close");
     assert_eq!(server.status(guide, "POST", "/api/guide/close"), 204);
     assert_eq!(server.status(guide, "POST", "/api/guide/open"), 403);
-    assert_eq!(told(viewer).1["closed_by"], "owner");
+    assert_eq!(closed_by(), "owner");
 
     server.ask("DELETE", "/api/calls/site");
     assert_eq!(told(viewer), (401, json!({ "error": "the call has been deleted" })));
