@@ -1,17 +1,40 @@
+import { build, type Plugin, type Rollup } from "vite";
 import { defineConfig } from "vitest/config";
 
-export default defineConfig({
+/**
+ * `import source from "./worker?script"` gives a bundle's text. Vite's own `?worker&inline` starts
+ * the worker itself, in a way that a site which requires Trusted Types refuses.
+ */
+const scripts: Plugin = {
+  name: "script-as-text",
+  enforce: "pre",
+  async load(id) {
+    const [input, query] = id.split("?");
+    if (query !== "script") return null;
+    const rollupOptions = { input, output: { format: "iife" } } as const;
+    const { output } = (await build({
+      configFile: false,
+      logLevel: "warn",
+      build: { write: false, target: "es2022", rollupOptions },
+    })) as Rollup.RollupOutput;
+    return `export default ${JSON.stringify(output[0].code)};`;
+  },
+};
+
+// The owner's page is built apart, or else what it shares with the player would be a third file
+// that every embedding site needs.
+export default defineConfig(({ mode }) => ({
   base: "./",
+  plugins: [scripts],
   build: {
     target: "es2022",
+    emptyOutDir: mode !== "owner",
     modulePreload: false,
     rollupOptions: {
-      input: {
-        panorelay: "src/index.ts",
-        page: "index.html",
-        owner: "owner.html",
-        check: "check.html",
-      },
+      input:
+        mode === "owner"
+          ? "owner.html"
+          : { panorelay: "src/index.ts", page: "index.html", check: "check.html" },
       // The page imports the very file that other sites embed, under a name that never changes.
       preserveEntrySignatures: "allow-extension",
       output: { entryFileNames: "[name].js", assetFileNames: "[name][extname]" },
@@ -30,4 +53,4 @@ export default defineConfig({
       },
     ],
   },
-});
+}));

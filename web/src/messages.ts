@@ -4,7 +4,7 @@ import type { LivePicture } from "./decode/pipeline";
 import type { Limits, Picture, Take, Unit } from "./media";
 import type { RoomInput, RoomOutput } from "./room/types";
 import type { Gaze, Viewport } from "./sphere";
-import type { NetStatus } from "./status";
+import type { NetStatus, Reason } from "./status";
 
 /** How a connection reaches its relay. */
 export type Transport = "webtransport" | "websocket";
@@ -96,9 +96,21 @@ export interface SnapshotRequest {
 export type SnapshotOutput =
   { type: "snapshotSize"; size: number } | ({ type: "snapshotUnit" } & Unit);
 
+/** A token, and the ticket that relays have given for it, if any. */
+export interface Credentials {
+  readonly token: string;
+  readonly ticket: string | null;
+}
+
 /** From the page to the network's thread. */
 export type NetCommand =
-  | { type: "join"; module: WebAssembly.Module; invitation: Invitation; port: MessagePort }
+  | {
+      type: "join";
+      module: WebAssembly.Module;
+      invitation: Invitation;
+      credentials: Credentials;
+      port: MessagePort;
+    }
   /** Its times are on the page's clock. */
   | ({
       type: "look";
@@ -108,7 +120,7 @@ export type NetCommand =
       sentMs: number;
     } & Viewport)
   /** For when the present one is refused, or at once if it has been. */
-  | { type: "token"; token: string }
+  | { type: "token"; credentials: Credentials }
   /** Download nothing for as long as the call is in this take. */
   | { type: "suspend"; take: number }
   | { type: "resume" }
@@ -119,7 +131,12 @@ export type NetCommand =
 
 /** From the network's thread to the page. */
 export type NetEvent =
-  | { type: "status"; status: NetStatus }
+  | { type: "status"; status: NetStatus; reason?: Reason | undefined }
+  | { type: "ticket"; token: string; ticket: string }
+  /** The page is a secure context, but its workers are not, and so have no decoders. */
+  | { type: "sandboxed" }
+  /** What would explain it if no relay were heard, other than the network. */
+  | { type: "cause"; cause: string | undefined }
   | { type: "link"; link: Link }
   | { type: "room"; output: RoomOutput }
   | SnapshotOutput

@@ -10,18 +10,23 @@ export type NetStatus =
   | "reconnecting"
   /** Refused for now. The viewer tries again by itself. */
   | "full"
-  /** The guide has locked the call. The viewer tries again by itself. */
+  /** The guide has locked the call, and is shown that this viewer asks to come in. */
   | "locked"
-  /** The camera has left. The viewer stays, in case it comes back. */
+  /** The guide has not let this viewer in. It goes on asking, in case that changes. */
+  | "declined"
+  /** The camera has left, or the call has been closed. The viewer stays, in case it goes on. */
   | "ended"
   /** No relay is heard. The viewer keeps trying. */
   | "lost"
-  /** The token is missing, wrong or expired. */
+  /** The token is missing, wrong, expired or withdrawn. */
   | "denied"
-  /** The guide has put this viewer out of the call. */
+  /** The guide has put this viewer out of the call, and may undo that. */
   | "removed"
   /** The relay speaks another version of the protocol. */
   | "outdated";
+
+/** Why a token is `denied`; or, with `ended`, that the owner or the guide has closed the call. */
+export type Reason = "expired" | "revoked" | "replaced" | "closed";
 
 /** Why a call cannot be shown here, however well it arrives. Nothing is downloaded meanwhile. */
 export type Obstacle =
@@ -31,6 +36,8 @@ export type Obstacle =
   | "codec"
   /** Pictures arrive, but decoding or drawing them fails. */
   | "broken"
+  /** The site's policy, its proxy or the relay's address stops the player. `cause` says which. */
+  | "blocked"
   /** The page is not on HTTPS or localhost, and browsers decode video only there. */
   | "insecure"
   /** The browser lacks WebCodecs, WebAssembly or WebGL2. */

@@ -19,3 +19,7 @@ export function keep(area: Area, key: string, value: string): boolean {
     return false;
   }
 }
+
+export function forget(area: Area, key: string): void {
+  if (kept(area, key) !== null) window[area].removeItem(key);
+}

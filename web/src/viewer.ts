@@ -1,36 +1,23 @@
 /** Shows a call on a canvas. It has no buttons and no words: those are the element's. */
 
-import { areFinite, cleanInvitation, cleanLimits, cleanText, complain } from "./clean";
+import { areFinite, cleanLimits, complain } from "./clean";
 import { release } from "./decode/image";
 import { imagesOf, type LivePicture } from "./decode/pipeline";
-import DecodeWorker from "./decode/worker?worker&inline";
 import { RenderQueue, sharedNowMs } from "./draw/queue";
 import { Surface } from "./draw/surface";
 import { bindControls } from "./input/controls";
 import { Eye } from "./input/eye";
 import type { Level, Limits, Take } from "./media";
-import {
-  type DecodeCommand,
-  type DecodeEvent,
-  type Invitation,
-  type Link,
-  type NetCommand,
-  type NetEvent,
-  NO_LINK,
-} from "./messages";
-import NetWorker from "./net/worker?worker&inline";
+import { type DecodeEvent, type Invitation, type Link, type NetEvent, NO_LINK } from "./messages";
 import { Room } from "./room/room";
 import type { RoomInput } from "./room/types";
 import { Snapshot } from "./snapshot";
 import { packetsOf, Speaker } from "./sound";
-import { type NetStatus, type Obstacle, type Status, statusOf } from "./status";
+import { type NetStatus, type Obstacle, type Reason, type Status, statusOf } from "./status";
+import { Threads } from "./threads";
 import { TurnMeter } from "./turns";
 import { Headset } from "./xr/headset";
 
-/** The Rust viewer, which lies beside this script. */
-const WASM_URL = new URL("../generated/panorelay.wasm?no-inline", import.meta.url);
-/** If it cannot be loaded, that is tried again after this long. */
-const RELOAD_MS = 2000;
 /** On a slower link one packet would take so long that it outlasted the throttle. */
 const MIN_THROTTLE_MBPS = 0.01;
 
@@ -55,17 +42,14 @@ export interface ViewerEvents {
   turn: { readonly sharpMs: number };
 }
 
-/** A worker, and what it may be told. */
-interface Thread<Command> {
-  postMessage(command: Command, transfer?: Transferable[]): void;
-}
-
 /** One call on one canvas, which the user steers by mouse, touch and keys. */
 export class Viewer {
   /** Where it looks. Set `eye.gaze`, or call `eye.turn` and `eye.zoom`, to steer it. */
   readonly eye = new Eye();
   /** The people in the call: their list, voices and pointers. */
   readonly room: Room;
+  /** More about a status of `denied` or `ended`, if relays have said. */
+  reason: Reason | undefined;
   link: Link = NO_LINK;
   /** What the camera sends. */
   take: Take | undefined;
@@ -78,6 +62,7 @@ export class Viewer {
 
   private readonly events = new EventTarget();
   private readonly life = new AbortController();
+  private readonly threads = new Threads(this.life.signal, (event) => this.onEvent(event));
   private readonly surface: Surface | undefined;
   private netStatus: NetStatus = "connecting";
   private readonly hasVideo: boolean;
@@ -86,8 +71,6 @@ export class Viewer {
   private drawn: { frame: number | undefined; agoMs: number } = { frame: undefined, agoMs: 0 };
   /** What listeners were last told. */
   private toldStatus: Status | undefined;
-  private net: Thread<NetCommand> | undefined;
-  private decoder: Thread<DecodeCommand> | undefined;
   private readonly decoded: RenderQueue<LivePicture>;
   private learned = { decoders: 0, pixelRate: 0 };
   private meter: TurnMeter | undefined;
@@ -103,7 +86,7 @@ export class Viewer {
     readonly canvas: HTMLCanvasElement,
     invitation: Invitation,
   ) {
-    const send = (input: RoomInput) => this.net?.postMessage({ type: "room", input });
+    const send = (input: RoomInput) => this.threads.net?.postMessage({ type: "room", input });
     this.room = new Room(invitation, this.eye, send, this.life.signal);
     this.room.on("lookHere", ({ spot }) => this.headset?.lookAt(spot));
     this.decoded = new RenderQueue(invitation.delay === "shortest" ? 0 : MAX_HOLD_MS);
@@ -117,6 +100,7 @@ export class Viewer {
 
   get status(): Status {
     const { netStatus: net, obstacle, drawn } = this;
+    if (this.cause) return "blocked";
     if (!this.hasVideo) return obstacle ?? net;
     const lateMs = drawn.agoMs - 1000 / (this.take?.fps ?? 30);
     // A hidden page draws nothing, and still plays the sound.
@@ -126,6 +110,11 @@ export class Viewer {
       hasDrawn: drawn.frame !== undefined || this.isHidden,
       lateMs,
     });
+  }
+
+  /** While the status is `blocked`: what the site must change, as a sentence. */
+  get cause(): string | undefined {
+    return this.threads.cause;
   }
 
   /** The level of each tile of the picture on the canvas. Elsewhere it shows the base. */
@@ -143,7 +132,7 @@ export class Viewer {
 
   /** A fresh token. It is used at once if the status is `denied`, and else when it would be. */
   set token(token: string) {
-    this.net?.postMessage({ type: "token", token: cleanText("token", token) });
+    this.threads.setToken(token);
   }
 
   /** Off at first. Browsers let only a click or a tap turn it on. */
@@ -191,7 +180,7 @@ export class Viewer {
       for (let tries = SNAPSHOT_RETRY.tries; ; tries--) {
         const snapshot = new Snapshot(take, this.drawn.frame ?? frame, { gaze, fov }, onProgress);
         this.pendingSnapshot = snapshot;
-        this.net?.postMessage({ type: "snapshot", request: snapshot.request });
+        this.threads.net?.postMessage({ type: "snapshot", request: snapshot.request });
         const image = await snapshot.image;
         if (snapshot.hasTiles || tries === 1) return image;
         await new Promise((resolve) => setTimeout(resolve, SNAPSHOT_RETRY.afterMs));
@@ -211,7 +200,7 @@ export class Viewer {
       return;
     }
     const rate = isFree ? Number.POSITIVE_INFINITY : mbps * 1e6;
-    this.net?.postMessage({ type: "throttle", rate, delayMs });
+    this.threads.net?.postMessage({ type: "throttle", rate, delayMs });
   }
 
   /** Listens until the viewer is closed. */
@@ -236,19 +225,7 @@ export class Viewer {
 
   private start(invitation: Invitation, surface: Surface): void {
     const { signal } = this.life;
-    const spawn = (worker: Worker) => {
-      worker.onmessage = ({ data }) => this.onEvent(data);
-      signal.addEventListener("abort", () => worker.terminate());
-      return worker;
-    };
-    const [{ port1, port2 }, relay] = [
-      new MessageChannel(),
-      new URL(invitation.relay, location.href),
-    ];
-    this.net = spawn(new NetWorker());
-    this.decoder = spawn(new DecodeWorker());
-    void this.join(cleanInvitation(invitation, relay), port1);
-    this.decoder.postMessage({ type: "listen", port: port2, relay: relay.href }, [port2]);
+    this.threads.start(invitation);
     bindControls(this.canvas, this.eye, signal);
     document.addEventListener("visibilitychange", () => this.retry(), { signal });
     this.canvas.addEventListener("webglcontextrestored", () => this.retry(), { signal });
@@ -259,20 +236,6 @@ export class Viewer {
       if (!this.headset) this.tick(surface);
     };
     requestAnimationFrame(tick);
-  }
-
-  private async join(invitation: Invitation, port: MessagePort): Promise<void> {
-    while (!this.life.signal.aborted) {
-      try {
-        const module = await WebAssembly.compile(await (await fetch(WASM_URL)).arrayBuffer());
-        this.net?.postMessage({ type: "join", module, invitation, port }, [port]);
-        return;
-      } catch (error) {
-        console.warn("panorelay: cannot load", WASM_URL.href, error);
-        this.onEvent({ type: "status", status: "lost" });
-        await new Promise((resolve) => setTimeout(resolve, RELOAD_MS));
-      }
-    }
   }
 
   private onEvent(event: NetEvent | DecodeEvent): void {
@@ -298,8 +261,13 @@ export class Viewer {
         break;
       case "status":
         this.netStatus = event.status;
+        this.reason = event.reason;
         this.drawn = { frame: undefined, agoMs: 0 };
-        this.room.onStatus(event.status);
+        this.room.onStatus(event.status, event.reason);
+        this.tellChange();
+        break;
+      case "sandboxed":
+      case "cause":
         this.tellChange();
         break;
       case "link":
@@ -333,7 +301,7 @@ export class Viewer {
   /** Stops downloading the take, and says why. */
   private suspend(obstacle: Obstacle): void {
     this.obstacle = obstacle;
-    if (this.take) this.net?.postMessage({ type: "suspend", take: this.take.id });
+    if (this.take) this.threads.net?.postMessage({ type: "suspend", take: this.take.id });
     this.tellChange();
   }
 
@@ -342,7 +310,7 @@ export class Viewer {
     this.look();
     if (this.obstacle !== "broken" || document.hidden) return;
     this.obstacle = undefined;
-    this.net?.postMessage({ type: "resume" });
+    this.threads.net?.postMessage({ type: "resume" });
   }
 
   private tick(surface: Surface): void {
@@ -373,6 +341,7 @@ export class Viewer {
 
   private tellChange(): void {
     this.toldStatus = this.status;
+    if (this.cause) complain(this.cause);
     this.emit("change", undefined);
   }
 
@@ -382,7 +351,7 @@ export class Viewer {
     const [{ gaze, fov }, levels] = [this.eye, frozen ? new Map() : surface.levels];
     const moment = { atMs, gaze, fov, levels };
     for (const sharpMs of this.meter?.note(moment) ?? []) {
-      this.net?.postMessage({ type: "turned", sharpMs });
+      this.threads.net?.postMessage({ type: "turned", sharpMs });
       this.emit("turn", { sharpMs });
     }
   }
@@ -393,7 +362,7 @@ export class Viewer {
       const images = imagesOf(decoded);
       images.forEach(release);
       const buffers = images.flatMap((image) => ("planes" in image ? [image.buffer] : []));
-      this.decoder?.postMessage({ type: "taken", take: this.take?.id, buffers }, buffers);
+      this.threads.decoder?.postMessage({ type: "taken", take: this.take?.id, buffers }, buffers);
     }
   }
 
@@ -401,9 +370,9 @@ export class Viewer {
     const [{ gaze, fov }, { limits }, sentMs] = [this.eye, this, performance.now()];
     const { stop } = this.headset ?? this.eye;
     const sampledMs = this.eye.sampledMs(sentMs);
-    this.net?.postMessage({ type: "look", gaze, fov, limits, stop, sampledMs, sentMs });
+    this.threads.net?.postMessage({ type: "look", gaze, fov, limits, stop, sampledMs, sentMs });
     const look = { type: "look", gaze, fov, isHidden: this.isHidden } as const;
-    if (JSON.stringify(look) !== this.decodersLook) this.decoder?.postMessage(look);
+    if (JSON.stringify(look) !== this.decodersLook) this.threads.decoder?.postMessage(look);
     this.decodersLook = JSON.stringify(look);
   }
 

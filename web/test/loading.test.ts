@@ -19,6 +19,7 @@ afterEach(() => {
 test("no decision is lost that a guide makes while the viewer loads", async () => {
   const scope = { onmessage: (_: { data: NetCommand | { type: "join" } }) => {} };
   vi.stubGlobal("self", scope);
+  vi.stubGlobal("isSecureContext", true);
   await import("../src/net/worker");
   const own = { name: "Ann", guide: true, hand: false, microphone: false };
   const kept: RoomInput[] = [
@@ -40,7 +41,7 @@ async function firstIndex(loadedMs: number, afterMs: number): Promise<number | u
     performance: { timeOrigin: loadedMs, now: () => afterMs },
     navigator: { mediaDevices: { getUserMedia: () => ({}) } },
     AudioContext: class {
-      audioWorklet = { addModule: () => {} };
+      audioWorklet = { addModule: async () => {} };
       createMediaStreamSource = () => ({ connect: () => {} });
     },
     AudioWorkletNode: class {

@@ -1,5 +1,6 @@
 /** Looking around by pointing a phone. */
 
+import { isWithheld } from "../policy";
 import { degrees, type Gaze, gaze, radians, wrapDeg } from "../sphere";
 import type { Eye } from "./eye";
 
@@ -14,7 +15,9 @@ export function gazeOfDevice(alphaDeg: number, betaDeg: number, gammaDeg: number
 
 /** Whether this device is likely to be held in the hand, and to know how. */
 export const hasMotion = () =>
-  "DeviceOrientationEvent" in window && matchMedia("(pointer: coarse)").matches;
+  "DeviceOrientationEvent" in window &&
+  matchMedia("(pointer: coarse)").matches &&
+  !isWithheld("gyroscope");
 
 /**
  * Lets the device's sensors steer an eye until `signal` aborts, and says whether they may. Call it

@@ -4,7 +4,7 @@ import type { Limits, Picture, Take, Unit } from "../media";
 import type { Delay, Link, SnapshotOutput, SnapshotRequest, Stop } from "../messages";
 import type { RoomInput, RoomOutput } from "../room/types";
 import type { Fov, Gaze } from "../sphere";
-import type { NetStatus } from "../status";
+import type { NetStatus, Reason } from "../status";
 
 /** A moment on this thread's monotonic clock, or a span of time, in microseconds. */
 export type Micros = number;
@@ -59,7 +59,7 @@ export type Output = { readonly bytes: Uint8Array<ArrayBuffer> } & (
   | { type: "close" | "send" | "datagram"; conn: number }
   /** Get `/entry` from a relay, or else from the host that the page named. */
   | { type: "probe"; probe: number; endpoint: Endpoint | null; withCredentials: boolean }
-  | { type: "status"; status: NetStatus }
+  | { type: "status"; status: NetStatus | "closed"; cause: Reason | null }
   | { type: "memory"; memory: Memory }
   /** The last input could not be read, and has had no effect. */
   | { type: "badInput"; why: string }

@@ -2,6 +2,7 @@
 
 import type { Invitation, Transport } from "../messages";
 import type { Endpoint } from "./client";
+import { Diagnosis } from "./diagnosis";
 import { type Channel, type Listener, openWebSocket, openWebTransport } from "./transport";
 
 /**
@@ -19,19 +20,30 @@ export type Connection = Channel;
 export class Dialer {
   /** What the latest connection uses. */
   transport: Transport | undefined;
+  private readonly diagnosis: Diagnosis;
+  /** The relay that answers at the address that the page named, which may be a proxy's. */
+  private entryRelay: number | undefined;
 
-  constructor(private readonly invitation: Invitation) {}
+  constructor(
+    private readonly invitation: Invitation,
+    onCause: (cause: string | undefined) => void,
+  ) {
+    this.diagnosis = new Diagnosis(invitation.relay, onCause);
+  }
 
   /** Starts a connection. `opened` or `closed` follows. */
   dial(endpoint: Endpoint, owner: Listener): Connection {
     const only = "WebTransport" in globalThis ? this.invitation.transport : "websocket";
-    const transports: Transport[] = only ? [only] : ["webtransport", "websocket"];
-    const openers = transports.map((transport) => (listener: Listener) => {
+    const routes = this.routesTo(endpoint).filter(([transport]) => !only || transport === only);
+    const openers = routes.map(([transport, url]) => (listener: Listener) => {
       const opened = () => {
         this.transport = transport;
+        this.diagnosis.onOpened();
         listener.opened();
       };
-      return this.open(endpoint, transport, { ...listener, opened });
+      return transport === "websocket"
+        ? openWebSocket(url, { ...listener, opened })
+        : openWebTransport(url, endpoint.web?.public_key, { ...listener, opened });
     });
     return new Race(openers, HEAD_START_MS[this.transport ?? "webtransport"], owner);
   }
@@ -41,18 +53,21 @@ export class Dialer {
     const base = endpoint ? this.origin("http", endpoint) : this.invitation.relay;
     // Requests for one URL would wait for each other at the browser's cache.
     const options = { cache: "no-store", signal: AbortSignal.timeout(PROBE_MS) } as const;
-    try {
-      if (!withCredentials) {
-        return await (
-          await fetch(new URL("entry", base), { ...options, credentials: "omit" })
-        ).text();
-      }
+    const get = (path: string, more: RequestInit) =>
+      fetch(new URL(path, base), { ...options, ...more }).catch(() => undefined);
+    if (withCredentials) {
       // Another origin's answer to such a request cannot be read. That it has come is enough.
-      await fetch(new URL("health", base), { ...options, credentials: "include", mode: "no-cors" });
-      return JSON.stringify({ endpoints: [endpoint] });
-    } catch {
-      return "";
+      const answer = await get("health", { credentials: "include", mode: "no-cors" });
+      return answer ? JSON.stringify({ endpoints: [endpoint] }) : "";
     }
+    const answer = await get("entry", { credentials: "omit" });
+    const entry: Entry | undefined = await answer?.json().catch(() => undefined);
+    if (!endpoint) {
+      const relay = entry?.endpoints?.[0]?.relay;
+      this.entryRelay = relay ?? this.entryRelay;
+      void this.diagnosis.onProbed(relay !== undefined, answer?.status);
+    }
+    return entry ? JSON.stringify(entry) : "";
   }
 
   private get isSecure(): boolean {
@@ -63,15 +78,25 @@ export class Dialer {
     return `${scheme}${this.isSecure ? "s" : ""}://${hostOf(endpoint)}:${endpoint.web?.http_port}`;
   }
 
-  private open(endpoint: Endpoint, transport: Transport, listener: Listener): Channel {
-    const { address, web } = endpoint;
-    if (transport === "webtransport") {
-      const port = address.slice(address.lastIndexOf(":") + 1);
-      return openWebTransport(`https://${hostOf(endpoint)}:${port}/`, web?.public_key, listener);
-    }
-    const query = new URLSearchParams({ shard: address });
-    return openWebSocket(`${this.origin("ws", endpoint)}/ws?${query}`, listener);
+  /** The ways to a shard, the best first. The last goes through the proxy that the page named, if any. */
+  private routesTo(endpoint: Endpoint): [Transport, url: string][] {
+    const { address, relay } = endpoint;
+    const port = address.slice(address.lastIndexOf(":") + 1);
+    const path = `ws?${new URLSearchParams({ shard: address })}`;
+    const direct = endpoint.web && new URL(path, this.origin("ws", endpoint)).href;
+    const proxied = this.invitation.relay.replace("http", "ws") + path;
+    const routes: [Transport, string][] = [
+      ["webtransport", `https://${hostOf(endpoint)}:${port}/`],
+    ];
+    if (direct) routes.push(["websocket", direct]);
+    if (relay === this.entryRelay && proxied !== direct) routes.push(["websocket", proxied]);
+    return routes;
   }
+}
+
+/** The answer to `/entry`, if it is a relay's. */
+interface Entry {
+  readonly endpoints?: readonly Endpoint[];
 }
 
 const hostOf = ({ address, web }: Endpoint) =>

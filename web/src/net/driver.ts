@@ -4,13 +4,14 @@ import { complain } from "../clean";
 import { sharedNowMs } from "../draw/queue";
 import { type Picture, SOUND, type Unit } from "../media";
 import {
+  type Credentials,
   type Invitation,
   type MediaMessage,
   type NetCommand,
   type NetEvent,
   NO_LINK,
 } from "../messages";
-import type { NetStatus } from "../status";
+import type { NetStatus, Reason } from "../status";
 import { Client, type Endpoint, type Input, type Memory, type Micros, type Output } from "./client";
 import { type Connection, Dialer } from "./dialer";
 import { Throttle } from "./throttle";
@@ -43,7 +44,7 @@ export class Driver {
   private status: NetStatus = "connecting";
   /** The token in use, and the latest that the page has given. */
   private token = "";
-  private nextToken: string;
+  private next: Credentials;
   private memory: Memory = { ticket: null, endpoints: [] };
   private suspendedTake: number | undefined;
   /** The latest, for a new viewer to start from. A hidden page sends no other. */
@@ -56,11 +57,12 @@ export class Driver {
   constructor(
     private readonly module: WebAssembly.Module,
     private readonly invitation: Invitation,
+    credentials: Credentials,
     private readonly post: (event: NetEvent) => void,
     private readonly decoders: { postMessage(feed: MediaMessage, transfer?: Transferable[]): void },
   ) {
-    this.dialer = new Dialer(invitation);
-    this.nextToken = invitation.token ?? "";
+    this.dialer = new Dialer(invitation, (cause) => post({ type: "cause", cause }));
+    this.next = credentials;
     const { name = "", guide = false } = invitation;
     this.presence = { room: { presence: { name, guide, hand: false, microphone: false } } };
     this.join();
@@ -81,7 +83,8 @@ export class Driver {
         this.step((now) => this.input(now, { turned: Math.min(command.sharpMs, 2 ** 31) }));
         break;
       case "room":
-        if ("presence" in command.input) this.presence = { room: command.input };
+        if (command.input !== "end" && "presence" in command.input)
+          this.presence = { room: command.input };
         this.step((now) => this.input(now, { room: command.input }));
         break;
       case "snapshot":
@@ -92,7 +95,7 @@ export class Driver {
         this.throttle.delay = this.upstream.delay = command.delayMs * 500;
         break;
       case "token":
-        this.nextToken = command.token;
+        this.next = command.credentials;
         this.renewToken();
         break;
       case "suspend":
@@ -109,8 +112,11 @@ export class Driver {
   private join(): void {
     const { call, relay, delay = "auto", video = true } = this.invitation;
     const [secure, seed] = [relay.startsWith("https:"), Math.floor(Math.random() * 2 ** 32)];
+    if (!this.memory.ticket) {
+      this.token = this.next.token;
+      this.memory = { ...this.memory, ticket: this.next.ticket };
+    }
     const { memory } = this;
-    if (!memory.ticket) this.token = this.nextToken;
     this.client = new Client(this.module);
     this.step((now) => {
       this.input(now, { join: { call, token: this.token, secure, delay, video, seed, memory } });
@@ -132,15 +138,15 @@ export class Driver {
 
   /** A ticket is tied to the token that got it, so a viewer that is in keeps its old token. */
   private renewToken(): void {
-    if (this.status !== "denied" || this.nextToken === this.token) return;
+    if (this.status !== "denied" || this.next.token === this.token) return;
     this.memory = { ...this.memory, ticket: null };
     this.leave(0);
   }
 
-  private setStatus(status: NetStatus): void {
+  private setStatus(status: NetStatus, reason?: Reason): void {
     this.status = status;
     this.renewToken();
-    this.post({ type: "status", status: this.status });
+    if (this.status === status) this.post({ type: "status", status, reason });
   }
 
   private lag(now: Micros, sentMs: number): Micros {
@@ -198,10 +204,14 @@ export class Driver {
         void this.probe(output);
         break;
       case "status":
-        this.setStatus(output.status);
+        // To a page, a call has ended however that came about.
+        if (output.status === "closed") this.setStatus("ended", "closed");
+        else this.setStatus(output.status, output.cause ?? undefined);
         break;
       case "memory":
         this.memory = output.memory;
+        if (this.memory.ticket)
+          this.post({ type: "ticket", token: this.token, ticket: this.memory.ticket });
         break;
       case "link": {
         const { type, bytes, ...link } = output;
@@ -215,6 +225,8 @@ export class Driver {
         break;
       }
       case "room":
+      case "call":
+      case "seats":
       case "voice":
       case "pointer":
       case "lookHere":

@@ -79,10 +79,17 @@ export function openWebTransport(
 
 /** Dials by WebSocket. */
 export function openWebSocket(url: string, listener: Listener): Channel {
-  const socket = new WebSocket(url);
+  let socket: WebSocket;
+  try {
+    socket = new WebSocket(url);
+  } catch {
+    // Some browsers throw where the site's policy forbids the address.
+    queueMicrotask(listener.closed);
+    return { send: ignore, sendDatagram: ignore, close: ignore };
+  }
   socket.binaryType = "arraybuffer";
   socket.onopen = listener.opened;
-  socket.onclose = listener.closed;
+  socket.onclose = socket.onerror = listener.closed;
   socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) => {
     try {
       const frame = new Uint8Array(data);

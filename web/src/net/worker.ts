@@ -3,7 +3,7 @@
  * packet may wait for decoding or drawing.
  */
 
-import type { NetCommand } from "../messages";
+import type { NetCommand, NetEvent } from "../messages";
 import { Driver } from "./driver";
 
 let driver: Driver | undefined;
@@ -13,14 +13,18 @@ const early = new Map<string, NetCommand>();
 function subjectOf(command: NetCommand): string {
   if (command.type !== "room") return command.type;
   const { input } = command;
+  if (input === "end") return input;
   return "rule" in input ? `rule ${input.rule.participant}` : `room ${Object.keys(input)}`;
 }
 
 self.onmessage = ({ data: command }: MessageEvent<NetCommand>) => {
   if (command.type === "join") {
+    if (!isSecureContext && command.invitation.video)
+      return postMessage({ type: "sandboxed" } satisfies NetEvent);
     driver = new Driver(
       command.module,
       command.invitation,
+      command.credentials,
       (event) => postMessage(event),
       command.port,
     );

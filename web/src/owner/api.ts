@@ -12,12 +12,12 @@ export interface Camera {
 export interface CallSummary {
   readonly title: string;
   readonly record: boolean;
-  /** Who has ended it, if it refuses cameras until it is opened again. */
-  readonly closed_by: "owner" | "guide" | null;
 }
 
 export interface Call extends CallSummary {
   readonly name: string;
+  /** Who has ended it, if it refuses cameras until it is opened again. */
+  readonly closed_by: "owner" | "guide" | null;
   /** Null if the server cannot tell. */
   readonly locked: boolean | null;
   readonly expires_s: number;

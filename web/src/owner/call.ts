@@ -1,7 +1,7 @@
 /** One call's card: its state, what to enter in the camera, and its links. */
 
+import { copyOnClick, find, instantiate, setText, type View } from "../dom";
 import { type Call, sentence } from "./api";
-import { copyOnClick, find, instantiate, setText, type View } from "./dom";
 
 type Protocol = "rtmp" | "rtmps" | "srt";
 
@@ -17,7 +17,7 @@ const STATES = {
 const PROTOCOLS: Record<Protocol, string> = {
   rtmp: "Every camera has RTMP, but it is not encrypted. If the app has only one field, add a slash and the key to the URL.",
   rtmps: "Encrypted. If the app has only one field, add a slash and the key to the URL.",
-  srt: "Best on a poor link, and carries HEVC. The key is the stream ID; set no passphrase.",
+  srt: "Encrypted, best on a poor link, and carries HEVC. The URL is enough, unless the app asks for the other two.",
 };
 
 /** What a card's buttons do. */
@@ -50,8 +50,9 @@ export class CallCard implements View<Call> {
         this.showKeyAndLinks();
       };
     }
-    copyOnClick(find(element, ".url button"), () => this.call[`${this.protocol}_url`]);
-    copyOnClick(find(element, ".key button"), () => this.call.stream_key);
+    for (const field of element.querySelectorAll(".field")) {
+      copyOnClick(find(field, "button"), () => find(field, "code").textContent);
+    }
     copyOnClick(find(element, ".guide button"), () => this.call.guide_link);
     copyOnClick(find(element, ".viewer button"), () => this.call.viewer_link);
     find(element, ".talk").hidden = Boolean(actions.owner);
@@ -102,7 +103,11 @@ export class CallCard implements View<Call> {
     const { element, protocol, call } = this;
     if (call.viewer_qr) this.coded = linksOf(call);
     setText(element, ".url code", call[`${protocol}_url`]);
-    setText(element, ".key code", call.stream_key);
+    const srt = new URLSearchParams(protocol === "srt" ? call.srt_url.split("?")[1] : "");
+    setText(element, ".key span", srt.has("streamid") ? "Stream ID" : "Stream key");
+    setText(element, ".key code", srt.get("streamid") ?? call.stream_key);
+    setText(element, ".passphrase code", srt.get("passphrase") ?? "");
+    find(element, ".passphrase").hidden = !srt.has("passphrase");
     const distrusted = protocol === "rtmps" && call.self_signed;
     const warning = distrusted ? " A camera may refuse this server's self-signed certificate." : "";
     setText(element, ".protocol", PROTOCOLS[protocol] + warning);

@@ -3,10 +3,10 @@
  * one call to whoever has its guide's token, `/guide#token=TOKEN`.
  */
 
+import { find, List, setText } from "../dom";
 import { keep, kept } from "../storage";
 import { Api, type Call, type Recording, STATE_TIMEOUT_MS, Unauthorized } from "./api";
 import { type Actions, CallCard } from "./call";
-import { find, List, setText } from "./dom";
 import { RecordingRow } from "./recording";
 import { keepFresh, refreshAll } from "./refresh";
 

@@ -1,7 +1,7 @@
 /** One recording's row. */
 
+import { find, instantiate, setText, type View } from "../dom";
 import { type Recording, sentence } from "./api";
-import { find, instantiate, setText, type View } from "./dom";
 
 export class RecordingRow implements View<Recording> {
   readonly element = instantiate("recording");

@@ -1,7 +1,7 @@
 /** Keeps each part of the page in step with the server, so that a slow part holds up no other. */
 
+import { setText } from "../dom";
 import { Unauthorized } from "./api";
-import { setText } from "./dom";
 
 const REFRESH_MS = 2000;
 

@@ -4,52 +4,50 @@
  * A token is best put after the `#`, which a browser sends to no server and so to no log.
  */
 
+import { find } from "../dom";
 import { ViewerElement } from "../index";
 import { addDemoPanel } from "./demo";
+import { askForName, keepName } from "./name";
+import { followServer } from "./server";
+
+const ATTRIBUTES = [
+  "call",
+  "call-title",
+  "token",
+  "transport",
+  "delay",
+  "details",
+  "name",
+  "guide",
+  "video",
+];
 
 const settings = new URLSearchParams(`${location.search}&${location.hash.slice(1)}`);
+// A new link that is pasted into this tab may differ only after the `#`.
+window.onhashchange = () => location.reload();
 if (settings.get("call")) watch();
 else ask();
 
 function watch(): void {
   const player = new ViewerElement();
-  for (const name of ["call", "token", "transport", "delay", "details", "name", "guide", "video"]) {
+  // A proxy may have put the relay under a path.
+  player.setAttribute("relay", ".");
+  for (const name of ATTRIBUTES) {
     const value = settings.get(name);
     if (value !== null) player.setAttribute(name, value);
   }
-  if (!player.hasAttribute("name")) player.setAttribute("name", remembered("name") ?? "");
-  player.addEventListener("name", (event) => remember("name", (event as CustomEvent).detail));
-  // A relay keeps out a viewer whom a token names. With a link that many share, only the page can.
-  const [removed, token] = [`removed:${settings.get("call")}`, settings.get("token")?.slice(-16)];
-  if (token && remembered(removed) === token) player.removeAttribute("token");
-  player.addEventListener("status", (event) => {
-    if ((event as CustomEvent).detail === "removed" && token) remember(removed, token);
-  });
-  document.title = `${settings.get("call")} · panorelay`;
+  keepName(player);
+  document.title = `${settings.get("call-title") ?? settings.get("call")} · panorelay`;
   document.body.append(player);
   player.focus();
   const demoPort = Number(settings.get("demo"));
   if (demoPort) addDemoPanel(player, demoPort);
-}
-
-// A browser may refuse storage altogether, and the page works without it.
-function remembered(key: string): string | null {
-  try {
-    return localStorage.getItem(`panorelay:${key}`);
-  } catch {
-    return null;
-  }
-}
-
-function remember(key: string, value: string): void {
-  try {
-    localStorage.setItem(`panorelay:${key}`, value);
-  } catch {}
+  else if (!player.hasAttribute("name") && !player.hasAttribute("guide")) askForName(player);
+  followServer(player);
 }
 
 function ask(): void {
-  const form = document.querySelector("form");
-  if (!form) return;
+  const form = find<HTMLFormElement>(document, "form.entry");
   form.hidden = false;
   form.onsubmit = (event) => {
     event.preventDefault();

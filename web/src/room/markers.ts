@@ -8,8 +8,8 @@ export type ScreenPoint = readonly [x: number, y: number];
 /** An arrow to a spot that is out of view stands this far from the centre, clear of the buttons. */
 const ARROW_INSET = 0.72;
 
-/** A participant's own colour. */
-export const tintOf = (id: number) => `hsl(${id % 360} 85% 70%)`;
+/** A participant's own colour. The golden angle keeps those of consecutive seats apart. */
+export const tintOf = (id: number) => `hsl(${(id * 137.5) % 360} 85% 70%)`;
 
 const halfWidths = ([width, height]: Fov) =>
   [Math.tan(radians(width / 2)), Math.tan(radians(height / 2))] as const;

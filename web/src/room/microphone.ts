@@ -1,5 +1,7 @@
 /** The microphone, with the browser's echo cancelling, as packets of Opus while somebody talks. */
 
+import { Blocked, isWithheld, policyLacks } from "../policy";
+
 export const RATE_HZ = 48_000;
 export const PACKET_S = 0.02;
 /** Buffers of 5 ms, half the usual size, at both ends save about 20 ms from mouth to ear. */
@@ -31,6 +33,17 @@ const WORKLET = `registerProcessor("packets", class extends AudioWorkletProcesso
 /** Whether this browser can send a voice. */
 export const canSpeak = () => "AudioEncoder" in globalThis && navigator.mediaDevices !== undefined;
 
+/** Why {@link capture} has failed, as a sentence for the user. */
+export function explainFailure(error: Error): string {
+  if (error instanceof Blocked) return error.message;
+  if (isWithheld("microphone") || error.name === "SecurityError") {
+    return "This site, or the frame that the call is in, does not allow the microphone.";
+  }
+  if (error.name === "NotAllowedError") return "The browser has not allowed the microphone.";
+  if (error.name === "NotFoundError") return "This device has no microphone.";
+  return "The microphone does not start. Another app may be using it.";
+}
+
 /**
  * Captures until `signal` aborts. `index` counts steps of 20 ms, silent ones included.
  * It rejects if the user or the browser refuses the microphone.
@@ -61,7 +74,11 @@ export async function capture(
   signal.addEventListener("abort", stop);
   encoder.configure({ codec: "opus", sampleRate: RATE_HZ, numberOfChannels: 1, bitrate: BITRATE });
 
-  await context.audioWorklet.addModule(`data:text/javascript,${encodeURIComponent(WORKLET)}`);
+  await context.audioWorklet
+    .addModule(`data:text/javascript,${encodeURIComponent(WORKLET)}`)
+    .catch(() => {
+      throw new Blocked(policyLacks("data:", "script-src"));
+    });
   const node = new AudioWorkletNode(context, "packets", { numberOfOutputs: 0 });
   // By the clock, so that indexes go on rising when the microphone is turned on again or the page is
   // reloaded: listeners drop an index that they have had from this participant.

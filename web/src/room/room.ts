@@ -3,9 +3,9 @@
 import { areFinite, cleanName } from "../clean";
 import type { Eye } from "../input/eye";
 import type { Gaze } from "../sphere";
-import type { NetStatus } from "../status";
+import type { NetStatus, Reason } from "../status";
 import { capture } from "./microphone";
-import type { Presence, RoomInput, RoomOutput, RoomView, Ruling } from "./types";
+import type { Presence, RoomInput, RoomOutput, RoomView, Ruling, SeatPage } from "./types";
 import { Voices } from "./voices";
 
 /** How long a pointer stays after it was last heard of. */
@@ -18,11 +18,24 @@ const POINT_REPEAT_MS = 150;
 const TALKING_MS = 400;
 /** How long "look here" takes: slow enough to follow, and for the spot's tiles to arrive first. */
 export const LOOK_HERE_MS = 700;
+/** The statuses in which relays have turned the viewer away. */
+const TURNED_AWAY: readonly NetStatus[] = [
+  "full",
+  "locked",
+  "declined",
+  "denied",
+  "removed",
+  "outdated",
+];
 
 /** What a room tells its listeners. */
 export interface RoomEvents {
   /** Its `view` or its `presence` has changed. */
   change: undefined;
+  /** Its `isRecorded`, `isLocked`, `isOut` or `isInformed` may have changed. */
+  call: undefined;
+  /** The answer to `findSeats`. */
+  seats: SeatPage;
   /** Somebody points. */
   pointer: { readonly from: number; readonly spot: Gaze };
   /** The guide is turning everyone to a spot. The user may look away at any time. */
@@ -31,16 +44,19 @@ export interface RoomEvents {
 
 /** The people in a viewer's call. Relays ignore what the viewer's role does not allow. */
 export class Room {
-  /** Undefined until a relay has said. */
+  /** Undefined until a relay has said. It is the last that was heard unless `isInformed`. */
   view: RoomView | undefined;
+  /** Whether relays are keeping this viewer up to date. */
+  isInformed = true;
   private own: Presence;
   private readonly events = new EventTarget();
   private readonly spots = new Map<number, { spot: Gaze; atMs: number }>();
   private readonly heardMs = new Map<number, number>();
   private loudspeaker: Voices | undefined;
   private microphone: AbortController | undefined;
-  /** Whether the viewer has been turned away, so that nobody would hear it. */
-  private isOut = false;
+  private status: NetStatus = "connecting";
+  private call = { recorded: false, locked: false };
+  private wasLive = false;
   private pointedMs = Number.NEGATIVE_INFINITY;
   private pointTimer: number | undefined;
 
@@ -57,6 +73,22 @@ export class Room {
   /** What this viewer says of itself. */
   get presence(): Presence {
     return this.own;
+  }
+
+  /** Whether the camera is recording, and so everyone's voices too. */
+  get isRecorded(): boolean {
+    const hasCamera = this.status !== "waiting" && this.status !== "ended";
+    return this.isInformed && hasCamera && this.call.recorded;
+  }
+
+  /** Whether newcomers must ask the guide. It is known before the camera starts. */
+  get isLocked(): boolean {
+    return this.isInformed && this.call.locked;
+  }
+
+  /** Whether the call has ended or the viewer is turned away. It then neither hears nor is heard. */
+  get isOut(): boolean {
+    return this.status === "ended" || TURNED_AWAY.includes(this.status);
   }
 
   /** Whether its role lets it speak and point. */
@@ -140,7 +172,7 @@ export class Room {
     this.send({ lookHere: spot });
   }
 
-  /** As the guide, lets a participant speak, mutes them, or puts them out. */
+  /** As the guide, lets a participant speak, mutes them, puts them out or lets them in. */
   rule(participant: number, ruling: Ruling): void {
     this.send({ rule: { participant, ruling } });
   }
@@ -150,6 +182,16 @@ export class Room {
     this.send({ lock: Boolean(locked) });
   }
 
+  /** As the guide, asks for a page of the seats whose name or number matches. `seats` answers. */
+  findSeats(query = "", after: number | null = null): void {
+    this.send({ findSeats: { query: cleanName(query), after } });
+  }
+
+  /** As the guide, ends the call for everyone, until it is opened again. */
+  end(): void {
+    this.send("end");
+  }
+
   /** Listens until the viewer is closed. */
   on<Type extends keyof RoomEvents>(type: Type, listener: (detail: RoomEvents[Type]) => void) {
     const options = { signal: this.life };
@@ -157,9 +199,14 @@ export class Room {
   }
 
   /** @internal Takes the viewer's status. */
-  onStatus(status: NetStatus): void {
-    this.isOut = status === "removed" || status === "denied" || status === "outdated";
-    if (this.isOut && this.own.microphone) void this.setMicrophone(false);
+  onStatus(status: NetStatus, reason: Reason | undefined): void {
+    this.status = status;
+    this.isInformed = status !== "lost" && reason !== "closed" && !TURNED_AWAY.includes(status);
+    // A page that was offline as the call ended finds only that it waits for a camera again.
+    const hasMissedEnd = this.wasLive && status === "waiting";
+    this.wasLive = status === "live" || (this.wasLive && !hasMissedEnd);
+    if ((this.isOut || hasMissedEnd) && this.own.microphone) void this.setMicrophone(false);
+    this.emit("call", undefined);
   }
 
   /** @internal Takes what the network's thread has heard. */
@@ -168,7 +215,13 @@ export class Room {
       this.view = output.view;
       if (this.own.microphone && !this.maySpeak) void this.setMicrophone(false);
       this.emit("change", undefined);
+    } else if (output.type === "call") {
+      this.call = output;
+      this.emit("call", undefined);
+    } else if (output.type === "seats") {
+      this.emit("seats", output.page);
     } else if (output.type === "voice") {
+      if (this.isOut) return;
       this.heardMs.set(output.from, performance.now());
       if ("AudioDecoder" in globalThis)
         this.speakers().play(output.from, output.index, output.bytes);

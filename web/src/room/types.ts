@@ -5,8 +5,8 @@ import type { Gaze } from "../sphere";
 /** Each role includes those before it. */
 export type Role = "listener" | "speaker" | "guide";
 
-/** What a guide may decide about a participant. */
-export type Ruling = "allowed" | "muted" | "removed";
+/** What a guide may decide about someone. `admitted` lets in one who knocks or was removed. */
+export type Ruling = "allowed" | "muted" | "removed" | "admitted";
 
 /** What a viewer says of itself. */
 export interface Presence {
@@ -28,11 +28,33 @@ export interface Participant {
   readonly gaze: readonly [yawDeg: number, pitchDeg: number] | null;
 }
 
+/** Anyone who has been admitted to the call or asks to be, as the guide sees them. */
+export interface Seat {
+  /** The same as its participant's. */
+  readonly id: number;
+  /** Anyone's own text: show it as text, never as markup. */
+  readonly name: string;
+  readonly state: "here" | "away" | "knocking" | "removed";
+  readonly muted: boolean;
+}
+
+/** The seats that match a `query`, in order of `id`, from the one that follows `after`. */
+export interface SeatPage {
+  readonly query: string;
+  readonly after: number | null;
+  /** How many match, on all pages. */
+  readonly total: number;
+  readonly seats: readonly Seat[];
+  readonly more: boolean;
+}
+
 /** Who is in the call. */
 export interface RoomView {
   /** This viewer's own `id`. */
   readonly you: number;
   readonly role: Role;
+  /** Whether the guide has muted this viewer. */
+  readonly muted: boolean;
   /** Whether the guide keeps out newcomers whose link could have been passed around. */
   readonly locked: boolean;
   /** For a guide: whether so many have been ruled on that a ruling on anyone else is ignored. */
@@ -43,6 +65,9 @@ export interface RoomView {
   readonly audience: number;
   /** Everyone in a call of up to 40. In a tour: guides, active speakers, and for a guide hands. */
   readonly participants: readonly Participant[];
+  /** For a guide: the first of those who ask to come into a locked call, and how many do. */
+  readonly knocking: readonly Seat[];
+  readonly knocks: number;
   /** For the guide of a tour: how many look at each cell of a map of 24 by 12, row by row. */
   readonly heat: readonly number[];
 }
@@ -54,10 +79,14 @@ export type RoomInput =
   | { point: Gaze }
   | { lookHere: Gaze }
   | { lock: boolean }
+  | { findSeats: { query: string; after: number | null } }
+  | "end"
   | { rule: { participant: number; ruling: Ruling } };
 
 /** What the Rust viewer has heard of others. */
 export type RoomOutput =
   | { type: "room"; view: RoomView }
+  | { type: "call"; recorded: boolean; locked: boolean }
+  | { type: "seats"; page: SeatPage }
   | { type: "voice"; from: number; index: number; bytes: Uint8Array }
   | { type: "pointer" | "lookHere"; from: number; spot: Gaze };

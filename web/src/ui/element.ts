@@ -1,21 +1,24 @@
 /** `<panorelay-viewer>`: a viewer with its buttons, its messages and its overlay. */
 
+import { complain } from "../clean";
+import { find, setText } from "../dom";
 import { bindMotion, hasMotion } from "../input/motion";
+import { trusted, UNTRUSTED } from "../policy";
 import { canPlaySound } from "../sound";
 import { gaze } from "../sphere";
 import { Viewer } from "../viewer";
 import { hasHeadset } from "../xr/headset";
 import { bindDetails } from "./details";
+import { bindFading } from "./fading";
+import guideStyle from "./guide.css?inline";
 import style from "./player.css?inline";
 import markup from "./player.html?raw";
 import { bindRoom } from "./room";
 import roomStyle from "./room.css?inline";
 import roomMarkup from "./room.html?raw";
 import { type Toast, toastIn } from "./toast";
-import { NOTICES } from "./words";
+import { type Notices, noticeOf } from "./words";
 
-/** The buttons fade when the user has done nothing for this long. */
-const IDLE_MS = 3500;
 /** How long the browser has to read a snapshot that it is saving. */
 const DOWNLOAD_MS = 60_000;
 const ZOOM_STEP = 1.3;
@@ -27,22 +30,21 @@ const SHORTCUTS: Record<string, string> = {
 };
 
 /**
- * Attributes: `call`; `relay`, the page's own origin if absent; `token`; `transport`; `delay`; `name`;
- * `guide`; `video="off"`; and `details`, which opens the overlay. They are read when the element joins a document, and `token`
- * whenever it changes.
+ * Attributes: `call`; `call-title`; `relay`, the page's own origin if absent; `token`; `transport`;
+ * `delay`; `name`; `guide`; `video="off"`; and `details`, which opens the overlay. They are read when
+ * the element joins a document, and `token` and `call-title` whenever they change.
  */
 export class ViewerElement extends HTMLElement {
-  static readonly observedAttributes = ["token"];
+  static readonly observedAttributes = ["token", "call-title"];
   /** The picture, while the element is in a document. */
   viewer: Viewer | undefined;
   private readonly root = this.attachShadow({ mode: "open" });
   private motion: AbortController | undefined;
   private wakeLock: WakeLockSentinel | undefined;
-  private idleTimer: number | undefined;
+  private ownNotices: Notices = {};
 
   connectedCallback(): void {
-    this.root.innerHTML = `<style>${style}${roomStyle}</style>${markup}`;
-    this.find("nav").insertAdjacentHTML("beforebegin", roomMarkup);
+    if (!this.render()) return;
     const video = this.getAttribute("video") !== "off";
     this.find(".player").classList.toggle("no-video", !video);
     this.find(".people").hidden = video;
@@ -59,11 +61,11 @@ export class ViewerElement extends HTMLElement {
       video,
     });
     this.viewer = viewer;
-    this.find(".name").textContent = this.getAttribute("call");
+    this.showTitle();
     bindDetails(this.find(".details"), viewer);
     const onName = (detail: string) => this.dispatchEvent(new CustomEvent("name", { detail }));
     const toast = toastIn(this.find(".toast"));
-    bindRoom(this.find.bind(this), viewer, toast, onName);
+    bindRoom(this.find(".player"), viewer, toast, onName);
     this.bindButtons(viewer);
     this.bindSnapshot(viewer, toast);
     this.bindHeadset(viewer, toast);
@@ -77,8 +79,10 @@ export class ViewerElement extends HTMLElement {
     if (this.hasAttribute("details")) this.find("#details").click();
   }
 
-  attributeChangedCallback(): void {
-    if (this.viewer) this.viewer.token = this.getAttribute("token") ?? "";
+  attributeChangedCallback(name: string): void {
+    if (!this.viewer) return;
+    if (name === "token") this.viewer.token = this.getAttribute("token") ?? "";
+    else this.showTitle();
   }
 
   disconnectedCallback(): void {
@@ -91,6 +95,35 @@ export class ViewerElement extends HTMLElement {
   /** Gives the keys to the picture. */
   override focus(): void {
     this.find("canvas").focus({ preventScroll: true });
+  }
+
+  /** Words to show for some statuses in place of the player's own. */
+  set notices(notices: Notices) {
+    this.ownNotices = notices;
+    if (this.viewer) this.showStatus(this.viewer);
+  }
+
+  /** Puts the markup in place, and returns whether the site's policy has allowed that. */
+  private render(): boolean {
+    // Unlike a `<style>`, this needs nothing of the site's policy.
+    const sheet = new CSSStyleSheet();
+    sheet.replaceSync(style + roomStyle + guideStyle);
+    this.root.adoptedStyleSheets = [sheet];
+    try {
+      this.root.innerHTML = trusted().createHTML(markup.replace("<!-- room -->", roomMarkup));
+      return true;
+    } catch {
+      this.root.replaceChildren(
+        Object.assign(document.createElement("p"), {
+          className: "notice",
+          role: "status",
+          textContent: UNTRUSTED,
+        }),
+      );
+      complain(UNTRUSTED);
+      this.dispatchEvent(new CustomEvent("status", { detail: "blocked" }));
+      return false;
+    }
   }
 
   private bindButtons(viewer: Viewer): void {
@@ -164,17 +197,10 @@ export class ViewerElement extends HTMLElement {
   /** Shortcuts, and hiding what is not needed while the user only watches. */
   private bindPresence({ canvas }: Viewer): void {
     const player = this.find(".player");
-    const stir = () => {
-      player.classList.remove("idle");
-      clearTimeout(this.idleTimer);
-      this.idleTimer = window.setTimeout(() => player.classList.add("idle"), IDLE_MS);
-    };
-    player.onpointermove = stir;
-    player.onpointerdown = stir;
-    player.onkeydown = (event) => {
-      const button = SHORTCUTS[event.key];
-      if (button && !event.ctrlKey && !event.metaKey) this.find(`#${button}`).click();
-      stir();
+    bindFading(player, [this.find("nav"), this.find(".room-bar")]);
+    player.onkeydown = ({ key, ctrlKey, metaKey, target }) => {
+      const button = target instanceof HTMLInputElement ? undefined : SHORTCUTS[key];
+      if (button && !ctrlKey && !metaKey) this.find(`#${button}`).click();
     };
     // A click must not take the arrow keys away from the picture.
     this.find("nav").onpointerup = () => this.focus();
@@ -182,17 +208,23 @@ export class ViewerElement extends HTMLElement {
     canvas.ondblclick = () => this.find("#fullscreen").click();
   }
 
-  private showStatus({ status, hasSound }: Viewer): void {
+  private showTitle(): void {
+    this.find(".name").textContent = this.getAttribute("call-title") || this.getAttribute("call");
+  }
+
+  private showStatus({ status, reason, cause, hasSound }: Viewer): void {
     this.find("#sound").hidden = !hasSound || !canPlaySound();
     const player = this.find(".player");
+    if (status !== "live") {
+      const notice = noticeOf(reason ?? status, !player.classList.contains("no-video"));
+      const { title, text, busy } = { ...notice, ...this.ownNotices[reason ?? status] };
+      setText(player, ".notice h2", title);
+      setText(player, ".notice p", cause ?? text);
+      this.find(".notice").classList.toggle("busy", busy);
+    }
     if (player.dataset.status === status) return;
     player.dataset.status = status;
     this.dispatchEvent(new CustomEvent("status", { detail: status }));
-    if (status === "live") return;
-    const { title, text, busy } = NOTICES[status];
-    this.find(".notice h2").textContent = title;
-    this.find(".notice p").textContent = text;
-    this.find(".notice").classList.toggle("busy", busy);
   }
 
   private showHeading({ eye }: Viewer): void {
@@ -209,8 +241,6 @@ export class ViewerElement extends HTMLElement {
   }
 
   private find<Kind extends HTMLElement = HTMLElement>(selector: string): Kind {
-    const element = this.root.querySelector<Kind>(selector);
-    if (!element) throw new Error(`the player's markup has no ${selector}`);
-    return element;
+    return find<Kind>(this.root, selector);
   }
 }

@@ -5,12 +5,12 @@ const TOAST_MS = 3000;
 /** Shows a line, in place of any other. */
 export type Toast = (text: string) => void;
 
+/** The element is emptied and never hidden, since screen readers ignore one that is. */
 export function toastIn(element: HTMLElement): Toast {
   let timer: number | undefined;
   return (text) => {
     if (element.textContent !== text) element.textContent = text;
-    element.hidden = false;
     clearTimeout(timer);
-    timer = window.setTimeout(() => element.toggleAttribute("hidden", true), TOAST_MS);
+    timer = window.setTimeout(() => element.replaceChildren(), TOAST_MS);
   };
 }

@@ -4,11 +4,17 @@ import { type ChildProcess, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { type Browser, chromium, type Page } from "playwright-core";
+import { type Browser, chromium, type Locator, type Page } from "playwright-core";
 import type { Viewer, ViewerElement } from "../../src";
 
 /** Long enough for a slow machine that is doing much else. Nothing waits it out when all is well. */
 export const PATIENCE_MS = 60_000;
+
+/** Chromium's flags for a microphone that beeps, and that nobody has to allow. */
+export const FAKE_MICROPHONE = [
+  "--use-fake-device-for-media-stream",
+  "--use-fake-ui-for-media-stream",
+];
 
 const BINARY =
   process.env.PANORELAY ??
@@ -43,6 +49,10 @@ export class Program {
       await sleep(50);
     }
     return this.output;
+  }
+
+  signal(name: NodeJS.Signals): void {
+    this.child.kill(name);
   }
 
   /** Ctrl-C. */
@@ -138,12 +148,18 @@ export async function openPage(
     viewport = { width: 560, height: 420 },
   } = {},
 ): Promise<Page> {
-  const page = await browser.newPage({ viewport, hasTouch, deviceScaleFactor, ignoreHTTPSErrors });
-  page.setDefaultTimeout(PATIENCE_MS);
+  const context = await browser.newContext({
+    viewport,
+    hasTouch,
+    deviceScaleFactor,
+    ignoreHTTPSErrors,
+  });
+  const page = await context.newPage();
+  context.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => {
     throw error;
   });
-  await page.addInitScript(() => {
+  await context.addInitScript(() => {
     const get = () => document.querySelector<ViewerElement>("panorelay-viewer")?.viewer;
     Object.defineProperty(globalThis, "viewer", { get });
   });
@@ -167,4 +183,31 @@ export async function settled(page: Page): Promise<number> {
     return viewer.status === "live" && standby && relay;
   });
   return link.evaluate((relay) => (relay ? relay.id : -1));
+}
+
+/** The window of a small phone. */
+export const PHONE = { width: 360, height: 640 };
+
+/** Whether an element is what one sees at its own middle. */
+export function isUncovered(locator: Locator): Promise<boolean> {
+  return locator.evaluate((element) => {
+    const { x, y, width, height } = element.getBoundingClientRect();
+    const root = element.getRootNode() as ShadowRoot;
+    return element.contains(root.elementFromPoint(x + width / 2, y + height / 2));
+  });
+}
+
+/** Returns what gives the state of each microphone that a page opens from now on. */
+export async function spyOnMicrophone(page: Page): Promise<() => Promise<string[]>> {
+  const tracks = await page.evaluateHandle(() => {
+    const [{ mediaDevices }, tracks] = [navigator, [] as MediaStreamTrack[]];
+    const ask = mediaDevices.getUserMedia.bind(mediaDevices);
+    mediaDevices.getUserMedia = async (wish) => {
+      const stream = await ask(wish);
+      tracks.push(...stream.getTracks());
+      return stream;
+    };
+    return tracks;
+  });
+  return () => tracks.evaluate((all) => all.map((track) => track.readyState));
 }

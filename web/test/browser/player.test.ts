@@ -1,9 +1,5 @@
 /** The player as its user meets it: its messages, its controls and its sound. */
 
-import { once } from "node:events";
-import { readFileSync } from "node:fs";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
 import type { Browser } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
 import { Cluster, launch, openPage, settled } from "./harness";
@@ -159,16 +155,3 @@ test.each(["auto", "shortest"])(
     });
   },
 );
-
-test("the lines in docs/guide/embedding.md work on another site", async () => {
-  const guide = readFileSync(new URL("../../../docs/guide/embedding.md", import.meta.url), "utf8");
-  const { origin, hash } = new URL(cluster.link("hall"));
-  const html = String(guide.match(/(?<=```html)[^`]+/))
-    .replaceAll("https://relay.example.com", origin)
-    .replace("eyJ...", hash.replace("#token=", ""));
-  const site = createServer((_, answer) => answer.setHeader("content-type", "text/html").end(html));
-  onTestFinished(() => void site.close());
-  await once(site.listen(0, "127.0.0.1"), "listening");
-  const page = await openPage(browser, `http://localhost:${(site.address() as AddressInfo).port}/`);
-  await page.waitForFunction(() => viewer.levels.size > 0);
-});

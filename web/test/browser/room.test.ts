@@ -6,7 +6,15 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { Browser, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
-import { Cluster, launch, openPage, PATIENCE_MS, settled } from "./harness";
+import {
+  Cluster,
+  FAKE_MICROPHONE,
+  launch,
+  openPage,
+  PATIENCE_MS,
+  settled,
+  spyOnMicrophone,
+} from "./harness";
 
 const TONE_HZ = 700;
 const folder = mkdtempSync(join(tmpdir(), "panorelay-"));
@@ -29,8 +37,7 @@ function toneFile(): string {
 
 beforeAll(async () => {
   browser = await launch(undefined, [
-    "--use-fake-device-for-media-stream",
-    "--use-fake-ui-for-media-stream",
+    ...FAKE_MICROPHONE,
     `--use-file-for-fake-audio-capture=${toneFile()}`,
   ]);
 });
@@ -109,32 +116,22 @@ test("a voice is heard in the other window and not in its own, across the death 
 
 test("a microphone is closed when its owner is removed, and cannot be opened after leaving", async () => {
   const { guide, other } = await startCall("Ann");
-  const spy = (page: Page) =>
-    page.evaluateHandle(async () => {
-      const { mediaDevices } = navigator;
-      const [tracks, ask] = [
-        [] as MediaStreamTrack[],
-        mediaDevices.getUserMedia.bind(mediaDevices),
-      ];
-      mediaDevices.getUserMedia = async (wish) => {
-        const stream = await ask(wish);
-        tracks.push(...stream.getTracks());
-        return stream;
-      };
-      const { room } = viewer;
-      await room.setMicrophone(true);
-      return async () => {
-        const answer = await room.setMicrophone(true).catch(() => "refused");
-        return [answer, room.presence.microphone, ...tracks.map((track) => track.readyState)];
-      };
-    });
+  const spy = async (page: Page) => {
+    const tracks = await spyOnMicrophone(page);
+    await page.evaluate(() => viewer.room.setMicrophone(true));
+    return async () => [
+      await page.evaluate(() => viewer.room.setMicrophone(true).catch(() => "refused")),
+      await page.evaluate(() => viewer.room.presence.microphone),
+      ...(await tracks()),
+    ];
+  };
   const [guideTries, annTries] = [await spy(guide), await spy(other)];
   const ann = await other.evaluate(() => viewer.room.view?.you ?? 0);
   await guide.evaluate((id) => viewer.room.rule(id, "removed"), ann);
   await other.waitForFunction(() => viewer.status === "removed");
   await guide.evaluate(() => viewer.close());
   for (const tries of [annTries, guideTries]) {
-    expect(await tries.evaluate((it) => it())).toEqual(["refused", false, "ended"]);
+    expect(await tries()).toEqual(["refused", false, "ended"]);
   }
 });
 
@@ -271,26 +268,4 @@ test("a pointer and a look here land on the right pixels", async () => {
   await guide.waitForFunction(() =>
     viewer.room.view?.participants.every(({ gaze }) => !gaze || Math.abs(gaze[0] + 90) < 2),
   );
-});
-
-test("names are text, and the guide mutes, hears a hand, lets speak, removes and locks", async () => {
-  const name = "<img src=x onerror=a()>";
-  const { cluster, guide, other } = await startCall(name);
-  const row = guide.getByRole("listitem").filter({ hasText: name });
-  await row.getByText("Mute").click();
-  await other.getByTitle("Ask to speak").click();
-  await row.getByText("hand up").waitFor();
-  await row.getByText("Let speak").click();
-  await other.getByTitle("Microphone").waitFor();
-  await row.getByText("Remove").click();
-  await guide.getByText("Remove and lock the call").click();
-  await other.getByText("The guide has removed you").waitFor();
-  await row.waitFor({ state: "detached" });
-  await other.reload();
-  await other.getByText("This link does not work").waitFor();
-
-  const privateWindow = await openPage(browser, cluster.link("hall", "", cluster.sharedToken));
-  await privateWindow.getByText("This call is locked").waitFor();
-  await guide.getByRole("button", { name: "Locked" }).click();
-  await settled(privateWindow);
 });

@@ -6,7 +6,7 @@ import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { Browser, Page } from "playwright-core";
-import { launch, openPage, Program } from "./harness";
+import { FAKE_MICROPHONE, launch, openPage, Program } from "./harness";
 
 /** A network namespace, which needs no privilege and lasts as long as this process. */
 class Host {
@@ -37,14 +37,17 @@ class Host {
 }
 
 export class Site {
+  server: Program;
   private readonly cameras: ChildProcess[] = [];
 
   private constructor(
     private readonly hosts: { server: Host; client: Host },
     readonly folder: string,
-    readonly server: Program,
     readonly browser: Browser,
-  ) {}
+    private readonly args: readonly string[],
+  ) {
+    this.server = this.startServer();
+  }
 
   static async start(...args: string[]): Promise<Site> {
     const server = await Host.create();
@@ -57,16 +60,25 @@ export class Site {
     client.run("until ip link show lan | grep -q 'state UP'; do sleep 0.1; done");
 
     const folder = mkdtempSync(join(tmpdir(), "panorelay-site-"));
-    const runner = Program.runner;
-    Program.runner = server.enter;
-    const program = new Program(["serve", "--data", join(folder, "data"), ...args]);
-    Program.runner = runner;
     const browser = await launch((chromium) => {
       const script = `#!/bin/sh\nexec ${client.enter.join(" ")} ${chromium} "$@"\n`;
       writeFileSync(join(folder, "chromium"), script, { mode: 0o755 });
       return join(folder, "chromium");
-    });
-    return new Site({ server, client }, folder, program, browser);
+    }, FAKE_MICROPHONE);
+    return new Site({ server, client }, folder, browser, args);
+  }
+
+  /** Starts the server, with what it has stored if it has run before. */
+  startServer(): Program {
+    const runner = Program.runner;
+    Program.runner = this.hosts.server.enter;
+    this.server = new Program(["serve", "--data", join(this.folder, "data"), ...this.args]);
+    Program.runner = runner;
+    return this.server;
+  }
+
+  async ownerLink(): Promise<string> {
+    return String((await this.server.printed(/Ctrl-C/)).match(/https:\S+/));
   }
 
   /** Opens a link, as someone does who has accepted the self-signed certificate. */
@@ -76,8 +88,7 @@ export class Site {
 
   /** Opens the link that the server printed, and makes a recorded call there. */
   async makeCall(title: string): Promise<Page> {
-    const link = String((await this.server.printed(/Ctrl-C/)).match(/https:\S+/));
-    const owner = await this.open(link, { width: 1200, height: 800 });
+    const owner = await this.open(await this.ownerLink(), { width: 1200, height: 800 });
     await owner.getByLabel("Title").fill(title);
     await owner.getByRole("button", { name: "New call" }).click();
     await owner.getByRole("heading", { name: title }).waitFor();

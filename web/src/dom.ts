@@ -1,4 +1,4 @@
-/** What the parts of the owner's page share. Everything from the server is set as text, never markup. */
+/** What the pages and the player share. Everything from a server or a user is set as text, never markup. */
 
 /** How long a button says that it has copied. */
 const COPIED_MS = 1500;
@@ -11,8 +11,11 @@ export function find<Kind extends HTMLElement = HTMLElement>(root: ParentNode, s
 }
 
 /** A copy of a template's element. */
-export function instantiate<Kind extends HTMLElement>(id: string): Kind {
-  return find(find<HTMLTemplateElement>(document, `#${id}`).content, "*").cloneNode(true) as Kind;
+export function instantiate<Kind extends HTMLElement>(
+  id: string,
+  root: ParentNode = document,
+): Kind {
+  return find(find<HTMLTemplateElement>(root, `#${id}`).content, "*").cloneNode(true) as Kind;
 }
 
 /** Sets an element's text, unless that would only clear the user's selection. */
@@ -29,6 +32,19 @@ export function copyOnClick(button: HTMLElement, text: () => string): void {
     button.textContent = "Copied";
     setTimeout(() => button.replaceChildren(label), COPIED_MS);
   };
+}
+
+/** Shows a dialog, and resolves to the value of the button that is pressed, or else to "". */
+export function askIn(dialog: HTMLDialogElement): Promise<string> {
+  dialog.returnValue = "";
+  // A form would do this by itself, but a sandboxed frame may forbid forms.
+  for (const button of dialog.querySelectorAll("button")) {
+    button.onclick = () => dialog.close(button.value);
+  }
+  dialog.showModal();
+  return new Promise((resolve) => {
+    dialog.onclose = () => resolve(dialog.returnValue);
+  });
 }
 
 /** One element that shows an item. */

@@ -1,0 +1,55 @@
+/** Keeps a viewer's ticket, so that it is the same participant after a reload. */
+
+import type { Credentials, NetEvent } from "../messages";
+import { forget, keep, kept } from "../storage";
+
+/** The prefixes of this page's viewers. Two that have one link are still two participants. */
+const inUse = new Set<string>();
+
+/**
+ * Each tab has a ticket of its own. While the guide has muted or removed a viewer, its ticket is
+ * also the one that any other tab with that link starts from.
+ */
+export class TicketStore {
+  private prefix: string;
+  private latest: { key: string; ticket: string } | undefined;
+  private isRestricted = false;
+
+  constructor(call: string, life: AbortSignal) {
+    this.prefix = `panorelay:ticket:${call}:`;
+    while (inUse.has(this.prefix)) this.prefix += ":";
+    inUse.add(this.prefix);
+    life.addEventListener("abort", () => inUse.delete(this.prefix));
+  }
+
+  /** A token with the ticket that it got before, if any. */
+  credentials(token: string): Credentials {
+    const key = this.keyOf(token);
+    const shared = kept("localStorage", key);
+    const ticket = kept("sessionStorage", key) ?? shared;
+    if (ticket && !this.latest)
+      [this.latest, this.isRestricted] = [{ key, ticket }, ticket === shared];
+    return { token, ticket };
+  }
+
+  onEvent(event: NetEvent): void {
+    const wasRestricted = this.isRestricted;
+    if (event.type === "ticket")
+      this.latest = { key: this.keyOf(event.token), ticket: event.ticket };
+    else if (event.type === "room" && event.output.type === "room")
+      this.isRestricted = event.output.view.muted;
+    else if (event.type === "status" && ["removed", "declined"].includes(event.status))
+      this.isRestricted = true;
+    else return;
+    if (!this.latest || (event.type !== "ticket" && wasRestricted === this.isRestricted)) return;
+    const { key, ticket } = this.latest;
+    keep("sessionStorage", key, ticket);
+    if (this.isRestricted) keep("localStorage", key, ticket);
+    else if (wasRestricted) forget("localStorage", key);
+  }
+
+  /** A ticket is good only with its token, which the end of its signature tells from any other. */
+  private keyOf(token: string): string {
+    return this.prefix + token.slice(-16);
+  }
+}

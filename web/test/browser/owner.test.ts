@@ -1,0 +1,196 @@
+/** The pages of `panorelay serve`, as an owner, a guide and a viewer meet them. */
+
+import { once } from "node:events";
+import type { Page } from "playwright-core";
+import { afterEach, beforeEach, expect, test } from "vitest";
+import { isUncovered, PATIENCE_MS, PHONE, spyOnMicrophone } from "./harness";
+import { linkOf, Site } from "./site";
+
+const SOURCE =
+  "-re -f lavfi -i testsrc2=s=768x384:r=10 -preset ultrafast -tune zerolatency -g 10 -c:v libx264";
+const TITLE = "Büro <i>Süd</i>";
+const patiently = { timeout: PATIENCE_MS };
+
+let site: Site;
+beforeEach(async () => {
+  site = await Site.start("--keep-size");
+});
+afterEach(() => site.stop());
+
+const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
+const sees = (page: Page, text: string) => page.getByText(text, { exact: true }).waitFor();
+const push = (owner: Page) => site.push(owner, "RTMP", SOURCE, { stdio: "ignore" });
+
+/** Presses a button that asks first, and returns its question. */
+async function pressAndAnswer(page: Page, name: string, answer: "accept" | "dismiss") {
+  const asked = page.waitForEvent("dialog").then((it) => it[answer]().then(() => it.message()));
+  await press(page, name);
+  return asked;
+}
+
+/** A new call with all its pages: the guide has its card, and the page on which it talks. */
+async function openCall() {
+  const owner = await site.makeCall(TITLE);
+  const card = await site.open(await linkOf(owner, "Open"), PHONE);
+  const guide = await site.open(await linkOf(card, "Talk to the viewers"), PHONE);
+  const page = await site.open(await linkOf(owner, "Watch"), PHONE);
+  return { owner, card, guide, page };
+}
+
+test("End now turns microphones off, and holds against the camera until the call is opened again", async () => {
+  const { owner, card, guide, page } = await openCall();
+  await page.getByText("it will be recorded").waitFor();
+  await push(owner);
+  for (const it of [page, guide]) {
+    await Promise.all([sees(it, "Recording"), sees(it, TITLE)]);
+    expect(await it.title()).toBe(`${TITLE} · panorelay`);
+  }
+  const tracks = await spyOnMicrophone(page);
+  await page.getByTitle("Microphone").click();
+  await guide.getByText("mic on").waitFor();
+  await owner.getByText("so far").waitFor();
+
+  expect(await pressAndAnswer(owner, "End now", "dismiss")).toContain(TITLE);
+  await sees(owner, "Live · recording");
+  await pressAndAnswer(owner, "End now", "accept");
+  for (const it of [page, guide]) await sees(it, "The call has ended");
+  await expect.poll(tracks, patiently).toEqual(["ended"]);
+  expect(await page.getByTitle("Microphone").isVisible()).toBe(false);
+  expect(await page.getByText("Recording", { exact: true }).isVisible()).toBe(false);
+  await card.getByText("until the owner opens it again").waitFor();
+  expect(await card.getByRole("button", { name: "Open again" }).isVisible()).toBe(false);
+
+  await site.server.stop();
+  await site.startServer().printed(/Ctrl-C/);
+  await once(await push(owner), "exit");
+  await page.reload();
+  await Promise.all([sees(page, "The call has ended"), sees(owner, "Ended")]);
+  await press(owner, "Open again");
+  await sees(owner, "No camera");
+  await push(owner);
+  await page.waitForFunction(() => viewer.status === "live");
+  await expect.poll(() => owner.locator("#recordings li").count(), patiently).toBe(2);
+});
+
+test("the guide sees its notices beside its list, and ends the call and opens it again", async () => {
+  const { owner, guide, page } = await openCall();
+  const camera = await push(owner);
+  for (const it of [page, guide]) await it.waitForFunction(() => viewer.status === "live");
+  camera.kill("SIGKILL");
+  await sees(guide, "The camera is reconnecting");
+  for (const viewport of [{ width: PHONE.height, height: PHONE.width }, PHONE]) {
+    await guide.setViewportSize(viewport);
+    expect(await isUncovered(guide.getByText("The camera is reconnecting"))).toBe(true);
+  }
+  await press(guide, "End call");
+  await press(guide, "End it for everyone");
+  await Promise.all([sees(page, "The call has ended"), sees(guide, "The call has ended")]);
+  await owner.getByText("The guide has ended this call").waitFor();
+  await once(await push(owner), "exit");
+  await press(guide, "Open the call again");
+  await sees(owner, "No camera");
+  await push(owner);
+  for (const it of [page, guide]) await it.waitForFunction(() => viewer.status === "live");
+});
+
+test("all three see a lock from before the camera starts, and the guide lets in whoever knocks", async () => {
+  const { owner, card, guide, page } = await openCall();
+  await sees(page, "Waiting for the camera");
+  await guide.getByRole("button", { name: /^Remove: / }).waitFor();
+  await press(guide, "Lock call");
+  await guide.getByRole("button", { name: "Locked", pressed: true }).waitFor();
+  for (const it of [owner, card, page]) await it.locator(".locked").waitFor();
+
+  const late = await site.open(await linkOf(owner, "Watch"), PHONE);
+  await sees(late, "This call is locked");
+  await late.getByLabel("What should the others call you?").fill("<b>Bob</b>");
+  await late.keyboard.press("Enter");
+  await guide.getByRole("button", { name: /^Let in: .<b>Bob<\/b>/ }).click();
+  await sees(late, "Waiting for the camera");
+  await push(owner);
+  for (const it of [page, late]) await it.waitForFunction(() => viewer.status === "live");
+  await press(guide, "Locked");
+  for (const it of [owner, card, page]) await it.locator(".locked").waitFor({ state: "hidden" });
+});
+
+test("no page says that a call is live once the server hangs or has stopped", async () => {
+  const { owner, card, guide, page } = await openCall();
+  await push(owner);
+  const cardsSay = (state: string) => Promise.all([sees(owner, state), sees(card, state)]);
+  await cardsSay("Live · recording");
+  for (const it of [page, guide]) await sees(it, "Recording");
+  site.server.signal("SIGSTOP");
+  await cardsSay("State unknown").finally(() => site.server.signal("SIGCONT"));
+  await push(owner);
+  await cardsSay("Live · recording");
+
+  await site.server.stop();
+  await cardsSay("State unknown");
+  for (const it of [page, guide]) {
+    await sees(it, "Connection lost");
+    expect(await isUncovered(it.getByText("Connection lost"))).toBe(true);
+    expect(
+      await it
+        .getByText(/^(Live|Recording|\d+ watching)$/)
+        .filter({ visible: true })
+        .count(),
+    ).toBe(0);
+  }
+});
+
+test("a replaced link keeps who is in, a new one works in the same tab, and deleting puts everyone out", async () => {
+  const { owner, card, guide, page } = await openCall();
+  const link = await linkOf(owner, "Watch");
+  await push(owner);
+  await page.waitForFunction(() => viewer.status === "live");
+  await pressAndAnswer(owner, "Replace the viewers' link", "accept");
+  await expect.poll(() => linkOf(owner, "Watch"), patiently).not.toBe(link);
+  let late: Page | undefined;
+  // Relays take up to a second to learn of it.
+  do {
+    await late?.close();
+    late = await site.open(link);
+    await late.waitForFunction(() => ["denied", "live"].includes(viewer.status));
+  } while (await late.evaluate(() => viewer.status !== "denied"));
+  await late.getByText("It has been replaced").waitFor();
+  await late.goto(await linkOf(owner, "Watch"));
+  await page.reload();
+  for (const it of [late, page]) await sees(it, "Live");
+
+  await pressAndAnswer(owner, "Delete call", "accept");
+  for (const it of [late, page, guide]) {
+    await sees(it, "This call has been deleted");
+    await it.waitForFunction(() => viewer.reason === "revoked");
+  }
+  await sees(card, "The call has been deleted.");
+  for (const it of [owner, card]) await it.locator(".call").waitFor({ state: "detached" });
+});
+
+test("the owner's form keeps its title until the call is made, and a card says whether it records", async () => {
+  const owner = await site.makeCall("Block A");
+  await sees(owner, "Records");
+  const [title, problem] = [owner.getByLabel("Title"), owner.locator("form").getByRole("alert")];
+  await title.fill("   ");
+  await press(owner, "New call");
+  await problem.getByText("A call needs a title that is more than spaces.").waitFor();
+
+  await site.server.stop();
+  await title.fill("Block B");
+  await owner.getByLabel("Record").uncheck();
+  await press(owner, "New call");
+  await problem.getByText("The server does not answer.").waitFor();
+  expect(await title.inputValue()).toBe("Block B");
+  await site.startServer().printed(/Ctrl-C/);
+  await press(owner, "New call");
+  await owner.locator(".call", { hasText: "Block B" }).getByText("Does not record").waitFor();
+  expect(await title.inputValue()).toBe("");
+});
+
+test("an owner's link that was cut off leaves the good one in use", async () => {
+  const owner = await site.makeCall("Block A");
+  await owner.goto(`${(await site.ownerLink()).slice(0, -9)}…`);
+  await owner.getByText("That link does not work").waitFor();
+  await owner.reload();
+  await sees(owner, "Block A");
+  expect(await owner.getByText("does not work").isVisible()).toBe(false);
+});
