@@ -39,7 +39,8 @@ pub struct Site {
 impl Site {
     /// The recordings, by a token of the present key.
     pub fn recordings(&self) -> Recordings {
-        self.cluster.recordings()
+        let ends_ms = self.calls.all().into_iter().map(|(name, call)| (name, call.ends_ms));
+        self.cluster.recordings().split_at(ends_ms.collect())
     }
 
     /// The start of every link.
