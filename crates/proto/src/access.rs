@@ -60,7 +60,7 @@ pub enum Withdrawal {
     #[error("the token has been revoked")]
     Revoked,
     /// The key file says that another link has taken its place. Those who are in stay.
-    #[error("the link has been replaced")]
+    #[error("the link has been replaced, and is revoked for newcomers")]
     Replaced,
     /// The key that signed it has been removed.
     #[error("the token is not signed with a key of this cluster")]

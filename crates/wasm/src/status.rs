@@ -202,6 +202,19 @@ mod tests {
     }
 
     #[test]
+    fn a_viewer_that_is_out_is_told_why_though_its_last_frames_follow() {
+        let out = |reason| Output::Dropped(Refusal::new(reason, ""));
+        assert_eq!(after(&[out(Reason::Ended), picture()], 60), Status::Closed);
+        assert_eq!(after(&[out(Reason::Removed), picture()], 60), Status::Removed);
+        let declined = [Reason::Locked, Reason::Removed, Reason::Removed].map(out);
+        assert_eq!(after(&declined, 60), Status::Declined);
+        let details =
+            [EXPIRED.into(), Withdrawal::Revoked.to_string(), Withdrawal::Replaced.to_string()];
+        let causes = [Cause::Expired, Cause::Revoked, Cause::Replaced];
+        assert_eq!(details.map(|detail| Cause::of(&detail)), causes.map(Some));
+    }
+
+    #[test]
     fn a_call_has_ended_until_its_next_take() {
         assert_eq!(after(&[Output::Ended, picture(), Output::Waiting], 60), Status::Ended);
         assert_eq!(

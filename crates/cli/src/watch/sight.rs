@@ -31,7 +31,7 @@ impl fmt::Display for State {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.write_str(match self {
             Self::Connecting => "connecting",
-            Self::Full => "the call is full",
+            Self::Full => "the call is full or locked",
             Self::Waiting => "waiting for the camera",
             Self::Watching => "watching",
             Self::Ended => "the call has ended",
@@ -114,10 +114,14 @@ impl Sight {
             }
             Output::Standby(relay) => summary.standby = Some(relay),
             Output::Refused(refusal) | Output::Dropped(refusal) if refusal.retry_ms.is_some() => {
-                if matches!(refusal.reason, Reason::Full | Reason::Locked) {
-                    summary.state = State::Full;
-                } else {
-                    tracing::warn!("one relay refuses, and no other answers: {refusal}");
+                match refusal.reason {
+                    Reason::Full => summary.state = State::Full,
+                    Reason::Locked => {
+                        tracing::warn!("{refusal}");
+                        summary.state = State::Full;
+                    }
+                    Reason::Ended => summary.state = State::Ended,
+                    _ => tracing::warn!("one relay refuses, and no other answers: {refusal}"),
                 }
             }
             Output::Refused(refusal) | Output::Dropped(refusal) => bail!("refused: {refusal}"),

@@ -210,7 +210,8 @@ fn a_relay_that_signs_its_own_certificate_has_the_same_after_a_restart() {
     let folder = TempDir::new().unwrap();
     let recordings = folder.path().join("recordings");
     let start = || {
-        let (_relay, member) = Process::relay(&format!("--recordings {}", recordings.display()));
+        let arguments = format!("--recordings {0} --catalog {0}-catalog", recordings.display());
+        let (_relay, member) = Process::relay(&arguments);
         member.web.unwrap().certificate_hash.unwrap()
     };
     let first = start();

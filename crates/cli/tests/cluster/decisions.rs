@@ -1,5 +1,7 @@
 //! What relays keep on disk of the guide's decisions.
 
+mod room;
+
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -64,6 +66,7 @@ fn a_lock_outlasts_a_restart_of_the_camera_and_all_relays_in_an_empty_call() {
     eventually("both relays have saved the lock", || (0..2).all(is_saved));
 
     drop((guide, first));
+    cluster.stop_catalog();
     (0..2).for_each(|relay| cluster.kill(relay).unwrap());
     (0..2).for_each(|relay| cluster.restart(relay).unwrap());
     let _second = camera(&keys, &entries(&cluster));

@@ -166,3 +166,25 @@ fn write(path: &Path, calls: &Calls) -> io::Result<()> {
     fs::rename(next, path)?;
     File::open(folder)?.sync_all()
 }
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::access::ViewerId;
+
+    use super::*;
+
+    #[test]
+    fn the_file_of_release_06bdbae_is_read_and_written_anew_with_all_that_it_decided() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(FILE);
+        fs::write(&path, include_str!("decisions/06bdbae.json")).unwrap();
+        let calls = read(&path).unwrap();
+        let (hall, _) = &calls[&"hall".parse().unwrap()];
+        let [ann, mallory] = ["ann", "mallory"].map(|name| ViewerId::named(name).into());
+        assert!(hall.is_locked() && hall.is_removed(mallory) && hall.may_speak(ann) == Some(false));
+        write(&path, &calls).unwrap();
+        let summary =
+            |calls: Calls| Vec::from_iter(calls.into_values().map(|(it, at)| (it.digest(), at)));
+        assert_eq!(summary(read(&path).unwrap()), summary(calls));
+    }
+}

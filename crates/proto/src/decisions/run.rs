@@ -43,11 +43,14 @@ impl Run {
     /// Whether a ticket that was `issued` in that run, during that take, no longer stands for its token.
     pub fn voids(self, issued: Self, take: Option<TakeId>) -> bool {
         match take {
-            Some(take) => {
-                issued.last_void_take < self.last_void_take && take <= self.last_void_take
-            }
+            Some(take) => issued.last_void_take < self.last_void_take && self.follows(take),
             None => issued.opened_ms < self.opened_ms,
         }
+    }
+
+    /// Whether a take belongs to an earlier run.
+    pub fn follows(self, take: TakeId) -> bool {
+        take <= self.last_void_take
     }
 
     /// Whether it says that the `earlier` run has ended by lying idle.

@@ -57,18 +57,23 @@ impl CallRouter {
     }
 
     /// Whether a home that has the camera knows the decisions. Every relay that has frames to give then
-    /// does too, since they come along the same links. A call without a take has no frames to withhold.
+    /// does too, since they come along the same links. Without a camera there are no frames to withhold,
+    /// unless it has gone to a relay that is not heard here.
     fn are_in_effect(&self, since: Time, cx: &Context<'_>) -> bool {
-        let mut answers =
-            self.censuses.since(since).filter(|it| it.digest == self.decisions.digest());
-        if self.homes.as_ref().is_none_or(|homes| homes.ended) || self.decisions.is_ended() {
-            let is_known = self.homes.is_none() || self.is_home(cx) || answers.next().is_some();
-            return is_known && (cx.shard.catalog.is_some() || self.links.hears_all_sought(cx.now));
+        let hears_all = self.links.hears_all_sought(cx.now);
+        let Some(homes) = &self.homes else { return hears_all || cx.shard.catalog.is_some() };
+        let echoes: Vec<_> =
+            self.censuses.since(since).filter(|it| it.digest == self.decisions.digest()).collect();
+        if self.has_heard_camera_since(since, cx) || echoes.iter().any(|census| census.has_camera) {
+            let has_frames = self.cache.as_ref().and_then(Cache::newest).is_some();
+            return self.shards.is_empty() || (has_frames && self.advanced > since);
         }
-        let has_frames =
-            self.cache.as_ref().and_then(Cache::newest).is_some() && self.advanced > since;
-        (has_frames || self.shards.is_empty())
-            && (self.has_heard_camera_since(since, cx) || answers.any(|census| census.has_camera))
+        let informed = echoes.len() + usize::from(self.is_home(cx));
+        if homes.ended || self.decisions.is_ended() || self.decisions.run().follows(homes.take.id) {
+            informed > 0 && (hears_all || cx.shard.catalog.is_some())
+        } else {
+            informed >= homes.relays().count() && hears_all && !self.is_live(cx.now)
+        }
     }
 
     pub(super) fn has_heard_camera_since(&self, since: Time, cx: &Context<'_>) -> bool {

@@ -1,0 +1,47 @@
+//! `panorelay call`: how one call stands, and the owner's orders about it.
+
+use std::time::Duration;
+
+use anyhow::anyhow;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use panorelay_node::http::Client;
+use panorelay_proto::call::CallName;
+use panorelay_proto::room::Order;
+
+use crate::failure::Outcome;
+use crate::options::Cluster;
+
+/// A relay answers within three seconds, unless it is stuck.
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Lock, unlock, end or reopen a call, and print how it stands as JSON
+#[derive(clap::Args)]
+#[command(mut_arg("entries", |entries| {
+    entries.long("http").env("PANORELAY_HTTP").help("The HTTP addresses of some relays, with commas")
+}))]
+pub struct Args {
+    /// The call's name
+    call: CallName,
+    /// What to do. An ended call lets nobody in until it is opened
+    #[arg(value_parser = PossibleValuesParser::new(["lock", "unlock", "end", "open"])
+        .try_map(|word| serde_json::from_value::<Order>(word.into())))]
+    order: Option<Order>,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub fn run(Args { call, order, cluster }: Args) -> Outcome {
+    let client = Client { trust: cluster.trust()?, token: cluster.token.clone(), timeout: TIMEOUT };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut failures = Vec::new();
+    for &relay in &cluster.entries {
+        match runtime.block_on(client.order(relay, &call, order)) {
+            Ok(state) => {
+                println!("{}", serde_json::to_string(&state)?);
+                return Ok(std::process::ExitCode::SUCCESS);
+            }
+            Err(error) => failures.push(format!("{relay}: {error}")),
+        }
+    }
+    Err(anyhow!(failures.join("; ")).into())
+}
