@@ -1,28 +1,22 @@
 //! A camera's FLV or MPEG-TS with any timestamps, altered and cut into pieces, as the ingest takes it
 //! apart and puts it together again.
 #![no_main]
-#![allow(dead_code, reason = "what starts ffmpeg is not fuzzed")]
+#![allow(dead_code, unused_imports, reason = "what starts ffmpeg is not fuzzed")]
 
-#[path = "../../crates/media/src/input/push/clock.rs"]
+#[path = "../../crates/media/src/input/clock/mod.rs"]
 mod clock;
 #[path = "../../crates/media/src/input/demux/mod.rs"]
 mod demux;
-#[path = "../../crates/media/src/input/push/nudge.rs"]
-mod nudge;
-#[path = "../../crates/media/src/input/push/piece.rs"]
-mod piece;
-#[path = "../../crates/media/src/input/push/rate.rs"]
-mod rate;
-#[path = "../../crates/media/src/input/push/skew.rs"]
-mod skew;
-#[path = "../../crates/media/src/input/push/smooth.rs"]
-mod smooth;
-#[path = "../../crates/media/src/input/push/spread.rs"]
-mod spread;
-#[path = "../../crates/media/src/input/push/stall.rs"]
-mod stall;
-#[path = "../../crates/media/src/input/push/tempo.rs"]
-mod tempo;
+#[path = "../../crates/media/src/input/push/holdback.rs"]
+mod holdback;
+#[path = "../../crates/media/src/jump.rs"]
+mod jump;
+#[path = "../../crates/media/src/input/push/read_ahead.rs"]
+mod read_ahead;
+#[path = "../../crates/media/src/input/push/spill.rs"]
+mod spill;
+#[path = "../../crates/media/src/input/push/timed.rs"]
+mod timed;
 #[path = "../../crates/media/src/input/push/window.rs"]
 mod window;
 
@@ -30,7 +24,10 @@ use std::io::{Cursor, Read};
 
 use arbitrary::Arbitrary;
 use demux::{Codec, Container, Kind};
+use jump::Jump;
 use panorelay_fuzz::{Splice, bounded};
+use read_ahead::Queue;
+use timed::TimedPieces;
 use window::Window;
 
 // The modules above know this one by that name.
@@ -80,8 +77,13 @@ libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<Splice>, Vec<Run>)| {
     splices.iter().for_each(|splice| splice.apply(&mut bytes));
     let rest = bytes.split_off(bytes.len().min(cut.into()));
     bounded(8, || {
-        let mut window =
-            Window::new(container, Box::new(Cursor::new(bytes).chain(Cursor::new(rest))));
+        let pieces = || {
+            let stream = Cursor::new(bytes.clone()).chain(Cursor::new(rest.clone()));
+            TimedPieces::new(container, Box::new(stream), Box::new(|| None))
+        };
+        // Memory is counted only on this thread.
+        pieces().count();
+        let mut window = Window::new(container, Queue::start(pieces()));
         while window.next().is_some() {}
         window.span_s();
         let last = window.times(Kind::Picture).next_back();

@@ -10,7 +10,6 @@
 
 mod call;
 mod capacity;
-mod catch_up;
 mod config;
 mod connection;
 mod feed;

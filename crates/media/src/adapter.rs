@@ -62,11 +62,6 @@ impl ResolutionAdapter {
         (self.format, self.fixed) = (self.wanted, true);
     }
 
-    /// Lets a fixed format change after all.
-    pub fn release(&mut self) {
-        self.fixed = false;
-    }
-
     /// The format to encode now.
     pub fn format(&self) -> Format {
         self.format

@@ -57,3 +57,10 @@ pub fn limit_memory(child: &Child, bytes: usize) {
 /// Does nothing.
 #[cfg(not(target_os = "linux"))]
 pub fn limit_memory(_: &Child, _: usize) {}
+
+/// Has the calling thread give way to others: it gets a tenth of a core that one of them wants. Only Linux
+/// gives threads priorities of their own.
+pub fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(10);
+}

@@ -8,7 +8,10 @@ use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::adapter::ResolutionAdapter;
-use crate::{Advance, Error, Format, Losses, Settings, Source, SphereEncoder};
+use crate::{
+    Advance, Error, Fisheye, Format, Jump, JumpLog, Losses, Settings, Source, SphereEncoder,
+    VoiceInbox, VoiceQueue,
+};
 
 /// The most frames that are encoded at once. With more, the oldest would be too late to show.
 const MAX_PENDING: usize = 3;
@@ -17,8 +20,6 @@ const MAX_LAG: TimeDelta = TimeDelta::ms(100);
 /// If the clock slips by this much within [`SLIP_WINDOW`], the user should hear of it.
 const NOTABLE_SLIP: TimeDelta = TimeDelta::ms(1000);
 const SLIP_WINDOW: TimeDelta = TimeDelta::ms(10_000);
-/// How much faster than its rate an urgent source is to be encoded.
-const URGENT_SPEED: f64 = 2.0;
 
 /// Gives frames their capture times, and waits for each.
 pub struct Pace {
@@ -55,6 +56,9 @@ pub enum Step {
     Frame(Vec<Unit>),
     /// Something to tell the user.
     Notice(Notice),
+    /// A later take is to go live. The steps that are left give a backlog, which only a recording needs.
+    /// They may be taken on another thread, and their work has a low priority.
+    Overtaken,
     /// The source has ended.
     End,
 }
@@ -84,6 +88,10 @@ pub enum Notice {
     Slow,
     /// The source has lost pictures or sound, of a kind that it had not lost before.
     Lost(Losses),
+    /// The source's timestamps have jumped.
+    Jump(Jump),
+    /// The source's pictures have begun to look like dual fisheye.
+    Fisheye(Fisheye),
 }
 
 impl fmt::Display for Notice {
@@ -105,6 +113,8 @@ impl fmt::Display for Notice {
             Self::Stalled => write!(out, "The input has stalled: waiting for it"),
             Self::Resumed => write!(out, "The input is back"),
             Self::Lost(losses) => write!(out, "Of the input, {losses}"),
+            Self::Jump(jump) => write!(out, "In the input, {jump}"),
+            Self::Fisheye(guess) => write!(out, "In the input, {guess}"),
             Self::Slow => {
                 write!(out, "Playing slower than real time: the machine or the input is too slow")
             }
@@ -124,7 +134,12 @@ pub struct LiveEncoder {
     measured: bool,
     stalled: bool,
     is_stopped: bool,
+    is_overtaken: bool,
     losses: Losses,
+    jumps: JumpLog,
+    fisheye: Option<Fisheye>,
+    /// None unless voices are recorded.
+    voices: Option<VoiceQueue>,
     /// How the source ended, once it has. The frames that are pending still go out.
     ending: Option<Result<(), Error>>,
     /// When slipping is next judged; never again, once it has been reported.
@@ -155,7 +170,11 @@ impl LiveEncoder {
             measured: false,
             stalled: false,
             is_stopped: false,
+            is_overtaken: false,
             losses: Losses::default(),
+            jumps: JumpLog::default(),
+            fisheye: None,
+            voices: None,
             ending: None,
             slip_check: clock() + SLIP_WINDOW,
         })
@@ -164,6 +183,12 @@ impl LiveEncoder {
     /// Its take, its catalog and its budget.
     pub fn encoder(&mut self) -> &mut SphereEncoder {
         &mut self.encoder
+    }
+
+    /// Has its frames carry the voices in `inbox`, until its source ends or is overtaken. Later ones are left
+    /// there for the next take.
+    pub fn record_voices(&mut self, inbox: VoiceInbox) {
+        self.voices = Some(VoiceQueue::new(inbox, self.pace.interval));
     }
 
     /// Takes no more from the source. The steps that are left give what has been taken, and then the end.
@@ -180,35 +205,59 @@ impl LiveEncoder {
             let may_submit = self.ending.is_none() && self.encoder.pending() < MAX_PENDING;
             let until_due = (self.next_due - (self.pace.clock)()).as_secs().max(0.0);
             let timeout = may_submit.then(|| Duration::from_secs_f64(until_due));
-            if let Some(units) = self.encoder.finish(timeout)? {
+            if let Some(mut units) = self.encoder.finish(timeout)? {
+                self.voices.iter_mut().for_each(|voices| voices.add_to(&mut units));
                 return Ok(Step::Frame(units));
             }
-            if let Some(ending) = &mut self.ending {
-                return std::mem::replace(ending, Ok(())).map(|()| Step::End);
-            }
-            let advance = if self.is_stopped { Ok(Advance::Ended) } else { self.source.advance() };
-            if matches!(advance, Ok(Advance::Ended) | Err(_)) {
-                self.encoder.end();
-            }
-            if !matches!(advance, Ok(Advance::Frame)) && self.encoder.holds_sound(&*self.source) {
-                // No other frame of that stream may come to carry it.
-                self.encoder.submit(&*self.source, (self.pace.clock)(), true)?;
-            }
-            match advance {
-                Ok(Advance::Frame) => self.submit()?,
-                Ok(Advance::Stalled) => {
-                    self.stalled = true;
-                    self.notices.push_back(Notice::Stalled);
+            match &mut self.ending {
+                Some(_) if self.voices.as_ref().is_some_and(VoiceQueue::holds_voices) => {
+                    self.submit_still()?
                 }
-                Ok(Advance::Ended) => self.ending = Some(Ok(())),
-                Err(error) => self.ending = Some(Err(error)),
-            }
-            let (before, new) = (self.losses, self.source.take_losses());
-            self.losses += new;
-            if !new.is_empty() && self.losses.to_string() != before.to_string() {
-                self.notices.push_back(Notice::Lost(self.losses));
+                Some(ending) => return std::mem::replace(ending, Ok(())).map(|()| Step::End),
+                None => {
+                    if self.advance()? == Advance::Overtaken {
+                        return Ok(Step::Overtaken);
+                    }
+                }
             }
         }
+    }
+
+    /// Waits for the source, and acts on what comes of that.
+    fn advance(&mut self) -> Result<Advance, Error> {
+        let outcome = if self.is_stopped { Ok(Advance::Ended) } else { self.source.advance() };
+        let advance = *outcome.as_ref().unwrap_or(&Advance::Ended);
+        if matches!(advance, Advance::Stalled | Advance::Ended)
+            && self.encoder.holds_sound(&*self.source)
+        {
+            // No other frame of that stream may come to carry it.
+            self.submit_still()?;
+        }
+        match advance {
+            Advance::Frame => self.submit()?,
+            Advance::Stalled => {
+                self.stalled = true;
+                self.notices.push_back(Notice::Stalled);
+            }
+            Advance::Overtaken => {
+                self.is_overtaken = true;
+                self.encoder.move_to_background();
+            }
+            Advance::Ended => self.ending = Some(outcome.map(drop)),
+        }
+        if matches!(advance, Advance::Overtaken | Advance::Ended) {
+            self.voices.iter_mut().for_each(VoiceQueue::close);
+        }
+        let (before, new) = (self.losses, self.source.take_losses());
+        self.losses += new;
+        if !new.is_empty() && self.losses.to_string() != before.to_string() {
+            self.notices.push_back(Notice::Lost(self.losses));
+        }
+        Ok(advance)
+    }
+
+    fn submit_still(&mut self) -> Result<(), Error> {
+        self.encoder.submit(&*self.source, (self.pace.clock)(), true)
     }
 
     /// Starts to encode the source's present frame, once it is due.
@@ -223,9 +272,20 @@ impl LiveEncoder {
         if std::mem::take(&mut self.stalled) {
             self.notices.push_back(Notice::Resumed);
         }
+        for &jump in self.source.origin().iter().flat_map(|origin| &origin.jumps) {
+            let is_new = self.jumps.add((captured - Time(0)).as_secs(), jump);
+            self.notices.extend(is_new.then_some(Notice::Jump(jump)));
+            self.jumps.keep_latest(2);
+        }
+        if std::mem::replace(&mut self.fisheye, self.source.fisheye()).is_none() {
+            self.notices.extend(self.fisheye.map(Notice::Fisheye));
+        }
         let began = clock();
         self.encoder.submit(&*self.source, captured, false)?;
-        self.review(clock() - began);
+        // A backlog keeps its size, however long it takes.
+        if !self.is_overtaken {
+            self.review(clock() - began);
+        }
         Ok(())
     }
 
@@ -233,11 +293,7 @@ impl LiveEncoder {
     fn review(&mut self, painting: TimeDelta) {
         let from = self.adapter.format();
         // Painting and encoding overlap, and each slows the other when they compete for cores.
-        let mut work = painting.max(TimeDelta::secs(self.encoder.work_s()));
-        if self.source.is_urgent() {
-            self.adapter.release();
-            work = TimeDelta::secs(work.as_secs() * URGENT_SPEED);
-        }
+        let work = painting.max(TimeDelta::secs(self.encoder.work_s()));
         if let Some(assessment) = self.adapter.note(work) {
             if !std::mem::replace(&mut self.measured, true) {
                 let (load, format) = (assessment.load, assessment.capacity);

@@ -17,9 +17,10 @@ use bytes::{Buf, BufMut};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 
-use crate::Error;
 use crate::lineage::{Lineage, Name};
-use crate::sound::{self, LATE_FLAG, PACKET_SAMPLES, SAMPLE_RATE, Sample, VOICE_FLAG};
+use crate::note::Note;
+use crate::sound::{self, LATE_FLAG, PACKET_SAMPLES, SAMPLE_RATE, Sample, VOICE_FLAG, flagged};
+use crate::{Error, Jump};
 
 const TIME_BYTES: usize = 5;
 const PROOF: [u8; TIME_BYTES] = [0xff; TIME_BYTES];
@@ -39,10 +40,12 @@ pub struct Origin {
     pub is_repeat: bool,
     /// Sound that earlier frames lack, each piece after its time.
     pub late_sound: Vec<(f64, Vec<Sample>)>,
+    /// The jumps of the stream's timestamps since the last frame.
+    pub jumps: Vec<Jump>,
 }
 
 /// What a recorded frame says of its [`Origin`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Mark {
     pub stream: Name,
     pub time_s: f64,
@@ -68,10 +71,6 @@ pub(crate) fn late_packets(unit: &[u8]) -> impl Iterator<Item = Option<(f64, &[u
 /// The proof in a unit, if it has one.
 pub(crate) fn proof(unit: &[u8]) -> Option<&[u8]> {
     flagged(unit, VOICE_FLAG | LATE_FLAG).find_map(|it| it.strip_prefix(&PROOF))
-}
-
-fn flagged(unit: &[u8], flags: u16) -> impl Iterator<Item = &[u8]> {
-    sound::entries(unit).flatten().filter(move |it| it.0 == flags).map(|it| it.1)
 }
 
 /// Makes the entries of one take.
@@ -100,28 +99,36 @@ impl Writer {
     /// Like `write`, for a still of the last frame that carries only that end.
     pub fn flush(&mut self, origin: &Origin, unit: &mut Vec<u8>) -> Result<(), Error> {
         self.idle_s = f64::INFINITY;
-        self.write(&Origin { late_sound: Vec::new(), ..origin.clone() }, unit)
+        let still = Origin { late_sound: Vec::new(), jumps: Vec::new(), ..origin.clone() };
+        self.write(&still, &[], unit)
     }
 
-    /// Adds a frame's entries to its unit of sound.
-    pub fn write(&mut self, origin: &Origin, unit: &mut Vec<u8>) -> Result<(), Error> {
+    /// Adds a frame's entries to its unit of sound. Its own sound may begin with some that is `unsent`.
+    pub fn write(
+        &mut self,
+        origin: &Origin,
+        unsent: &[Sample],
+        unit: &mut Vec<u8>,
+    ) -> Result<(), Error> {
         origin.stream.note(self.take);
         self.frame_s = origin.time_s;
         unit.put_u16(VOICE_FLAG | size_of::<Name>() as u16);
         unit.put_slice(&origin.stream.name());
         unit.put_u16(VOICE_FLAG | TIME_BYTES as u16);
         unit.put_uint(ms(origin.time_s) << 1 | u64::from(origin.is_repeat), TIME_BYTES);
+        origin.jumps.iter().for_each(|&jump| Note::Jump(jump).write(unit));
         let marked = unit.len();
-        self.idle_s =
-            if origin.late_sound.is_empty() { self.idle_s + self.interval_s } else { 0.0 };
+        let own = Some((origin.time_s, unsent)).filter(|_| !unsent.is_empty() && !origin.is_repeat);
+        let late = Vec::from_iter(origin.late_sound.iter().map(|it| (it.0, &it.1[..])).chain(own));
+        self.idle_s = if late.is_empty() { self.idle_s + self.interval_s } else { 0.0 };
         if self.idle_s > IDLE_S {
             self.end_run(unit)?;
         }
-        for (time_s, samples) in &origin.late_sound {
+        for (time_s, samples) in late {
             if self.run.is_some_and(|(_, end_s)| (time_s - end_s).abs() > JOIN_S) {
                 self.end_run(unit)?;
             }
-            self.run.get_or_insert((*time_s, *time_s)).1 += seconds(samples.len());
+            self.run.get_or_insert((time_s, time_s)).1 += seconds(samples.len());
             self.encode(samples, unit)?;
         }
         if (origin.is_repeat || unit.len() > marked)
@@ -135,7 +142,7 @@ impl Writer {
     }
 
     fn end_run(&mut self, unit: &mut Vec<u8>) -> Result<(), Error> {
-        self.encode(&vec![[0.0; 2]; self.opus.padding(0)], unit)?;
+        self.encode(&vec![[0.0; 2]; self.opus.padding()], unit)?;
         self.run = None;
         Ok(())
     }

@@ -26,6 +26,8 @@ pub(crate) const PACKET_SAMPLES: usize = 960;
 pub(crate) const PACKET_S: f64 = PACKET_SAMPLES as f64 / SAMPLE_RATE as f64;
 /// How much later sound comes out of Opus than it went in: 6.5 ms (RFC 7845, section 4.2).
 pub(crate) const DELAY_SAMPLES: usize = 312;
+/// How much of what follows a frame it may take to bring all of that frame's sound out of Opus.
+pub(crate) const LOOKAHEAD_SAMPLES: usize = PACKET_SAMPLES + DELAY_SAMPLES;
 /// Clear speech and fair music. Sound is never sacrificed, so it must stay small beside the base.
 pub(crate) const BITRATE: Rate = Rate(64_000);
 /// The most that Opus makes of 20 ms.
@@ -70,6 +72,11 @@ pub(crate) fn entries(unit: &[u8]) -> impl Iterator<Item = Option<(u16, &[u8])>>
     })
 }
 
+/// Those of a unit's entries that have exactly these flags.
+pub(crate) fn flagged(unit: &[u8], flags: u16) -> impl Iterator<Item = &[u8]> {
+    entries(unit).flatten().filter(move |it| it.0 == flags).map(|it| it.1)
+}
+
 /// Whether a sample would be more than nothing in 16 bits.
 pub(crate) fn is_audible(sample: &Sample) -> bool {
     sample.iter().any(|it| it.abs() >= 1.0 / 32_768.0)
@@ -104,8 +111,8 @@ pub(crate) struct Encoder {
     /// Less than a packet, left over from the last frame.
     waiting: Vec<Sample>,
     packets: u32,
-    /// How many samples of silence the sound so far ends with.
-    silent: usize,
+    /// What has gone in ahead of its frame.
+    ahead: Vec<Sample>,
 }
 
 impl Encoder {
@@ -113,17 +120,38 @@ impl Encoder {
         let opus = OpusEncoder::new(SAMPLE_RATE as i32, 2, Application::Audio);
         let mut opus = opus.expect("Opus has 48 kHz stereo");
         opus.bitrate_bps = BITRATE.0 as i32;
-        Self { opus, waiting: Vec::new(), packets: 0, silent: usize::MAX }
+        Self { opus, waiting: Vec::new(), packets: 0, ahead: Vec::new() }
     }
 
-    /// Whether anything audible has gone in, and is in no packet yet.
-    pub fn holds_sound(&self) -> bool {
-        self.silent < self.waiting.len() + DELAY_SAMPLES
+    /// Like `encode`, but with as much of the sound that follows as makes the frame's own whole, so that
+    /// a take may end after any frame. Also returns how the frame's start differs from what went in for it.
+    pub fn encode_whole(
+        &mut self,
+        sound: &[Sample],
+        next: &[Sample],
+    ) -> Result<(Bytes, Vec<Sample>), Error> {
+        let sent = self.ahead.len().min(sound.len());
+        let pairs = sound.iter().zip(self.ahead.drain(..sent));
+        let unsent = Vec::from_iter(pairs.map(|(is, was)| [is[0] - was[0], is[1] - was[1]]));
+        let mut samples = sound[sent..].to_vec();
+        if self.ahead.len() < DELAY_SAMPLES {
+            let held = self.waiting.len() + samples.len();
+            let count =
+                (held + DELAY_SAMPLES - self.ahead.len()).next_multiple_of(PACKET_SAMPLES) - held;
+            let next = next.iter().copied().chain(std::iter::repeat([0.0; 2]));
+            let next = next.skip(self.ahead.len()).take(count);
+            samples.extend(next.clone());
+            self.ahead.extend(next);
+        }
+        Ok((
+            self.encode(&samples)?,
+            if unsent.iter().any(is_audible) { unsent } else { Vec::new() },
+        ))
     }
 
-    /// How much silence brings out all that has gone in, after so many `more` samples.
-    pub fn padding(&self, more: usize) -> usize {
-        let held = self.waiting.len() + more;
+    /// How much silence brings out all that has gone in.
+    pub fn padding(&self) -> usize {
+        let held = self.waiting.len();
         (held + DELAY_SAMPLES).next_multiple_of(PACKET_SAMPLES) - held
     }
 
@@ -131,8 +159,6 @@ impl Encoder {
     pub fn encode(&mut self, sound: &[Sample]) -> Result<Bytes, Error> {
         let mut unit = self.packets.to_be_bytes().to_vec();
         self.waiting.extend_from_slice(sound);
-        let silent = sound.iter().rev().position(is_audible);
-        self.silent = silent.unwrap_or(self.silent.saturating_add(sound.len()));
         for samples in self.waiting.chunks_exact(PACKET_SAMPLES) {
             let mut packet = [0; MAX_PACKET_BYTES];
             let len = self.opus.encode(samples.as_flattened(), PACKET_SAMPLES, &mut packet);

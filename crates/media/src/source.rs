@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use panorelay_proto::sphere::Tile;
 
-use crate::{Error, Format, Origin, Picture};
+use crate::{Error, Fisheye, Format, Origin, Picture};
 
 /// What came of waiting for a source's next frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,6 +15,8 @@ pub enum Advance {
     Frame,
     /// It has not come in a few seconds, but still may.
     Stalled,
+    /// Another source has taken over from a later moment. The frames that are left are only for a recording.
+    Overtaken,
     /// There are no more.
     Ended,
 }
@@ -22,8 +24,6 @@ pub enum Advance {
 /// What has reached a source, and is in none of its frames.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Losses {
-    /// Pictures that came faster than the frame rate, or after their frames had left.
-    pub misfits: u64,
     /// Pictures that did not come out of the decoder.
     pub undecoded: u64,
     /// Whether any sound came after its frame had left. Only a recording has it: see [`Origin`].
@@ -39,7 +39,6 @@ impl Losses {
 
 impl AddAssign for Losses {
     fn add_assign(&mut self, more: Self) {
-        self.misfits += more.misfits;
         self.undecoded += more.undecoded;
         self.has_late_sound |= more.has_late_sound;
     }
@@ -53,7 +52,6 @@ impl fmt::Display for Losses {
                 self.has_late_sound,
                 "some sound came too long after its picture for viewers to hear it",
             ),
-            (self.misfits > 0, "some pictures came too fast or too late, and were dropped"),
             (self.undecoded > 0, "some pictures could not be decoded"),
         ];
         let words = kinds.into_iter().filter_map(|(is_so, words)| is_so.then_some(words));
@@ -77,19 +75,9 @@ pub trait Source: Send + Sync {
         None
     }
 
-    /// Whether its frames must be encoded well ahead of their rate, at whatever size that takes.
-    fn is_urgent(&self) -> bool {
-        false
-    }
-
-    /// Whether the present frame is known to be the last. Nothing live can know that in time.
-    fn is_last(&self) -> bool {
-        false
-    }
-
-    /// Whether its stream has broken off, so that any frames to come are another's.
-    fn is_cut_off(&self) -> bool {
-        false
+    /// What has been done about its latest pictures, if they were taken for dual fisheye.
+    fn fisheye(&self) -> Option<Fisheye> {
+        None
     }
 
     /// What has been lost since this was last asked.
@@ -108,6 +96,11 @@ pub trait Source: Send + Sync {
 
     /// The sound from the present frame until the next: see [`crate::sound::Sample`].
     fn sound(&self) -> &[crate::sound::Sample];
+
+    /// The start of the sound that follows, without which a recording could not end with the present frame.
+    fn sound_ahead(&self) -> &[crate::sound::Sample] {
+        &[]
+    }
 
     /// Where the present frame is from, if that is an input.
     fn origin(&self) -> Option<&Origin> {

@@ -63,7 +63,7 @@ fn record(
                     frames.push(whole.units.iter().map(|unit| Unit::clone(unit)).collect());
                 }
             }
-            Advance::Stalled => {}
+            Advance::Stalled | Advance::Overtaken => {}
             Advance::Ended => return (encoder.take().clone(), frames),
         }
     }

@@ -1,7 +1,7 @@
 //! Live encoding on a clock that its source puts forward, so that any machine seems slow.
 
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::sync::{LazyLock, Mutex};
 use std::time::Instant;
 
 use panorelay_media::sound::Sample;
@@ -14,17 +14,13 @@ use panorelay_proto::units::Time;
 
 static START: LazyLock<Instant> = LazyLock::new(Instant::now);
 static LABOUR_US: AtomicI64 = AtomicI64::new(0);
-/// Tests share the clock, so only one runs at a time.
-static TURN: Mutex<()> = Mutex::new(());
 
 fn clock() -> Time {
     Time(START.elapsed().as_micros() as i64 + LABOUR_US.load(Ordering::Relaxed))
 }
 
 /// Takes a third of a microsecond for each pixel: 154 ms for a frame of 960x480.
-struct Laborious {
-    is_urgent: bool,
-}
+struct Laborious;
 
 impl Source for Laborious {
     fn fps(&self) -> f64 {
@@ -37,10 +33,6 @@ impl Source for Laborious {
 
     fn due(&self) -> Option<Instant> {
         Some(Instant::now())
-    }
-
-    fn is_urgent(&self) -> bool {
-        self.is_urgent
     }
 
     fn prepare(&mut self, _: &Format) {}
@@ -65,15 +57,14 @@ impl Source for Laborious {
 fn a_machine_that_is_too_slow_says_so_and_goes_on_in_the_same_take_at_a_smaller_size() {
     let layout = Layout::grid(Projection::Erp, 2, 1);
     let format = Format { layout, width: 960, fps: 30.0, top_rate: None };
-    let _turn = TURN.lock();
-    let (source, settings) = (Box::new(Laborious { is_urgent: false }), Settings::default());
+    let (source, settings) = (Box::new(Laborious), Settings::default());
     let mut live = LiveEncoder::new(source, format, TakeId(7), settings, clock).unwrap();
     let (mut notices, mut frames) = (Vec::new(), Vec::new());
     while frames.len() < 60 {
         match live.step().unwrap() {
             Step::Notice(notice) => notices.push(notice),
             Step::Frame(units) => frames.push(units),
-            Step::End => unreachable!(),
+            Step::Overtaken | Step::End => unreachable!(),
         }
     }
     assert!(matches!(notices[..], [Notice::Capacity { load: 4.0.., .. }, Notice::Resized { .. }]));
@@ -89,18 +80,4 @@ fn a_machine_that_is_too_slow_says_so_and_goes_on_in_the_same_take_at_a_smaller_
     widths.dedup();
     assert_eq!(widths, [480, 96]);
     assert!(frames.windows(2).all(|pair| pair[0][0].header.captured <= pair[1][0].header.captured));
-}
-
-#[test]
-fn a_size_that_is_kept_is_given_up_only_for_an_urgent_source() {
-    let layout = Layout::grid(Projection::Erp, 2, 1);
-    let format = Format { layout, width: 960, fps: 30.0, top_rate: None };
-    let _turn = TURN.lock();
-    for is_urgent in [false, true] {
-        let settings = Settings { keep_size: true, ..Settings::default() };
-        let source = Box::new(Laborious { is_urgent });
-        let mut live = LiveEncoder::new(source, format, TakeId(7), settings, clock).unwrap();
-        let mut steps = (0..30).map(|_| live.step().unwrap());
-        assert_eq!(steps.any(|it| matches!(it, Step::Notice(Notice::Resized { .. }))), is_urgent);
-    }
 }

@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::{anyhow, ensure};
 use panorelay_client::camera::{self, Camera, Output};
-use panorelay_media::{LiveEncoder, Step, VoiceQueue};
+use panorelay_media::{LiveEncoder, Step, VoiceInbox};
 use panorelay_node::clock;
 use panorelay_node::keys::Keys;
 use panorelay_node::runner::{Handle, Stopped};
@@ -38,7 +38,7 @@ pub struct Publisher {
     link: Link,
     news: Receiver<News>,
     tally: Tally,
-    voices: Option<VoiceQueue>,
+    voices: VoiceInbox,
     /// The threads that encode the backlogs of takes that a later one has overtaken.
     backlogs: Vec<JoinHandle<anyhow::Result<()>>>,
     /// Whether one of those has the newest take.
@@ -82,7 +82,7 @@ impl Publisher {
     ) -> anyhow::Result<Self> {
         let (sender, news) = mpsc::channel();
         let link = Link::start(&config, camera, spool, sender)?;
-        let (voices, backlogs, review_at) = (None, Vec::new(), tally.started);
+        let (voices, backlogs, review_at) = (VoiceInbox::default(), Vec::new(), tally.started);
         Ok(Self { config, link, news, tally, voices, backlogs, is_overtaken: false, review_at })
     }
 
@@ -90,7 +90,7 @@ impl Publisher {
     pub fn run(&mut self, mut live: LiveEncoder) -> anyhow::Result<()> {
         if self.config.record.is_on() {
             live.encoder().record_origins();
-            self.voices = Some(VoiceQueue::new(live.encoder().take().frame_interval()));
+            live.record_voices(self.voices.clone());
         }
         let (mut last_notice, mut is_stopped) = (None, false);
         loop {
@@ -99,9 +99,7 @@ impl Publisher {
                 live.stop();
             }
             match live.step()? {
-                Step::Frame(mut units) => {
-                    self.take_news();
-                    self.voices.iter_mut().for_each(|voices| voices.add_to(&mut units));
+                Step::Frame(units) => {
                     self.describe(live.encoder().catalog().clone())?;
                     self.push(units)?;
                     let budget = self.link.camera.ask(|_, camera, _| camera.budget())?;
@@ -110,13 +108,12 @@ impl Publisher {
                 // A stall is reported at every step for as long as it lasts.
                 Step::Notice(notice) if last_notice.replace(notice) == Some(notice) => {}
                 Step::Notice(notice) => self.tally.notice(notice),
+                Step::Overtaken => return self.record_backlog(live),
                 Step::End if is_stopped => return Ok(()),
                 Step::End => {
                     self.tally.notice("The input has ended");
                     return Ok(());
                 }
-                #[allow(unreachable_patterns)]
-                _ => return self.record_backlog(live),
             }
         }
     }
@@ -149,7 +146,7 @@ impl Publisher {
         }
         self.review()?;
         self.check_refusal()?;
-        (self.config.record, self.voices) = (record, None);
+        self.config.record = record;
         announce(&self.config, &take, &mut self.tally);
         let config = camera_config(&self.config, take);
         Ok(self.link.camera.act(|now, camera, net| camera.begin(now, config, net))?)
@@ -290,7 +287,7 @@ impl Publisher {
     fn take_news(&mut self) {
         for news in self.news.try_iter() {
             match news {
-                News::Camera(Output::Voice(at, voice)) => _ = self.voices.as_mut().map(|it| it.push(at, voice)),
+                News::Camera(Output::Voice(at, voice)) => self.voices.push(at, voice),
                 news => self.tally.on_news(clock::now(), news),
             }
         }
@@ -314,6 +311,7 @@ fn encode_rest(
         match live.step()? {
             Step::Frame(units) => push(units, camera, news)?,
             Step::Notice(notice) => _ = news.send(News::Report(Report::Notice(notice.to_string()))),
+            Step::Overtaken => {}
             Step::End => return Ok(()),
         }
     }

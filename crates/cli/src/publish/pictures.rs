@@ -6,10 +6,10 @@ use std::path::Path;
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use panorelay_media::{
-    Error, Format, Input, LiveEncoder, Pace, PreEncodedLoop, Scene, Settings, Source,
+    Error, Format, Input, InputTakes, LiveEncoder, Pace, PreEncodedLoop, Scene, Settings, Source,
 };
 use panorelay_node::clock;
-use panorelay_publisher::new_take_id;
+use panorelay_publisher::{Publisher, new_take_id};
 
 use super::args::{Args, DEFAULT_FPS};
 use crate::failure::bad_input;
@@ -45,19 +45,42 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
             Error::Stalled(_) | Error::Io(_) => error.into(),
             _ => bad_input(error),
         })?;
-    let (size, sound) = (input.size(), if input.has_sound() { "with" } else { "without" });
-    println!("The input is {size} at {:.2} frames/s, {sound} sound", input.fps());
-    let width = args.width.map_or(size.width, |width| size.width.min(width.into()));
-    live(args, format(args, width, input.fps())?, Box::new(input))
+    with_publisher(|publisher| {
+        let mut next = Some(input);
+        while let Some(input) = next {
+            let (size, sound) = (input.size(), if input.has_sound() { "with" } else { "without" });
+            println!("The input is {size} at {:.2} frames/s, {sound} sound", input.fps());
+            let width = args.width.map_or(size.width, |width| size.width.min(width.into()));
+            let (source, successor) = InputTakes::new(input, args.fps, args.fisheye_fov, timeout);
+            take(args, format(args, width, source.fps())?, Box::new(source), publisher)?;
+            next = successor.try_recv().ok();
+        }
+        Ok(())
+    })
 }
 
 /// Publishes the scene, encoding it as it goes.
 pub fn scene(args: &Args) -> anyhow::Result<()> {
     let format = scene_format(args)?;
-    live(args, format, Box::new(Scene::new(format.fps)))
+    with_publisher(|publisher| take(args, format, Box::new(Scene::new(format.fps)), publisher))
 }
 
-fn live(args: &Args, format: Format, source: Box<dyn Source>) -> anyhow::Result<()> {
+/// Runs `takes`, the first of which starts the publisher.
+fn with_publisher(
+    takes: impl FnOnce(&mut Option<Publisher>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut publisher = None;
+    let outcome = takes(&mut publisher);
+    // Whatever happened, what was sent must still be saved, and the viewers told.
+    outcome.and(publisher.map_or(Ok(()), Publisher::finish))
+}
+
+fn take(
+    args: &Args,
+    format: Format,
+    source: Box<dyn Source>,
+    publisher: &mut Option<Publisher>,
+) -> anyhow::Result<()> {
     let settings = Settings {
         codec: args.codec,
         keyframe_interval: args.keyframe_every,
@@ -65,10 +88,14 @@ fn live(args: &Args, format: Format, source: Box<dyn Source>) -> anyhow::Result<
         keep_size: args.keep_size,
     };
     let mut live = LiveEncoder::new(source, format, new_take_id(), settings, clock::now)?;
-    let mut publisher = args.start(live.encoder().take().clone())?;
-    let outcome = publisher.run(live);
-    // Whatever happened, what was sent must still be saved, and the viewers told.
-    outcome.and(publisher.finish())
+    let take = live.encoder().take().clone();
+    let publisher = match publisher {
+        Some(publisher) => {
+            publisher.begin(take, args.record.unwrap_or_default()).map(|()| publisher)?
+        }
+        None => publisher.insert(args.start(take)?),
+    };
+    publisher.run(live)
 }
 
 /// Publishes the scene from the pre-encoded loop in a file, making that first if need be.

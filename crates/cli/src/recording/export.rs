@@ -9,8 +9,8 @@ use panorelay_media::{Cut, Export, Exported, WidthCheck};
 use panorelay_node::recording::{Record, read_fetched};
 use panorelay_proto::recording::FrameSet;
 use panorelay_proto::take::Take;
-use panorelay_reader::Account;
 
+use super::read::Reading;
 use super::target::Target;
 use super::{fetch, read};
 use crate::failure::{Outcome, bad_input};
@@ -45,8 +45,8 @@ pub fn run(args: Args) -> Outcome {
     let mut fetched = fetch::scratch_beside(&out)?.into_file();
     let reading = fetch::fetch(&args.target, args.partial, args.unconfirmed, &fetched, &out)?;
     fetched.rewind()?;
-    let Exported { size, fps, frames, missing, cuts, sound, repeats, unplaced_s } =
-        export(fetched, &reading.accounts, args.partial, &out)?;
+    let Exported { size, fps, frames, missing, cuts, sound, repeats, unplaced_s, remarks } =
+        export(fetched, &reading, args.partial, &out)?;
     let (seconds, sound) = (frames as f64 / fps, if sound { "with" } else { "without" });
     println!("Wrote {}: {size}, {seconds:.1} s, {sound} sound", out.display());
     if repeats > 0 {
@@ -65,12 +65,15 @@ pub fn run(args: Args) -> Outcome {
     for Cut { at_s, removed_s } in cuts {
         eprintln!("WARNING: {removed_s:.1} s of a gap are left out, at {at_s:.1} s in the file");
     }
+    for remark in remarks {
+        eprintln!("NOTE: {remark}");
+    }
     Ok(ExitCode::SUCCESS)
 }
 
 /// The recording's takes. Those that declare no width, or far too much, get it from their pictures.
-fn takes(mut fetched: &File, accounts: &[Account]) -> anyhow::Result<Vec<Take>> {
-    let mut takes: Vec<Take> = accounts.iter().map(|it| it.manifest.take.clone()).collect();
+fn takes(mut fetched: &File, reading: &Reading) -> anyhow::Result<Vec<Take>> {
+    let mut takes: Vec<Take> = reading.accounts.iter().map(|it| it.manifest.take.clone()).collect();
     for record in read_fetched(BufReader::new(fetched)) {
         if !takes.iter().any(Export::lacks_width) {
             break;
@@ -96,13 +99,9 @@ fn takes(mut fetched: &File, accounts: &[Account]) -> anyhow::Result<Vec<Take>> 
     Ok(checks.into_iter().map(WidthCheck::finish).collect())
 }
 
-fn export(
-    fetched: File,
-    accounts: &[Account],
-    partial: bool,
-    out: &Path,
-) -> anyhow::Result<Exported> {
-    let takes = takes(&fetched, accounts)?;
+fn export(fetched: File, reading: &Reading, partial: bool, out: &Path) -> anyhow::Result<Exported> {
+    let takes = takes(&fetched, reading)?;
+    let accounts = &reading.accounts;
     // Heeding Ctrl-C lets the half-written file be removed.
     let stop = Stop::listen()?;
     let mut export = Export::create(out, &takes).map_err(bad_input)?;

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use panorelay_proto::catalog::{Catalog, TrackInfo};
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::take::Take;
@@ -30,7 +31,7 @@ use self::ladder::Ladder;
 use self::rate::{Mean, RateController};
 use self::track::Order;
 use self::worker::{Context, Done, Job, RawFrame, Worker};
-use crate::{Codec, Error, Format, Picture, Source, origin, sound};
+use crate::{Codec, Error, Format, Picture, Source, child, origin, sound};
 
 /// Multiples of this spread evenly from 0 to 1, and so do those of any few neighbouring tiles.
 const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
@@ -90,7 +91,7 @@ pub struct SphereEncoder {
     sound: Option<sound::Encoder>,
     /// None unless the take is recorded.
     origins: Option<origin::Writer>,
-    has_ended: bool,
+    is_in_background: bool,
     catalog: Catalog,
     base_mse: Vec<Mean>,
     pending: VecDeque<Pending>,
@@ -156,7 +157,7 @@ impl SphereEncoder {
             controllers: std::array::from_fn(|rung| RateController::new(guess(rung))),
             sound: take.sound.then(sound::Encoder::new),
             origins: None,
-            has_ended: false,
+            is_in_background: false,
             catalog: Catalog::nominal(&take),
             base_mse: vec![Mean::default(); take.layout.tile_count()],
             pending: VecDeque::new(),
@@ -206,19 +207,18 @@ impl SphereEncoder {
         Ok(self.finish(None)?.expect("a frame is pending"))
     }
 
-    /// Notes that the source has given its last frame, so that a still's sound may outlast the still.
-    pub(crate) fn end(&mut self) {
-        self.has_ended = true;
+    /// From now on, does all its work at a low priority.
+    pub(crate) fn move_to_background(&mut self) {
+        self.pool.broadcast(|_| child::lower_priority());
+        self.is_in_background = true;
     }
 
-    /// Whether a recording may lack sound unless a still is submitted of a source that has stopped. Sound that
-    /// came in time waits through a mere stall, and joins what follows.
+    /// Whether a recording lacks the end of some late sound, unless a still is submitted of a source that has stopped.
     pub(crate) fn holds_sound(&self, source: &dyn Source) -> bool {
-        let is_over = self.has_ended || source.is_cut_off();
-        self.origins.as_ref().is_some_and(|late| {
-            source.origin().is_some_and(|last| late.holds_sound(last))
-                || (is_over && self.sound.as_ref().is_some_and(sound::Encoder::holds_sound))
-        })
+        self.origins
+            .as_ref()
+            .zip(source.origin())
+            .is_some_and(|(late, last)| late.holds_sound(last))
     }
 
     /// Paints the source's present frame, and starts to encode it. A still of the last is silent.
@@ -252,29 +252,36 @@ impl SphereEncoder {
             }
         }
         let id = UnitId { track: Track::SOUND, frame };
-        let encode = |opus: &mut sound::Encoder| {
-            let len = source.sound().len();
-            let mut samples = if is_still { Vec::new() } else { source.sound().to_vec() };
-            let padded = match self.has_ended || source.is_last() {
-                true => samples.len() + opus.padding(samples.len()),
-                false => 0,
-            };
-            samples.resize(len.max(padded), [0.0; 2]);
-            opus.encode(&samples)
-        };
-        let mut sound = self.sound.as_mut().map(encode).transpose()?;
-        if let Some((writer, origin)) = self.origins.as_mut().zip(source.origin()) {
-            let mut unit = sound.map_or(sound::SILENT_UNIT.to_vec(), Vec::from);
-            match is_still {
-                true => writer.flush(origin, &mut unit)?,
-                false => writer.write(origin, &mut unit)?,
-            }
-            sound = Some(unit.into());
-        }
+        let sound = self.encode_sound(source, is_still)?;
         let sound = sound.map(|bytes| Unit::seal(self.take.id, id, None, captured, bytes));
         self.pending.push_back(Pending { raw, results, done: Vec::new(), sound });
         self.next += 1;
         Ok(())
+    }
+
+    /// The bytes of the present frame's unit of sound, if it has one.
+    fn encode_sound(
+        &mut self,
+        source: &dyn Source,
+        is_still: bool,
+    ) -> Result<Option<Bytes>, Error> {
+        let silence = vec![[0.0; 2]; if is_still { source.sound().len() } else { 0 }];
+        let (own, next) = match is_still {
+            true => (&silence[..], &[][..]),
+            false => (source.sound(), source.sound_ahead()),
+        };
+        let Some(writer) = &mut self.origins else {
+            return self.sound.as_mut().map(|opus| opus.encode(own)).transpose();
+        };
+        let encoded = self.sound.as_mut().map(|opus| opus.encode_whole(own, next)).transpose()?;
+        let (bytes, unsent) = encoded.unzip();
+        let Some(origin) = source.origin() else { return Ok(bytes) };
+        let mut unit = bytes.map_or(sound::SILENT_UNIT.to_vec(), Vec::from);
+        match is_still {
+            true => writer.flush(origin, &mut unit)?,
+            false => writer.write(origin, &unsent.unwrap_or_default(), &mut unit)?,
+        }
+        Ok(Some(unit.into()))
     }
 
     /// How many frames have been submitted and not finished.
@@ -337,7 +344,11 @@ impl SphereEncoder {
             cell.scale_from(picture);
             (cell, corner)
         });
-        for (cell, corner) in cells.collect::<Vec<_>>() {
+        let cells: Vec<_> = match self.is_in_background {
+            true => self.pool.install(|| cells.collect()),
+            false => cells.collect(),
+        };
+        for (cell, corner) in cells {
             raw.whole.paste(&cell, corner);
         }
         raw

@@ -3,6 +3,7 @@
 //! No ordinary player joins tiles, so they are decoded, stitched and encoded again by ffmpeg.
 
 mod places;
+mod remarks;
 mod spherical;
 mod stitcher;
 mod width;
@@ -18,9 +19,12 @@ use panorelay_proto::unit::{Frame, Level, Track, Unit};
 use tempfile::TempDir;
 
 use self::places::Places;
+use self::remarks::Remarks;
+pub use self::remarks::{Event, Remark};
 use self::stitcher::{Stitcher, source_width};
 pub use self::width::WidthCheck;
 use crate::ffmpeg::Ffmpeg;
+use crate::note::Note;
 use crate::voices::SoundDecoder;
 use crate::{Codec, Decoder, Error, Picture, Size, sound};
 
@@ -64,6 +68,8 @@ pub struct Exported {
     pub repeats: u64,
     /// How much sound was left out because it came late for frames that the file does not have.
     pub unplaced_s: f64,
+    /// Where time is left out or added, and where the camera's timestamps jumped.
+    pub remarks: Vec<Remark>,
 }
 
 /// The take being written.
@@ -92,6 +98,7 @@ pub struct Export {
     picture: Picture,
     part: Option<Part>,
     places: Places,
+    remarks: Remarks,
     /// For how long the picture has stood still through gaps.
     still_s: f64,
     written: Exported,
@@ -152,6 +159,7 @@ impl Export {
             picture: Picture::new(size),
             part: None,
             places: Places::default(),
+            remarks: Remarks::default(),
             still_s: 0.0,
             written: Exported {
                 size,
@@ -162,19 +170,20 @@ impl Export {
                 sound: false,
                 repeats: 0,
                 unplaced_s: 0.0,
+                remarks: Vec::new(),
             },
         })
     }
 
-    /// Begins the next take, straight after the last.
+    /// Begins the next take, straight after the last. A remark says how much time lay between them.
     pub fn begin(&mut self, take: &Take) -> Result<(), Error> {
         let stitcher = Stitcher::new(take, self.written.size)?;
-        // No take's sound is heard over another's. The picture waits for any that outlasts it.
+        // No take's sound is heard over another's.
+        self.await_sound()?;
         let (fps, bytes) = (self.written.fps, self.sound.metadata()?.len());
-        let heard = (bytes as f64 / sound::raw_offset(1.0) as f64 * fps) as u64;
-        self.show_until(heard.min(self.written.frames + (CUT_GAP_S * fps) as u64))?;
         let start_s = self.written.frames as f64 / fps;
         self.sound.set_len(bytes.min(sound::raw_offset(start_s + DELAY_S)))?;
+        self.remarks.is_new_take = true;
         self.places.begin(take.id, start_s);
         let sound = SoundDecoder::new(start_s);
         self.part = Some(Part { fps: take.fps, stitcher, sound, shown: None });
@@ -192,56 +201,104 @@ impl Export {
         if !part.stitcher.stitch(&units, &mut picture)? {
             return Ok(false);
         }
+        let unit = units.iter().rfind(|it| it.header.track == Track::SOUND).map(|it| &it.bytes[..]);
+        let notes = Vec::from_iter(Note::all(unit.unwrap_or_default()));
+        let mut part = self.part.take().expect("it has stitched the picture");
+        let (anchor, pause_s) = self.anchor(&part, frame, &notes);
         let (written, file_fps) = (self.written.frames, self.written.fps);
-        let mut anchor = Anchor { frame, place: written };
-        if let Some((last, earlier)) = part.shown.filter(|&(last, _)| frame > last) {
-            let missing = frame - last - 1;
-            self.written.missing += u64::from(missing);
-            let gap_s = f64::from(missing) / fps;
-            if gap_s <= CUT_GAP_S || self.still_s + gap_s <= MAX_STILL_S {
-                (anchor, self.still_s) = (earlier, self.still_s + gap_s);
-            } else {
-                anchor.place += (CUT_GAP_S * file_fps) as u64;
-                let at_s = anchor.place as f64 / file_fps;
-                self.written.cuts.push(Cut { at_s, removed_s: gap_s - CUT_GAP_S });
-            }
-        }
         let since = f64::from(frame.saturating_sub(anchor.frame));
         let place = |frames: f64| anchor.place + (frames * (file_fps / fps)).round() as u64;
-        let unit = units.iter().find(|it| it.header.track == Track::SOUND).map(|it| &it.bytes);
         let (mark, into_take_s) =
             (unit.and_then(|it| self.places.follow(it)), f64::from(frame) / fps);
-        let is_foreign = |at_s| self.places.is_foreign(at_s);
-        if let Some((unit, first_s)) = unit.zip(mark.and_then(|it| self.places.first_copy(it))) {
-            // What was said meanwhile goes with the picture that was seen. The next frame takes this one's place.
-            part.sound.from_s = f64::MAX;
-            let is_whole = part.sound.write(
+        // What was said while a picture was shown again goes with its first copy.
+        let first_copy_s = mark.and_then(|it| self.places.first_copy(it));
+        let at_s = first_copy_s.unwrap_or(anchor.place as f64 / file_fps + since / fps);
+        if first_copy_s.is_some() {
+            let next_s = place(since).max(written) as f64 / file_fps + DELAY_S;
+            part.sound.from_s = next_s.max(part.sound.heard_s);
+        }
+        let mut is_whole = true;
+        if let Some(unit) = unit {
+            let is_foreign = |at_s| self.places.is_foreign(at_s);
+            is_whole = part.sound.write(
                 unit,
-                first_s - into_take_s,
+                at_s - into_take_s,
                 into_take_s,
                 &self.sound,
                 &is_foreign,
-            )? & self.places.write(unit, &self.sound)?;
-            let next = Anchor { frame: frame.saturating_add(1), place: place(since).max(written) };
-            (part.shown, part.sound.from_s) =
-                (Some((frame, next)), next.place as f64 / file_fps + DELAY_S);
-            self.written.repeats += 1;
-            return Ok(is_whole);
+            )?;
         }
-        part.shown = Some((frame, anchor));
-        let origin_s = anchor.place as f64 / file_fps - f64::from(anchor.frame) / fps;
-        let mut is_whole = true;
-        if let Some(unit) = unit {
-            is_whole = part.sound.write(unit, origin_s, into_take_s, &self.sound, &is_foreign)?;
-            if let Some(mark) = mark {
-                self.places.add(mark, origin_s + into_take_s, 1.0 / fps);
-                is_whole &= self.places.write(unit, &self.sound)?;
+        if let Some((unit, mark)) = unit.zip(mark) {
+            if first_copy_s.is_none() {
+                self.places.add(mark, at_s, 1.0 / fps);
+            }
+            is_whole &= self.places.write(unit, &self.sound)?;
+        }
+        if first_copy_s.is_some() {
+            // The next frame takes this one's place.
+            let next = Anchor { frame: frame.saturating_add(1), place: place(since).max(written) };
+            part.shown = Some((frame, next));
+            self.written.repeats += 1;
+        } else {
+            part.shown = Some((frame, anchor));
+            self.remarks.see(at_s, last.header, mark, 1.0 / fps, pause_s > 0.0);
+            self.show(picture, place(since), place(since + 1.0))?;
+        }
+        self.remarks.add_notes(at_s, &notes, pause_s);
+        self.part = Some(part);
+        Ok(is_whole)
+    }
+
+    /// What a frame's place is counted from, after any gap before it and any pause that its `notes` ask for.
+    /// Also returns the length of that pause.
+    fn anchor(&mut self, part: &Part, frame: Frame, notes: &[Note]) -> (Anchor, f64) {
+        let file_fps = self.written.fps;
+        let mut anchor = Anchor { frame, place: self.written.frames };
+        if let Some((last, earlier)) = part.shown.filter(|&(last, _)| frame > last) {
+            let missing = frame - last - 1;
+            self.written.missing += u64::from(missing);
+            let gap_s = f64::from(missing) / part.fps;
+            if self.allow_still(gap_s) == gap_s {
+                anchor = earlier;
+            } else {
+                anchor.place += (CUT_GAP_S * file_fps) as u64;
             }
         }
-        self.show_until(place(since))?;
+        let pause = notes
+            .iter()
+            .find_map(|it| if let Note::Pause(it @ 0.0..) = *it { Some(it) } else { None });
+        let pause_s = self.allow_still(pause.unwrap_or(0.0));
+        anchor.place += (pause_s * file_fps).round() as u64;
+        (anchor, pause_s)
+    }
+
+    /// For how much of `wanted_s` the present picture may stand still. The rest is listed as cut.
+    fn allow_still(&mut self, wanted_s: f64) -> f64 {
+        if wanted_s <= CUT_GAP_S || self.still_s + wanted_s <= MAX_STILL_S {
+            self.still_s += wanted_s;
+            return wanted_s;
+        }
+        let (frames, fps) = (self.written.frames, self.written.fps);
+        let at_s = (frames + (CUT_GAP_S * fps) as u64) as f64 / fps;
+        self.written.cuts.push(Cut { at_s, removed_s: wanted_s - CUT_GAP_S });
+        CUT_GAP_S
+    }
+
+    /// Has a take's last picture stand still for any sound that outlasts it.
+    fn await_sound(&mut self) -> Result<(), Error> {
+        let (frames, fps) = (self.written.frames, self.written.fps);
+        let end_s = self.part.as_ref().map_or(0.0, |part| part.sound.end_s());
+        let still_s = self.allow_still((end_s - frames as f64 / fps).max(0.0));
+        self.show_until(frames + (still_s * fps).ceil() as u64)
+    }
+
+    /// Shows a picture `from` one frame of the file `until` another, and in at least one.
+    fn show(&mut self, picture: Picture, from: u64, until: u64) -> Result<(), Error> {
+        if self.written.frames > 0 {
+            self.show_until(from)?;
+        }
         self.picture = picture;
-        self.show_until(place(since + 1.0).max(self.written.frames + 1))?;
-        Ok(is_whole)
+        self.show_until(until.max(self.written.frames + 1))
     }
 
     /// Repeats the present picture until the file has so many frames.
@@ -261,7 +318,9 @@ impl Export {
         if self.written.frames == 0 {
             return Err(Error::NothingSaved);
         }
+        self.await_sound()?;
         self.ffmpeg.wait()?;
+        self.written.remarks = std::mem::take(&mut self.remarks).finish();
         self.written.unplaced_s = self.places.unplaced_s;
         let scratch = self.scratch.path();
         let mut whole = scratch.join("picture.mp4");

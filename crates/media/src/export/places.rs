@@ -95,7 +95,7 @@ impl Places {
         if mark.is_repeat {
             let is_next = self.copied_s.contains(&mark.time_s);
             let start_s = if is_next { self.copied_s.start } else { mark.time_s - SLACK_S };
-            self.copied_s = start_s..mark.time_s + interval_s + PACKET_S;
+            self.copied_s = start_s..mark.time_s + interval_s + 2.0 * PACKET_S;
         } else if self.frames.last().is_none_or(|it| it.time_s < mark.time_s) {
             self.frames.push(Place { time_s: mark.time_s, at_s, interval_s });
         }

@@ -2,7 +2,7 @@
 //!
 //! The delay is the longest that any frame of the last [`WINDOW`] needed, so it is next to nothing
 //! on a clean link. Only a few decoded frames are held. The rest wait, still compressed, before the
-//! decoder.
+//! decoder. A stall is not jitter: what it held up plays as fast as it may, until it is made up for.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -19,6 +19,19 @@ const CATCH_UP: f64 = 0.1;
 /// An encoder that is further behind than this does not catch up at once: the delay grows instead.
 const MAX_LAG: Duration = Duration::from_millis(100);
 
+/// The longest delay that is kept.
+pub const MAX_DELAY: Duration = Duration::from_millis(1500);
+/// How much faster frames play while they make up for a longer one.
+const HURRY: u32 = 3;
+
+/// Time that frames have yet to make up for.
+#[derive(Clone, Copy)]
+struct Debt {
+    length: Duration,
+    /// When it last fell by a useful amount, and what it was then.
+    paid: (Instant, Duration),
+}
+
 /// An adaptive jitter buffer for frames of a constant rate.
 pub struct JitterBuffer {
     interval: Duration,
@@ -26,22 +39,25 @@ pub struct JitterBuffer {
     next: Option<Instant>,
     /// For recent frames: when each arrived, and how long before it was due by the present delay.
     slacks: VecDeque<(Instant, Duration)>,
+    debt: Option<Debt>,
 }
 
 impl JitterBuffer {
     /// A buffer for frames whose timestamps are `interval` apart.
     pub fn new(interval: Duration) -> Self {
-        Self { interval, next: None, slacks: VecDeque::new() }
+        Self { interval, next: None, slacks: VecDeque::new(), debt: None }
     }
 
-    /// Forgets the delay, after frames were skipped.
-    pub fn reset(&mut self) {
-        *self = Self::new(self.interval);
+    /// One for a backlog that was made at `fps`, and is to play at `min_fps` or more.
+    pub fn for_backlog(fps: f64, min_fps: f64) -> Self {
+        Self::new(Duration::from_secs_f64(1.0 / (f64::from(HURRY) * fps).max(min_fps)))
     }
 
-    /// Takes frames to be `interval` apart from now on.
-    pub fn set_interval(&mut self, interval: Duration) {
-        self.interval = interval;
+    /// Has the next frames make up for so much time.
+    pub fn owe(&mut self, now: Instant, more: Duration) {
+        let length = self.debt.map_or(more, |debt| debt.length + more);
+        self.debt = Some(Debt { length, paid: (now, length) });
+        self.slacks.clear();
     }
 
     /// When the next frame is due, given when it `arrived`.
@@ -51,9 +67,34 @@ impl JitterBuffer {
         if now.saturating_duration_since(due) > MAX_LAG {
             due = now;
         }
+        let mut late = due - planned;
+        if late > MAX_DELAY {
+            self.owe(now, std::mem::take(&mut late));
+        }
+        let gain = self.pay(now, late).unwrap_or_else(|| self.adapt(now, arrived, due, late));
+        self.next = Some(due + self.interval - gain);
+        due
+    }
+
+    /// How much sooner the next frame is due, after one that was so `late`, if there is a debt. One that
+    /// has ceased to fall is forgiven: the camera had only paused, or the encoder has no time to spare.
+    fn pay(&mut self, now: Instant, late: Duration) -> Option<Duration> {
+        let Debt { length, mut paid } =
+            self.debt.take().filter(|it| now - it.paid.0 < MAX_DELAY)?;
+        let gain = (length + late).min(self.interval - self.interval / HURRY);
+        let length = length + late - gain;
+        if length + MAX_LAG < paid.1 {
+            paid = (now, length);
+        }
+        self.debt = (!length.is_zero()).then_some(Debt { length, paid });
+        Some(gain)
+    }
+
+    /// The same if there is none: whatever the recent frames have not needed is slowly given back.
+    fn adapt(&mut self, now: Instant, arrived: Instant, due: Instant, late: Duration) -> Duration {
         self.slacks.retain(|&(at, _)| now.saturating_duration_since(at) < WINDOW);
         for (_, slack) in &mut self.slacks {
-            *slack += due - planned;
+            *slack += late;
         }
         if due - arrived < self.interval * UNMEASURED_FRAMES {
             self.slacks.push_back((arrived, due - arrived));
@@ -69,8 +110,7 @@ impl JitterBuffer {
         for (_, slack) in &mut self.slacks {
             *slack -= gain;
         }
-        self.next = Some(due + self.interval - gain);
-        due
+        gain
     }
 }
 
@@ -115,6 +155,20 @@ mod tests {
         let due = play(1000, |frame| stalled(frame * INTERVAL_MS));
         assert_eq!(gaps(&due).filter(|gap| !(35..=41).contains(gap)).count(), 1);
         assert_eq!(due[999], 999 * INTERVAL_MS);
+    }
+
+    #[test]
+    fn a_long_stall_is_made_up_for_in_half_its_length() {
+        let stalled = |ms| if (2000..8000).contains(&ms) { 8000 } else { ms };
+        let due = play(400, |frame| stalled(frame * INTERVAL_MS));
+        assert!((280..400).all(|frame| due[frame] == frame as u64 * INTERVAL_MS), "{due:?}");
+    }
+
+    #[test]
+    fn bursts_play_evenly_again_after_a_pause_that_left_no_backlog() {
+        let paused = |ms| if ms < 2000 { ms } else { ms + 60_000 };
+        let due = play(1000, |frame| paused((frame * INTERVAL_MS + 1).next_multiple_of(700)));
+        assert!(gaps(&due[200..]).all(|gap| (35..=61).contains(&gap)), "{due:?}");
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use super::soundtrack::Soundtrack;
 use crate::sound::{SAMPLE_RATE, Sample};
-use crate::{Lineage, Origin};
+use crate::{Jump, Lineage, Origin};
 
 const RATE: f64 = SAMPLE_RATE as f64;
 /// How much a time may have been rounded on its way.
@@ -24,8 +24,8 @@ const MAX_LATE_S: f64 = 60.0;
 #[derive(Default)]
 pub struct Ledger {
     stream: Arc<Lineage>,
-    /// Earlier pictures were skipped while the stream was opened, and no later decoder shows them.
-    pub opened_s: Option<f64>,
+    /// Earlier pictures are those of an input that has been overtaken, and no later decoder shows them.
+    pub from_s: Option<f64>,
     /// The times of the last pictures that were shown, oldest first, and where their frames ended.
     pictures_s: VecDeque<f64>,
     end_s: f64,
@@ -36,12 +36,24 @@ pub struct Ledger {
     heard_s: Option<f64>,
     late: VecDeque<(f64, Vec<Sample>)>,
     late_samples: usize,
+    /// The jumps that no frame has told of, each after its time.
+    jumps: VecDeque<(f64, Jump)>,
 }
 
 impl Ledger {
     /// The same, for the next decoder.
     pub fn resumed(self) -> Self {
         Self { is_repeating: self.heard_s.is_some(), ..self }
+    }
+
+    /// A new one, for an input that takes over this stream at a later moment.
+    pub fn of_stream(stream: Arc<Lineage>) -> Self {
+        Self { stream, ..Self::default() }
+    }
+
+    /// Has the frame at `time_s` tell of a jump.
+    pub fn add_jump(&mut self, time_s: f64, jump: Jump) {
+        self.jumps.push_back((time_s, jump));
     }
 
     /// Notes the next frame, with the time of its picture if it has its own, before it takes its sound.
@@ -90,7 +102,10 @@ impl Ledger {
             self.late_samples -= piece.1.len();
             late_sound.push(piece);
         }
+        let is_due = |(time_s, _): &mut (f64, Jump)| *time_s < self.frame_s + interval_s;
+        let jumps = std::iter::from_fn(|| self.jumps.pop_front_if(is_due)).map(|it| it.1).collect();
         Origin {
+            jumps,
             stream: self.stream.clone(),
             time_s: self.frame_s,
             is_repeat: self.is_repeating,

@@ -2,76 +2,89 @@
 
 use std::sync::mpsc::{Receiver, SyncSender};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use super::decode::Decoder;
+use super::decode::{Decoder, Packet};
 use super::push::Pump;
+use super::retime::Retimer;
 use super::timeline::{Frame, Timeline};
 use crate::{Error, Losses, Picture};
-
-/// An input that gives nothing for this long has stalled. A live input's frames that a stall held
-/// up are skipped, where those of a shorter delay are played late.
-pub const STALL: Duration = Duration::from_secs(2);
 
 /// A frame, as it leaves the decoder.
 pub struct Decoded {
     pub frame: Frame,
     pub arrived: Instant,
-    /// The longest time since the last frame in which neither a picture nor sound came.
-    pub silence: Duration,
-    /// Whether it is known that no other follows.
-    pub is_last: bool,
+}
+
+/// Where a decoder's packets get their times.
+pub enum Timing {
+    /// Before it, on their way through this pump.
+    Pumped(Arc<Pump>),
+    /// After it. The flag says whether frames follow a rate that rises.
+    Decoded(Box<Retimer>, bool),
 }
 
 /// Makes frames of ffmpeg's output.
 pub struct Reader {
-    pub packets: Decoder,
+    pub decoder: Decoder,
+    pub timing: Timing,
     pub timeline: Timeline,
     /// Pictures that may be read into again.
     pub used: Receiver<Picture>,
-    /// None unless the input is pushed.
-    pub pump: Option<Arc<Pump>>,
     pub losses: Arc<Mutex<Losses>>,
 }
 
 impl Reader {
     /// Waits for the next frame. None at the end.
     pub fn next(&mut self) -> Result<Option<Decoded>, Error> {
-        let mut silence = Duration::ZERO;
         loop {
             let frame = self.timeline.pop();
             *self.losses.lock().expect("nothing panics with it") +=
                 std::mem::take(&mut self.timeline.losses);
             if let Some(frame) = frame {
-                let arrived = Instant::now();
-                return Ok(Some(Decoded { frame, arrived, silence, is_last: false }));
+                return Ok(Some(Decoded { frame, arrived: Instant::now() }));
             }
             if self.timeline.has_ended() {
-                if let Some(pump) = &self.pump {
+                if let Timing::Pumped(pump) = &self.timing {
                     pump.leave(std::mem::take(&mut self.timeline.ledger));
                 }
                 return Ok(None);
             }
-            let asked = Instant::now();
-            let spare = || self.used.try_recv().ok();
-            let packet = self.packets.next(spare)?;
-            if let Some(pump) = &self.pump {
-                self.timeline.losses.undecoded += pump.see(packet.as_ref());
-                self.timeline.losses.misfits += pump.take_thinned();
-                self.timeline.has_sequel = packet.is_none() && pump.has_sequel();
-            }
-            self.timeline.push(packet);
-            silence = silence.max(asked.elapsed());
+            self.read()?;
         }
     }
 
-    /// Passes frames on until the stream or the input ends. Those of a file wait until the next is known.
-    pub fn pass_on(mut self, queue: &SyncSender<Result<Decoded, Error>>, is_file: bool) {
-        let mut frames = std::iter::from_fn(|| self.next().transpose()).peekable();
-        while let Some(mut decoded) = frames.next() {
-            if let Ok(decoded) = &mut decoded {
-                decoded.is_last = is_file && frames.peek().is_none();
+    /// Gives the timeline its next packet.
+    fn read(&mut self) -> Result<(), Error> {
+        let (timeline, spare) = (&mut self.timeline, || self.used.try_recv().ok());
+        match &mut self.timing {
+            Timing::Pumped(pump) => {
+                let packet = self.decoder.next(spare)?;
+                timeline.losses.undecoded += pump.see(packet.as_ref());
+                timeline.has_sequel = packet.is_none() && pump.has_sequel();
+                for (time_s, jump) in pump.take_jumps() {
+                    timeline.ledger.add_jump(time_s, jump);
+                }
+                timeline.push(packet, pump.handover());
             }
+            Timing::Decoded(retimer, follows_rate) => {
+                let fps = retimer.fps();
+                let (packet, jump) = retimer.next(&mut self.decoder, spare)?.unzip();
+                if let Some(Packet::Picture(time_s, _) | Packet::Sound(time_s, _)) = packet {
+                    jump.flatten().into_iter().for_each(|it| timeline.ledger.add_jump(time_s, it));
+                    if *follows_rate && retimer.fps() > fps {
+                        timeline.raise_rate(time_s, retimer.fps());
+                    }
+                }
+                timeline.push(packet, None);
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes frames on until the stream or the input ends.
+    pub fn pass_on(mut self, queue: &SyncSender<Result<Decoded, Error>>) {
+        while let Some(decoded) = self.next().transpose() {
             let failed = decoded.is_err();
             if queue.send(decoded).is_err() || failed {
                 return;

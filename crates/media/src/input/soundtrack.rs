@@ -5,26 +5,20 @@
 
 use std::collections::VecDeque;
 
-use crate::sound::{SAMPLE_RATE, Sample};
+use super::clock::MAX_DRIFT;
+use crate::sound::{LOOKAHEAD_SAMPLES, SAMPLE_RATE, Sample};
 
 const RATE: f64 = SAMPLE_RATE as f64;
-/// Sound that is this close to its timestamps is left as it is: FLV's are whole milliseconds.
+/// Sound that is this close to its times is left as it is: FLV's are whole milliseconds.
 const TOLERANCE: f64 = 0.004 * RATE;
-/// Sound that is further than this from its timestamps, beyond their jitter, follows a gap or
-/// overlaps what came before.
+/// Sound that is further than this from its times follows a gap, or overlaps what came before.
 const BREAK: f64 = 0.025 * RATE;
-/// Cameras that stamp sound as their encoder gives it out jitter by up to this.
-const MAX_JITTER: f64 = 0.1 * RATE;
-/// The time over which that jitter is watched, and that in which a drift is made good.
-const MEMORY: f64 = 0.3 * RATE;
+/// The time in which a drift is made good.
 const SETTLING: f64 = 0.3 * RATE;
-/// The most that sound is stretched or squeezed for a drift, and squeezed for an overlap.
-const DRIFT_SHARE: f64 = 0.02;
+/// How much sound is squeezed for an overlap, which only packets of unknown length can have.
 const OVERLAP_SHARE: f64 = 0.5;
-/// The most sound that is held for pictures yet to come.
-const MAX_HELD_SAMPLES: usize = 10 * SAMPLE_RATE as usize;
 
-/// Sound that waits for its frames. Places are samples since the timestamp 0.
+/// Sound that waits for its frames. Places are samples since the time 0.
 #[derive(Default)]
 pub struct Soundtrack {
     /// Each packet after its place, in order.
@@ -32,50 +26,43 @@ pub struct Soundtrack {
     held: usize,
     /// The place after the newest sample.
     end: Option<i64>,
-    /// How many samples the latest timestamps were ahead of their sound, newest first, less what has
-    /// been made good since.
-    errors: VecDeque<f64>,
+    /// What the last frame has said that the next begins with, after the place of that frame.
+    ahead: Option<(i64, Vec<Sample>)>,
 }
 
 impl Soundtrack {
+    /// The most that is held for pictures yet to come.
+    pub const MAX_HELD_S: f64 = 60.0;
+
     /// Adds the next packet.
     pub fn push(&mut self, time_s: f64, mut samples: Vec<Sample>) {
         let stamped = place(time_s);
-        let mut start = self.end.unwrap_or(stamped);
-        let error = (stamped - start) as f64;
-        if error > BREAK + self.errors.iter().copied().fold(0.0, f64::max).min(MAX_JITTER) {
-            start = stamped;
-            self.errors.clear();
-        } else if error < -MAX_JITTER {
-            self.errors.clear();
-        }
-        let len = samples.len() as f64;
-        self.errors.push_front((stamped - start) as f64);
-        self.errors.truncate((MEMORY / len.max(1.0)).ceil() as usize);
-        let share = self.share();
+        let start = self.end.filter(|end| (stamped - end) as f64 <= BREAK).unwrap_or(stamped);
+        let (error, len) = ((stamped - start) as f64, samples.len() as f64);
+        let drift = (error - error.clamp(-TOLERANCE, TOLERANCE)) / SETTLING;
+        let share =
+            if error < -BREAK { -OVERLAP_SHARE } else { drift.clamp(-MAX_DRIFT, MAX_DRIFT) };
         let added = (len * share).round();
         if added != 0.0 && len + added >= 2.0 {
             samples = resample(&samples, (len + added) as usize);
-            self.errors.iter_mut().for_each(|error| *error -= added);
         }
         self.end = Some(start + samples.len() as i64);
         self.held += samples.len();
         self.packets.push_back((start, samples));
-        while self.held > MAX_HELD_SAMPLES {
+        while self.held_s() > Self::MAX_HELD_S {
             self.pop();
         }
     }
 
-    /// By what share of its length the next packet is stretched.
-    fn share(&self) -> f64 {
-        let errors = || self.errors.iter().copied();
-        let (least, most) = (errors().fold(f64::MAX, f64::min), errors().fold(f64::MIN, f64::max));
-        if most < -BREAK {
-            return -OVERLAP_SHARE;
+    /// Forgets all from a time on.
+    pub fn cut_at(&mut self, time_s: f64) {
+        let cut = place(time_s);
+        self.end = self.end.map(|end| end.min(cut));
+        let is_beyond = |(start, it): &mut (i64, Vec<Sample>)| *start + it.len() as i64 > cut;
+        while let Some((start, mut samples)) = self.packets.pop_back_if(is_beyond) {
+            self.held -= samples.drain((cut - start).max(0) as usize..).len();
+            self.packets.extend((start < cut).then_some((start, samples)));
         }
-        let mean = errors().sum::<f64>() / self.errors.len() as f64;
-        let tolerance = TOLERANCE + (most - least) / 8.0;
-        ((mean - mean.clamp(-tolerance, tolerance)) / SETTLING).clamp(-DRIFT_SHARE, DRIFT_SHARE)
     }
 
     /// When the oldest packet that is held starts.
@@ -104,19 +91,29 @@ impl Soundtrack {
         })
     }
 
-    /// Gives up `len` samples from `time_s` on, and all before. None if that is wholly a gap.
-    pub fn take(&mut self, time_s: f64, len: usize) -> Option<Vec<Sample>> {
-        let (from, mut taken) = (place(time_s), None);
-        let to = from + len as i64;
-        for (start, samples) in self.packets.iter().take_while(|&&(start, _)| start < to) {
-            for (at, &sample) in (*start..to).zip(samples).filter(|&(at, _)| at >= from) {
-                taken.get_or_insert_with(|| vec![[0.0; 2]; len])[(at - from) as usize] = sample;
-            }
+    /// Gives up the `span` of samples from `time_s` on, and all before. Returns them stretched to `len`,
+    /// and the start of what follows.
+    pub fn take(&mut self, time_s: f64, span: usize, len: usize) -> (Vec<Sample>, Vec<Sample>) {
+        let mut taken = vec![[0.0; 2]; span + LOOKAHEAD_SAMPLES];
+        let from = place(time_s);
+        for (at_s, piece) in self.between(time_s, (from + taken.len() as i64) as f64 / RATE) {
+            taken[(place(at_s) - from) as usize..][..piece.len()].copy_from_slice(piece);
         }
+        let to = from + span as i64;
         while self.packets.front().is_some_and(|(start, it)| start + it.len() as i64 <= to) {
             self.pop();
         }
-        taken
+        let promised = self.ahead.take().filter(|(at, _)| *at == from).map(|it| it.1);
+        let mut sound = promised.unwrap_or_default();
+        let rest = &taken[sound.len()..];
+        match span == len {
+            true => sound.extend(rest),
+            false => sound.extend(resample(rest, rest.len() + len - span)),
+        }
+        let ahead = sound.split_off(len);
+        let is_whole = self.end.is_some_and(|end| end >= from + taken.len() as i64);
+        self.ahead = is_whole.then(|| (to, ahead.clone()));
+        (sound, ahead)
     }
 
     fn pop(&mut self) {
@@ -129,7 +126,7 @@ fn place(time_s: f64) -> i64 {
 }
 
 /// The same sound in `len` samples, by Catmull-Rom splines. Both ends stay, so packets still join.
-pub fn resample(samples: &[Sample], len: usize) -> Vec<Sample> {
+fn resample(samples: &[Sample], len: usize) -> Vec<Sample> {
     let last = samples.len() - 1;
     let sample = |nth: usize| {
         let position = nth as f64 * last as f64 / (len - 1) as f64;

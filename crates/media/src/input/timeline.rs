@@ -1,70 +1,82 @@
-//! Makes frames of a constant rate from pictures and sound that come with timestamps.
+//! Makes frames of a constant rate from pictures and sound that the [clock](super::clock) has timed.
 //!
 //! Each frame gets the picture and the sound of its own time, so they cannot drift apart. Whichever
-//! of the two comes first waits for the other, but only for so long: either may have stopped.
+//! of the two comes first waits for the other, but only for so long: either may have stopped. Unless the
+//! rate is thinned, every picture gets a frame.
 
 use std::collections::VecDeque;
 
-use super::cadence::Cadence;
+use super::clock::{MAX_DRIFT, MAX_GAP_S};
+use super::decode::{Packet, Streams};
 use super::ledger::Ledger;
-use super::nut::{Packet, Streams};
-use super::soundtrack::{Soundtrack, resample};
-use crate::sound::{self, SAMPLE_RATE, Sample};
-use crate::{Losses, Origin, Picture};
+use super::soundtrack::Soundtrack;
+use crate::sound::{self, LOOKAHEAD_SAMPLES, SAMPLE_RATE, Sample};
+use crate::{Jump, Losses, Origin, Picture};
 
-/// How far pictures or sound may at first run ahead of the other. It grows to what has been
-/// needed, with a margin, up to a limit.
+const RATE: f64 = SAMPLE_RATE as f64;
+/// How far pictures or sound may run ahead of the other: what has been needed, with a margin.
 const MIN_WAIT_S: f64 = 1.0;
 const WAIT_MARGIN_S: f64 = 0.5;
+/// Pictures wait for longer than [`MIN_WAIT_S`] only up to the first, and while they fit in the second.
 const MAX_WAIT_S: f64 = 4.0;
-/// Pictures wait for longer than [`MIN_WAIT_S`] only while they fit in this.
-const MAX_HELD_BYTES: usize = 512 << 20;
-/// A gap between two pictures counts as no longer a wait than this, since it may be a jump.
+pub const MAX_HELD_BYTES: usize = 512 << 20;
+/// A gap between two pictures counts as no longer a wait than this. A picture that is further behind its
+/// frame has frames go back to it.
 const MAX_STEP_S: f64 = 0.25;
-/// A longer gap in both the pictures and the sound of a live input is left out. Either the
-/// timestamps have jumped, or the picture has already stood still for that long.
-const MAX_GAP_S: f64 = 1.0;
-/// How many later pictures may show that a picture's timestamp is late.
-const LOOKAHEAD: usize = 3;
-/// A picture that is no later than this leaves those after it in step with their sound.
-const HARMLESS_DELAY_S: f64 = 0.04;
-/// No camera's pictures are this close, unless they were held up.
-const HELD_UP_S: f64 = 0.004;
+/// A picture may be this much further from its frame than half an interval, so that those which lie
+/// about the middle are not early and late by turns.
+const HYSTERESIS_S: f64 = 0.008;
+/// Below this frame rate, a picture that is half an interval from its frame is out of step with its sound.
+const SLOW_FPS: f64 = 20.0;
 /// How much sound ffmpeg may hold until more comes, or until its end. That alone is not worth telling of.
 const FLUSHED_S: f64 = 0.02;
 /// The most that a codec adds to sound, to fill its last packet.
 const PADDING_S: f64 = 0.05;
 
 /// One picture with the sound that lasts until the next.
+#[derive(Default)]
 pub struct Frame {
-    /// None if the last is repeated.
-    pub picture: Option<Picture>,
+    /// Its picture, after that picture's time. None if the last is repeated.
+    pub picture: Option<(f64, Picture)>,
     pub sound: Vec<Sample>,
-    /// Whether it has neither a picture nor sound of its own, and only fills a gap.
-    pub is_filler: bool,
+    pub sound_ahead: Vec<Sample>,
+    pub fps: f64,
     pub origin: Origin,
+}
+
+/// What frames are to be made.
+#[derive(Clone, Copy)]
+pub struct Plan {
+    pub fps: f64,
+    /// Whether there are meant to be fewer frames than pictures.
+    pub is_thinned: bool,
+    pub is_live: bool,
+    /// Whether each waits for the start of the next one's sound, as a recording needs.
+    pub looks_ahead: bool,
+    /// Earlier pictures are left out.
+    pub from_s: f64,
+}
+
+/// Where another input takes over: the time of its first picture, and that of its first sample.
+#[derive(Clone, Copy)]
+pub struct Handover {
+    pub picture_s: f64,
+    pub sound_s: f64,
 }
 
 /// The pictures and the sound that are not yet in frames.
 pub struct Timeline {
-    fps: f64,
+    plan: Plan,
     has_sound: bool,
-    is_live: bool,
-    /// Earlier pictures are left out.
-    from_s: f64,
-    /// The timestamp that frame 0 would have, had no gap been left out.
-    origin_s: Option<f64>,
+    /// When the next frame begins, and how many there have been at the present rate.
+    next_s: Option<f64>,
     frames: u64,
+    /// Higher rates that are to come, each after the time of its first picture.
+    rates: VecDeque<(f64, f64)>,
     pictures: VecDeque<(f64, Picture)>,
     max_pictures: usize,
-    cadence: Cadence,
-    /// The newest picture that came too late for its frame, and has not been shown.
-    missed: Option<(f64, Picture)>,
-    /// Whether the last frame had a picture of its own. The next is then not late, but crowded.
-    was_filled: bool,
     sound: Soundtrack,
-    /// Where the last frame ended, and how much sound has come after its frame.
-    end_s: Option<f64>,
+    /// How much sound has come after its frame.
     late_s: f64,
     pub ledger: Ledger,
     /// Whether another decoder will go on with the ledger.
@@ -77,26 +89,21 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    /// A timeline that begins with the first picture at or after `from_s`.
-    pub fn new(streams: Streams, fps: f64, is_thinned: bool, is_live: bool, from_s: f64) -> Self {
+    pub fn new(streams: Streams, plan: Plan, ledger: Ledger) -> Self {
         let affordable = (MAX_HELD_BYTES / (streams.size.area() * 3 / 2).max(1)) as f64;
         Self {
-            fps,
+            plan,
             has_sound: streams.has_sound,
-            is_live,
-            from_s,
-            origin_s: None,
+            next_s: None,
             frames: 0,
+            rates: VecDeque::new(),
             pictures: VecDeque::new(),
-            max_pictures: affordable.clamp(MIN_WAIT_S * fps, 2.0 * MAX_WAIT_S * fps) as usize,
-            cadence: Cadence::new(fps, is_thinned),
-            missed: None,
-            was_filled: false,
+            max_pictures: affordable.clamp(MIN_WAIT_S * plan.fps, 2.0 * MAX_WAIT_S * plan.fps)
+                as usize,
             sound: Soundtrack::default(),
             late_s: 0.0,
             has_sequel: false,
-            end_s: None,
-            ledger: Ledger::default(),
+            ledger,
             losses: Losses::default(),
             wait_for_sound_s: MIN_WAIT_S,
             wait_for_picture_s: MIN_WAIT_S,
@@ -105,32 +112,39 @@ impl Timeline {
     }
 
     /// Takes the next packet, or none at the end. Call `pop` until it gives nothing before the next.
-    pub fn push(&mut self, packet: Option<Packet>) {
-        let grow = |wait_s: &mut f64, needed_s: f64| {
-            *wait_s = (needed_s + WAIT_MARGIN_S).clamp(*wait_s, MAX_WAIT_S);
-        };
+    /// Whatever is beyond the `handover` is left out.
+    pub fn push(&mut self, packet: Option<Packet>, handover: Option<Handover>) {
+        let share_s =
+            self.plan.from_s..handover.map_or(f64::MAX, |it| it.picture_s - HYSTERESIS_S / 4.0);
         match packet {
-            Some(Packet::Picture(time_s, _)) if time_s < self.from_s => {}
+            Some(Packet::Picture(time_s, _)) if !share_s.contains(&time_s) => {}
             Some(Packet::Picture(time_s, picture)) => {
                 let lead_s = self.sound.end_s().map_or(0.0, |end_s| end_s - time_s);
-                grow(&mut self.wait_for_picture_s, lead_s);
-                self.cadence.note(time_s);
+                self.wait_for_picture_s =
+                    (lead_s + MIN_WAIT_S).clamp(MIN_WAIT_S, Soundtrack::MAX_HELD_S / 2.0);
                 self.pictures.push_back((time_s, picture));
             }
             Some(Packet::Sound(time_s, samples)) => {
                 let lag_s = self.pictures.back().map_or(0.0, |(newest_s, _)| newest_s - time_s);
-                grow(&mut self.wait_for_sound_s, lag_s);
+                self.wait_for_sound_s =
+                    (lag_s + WAIT_MARGIN_S).clamp(self.wait_for_sound_s, MAX_WAIT_S);
                 self.sound.push(time_s, samples);
+                handover.inspect(|it| self.sound.cut_at(it.sound_s));
                 // Until a first frame, nothing could carry more away.
-                if self.end_s.is_some() || !self.ledger.needs_frame(false) {
+                if self.next_s.is_some() || !self.ledger.needs_frame(false) {
                     let late_s =
-                        self.ledger.collect(self.end_s.unwrap_or(self.from_s), &self.sound);
+                        self.ledger.collect(self.next_s.unwrap_or(self.plan.from_s), &self.sound);
                     self.late_s += late_s;
                     self.losses.has_late_sound |= late_s > 0.0 && self.late_s > FLUSHED_S;
                 }
             }
             None => self.has_ended = true,
         }
+    }
+
+    /// Has frames come at another rate from the picture at `time_s` on.
+    pub fn raise_rate(&mut self, time_s: f64, fps: f64) {
+        self.rates.push_back((time_s, fps));
     }
 
     /// Whether no more packets will come.
@@ -145,120 +159,95 @@ impl Timeline {
 
     /// A still and silent frame that takes none of the input's time, if late sound needs one to carry it.
     fn frame_for_late_sound(&mut self) -> Option<Frame> {
-        let is_needed =
-            self.frames > 0 && self.ledger.needs_frame(self.has_ended && !self.has_sequel);
-        let origin_s = self.origin_s.as_mut().filter(|_| is_needed)?;
-        let sound = vec![[0.0; 2]; sound::samples_of(self.frames, self.fps).count()];
-        *origin_s -= sound.len() as f64 / f64::from(SAMPLE_RATE);
+        self.next_s.filter(|_| self.ledger.needs_frame(self.has_ended && !self.has_sequel))?;
+        let fps = self.plan.fps;
+        let sound = vec![[0.0; 2]; sound::samples_of(self.frames, fps).count()];
         self.frames += 1;
-        let origin = self.ledger.origin(1.0 / self.fps);
-        Some(Frame { picture: None, sound, is_filler: false, origin })
+        Some(Frame { sound, fps, origin: self.ledger.origin(1.0 / fps), ..Frame::default() })
     }
 
     fn next_frame(&mut self) -> Option<Frame> {
-        let interval_s = 1.0 / self.fps;
-        let (early_s, late_s) = self.cadence.tolerances_s();
-        let origin_s = self.origin_s.or_else(|| self.first_origin_s())?;
-        let samples = sound::samples_of(self.frames, self.fps);
-        let time_s = origin_s + samples.start as f64 / f64::from(SAMPLE_RATE);
-        let makes_room = self.is_live && self.was_filled && self.cadence.has_room();
-        let is_missed = |(at_s, _): &mut (f64, _)| !makes_room && *at_s < time_s - late_s;
-        while let Some(picture) = self.pictures.pop_front_if(is_missed) {
-            self.drop_missed();
-            self.missed = Some(picture);
-        }
-        let picture_s = self.pictures.front().map(|&(at_s, _)| at_s);
-        // A picture is due whatever its own timestamp says, if those after it need the next frames.
-        let mut upcoming = self.pictures.iter().take(self.burst().max(LOOKAHEAD) + 1).zip(0..);
-        let is_due = upcoming.any(|((at_s, _), nth)| {
-            let is_held_up = self.is_live && at_s - picture_s.unwrap_or(0.0) < HELD_UP_S;
-            let is_counted = nth == 0 || !self.cadence.is_thinned || is_held_up;
-            self.frames == 0
-                || (is_counted && *at_s <= time_s + f64::from(nth) * interval_s + early_s)
-        });
-        let offset_s = picture_s.filter(|_| is_due && self.is_live).map(|at_s| at_s - time_s);
-        let slew_s = offset_s.map_or(0.0, |it| self.cadence.slew_s(it, self.has_sound));
-        let slew = (slew_s * f64::from(SAMPLE_RATE)) as isize;
-        let slew_s = slew as f64 / f64::from(SAMPLE_RATE);
-        if !self.is_complete(time_s + interval_s + slew_s) || (!is_due && self.may_be_late(time_s))
-        {
-            if self.has_ended {
-                self.drop_missed();
-            }
+        let time_s = self.start_s()?;
+        let (fps, reach_s) = (self.plan.fps, self.reach_s());
+        let len = sound::samples_of(self.frames, fps).count();
+        let offset_s = self.pictures.front().map(|(at_s, _)| at_s - time_s);
+        let offset_s = offset_s.filter(|&it| it <= reach_s || self.next_s.is_none());
+        let span =
+            len.saturating_add_signed((offset_s.map_or(0.0, |it| self.slew_s(it)) * RATE) as isize);
+        let end_s = time_s + span as f64 / RATE;
+        if !self.is_complete(time_s, end_s) {
             return None;
         }
-
-        let next_s = picture_s.into_iter().chain(self.sound.start_s()).fold(f64::MAX, f64::min);
-        if self.is_live && next_s - time_s > MAX_GAP_S.max(2.0 * interval_s) {
-            let in_phase_s = picture_s.map_or(0.0, |at_s| (next_s - at_s).rem_euclid(interval_s));
-            self.origin_s = Some(origin_s + next_s - in_phase_s - time_s);
-            return self.next_frame();
-        }
-        self.origin_s = Some(origin_s + slew_s);
-        let own = if is_due { self.pictures.pop_front() } else { None };
-        self.was_filled = own.is_some();
-        if own.is_some() {
-            self.drop_missed();
-        }
-        if let Some(offset_s) = offset_s {
-            self.cadence.show(offset_s, slew_s);
-        }
-        let len = samples.count();
-        let end_s = time_s + len as f64 / f64::from(SAMPLE_RATE) + slew_s;
-        let (shown_s, picture) = own.or(self.missed.take()).unzip();
-        self.ledger.note(time_s, end_s, shown_s, &self.sound);
-        self.end_s = Some(end_s);
-        let sound = self.sound.take(time_s, len.saturating_add_signed(slew));
-        let sound = sound.map(|sound| if slew == 0 { sound } else { resample(&sound, len) });
-        self.frames += 1;
-        let is_filler = picture.is_none() && sound.is_none();
-        let sound = sound.unwrap_or_else(|| vec![[0.0; 2]; len]);
-        Some(Frame { picture, sound, is_filler, origin: self.ledger.origin(interval_s) })
+        let picture = offset_s.and_then(|_| self.pictures.pop_front());
+        self.ledger.note(time_s, end_s, picture.as_ref().map(|it| it.0), &self.sound);
+        let (sound, sound_ahead) = self.sound.take(time_s, span, len);
+        (self.next_s, self.frames) = (Some(end_s), self.frames + 1);
+        Some(Frame { picture, sound, sound_ahead, fps, origin: self.ledger.origin(1.0 / fps) })
     }
 
-    /// How many of the next pictures are stamped at nearly one time: they were held up, or follow a
-    /// late one, whose timestamp ffmpeg gives them.
-    fn burst(&self) -> usize {
-        let steps = self.pictures.iter().zip(self.pictures.iter().skip(1));
-        1 + steps.take_while(|(one, next)| next.0 - one.0 < 0.5 / self.fps).count()
+    /// How far from its frame a picture may be.
+    fn reach_s(&self) -> f64 {
+        0.5 / self.plan.fps + HYSTERESIS_S.min(0.25 / self.plan.fps)
     }
 
-    /// Whether pictures that are yet to come may show that the next belongs in the frame at `time_s`.
-    fn may_be_late(&self, time_s: f64) -> bool {
-        let (len, Some((at_s, _))) = (self.pictures.len(), self.pictures.front()) else {
-            return false;
-        };
-        let may_wait = self.is_live
-            && !self.has_ended
-            && len <= self.max_pictures
-            && self.sound.held_s() <= self.wait_for_picture_s;
-        // Where pictures are always few, each would wait for the next.
-        let is_sudden = self.cadence.was_prompt(len);
-        may_wait && is_sudden && self.burst() == len && at_s - time_s > HARMLESS_DELAY_S
-    }
-
-    fn drop_missed(&mut self) {
-        self.losses.misfits += u64::from(self.missed.take().is_some() && !self.cadence.is_thinned);
+    /// When the next frame begins: where the last ended, unless the next picture is far from there.
+    fn start_s(&mut self) -> Option<f64> {
+        let Some(mut time_s) = self.next_s else { return self.first_s() };
+        let (interval_s, reach_s) = (1.0 / self.plan.fps, self.reach_s());
+        let late_s = self.pictures.front().map_or(0.0, |(at_s, _)| time_s - at_s);
+        if late_s > reach_s + MAX_STEP_S.max(interval_s) {
+            // Its sound has gone on beside a still. That cannot be undone, but the picture can be kept.
+            time_s -= late_s;
+            self.ledger.add_jump(time_s, Jump { is_sound: false, size_s: -late_s, is_gap: false });
+        }
+        let is_spare = |(at_s, _): &mut (f64, _)| self.plan.is_thinned && *at_s < time_s - reach_s;
+        while self.pictures.pop_front_if(is_spare).is_some() {}
+        let picture_s = self.pictures.front().map(|&(at_s, _)| at_s);
+        let next_s =
+            picture_s.into_iter().chain(self.sound.start_s()).reduce(f64::min).unwrap_or(time_s);
+        if self.plan.is_live && next_s - time_s > MAX_GAP_S.max(2.0 * interval_s) {
+            time_s = next_s - picture_s.map_or(0.0, |at_s| (next_s - at_s).rem_euclid(interval_s));
+        }
+        if let Some((_, fps)) = self.rates.pop_front_if(|(from_s, _)| *from_s < time_s + interval_s)
+        {
+            (self.plan.fps, self.frames) = (fps, 0);
+        }
+        self.next_s = Some(time_s);
+        self.next_s
     }
 
     /// That of the first picture, but a file's sound may begin some frames before it.
-    fn first_origin_s(&self) -> Option<f64> {
-        let &(picture_s, _) = self.pictures.front()?;
-        let sound_s = self.sound.start_s().filter(|_| !self.is_live).unwrap_or(picture_s);
-        Some(picture_s - ((picture_s - sound_s).max(0.0) * self.fps).floor() / self.fps)
+    fn first_s(&self) -> Option<f64> {
+        let (&(picture_s, _), fps) = (self.pictures.front()?, self.plan.fps);
+        let sound_s = self.sound.start_s().filter(|_| !self.plan.is_live).unwrap_or(picture_s);
+        Some(picture_s - ((picture_s - sound_s).max(0.0) * fps).floor() / fps)
     }
 
-    /// Whether the next frame, which lasts until `end_s`, has all that it will get.
-    fn is_complete(&self, end_s: f64) -> bool {
-        let is_heard = self.sound.end_s().is_some_and(|heard_s| heard_s >= end_s);
+    /// By how much a frame is to be longer whose picture is `offset_s` later than it. Frames thus follow
+    /// a camera that is a little faster than their rate, and a slow one either way.
+    fn slew_s(&self, offset_s: f64) -> f64 {
+        let interval_s = 1.0 / self.plan.fps;
+        let (least_s, most_s) =
+            match self.plan.fps < SLOW_FPS && self.has_sound && self.plan.is_live {
+                true => (-HYSTERESIS_S, HYSTERESIS_S),
+                false if self.plan.is_thinned => return 0.0,
+                false => (-interval_s / 2.0, f64::MAX),
+            };
+        let limit_s = MAX_DRIFT * interval_s;
+        (offset_s - offset_s.clamp(least_s, most_s)).clamp(-2.0 * limit_s, limit_s)
+    }
+
+    /// Whether a frame from `time_s` until `end_s` has all that it will get.
+    fn is_complete(&self, time_s: f64, end_s: f64) -> bool {
+        let looks_ahead = self.plan.looks_ahead && !self.has_ended;
+        let needed_s = end_s + if looks_ahead { LOOKAHEAD_SAMPLES as f64 / RATE } else { 0.0 };
+        let is_heard = self.sound.end_s().is_some_and(|heard_s| heard_s >= needed_s);
         if self.pictures.is_empty() {
             // The last sound need not fill its frame. That of a file may be only what pads its last packet.
-            let from_s = self.end_s.map(|it| it + if self.is_live { 0.0 } else { PADDING_S });
-            let is_rest = |from_s| {
-                self.sound.between(from_s, end_s).flat_map(|it| it.1).any(sound::is_audible)
-            };
+            let from_s = time_s + if self.plan.is_live { 0.0 } else { PADDING_S };
+            let mut rest = self.sound.between(from_s, end_s).flat_map(|it| it.1);
             let is_heard =
-                is_heard || (self.has_ended && !self.has_sequel && from_s.is_some_and(is_rest));
+                is_heard || (self.has_ended && !self.has_sequel && rest.any(sound::is_audible));
             return is_heard && (self.has_ended || self.sound.held_s() > self.wait_for_picture_s);
         }
         let steps = self.pictures.iter().zip(self.pictures.iter().skip(1));

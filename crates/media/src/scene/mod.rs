@@ -35,6 +35,7 @@ pub struct Scene {
     /// The angle that one pixel covers.
     pixel: f32,
     sound: Vec<Sample>,
+    sound_ahead: Vec<Sample>,
 }
 
 impl Scene {
@@ -43,7 +44,8 @@ impl Scene {
 
     /// The start of the walk.
     pub fn new(fps: f64) -> Self {
-        Self { fps, frames: 0, rays: Vec::new(), pixel: 0.0, sound: Vec::new(), stop_s: [0.0; 2] }
+        let (rays, sound, sound_ahead) = Default::default();
+        Self { fps, frames: 0, rays, pixel: 0.0, sound, sound_ahead, stop_s: [0.0; 2] }
     }
 
     /// This walk, but the camera stands still from one second until another.
@@ -79,9 +81,10 @@ impl Source for Scene {
 
     fn advance(&mut self) -> Result<Advance, Error> {
         let samples = sound::samples_of(self.frames, self.fps);
-        self.sound = samples
+        self.sound = (samples.start..samples.end + sound::LOOKAHEAD_SAMPLES as u64)
             .map(|at| heard(self.walked_s(at as f64 / f64::from(sound::SAMPLE_RATE))))
             .collect();
+        self.sound_ahead = self.sound.split_off(samples.count());
         self.frames += 1;
         Ok(Advance::Frame)
     }
@@ -109,6 +112,10 @@ impl Source for Scene {
 
     fn sound(&self) -> &[Sample] {
         &self.sound
+    }
+
+    fn sound_ahead(&self) -> &[Sample] {
+        &self.sound_ahead
     }
 }
 

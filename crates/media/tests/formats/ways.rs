@@ -50,7 +50,6 @@ impl Way {
             Self::Push => {
                 let mut push = Push::probe(container(clip).unwrap(), Cursor::new(clip.to_vec()))?;
                 push.set_lenses(fov_deg);
-                push.skip_nothing();
                 push.decode(10.0)?
             }
         };
@@ -61,10 +60,13 @@ impl Way {
         loop {
             match input.advance()? {
                 Advance::Frame => played.add(&input),
-                Advance::Stalled => {}
+                Advance::Stalled | Advance::Overtaken => {}
                 Advance::Ended => {
-                    let Some(sequel) = input.sequel() else { return Ok(played) };
-                    input = Push::resume(sequel)?.decode(10.0)?;
+                    input = match (input.rest(), input.sequel()) {
+                        (Some(rest), _) => rest,
+                        (_, Some(sequel)) => Push::resume(sequel)?.decode(10.0)?,
+                        _ => return Ok(played),
+                    };
                     input.prepare(&format);
                 }
             }

@@ -4,7 +4,7 @@ use std::io::Cursor;
 
 use panorelay_media::sound::Sample;
 use panorelay_media::{
-    Advance, Container, Export, Exported, Format, Input, Losses, Push, Settings, Source,
+    Advance, Container, Export, Exported, Format, Input, Jump, Losses, Push, Settings, Source,
     SphereEncoder,
 };
 use panorelay_proto::sphere::{Layout, Projection};
@@ -83,7 +83,6 @@ pub type Recording = Vec<(Take, Vec<Vec<Unit>>)>;
 /// Records a pushed stream as an ingest does: a take lasts while its rate and its tracks stay.
 pub fn record(container: Container, stream: Vec<u8>) -> Recording {
     let mut push = Push::probe(container, Cursor::new(stream)).unwrap();
-    push.skip_nothing();
     let (mut takes, mut last) = (Recording::new(), None::<SphereEncoder>);
     loop {
         let (layout, fps) = (Layout::grid(Projection::Erp, 2, 1), push.found().fps);
@@ -104,7 +103,7 @@ pub fn record(container: Container, stream: Vec<u8>) -> Recording {
             input.hurry(240.0);
             match input.advance().unwrap() {
                 Advance::Frame => {}
-                Advance::Stalled => continue,
+                Advance::Stalled | Advance::Overtaken => continue,
                 Advance::Ended => break,
             }
             let mut units = encoder.encode(&input, Time(0)).unwrap();
@@ -132,6 +131,7 @@ pub struct Played {
     /// The frame rate of each decoder.
     pub rates: Vec<f64>,
     pub losses: Losses,
+    pub jumps: Vec<Jump>,
 }
 
 impl Played {
@@ -142,7 +142,6 @@ impl Played {
 
     /// The same, for one that has been probed.
     pub fn of(mut push: Push, fps: u32) -> Self {
-        push.skip_nothing();
         let mut played = Self::default();
         loop {
             let found = push.found().fps;
@@ -151,6 +150,20 @@ impl Played {
             let Some(sequel) = input.sequel() else { return played };
             push = Push::resume(sequel).unwrap();
         }
+    }
+
+    /// Plays whatever `publish` would make of a name, through all its takes.
+    pub fn named(name: &str, fps: u32) -> Self {
+        let (mut next, mut played) =
+            (Some(Input::open(name, &[], None, TIMEOUT).unwrap()), Self::default());
+        while let Some(mut input) = next {
+            played.add(&mut input, fps);
+            let push = input.sequel().map(|sequel| Push::resume(sequel).unwrap());
+            next = input.rest().or(push
+                .map(|push| (push.found().fps, push))
+                .map(|(fps, push)| push.decode(fps).unwrap()));
+        }
+        played
     }
 
     /// Plays the MP4 of a recording.
@@ -170,6 +183,7 @@ impl Played {
 
     pub fn add(&mut self, input: &mut Input, fps: u32) {
         let (mut starts, mut sound) = (Vec::new(), Vec::<Sample>::new());
+        input.hurry(240.0);
         while let Some(picture) = next_picture(input) {
             let digit = |x: usize| (usize::from(picture.bytes()[x]) - 15) / 10;
             let number = digit(SIZE.width / 4) + 20 * digit(SIZE.width * 3 / 4);
@@ -177,6 +191,7 @@ impl Played {
             starts.push((sound.len(), number));
             sound.extend(input.sound());
             let origin = input.origin().unwrap();
+            self.jumps.extend(&origin.jumps);
             self.belated += usize::from(origin.is_repeat || !origin.late_sound.is_empty());
             let squares = input.sound().iter().map(|it| it[0] * it[0]);
             self.powers.push(squares.sum::<f32>() / input.sound().len().max(1) as f32);
@@ -206,6 +221,17 @@ impl Played {
             let is_right = |&(it, lag_ms): &(usize, i64)| it == number && lag_ms.abs() <= 40;
             assert!(self.beeps.iter().any(is_right), "beep {number}: {self:?}");
         }
+    }
+
+    /// Asserts that the pictures of a clip of 30 frames/s were shown so many times over, in their order.
+    #[track_caller]
+    pub fn shows_clip(&self, times: usize) {
+        let mut shown = self.pictures.clone();
+        shown.dedup();
+        assert!(
+            shown == Vec::from_iter(0..180).repeat(times) && self.losses.is_empty(),
+            "{self:?}"
+        );
     }
 
     /// Asserts that each of these pictures was shown, and that no loss was made up.

@@ -26,12 +26,6 @@ pub fn timed(sent: Vec<Tag>, arrivals_ms: impl Iterator<Item = u32>, fps: u32) -
     Played::of(push.unwrap(), fps)
 }
 
-/// How many of 360 pictures are neither shown nor counted as dropped.
-fn untold(mut played: Played) -> i64 {
-    played.pictures.dedup();
-    360 - played.pictures.len() as i64 - played.losses.misfits as i64
-}
-
 /// How many of the last eleven beeps are heard with their pictures.
 fn in_step(played: &Played) -> usize {
     let last = &played.beeps[played.beeps.len().saturating_sub(11)..];
@@ -70,12 +64,8 @@ fn a_clock_that_is_slow_from_the_start_is_found_by_its_sound_or_its_arrivals() {
     each([AAC, "-an"], |sound| {
         let played = in_real_time(&tags(30, sound), 30, |tag| ticking(tag, 0, 100, 66));
         assert!(sound != AAC || in_step(&played) == 11, "{:?}", played.beeps);
-        assert!(played.rates.ends_with(&[30.0]) && played.losses.misfits < 60, "{played:?}");
-        let mut shown = played.pictures.clone();
-        shown.dedup();
-        assert!(shown.ends_with(&Vec::from_iter((120..180).chain(0..180))), "{shown:?}");
-        // One may be missed each time that a decoder is left.
-        assert!((0..=3).contains(&untold(played)));
+        assert_eq!(played.rates, [30.0]);
+        played.shows_clip(2);
     });
 }
 
@@ -99,20 +89,12 @@ fn slow_and_fine(sound: &str, is_sound_slow: bool) -> Played {
 }
 
 #[test]
-fn pictures_that_are_thinned_out_for_a_slow_clock_are_counted() {
+fn a_slow_clock_that_gives_each_picture_its_own_timestamp_has_none_thinned_out() {
     each([(AAC, false), (AAC, true), ("-an", false)], |(sound, is_sound_slow)| {
         let played = slow_and_fine(sound, is_sound_slow);
-        assert!(played.losses.misfits > 100 && played.losses.undecoded == 0, "{played:?}");
-        // The last may have been cut short with its stream.
-        let untold = untold(played);
-        assert!((0..=1).contains(&untold), "{sound} {is_sound_slow}: {untold}");
+        played.shows_clip(2);
+        assert!(sound != AAC || in_step(&played) == 11, "{:?}", played.beeps);
     });
-}
-
-#[test]
-#[should_panic(expected = "every picture is shown")]
-fn known_issue_a_slow_clock_that_gives_each_picture_its_own_timestamp_has_them_thinned_out() {
-    assert!(slow_and_fine(AAC, false).losses.misfits == 0, "every picture is shown");
 }
 
 #[test]
@@ -204,9 +186,8 @@ fn a_clock_that_turns_slow_has_none_of_its_pictures_thinned_out() {
 }
 
 #[test]
-fn a_clock_that_is_slow_from_the_start_has_each_picture_shown_or_counted() {
-    let untold = untold(play(shared(&tags(30, "-an"), 0, 3, 66)));
-    assert!(untold <= 1, "every picture is shown or counted, but {untold} are not");
+fn a_clock_that_is_slow_from_the_start_costs_no_picture_though_nothing_else_tells_the_time() {
+    play(shared(&tags(30, "-an"), 0, 3, 66)).shows_clip(2);
 }
 
 #[test]
@@ -272,8 +253,7 @@ fn a_slow_clock_that_is_put_right_leaves_sound_in_step() {
 }
 
 #[test]
-#[should_panic(expected = "the sound is in step")]
-fn known_issue_a_clock_of_one_track_that_stops_for_under_half_a_second_puts_sound_out_of_step() {
+fn a_clock_of_one_track_that_stops_for_under_half_a_second_leaves_sound_in_step() {
     ends_in_step(play(restamped(&repeated(&tags(30, AAC), 2), |tag| match tag.ms {
         2200.. if tag.kind == PICTURE => tag.ms.max(2600) - 400,
         _ => tag.ms,
@@ -281,8 +261,7 @@ fn known_issue_a_clock_of_one_track_that_stops_for_under_half_a_second_puts_soun
 }
 
 #[test]
-#[should_panic(expected = "the sound is in step")]
-fn known_issue_pictures_that_are_stamped_late_in_uneven_bursts_put_sound_out_of_step() {
+fn pictures_that_are_stamped_late_in_uneven_bursts_leave_sound_in_step() {
     ends_in_step(in_real_time(&tags(25, AAC), 25, |tag| match tag.ms {
         1231.. if tag.kind == PICTURE => tag.ms.next_multiple_of(100),
         _ => tag.ms,
@@ -306,14 +285,12 @@ fn sound_that_comes_seconds_behind_stays_in_step_when_a_clock_steps_back() {
 }
 
 #[test]
-#[should_panic(expected = "the sound is in step")]
-fn known_issue_pictures_that_step_back_alone_put_sound_that_is_a_little_behind_out_of_step() {
+fn pictures_that_step_back_alone_leave_sound_that_is_a_little_behind_in_step() {
     ends_in_step(stepped_back(&tags(30, AAC), 700, &[PICTURE]));
 }
 
 #[test]
-#[should_panic(expected = "the sound is in step")]
-fn known_issue_late_sound_that_is_lost_just_as_the_clock_steps_back_is_out_of_step() {
+fn late_sound_that_is_lost_just_as_the_clock_steps_back_is_in_step() {
     let mut clip = tags(30, AAC);
     clip.retain(|tag| tag.kind != SOUND || !(3900..4600).contains(&tag.ms));
     let played = stepped_back(&clip, 3000, &[PICTURE, SOUND]);
@@ -373,14 +350,12 @@ fn a_step_back_among_even_bursts_is_not_taken_for_a_clock_that_turns_coarse() {
 }
 
 #[test]
-#[should_panic(expected = "the sound is in step")]
-fn known_issue_a_step_back_that_hides_the_gap_before_the_first_burst_puts_sound_out_of_step() {
+fn a_step_back_that_hides_the_gap_before_the_first_burst_leaves_sound_in_step() {
     ends_in_step(stepped_among_even_bursts(2100, 170));
 }
 
 #[test]
-#[should_panic(expected = "the sound is in step")]
-fn known_issue_a_clock_of_both_tracks_that_turns_very_coarse_can_put_sound_out_of_step() {
+fn a_clock_of_both_tracks_that_turns_very_coarse_leaves_sound_in_step() {
     let stamp = |tag: &Tag| if tag.ms >= 4444 { tag.ms / 1000 * 1000 } else { tag.ms };
     ends_in_step(in_real_time(&tags(30, AAC), 30, stamp));
 }
@@ -423,16 +398,14 @@ fn a_fast_camera_whose_pictures_are_stamped_in_bursts_has_one_in_each_frame() {
 }
 
 #[test]
-#[should_panic(expected = "the sound is in step")]
-fn known_issue_sound_that_is_stamped_late_in_bursts_is_heard_late_while_they_last() {
+fn sound_that_is_stamped_late_in_bursts_is_in_step_while_they_last() {
     let played = stepped_among_bursts(&tags(30, AAC), &[SOUND], (1, 0, 0));
     let is_in_step = played.beeps.iter().all(|(_, lag_ms)| lag_ms.abs() <= 100);
     assert!(is_in_step, "the sound is in step: {:?}", played.beeps);
 }
 
 #[test]
-#[should_panic(expected = "its rate is")]
-fn known_issue_two_pairs_that_share_timestamps_at_the_start_give_too_high_a_rate() {
+fn two_pairs_that_share_timestamps_at_the_start_leave_the_rate() {
     let mut sent = tags(24, "-an");
     let pictures = sent.iter_mut().filter(|tag| tag.kind == PICTURE && !tag.is_header());
     for (tag, place) in pictures.zip(0u32..) {
@@ -456,8 +429,7 @@ fn one_pair_with_one_timestamp_at_the_start_leaves_the_rate() {
 }
 
 #[test]
-#[should_panic(expected = "nothing is counted")]
-fn known_issue_a_fast_camera_with_a_coarse_clock_can_have_its_thinning_counted_as_dropped() {
+fn a_fast_camera_with_a_coarse_clock_in_mpeg_ts_is_thinned_without_a_count() {
     let mut stream = clip(60, &format!("{AAC} -pes_payload_size 0 -f mpegts"));
     for packet in stream.chunks_mut(188).filter(|it| it[1..3] == [0x41, 0]) {
         let start = if packet[3] & 0x20 == 0 { 4 } else { 5 + usize::from(packet[4]) };
@@ -474,8 +446,7 @@ fn known_issue_a_fast_camera_with_a_coarse_clock_can_have_its_thinning_counted_a
 }
 
 #[test]
-#[should_panic(expected = "nothing is counted")]
-fn known_issue_a_fast_camera_with_a_coarse_clock_that_starts_in_a_burst_is_said_to_drop_pictures() {
+fn a_fast_camera_with_a_coarse_clock_that_starts_in_a_burst_is_thinned_without_a_count() {
     let made = repeated(&tags(60, "-an"), 2);
     let sent = restamped(&made, |tag| ticking(tag, 0, 40, 40));
     let played = timed(sent, made.iter().map(|tag| tag.ms.max(1000)), 60);

@@ -7,7 +7,7 @@ use panorelay_media::{
 };
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{TakeId, Unit};
+use panorelay_proto::unit::{Level, TakeId, Unit};
 use panorelay_proto::units::Time;
 
 use crate::camera::{PICTURE, SOUND, flv, tags};
@@ -23,36 +23,52 @@ fn pushed(fps: u32, pictures_ms: u32, tone_ms: u32) -> Input {
     let mut sent = tags(fps, TONE);
     sent.retain(|it| it.ms < if it.kind == PICTURE { pictures_ms } else { tone_ms });
     assert_eq!(sent.iter().filter(|it| it.kind == SOUND).count() as u32, tone_ms / 10);
-    let mut push = Push::probe(Container::Flv, Cursor::new(flv(sent))).unwrap();
-    push.skip_nothing();
-    let mut input = push.decode(fps.into()).unwrap();
-    input.hurry(240.0);
-    input
+    let push = Push::probe(Container::Flv, Cursor::new(flv(sent))).unwrap();
+    push.decode(fps.into()).unwrap()
+}
+
+/// An encoder for a recorded take.
+pub fn encoder(source: impl Source + 'static, id: u64, clock: fn() -> Time) -> LiveEncoder {
+    let layout = Layout::grid(Projection::Erp, 2, 1);
+    let format = Format { layout, width: SIZE.width, fps: source.fps(), top_rate: None };
+    let settings = Settings { keep_size: true, keyframe_interval: Some(1), ..Settings::default() };
+    let mut live = LiveEncoder::new(Box::new(source), format, TakeId(id), settings, clock).unwrap();
+    live.encoder().record_origins();
+    live
+}
+
+/// Its take, with the units that are saved of each frame. `watch` is shown each step, and the count of frames.
+pub fn recorded(
+    mut live: LiveEncoder,
+    mut watch: impl FnMut(&mut LiveEncoder, &Step, usize),
+) -> (Take, Vec<Vec<Unit>>) {
+    let mut frames = Vec::new();
+    loop {
+        let step = live.step().unwrap();
+        watch(&mut live, &step, frames.len());
+        match step {
+            Step::Frame(mut units) => {
+                units.retain(|it| {
+                    it.header.track.tile().is_none_or(|(_, level)| level == Level::Top)
+                });
+                frames.push(units);
+            }
+            Step::Notice(_) | Step::Overtaken => {}
+            Step::End => return (live.encoder().take().clone(), frames),
+        }
+    }
 }
 
 /// A recorded take of all an input, or one that is stopped once it has so many frames.
-fn take(input: Input, id: u64, stop_at: usize) -> (Take, Vec<Vec<Unit>>) {
-    let layout = Layout::grid(Projection::Erp, 2, 1);
-    let format = Format { layout, width: SIZE.width, fps: input.fps(), top_rate: None };
-    let settings = Settings { keep_size: true, ..Settings::default() };
+pub fn take(mut input: Input, id: u64, stop_at: usize) -> (Take, Vec<Vec<Unit>>) {
+    input.hurry(240.0);
     // Each frame of a file is then overdue.
     let clock = || Time(std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64 * 100);
-    let mut live = LiveEncoder::new(Box::new(input), format, TakeId(id), settings, clock).unwrap();
-    live.encoder().record_origins();
-    let mut frames = Vec::new();
-    loop {
-        match live.step().unwrap() {
-            Step::Frame(mut units) => {
-                units.retain(|it| it.header.track.is_essential());
-                frames.push(units);
-            }
-            Step::Notice(_) => {}
-            Step::End => return (live.encoder().take().clone(), frames),
-        }
-        if frames.len() >= stop_at {
+    recorded(encoder(input, id, clock), |live, _, frames| {
+        if frames >= stop_at {
             live.stop();
         }
-    }
+    })
 }
 
 /// For how many milliseconds the tone sounds in the MP4 of these takes.
@@ -87,8 +103,7 @@ fn a_cameras_sound_is_recorded_to_its_last_sample() {
 #[test]
 fn a_take_that_is_stopped_has_the_sound_of_all_its_pictures() {
     let take = take(pushed(30, 6000, 6000), 0, 50);
-    // The last frame is a still.
-    let shown_ms = (take.1.len() - 1) as f64 / 0.03;
+    let shown_ms = take.1.len() as f64 / 0.03;
     let heard_ms = heard_ms(&[take]);
     assert!((heard_ms - shown_ms).abs() < 3.0 && shown_ms < 2000.0, "{heard_ms} of {shown_ms} ms");
 }

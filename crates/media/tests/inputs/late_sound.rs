@@ -1,19 +1,17 @@
 //! Sound that comes after its picture has left: the MP4 has each picture once, with its sound.
 
 use std::io::Cursor;
-use std::time::Duration;
 
-use panorelay_media::{Container, Format, LiveEncoder, Push, Settings, Step, VoiceQueue};
+use panorelay_media::{Container, Event, Jump, Push, Remark, VoiceInbox, VoiceQueue};
 use panorelay_proto::room::{ParticipantId, Voice};
-use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
-use crate::SIZE;
 use crate::camera::{
     AAC, PICTURE, Played, Recording, SOUND, SOUND_PID, Tag, clip, flv, packets, record, tags,
 };
+use crate::endings::take;
 use crate::pushed::{each, play, restamped};
 use crate::timing::repeated;
 
@@ -25,7 +23,7 @@ fn delayed(mut sent: Vec<Tag>, delay_ms: impl Fn(u32) -> u32) -> Recording {
 
 /// Asserts that the MP4 has a clip so many times, and each of its beeps once and in step.
 #[track_caller]
-fn is_whole(takes: &Recording, fps: u32, times: usize) {
+pub fn is_whole(takes: &Recording, fps: u32, times: usize) {
     let (mut played, written) = Played::exported(takes, fps);
     let heard = played.beeps.iter().filter(|(beep, _)| *beep > 0);
     let heard = Vec::from_iter(heard.map(|&(beep, lag_ms)| (beep, lag_ms.abs() <= 40)));
@@ -197,21 +195,6 @@ fn a_repeat_is_exported_if_its_first_copy_is_in_a_take_that_is_not() {
     Played::exported(&takes.split_off(1), 30).0.shows([42, 48, 54]);
 }
 
-#[test]
-fn pictures_that_were_skipped_while_a_stream_was_opened_are_not_shown_with_its_late_sound() {
-    let mut sent = tags(30, AAC);
-    sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 300 { 3000 } else { 0 });
-    let mut push = Push::probe(Container::Flv, Cursor::new(flv(sent))).unwrap();
-    let (mut first, mut again) = (Played::default(), Played::default());
-    std::thread::sleep(Duration::from_secs(1));
-    let mut input = push.decode(30.0).unwrap();
-    first.add(&mut input, 30);
-    push = Push::resume(input.sequel().unwrap()).unwrap();
-    again.add(&mut push.decode(30.0).unwrap(), 30);
-    let opened = first.pictures.first().unwrap_or(&0);
-    assert!(again.pictures[0] >= *opened, "{first:?} {again:?}");
-}
-
 /// A take of another camera, which has copied or changed the units of sound of these frames.
 fn forged(id: u64, (take, frames): &(Take, Vec<Vec<Unit>>)) -> (Take, Vec<Vec<Unit>>) {
     let mut frames = frames.clone();
@@ -257,8 +240,9 @@ fn two_takes_of_one_stream_put_no_sound_in_a_take_between_them() {
     let mut takes = delayed(sent, |ms| if ms > 0 { 1500 } else { 0 });
     let stranger = forged(7, &delayed(tags(30, "-an"), |_| 0)[0]);
     // A frame that is shown again has a voice of two seconds later.
-    let mut queue = VoiceQueue::new(TimeDelta::secs(1.0 / 30.0));
-    speak(&mut queue, Time(2_000_000));
+    let inbox = VoiceInbox::default();
+    let mut queue = VoiceQueue::new(inbox.clone(), TimeDelta::secs(1.0 / 30.0));
+    speak(&inbox, Time(2_000_000));
     let mut voiced = takes.clone();
     voiced[1].1[5].iter_mut().for_each(|unit| unit.header.captured = Time(0));
     queue.add_to(&mut voiced[1].1[5]);
@@ -304,9 +288,12 @@ fn sound_that_begins_seconds_later_on_a_clock_of_its_own_is_in_step() {
 }
 
 #[test]
-#[should_panic(expected = "beep 4:")]
-fn known_issue_sound_that_is_over_four_seconds_behind_from_its_first_packet_is_out_of_step() {
-    Played::exported(&delayed(repeated(&tags(10, AAC), 2), |_| 5200), 10).0.hears([4]);
+fn sound_that_is_over_four_seconds_behind_from_its_first_packet_is_named() {
+    let written = Played::exported(&delayed(repeated(&tags(10, AAC), 2), |_| 5200), 10).1;
+    let is_named = |it: &Remark| {
+        matches!(it.event, Event::Jump(Jump { is_sound: true, size_s: -5.3..-5.0, .. }))
+    };
+    assert!(written.remarks.iter().any(is_named), "{written:?}");
 }
 
 #[test]
@@ -328,27 +315,8 @@ fn late_sound_that_lasts_until_the_end_of_a_take_is_recorded_to_its_last_sample(
         let mut sent = repeated(&tone, 6);
         sent.retain(|tag| tag.kind != SOUND || tag.ms < end_ms);
         sent.sort_by_key(|tag| tag.ms + delay_ms * u32::from(tag.kind == SOUND && tag.ms > 1300));
-        let mut push = Push::probe(Container::Flv, Cursor::new(flv(sent))).unwrap();
-        push.skip_nothing();
-        let mut input = Box::new(push.decode(30.0).unwrap());
-        input.hurry(240.0);
-        let layout = Layout::grid(Projection::Erp, 2, 1);
-        let format = Format { layout, width: SIZE.width, fps: 30.0, top_rate: None };
-        let settings = Settings { keep_size: true, ..Settings::default() };
-        let mut live = LiveEncoder::new(input, format, TakeId(0), settings, || Time(0)).unwrap();
-        live.encoder().record_origins();
-        let mut frames = Vec::new();
-        loop {
-            match live.step().unwrap() {
-                Step::Frame(mut units) => {
-                    units.retain(|it| it.header.track.is_essential());
-                    frames.push(units);
-                }
-                Step::Notice(_) => {}
-                Step::End => break,
-            }
-        }
-        let takes = vec![(live.encoder().take().clone(), frames)];
+        let push = Push::probe(Container::Flv, Cursor::new(flv(sent))).unwrap();
+        let takes = vec![take(push.decode(30.0).unwrap(), 0, usize::MAX)];
         let powers = Played::exported(&takes, 30).0.powers;
         powers.iter().sum::<f32>() / powers[30] / 0.03
     };
@@ -360,18 +328,20 @@ fn late_sound_that_lasts_until_the_end_of_a_take_is_recorded_to_its_last_sample(
 }
 
 #[test]
-#[should_panic(expected = "the last frame's sound is whole")]
-fn known_issue_a_take_that_is_cut_short_lacks_the_last_hundredths_of_a_second_of_its_sound() {
+fn a_take_that_is_cut_short_has_all_the_sound_of_its_frames() {
     let tone = tags(30, &format!("{AAC} -af aeval=sin(2*PI*1500*t)/4:c=same"));
-    let mut takes = delayed(tone, |_| 0);
+    let whole = delayed(tone, |_| 0);
     // A publisher that dies here has saved the same units.
-    takes[0].1.truncate(100);
-    let powers = Played::exported(&takes, 30).0.powers;
-    assert!(powers[99] > 0.9 * powers[30], "the last frame's sound is whole");
+    each([100, 101, 102], |frames| {
+        let mut takes = whole.clone();
+        takes[0].1.truncate(frames);
+        let powers = Played::exported(&takes, 30).0.powers;
+        assert!(powers[frames - 1] > 0.9 * powers[30], "the last frame's sound is whole");
+    });
 }
 
 /// Adds a tone of 0.2 s.
-fn speak(queue: &mut VoiceQueue, arrived: Time) {
+pub fn speak(inbox: &VoiceInbox, arrived: Time) {
     let mut opus = opus_rs::OpusEncoder::new(48_000, 1, opus_rs::Application::Voip).unwrap();
     for index in 0..10 {
         let tone =
@@ -379,7 +349,7 @@ fn speak(queue: &mut VoiceQueue, arrived: Time) {
         let mut packet = [0; 80];
         let len = opus.encode(&tone, 960, &mut packet).unwrap();
         let packet = packet[..len].to_vec().into();
-        queue.push(arrived, Voice { from: ParticipantId(1), index, packet });
+        inbox.push(arrived, Voice { from: ParticipantId(1), index, packet });
     }
 }
 
@@ -387,9 +357,10 @@ fn speak(queue: &mut VoiceQueue, arrived: Time) {
 fn what_is_said_while_pictures_are_shown_again_is_heard_with_them() {
     let silence = tags(30, &format!("{AAC} -af volume=0"));
     let mut takes = delayed(silence, |ms| if ms > 1300 { 3000 } else { 0 });
-    let mut queue = VoiceQueue::new(TimeDelta::secs(1.0 / 30.0));
+    let inbox = VoiceInbox::default();
+    let mut queue = VoiceQueue::new(inbox.clone(), TimeDelta::secs(1.0 / 30.0));
     // By then the pictures of 1.3 to 4.3 s have been shown once.
-    speak(&mut queue, Time(0));
+    speak(&inbox, Time(0));
     queue.add_to(&mut takes[0].1[160]);
     let (played, written) = Played::exported(&takes, 30);
     let loud = Vec::from_iter((0..180).filter(|&at| played.powers[at] > 0.02));

@@ -1,11 +1,14 @@
 //! What an input makes of real streams: colours, timing and sound.
 
+mod backlog;
 mod camera;
 mod changed_clock;
 mod endings;
+mod gaps;
 mod late_sound;
 mod pushed;
 mod timing;
+mod ways;
 
 use std::io::{Cursor, Write};
 use std::net::TcpListener;
@@ -41,7 +44,7 @@ fn next_picture(input: &mut Input) -> Option<Picture> {
     loop {
         match input.advance().unwrap() {
             Advance::Frame => break,
-            Advance::Stalled => {}
+            Advance::Stalled | Advance::Overtaken => {}
             Advance::Ended => return None,
         }
     }
@@ -89,7 +92,6 @@ fn a_live_picture_is_given_before_the_next_has_been_sent() {
     (0..30).for_each(|_| order.send(50).unwrap());
     let mut input = Input::open(&name, &[], None, TIMEOUT).unwrap();
     while input.advance().unwrap() == Advance::Frame {}
-    // What follows a stall is skipped until a frame has to be waited for.
     std::thread::spawn(move || {
         for shade in 100..=120 {
             order.send(shade).unwrap();

@@ -191,8 +191,7 @@ fn sound_whose_timestamps_jitter_is_not_chopped() {
         let jitter = |tag: &Tag| if tag.kind == SOUND { stamp(tag.ms) } else { tag.ms + 40 };
         play(restamped(&beeps, jitter)).hears(2..12);
         let stream = Cursor::new(flv(restamped(&tone, jitter)));
-        let mut push = Push::probe(Container::Flv, stream).unwrap();
-        push.skip_nothing();
+        let push = Push::probe(Container::Flv, stream).unwrap();
         let (mut input, mut cycles) = (push.decode(30.0).unwrap(), Vec::new());
         while crate::next_picture(&mut input).is_some() {
             let pairs = input.sound().windows(2);
@@ -232,8 +231,7 @@ fn sound_is_kept_while_pictures_are_left_out() {
     let sent: Vec<_> = tags(30, AAC).into_iter().filter(is_sent).collect();
     // The input has to wait for the pictures that follow, though for less than a stall.
     let pause_at = flv(sent.iter().take_while(|tag| tag.ms < 2300).cloned()).len() as u64;
-    let mut push = Push::probe(Container::Flv, HeldUp(Cursor::new(flv(sent)), pause_at)).unwrap();
-    push.skip_nothing();
+    let push = Push::probe(Container::Flv, HeldUp(Cursor::new(flv(sent)), pause_at)).unwrap();
     let mut played = Played::default();
     played.add(&mut push.decode(30.0).unwrap(), 30);
     let heard: Vec<_> = played.beeps.iter().map(|&(beep, _)| beep).collect();
@@ -373,7 +371,6 @@ fn mpeg_ts_gives_a_picture_within_a_second_of_stream_after_its_first_keyframe() 
             let len = self.0.read(buffer)?;
             if len == 0 {
                 std::thread::sleep(TIMEOUT);
-                panic!("more than a second of the stream was needed");
             }
             Ok(len)
         }
@@ -384,9 +381,10 @@ fn mpeg_ts_gives_a_picture_within_a_second_of_stream_after_its_first_keyframe() 
         let last = usize::next_multiple_of(first, 30) + 11;
         let sent = packets(&clip).filter(|it| (first..=last).contains(&it.0));
         let stream = Open(Cursor::new(sent.flat_map(|it| it.2).copied().collect()));
-        let mut push = Push::probe(Container::MpegTs, stream).unwrap();
-        push.skip_nothing();
+        let (began, push) =
+            (std::time::Instant::now(), Push::probe(Container::MpegTs, stream).unwrap());
         let picture = crate::next_picture(&mut push.decode(15.0).unwrap()).unwrap();
+        assert!(began.elapsed() < TIMEOUT, "more than a second of the stream was needed");
         assert!(picture.bytes()[0].abs_diff(if first == 0 { 20 } else { 120 }) < 5);
     });
 }
@@ -399,11 +397,13 @@ fn a_stream_that_grows_to_8k_has_the_memory_for_it() {
         ffmpeg(&format!("-f lavfi -i {picture}:flags=neighbor -t 2 {encoding} -f mpegts -"))
     };
     let stream = [part("128x64", "20"), part("7680x3840", "30+10*N")].concat();
-    let mut push = Push::probe(Container::MpegTs, Cursor::new(stream)).unwrap();
-    push.skip_nothing();
+    let push = Push::probe(Container::MpegTs, Cursor::new(stream)).unwrap();
     let mut input = push.decode(10.0).unwrap();
-    let pictures = std::iter::from_fn(|| crate::next_picture(&mut input));
-    let mut shades: Vec<_> = pictures.map(|picture| picture.bytes()[0]).collect();
+    let shades_of = |input: &mut Input| {
+        Vec::from_iter(std::iter::from_fn(|| Some(crate::next_picture(input)?.bytes()[0])))
+    };
+    let mut shades = shades_of(&mut input);
+    shades.extend(shades_of(&mut input.rest().unwrap()));
     shades.dedup_by(|next, one| next.abs_diff(*one) < 3);
     assert!(shades.len() == 21 && shades.is_sorted(), "{shades:?}");
 }
@@ -421,8 +421,7 @@ fn only_the_first_pictures_of_a_program_are_decoded() {
 
 #[test]
 fn a_frame_that_was_due_before_the_clock_started_has_no_negative_time() {
-    let mut push = Push::probe(Container::Flv, Cursor::new(flv(tags(5, "-an")))).unwrap();
-    push.skip_nothing();
+    let push = Push::probe(Container::Flv, Cursor::new(flv(tags(5, "-an")))).unwrap();
     let input = Box::new(push.decode(5.0).unwrap());
     let format = Format { layout: Layout::DEFAULT, width: SIZE.width, fps: 5.0, top_rate: None };
     let mut live =

@@ -4,7 +4,9 @@ use std::io::Cursor;
 
 use panorelay_media::{Container, Push};
 
-use crate::camera::{AAC, PICTURE, Played, SOUND, SOUND_PID, Tag, clip, flv, packets, tags};
+use crate::camera::{
+    AAC, PICTURE, Played, SOUND, SOUND_PID, Tag, clip, flv, packets, record, tags,
+};
 use crate::pushed::{each, jumped, play, restamped};
 
 /// The six seconds of a clip, so many times in a row.
@@ -143,7 +145,7 @@ fn quickened_unevenly() -> Played {
 
 #[test]
 fn a_rate_that_rises_unevenly_loses_no_picture_until_it_is_followed() {
-    assert!(quickened_unevenly().losses.misfits == 0, "every picture is shown");
+    quickened_unevenly().shows_clip(4);
 }
 
 #[test]
@@ -179,7 +181,6 @@ fn a_rate_that_rises_by_any_amount_with_jitter_costs_no_picture_and_leaves_sound
         }
         let played = play(sent);
         played.shows(66..180);
-        assert_eq!(played.losses.misfits, 0, "{played:?}");
         // A beep that is stretched is known by its place alone. The fifth is where crowding begins.
         for (at_ms, nth) in played.starts_ms.iter().zip(0..).skip(5) {
             assert!((at_ms - 500 * nth).abs() <= if nth == 5 { 70 } else { 40 }, "{played:?}");
@@ -268,11 +269,11 @@ fn slices_that_share_their_pictures_timestamp_are_not_taken_for_pictures() {
 }
 
 #[test]
-fn a_stream_whose_timestamps_all_but_stand_still_from_the_start_is_refused() {
+fn timestamps_that_all_but_stand_still_from_the_start_cost_no_picture() {
     each([0, 33], |step_ms| {
-        let stream = Cursor::new(flv(shared(&tags(30, AAC), 0, 12, step_ms)));
-        let why = Push::probe(Container::Flv, stream).err().unwrap().to_string();
-        assert!(why.contains("they have no frame rate"), "{why}");
+        let played = play(shared(&tags(30, AAC), 0, 12, step_ms));
+        played.shows_clip(2);
+        played.hears(1..12);
     });
 }
 
@@ -298,9 +299,7 @@ fn crowded_in_disguise() -> Played {
 
 #[test]
 fn pictures_that_share_timestamps_are_all_shown_whatever_the_lengths_of_their_units() {
-    let mut shown = crowded_in_disguise();
-    shown.pictures.dedup();
-    assert!(shown.losses.misfits == 0 && shown.pictures.len() == 360, "{shown:?}");
+    crowded_in_disguise().shows_clip(2);
 }
 
 /// A clock that has always been coarse all but stops. The stream has no sound, and comes all at once.
@@ -310,27 +309,13 @@ fn crowded_without_a_rate() -> Played {
 }
 
 #[test]
-#[should_panic(expected = "every picture is shown")]
-fn known_issue_pictures_are_dropped_if_a_clock_that_was_always_coarse_all_but_stops() {
-    assert!(crowded_without_a_rate().losses.misfits == 0, "every picture is shown");
-}
-
-#[test]
-fn pictures_that_go_on_crowding_in_without_a_rate_are_dropped_and_counted() {
-    let mut shown = crowded_without_a_rate();
-    shown.pictures.dedup();
-    assert!(
-        shown.losses.misfits > 0 && shown.pictures.len() as u64 + shown.losses.misfits == 360,
-        "{shown:?}"
-    );
-    assert!(shown.losses.to_string().contains("some pictures came too fast"));
+fn a_clock_that_was_always_coarse_may_all_but_stop() {
+    crowded_without_a_rate().shows_clip(2);
 }
 
 #[test]
 fn pictures_whose_timestamps_stand_still_for_good_are_all_shown() {
-    let mut shown = play(restamped(&repeated(&tags(30, "-an"), 2), |tag| tag.ms.min(1000)));
-    shown.pictures.dedup();
-    assert!(shown.losses.misfits == 0 && shown.pictures.len() == 360, "{shown:?}");
+    play(restamped(&repeated(&tags(30, "-an"), 2), |tag| tag.ms.min(1000))).shows_clip(2);
 }
 
 #[test]
@@ -380,11 +365,15 @@ fn a_jump_of_a_tenth_of_a_second_in_either_track_and_direction_is_made_good() {
 }
 
 #[test]
-#[should_panic(expected = "beep 10:")]
-fn known_issue_a_jump_in_one_track_of_a_sorted_stream_puts_sound_out_of_step() {
+fn a_jump_in_one_track_of_a_sorted_stream_is_taken_for_a_loss_and_is_named() {
     let mut sent = jumped(&tags(30, AAC), SOUND, 150);
     sent.sort_by_key(|tag| tag.ms);
-    play(sent).hears([10]);
+    let (played, written) = Played::exported(&record(Container::Flv, flv(sent)), 30);
+    assert!(matches!(played.beeps[10], (10, 130..170)), "{played:?}");
+    let said = Vec::from_iter(written.remarks.iter().map(ToString::to_string));
+    let words =
+        "at 3.3 s the sound's timestamps jump ahead by 0.15 s, which is taken for lost packets";
+    assert!(said.len() == 1 && said[0].starts_with(words), "{said:?}");
 }
 
 #[test]

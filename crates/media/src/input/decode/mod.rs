@@ -28,7 +28,7 @@ pub use self::command::{Pushed, TIME_OFFSET_S, is_live};
 use self::convert::Converter;
 pub use self::convert::Fisheye;
 use self::description::{Description, LogReader};
-pub use self::probe::{Probe, Prober, USUAL_FPS};
+pub use self::probe::{Probe, Prober};
 use crate::ffmpeg::Ffmpeg;
 use crate::sound::Sample;
 use crate::{Error, Picture, Size};

@@ -185,7 +185,6 @@ impl Flv {
             length: track.sound_length(packet.data),
             is_key: packet.is_key,
             begins_picture: track.begins_picture(packet.data),
-            is_twin: false,
             bytes: matroska::cluster(
                 kind,
                 packet.is_key || kind == Kind::Sound,

@@ -11,7 +11,7 @@ mod pes;
 mod piece;
 mod starts;
 
-pub use self::piece::{Codec, Demuxer, Kind, Piece};
+pub use self::piece::{Codec, Demuxer, Kind, Piece, SECOND};
 
 /// What a pushed stream is wrapped in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

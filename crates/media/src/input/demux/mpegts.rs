@@ -93,7 +93,6 @@ impl MpegTs {
             length: None,
             is_key: times.is_some() && starts_keyframe(payload, &codec),
             begins_picture,
-            is_twin: false,
             codec,
             bytes: Vec::new(),
         };

@@ -40,8 +40,6 @@ pub struct Piece {
     pub begins_picture: bool,
     /// Whether that packet is known to be a keyframe.
     pub is_key: bool,
-    /// Whether it is the second picture with that time, and not more of the first.
-    pub is_twin: bool,
     pub bytes: Vec<u8>,
 }
 

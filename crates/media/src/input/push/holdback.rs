@@ -2,8 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::clock::SECOND;
-use super::piece::{Kind, Piece};
+use crate::input::demux::{Kind, Piece, SECOND};
 
 /// Sound that is no later than this is left to the timeline.
 const SHORT_LAG: i64 = SECOND * 3 / 4;
@@ -105,6 +104,11 @@ impl Holdback {
             self.passed.push_front(time);
             self.passed.truncate(MAX_PASSED);
         }
+    }
+
+    /// For how long the pictures that it holds last.
+    pub fn delay(&self) -> i64 {
+        self.pieces.front().map_or(0, |(oldest, _)| self.picture - oldest + SHORT_LAG)
     }
 
     /// The time of the newest picture that has gone on.

@@ -6,61 +6,84 @@
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
-use std::time::Instant;
 
-use super::clock::{MAX_SKEW, SECOND};
 use super::holdback::{Holdback, MAX_LAG};
-use super::piece::{Kind, Piece};
-use super::rate::{RateMeter, Spurt};
+use super::read_ahead::Tap;
 use super::tally::Tally;
+use super::timed::{MAX_SKEW, seconds, ticks};
 use super::window::Window;
+use crate::Jump;
 use crate::input::decode::{Packet, TIME_OFFSET_S};
+use crate::input::demux::{Container, Kind, Piece, SECOND};
 use crate::input::ledger::Ledger;
-use crate::input::reader::STALL;
-use crate::sound::SAMPLE_RATE;
+use crate::input::timeline::Handover;
 
 /// How far back a sequel starts to join the sound that has been heard. Earlier sound had stopped.
 const MAX_REWIND: i64 = 2 * SECOND;
 /// How much late sound may come before the decoder is left, if no picture begins.
 const MAX_UNFED: i64 = SECOND;
-/// A decoder is left if a slow clock has made its rate too high by more than this.
-const MAX_FEIGNED: f64 = 1.1;
 
-/// The rest of a stream that has gained sound, changed a codec, changed its rate or left its sound behind.
+/// The rest of a stream, for another decoder: it has gained sound, changed a codec or its rate, left its sound
+/// behind, or left its viewers behind.
 pub struct Sequel {
-    pub(super) window: Window,
-    pub(super) fps: f64,
-    /// The time up to which the last decoder had everything.
-    pub(super) from: i64,
+    pub(in crate::input) window: Window,
+    /// The time up to which the last decoder has everything.
+    pub(in crate::input) from: i64,
     /// How much later than that its last picture was.
     repeated: i64,
     pub(in crate::input) ledger: Ledger,
+    pub(in crate::input) handover: Option<Handover>,
 }
 
 impl Sequel {
+    pub(in crate::input) fn new(window: Window, from: i64, ledger: Ledger) -> Self {
+        Self { window, from, repeated: 0, ledger, handover: None }
+    }
+
     /// How many seconds of pictures it begins with that have been shown already.
     pub fn repeated_s(&self) -> f64 {
-        self.repeated as f64 / SECOND as f64
+        seconds(self.repeated)
     }
 }
 
 /// What a pump's thread shares with its input.
-#[derive(Default)]
 pub struct Pump {
+    container: Container,
+    pub tap: Tap,
     /// Whether the decoder is being written to, or has been given all.
     is_offering: AtomicBool,
     has_offered: AtomicBool,
-    was_silent: AtomicBool,
-    tally: Mutex<Tally>,
-    sequel: Mutex<Option<Sequel>>,
-    ledger: Mutex<Ledger>,
+    notes: Mutex<Notes>,
+}
+
+/// What the threads of one decoder leave for each other.
+#[derive(Default)]
+struct Notes {
+    tally: Tally,
+    /// For how long pictures are held back for their sound.
+    lag: i64,
+    jumps: Vec<(i64, Jump)>,
+    handover: Option<Handover>,
+    sequel: Option<Sequel>,
+    ledger: Ledger,
+}
+
+/// The timestamp with which a piece of this time leaves the decoder.
+pub fn decoded_s(time: i64) -> f64 {
+    seconds(time) + TIME_OFFSET_S
 }
 
 impl Pump {
     /// One for a decoder that leaves out pictures within `spacing_s` of another, if that is given.
-    pub(super) fn new(spacing_s: Option<f64>) -> Self {
-        let tally = Tally::new(spacing_s.map(|it| (it * SECOND as f64) as i64));
-        Self { tally: Mutex::new(tally), ..Self::default() }
+    pub fn new(window: &Window, spacing_s: Option<f64>, handover: Option<Handover>) -> Self {
+        let tally = Tally::new(spacing_s.map(ticks));
+        Self {
+            container: window.container,
+            tap: window.queue.tap().clone(),
+            is_offering: AtomicBool::default(),
+            has_offered: AtomicBool::default(),
+            notes: Mutex::new(Notes { tally, handover, ..Notes::default() }),
+        }
     }
 
     /// Whether the decoder has had anything to do since this was last asked.
@@ -68,73 +91,85 @@ impl Pump {
         self.has_offered.swap(false, Ordering::Relaxed) | self.is_offering.load(Ordering::Relaxed)
     }
 
-    /// Whether the decoder has been given all that has arrived, and more may come.
-    pub fn is_idle(&self) -> bool {
-        !self.is_offering.load(Ordering::Relaxed)
+    /// Up to when the stream could be decoded by now.
+    pub fn arrived_s(&self) -> Option<f64> {
+        Some(decoded_s(self.tap.newest()? - self.notes().lag))
     }
 
-    /// Whether the camera has stalled since this was last asked. If not, any wait was for the decoder.
-    pub fn was_silent(&self) -> bool {
-        self.was_silent.swap(false, Ordering::Relaxed)
+    /// When the stream last changed so that it needs another take.
+    pub fn changed_s(&self) -> f64 {
+        decoded_s(self.tap.changed())
     }
 
-    /// Whether the decoder has been left before the stream's end.
+    /// The stream from its newest picture on, for a second decoder.
+    pub fn fork(&self, ledger: Ledger) -> Option<Sequel> {
+        let queue = self.tap.fork()?;
+        Some(Sequel::new(Window::new(self.container, queue), self.tap.newest()?, ledger))
+    }
+
+    /// Has this decoder's share end where that one's begins.
+    pub fn hand_over(&self, handover: Handover) {
+        self.notes().handover = Some(handover);
+        self.tap.end_at(ticks(handover.sound_s - TIME_OFFSET_S));
+    }
+
+    pub fn handover(&self) -> Option<Handover> {
+        self.notes().handover
+    }
+
+    /// Whether the decoder has been left before the end of its share.
     pub fn has_sequel(&self) -> bool {
-        self.sequel.lock().is_ok_and(|sequel| sequel.is_some())
+        let Notes { sequel, handover, .. } = &*self.notes();
+        let is_ours = |it: &Sequel| {
+            handover.is_none_or(|end| decoded_s(it.from) + 1.0 / it.window.fps < end.picture_s)
+        };
+        sequel.as_ref().is_some_and(is_ours)
     }
 
-    /// What is left of the stream, once the decoder has ended.
+    /// What is left of that share, once the decoder has ended.
     pub fn take_sequel(&self) -> Option<Sequel> {
-        let ledger = std::mem::take(&mut *self.ledger.lock().ok()?).resumed();
-        Some(Sequel { ledger, ..self.sequel.lock().ok()?.take()? })
+        let mut notes = self.has_sequel().then(|| self.notes())?;
+        Some(Sequel { ledger: std::mem::take(&mut notes.ledger).resumed(), ..notes.sequel.take()? })
     }
 
     /// Keeps for a sequel what has been put in frames, once the decoder has ended.
     pub fn leave(&self, ledger: Ledger) {
-        *self.ledger.lock().expect("nothing panics with it") = ledger;
+        self.notes().ledger = ledger;
+    }
+
+    /// The jumps among what the decoder has been given since this was last asked, each after its time.
+    pub fn take_jumps(&self) -> Vec<(f64, Jump)> {
+        self.notes().jumps.drain(..).map(|(time, jump)| (decoded_s(time), jump)).collect()
     }
 
     /// Notes what has come out of the decoder, or its end. Returns how many pictures that shows it to have lost.
     pub fn see(&self, packet: Option<&Packet>) -> u64 {
-        let time = |time_s: &f64| ((time_s - TIME_OFFSET_S) * SECOND as f64).round() as i64;
-        let mut tally = self.tally();
+        let tally = &mut self.notes().tally;
         match packet {
-            Some(Packet::Picture(time_s, _)) => tally.see_picture(time(time_s)),
-            Some(Packet::Sound(time_s, samples)) => {
-                let length = samples.len() as i64 * SECOND / i64::from(SAMPLE_RATE);
-                tally.see_sound(time(time_s), length);
-            }
+            Some(Packet::Picture(time_s, _)) => tally.see_picture(ticks(time_s - TIME_OFFSET_S)),
+            Some(Packet::Sound(time_s, _)) => tally.see_sound(ticks(time_s - TIME_OFFSET_S)),
             None => tally.see_end(),
         }
         tally.take_missing()
     }
 
-    fn tally(&self) -> MutexGuard<'_, Tally> {
-        self.tally.lock().expect("nothing panics with it")
-    }
-
-    /// How many pictures have been thinned out for a rate that is in doubt, since this was last asked.
-    pub fn take_thinned(&self) -> u64 {
-        self.tally().take_thinned()
+    fn notes(&self) -> MutexGuard<'_, Notes> {
+        self.notes.lock().expect("nothing panics with it")
     }
 
     fn expect(&self, piece: &Piece) {
-        if let Some(time) = piece.time_of(Kind::Picture) {
-            self.tally().expect(time + piece.shown_after);
+        if let Some(time) = piece.time.filter(|_| piece.begins_picture) {
+            self.notes().tally.expect(time + piece.shown_after);
         }
     }
 
-    /// Gives the decoder `start`, which is what the window keeps, and then each new piece. Pictures may
-    /// come at up to `fps`.
-    pub(super) fn run(&self, start: Vec<u8>, window: Window, fps: f64, mut decoder: impl Write) {
-        let mut written_at = Instant::now();
+    /// Gives the decoder `start`, which is what the window keeps, and then each new piece.
+    pub fn run(&self, start: Vec<u8>, mut window: Window, mut decoder: impl Write) {
         let mut write = |bytes: &[u8]| {
-            self.was_silent.fetch_or(written_at.elapsed() > STALL, Ordering::Relaxed);
             self.is_offering.store(true, Ordering::Relaxed);
             let written = decoder.write_all(bytes).ok();
             self.is_offering.store(false, Ordering::Relaxed);
-            self.has_offered.fetch_or(!bytes.is_empty(), Ordering::Relaxed);
-            written_at = Instant::now();
+            self.has_offered.store(true, Ordering::Relaxed);
             written
         };
         let mut held = Holdback::new(window.lag);
@@ -142,77 +177,70 @@ impl Pump {
             self.expect(piece);
             held.skip(piece);
         }
-        let doubt = |window: &Window| self.tally().doubted = window.slowness().doubted;
-        doubt(&window);
+        let note = |window: &mut Window, held: &Holdback| {
+            let mut notes = self.notes();
+            notes.jumps.append(&mut window.jumps);
+            notes.lag = held.delay();
+        };
+        note(&mut window, &held);
         let started = write(&start);
         drop(start);
-        let mut feed = |piece: Option<&Piece>| {
-            piece.inspect(|piece| self.expect(piece));
-            write(piece.map_or(&[], |piece| &piece.bytes))
+        let mut feed = |piece: &Piece| {
+            self.expect(piece);
+            write(&piece.bytes)
         };
-        let sequel = started.and_then(|()| pass_on(window, fps, &mut held, doubt, &mut feed));
+        let sequel = started.and_then(|()| pass_on(window, &mut held, note, &mut feed));
         if sequel.is_none() {
-            held.rest().try_for_each(|piece| feed(Some(&piece)));
+            held.rest().try_for_each(|piece| feed(&piece));
         }
-        *self.sequel.lock().expect("nothing panics with it") = sequel;
+        self.notes().sequel = sequel;
         self.is_offering.store(true, Ordering::Relaxed);
     }
 }
 
 fn pass_on(
     mut window: Window,
-    fps: f64,
     held: &mut Holdback,
-    doubt: impl Fn(&Window),
-    mut feed: impl FnMut(Option<&Piece>) -> Option<()>,
+    note: impl Fn(&mut Window, &Holdback),
+    mut feed: impl FnMut(&Piece) -> Option<()>,
 ) -> Option<Sequel> {
     let codecs = |window: &Window| [Kind::Picture, Kind::Sound].map(|kind| window.codec_id(kind));
-    let (decoded, mut meter) = (codecs(&window), RateMeter::default());
+    let decoded = codecs(&window);
     let mut heard = decoded[1].and(window.times(Kind::Sound).next_back());
     let (mut first_key, mut tidied) = (window.first_key(), 0);
     window.owed = None;
     // The time of the first sound that has come after its picture had left.
-    let (mut missed, mut spurt, mut new_fps) = (None, Spurt::default(), None);
+    let (mut missed, fps) = (None, window.fps);
     loop {
-        doubt(&window);
+        note(&mut window, held);
         let has_changed =
             codecs(&window).iter().zip(decoded).any(|(now, old)| now.is_some() && *now != old);
         let Some(piece) = window.next() else {
             missed?;
-            std::iter::from_fn(|| held.release_reordered()).try_for_each(|it| feed(Some(&it)))?;
-            return Some(sequel(window, fps, held, heard));
+            std::iter::from_fn(|| held.release_reordered()).try_for_each(|it| feed(&it))?;
+            return Some(sequel(window, held, heard));
         };
         let (picture_time, sound_time) = (piece.time_of(Kind::Picture), piece.time_of(Kind::Sound));
         let is_decoded = decoded[piece.kind as usize] == Some(piece.codec.id);
         let can_rewind = |time: &i64| is_decoded && first_key.is_some_and(|key| key <= *time);
         missed = missed.or(sound_time.filter(|time| can_rewind(time) && held.has_missed(*time)));
-        let (is_reordered, is_twin) = (is_decoded && held.is_reordered(piece), piece.is_twin);
-        new_fps = new_fps.or_else(|| {
-            let time = picture_time?;
-            if let Some((since, counted)) = window.slowness().counted
-                && (time >= since && fps > MAX_FEIGNED * counted && first_key.is_some())
-            {
-                return Some(counted);
-            }
-            // A decoder that is left before its first keyframe would be taken to have failed.
-            let is_tight = spurt.note(time, fps) && first_key.is_some();
-            let ahead = is_tight.then(|| Spurt::rate(time, fps, window.ahead()));
-            meter.note(time, is_twin, fps).or(ahead.flatten())
-        });
+        let is_reordered = is_decoded && held.is_reordered(piece);
+        // A decoder that is left before its first keyframe would be taken to have failed.
+        let is_faster = window.fps > fps && first_key.is_some();
         // The decoder is left between two pictures, so that its last is whole and has all before it.
         let is_between = picture_time.is_some() && !is_reordered;
-        if (is_between && (new_fps.is_some() || has_changed || missed.is_some()))
+        if (is_between && (is_faster || has_changed || missed.is_some()))
             || sound_time.zip(missed).is_some_and(|(time, first)| time - first > MAX_UNFED)
         {
-            std::iter::from_fn(|| held.release_reordered()).try_for_each(|it| feed(Some(&it)))?;
-            doubt(&window);
-            return Some(sequel(window, new_fps.unwrap_or(fps), held, heard));
+            std::iter::from_fn(|| held.release_reordered()).try_for_each(|it| feed(&it))?;
+            return Some(sequel(window, held, heard));
         }
         let piece = window.kept().next_back()?;
         if is_decoded && (piece.kind == Kind::Picture || missed.is_none()) {
-            // Even an empty write shows that the camera has not stalled.
-            feed(Some(piece).filter(|piece| !held.keeps(piece)))?;
-            std::iter::from_fn(|| held.release()).try_for_each(|piece| feed(Some(&piece)))?;
+            if !held.keeps(piece) {
+                feed(piece)?;
+            }
+            std::iter::from_fn(|| held.release()).try_for_each(|piece| feed(&piece))?;
             heard = sound_time.or(heard);
         }
         if let Some(time) =
@@ -226,7 +254,7 @@ fn pass_on(
 }
 
 /// The stream from the first picture or sound that a decoder has not had. Its last sound was `heard`.
-fn sequel(mut window: Window, fps: f64, held: &Holdback, heard: Option<i64>) -> Sequel {
+fn sequel(mut window: Window, held: &Holdback, heard: Option<i64>) -> Sequel {
     let newest = window.times(Kind::Picture).next_back().unwrap_or(0);
     let picture = held.newest_passed().map_or(newest, |shown| shown + 1);
     let unheard = window.times(Kind::Sound).find(|&it| Some(it) > heard);
@@ -239,5 +267,5 @@ fn sequel(mut window: Window, fps: f64, held: &Holdback, heard: Option<i64>) -> 
     window.owed = unheard.filter(|_| resumed.is_none());
     window.forget_before(from - SECOND / 2);
     window.unread_pictures_after(from + SECOND / 2);
-    Sequel { window, fps, from, repeated: picture - from, ledger: Ledger::default() }
+    Sequel { repeated: picture - from, ..Sequel::new(window, from, Ledger::default()) }
 }

@@ -3,9 +3,8 @@
 //! ffmpeg goes on when it cannot decode a picture, or has no memory for it, and still ends well.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
 
-use super::clock::SECOND;
+use crate::input::demux::SECOND;
 
 /// How much a timestamp may have been rounded on its way.
 const ROUNDING: i64 = SECOND / 500;
@@ -18,10 +17,6 @@ const MAX_LAG: i64 = 5 * SECOND;
 /// More than the pipe to a decoder holds.
 const MAX_AWAITED: usize = 1 << 16;
 const MAX_REMEMBERED: usize = 256;
-/// More pictures than are thinned out before a clock is found slow.
-const MAX_THINNED: usize = 4096;
-/// So much sound is compared with its timestamps, which are slow if they lose 15% of it.
-const SOUND_PERIOD: i64 = 4 * SECOND;
 
 /// The pictures that a decoder owes, each known by the time at which it is to be shown.
 #[derive(Default)]
@@ -32,13 +27,6 @@ pub struct Tally {
     /// If the decoder thins pictures, it leaves out those that are this near to another.
     spacing: Option<i64>,
     missing: u64,
-    /// The latest that were thinned out, oldest first, and the times at which the rate for that is in doubt.
-    thinned: VecDeque<i64>,
-    pub doubted: Range<i64>,
-    /// Those at which sound has lasted longer than its timestamps said: the clock of both tracks is slow.
-    hurried: Range<i64>,
-    /// The times of the latest sound, and how long it has lasted.
-    heard: Option<(Range<i64>, i64)>,
 }
 
 impl Tally {
@@ -78,11 +66,8 @@ impl Tally {
         }
     }
 
-    /// Notes sound of some `length` that has come out.
-    pub fn see_sound(&mut self, time: i64, length: i64) {
-        self.review_sound(SOUND_PERIOD);
-        let (times, lasted) = self.heard.get_or_insert((time..time, 0));
-        (times.end, *lasted) = (time + length, *lasted + length);
+    /// Notes sound that has come out.
+    pub fn see_sound(&mut self, time: i64) {
         while self.awaited.iter().nth(MAX_IN_DECODER).is_some_and(|&it| it < time - MAX_LAG) {
             self.give_up_oldest();
         }
@@ -90,7 +75,6 @@ impl Tally {
 
     /// Notes that the decoder has ended. The last picture may have been cut short with its stream.
     pub fn see_end(&mut self) {
-        self.review_sound(SOUND_PERIOD / 2);
         while self.awaited.len() > 1 {
             self.give_up_oldest();
         }
@@ -101,33 +85,10 @@ impl Tally {
         std::mem::take(&mut self.missing)
     }
 
-    /// How many have been found thinned out for a rate that is in doubt, since this was last asked.
-    pub fn take_thinned(&mut self) -> u64 {
-        let take = |times: &Range<i64>| {
-            let place = |at| self.thinned.partition_point(|&it| it < at);
-            let (from, to) = (place(times.start), place(times.end));
-            self.thinned.drain(from.min(to)..to).count() as u64
-        };
-        [&self.doubted, &self.hurried].map(take).iter().sum()
-    }
-
-    /// Compares the latest sound with its timestamps, if there is at `least` so much of it.
-    fn review_sound(&mut self, least: i64) {
-        let Some((times, lasted)) = self.heard.take_if(|it| it.1 >= least) else { return };
-        match (20 * (times.end - times.start) < 17 * lasted, self.hurried.end == i64::MAX) {
-            // It may have begun in the period before.
-            (true, false) => self.hurried = times.start - SOUND_PERIOD..i64::MAX,
-            (false, true) => self.hurried.end = times.end,
-            _ => {}
-        }
-    }
-
     fn give_up_oldest(&mut self) {
         let Some(time) = self.awaited.pop_first() else { return };
         let is_near = |spacing| self.decoded.iter().any(|it| (it - time).abs() <= spacing);
         let is_thinned = self.spacing.is_some_and(|spacing| is_near(spacing + ROUNDING));
-        self.thinned.extend(is_thinned.then_some(time));
-        self.thinned.drain(..self.thinned.len().saturating_sub(MAX_THINNED));
         self.missing += u64::from(!is_thinned && !self.decoded.is_empty());
     }
 }

@@ -1,17 +1,13 @@
 //! A pushed stream with its recent past, from which a decoder can be started at any moment.
 
 use std::collections::VecDeque;
-use std::io::{ErrorKind, Read};
 use std::sync::Arc;
-use std::time::Duration;
 
-use super::clock::{Clock, MAX_SKEW, SECOND};
-use super::piece::Slowness;
-use crate::input::demux::{Container, Demuxer, Kind, Piece};
+use super::read_ahead::Queue;
+use super::timed::{MAX_BYTES, MAX_SKEW, Timed};
+use crate::Jump;
+use crate::input::demux::{Container, Kind, Piece, SECOND};
 
-/// The most that is kept: seconds of the fastest camera.
-const MAX_BYTES: usize = 64 << 20;
-const READ_BYTES: usize = 64 << 10;
 /// With this many packets of sound, the first is whole.
 const FIRST_SOUNDS: usize = 2;
 /// How many packets of sound go before all pictures. ffmpeg holds every decoded picture until it has
@@ -27,13 +23,11 @@ pub struct Window {
     pub lag: i64,
     /// From when sound is kept however far behind it is, since no decoder has had it.
     pub owed: Option<i64>,
-    /// When the bytes that were last read had arrived, if that is known.
-    pub arrived: Box<dyn Fn() -> Option<Duration> + Send>,
-    stream: Box<dyn Read + Send>,
-    /// What has been read of a tag or packet that is not yet whole.
-    partial: Vec<u8>,
-    demuxer: Box<dyn Demuxer>,
-    clock: Clock,
+    /// The frame rate, as of the newest piece.
+    pub fps: f64,
+    /// The jumps among the pieces, each after its time, until they are taken.
+    pub jumps: Vec<(i64, Jump)>,
+    pub queue: Queue,
     unread: VecDeque<Piece>,
     kept: VecDeque<Piece>,
     kept_bytes: usize,
@@ -48,18 +42,16 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn new(container: Container, stream: Box<dyn Read + Send>) -> Self {
-        let (partial, unread, kept, kept_bytes, depths, arrivals, swept, codecs) =
-            Default::default();
+    pub fn new(container: Container, queue: Queue) -> Self {
+        let (lag, owed, fps, jumps, unread) = Default::default();
+        let (kept, kept_bytes, depths, arrivals, swept, codecs) = Default::default();
         Self {
             container,
-            lag: 0,
-            owed: None,
-            arrived: Box::new(|| None),
-            stream,
-            partial,
-            demuxer: container.demuxer(),
-            clock: Clock::default(),
+            lag,
+            owed,
+            fps,
+            jumps,
+            queue,
             unread,
             kept,
             kept_bytes,
@@ -72,10 +64,7 @@ impl Window {
 
     /// Waits for the next piece, and keeps it. None at the end of the stream.
     pub fn next(&mut self) -> Option<&Piece> {
-        while self.unread.is_empty() {
-            self.read()?;
-        }
-        let piece = self.unread.pop_front()?;
+        let piece = self.unread.pop_front().or_else(|| self.read())?;
         if piece.time.is_some() {
             match &mut self.codecs[piece.kind as usize] {
                 Some((id, count)) if *id == piece.codec.id => *count += 1,
@@ -99,44 +88,11 @@ impl Window {
         self.kept.back()
     }
 
-    /// The kinds and times of the packets that `next` will give, waiting for each as it is asked for.
-    pub fn ahead(&mut self) -> impl Iterator<Item = (Kind, i64)> {
-        let (mut place, mut bytes) = (0, 0);
-        std::iter::from_fn(move || {
-            while bytes < MAX_BYTES {
-                while self.unread.len() <= place {
-                    self.read()?;
-                }
-                let piece = &self.unread[place];
-                (place, bytes) = (place + 1, bytes + piece.weight());
-                if let Some(time) = piece.time {
-                    return Some((piece.kind, time));
-                }
-            }
-            None
-        })
-    }
-
-    fn read(&mut self) -> Option<()> {
-        let mut buffer = [0; READ_BYTES];
-        let mut pieces = Vec::new();
-        match self.stream.read(&mut buffer) {
-            Ok(len @ 1..) => self.partial.extend_from_slice(&buffer[..len]),
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            Ok(0) | Err(_) => pieces.push(self.demuxer.finish()?),
-        }
-        let mut rest = &self.partial[..];
-        self.clock.arrived = (self.arrived)().map(|it| (it.as_secs_f64() * SECOND as f64) as i64);
-        self.demuxer.split(&mut rest, &mut pieces);
-        self.partial.drain(..self.partial.len() - rest.len());
-        for piece in &mut pieces {
-            let Some(stamp) = piece.time else { continue };
-            piece.time = Some(self.clock.place(piece.kind, stamp, piece.begins_picture));
-            piece.is_twin = piece.begins_picture && self.clock.spread.has_twin();
-            self.container.restamp(piece);
-        }
-        self.unread.extend(pieces);
-        Some(())
+    fn read(&mut self) -> Option<Piece> {
+        let Timed { piece, fps, jump } = self.queue.next()?;
+        self.fps = fps;
+        self.jumps.extend(piece.time.zip(jump));
+        Some(piece)
     }
 
     /// Looks only at the newest pieces, since a camera can change a codec with every packet.
@@ -227,17 +183,7 @@ impl Window {
 
     /// Whether the camera has said that it sends sound, and too little has come.
     pub fn awaits_sound(&self) -> bool {
-        self.demuxer.announces_sound() && self.codec_id(Kind::Sound).is_none()
-    }
-
-    /// Whether the pictures' timestamps give them no frame rate.
-    pub fn lacks_rate(&self) -> bool {
-        self.clock.spread.lacks_rate()
-    }
-
-    /// What is known of a clock that is slow.
-    pub fn slowness(&self) -> Slowness {
-        self.clock.slowness.clone()
+        self.queue.tap().announces_sound() && self.codec_id(Kind::Sound).is_none()
     }
 
     /// What is kept, as a stream of its own, and whether that has sound. None without a picture.
@@ -270,10 +216,15 @@ impl Window {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{self, Cursor};
+    use std::io::{self, Cursor, Read};
     use std::process::Command;
 
+    use super::super::timed::TimedPieces;
     use super::*;
+
+    fn window(container: Container, stream: Box<dyn Read + Send>) -> Window {
+        Window::new(container, Queue::start(TimedPieces::new(container, stream, Box::new(|| None))))
+    }
 
     #[test]
     fn however_much_a_camera_sends_only_so_much_is_kept() {
@@ -286,7 +237,7 @@ mod tests {
         for _ in 0..100 {
             stream = Box::new(stream.chain(tag(&[0x17, 1])).chain(tag(&[0x57, 0])));
         }
-        let (mut window, mut pieces) = (Window::new(Container::Flv, stream), 0);
+        let (mut window, mut pieces) = (window(Container::Flv, stream), 0);
         while window.next().is_some() {
             pieces += 1;
         }
@@ -302,7 +253,7 @@ mod tests {
             let head = [kind, 0, 0, 6];
             bytes.extend([&head, &ms.to_be_bytes()[1..], &[0; 4], &body, &[0; 4]].concat());
         }
-        Window::new(Container::Flv, Box::new(Cursor::new(bytes)))
+        window(Container::Flv, Box::new(Cursor::new(bytes)))
     }
 
     #[test]
@@ -340,7 +291,7 @@ mod tests {
                 for _ in 0..round % 100 {
                     bytes[random.usize(..clip.len())] = random.u8(..);
                 }
-                let mut window = Window::new(container, Box::new(Cursor::new(bytes)));
+                let mut window = window(container, Box::new(Cursor::new(bytes)));
                 while window.next().is_some() {}
                 assert!(window.replay().is_some() || round > 0);
             }

@@ -1,0 +1,257 @@
+//! A call's pictures, from one connection of its camera after another.
+//!
+//! While the camera is away there are no frames. When it returns with the same kind of stream, frame
+//! numbers go on where they stopped, so viewers and the recording stay in the same take.
+//!
+//! A take that falls far behind its camera is overtaken: the next begins at the camera's present, and
+//! this one finishes its backlog for the recording alone.
+
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use panorelay_media::sound::Sample;
+use panorelay_media::{Advance, Error, Format, Input, Origin, Picture, Source};
+use panorelay_node::clock;
+use panorelay_proto::call::CallName;
+use panorelay_proto::sphere::Tile;
+
+use crate::params::params;
+use crate::registry::{Refusal, Registry, Stop};
+
+mod status;
+mod stream;
+
+use self::status::FeedStatus;
+pub use self::stream::Stream;
+
+/// How long `advance` waits for a connection before it lets the publisher do its other work.
+const CONNECTION_WAIT: Duration = Duration::from_secs(1);
+/// How many backlogs of one call may be recorded at once. Each has a decoder and an encoder.
+const MAX_BACKLOGS: usize = 4;
+
+/// A source that outlives its connections. It ends when the camera has been away too long, or comes
+/// back with another kind of stream, which is then sent to `successor`. So is one that overtakes it.
+pub struct Feed {
+    registry: Arc<Registry>,
+    call: CallName,
+    stream: Stream,
+    is_connected: bool,
+    is_overtaken: bool,
+    status: FeedStatus,
+    last_picture: Instant,
+    format: Option<Format>,
+    successor: mpsc::Sender<Stream>,
+}
+
+impl Feed {
+    pub fn new(
+        registry: Arc<Registry>,
+        call: CallName,
+        stream: Stream,
+        successor: mpsc::Sender<Stream>,
+    ) -> Self {
+        Self {
+            registry,
+            call,
+            stream,
+            is_connected: true,
+            is_overtaken: false,
+            status: FeedStatus::default(),
+            last_picture: Instant::now(),
+            format: None,
+            successor,
+        }
+    }
+
+    /// Has the next take go on with a stream.
+    fn pass_on(&self, stream: Stream) {
+        // If the call has failed, nothing goes on.
+        let _ = self.successor.send(Stream { backlogs: self.stream.backlogs.clone(), ..stream });
+    }
+
+    /// Goes on with another stream, if one has opened. False if that needs a new take.
+    fn switch(&mut self, stream: Option<Stream>) -> bool {
+        match stream {
+            Some(stream) if stream.can_follow(&self.stream) => {
+                let (grant, backlogs) = (self.stream.grant, self.stream.backlogs.clone());
+                (self.stream, self.is_connected) = (Stream { grant, backlogs, ..stream }, true);
+                self.format.inspect(|format| self.stream.input.prepare(format));
+            }
+            Some(stream) => {
+                self.pass_on(stream);
+                return false;
+            }
+            None => {}
+        }
+        self.registry.restore(&self.call, self.stream.grant);
+        true
+    }
+
+    /// Opens the next connection, if there is one or one comes within `wait`.
+    fn open_next(&self, wait: Duration) -> Option<Option<Stream>> {
+        let connection = self.registry.next_connection(&self.call, wait)?;
+        Some(Stream::open(&self.registry, &self.call, connection, Some(self.stream.grant.fps)))
+    }
+
+    /// The stream that viewers should jump to, if this one is far behind: a newer connection's, or its own present.
+    fn overtaker(&mut self) -> Option<Stream> {
+        if !self.stream.input.is_far_behind()
+            || Arc::strong_count(&self.stream.backlogs) > MAX_BACKLOGS
+        {
+            return None;
+        }
+        let newer = self.open_next(Duration::ZERO);
+        if newer.as_ref().is_some_and(Option::is_none) {
+            self.registry.restore(&self.call, self.stream.grant);
+        }
+        newer.unwrap_or_else(|| self.stream.overtaker(&self.registry, &self.call))
+    }
+
+    /// Lets go of the connection, with whatever of it has not been played.
+    fn give_up(&mut self, cause: &'static str, why: &str) {
+        self.registry.give_up(&self.call, &self.stream.closer, cause, why);
+        self.is_connected = false;
+    }
+
+    /// Lets go of a connection that has lost its key, and hurries one that is to make way.
+    fn review_connection(&mut self) {
+        if !self.stream.admission.holds(&*self.registry.config.keys) {
+            return self.give_up("key", "the stream key has been withdrawn");
+        }
+        let is_leaving = self.registry.stop_of(&self.call) == Some(Stop::HandOver);
+        if is_leaving {
+            self.stream.closer.close(&Refusal::Draining.to_string());
+        }
+        if is_leaving || self.registry.has_connection(&self.call) {
+            self.stream.input.hurry(Input::BACKLOG_FPS);
+        }
+    }
+
+    /// Waits for the input, and tells of what it has lost meanwhile.
+    fn advance_input(&mut self) -> Result<Advance, Error> {
+        let advance = self.stream.input.advance();
+        let new = self.stream.input.take_losses();
+        let problem = self.status.see_losses(&self.registry, &self.call, &self.stream.input, new);
+        if let Some(problem) = problem.filter(|_| new.undecoded > 0 || !self.stream.is_recorded()) {
+            self.registry.note_loss(&self.call, &new.to_string());
+            if self.stream.input.lacks_memory() {
+                // It would go on losing them. The next connection's decoder is sized for its first pictures.
+                self.give_up("stream", &problem);
+            }
+        }
+        advance
+    }
+
+    fn advance_backlog(&mut self) -> Result<Advance, Error> {
+        loop {
+            self.stream.input.hurry(Input::BACKLOG_FPS);
+            let advance = self.advance_input()?;
+            if advance != Advance::Ended || !self.stream.continue_backlog(&self.registry)? {
+                return Ok(advance);
+            }
+            self.format.inspect(|format| self.stream.input.prepare(format));
+        }
+    }
+
+    /// Waits for the connection's next frame. None if it has stalled, or is over.
+    fn advance_connection(&mut self) -> Option<Advance> {
+        if let Some(live) = self.overtaker() {
+            self.pass_on(live);
+            self.is_overtaken = true;
+            return Some(Advance::Overtaken);
+        }
+        match self.advance_input() {
+            Ok(Advance::Frame) => {
+                self.last_picture = Instant::now();
+                self.status.see_frame(&self.registry, &self.call, &self.stream.input);
+                return Some(Advance::Frame);
+            }
+            Ok(Advance::Stalled | Advance::Overtaken) => {}
+            Ok(Advance::Ended) => {
+                self.is_connected = false;
+                if let sequel @ Some(_) = self.stream.sequel(&self.registry, &self.call) {
+                    return Some(if self.switch(sequel) {
+                        Advance::Stalled
+                    } else {
+                        Advance::Ended
+                    });
+                }
+                self.stream.closer.close("the stream has ended");
+            }
+            Err(error) => {
+                let input = &self.stream.input;
+                let why = if input.lacks_memory() { input.complaints() } else { error.to_string() };
+                self.registry.note_loss(&self.call, &why);
+                self.give_up("stream", &why);
+            }
+        }
+        None
+    }
+}
+
+impl Source for Feed {
+    fn fps(&self) -> f64 {
+        self.stream.input.fps()
+    }
+
+    fn has_sound(&self) -> bool {
+        self.stream.input.has_sound()
+    }
+
+    fn due(&self) -> Option<Instant> {
+        self.stream.input.due()
+    }
+
+    fn prepare(&mut self, format: &Format) {
+        self.registry.set_width(&self.call, format.width);
+        self.stream.input.prepare(self.format.insert(*format));
+    }
+
+    fn advance(&mut self) -> Result<Advance, Error> {
+        if self.is_overtaken {
+            return self.advance_backlog().or_else(|error| {
+                let why = format!("the rest of a backlog cannot be recorded: {error}");
+                self.registry.note_dropped(
+                    &self.call,
+                    (self.stream.input.behind_s() * self.fps()) as u64,
+                    &why,
+                );
+                Ok(Advance::Ended)
+            });
+        }
+        if !self.is_connected {
+            let goes_on = match self.open_next(CONNECTION_WAIT) {
+                Some(stream) => self.switch(stream),
+                None => self.registry.stop_of(&self.call).is_none(),
+            };
+            if !goes_on {
+                return Ok(Advance::Ended);
+            }
+        }
+        if self.is_connected {
+            self.review_connection();
+        }
+        if let Some(advance) = self.is_connected.then(|| self.advance_connection()).flatten() {
+            return Ok(advance);
+        }
+        self.status.set_live(&self.registry, &self.call, false);
+        let is_gone = self.last_picture.elapsed() > clock::duration(params().reconnect_timeout);
+        Ok(if is_gone { Advance::Ended } else { Advance::Stalled })
+    }
+
+    fn paint(&self, tile: Tile, picture: &mut Picture) {
+        self.stream.input.paint(tile, picture);
+    }
+
+    fn sound(&self) -> &[Sample] {
+        self.stream.input.sound()
+    }
+
+    fn sound_ahead(&self) -> &[Sample] {
+        self.stream.input.sound_ahead()
+    }
+
+    fn origin(&self) -> Option<&Origin> {
+        self.stream.input.origin()
+    }
+}

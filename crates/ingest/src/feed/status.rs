@@ -1,0 +1,91 @@
+//! What a call's status says of its input: its pictures, its losses, its jumps and how far behind it is.
+
+use std::time::Instant;
+
+use panorelay_media::{Fisheye, Input, JumpLog, Losses, Size, Source};
+use panorelay_proto::call::CallName;
+
+use crate::registry::{LOSS_NOTICE, Registry};
+use crate::status::CallState;
+
+/// How many jumps of timestamps the status lists.
+const LISTED_JUMPS: usize = 8;
+
+/// What has been said of one take.
+#[derive(Default)]
+pub struct FeedStatus {
+    is_live: bool,
+    picture: Option<(Size, Option<Fisheye>)>,
+    /// While the status tells of losses: when the last was, and all of them.
+    losses: Option<(Instant, Losses)>,
+    played_s: f64,
+    jumps: JumpLog,
+}
+
+impl FeedStatus {
+    pub fn set_live(&mut self, registry: &Registry, call: &CallName, is_live: bool) {
+        if std::mem::replace(&mut self.is_live, is_live) != is_live {
+            let state = if is_live { CallState::Live } else { CallState::Reconnecting };
+            registry.update(call, |status| (status.state, status.behind_s) = (state, 0.0));
+        }
+    }
+
+    /// Takes in an input's present frame, which is live.
+    pub fn see_frame(&mut self, registry: &Registry, call: &CallName, input: &Input) {
+        self.set_live(registry, call, true);
+        let picture = (input.present_size(), input.fisheye());
+        if self.picture.replace(picture) != Some(picture) {
+            registry.set_picture(call, picture.0, picture.1);
+        }
+        registry.update(call, |status| status.behind_s = (input.behind_s() * 10.0).round() / 10.0);
+        for &jump in input.origin().iter().flat_map(|origin| &origin.jumps) {
+            let listed = self.jumps.jumps().len();
+            if self.jumps.add(self.played_s, jump) {
+                tracing::warn!(%call, "{jump}");
+            }
+            self.jumps.keep_latest(LISTED_JUMPS);
+            registry.update(call, |status| {
+                let own = self.jumps.jumps().iter();
+                status.jumps.truncate(status.jumps.len().saturating_sub(listed));
+                status
+                    .jumps
+                    .extend(own.map(|(at_s, jump)| format!("{at_s:.1} s into its take, {jump}")));
+                status.jumps.drain(..status.jumps.len().saturating_sub(LISTED_JUMPS));
+            });
+        }
+        self.played_s += 1.0 / input.fps();
+    }
+
+    /// Tells of `new` losses, until there have been none for a while. Returns the problem that it has stated.
+    pub fn see_losses(
+        &mut self,
+        registry: &Registry,
+        call: &CallName,
+        input: &Input,
+        new: Losses,
+    ) -> Option<String> {
+        if new.is_empty() {
+            let (_, old) = self.losses.take_if(|(at, _)| at.elapsed() > LOSS_NOTICE)?;
+            registry.update(call, |status| {
+                status.problem.take_if(|problem| problem.starts_with(&old.to_string()));
+            });
+            return None;
+        }
+        let mut all = self.losses.map(|(_, all)| all).unwrap_or_default();
+        let told = all.to_string();
+        all += new;
+        self.losses = Some((Instant::now(), all));
+        let problem = match input.complaints() {
+            words if all.undecoded > 0 && !words.is_empty() => format!("{all} ({words})"),
+            _ => all.to_string(),
+        };
+        if all.to_string() != told {
+            tracing::warn!(%call, "{problem}");
+        }
+        registry.update(call, |status| {
+            status.dropped += new.undecoded;
+            status.problem = Some(problem.clone());
+        });
+        Some(problem)
+    }
+}

@@ -1,0 +1,206 @@
+//! One connection of a camera, with the decoder and the cores that it has at present.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use panorelay_media::{Error, Input, Push, Sequel, Size, Source};
+use panorelay_proto::call::CallName;
+
+use crate::capacity::Grant;
+use crate::connection::{Closer, Connection};
+use crate::key::Admission;
+use crate::registry::Registry;
+
+/// How long a stream that is being opened may send nothing, and how many times that its first picture may take.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(15);
+const OPENING_ROUNDS: u32 = 5;
+/// A camera that returns slower by up to this share of its rate goes on in its take.
+const MAX_SLOWDOWN: f64 = 0.05;
+
+/// Why a connection is given up: the cause that is counted, and words for people.
+type Failure = (&'static str, String);
+
+fn unusable(error: Error) -> Failure {
+    ("stream", error.to_string())
+}
+
+/// A connection that has given a picture.
+pub struct Stream {
+    pub input: Input,
+    pub closer: Closer,
+    pub admission: Admission,
+    /// What it may be tiled at.
+    pub grant: Grant,
+    /// Whether it goes on with the connection of an earlier one.
+    pub is_sequel: bool,
+    /// Its rate before any thinning.
+    pub camera_fps: f64,
+    /// Shared by all takes of its call that are being encoded, which it counts.
+    pub backlogs: Arc<()>,
+}
+
+impl Stream {
+    /// Probes a connection, reserves cores for it and starts decoding, at `fps` if that is about its
+    /// own rate. A connection that fails is closed with the reason.
+    pub fn open(
+        registry: &Registry,
+        call: &CallName,
+        connection: Connection,
+        fps: Option<f64>,
+    ) -> Option<Self> {
+        let Connection { container, admission, reader, closer, .. } = connection;
+        let opening = Opening { registry, call, closer, admission, is_sequel: false };
+        let (arrivals, watched) = (reader.arrivals(), reader.arrivals());
+        let opened = std::thread::scope(|scope| {
+            let ((_running, done), closer) = (mpsc::channel::<()>(), &opening.closer);
+            scope.spawn(move || {
+                if is_too_slow(&done, watched) {
+                    registry.give_up(
+                        call,
+                        closer,
+                        "stream",
+                        "the camera connected, but sent no picture",
+                    );
+                }
+            });
+            opening.decode(Push::probe_timed(container, reader, arrivals), fps)
+        });
+        opening.finish(opened).inspect(|_| registry.update(call, |status| status.problem = None))
+    }
+
+    /// Goes on with the same connection, if its input has ended only because the stream has changed.
+    pub fn sequel(&mut self, registry: &Registry, call: &CallName) -> Option<Self> {
+        let opening = self.opening(registry, call);
+        if let Some(rest) = self.input.rest() {
+            return opening.finish(Ok((rest, self.camera_fps)));
+        }
+        let sequel = self.input.sequel()?;
+        if let repeated_s @ 1.0.. = sequel.repeated_s() {
+            tracing::warn!(%call, "sound came late: {repeated_s:.0} s are shown again");
+        }
+        self.resume(registry, call, sequel)
+    }
+
+    /// Goes on from the camera's present, if viewers should jump there. This one keeps what comes before.
+    pub fn overtaker(&mut self, registry: &Registry, call: &CallName) -> Option<Self> {
+        let edge = self.input.live_edge()?;
+        tracing::info!(%call, "{:.0} s behind its camera: viewers jump ahead", self.input.behind_s());
+        let mut live = self.resume(registry, call, edge)?;
+        live.input.overtake(&mut self.input);
+        Some(live)
+    }
+
+    /// Has a backlog go on through a change of its stream, in its take and without cores of its own.
+    /// False at its end.
+    pub fn continue_backlog(&mut self, registry: &Registry) -> Result<bool, Error> {
+        let fps = self.grant.fps;
+        let decode = |sequel| {
+            let mut push = Push::resume(sequel)?;
+            push.set_lenses(registry.config.tiling.fisheye_fov_deg);
+            push.decode(fps)
+        };
+        let next = self.input.rest().map(Ok).or_else(|| self.input.sequel().map(decode));
+        Ok(next.transpose()?.map(|next| self.input = next).is_some())
+    }
+
+    /// Whether its stream key asks for a recording.
+    pub fn is_recorded(&self) -> bool {
+        self.admission.record
+    }
+
+    /// Whether it can go on in the take of an `earlier` one.
+    pub fn can_follow(&self, earlier: &Self) -> bool {
+        let kind = |it: &Self| (it.input.has_sound(), it.grant.fps, it.is_recorded());
+        let has_room = match self.is_sequel {
+            true => {
+                self.grant.width <= earlier.grant.width || self.input.can_follow(&earlier.input)
+            }
+            false => {
+                self.input.size() == earlier.input.size() && self.grant.width >= earlier.grant.width
+            }
+        };
+        kind(self) == kind(earlier) && has_room
+    }
+
+    fn resume(&self, registry: &Registry, call: &CallName, sequel: Sequel) -> Option<Self> {
+        let opening = self.opening(registry, call);
+        let opened = opening.decode(Push::resume(sequel), Some(self.grant.fps));
+        if opened.is_err() {
+            registry.note_loss(call, "its stream changed, and could not be decoded any further");
+        }
+        opening.finish(opened)
+    }
+
+    fn opening<'a>(&self, registry: &'a Registry, call: &'a CallName) -> Opening<'a> {
+        let (closer, admission) = (self.closer.clone(), self.admission.clone());
+        Opening { registry, call, closer, admission, is_sequel: true }
+    }
+}
+
+/// A stream that has yet to give a picture.
+struct Opening<'a> {
+    registry: &'a Registry,
+    call: &'a CallName,
+    closer: Closer,
+    admission: Admission,
+    is_sequel: bool,
+}
+
+impl Opening<'_> {
+    fn reserve(&self, size: Size, camera_fps: f64) -> Result<Grant, Failure> {
+        self.registry
+            .reserve(self.call, size, camera_fps, self.is_sequel)
+            .map_err(|why| ("busy", why))
+    }
+
+    /// Starts a decoder, at the `take_fps` if it can. Also returns the camera's own rate.
+    fn decode(
+        &self,
+        push: Result<Push, Error>,
+        take_fps: Option<f64>,
+    ) -> Result<(Input, f64), Failure> {
+        let mut push = push.map_err(unusable)?;
+        let camera_fps = push.found().fps;
+        let fps = self.reserve(push.found().size, camera_fps)?.fps;
+        let is_near =
+            |&it: &f64| (it / fps - 1.0).abs() < MAX_SLOWDOWN && push.fits(it) == push.fits(fps);
+        let fps = take_fps.filter(is_near).unwrap_or(fps);
+        push.set_lenses(self.registry.config.tiling.fisheye_fov_deg);
+        push.set_recorded(self.admission.record);
+        Ok((push.decode(fps).map_err(unusable)?, camera_fps))
+    }
+
+    /// Reserves cores for the size that pictures have turned out to have, or closes the connection.
+    fn finish(self, opened: Result<(Input, f64), Failure>) -> Option<Stream> {
+        let granted = opened.and_then(|(input, camera_fps)| {
+            let grant = Grant { fps: input.fps(), ..self.reserve(input.size(), camera_fps)? };
+            Ok((input, camera_fps, grant))
+        });
+        let Self { registry, call, closer, admission, is_sequel } = self;
+        let (input, camera_fps, grant) =
+            granted.map_err(|(cause, why)| registry.give_up(call, &closer, cause, &why)).ok()?;
+        Some(Stream {
+            input,
+            closer,
+            admission,
+            grant,
+            camera_fps,
+            is_sequel,
+            backlogs: Arc::default(),
+        })
+    }
+}
+
+/// Waits until `done` is closed. True if the camera falls silent before that, or takes too long.
+fn is_too_slow(done: &mpsc::Receiver<()>, arrivals: impl Fn() -> Option<Duration>) -> bool {
+    for _ in 0..OPENING_ROUNDS {
+        let before = arrivals();
+        if done.recv_timeout(OPENING_TIMEOUT) != Err(mpsc::RecvTimeoutError::Timeout) {
+            return false;
+        }
+        if arrivals() == before {
+            break;
+        }
+    }
+    true
+}

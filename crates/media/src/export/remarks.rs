@@ -1,0 +1,137 @@
+//! What a file's pictures and sound do not show: where time is left out or added, and where timestamps jumped.
+
+use std::fmt;
+
+use panorelay_proto::unit::{Header, TakeId};
+
+use crate::note::Note;
+use crate::origin::Mark;
+use crate::{Jump, JumpLog};
+
+/// Something that whoever watches an export should know.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Remark {
+    /// Where in the file, in seconds.
+    pub at_s: f64,
+    /// What happened there.
+    pub event: Event,
+}
+
+/// What a [`Remark`] tells of.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Event {
+    /// This take begins. About so many seconds since the last are left out, if that is known.
+    Take(TakeId, Option<f64>),
+    /// The camera was away for about so many seconds, which are left out.
+    Absence(f64),
+    /// The picture stands still for so many seconds, in which people spoke and the camera sent nothing.
+    Pause(f64),
+    /// The camera's timestamps jumped.
+    Jump(Jump),
+}
+
+impl fmt::Display for Remark {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "at {:.1} s ", self.at_s)?;
+        match self.event {
+            Event::Take(TakeId(id), Some(0.0)) => write!(out, "take {id} follows without a gap"),
+            Event::Take(TakeId(id), Some(gap_s)) => {
+                write!(out, "take {id} begins: the gap of about {gap_s:.1} s before it is left out")
+            }
+            Event::Take(TakeId(id), None) => {
+                write!(out, "take {id} begins: the gap before it, of unknown length, is left out")
+            }
+            Event::Absence(gap_s) => {
+                write!(out, "the camera connected again: a gap of about {gap_s:.1} s is left out")
+            }
+            Event::Pause(length_s) => {
+                write!(
+                    out,
+                    "the picture stands still for {length_s:.1} s, in which only voices came"
+                )
+            }
+            Event::Jump(jump) => jump.fmt(out),
+        }
+    }
+}
+
+/// A frame that the file has.
+#[derive(Clone, Copy)]
+struct Shown {
+    header: Header,
+    mark: Option<Mark>,
+    interval_s: f64,
+}
+
+/// Finds the remarks on a file, as its frames go by.
+#[derive(Default)]
+pub struct Remarks {
+    remarks: Vec<Remark>,
+    jumps: JumpLog,
+    /// The first frame of the present take, and the last of any.
+    frames: Option<(Shown, Shown)>,
+    /// Whether a take has begun since that last frame.
+    pub is_new_take: bool,
+}
+
+impl Remarks {
+    fn add(&mut self, at_s: f64, event: Event) {
+        self.remarks.push(Remark { at_s, event });
+    }
+
+    /// Takes in the notes of a frame at `at_s`, before which the file has a pause of `pause_s`.
+    pub fn add_notes(&mut self, at_s: f64, notes: &[Note], pause_s: f64) {
+        if pause_s > 0.0 {
+            self.add((at_s - pause_s).max(0.0), Event::Pause(pause_s));
+        }
+        for note in notes {
+            if let Note::Jump(jump) = *note {
+                self.jumps.add(at_s, jump);
+            }
+        }
+    }
+
+    /// Notes the next frame, which lasts `interval_s`, and whether the file `has_paused` for the time before it.
+    pub fn see(
+        &mut self,
+        at_s: f64,
+        header: Header,
+        mark: Option<Mark>,
+        interval_s: f64,
+        has_paused: bool,
+    ) {
+        let next = Shown { header, mark, interval_s };
+        let (first, last) = self.frames.unwrap_or((next, next));
+        let is_same_take = !std::mem::take(&mut self.is_new_take) || self.frames.is_none();
+        self.frames = Some((if is_same_take { first } else { next }, next));
+        let marks = last.mark.zip(mark);
+        if !is_same_take {
+            self.add(at_s, Event::Take(header.take, gap_s(first, last, next)));
+        } else if marks.is_some_and(|(one, next)| one.stream != next.stream) && !has_paused {
+            let gap_s = (header.captured - last.header.captured).as_secs() - interval_s;
+            self.add(at_s, Event::Absence(gap_s.max(0.0)));
+        }
+    }
+
+    /// All of them, in the order of the file.
+    pub fn finish(mut self) -> Vec<Remark> {
+        let jumps = self.jumps.jumps().iter();
+        self.remarks.extend(jumps.map(|&(at_s, jump)| Remark { at_s, event: Event::Jump(jump) }));
+        self.remarks.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        self.remarks
+    }
+}
+
+/// The time between the `last` frame of one take and the `next`. Within one stream it is known exactly.
+/// Otherwise the takes' numbers tell, which are the milliseconds of their cameras' wall clocks.
+fn gap_s(first: Shown, last: Shown, next: Shown) -> Option<f64> {
+    if let Some((one, two)) = last.mark.zip(next.mark).filter(|(one, two)| one.stream == two.stream)
+    {
+        let gap_s = two.time_s - one.time_s - last.interval_s;
+        return Some(if gap_s < last.interval_s { 0.0 } else { gap_s });
+    }
+    let start_s =
+        |it: Shown| it.header.take.0 as f64 / 1e3 + f64::from(it.header.frame) * it.interval_s;
+    let length_s = (last.header.captured - first.header.captured).as_secs() + last.interval_s;
+    Some(start_s(next) - start_s(first) - length_s).filter(|&it| it > 0.0)
+}

@@ -1,0 +1,222 @@
+//! The rule on made-up streams, over many sizes and moments of each fault. `tests/inputs` has real ones.
+
+use super::*;
+
+const PICTURES: &[Kind] = &[Kind::Picture];
+const SOUND: &[Kind] = &[Kind::Sound];
+const BOTH: &[Kind] = &[Kind::Picture, Kind::Sound];
+const AAC_S: f64 = 1024.0 / 48_000.0;
+const LENGTH_S: f64 = 20.0;
+
+/// A packet, after the moment at which it was made.
+type Made = (f64, Packet);
+
+/// A camera without a fault, whose timestamps are whole milliseconds.
+fn camera(fps: f64, packet_s: f64) -> Vec<Made> {
+    let track = |kind, step_s: f64| {
+        (0..(LENGTH_S / step_s) as u32).map(move |nth| {
+            let (made_s, length_s) = (f64::from(nth) * step_s, Some(step_s));
+            let stamp_s = 100.0 + (made_s * 1e3).round() / 1e3;
+            (made_s, Packet { kind, stamp_s, length_s, arrived_s: Some(made_s) })
+        })
+    };
+    let mut sent =
+        Vec::from_iter(track(Kind::Picture, 1.0 / fps).chain(track(Kind::Sound, packet_s)));
+    sent.sort_by(|a, b| a.0.total_cmp(&b.0));
+    sent
+}
+
+/// Gives some `tracks` another `clock` from a moment on.
+fn restamp(sent: &mut [Made], tracks: &[Kind], from_s: f64, mut clock: impl FnMut(f64) -> f64) {
+    for (made_s, packet) in
+        sent.iter_mut().filter(|it| it.0 >= from_s && tracks.contains(&it.1.kind))
+    {
+        packet.stamp_s = 100.0 + (clock(*made_s) * 1e3).round() / 1e3;
+    }
+}
+
+struct Outcome {
+    /// Each packet's track, when it was made, and its place.
+    placed: Vec<(Kind, f64, Placed)>,
+    fps: f64,
+    /// The longest that a packet waited, after the start.
+    wait_s: f64,
+}
+
+impl Outcome {
+    fn of(sent: &[Made]) -> Self {
+        let (mut clock, mut placed, mut wait_s) = (Clock::default(), Vec::new(), 0f64);
+        for (nth, &(now_s, packet)) in sent.iter().enumerate() {
+            clock.push(packet);
+            while let Some(place) = clock.pop(nth + 1 < sent.len()) {
+                let (made_s, packet) = sent[placed.len()];
+                placed.push((packet.kind, made_s, place));
+                wait_s = if made_s > 3.0 { wait_s.max(now_s - made_s) } else { 0.0 };
+            }
+        }
+        assert_eq!(placed.len(), sent.len());
+        Self { placed, fps: clock.fps(), wait_s }
+    }
+
+    /// By how much sound is out of step at worst, from a moment on.
+    fn skew_s(&self, from_s: f64) -> f64 {
+        let mut delays = [None; 2];
+        let skews =
+            self.placed.iter().filter(|it| it.1 >= from_s).filter_map(|(kind, made_s, it)| {
+                delays[*kind as usize] = Some(it.time_s - made_s);
+                Some((delays[0]? - delays[1]?).abs())
+            });
+        skews.fold(0.0, f64::max)
+    }
+
+    fn jumps(&self) -> Vec<Jump> {
+        self.placed.iter().filter_map(|it| it.2.jump).collect()
+    }
+}
+
+/// Tries a `fault` of each size, in each of the `tracks`, at several rates and moments. Sound must be
+/// within 40 ms or one frame of its picture from `after_s` later, and the rate must be the camera's.
+#[track_caller]
+fn is_mended(
+    tracks: &[&[Kind]],
+    sizes: &[f64],
+    after_s: f64,
+    fault: impl Fn(&mut Vec<Made>, &[Kind], f64, f64),
+) {
+    let mut failures = Vec::new();
+    for (fps, at_s) in [15.0, 24.0, 25.0, 30.0, 60.0]
+        .into_iter()
+        .flat_map(|fps| [4.0, 4.444, 5.21].map(|at_s| (fps, at_s)))
+    {
+        for (tracks, &size) in tracks.iter().flat_map(|it| sizes.iter().map(move |size| (it, size)))
+        {
+            let mut sent = camera(fps, AAC_S);
+            fault(&mut sent, tracks, at_s, size);
+            let outcome = Outcome::of(&sent);
+            let (skew_s, found) = (outcome.skew_s(at_s + after_s), outcome.fps);
+            if skew_s > 0.041f64.max(1.01 / fps) || found != fps {
+                failures.push(format!(
+                    "{size} in {tracks:?} at {at_s} s and {fps}: {skew_s:.3} s at {found}"
+                ));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn good_timestamps_are_kept_and_never_wait() {
+    for (fps, packet_s) in [(29.97, AAC_S), (60.0, 0.34), (2.0, 0.02)] {
+        let outcome = Outcome::of(&camera(fps, packet_s));
+        assert!(outcome.skew_s(0.0) < 0.002 && outcome.wait_s == 0.0 && outcome.jumps().is_empty());
+    }
+}
+
+#[test]
+fn a_jump_is_undone() {
+    let sizes = [0.07, 0.15, 0.4, 0.95, 1.05, 3.0, 90.0].map(|it| [it, -it]).concat();
+    is_mended(&[PICTURES, SOUND, BOTH], &sizes, 0.1, |sent, tracks, at_s, size_s| {
+        restamp(sent, tracks, at_s, |it| it + size_s);
+    });
+}
+
+#[test]
+fn a_loss_is_left_as_a_gap_and_holds_little_up() {
+    is_mended(
+        &[PICTURES, SOUND, BOTH],
+        &[0.03, 0.1, 0.4, 0.95, 1.05, 6.0],
+        6.0,
+        |sent, tracks, at_s, size_s| {
+            sent.retain(|it| {
+                !tracks.contains(&it.1.kind) || !(at_s..at_s + size_s).contains(&it.0)
+            });
+            assert!(Outcome::of(sent).wait_s < 0.21, "{tracks:?} {at_s} {size_s}");
+        },
+    );
+}
+
+#[test]
+fn losses_at_random_leave_sound_in_step() {
+    is_mended(&[PICTURES, SOUND, BOTH], &[0.01, 0.1, 0.5], 0.0, |sent, tracks, at_s, share| {
+        let mut random = fastrand::Rng::with_seed(at_s.to_bits());
+        sent.retain(|it| it.0 < at_s || !tracks.contains(&it.1.kind) || random.f64() > share);
+    });
+}
+
+#[test]
+fn a_clock_may_stand_still_whether_or_not_it_catches_up() {
+    for share in [0.0, 1.0] {
+        is_mended(
+            &[PICTURES, SOUND, BOTH],
+            &[0.1, 0.4, 1.5, 6.0],
+            0.0,
+            |sent, tracks, at_s, size_s| {
+                restamp(sent, tracks, at_s, |it| {
+                    if it < at_s + size_s { at_s } else { it - share * size_s }
+                });
+            },
+        );
+    }
+}
+
+#[test]
+fn a_clock_may_turn_coarse_whichever_way_it_rounds() {
+    for round in [f64::floor, f64::ceil, f64::round] {
+        is_mended(
+            &[PICTURES, SOUND, BOTH],
+            &[0.04, 0.1, 0.25, 1.0],
+            0.0,
+            |sent, tracks, at_s, tick_s| {
+                restamp(sent, tracks, at_s, |it| round((it + 0.003) / tick_s) * tick_s);
+            },
+        );
+    }
+}
+
+#[test]
+fn packets_may_be_stamped_as_they_leave_in_bursts() {
+    is_mended(&[PICTURES, SOUND, BOTH], &[0.1, 0.4, 0.9], 0.0, |sent, tracks, at_s, most_s| {
+        let (mut random, mut end_s) = (fastrand::Rng::with_seed(at_s.to_bits()), at_s);
+        restamp(sent, tracks, at_s, |made_s| {
+            while end_s < made_s {
+                end_s += most_s * random.f64();
+            }
+            end_s.min(LENGTH_S)
+        });
+        sent.sort_by(|a, b| a.1.stamp_s.total_cmp(&b.1.stamp_s));
+    });
+}
+
+#[test]
+fn timestamps_may_begin_to_jitter() {
+    is_mended(&[PICTURES, SOUND, BOTH], &[0.01, 0.03, 0.06], 0.0, |sent, tracks, at_s, size_s| {
+        let mut random = fastrand::Rng::with_seed(at_s.to_bits() + sent.len() as u64);
+        restamp(sent, tracks, at_s, |it| it + size_s * (2.0 * random.f64() - 1.0));
+    });
+}
+
+#[test]
+fn a_clock_may_be_slow_or_turn_slow() {
+    for (tracks, is_from_start) in [(PICTURES, false), (BOTH, false), (BOTH, true)] {
+        is_mended(&[tracks], &[0.1, 0.5, 0.6, 0.85], 0.0, |sent, tracks, at_s, speed| {
+            let at_s = if is_from_start { 0.0 } else { at_s };
+            restamp(sent, tracks, at_s, |it| at_s + (it - at_s) * speed);
+        });
+    }
+}
+
+#[test]
+fn a_clock_may_drift() {
+    is_mended(&[BOTH], &[0.985, 0.995, 1.005, 1.015], 0.0, |sent, tracks, at_s, speed| {
+        restamp(sent, tracks, at_s, |it| at_s + (it - at_s) * speed);
+    });
+}
+
+#[test]
+fn sound_that_seemed_to_have_its_own_clock_is_in_step_once_it_has_caught_up() {
+    let mut sent = camera(30.0, AAC_S);
+    let sent_s = |it: &Made| if it.1.kind == Kind::Sound { it.0.max(5.0) } else { it.0 };
+    sent.sort_by(|a, b| sent_s(a).total_cmp(&sent_s(b)));
+    let outcome = Outcome::of(&sent);
+    assert!(outcome.skew_s(11.0) < 0.002 && outcome.jumps().len() == 2);
+}

@@ -1,0 +1,197 @@
+//! Starts an input: one that has a name, or a stream whose bytes pass through our hands.
+
+use std::io::Read;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use super::clock::MAX_DRIFT;
+use super::decode::{Decoder, Probe, Process, Pushed, is_live, stall_or};
+use super::demux::{Container, Kind};
+use super::ledger::Ledger;
+use super::playback::Playback;
+use super::pull::Pull;
+use super::push::{Pump, Queue, Sequel, Study, TimedPieces, Window, decoded_s};
+use super::reader::Timing;
+use super::retime::Retimer;
+use super::take::Input;
+use super::timeline::{Handover, Plan};
+use crate::{Error, Picture};
+
+/// How long ffmpeg may take over the first picture, which ffprobe has already found.
+const START_TIMEOUT: Duration = Duration::from_secs(15);
+
+impl Input {
+    /// Starts ffmpeg on `name`, with `options` before it, and waits for the first picture.
+    /// Whenever there is none for as long as `timeout`, it gives up. With `fps`, frames are
+    /// dropped or repeated to make that rate.
+    pub fn open(
+        name: &str,
+        options: &[String],
+        fps: Option<f64>,
+        timeout: Duration,
+    ) -> Result<Self, Error> {
+        Self::open_with_lenses(name, options, fps, None, timeout)
+    }
+
+    /// Like `open`. With the field of view of each lens, pictures that look like dual fisheye are stitched.
+    pub fn open_with_lenses(
+        name: &str,
+        options: &[String],
+        fps: Option<f64>,
+        fisheye_fov_deg: Option<f32>,
+        timeout: Duration,
+    ) -> Result<Self, Error> {
+        // With a format named, the name may be something else than a path.
+        let is_path =
+            name != "-" && !name.contains(':') && !options.iter().any(|option| option == "-f");
+        if is_path && !Path::new(name).exists() {
+            return Err(Error::NoSuchFile(name.into()));
+        }
+        let began = Instant::now();
+        let open =
+            |name: &str, options: &[String]| Decoder::open(name, options, fisheye_fov_deg, timeout);
+        let decoder = match Pull::start(name, options, timeout)? {
+            None => open(name, options)?,
+            Some(pull) => match pull
+                .container()
+                .map(|it| Push::probe_timed(it, pull.bytes(), pull.arrivals()))
+            {
+                Some(Ok(push)) => {
+                    let fps = fps.unwrap_or(push.found().fps);
+                    return Push { fisheye_fov_deg, timeout, ..push }.decode(fps);
+                }
+                // ffmpeg knows many more containers and codecs.
+                _ => pull.leave_to(open)?,
+            },
+        };
+        Self::retimed(decoder, fps, is_live(name).then_some(began), timeout)
+    }
+
+    /// One whose decoder has opened it itself. If it is live, it has been so since `live_at`.
+    fn retimed(
+        (process, mut decoder): (Process, Decoder),
+        fixed_fps: Option<f64>,
+        live_at: Option<Instant>,
+        timeout: Duration,
+    ) -> Result<Self, Error> {
+        let (streams, is_live, is_thinned) =
+            (decoder.streams, live_at.is_some(), fixed_fps.is_some());
+        let retimer = Retimer::start(&mut decoder, is_live).map_err(|it| stall_or(it, timeout))?;
+        let fps = check_rate(fixed_fps.unwrap_or(retimer.fps()))?;
+        let plan = Plan { fps, is_thinned, is_live, looks_ahead: true, from_s: f64::MIN };
+        let timing = Timing::Decoded(retimer.into(), !is_thinned);
+        let mut playback =
+            Playback::start((process, decoder), timing, plan, Ledger::default(), timeout)?;
+        playback.live_at = live_at;
+        Ok(Self::new(playback, Picture::new(streams.size), streams.has_sound))
+    }
+}
+
+/// A stream of untrusted bytes that has been probed, and that nothing decodes yet.
+pub struct Push {
+    study: Study,
+    began: Instant,
+    /// Where an earlier decoder has left off, what that has put in frames, and where a later one takes over.
+    from: i64,
+    ledger: Ledger,
+    handover: Option<Handover>,
+    fisheye_fov_deg: Option<f32>,
+    is_recorded: bool,
+    timeout: Duration,
+}
+
+impl Push {
+    /// Reads the start of a stream, to learn its size and frame rate.
+    pub fn probe(container: Container, stream: impl Read + Send + 'static) -> Result<Self, Error> {
+        Self::probe_timed(container, stream, || None)
+    }
+
+    /// Like `probe`, for a stream of which it is known when the bytes that were last read had `arrived`,
+    /// counted from any moment. That shows whether the clock of a camera without sound is slow.
+    pub fn probe_timed(
+        container: Container,
+        stream: impl Read + Send + 'static,
+        arrived: impl Fn() -> Option<Duration> + Send + 'static,
+    ) -> Result<Self, Error> {
+        let queue = Queue::start(TimedPieces::new(container, Box::new(stream), Box::new(arrived)));
+        Self::resume(Sequel::new(Window::new(container, queue), 0, Ledger::default()))
+    }
+
+    /// Reads a stream to its end without decoding it, and counts its pictures.
+    pub fn count_pictures(container: Container, stream: impl Read + Send + 'static) -> u64 {
+        let pieces = TimedPieces::new(container, Box::new(stream), Box::new(|| None));
+        pieces.filter(|it| it.piece.kind == Kind::Picture && it.piece.begins_picture).count() as u64
+    }
+
+    /// Probes the rest of a stream.
+    pub fn resume(Sequel { window, from, ledger, handover, .. }: Sequel) -> Result<Self, Error> {
+        let (began, study) = (Instant::now(), Study::of(window)?);
+        check_rate(study.probe.fps)?;
+        let (fisheye_fov_deg, is_recorded, timeout) = (None, true, Duration::MAX);
+        Ok(Self { study, began, from, ledger, handover, fisheye_fov_deg, is_recorded, timeout })
+    }
+
+    /// What the stream holds.
+    pub fn found(&self) -> &Probe {
+        &self.study.probe
+    }
+
+    /// Has pictures that look like dual fisheye stitched, if each lens's field of view is given.
+    pub fn set_lenses(&mut self, fisheye_fov_deg: Option<f32>) {
+        self.fisheye_fov_deg = fisheye_fov_deg;
+    }
+
+    /// Says whether it is recorded. If not, each frame leaves a few hundredths of a second sooner.
+    pub fn set_recorded(&mut self, is_recorded: bool) {
+        self.is_recorded = is_recorded;
+    }
+
+    /// Has its input give up when there is no picture for so long.
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.timeout = timeout;
+    }
+
+    /// Whether frames of this rate have room for every picture.
+    pub fn fits(&self, fps: f64) -> bool {
+        self.found().fps <= (1.0 + MAX_DRIFT) * fps
+    }
+
+    /// Starts decoding at `fps`, and waits for the first picture. The input ends when the stream does,
+    /// or where that has an [`Input::rest`] or an [`Input::sequel`].
+    pub fn decode(self, fps: f64) -> Result<Input, Error> {
+        let (is_thinned, analysis_s) = (!self.fits(fps), self.study.analysis_s());
+        let Study { window, start, probe, .. } = self.study;
+        // Pictures that would only be dropped are not converted, nor sent down the pipe.
+        let spacing_s = (probe.fps >= 1.5 * fps).then(|| 1.0 / fps - 0.5 / probe.fps);
+        let thinning = spacing_s.map(|it| format!("select=not(lt(t-prev_selected_t\\,{it})),"));
+        let (container, thinning) = (window.container, &thinning.unwrap_or_default());
+        let pump = Arc::new(Pump::new(&window, spacing_s, self.handover));
+        let feed = |decoder| {
+            let (pump, start) = (pump.clone(), start.clone());
+            std::thread::spawn(move || pump.run(start, window, decoder));
+        };
+        let stream = Pushed { container, start: &start, analysis_s, thinning };
+        let decoder = Decoder::pushed(&stream, &probe, self.fisheye_fov_deg, feed, START_TIMEOUT)?;
+        let (streams, from_s) =
+            (decoder.1.streams, decoded_s(self.from).max(self.ledger.from_s.unwrap_or(0.0)));
+        let plan = Plan {
+            fps: check_rate(fps)?,
+            is_thinned,
+            is_live: true,
+            looks_ahead: self.is_recorded,
+            from_s,
+        };
+        let mut playback =
+            Playback::start(decoder, Timing::Pumped(pump), plan, self.ledger, START_TIMEOUT)?;
+        (playback.timeout, playback.live_at) = (self.timeout, Some(self.began));
+        Ok(Input::new(playback, Picture::new(streams.size), streams.has_sound))
+    }
+}
+
+fn check_rate(fps: f64) -> Result<f64, Error> {
+    match fps {
+        0.1..=240.0 => Ok(fps),
+        _ => Err(Error::Unreadable(format!("{fps:.1} frames/s is beyond what can be sent"))),
+    }
+}

@@ -1,0 +1,151 @@
+//! A pushed stream's bytes, as pieces that the clock has timed.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read};
+use std::time::Duration;
+
+use crate::Jump;
+use crate::input::clock::{Clock, MAX_GAP_S, MAX_SKEW_S, Packet};
+use crate::input::demux::{Container, Demuxer, Kind, Piece, SECOND};
+
+const READ_BYTES: usize = 64 << 10;
+/// The most that any one stage keeps in memory: seconds of the fastest camera.
+pub const MAX_BYTES: usize = 64 << 20;
+/// Sound has stopped if there has been none for this long.
+pub const MAX_SKEW: i64 = ticks(MAX_SKEW_S);
+/// No picture is decoded more than so many before it is shown.
+const MAX_REORDERED: f64 = 16.0;
+
+/// Tells when the bytes that were last read had arrived, counted from any moment, if that is known.
+pub type Arrivals = Box<dyn Fn() -> Option<Duration> + Send>;
+
+/// A piece with its time, and what the clock knew then.
+#[derive(Clone)]
+pub struct Timed {
+    pub piece: Piece,
+    pub fps: f64,
+    pub jump: Option<Jump>,
+}
+
+/// Reads a stream.
+pub struct TimedPieces {
+    container: Container,
+    stream: Box<dyn Read + Send>,
+    arrivals: Arrivals,
+    has_ended: bool,
+    /// Why it has ended, if it could not be read.
+    pub failure: Option<io::Error>,
+    /// What has been read of a tag or packet that is not yet whole.
+    partial: Vec<u8>,
+    demuxer: Box<dyn Demuxer>,
+    clock: Clock,
+    /// Pieces that wait for the clock, each with whether the clock has been told of it.
+    waiting: VecDeque<(Piece, bool)>,
+    waiting_bytes: usize,
+    /// The timestamp of the newest picture, and whether its first slice has come.
+    picture: Option<(i64, bool)>,
+    /// The time of the last picture that was placed.
+    picture_time: Option<i64>,
+    shown_after: i64,
+}
+
+impl TimedPieces {
+    pub fn new(container: Container, stream: Box<dyn Read + Send>, arrivals: Arrivals) -> Self {
+        Self {
+            container,
+            stream,
+            arrivals,
+            has_ended: false,
+            failure: None,
+            partial: Vec::new(),
+            demuxer: container.demuxer(),
+            clock: Clock::default(),
+            waiting: VecDeque::new(),
+            waiting_bytes: 0,
+            picture: None,
+            picture_time: None,
+            shown_after: 0,
+        }
+    }
+
+    /// Whether the camera has said that it will send sound.
+    pub fn announces_sound(&self) -> bool {
+        self.demuxer.announces_sound()
+    }
+
+    fn read(&mut self) {
+        let (mut buffer, mut pieces) = ([0; READ_BYTES], Vec::new());
+        match self.stream.read(&mut buffer) {
+            Ok(len @ 1..) => self.partial.extend_from_slice(&buffer[..len]),
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            ending => {
+                self.failure = ending.err();
+                pieces.extend(std::iter::from_fn(|| self.demuxer.finish()));
+                self.has_ended = true;
+            }
+        }
+        let mut rest = &self.partial[..];
+        self.demuxer.split(&mut rest, &mut pieces);
+        self.partial.drain(..self.partial.len() - rest.len());
+        let arrived_s = (self.arrivals)().map(|it| it.as_secs_f64());
+        for mut piece in pieces {
+            if let Some(stamp) = piece.time_of(Kind::Picture) {
+                // Its side data may come ahead of it, and it may be damaged.
+                let earlier = self.picture.filter(|it| it.0 == stamp).map(|it| it.1);
+                self.picture = Some((stamp, piece.begins_picture || earlier == Some(true)));
+                piece.begins_picture =
+                    earlier.is_none_or(|has_begun| has_begun && piece.begins_picture);
+            }
+            let is_new = piece.kind == Kind::Sound || piece.begins_picture;
+            let stamp_s = piece.time.filter(|_| is_new).map(seconds);
+            if let Some(stamp_s) = stamp_s {
+                let (kind, length_s) = (piece.kind, piece.length.map(seconds));
+                self.clock.push(Packet { kind, stamp_s, length_s, arrived_s });
+            }
+            self.waiting_bytes += piece.weight();
+            self.waiting.push_back((piece, stamp_s.is_some()));
+        }
+    }
+
+    fn pop(&mut self) -> Option<Timed> {
+        let can_wait = !self.has_ended && self.waiting_bytes < MAX_BYTES;
+        let placed = if self.waiting.front()?.1 { Some(self.clock.pop(can_wait)?) } else { None };
+        let (mut piece, _) = self.waiting.pop_front()?;
+        self.waiting_bytes -= piece.weight();
+        // In whole milliseconds, which every container keeps.
+        let (mut time, fps) =
+            (placed.map(|it| ticks((it.time_s * 1e3).round() / 1e3)), self.clock.fps());
+        if piece.time_of(Kind::Picture).is_some() {
+            self.picture_time = time.or(self.picture_time);
+            // A jump shows in this a few pictures before it shows in their decoding times.
+            if (0..=ticks(MAX_GAP_S.max(MAX_REORDERED / fps))).contains(&piece.shown_after.abs()) {
+                self.shown_after = piece.shown_after;
+            }
+            (time, piece.shown_after) = (self.picture_time, self.shown_after);
+        }
+        piece.time = time;
+        self.container.restamp(&mut piece);
+        Some(Timed { piece, fps, jump: placed.and_then(|it| it.jump) })
+    }
+}
+
+impl Iterator for TimedPieces {
+    type Item = Timed;
+
+    fn next(&mut self) -> Option<Timed> {
+        loop {
+            match self.pop() {
+                None if !self.has_ended => self.read(),
+                timed => return timed,
+            }
+        }
+    }
+}
+
+pub fn seconds(ticks: i64) -> f64 {
+    ticks as f64 / SECOND as f64
+}
+
+pub const fn ticks(seconds: f64) -> i64 {
+    (seconds * SECOND as f64).round() as i64
+}

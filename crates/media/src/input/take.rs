@@ -1,0 +1,271 @@
+//! As much of an input as one take can hold, and how another goes on from there.
+
+use std::time::{Duration, Instant};
+
+use panorelay_proto::sphere::{Layout, Projection, Tile};
+use rayon::prelude::*;
+
+use super::decode::{Fisheye, Process};
+use super::jitter_buffer::JitterBuffer;
+use super::lag::{LagWatch, Progress};
+use super::ledger::Ledger;
+use super::playback::Playback;
+use super::push::{Pump, Sequel};
+use super::timeline::{Frame, Handover};
+use crate::remap::Remap;
+use crate::sound::Sample;
+use crate::{Advance, Error, Format, Losses, Origin, Picture, Size, Source};
+
+/// An equirectangular picture from a file, a stream or a device, and its sound.
+pub struct Input {
+    /// None once another input has gone on with it.
+    playback: Option<Playback>,
+    size: Size,
+    fps: f64,
+    has_sound: bool,
+    /// The present frame, whose picture has been taken out of it.
+    frame: Frame,
+    picture: Picture,
+    due: Option<Instant>,
+    /// Pictures before this time are those of an input that this one has overtaken.
+    from_s: Option<f64>,
+    lag: LagWatch,
+    is_hurried: bool,
+    cut: Cut,
+}
+
+/// How a tile is got from the input's picture.
+enum Cut {
+    Rectangles(Layout),
+    /// With the format and the picture's size that they were made for.
+    Remaps(Vec<Remap>, Format, Size),
+}
+
+impl Input {
+    /// The least rate at which a backlog is played: that of an ordinary stream.
+    pub const BACKLOG_FPS: f64 = 30.0;
+
+    /// One that begins with a playback's next frame, or with `picture` if that frame has none.
+    pub(super) fn new(playback: Playback, picture: Picture, has_sound: bool) -> Self {
+        let first = playback.next.as_ref().expect("it has a frame");
+        let (size, fps) =
+            (first.picture.as_ref().map_or(picture.size(), |it| it.1.size()), first.fps);
+        Self {
+            size,
+            fps,
+            has_sound,
+            frame: Frame { origin: first.origin.clone(), ..Frame::default() },
+            picture,
+            due: None,
+            from_s: None,
+            lag: LagWatch::default(),
+            is_hurried: false,
+            cut: Cut::Rectangles(Layout::DEFAULT),
+            playback: Some(playback),
+        }
+    }
+
+    /// The size of its first picture. Later ones are no wider.
+    pub fn size(&self) -> Size {
+        self.size
+    }
+
+    /// The size of its present picture.
+    pub fn present_size(&self) -> Size {
+        self.picture.size()
+    }
+
+    /// Whether the take of an `earlier` input has room for its frames.
+    pub fn can_follow(&self, earlier: &Self) -> bool {
+        (self.fps, self.has_sound) == (earlier.fps, earlier.has_sound)
+            && self.size.width <= earlier.size.width
+    }
+
+    /// Whether it has a pace of its own.
+    pub fn is_live(&self) -> bool {
+        self.playback.as_ref().is_some_and(|it| it.jitter_buffer.is_some())
+    }
+
+    /// Whether its decoder has had no room for a picture.
+    pub fn lacks_memory(&self) -> bool {
+        self.process().is_some_and(Process::lacks_memory)
+    }
+
+    /// Why its decoder may have lost pictures, going by what that has complained of.
+    pub fn complaints(&self) -> String {
+        self.process().map(Process::complaints).unwrap_or_default()
+    }
+
+    /// Once it has ended: the rest of what its decoder gives, if pictures have become wider or faster.
+    pub fn rest(&mut self) -> Option<Self> {
+        let mut playback = self.playback.take_if(|it| it.next.is_some())?;
+        let interval = Duration::from_secs_f64(1.0 / playback.next.as_ref()?.fps);
+        playback.jitter_buffer = playback.jitter_buffer.map(|_| JitterBuffer::new(interval));
+        playback.live_at = Some(Instant::now());
+        let rest = Self::new(playback, self.picture.clone(), self.has_sound);
+        Some(Self { from_s: self.from_s, ..rest })
+    }
+
+    /// Once it has ended: the rest of its stream, if that needs a decoder of its own.
+    pub fn sequel(&mut self) -> Option<Sequel> {
+        let mut sequel = self.pump()?.take_sequel()?;
+        sequel.ledger.from_s = sequel.ledger.from_s.or(self.from_s);
+        Some(sequel)
+    }
+
+    /// Has a live input play as a backlog does from now on: faster than it was made, and at `min_fps` or more.
+    pub fn hurry(&mut self, min_fps: f64) {
+        if let Some(playback) = self.playback.as_mut().filter(|_| !self.is_hurried) {
+            let buffer = JitterBuffer::for_backlog(self.fps, min_fps);
+            playback.jitter_buffer = playback.jitter_buffer.take().and(Some(buffer));
+            (playback.live_at, self.is_hurried) = (None, true);
+        }
+    }
+
+    /// How many seconds of its stream have arrived, and have yet to play.
+    pub fn behind_s(&self) -> f64 {
+        self.progress().map_or(0.0, Progress::behind_s)
+    }
+
+    /// Whether that is more than viewers should wait for, and this take has room for all of it.
+    pub fn is_far_behind(&self) -> bool {
+        let has_room = self.pump().is_some_and(|pump| pump.changed_s() <= self.frame.origin.time_s);
+        has_room && self.progress().is_some_and(Progress::is_far_behind)
+    }
+
+    /// To be asked between frames: its stream from the camera's present on, if viewers should jump there.
+    /// The input that is made of that must then [overtake](Self::overtake) this one.
+    pub fn live_edge(&mut self) -> Option<Sequel> {
+        let progress = self.progress().filter(|_| self.is_far_behind())?;
+        self.lag.should_jump(Instant::now(), progress).then_some(())?;
+        self.pump()?.fork(Ledger::of_stream(self.frame.origin.stream.clone()))
+    }
+
+    /// Skips the time that it took to open, and has `earlier` end where this now begins. Between them they
+    /// have each picture and each sample once.
+    pub fn overtake(&mut self, earlier: &mut Self) {
+        let Some(playback) = &mut self.playback else { return };
+        let first_s = self.frame.origin.time_s;
+        let opening_s = playback.live_at.map_or(0.0, |at| at.elapsed().as_secs_f64());
+        let mut handover = Handover { picture_s: first_s, sound_s: first_s };
+        while let Some(frame) = &playback.next {
+            let sound_s = frame.origin.time_s;
+            if let Some((picture_s, _)) = frame.picture
+                && sound_s - first_s >= opening_s
+            {
+                handover = Handover { picture_s, sound_s };
+                break;
+            }
+            let interval_s = 1.0 / frame.fps;
+            handover =
+                Handover { picture_s: sound_s + interval_s / 2.0, sound_s: sound_s + interval_s };
+            if let Some((_, picture)) = playback.next.take().and_then(|frame| frame.picture) {
+                playback.recycle(std::mem::replace(&mut self.picture, picture));
+            }
+            // A decoder that fails has ended by the time that it is asked again.
+            let _ = playback.wait();
+        }
+        let skipped = Duration::from_secs_f64((handover.sound_s - first_s).clamp(0.0, opening_s));
+        playback.live_at = playback.live_at.map(|at| at + skipped);
+        self.from_s = Some(handover.picture_s - 0.5 / self.fps);
+        earlier.pump().inspect(|pump| pump.hand_over(handover));
+    }
+
+    fn process(&self) -> Option<&Process> {
+        Some(&self.playback.as_ref()?.process)
+    }
+
+    fn pump(&self) -> Option<&Pump> {
+        self.playback.as_ref()?.pump.as_deref()
+    }
+
+    fn progress(&self) -> Option<Progress> {
+        Some(Progress {
+            arrived_s: self.pump()?.arrived_s()?,
+            played_s: self.frame.origin.time_s,
+            fps: self.fps,
+        })
+    }
+}
+
+impl Source for Input {
+    fn fps(&self) -> f64 {
+        self.fps
+    }
+
+    fn has_sound(&self) -> bool {
+        self.has_sound
+    }
+
+    fn due(&self) -> Option<Instant> {
+        self.due
+    }
+
+    fn fisheye(&self) -> Option<Fisheye> {
+        self.process()?.fisheye()
+    }
+
+    fn take_losses(&mut self) -> Losses {
+        self.playback.as_ref().map(Playback::take_losses).unwrap_or_default()
+    }
+
+    fn prepare(&mut self, format: &Format) {
+        let (from, layout) = ((Projection::Erp, self.picture.size()), format.layout);
+        self.cut = match layout.projection {
+            Projection::Erp => Cut::Rectangles(layout),
+            Projection::Eac => {
+                let remap = |tile| Remap::new(from, layout, tile, format.tile(Tile(tile as u8)));
+                Cut::Remaps(
+                    (0..layout.tile_count()).into_par_iter().map(remap).collect(),
+                    *format,
+                    from.1,
+                )
+            }
+        };
+    }
+
+    fn advance(&mut self) -> Result<Advance, Error> {
+        let Some(playback) = &mut self.playback else { return Ok(Advance::Ended) };
+        if playback.wait()? == Advance::Stalled {
+            return Ok(Advance::Stalled);
+        }
+        let fits = |frame: &mut Frame| {
+            let width = frame.picture.as_ref().map_or(0, |(_, picture)| picture.size().width);
+            frame.fps == self.fps && width <= self.size.width
+        };
+        let Some(frame) = playback.next.take_if(fits) else { return Ok(Advance::Ended) };
+        self.frame = frame;
+        if let Some((_, picture)) = self.frame.picture.take() {
+            playback.recycle(std::mem::replace(&mut self.picture, picture));
+        }
+        self.due = playback.wait_until_due();
+        if let Cut::Remaps(_, format, size) = self.cut
+            && size != self.picture.size()
+        {
+            self.prepare(&format);
+        }
+        Ok(Advance::Frame)
+    }
+
+    fn paint(&self, tile: Tile, picture: &mut Picture) {
+        match &self.cut {
+            Cut::Rectangles(layout) => {
+                let [left, top, right, bottom] = layout.rect(tile);
+                picture.cut_from(&self.picture, [left, top], [right, bottom]);
+            }
+            Cut::Remaps(remaps, ..) => remaps[tile.index()].apply(&self.picture, picture),
+        }
+    }
+
+    fn sound(&self) -> &[Sample] {
+        &self.frame.sound
+    }
+
+    fn sound_ahead(&self) -> &[Sample] {
+        &self.frame.sound_ahead
+    }
+
+    fn origin(&self) -> Option<&Origin> {
+        Some(&self.frame.origin)
+    }
+}

@@ -1,0 +1,121 @@
+//! An input as the source of one take, which hands whatever needs another take on.
+
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
+
+use panorelay_proto::sphere::Tile;
+
+use super::open::Push;
+use super::push::Sequel;
+use super::take::Input;
+use crate::sound::Sample;
+use crate::{Advance, Error, Fisheye, Format, Losses, Origin, Picture, Source};
+
+/// A source that goes on through its stream's decoders, for as long as one take can hold them.
+pub struct InputTakes {
+    input: Input,
+    /// What the input was opened with.
+    fps: Option<f64>,
+    fisheye_fov_deg: Option<f32>,
+    timeout: Duration,
+    format: Option<Format>,
+    /// Takes the input of the next take. None once one has overtaken this.
+    successor: Option<Sender<Input>>,
+}
+
+impl InputTakes {
+    /// Wraps an input that was [opened](Input::open_with_lenses) with these arguments. When its take has
+    /// ended or been overtaken, the receiver has the input of the next, if there is one.
+    pub fn new(
+        input: Input,
+        fps: Option<f64>,
+        fisheye_fov_deg: Option<f32>,
+        timeout: Duration,
+    ) -> (Self, Receiver<Input>) {
+        let (successor, next) = mpsc::channel();
+        (
+            Self { input, fps, fisheye_fov_deg, timeout, format: None, successor: Some(successor) },
+            next,
+        )
+    }
+
+    fn decode(&self, sequel: Sequel) -> Result<Input, Error> {
+        let mut push = Push::resume(sequel)?;
+        push.set_lenses(self.fisheye_fov_deg);
+        push.set_timeout(self.timeout);
+        let kept_fps = Some(self.input.fps()).filter(|&fps| push.fits(fps));
+        let fps = self.fps.or(kept_fps).unwrap_or(push.found().fps);
+        push.decode(fps)
+    }
+}
+
+impl Source for InputTakes {
+    fn fps(&self) -> f64 {
+        self.input.fps()
+    }
+
+    fn has_sound(&self) -> bool {
+        self.input.has_sound()
+    }
+
+    fn due(&self) -> Option<Instant> {
+        self.input.due()
+    }
+
+    fn fisheye(&self) -> Option<Fisheye> {
+        self.input.fisheye()
+    }
+
+    fn take_losses(&mut self) -> Losses {
+        self.input.take_losses()
+    }
+
+    fn prepare(&mut self, format: &Format) {
+        self.input.prepare(self.format.insert(*format));
+    }
+
+    fn advance(&mut self) -> Result<Advance, Error> {
+        if self.successor.is_none() {
+            self.input.hurry(Input::BACKLOG_FPS);
+        } else if let Some(edge) = self.input.live_edge() {
+            let mut live = self.decode(edge)?;
+            live.overtake(&mut self.input);
+            self.successor.take().inspect(|successor| drop(successor.send(live)));
+            return Ok(Advance::Overtaken);
+        }
+        let advance = self.input.advance()?;
+        if advance != Advance::Ended {
+            return Ok(advance);
+        }
+        let rest = self.input.rest().map(Ok);
+        let next = rest.or_else(|| self.input.sequel().map(|sequel| self.decode(sequel)));
+        match (next.transpose()?, &self.successor) {
+            (Some(next), Some(successor)) if !next.can_follow(&self.input) => {
+                drop(successor.send(next))
+            }
+            (Some(next), _) => {
+                self.input = next;
+                self.format.inspect(|format| self.input.prepare(format));
+                return self.advance();
+            }
+            (None, _) => {}
+        }
+        Ok(Advance::Ended)
+    }
+
+    fn paint(&self, tile: Tile, picture: &mut Picture) {
+        self.input.paint(tile, picture);
+    }
+
+    fn sound(&self) -> &[Sample] {
+        self.input.sound()
+    }
+
+    fn sound_ahead(&self) -> &[Sample] {
+        self.input.sound_ahead()
+    }
+
+    fn origin(&self) -> Option<&Origin> {
+        self.input.origin()
+    }
+}

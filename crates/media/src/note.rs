@@ -1,0 +1,53 @@
+//! What a recorded frame says of its timing, for an export to act on and to tell of.
+//!
+//! A note is an entry of the frame's [unit of sound](crate::sound) with [`VOICE_FLAG`] set, which viewers
+//! pass over. It is shorter than any voice: its kind (one byte), and a signed number of milliseconds (six).
+
+use bytes::{Buf, BufMut};
+
+use crate::Jump;
+use crate::sound::{self, VOICE_FLAG};
+
+const TIME_BYTES: usize = 6;
+
+/// One such entry.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Note {
+    /// The input's timestamps jumped just before this frame. Kinds 0 to 3: one for sound, plus two for a gap.
+    Jump(Jump),
+    /// No frames came for so many seconds before this one, while people spoke. Kind 4.
+    Pause(f64),
+    /// The voices that follow in this unit are so many seconds later than they say. Kind 5.
+    VoicesLater(f64),
+}
+
+impl Note {
+    /// Adds it to a unit of sound.
+    pub fn write(self, unit: &mut Vec<u8>) {
+        let (kind, seconds) = match self {
+            Self::Jump(jump) => (u8::from(jump.is_sound) + 2 * u8::from(jump.is_gap), jump.size_s),
+            Self::Pause(seconds) => (4, seconds),
+            Self::VoicesLater(seconds) => (5, seconds),
+        };
+        unit.put_u16(VOICE_FLAG | (1 + TIME_BYTES) as u16);
+        unit.put_u8(kind);
+        unit.put_int((seconds * 1e3).round() as i64, TIME_BYTES);
+    }
+
+    /// The note that an entry with [`VOICE_FLAG`] is, if it is one of a known kind.
+    pub fn parse(entry: &[u8]) -> Option<Self> {
+        let (&kind, mut time) = entry.split_first().filter(|(_, time)| time.len() == TIME_BYTES)?;
+        let size_s = time.get_int(TIME_BYTES) as f64 / 1e3;
+        match kind {
+            0..4 => Some(Self::Jump(Jump { is_sound: kind % 2 == 1, size_s, is_gap: kind >= 2 })),
+            4 => Some(Self::Pause(size_s)),
+            5 => Some(Self::VoicesLater(size_s)),
+            _ => None,
+        }
+    }
+
+    /// All that a unit of sound has.
+    pub fn all(unit: &[u8]) -> impl Iterator<Item = Self> {
+        sound::flagged(unit, VOICE_FLAG).filter_map(Self::parse)
+    }
+}

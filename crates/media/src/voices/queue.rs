@@ -1,0 +1,165 @@
+//! Gives each voice that a camera hears its place in the recording, and a frame to carry it.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::{BufMut, Bytes};
+use panorelay_proto::room::Voice;
+use panorelay_proto::unit::{Track, Unit, UnitId};
+use panorelay_proto::units::{Time, TimeDelta};
+
+use super::HEADER_BYTES;
+use crate::note::Note;
+use crate::origin::Mark;
+use crate::sound::{self, VOICE_FLAG};
+
+/// The packets in a second of four voices, with room to spare. Frames carry no more, since relays limit sound.
+const PACKETS_A_SECOND: f64 = 250.0;
+/// The most that is kept for frames yet to come: an hour of one voice.
+const MAX_PACKETS: usize = 180_000;
+/// A frame that is later than this comes after a gap, unless its stream goes on where it was.
+const MAX_HICCUP: TimeDelta = TimeDelta::ms(2500);
+/// A silence of this length ends what was being said.
+const QUIET: TimeDelta = TimeDelta::ms(200);
+/// Frames that have not made up for a hiccup in this long never will.
+const CATCH_UP_WITHIN: TimeDelta = TimeDelta::ms(40_000);
+
+/// The voices that a camera has heard, and that no take has taken. Clones are the same inbox.
+#[derive(Clone, Debug, Default)]
+pub struct VoiceInbox(Arc<Mutex<VecDeque<(Time, Voice)>>>);
+
+impl VoiceInbox {
+    /// Keeps a packet that arrived at `at`, on the clock of the frames' capture times.
+    pub fn push(&self, at: Time, voice: Voice) {
+        let mut packets = self.packets();
+        if packets.len() < MAX_PACKETS {
+            packets.push_back((at, voice));
+        }
+    }
+
+    fn packets(&self) -> MutexGuard<'_, VecDeque<(Time, Voice)>> {
+        self.0.lock().expect("nothing panics with it")
+    }
+}
+
+/// The voices of one take.
+///
+/// Frames that are late still follow each other evenly in the recording. Voices that go on meanwhile are
+/// put that much later, so that they do too, until the frames catch up or nobody speaks. If people speak
+/// while the camera is away, the recording has a pause for that.
+#[derive(Debug)]
+pub struct VoiceQueue {
+    inbox: VoiceInbox,
+    /// Packets that wait for room in a frame, each after its place in the take.
+    placed: VecDeque<(TimeDelta, Voice)>,
+    interval: TimeDelta,
+    /// When the last frame was captured, where in its input it is from, and its place in the take.
+    last_frame: Option<(Time, Option<Mark>)>,
+    place: TimeDelta,
+    /// When the last packet that was placed had arrived.
+    last_heard: Time,
+    /// How much later than their arrival voices are put, and when that was last next to nothing.
+    lag: TimeDelta,
+    in_step_at: Time,
+    is_closed: bool,
+}
+
+impl VoiceQueue {
+    /// One for a take whose frames are `interval` apart, and for the voices in an inbox that outlasts it.
+    pub fn new(inbox: VoiceInbox, interval: TimeDelta) -> Self {
+        Self {
+            inbox,
+            placed: VecDeque::new(),
+            interval,
+            last_frame: None,
+            place: TimeDelta::ZERO,
+            last_heard: Time(0),
+            lag: TimeDelta::ZERO,
+            in_step_at: Time(0),
+            is_closed: false,
+        }
+    }
+
+    /// Leaves to the next take whatever reaches the inbox from now on.
+    pub(crate) fn close(&mut self) {
+        let heard = std::mem::take(&mut *self.inbox.packets());
+        (self.inbox, self.is_closed) = (VoiceInbox(Arc::new(Mutex::new(heard))), true);
+    }
+
+    /// Whether any voice still needs a frame.
+    pub(crate) fn holds_voices(&self) -> bool {
+        !self.placed.is_empty() || !self.inbox.packets().is_empty()
+    }
+
+    /// Moves voices into one frame's unit of sound. A frame without that unit is given one.
+    pub fn add_to(&mut self, units: &mut Vec<Unit>) {
+        let find = |track| units.iter().position(|unit: &Unit| unit.header.track == track);
+        let Some(base) = find(Track::BASE) else { return };
+        let (header, sound) = (units[base].header, find(Track::SOUND));
+        let mut bytes = sound.map_or(sound::SILENT_UNIT.to_vec(), |at| units[at].bytes.to_vec());
+        let heard = std::mem::take(&mut *self.inbox.packets());
+        let pause = self.note_frame(header.captured, &bytes, heard.front().map(|&(at, _)| at));
+        if pause > TimeDelta::ZERO {
+            Note::Pause(pause.as_secs()).write(&mut bytes);
+        }
+        self.place += self.interval + pause;
+        for (at, voice) in heard.into_iter().take(MAX_PACKETS - self.placed.len()) {
+            self.placed.push_back((self.place + (at - header.captured) + self.lag, voice));
+            self.last_heard = at;
+        }
+        self.write(&mut bytes);
+        let id = UnitId { track: Track::SOUND, frame: header.frame };
+        let unit = Unit::seal(header.take, id, None, header.captured, Bytes::from(bytes));
+        match sound {
+            Some(at) => units[at] = unit,
+            None => units.insert(base + 1, unit),
+        }
+    }
+
+    /// Notes the next frame, with its unit of sound, and when the first voice since the last one was heard.
+    /// Returns the pause that goes before it.
+    fn note_frame(&mut self, captured: Time, unit: &[u8], heard: Option<Time>) -> TimeDelta {
+        let mark = Mark::of(unit);
+        let (slip, is_unbroken) = match self.last_frame.replace((captured, mark)) {
+            Some((last, earlier)) => {
+                let is_same =
+                    earlier.zip(mark).is_some_and(|(one, next)| one.stream == next.stream);
+                (captured - last - self.interval, is_same && Note::all(unit).next().is_none())
+            }
+            None => (heard.map_or(TimeDelta::ZERO, |at| captured - at), false),
+        };
+        let is_quiet = heard.is_none() && captured - self.last_heard > self.lag + QUIET;
+        if is_quiet || captured - self.in_step_at > CATCH_UP_WITHIN + self.interval {
+            self.lag = TimeDelta::ZERO;
+        }
+        if self.lag <= QUIET {
+            self.in_step_at = captured;
+        }
+        if slip > MAX_HICCUP && !is_unbroken {
+            return heard.map_or(TimeDelta::ZERO, |_| slip);
+        }
+        if !is_quiet {
+            self.lag = (self.lag + slip).max(TimeDelta::ZERO);
+        }
+        TimeDelta::ZERO
+    }
+
+    /// Writes as many packets as one frame may carry. The stills that end a take carry a second's each.
+    fn write(&mut self, unit: &mut Vec<u8>) {
+        let span_s = self.interval.as_secs().max(if self.is_closed { 1.0 } else { 0.0 });
+        let count = self.placed.len().min((span_s * PACKETS_A_SECOND).ceil() as usize);
+        let mut later_ms = 0;
+        for (place, voice) in self.placed.drain(..count) {
+            let late_ms = (place - self.place).as_ms().round() as i64;
+            if i16::try_from(late_ms - later_ms).is_err() {
+                later_ms = late_ms;
+                Note::VoicesLater(later_ms as f64 / 1e3).write(unit);
+            }
+            unit.put_u16(VOICE_FLAG | (HEADER_BYTES + voice.packet.len()) as u16);
+            unit.put_u32(voice.from.0 as u32);
+            unit.put_u32(voice.index);
+            unit.put_i16((late_ms - later_ms) as i16);
+            unit.put_slice(&voice.packet);
+        }
+    }
+}

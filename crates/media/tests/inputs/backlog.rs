@@ -1,0 +1,103 @@
+//! After a stall, viewers jump to the camera's present, and the recording still has each picture and beep once.
+
+use std::io::Write;
+use std::net::TcpListener;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use panorelay_media::{Event, Input, InputTakes, Step};
+use panorelay_proto::units::Time;
+
+use crate::TIMEOUT;
+use crate::camera::{AAC, PICTURE, Played, Recording, Tag, flv, tags};
+use crate::endings::{encoder, recorded};
+use crate::late_sound::is_whole;
+use crate::timing::repeated;
+
+const FPS: u32 = 10;
+const CLIP_MS: u32 = 6000;
+/// What is sent at once.
+const BACKLOG_MS: u32 = 25_000;
+
+/// Sends a clip over and over, at its own pace after the backlog, until `end_ms`.
+fn send(
+    listener: &TcpListener,
+    clip: &[Tag],
+    padding: usize,
+    sent_ms: &AtomicU32,
+    end_ms: &AtomicU32,
+) {
+    let (mut socket, header) = (listener.accept().unwrap().0, flv([]));
+    socket.write_all(&header).unwrap();
+    let filler =
+        [&(padding as u32 + 2).to_be_bytes()[..], &[12], &vec![0xff; padding], &[0x80]].concat();
+    let mut caught_up = None;
+    for mut tag in
+        repeated(clip, 50).into_iter().take_while(|it| it.ms < end_ms.load(Ordering::Relaxed))
+    {
+        if let Some(since_ms) = tag.ms.checked_sub(BACKLOG_MS) {
+            let due = *caught_up.get_or_insert_with(Instant::now)
+                + Duration::from_millis(since_ms.into());
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+        }
+        if tag.kind == PICTURE && !tag.is_header() {
+            tag.body.extend(&filler);
+        }
+        sent_ms.store(tag.ms, Ordering::Relaxed);
+        socket.write_all(&flv([tag])[header.len()..]).unwrap();
+    }
+}
+
+/// Records such a stream, each of whose pictures has so many bytes of `padding`. Also returns how many
+/// times the clip was sent.
+fn record(clip: &[Tag], padding: usize) -> (Recording, usize) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let name = format!("tcp://{}", listener.local_addr().unwrap());
+    let (sent_ms, end_ms, mut takes) =
+        (AtomicU32::new(0), AtomicU32::new(u32::MAX), Recording::new());
+    thread::scope(|scope| {
+        scope.spawn(|| send(&listener, clip, padding, &sent_ms, &end_ms));
+        let mut next = Input::open(&name, &[], None, TIMEOUT).ok();
+        while let Some(input) = next {
+            let (source, successor) = InputTakes::new(input, None, None, TIMEOUT);
+            takes.push(recorded(encoder(source, takes.len() as u64, || Time(0)), |_, step, _| {
+                if matches!(step, Step::Overtaken) {
+                    let later_ms = sent_ms.load(Ordering::Relaxed) + CLIP_MS / 2;
+                    end_ms.fetch_min(later_ms.next_multiple_of(CLIP_MS), Ordering::Relaxed);
+                }
+            }));
+            next = successor.try_recv().ok();
+        }
+    });
+    (takes, (end_ms.into_inner() / CLIP_MS) as usize)
+}
+
+#[track_caller]
+fn jumps_and_is_whole(encoding: &str, padding: usize) {
+    let (takes, times) = record(&tags(FPS, &format!("{AAC} {encoding}")), padding);
+    let backlog_frames = (BACKLOG_MS * FPS / 1000) as usize;
+    assert!(
+        takes.len() > 1 && takes[0].1.len() > backlog_frames,
+        "viewers jump beyond the backlog"
+    );
+    is_whole(&takes, FPS, times);
+    let remarks = Played::exported(&takes, FPS).1.remarks;
+    let seamless = remarks.iter().filter(|it| matches!(it.event, Event::Take(_, Some(0.0))));
+    assert_eq!(seamless.count(), takes.len() - 1, "{remarks:?}");
+}
+
+#[test]
+fn viewers_jump_over_a_backlog_and_the_recording_has_it() {
+    jumps_and_is_whole("-g 10", 0);
+}
+
+#[test]
+fn they_may_jump_to_the_middle_of_a_long_group_of_reordered_pictures() {
+    jumps_and_is_whole("-g 60 -bf 2 -b_strategy 0", 0);
+}
+
+#[test]
+fn a_backlog_may_be_larger_than_what_is_kept_in_memory() {
+    jumps_and_is_whole("-g 10", 1 << 20);
+}
