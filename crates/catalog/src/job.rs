@@ -18,6 +18,8 @@ pub struct Demands {
     pub commit: Option<Commit>,
     /// The relay's copy has changed, or its progress is to be moved into the record.
     pub report: bool,
+    /// A write has timed out, so it may have landed or may yet do so.
+    pub is_in_doubt: bool,
     /// A scan has come to the take.
     pub scan: bool,
     /// The scan found it in the relay's index.
@@ -35,6 +37,7 @@ impl Demands {
     pub fn restore(&mut self, mut older: Self) {
         self.commit = self.commit.take().or(older.commit);
         self.report |= older.report;
+        self.is_in_doubt |= older.is_in_doubt;
         self.scan |= older.scan;
         self.is_indexed |= older.is_indexed;
         self.notice |= older.notice;

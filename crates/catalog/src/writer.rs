@@ -215,9 +215,9 @@ impl Writer {
             }
         };
         let mut ops = Vec::new();
-        // A commit always writes, since the new revision is what stops older requests from landing late.
+        // Even a write that changes nothing stops older requests from landing late.
         let is_commit = demands.commit.is_some() && record.as_ref().is_some_and(|it| !it.deleted);
-        if record != old || is_commit {
+        if record != old || is_commit || demands.is_in_doubt {
             ops = update::write(&key, old.as_ref(), record.as_ref(), Some(relay));
         }
         let is_listed = old.iter().chain(&record).any(|it| it.relays().contains(&relay));
@@ -378,7 +378,7 @@ impl Writer {
         }
         for Settled { key, demands, .. } in std::mem::take(&mut self.writes) {
             let job = self.job(&key);
-            job.demands.restore(Demands { report: true, ..demands });
+            job.demands.restore(Demands { report: true, is_in_doubt: true, ..demands });
             job.attachment = None;
         }
     }

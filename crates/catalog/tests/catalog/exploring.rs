@@ -261,6 +261,14 @@ fn no_random_series_of_up_to_eight_faults_breaks_a_promise() {
     assert_eq!(first_failure(|_| {}, (0..1000).map(random_faults)), None);
 }
 
+/// The disk is refilled before its report is repeated, and then agrees with the record as last read.
+#[test]
+fn a_report_whose_reply_was_lost_is_written_again() {
+    use Fault::*;
+    let faults = |at| vec![(8, LandLate(8)), (14, Drain(0)), (23, RollBack(1)), (at, LoseReply)];
+    assert_eq!(first_failure(|_| {}, (24..MOMENTS).map(faults)), None);
+}
+
 #[test]
 #[ignore = "takes about half an hour"]
 fn no_two_faults_at_any_requests_break_a_promise() {
