@@ -184,7 +184,7 @@ impl LoadTable {
     }
 
     /// One of the near relays that carry the call anyway, drawn at random so that a dead edge's
-    /// viewers scatter. Others are brought in when those are too few or too full.
+    /// viewers scatter. Others are brought in when those are too few, too full or in the edge's zone.
     fn standby(
         &self,
         context: AdmissionContext<'_>,
@@ -193,9 +193,11 @@ impl LoadTable {
         random: &mut Rng,
     ) -> Option<RelayId> {
         let take = &context.homes.take;
+        let edge_zone = edge.and_then(|it| self.relays.get(&it)).map(|it| &it.load.member.zone);
         let class = |it: &Candidate| {
+            let shares_zone = edge_zone == Some(&it.load.member.zone);
             let strain = it.strain_as_standby(context.reservation);
-            (it.seems_unreachable(), strain > 1, !it.is_in(&applicant.region), strain)
+            (it.seems_unreachable(), strain > 1, !it.is_in(&applicant.region), shares_zone, strain)
         };
         let allowed = self.allowed(context, &applicant.constraints, edge);
         let best @ (_, are_full, ..) = allowed.clone().map(class).min()?;

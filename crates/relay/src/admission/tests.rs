@@ -181,6 +181,14 @@ fn a_new_standby_is_neither_the_edge_nor_a_relay_to_avoid() {
 }
 
 #[test]
+fn a_standby_is_in_another_zone_than_the_edge() {
+    let mut home = Home::new(4, 1000.0);
+    home.loads.iter_mut().for_each(|load| load.member.zone = (load.member.id.0 % 2).to_string());
+    let constraints = Constraints { edge: Some(RelayId(2)), avoid: Vec::new() };
+    assert!(home.assign(20, &constraints, false).iter().all(|it| it[0].relay.0 % 2 == 1));
+}
+
+#[test]
 fn room_is_kept_for_the_next_failure_too() {
     let members: Vec<_> = Home::new(3, 450.0).loads.into_iter().map(|load| load.member).collect();
     assert!((threshold(&members, Rate::ZERO) - params().committed_share * 2.0 / 3.0).abs() < 1e-9);
