@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Deleted, Key, RecorderMessage};
+use panorelay_proto::recording::{Deleted, Key, Mirrored, RecorderMessage};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::links::{Answer, Links, Reply};
@@ -95,12 +95,15 @@ impl Deletion {
         if !self.is_durable(listing, links) {
             return Err(AdminError::DeletionUnsafe(key));
         }
+        let archived = &copies.manifest.archived;
         // Relays that do not rely on their archive may each have another.
-        let is_erased = self.archive_says(true) && !(listing.is_mirror && self.archive_says(false));
-        if listing.archive != ArchiveAnswer::NotAsked && !is_erased {
+        let is_mirror = listing.is_mirror || archived.mirror == Mirrored::Copied;
+        let is_erased = self.archive_says(true) && !(is_mirror && self.archive_says(false));
+        // They may also have been started without the archive that they moved frames to.
+        if !is_erased && (listing.archive != ArchiveAnswer::NotAsked || archived.may_have_frames())
+        {
             return Err(AdminError::ArchiveNotErased(key));
         }
-        let archived = &copies.manifest.archived;
         let is_unseen = listing.archive == ArchiveAnswer::Silent
             || listing.has_other_archives && archived.frames.is_empty();
         if archived.may_have_frames() && !copies.is_in_archive && !is_unseen {

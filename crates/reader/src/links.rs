@@ -188,12 +188,23 @@ impl Links {
         if let Some(relay) = idle.filter_map(|link| link.relay).find(|&relay| will_do(relay)) {
             return Reply::Done(relay);
         }
+        self.greet(now, &will_do, net);
+        let may_answer = self.links.iter().any(|link| link.relay.is_none_or(&will_do));
+        if may_answer { Reply::Waiting } else { Reply::Down }
+    }
+
+    /// Dials those members that `will_do`, and have not been yet.
+    fn greet(&mut self, now: Time, will_do: impl Fn(RelayId) -> bool, net: &mut dyn Net) {
         let untried = self.members.keys().filter(|&&it| will_do(it) && self.link(it).is_none());
         for relay in Vec::from_iter(untried.copied()) {
             self.dial(now, relay, self.greeting(), net);
         }
-        let may_answer = self.links.iter().any(|link| link.relay.is_none_or(&will_do));
-        if may_answer { Reply::Waiting } else { Reply::Down }
+    }
+
+    /// Asks every member for its own member list. Returns whether any has yet to answer.
+    pub fn seek_members(&mut self, now: Time, net: &mut dyn Net) -> bool {
+        self.greet(now, |_| true, net);
+        self.links.iter().any(|link| !link.has_answered)
     }
 
     /// Why no relay is left.

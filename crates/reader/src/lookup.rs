@@ -31,12 +31,20 @@ pub(crate) struct Lookup {
     listing: Listing,
     /// The relays that have an archive.
     with_archive: BTreeSet<RelayId>,
+    /// Holders whose addresses no relay has given yet.
+    unplaced: BTreeSet<RelayId>,
 }
 
 impl Lookup {
     pub fn new(now: Time, request: Request, links: &mut Links) -> Self {
         let stage = Stage::Catalog(Box::new(CatalogRead::new(now, &request, links)));
-        Self { request, stage, listing: Listing::default(), with_archive: BTreeSet::new() }
+        Self {
+            request,
+            stage,
+            listing: Listing::default(),
+            with_archive: BTreeSet::new(),
+            unplaced: BTreeSet::new(),
+        }
     }
 
     /// Does whatever the answers so far allow. Returns the outcome, once.
@@ -56,17 +64,8 @@ impl Lookup {
             }
             self.stage = Stage::Holders(Box::new(self.ask_holders(links)));
         }
-        if let Stage::Holders(round) = &mut self.stage {
-            for (relay, answer) in round.poll(now, links, net) {
-                if let Answer::Listed(found, listed) = answer {
-                    self.with_archive.extend(&listed.with_archive);
-                    on_holder(&mut self.listing, &self.request, relay, found, &listed);
-                }
-            }
-            let task = self.request.task;
-            if !round.is_over(now, links, has_enough(&self.listing, task)) {
-                return None;
-            }
+        if let Stage::Holders(_) = self.stage {
+            self.poll_holders(now, links, net)?;
             self.stage = Stage::Archive(Box::new(AnyLister::new(self.archive_request(), links)));
         }
         if let (Stage::Archive(lister), false) = (&mut self.stage, self.with_archive.is_empty()) {
@@ -96,9 +95,8 @@ impl Lookup {
     fn ask_holders(&mut self, links: &mut Links) -> Round {
         let holders = self.listing.kept().flat_map(|copies| copies.listed.keys());
         self.listing.silent = holders.copied().collect();
-        if self.request.task.is_partial() {
-            self.listing.silent.extend(links.members.keys());
-        }
+        let unplaced = self.listing.silent.iter().filter(|it| !links.members.contains_key(it));
+        self.unplaced = unplaced.copied().collect();
         if lists_disks(&self.request) {
             let request = ListRequest::new(ListSource::Disk, self.request.call.clone());
             let question = links.question(RecorderMessage::List(request));
@@ -110,6 +108,31 @@ impl Lookup {
             }
         }
         Round::new(links.greeting(), self.listing.silent.clone())
+    }
+
+    /// None while it is worth waiting for more of them.
+    fn poll_holders(&mut self, now: Time, links: &mut Links, net: &mut dyn Net) -> Option<()> {
+        let Stage::Holders(round) = &mut self.stage else { return None };
+        round.waiting.extend(self.unplaced.extract_if(.., |it| links.members.contains_key(it)));
+        for (relay, answer) in round.poll(now, links, net) {
+            if let Answer::Listed(found, listed) = answer {
+                self.with_archive.extend(&listed.with_archive);
+                on_holder(&mut self.listing, &self.request, relay, found, &listed);
+            }
+        }
+        let task = self.request.task;
+        if task.is_partial() {
+            // Any relay may know of members that the entry does not.
+            let Listing { answered, silent, .. } = &mut self.listing;
+            let members = links.members.keys().copied();
+            round.waiting.extend(members.filter(|it| !answered.contains(it) && silent.insert(*it)));
+        }
+        let is_seeking = self.unplaced.iter().any(|it| links.members.contains_key(it))
+            || !self.unplaced.is_empty()
+                && round.waiting.is_empty()
+                && !has_enough(&self.listing, task)
+                && links.seek_members(now, net);
+        (round.is_over(now, links, has_enough(&self.listing, task)) && !is_seeking).then_some(())
     }
 
     fn archive_request(&self) -> ListRequest {

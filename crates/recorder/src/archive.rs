@@ -3,7 +3,7 @@
 //! The archive is an object store that all relays share. An object is never changed, and its name
 //! says what is in it, so any holder may upload any frames at any time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::ops::Range;
 
