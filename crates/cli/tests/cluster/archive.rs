@@ -1,7 +1,7 @@
 //! The archive, with real relays and a real S3 server.
 
 use std::fs;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
@@ -28,7 +28,7 @@ impl S3 {
     fn new() -> Self {
         let folder = TempDir::new().unwrap();
         fs::create_dir(folder.path().join("recordings")).unwrap();
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let port = panorelay_node::ports::reserve(1).unwrap();
         let mut s3 = Self { server: None, port, folder };
         s3.start();
         s3
@@ -47,7 +47,6 @@ impl S3 {
         let endpoint = format!("http://127.0.0.1:{}", self.port);
         let variables = [
             ("AWS_ENDPOINT", endpoint.as_str()),
-            ("AWS_ALLOW_HTTP", "true"),
             ("AWS_ACCESS_KEY_ID", "id"),
             ("AWS_SECRET_ACCESS_KEY", secret),
         ];
@@ -108,7 +107,7 @@ impl ArchivedCluster {
     }
 
     fn listed(&self) -> Value {
-        let output = self.run("list --json");
+        let output = self.run("list hall --json");
         let listed = serde_json::from_slice::<Value>(&output.stdout);
         let listed = listed.unwrap_or_else(|_| panic!("{output:?}"));
         let is_down = listed["warning"] == "whole takes may be missing: the archive did not answer";
@@ -141,7 +140,7 @@ fn finish(mut camera: Process) -> usize {
     last.split(' ').nth_back(1).unwrap().parse().unwrap()
 }
 
-fn files_under(folder: &Path) -> Vec<PathBuf> {
+pub fn files_under(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }

@@ -5,7 +5,7 @@ mod files;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Command, Output, Stdio};
 use std::time::Instant;
 
@@ -204,18 +204,16 @@ fn a_take_whose_homes_are_both_put_back_from_backups_is_fetched_only_as_a_part()
     let disks = [0, 1].map(|relay| recorded.cluster.plan().recordings(relay));
     let files = disks.iter().flat_map(|disk| fs::read_dir(disk).unwrap());
     let paths = files.map(|entry| entry.unwrap().path());
-    // A running relay keeps replacing its seal, which may just be gone.
-    let backups = Vec::from_iter(paths.filter_map(|path| match fs::read(&path) {
-        Err(_) if path.ends_with("seal") => None,
-        bytes => Some((bytes.unwrap(), path)),
-    }));
+    // A running relay keeps replacing a small file, whose next version may just be gone.
+    let paths = paths.filter(|path| path.extension().is_none_or(|it| it != "new"));
+    let backups = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
     recorded.saves_more();
     recorded.finish();
     (0..2).for_each(|relay| recorded.cluster.wipe(relay).unwrap());
     backups.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     for _ in 0..2 {
         (0..2).for_each(|relay| recorded.cluster.restart(relay).unwrap());
-        assert!(recorded.fails("fetch hall").contains("may have been saved"));
+        assert!(recorded.fails("fetch hall").contains("are lost"));
     }
     assert!(recorded.run("fetch hall --partial").status.success());
 }
@@ -232,8 +230,6 @@ fn a_take_whose_homes_are_both_rolled_back_to_snapshots_is_fetched_only_as_a_par
         fs::rename(disk, &snapshot).unwrap();
         assert!(Command::new("cp").arg("-a").args([&snapshot, disk]).status().unwrap().success());
         recorded.cluster.restart(relay).unwrap();
-        let origin = |disk: &Path| fs::read(disk.join("origin")).unwrap();
-        eventually("it has caught up", || origin(disk) != origin(&snapshot));
     }
     recorded.saves_more();
     recorded.finish();
@@ -243,12 +239,12 @@ fn a_take_whose_homes_are_both_rolled_back_to_snapshots_is_fetched_only_as_a_par
         fs::rename(disk.with_extension("snapshot"), disk).unwrap();
     }
     (0..2).for_each(|relay| recorded.cluster.restart(relay).unwrap());
-    assert!(recorded.fails("fetch hall").contains("may have been saved"));
+    assert!(recorded.fails("fetch hall").contains("are lost"));
     assert!(recorded.run("fetch hall --partial").status.success());
 }
 
 #[test]
-fn a_new_disk_answers_for_no_relay_that_it_has_never_heard() {
+fn new_disks_do_not_hide_a_take_whose_last_holder_is_down() {
     let (mut recorded, frames, [wiped, down]) = RecordedCall::recorded(3);
     let third = 3 - wiped - down;
     recorded.cluster.kill(down).unwrap();
@@ -259,7 +255,8 @@ fn a_new_disk_answers_for_no_relay_that_it_has_never_heard() {
         for relay in [wiped, third] {
             recorded.cluster.restart(relay).unwrap();
         }
-        assert!(recorded.fails("list").contains("is new or from a backup"));
+        assert_eq!(set(&recorded.listed()["account"]["unreachable"]).len(), frames);
+        assert!(recorded.fails("fetch hall").contains("out of reach"));
     }
     recorded.cluster.restart(down).unwrap();
     eventually("it lists", || recorded.run("list").status.success());
@@ -267,20 +264,67 @@ fn a_new_disk_answers_for_no_relay_that_it_has_never_heard() {
 }
 
 #[test]
-fn a_removal_from_a_static_list_counts_for_relays_that_were_stopped_once_they_have_heard_the_rest()
-{
-    let (mut recorded, frames, _) = RecordedCall::recorded(4);
-    let disks = [0, 1].map(|relay| recorded.cluster.plan().recordings(relay));
-    eventually("they have caught up", || disks.iter().all(|it| !it.join("behind").exists()));
+fn a_take_whose_holders_were_taken_off_a_static_list_is_missed_aloud_until_one_is_back() {
+    let (mut recorded, frames, holders) = RecordedCall::recorded(4);
     (0..4).for_each(|relay| recorded.cluster.kill(relay).unwrap());
-    // For all that 0 and 1 know, 2 and 3 have recorded meanwhile.
-    let list = recorded.folder.path().join("members.jsonl");
-    write_members(&list, &recorded.cluster.members()[..3]).unwrap();
-    (0..2).for_each(|relay| recorded.cluster.restart(relay).unwrap());
-    assert!(recorded.fails("list").contains("has not heard every member"));
-    recorded.cluster.restart(2).unwrap();
-    eventually("it lists", || recorded.run("list").status.success());
+    let (list, all) =
+        (recorded.folder.path().join("members.jsonl"), recorded.cluster.members().to_vec());
+    let others = Vec::from_iter((0..4).filter(|relay| !holders.contains(relay)));
+    write_members(&list, &Vec::from_iter(others.iter().map(|&it| all[it].clone()))).unwrap();
+    others.iter().for_each(|&relay| recorded.cluster.restart(relay).unwrap());
+    assert!(recorded.fails("fetch hall").contains("out of reach"));
+    write_members(&list, &all).unwrap();
+    recorded.cluster.restart(holders[0]).unwrap();
+    eventually("it is whole", || recorded.run("verify hall").status.success());
     recorded.fetches(frames);
+}
+
+#[test]
+fn every_command_works_with_all_relays_down_that_hold_nothing() {
+    let (mut recorded, frames, holders) = RecordedCall::recorded(5);
+    (0..5).filter(|it| !holders.contains(it)).for_each(|it| recorded.cluster.kill(it).unwrap());
+    recorded.fetches(frames);
+    for command in ["list", "verify hall --two-copies", "expire --keep 30days", "delete hall"] {
+        let output = recorded.run(command);
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+#[test]
+fn without_the_catalog_only_a_partial_read_works_and_finds_every_frame() {
+    let (mut recorded, frames, _) = RecordedCall::recorded(3);
+    recorded.cluster.stop_catalog();
+    for command in ["fetch hall", "delete hall"] {
+        assert!(recorded.fails(command).contains("cannot read the catalog"));
+    }
+    let Output { status, stdout, stderr } = recorded.run("fetch hall --partial");
+    assert!(status.success() && String::from_utf8(stderr).unwrap().contains("may be missing"));
+    assert!(String::from_utf8(stdout).unwrap().contains(&format!(": {frames} frames")));
+    recorded.cluster.start_catalog().unwrap();
+    recorded.fetches(frames);
+}
+
+#[test]
+fn a_read_that_one_bad_take_fails_names_the_way_to_the_others_and_a_list_goes_on_after_a_call() {
+    let (mut recorded, ..) = RecordedCall::recorded(2);
+    (0..2).for_each(|relay| recorded.cluster.wipe(relay).unwrap());
+    (0..2).for_each(|relay| recorded.cluster.restart(relay).unwrap());
+    for call in ["hall", "yard"] {
+        let (camera, entries) = (CAMERA.replace("hall", call), entries(&recorded.cluster));
+        assert!(
+            Process::start(&format!("{camera} --record --duration-s 1 --relay {entries}"))
+                .succeeds()
+        );
+    }
+    let said = recorded.fails("fetch hall");
+    let (_, way_round) = said.trim_end().split_once("can be read alone: ").expect(&said);
+    assert!(recorded.run(&format!("fetch hall {way_round}")).status.success());
+
+    for (options, takes, next) in [("--limit 1", 2, Some("hall")), ("--after hall", 1, None)] {
+        let output = recorded.run(&format!("list --json {options}"));
+        let page: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!((page["takes"].as_array().unwrap().len(), page["next"].as_str()), (takes, next));
+    }
 }
 
 #[test]

@@ -1,17 +1,25 @@
-//! Takes from before they had owners and stamps. `unowned_takes/` has one as a relay's log and one in
-//! an archive, each of 13 frames, which commit caaae12 recorded from a camera 400 days behind.
+//! What earlier releases have stored. `stored/` has a folder for each, by its commit:
+//!
+//! - `8a60bcb`: the start of a log, as a power cut would have left it.
+//! - `caaae12`: a log and an archive, each with a take of 13 frames from a camera 400 days behind.
+//! - `06bdbae`: the folder of a `serve` that was killed, without its keys. Of its three calls, `ended`
+//!   is archived, `deleted` is a tombstone, and `cut` is in the logs and partly archived.
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
-use std::process::Command;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
 
 use panorelay_node::local::{LocalCluster, Plan};
+use panorelay_node::recording::{Record, read_fetched};
+use panorelay_proto::recording::RecordedFrame;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::live_call::{PROGRAM, entries, eventually};
+use crate::archive::files_under;
+use crate::live_call::{PROGRAM, Process, entries, eventually};
 
-const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/unowned_takes");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/stored");
 const LOG: &str = "hall.1764589940949.log";
 
 fn copy_folder(from: &Path, to: &Path) {
@@ -24,13 +32,41 @@ fn copy_folder(from: &Path, to: &Path) {
     }
 }
 
+fn fixture(name: &str) -> PathBuf {
+    Path::new(FIXTURES).join(name)
+}
+
+fn recording(cluster: &LocalCluster, arguments: &str) -> Output {
+    let arguments = format!("recording {arguments} --relay {}", entries(cluster));
+    let folder = &cluster.plan().folder;
+    Command::new(PROGRAM).args(arguments.split(' ')).current_dir(folder).output().unwrap()
+}
+
+/// The frames in some logs, objects or fetched files.
+fn frames_in(files: &[PathBuf]) -> BTreeMap<u32, RecordedFrame> {
+    let bytes: Vec<_> = files.iter().flat_map(|file| fs::read(file).unwrap()).collect();
+    let frames = read_fetched(&bytes[..]).filter_map(|record| match record.unwrap() {
+        Record::Frame(whole) => Some((whole.frame, whole)),
+        Record::Manifest(_) => None,
+    });
+    frames.collect()
+}
+
+/// Fetches a call, which must have just the frames that are in `stored`. Returns what was said.
+fn fetches(cluster: &LocalCluster, call: &str, stored: &[PathBuf], count: usize) -> String {
+    eventually("the catalog is built", || recording(cluster, "list").status.success());
+    let output = recording(cluster, &format!("fetch {call}"));
+    assert!(output.status.success(), "{output:?}");
+    let fetched = frames_in(&[cluster.plan().folder.join(format!("{call}.panorec"))]);
+    assert_eq!(fetched.len(), count);
+    assert!(fetched == frames_in(stored), "the frames of {call} have changed");
+    String::from_utf8(output.stdout).unwrap()
+}
+
 /// Starts two relays, which must read the one take that they find, and keep it for as long as told.
-fn check_upgrade(folder: &Path, plan: Plan) {
+fn check_upgrade(plan: Plan) {
     let cluster = LocalCluster::start(Plan { threads: 1, ..plan }).unwrap();
-    let run = |arguments: &str| {
-        let arguments = format!("recording {arguments} --relay {}", entries(&cluster));
-        Command::new(PROGRAM).args(arguments.split(' ')).current_dir(folder).output().unwrap()
-    };
+    let run = |arguments| recording(&cluster, arguments);
     let takes = || {
         let listed = serde_json::from_slice::<Value>(&run("list --json").stdout);
         listed.ok().and_then(|listed| listed["takes"].as_array().map(Vec::len))
@@ -52,17 +88,77 @@ fn an_old_take_on_the_relays_is_read_and_does_not_expire_by_its_cameras_date() {
     let plan = Plan::new(PROGRAM.into(), folder.path().into(), 2);
     for disk in [0, 1].map(|relay| plan.recordings(relay)) {
         fs::create_dir_all(&disk).unwrap();
-        fs::copy(Path::new(FIXTURES).join(LOG), disk.join(LOG)).unwrap();
+        fs::copy(fixture("caaae12").join(LOG), disk.join(LOG)).unwrap();
     }
-    check_upgrade(folder.path(), plan);
+    check_upgrade(plan);
 }
 
 #[test]
 fn an_old_take_in_the_archive_alone_is_read_and_does_not_expire_by_its_cameras_date() {
     let folder = TempDir::new().unwrap();
     let archive = folder.path().join("archive");
-    copy_folder(&Path::new(FIXTURES).join("archive"), &archive);
+    copy_folder(&fixture("caaae12/archive"), &archive);
     let arguments = vec!["--archive".into(), archive.into(), "--trust-archive-disk".into()];
     let plan = Plan::new(PROGRAM.into(), folder.path().into(), 2);
-    check_upgrade(folder.path(), Plan { arguments, ..plan });
+    check_upgrade(Plan { arguments, ..plan });
+}
+
+#[test]
+fn a_log_of_the_first_release_that_was_cut_off_is_read_whole_with_a_remark() {
+    let (folder, logs) = (TempDir::new().unwrap(), fixture("8a60bcb"));
+    let plan = Plan { threads: 1, ..Plan::new(PROGRAM.into(), folder.path().into(), 2) };
+    (0..2).for_each(|relay| copy_folder(&logs, &plan.recordings(relay)));
+    let said = fetches(&LocalCluster::start(plan).unwrap(), "cut", &files_under(&logs), 12);
+    assert!(said.contains("its camera never ended it"), "{said}");
+}
+
+#[test]
+fn the_last_release_without_a_catalog_is_read_whole_and_no_archived_object_is_rewritten() {
+    let (folder, stored) = (TempDir::new().unwrap(), fixture("06bdbae"));
+    copy_folder(&stored, folder.path());
+    let archive = folder.path().join("archive");
+    let arguments = vec!["--archive".into(), archive.into(), "--trust-archive-disk".into()];
+    let plan = Plan::new(PROGRAM.into(), folder.path().into(), 2);
+    let cluster = LocalCluster::start(Plan { threads: 1, arguments, ..plan }).unwrap();
+    let log = [stored.join("recordings-0/cut.1799397077972.log")];
+    fetches(&cluster, "ended", &files_under(&stored.join("archive/frames/ended")), 12);
+    fetches(&cluster, "cut", &log, 64);
+    let said = recording(&cluster, "fetch deleted").stderr;
+    assert!(String::from_utf8(said).unwrap().contains("has been deleted"));
+
+    eventually("the rest is archived", || {
+        let listed =
+            serde_json::from_slice::<Value>(&recording(&cluster, "list cut --json").stdout);
+        listed.unwrap()["takes"][0]["held"] == serde_json::json!({})
+    });
+    fetches(&cluster, "cut", &log, 64);
+    for file in files_under(&stored.join("archive")) {
+        let now = folder.path().join(file.strip_prefix(&stored).unwrap());
+        assert!(fs::read(now).unwrap() == fs::read(&file).unwrap(), "{file:?} has changed");
+    }
+    assert!(recording(&cluster, "delete cut").status.success());
+    assert_eq!(files_under(&folder.path().join("archive/frames/cut")), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn serve_finds_the_calls_recordings_and_tombstones_of_the_last_release_without_a_catalog() {
+    let folder = TempDir::new().unwrap();
+    copy_folder(&fixture("06bdbae"), folder.path());
+    let ports = "--https-port 0 --relay-port 0 --rtmp-port 0 --rtmps-port 0 --srt-port 0";
+    let data = folder.path().display();
+    let mut server = Process::start(&format!("serve --data {data} {ports} --address 127.0.0.1"));
+    let link = std::iter::repeat_with(|| server.line()).find(|it| it.contains("/owner#")).unwrap();
+    let (origin, token) = link.trim().split_once("/owner#token=").unwrap();
+    let column = |list: &str, field: &str| {
+        let mut curl = Command::new("curl");
+        curl.args(["-sk", "--noproxy", "*", "--oauth2-bearer", token]);
+        let answer = curl.arg(format!("{origin}/api/{list}")).output().unwrap().stdout;
+        let answer: Value = serde_json::from_slice(&answer).unwrap_or_default();
+        Vec::from_iter(answer[list].as_array().into_iter().flatten().map(|it| it[field].clone()))
+    };
+    assert_eq!(column("calls", "record"), [true; 3]);
+    eventually("the catalog is built", || !column("recordings", "id").is_empty());
+    assert_eq!(column("recordings", "title"), ["Cut", "Ended"]);
+    assert_eq!(column("recordings", "seconds"), [6.4, 1.2]);
+    assert_eq!(column("recordings", "whole"), [true; 2]);
 }
