@@ -41,7 +41,7 @@ impl ObjectStore for Faulty {
     async fn put_opts(&self, path: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
         let is_frames =
             async |it: Result<ObjectMeta>| it.unwrap().location.as_ref().contains(FRAMES);
-        if matches!(self.1, Fault::Small) && self.list(&every_call()).any(is_frames).await {
+        if matches!(self.1, Fault::Small) && self.list(None).any(is_frames).await {
             let source = io::Error::from(io::ErrorKind::StorageFull).into();
             return Err(Error::Generic { store: "small", source });
         }

@@ -6,8 +6,9 @@ use panorelay_proto::recording::{FrameSet, RecordedFrame};
 use panorelay_proto::unit::{Frame, TakeId};
 use tempfile::TempDir;
 
+use super::layout::{FRAMES, MANIFESTS};
 use super::tests::{check, every_call, files, filler, frame_of, open, upload, upload_as};
-use super::{Archive, ArchiveReader, FRAMES, MANIFESTS};
+use super::{Archive, ArchiveReader};
 use crate::recording::Record;
 use crate::recording::tests::{frame, key, manifest};
 
