@@ -55,8 +55,10 @@ struct Peer {
     conn: Option<ConnId>,
     next_dial: Time,
     dialled: Time,
-    /// When it last gave a sign of life, or was not being listened for.
+    /// When it last gave a sign of life, or began to be listened for.
     heard: Time,
+    /// Whether it has no connection because the catalog shows it to be running.
+    is_left_alone: bool,
     /// Until when it keeps a connection for what it was last told.
     in_use_until: Time,
     /// Whether it has timed out, so that its replicas do not count.
@@ -81,6 +83,9 @@ enum Need {
 impl Peer {
     /// Notices that it is down. `presence` is its boot, if the catalog shows it to be running.
     fn review(&mut self, now: Time, presence: Option<u64>, may_time_out: bool) -> Need {
+        if std::mem::take(&mut self.is_left_alone) {
+            self.heard = now;
+        }
         let listed_before = self.listed_boot;
         self.listed_boot = presence.or(listed_before);
         if self.listed_boot != listed_before && self.boot.is_some() && listed_before == self.boot {
@@ -90,7 +95,7 @@ impl Peer {
         }
         let is_as_it_was = presence.is_some() && presence == self.boot;
         if is_as_it_was && !self.is_down && !self.is_refusing && now >= self.in_use_until {
-            self.heard = now;
+            self.is_left_alone = true;
             return Need::HangUp;
         }
         let is_silent = now - self.heard > params().peer_timeout;
@@ -122,7 +127,8 @@ pub(crate) struct Peers {
     all: BTreeMap<RelayId, Peer>,
     by_conn: BTreeMap<ConnId, RelayId>,
     suspects: BTreeSet<RelayId>,
-    grace_until: Time,
+    /// Until when no relay counts as down, while that has yet to pass.
+    grace_until: Option<Time>,
     pub changes: Changes,
     /// Connections that have ended.
     pub closed: Vec<ConnId>,
@@ -140,9 +146,9 @@ impl Peers {
         self.members = members;
     }
 
-    /// Gives peers longer to answer after a start, since the whole cluster may be starting.
+    /// Gives peers longer to answer or be listed after a start, since the whole cluster may be starting.
     pub fn allow_for_restart(&mut self, now: Time) {
-        self.grace_until = now + params().peer_timeout * 2.0;
+        self.grace_until = Some(now + params().peer_timeout * 2.0);
     }
 
     /// Whether no change is waiting for the next tick.
@@ -160,7 +166,8 @@ impl Peers {
 
     /// Whether a relay has timed out, or is no member.
     pub fn is_down(&self, relay: RelayId) -> bool {
-        self.members.get(relay).is_none() || self.all.get(&relay).is_some_and(|it| it.is_down)
+        self.members.get(relay).is_none() && self.grace_until.is_none()
+            || self.all.get(&relay).is_some_and(|it| it.is_down)
     }
 
     /// Whether a relay is not known to be down, or to take no frames.
@@ -302,11 +309,12 @@ impl Peers {
         keys: &dyn Authority,
         net: &mut dyn Net,
     ) {
+        self.grace_until.take_if(|until| now > *until);
         self.suspects = self.find_suspects(&presence);
         let mut ended = Vec::new();
         for (&relay, peer) in &mut self.all {
             let (member, was_down) = (self.members.get(relay), peer.is_down);
-            match (member, peer.review(now, presence(relay), now > self.grace_until)) {
+            match (member, peer.review(now, presence(relay), self.grace_until.is_none())) {
                 (None, _) | (_, Need::HangUp) => ended.extend(peer.conn),
                 (Some(member), Need::Dial) => {
                     let conn = net.dial(member.recorder());

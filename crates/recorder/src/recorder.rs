@@ -229,7 +229,6 @@ impl Recorder {
         RecorderStatus {
             takes: self.takes.held_count,
             lacking_copy: lacking.map(|(key, it)| (key.clone(), it.lacking_copy)).collect(),
-            frames_in_one_zone: shortfalls.values().map(|it| it.in_one_zone).sum(),
             catalog: self.catalog.get().map(Catalog::status),
             is_registered: self.catalog.get().is_some_and(Catalog::is_registered),
             is_loading: !self.is_loaded,

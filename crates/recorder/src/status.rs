@@ -10,9 +10,6 @@ pub struct RecorderStatus {
     pub takes: usize,
     /// Takes with frames that no other relay is known to hold, and how many frames.
     pub lacking_copy: Vec<(Key, usize)>,
-    /// How many of its frames have all their copies in one zone, though the region has another.
-    #[serde(default)]
-    pub frames_in_one_zone: usize,
     /// The state of the whole cluster's catalog, as this relay last saw it.
     #[serde(default)]
     pub catalog: Option<panorelay_catalog::Status>,

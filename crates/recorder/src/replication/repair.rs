@@ -175,12 +175,7 @@ impl<'a> Planner<'a> {
             if others.len() == 1 { frames.len() * self.take.frame_bytes } else { 0 };
         *self.queue.shared_bytes.entry(other).or_default() += exposed_bytes;
         if is_helping {
-            // Those that the camera keeps can wait longest.
-            let kept = MAX_KEPT_BYTES / self.take.frame_bytes.max(1);
-            let lately = params().overdue_after / self.take.manifest().take.frame_interval();
-            let older =
-                |age: usize| frames.before(self.take.held.end().saturating_sub(age as Frame));
-            frames = [kept, lately as usize].map(older).into_iter().find(|it| !it.is_empty())?;
+            frames = self.overdue(&frames)?;
         }
         let to = self.target(&holders, lack)?;
         let job = self.job(Class::Third { other, is_helping }, to, frames)?;
@@ -188,22 +183,25 @@ impl<'a> Planner<'a> {
         Some(())
     }
 
+    /// Those of `frames` that another holder should have copied by now, if there are any. Those that the
+    /// camera keeps can wait longest.
+    fn overdue(&mut self, frames: &FrameSet) -> Option<FrameSet> {
+        let (take, since) = (self.take, *self.comparison.deferred_at.get_or_insert(self.now));
+        let kept = MAX_KEPT_BYTES / take.frame_bytes.max(1);
+        let has_stood_still = self.now - take.changed.max(since) >= params().overdue_after;
+        let lately = params().overdue_after / take.manifest().take.frame_interval();
+        let older = |age: usize| frames.before(take.held.end().saturating_sub(age as Frame));
+        let ages = [kept, if has_stood_still { 0 } else { lately as usize }];
+        ages.map(older).into_iter().find(|it| !it.is_empty())
+    }
+
     /// What is short of replicas that have been synced. A holder that has yet to answer has none.
     fn shortfall(&mut self) -> Shortfall {
-        let mut shortfall = Shortfall::default();
-        let mut lacking = self.take.unreadable.without(&self.take.manifest().archived.frames);
+        let unreadable = self.take.unreadable.without(&self.take.manifest().archived.frames);
         let staying = self.replicas.iter().filter(|it| !it.is_leaving || it.is_back);
-        let holdings = staying.map(|it| (it.relay, &it.held));
-        for Group { others, frames } in group_by_holders(self.own_frames(), holdings.clone()) {
-            if self.lacks_zone(&[&others[..], &[self.me]].concat()) {
-                shortfall.in_one_zone += self.take.at_risk(frames.clone()).len();
-            }
-            if others.is_empty() {
-                lacking.add(&frames);
-            }
-        }
-        shortfall.lacking_copy = holdings.fold(lacking, |left, (_, it)| left.without(it)).len();
-
+        let lone =
+            staying.fold(self.own_frames().union(&unreadable), |left, it| left.without(&it.held));
+        let mut shortfall = Shortfall { lacking_copy: lone.len(), ..Shortfall::default() };
         let holdings = self.replicas.iter().map(|it| (it.relay, &it.held));
         for Group { others, frames } in group_by_holders(self.own_frames(), holdings) {
             let holders = [&others[..], &[self.me]].concat();

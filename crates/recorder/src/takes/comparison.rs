@@ -30,6 +30,8 @@ pub(crate) struct Comparison {
     pub candidates: Vec<RelayId>,
     /// Whether this relay has lost frames, so that the other holders must compare too.
     pub wants_repair: bool,
+    /// When this relay first left frames for another holder to copy.
+    pub deferred_at: Option<Time>,
     /// It goes on until then even with nothing to do, since more frames are expected.
     pub lasts_until: Time,
     pub rescue: Rescue,
@@ -52,8 +54,6 @@ pub(crate) enum HandoverStage {
 pub(crate) struct Shortfall {
     /// How many frames no peer is known to have synced.
     pub lacking_copy: usize,
-    /// How many frames are all in one zone, though the region has another.
-    pub in_one_zone: usize,
     /// Whether any frame has fewer replicas, or is in fewer zones, than it should be.
     pub is_short: bool,
     /// Whether some peer could take such a frame.

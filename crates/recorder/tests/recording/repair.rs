@@ -79,6 +79,8 @@ fn a_copy_goes_past_a_full_disk_to_the_next_relay() {
         site.kill(1);
         site.run(8.0);
         assert_eq!(site.on_disk(5 - full), all);
+        site.run(20.0);
+        assert_eq!(site.connections(full), 0, "a full disk is watched though nothing needs room");
     }
 }
 
@@ -177,4 +179,35 @@ fn a_third_holder_sends_a_new_home_its_chains_while_the_other_home_is_short_of_e
     let chains = third.since(keyframes.min().unwrap());
     site.run(0.5);
     assert!(chains.len() > 4 && chains.without(&site.on_disk(new_home)).is_empty(), "{chains}");
+}
+
+#[test]
+fn the_last_frames_get_their_third_copy_though_the_holder_whose_turn_it_is_cannot_reach_it() {
+    let mut site = Site::new(3);
+    site.cuts = vec![[1, 2]];
+    let saved = site.record(10.0);
+    site.run(5.0);
+    assert_eq!(site.on_disk(2), saved);
+}
+
+#[test]
+fn a_relay_that_starts_with_only_a_part_of_the_member_list_copies_nothing() {
+    let (mut site, _) = recorded(3);
+    let (part, all) = ([0, 2].map(|relay| site.members[relay].clone()), site.members.clone());
+    site.start_unlisted(0);
+    site.recorder(0).set_members(part.into());
+    site.run(2.0);
+    site.set_members(all);
+    site.run(10.0);
+    assert!(site.on_disk(2).is_empty());
+}
+
+#[test]
+fn a_relay_that_has_stood_still_takes_no_idle_partner_for_dead() {
+    let (mut site, _) = recorded(3);
+    site.run(20.0);
+    site.relays[0].catalog_down = true;
+    site.pause(0, |site| site.run(10.0));
+    site.run(0.5);
+    assert!(site.takes_on(2).is_empty());
 }

@@ -3,8 +3,9 @@
 
 use fastrand::Rng;
 use panorelay_proto::call::CallName;
-use panorelay_proto::recording::FrameSet;
+use panorelay_proto::recording::{FrameSet, Key};
 use panorelay_reader::{Finding, Task};
+use panorelay_recorder::Redundancy;
 
 use crate::site::{CAMERA, OPERATOR, Site};
 
@@ -121,6 +122,20 @@ impl Trial {
         }
     }
 
+    fn assert_replicated(&self, (call, saved): &(CallName, FrameSet)) {
+        let Site { relays, archive, redundancy, key, .. } = &self.site;
+        let key = Key { call: call.clone(), ..key.clone() };
+        let wanted = relays.len().min(if *redundancy == Redundancy::Two { 2 } else { 3 });
+        for frame in saved.without(&archive.frames(&key)).iter() {
+            let copies = relays.iter().filter(|it| it.disk.frame(&key, frame).is_some()).count();
+            assert!(
+                copies >= wanted,
+                "{}\nframe {frame} of {call} has {copies} copies",
+                self.story
+            );
+        }
+    }
+
     fn run(mut self) {
         for _ in 0..STEPS {
             self.disturb();
@@ -140,6 +155,7 @@ impl Trial {
         }
         self.site.run(10.0);
         for call in self.calls() {
+            self.assert_replicated(&call);
             assert!(self.read(call), "{}\nit is not all there in the end", self.story);
         }
     }
