@@ -82,7 +82,13 @@ enum Need {
 
 impl Peer {
     /// Notices that it is down. `presence` is its boot, if the catalog shows it to be running.
-    fn review(&mut self, now: Time, presence: Option<u64>, may_time_out: bool) -> Need {
+    fn review(
+        &mut self,
+        now: Time,
+        presence: Option<u64>,
+        may_time_out: bool,
+        needs_room: bool,
+    ) -> Need {
         if std::mem::take(&mut self.is_left_alone) {
             self.heard = now;
         }
@@ -94,8 +100,9 @@ impl Peer {
             return Need::HangUp;
         }
         let is_as_it_was = presence.is_some() && presence == self.boot;
-        if is_as_it_was && !self.is_down && !self.is_refusing && now >= self.in_use_until {
-            self.is_left_alone = true;
+        let is_awaited = self.is_down || self.is_refusing && needs_room;
+        if is_as_it_was && !is_awaited && now >= self.in_use_until {
+            (self.is_left_alone, self.is_refusing) = (true, false);
             return Need::HangUp;
         }
         let is_silent = now - self.heard > params().peer_timeout;
@@ -301,11 +308,13 @@ impl Peers {
     }
 
     /// Notices silence and restarts, dials those that need a connection, and hangs up on the rest.
-    /// `presence` gives the boot of each relay that the catalog shows to be running.
+    /// `presence` gives the boot of each relay that the catalog shows to be running. While this relay
+    /// `needs_room` for replicas, it also listens to those that refuse frames.
     pub fn tend(
         &mut self,
         now: Time,
         presence: impl Fn(RelayId) -> Option<u64>,
+        needs_room: bool,
         keys: &dyn Authority,
         net: &mut dyn Net,
     ) {
@@ -314,7 +323,10 @@ impl Peers {
         let mut ended = Vec::new();
         for (&relay, peer) in &mut self.all {
             let (member, was_down) = (self.members.get(relay), peer.is_down);
-            match (member, peer.review(now, presence(relay), self.grace_until.is_none())) {
+            match (
+                member,
+                peer.review(now, presence(relay), self.grace_until.is_none(), needs_room),
+            ) {
                 (None, _) | (_, Need::HangUp) => ended.extend(peer.conn),
                 (Some(member), Need::Dial) => {
                     let conn = net.dial(member.recorder());

@@ -217,7 +217,9 @@ impl Recorder {
 
     fn tend_peers(&mut self, now: Time, net: &mut dyn Net) {
         self.peers.reset_ack_timeouts(now, |conn| self.outbox.is_pacing(conn));
-        self.peers.tend(now, |relay| self.catalog.presence(now, relay), &*self.authority, net);
+        let needs_room = self.takes.shortfalls.values().any(|it| it.is_short);
+        let presence = |relay| self.catalog.presence(now, relay);
+        self.peers.tend(now, presence, needs_room, &*self.authority, net);
         self.peers.closed.drain(..).for_each(|conn| self.outbox.forget(conn));
     }
 }
