@@ -79,6 +79,7 @@ fn a_copy_goes_past_a_full_disk_to_the_next_relay() {
         site.kill(1);
         site.run(8.0);
         assert_eq!(site.on_disk(5 - full), all);
+        site.start(1);
         site.run(20.0);
         assert_eq!(site.connections(full), 0, "a full disk is watched though nothing needs room");
     }
@@ -206,6 +207,8 @@ fn a_relay_that_starts_with_only_a_part_of_the_member_list_copies_nothing() {
 fn a_relay_that_has_stood_still_takes_no_idle_partner_for_dead() {
     let (mut site, _) = recorded(3);
     site.run(20.0);
+    // Only relay 0 could make a copy.
+    site.cuts = vec![[1, 2]];
     site.relays[0].catalog_down = true;
     site.pause(0, |site| site.run(10.0));
     site.run(0.5);

@@ -106,9 +106,7 @@ impl Site {
 
     /// Whether `panorelay status` would find nothing amiss with the recordings.
     pub fn is_status_clean(&mut self) -> bool {
-        let is_clean = |it: RecorderStatus| {
-            it.is_registered && it.lacking_copy.is_empty() && it.frames_in_one_zone == 0
-        };
+        let is_clean = |it: RecorderStatus| it.is_registered && it.lacking_copy.is_empty();
         self.relays.iter().flat_map(|it| &it.recorder).map(|it| it.status()).all(is_clean)
             && self.overview().status().is_clean()
     }
