@@ -226,10 +226,17 @@ impl Site {
 
     /// A new camera, in place of the last.
     pub fn begin_call(&mut self, call: CallName, homes: &[usize]) {
+        self.key.call = call;
+        self.begin_take(take().id, homes);
+    }
+
+    /// Like [`Self::begin_call`], with another take of the same call.
+    pub fn begin_take(&mut self, id: TakeId, homes: &[usize]) {
+        let (call, take) = (self.key.call.clone(), Take { id, ..take() });
         self.kill_camera();
         self.outputs.clear();
         let (token, secret, record) = ("publish".into(), self.secret, RecordMode::Top);
-        let config = Config { entries: Vec::new(), call, token, take: take(), secret, record };
+        let config = Config { entries: Vec::new(), call, token, take, secret, record };
         let uploader = self.uploader.insert(Uploader::new(self.now, &config));
         (self.key, self.frames, self.filming) = (uploader.key(), 0, true);
         self.set_homes(homes);

@@ -25,19 +25,23 @@ impl Site {
         task: Task,
         token: &str,
     ) -> Result<Vec<Finding>, AdminError> {
-        self.begin_request(call, task, token);
+        self.begin_request(Some(call), task, token);
         self.end_request()
     }
 
-    fn begin_request(&mut self, call: CallName, task: Task, token: &str) {
+    /// Like [`Self::operate`], about all calls.
+    pub fn operate_on_all(&mut self, task: Task) -> Result<Vec<Finding>, AdminError> {
+        self.begin_request(None, task, "");
+        self.end_request()
+    }
+
+    fn begin_request(&mut self, call: Option<CallName>, task: Task, token: &str) {
         let is_up =
             |&relay: &usize| self.relays[relay].recorder.is_some() && self.reaches(OPERATOR, relay);
         let addresses = self.members.iter().map(|member| member.recorder());
         let entries = addresses.filter(|it| is_up(&it.port().into())).take(1).collect();
-        let request = Request {
-            camera: self.camera,
-            ..Request::new(entries, token.into(), Some(call), task)
-        };
+        let request =
+            Request { camera: self.camera, ..Request::new(entries, token.into(), call, task) };
         self.operator = Some(AdminClient::new(self.now, request));
     }
 
@@ -59,7 +63,7 @@ impl Site {
 
     /// Like [`Self::verify`], with something that happens once it has begun.
     pub fn verify_while(&mut self, meanwhile: impl FnOnce(&mut Self)) -> Account {
-        self.begin_request(self.key.call.clone(), Task::Verify, "");
+        self.begin_request(Some(self.key.call.clone()), Task::Verify, "");
         meanwhile(self);
         let (mut account, mut last) = (None, None);
         for finding in self.end_request().unwrap() {

@@ -129,7 +129,8 @@ impl Site {
         if self.filming && self.now.0 % take().frame_interval().0 == 0 {
             for unit in take().tracks().map(|track| unit(track, self.frames)) {
                 let checksum = unit.header.checksum ^ self.scene;
-                let unit = Arc::new(Unit::hollow(Header { checksum, ..unit.header }));
+                let unit =
+                    Arc::new(Unit::hollow(Header { take: self.key.take, checksum, ..unit.header }));
                 uploader.push(self.now, &unit);
                 let reached = self.homes.iter().take(if self.trunk { 2 } else { 1 });
                 sent.extend(reached.map(|&home| (home, unit.clone())));
