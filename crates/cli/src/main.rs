@@ -1,6 +1,7 @@
 //! The `panorelay` command. Each subcommand has a file of its own.
 
 mod bench;
+mod call;
 mod catalog;
 mod chaos;
 mod check;
@@ -55,6 +56,7 @@ enum Command {
     Recording(recording::Args),
     Catalog(catalog::Args),
     Status(status::Args),
+    Call(call::Args),
     /// Print a new key, for a line of the file of keys
     Key,
     Token(token::Args),
@@ -86,6 +88,7 @@ impl Command {
             Self::Recording(args) => recording::run(args),
             Self::Catalog(args) => catalog::run(args),
             Self::Status(args) => status::run(args),
+            Self::Call(args) => call::run(args),
             Self::Key => token::print_key(),
             Self::Token(args) => token::run(args),
             Self::Sim(args) => sim::run(args),

@@ -20,8 +20,6 @@ use crate::params::session::params;
 const SLOW_RENEWAL: TimeDelta = TimeDelta::secs(Ticket::LIFE_S as f64 / 10.0);
 /// The least interval between two tickets that new decisions cause.
 const QUICK_RENEWAL: TimeDelta = TimeDelta::ms(500);
-/// A newcomer that has waited this long for the camera is given a ticket to wait with.
-pub(super) const LONG_WAIT: TimeDelta = TimeDelta::ms(600);
 
 /// Says when to try again. The time is random, so that a crowd spreads out.
 pub(super) fn for_now(refusal: Refusal, cx: &mut Context<'_>) -> Refusal {
@@ -123,6 +121,18 @@ impl Credentials {
         std::mem::take(&mut self.terms.decisions)
     }
 
+    /// Refuses a newcomer whose link was replaced while it was not in the call.
+    pub fn check_link(&self) -> Result<(), Refusal> {
+        self.withdrawal.filter(|_| !self.terms.outlasts_link).map(denial).map_or(Ok(()), Err)
+    }
+
+    /// Notes the seat in which a newcomer waits for the camera.
+    pub fn wait_in(&mut self, now: Time, seat: ParticipantId) {
+        if !std::mem::replace(&mut self.terms.has_arrived, true) {
+            (self.viewer, self.renew_at) = (self.viewer.in_seat(seat), now);
+        }
+    }
+
     /// Checks a newcomer's token again, since it may have waited for long. `take` is the live one.
     pub fn check_newcomer(
         &mut self,
@@ -131,9 +141,7 @@ impl Credentials {
         cx: &Context<'_>,
     ) -> Result<(), Refusal> {
         self.review(Right::Watch, cx)?;
-        if let Some(withdrawal) = self.withdrawal.filter(|_| !self.terms.outlasts_link) {
-            return Err(denial(withdrawal));
-        }
+        self.check_link()?;
         match &self.overdue {
             Some(refusal) if take.is_none() || take != self.terms.take => Err(*refusal.clone()),
             _ => self.check_run(call, decisions.run(), cx),

@@ -3,11 +3,11 @@
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Entry;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::room::{Presence, Role};
+use panorelay_proto::room::{CallMarks, Presence, Role};
 use panorelay_proto::wire::{Constraints, Message, Reason, Refusal};
 
 use super::context::Context;
-use super::credentials::{Credentials, LONG_WAIT, barred, for_now};
+use super::credentials::{Credentials, barred, for_now};
 use super::session::ViewerSession;
 use super::shard_message::{AssignOutcome, AssignResponse};
 use super::viewers::Viewers;
@@ -23,6 +23,10 @@ impl Viewers {
         presence: Option<Box<Presence>>,
         cx: &mut Context<'_>,
     ) {
+        // Asking would renew its seat.
+        if let Err(refusal) = credentials.check_link() {
+            return cx.refuse(conn, refusal);
+        }
         let key = (call.clone(), credentials.viewer);
         if self.last_join.contains_key(&key) {
             let refusal = Refusal::new(Reason::Full, "this viewer has only just been let in");
@@ -103,9 +107,11 @@ impl ViewerSession {
                 cx.net.send(conn, Message::Knocking);
                 self.knock_at = Some(cx.now + room_params().refresh_interval);
             }
-            AssignOutcome::Nobody => {
-                if cx.now - self.since >= LONG_WAIT {
-                    self.credentials.renew_waiting((&self.call, conn), &decisions, cx);
+            AssignOutcome::Nobody(seat) => {
+                seat.into_iter().for_each(|seat| self.credentials.wait_in(cx.now, seat));
+                self.credentials.renew_waiting((&self.call, conn), &decisions, cx);
+                if decisions.is_locked() {
+                    cx.net.send(conn, Message::Marks(CallMarks { locked: true, recorded: false }));
                 }
                 cx.net.send(conn, Message::Waiting);
                 self.ask(conn, Constraints::default(), cx);

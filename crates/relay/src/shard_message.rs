@@ -113,6 +113,6 @@ pub(super) enum AssignOutcome {
     Assigned(Vec<Endpoint>, Option<ParticipantId>),
     /// The decisions keep a newcomer out.
     Barred(Entry),
-    /// No home has answered.
-    Nobody,
+    /// No home has answered. A newcomer waits in this seat, which has no lease yet.
+    Nobody(Option<ParticipantId>),
 }

@@ -80,6 +80,7 @@ pub(crate) struct StatusTracker {
     is_out: bool,
     /// When `Connecting` or `Live` turns into `Lost`.
     lost_at: Time,
+    /// Zero while it knows of no take.
     frame_interval: TimeDelta,
     /// When the last picture was shown, and when a relay last said that the camera is silent.
     picture_at: Time,
@@ -115,9 +116,10 @@ impl StatusTracker {
         self.heard_at = Some(now);
     }
 
-    /// Notes that a viewer without video hears its edge, which is all that makes it live.
+    /// Notes that a viewer without video hears its edge, which in a take is all that makes it live.
     pub fn on_connected(&mut self, now: Time) {
-        if !matches!(self.status, Status::Waiting | Status::Ended) {
+        let has_take = self.frame_interval > TimeDelta::ZERO;
+        if has_take && !matches!(self.status, Status::Waiting | Status::Ended) {
             (self.status, self.lost_at) = (Status::Live, now + NEXT_PICTURE_TIMEOUT);
         }
     }
@@ -140,6 +142,9 @@ impl StatusTracker {
             Output::Ended => self.status = Status::Ended,
             Output::Refused(refusal) | Output::Dropped(refusal) => {
                 (self.cause, self.is_out) = (Cause::of(&refusal.detail), true);
+                if refusal.reason == Reason::Ended {
+                    self.frame_interval = TimeDelta::ZERO;
+                }
                 let has_knocked = matches!(self.status, Status::Locked | Status::Declined);
                 self.status = match refusal.reason {
                     Reason::Full => Status::Full,
@@ -212,6 +217,14 @@ mod tests {
             [EXPIRED.into(), Withdrawal::Revoked.to_string(), Withdrawal::Replaced.to_string()];
         let causes = [Cause::Expired, Cause::Revoked, Cause::Replaced];
         assert_eq!(details.map(|detail| Cause::of(&detail)), causes.map(Some));
+    }
+
+    #[test]
+    fn a_guide_who_comes_before_the_camera_is_waiting() {
+        let mut tracker = StatusTracker::new(Time(0));
+        tracker.on_connected(Time(0));
+        tracker.note(Time(600_000), &Output::Waiting);
+        assert_eq!(tracker.status(Time(5_000_000)), Status::Waiting);
     }
 
     #[test]

@@ -81,6 +81,8 @@ pub(super) struct Room {
     pub presence: Option<Presence>,
     /// What its relays last said of the call.
     pub marks: CallMarks,
+    /// The marks that go with the next `Waiting`, while it has yet to be admitted.
+    pub waiting_marks: CallMarks,
     /// A search for seats that has yet to be sent.
     pub query: Option<SeatQuery>,
     /// The list of participants, which a relay sends only when it has changed.

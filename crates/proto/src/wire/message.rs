@@ -119,7 +119,8 @@ pub enum Message {
     /// To a newcomer that has said who it is, twice a second: the call is locked, and the guide is
     /// being asked to let it in. It should stay connected.
     Knocking,
-    /// To a viewer, before any picture or voice and at each change. It is left out while nothing is marked.
+    /// To a viewer, before any picture or voice and at each change, and to a newcomer before each
+    /// `Waiting`. It is left out while nothing is marked.
     #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Marks(CallMarks),
     /// To a viewer: the camera has finished. If it stays connected, it gets any later take.

@@ -28,11 +28,13 @@ pub enum SeatUse {
     /// Not at all.
     #[default]
     Gone,
+    /// The home has given it in vain, since its viewer had been answered already.
+    Unused,
     /// Its viewer asks to be let into a locked call.
     Knocking,
     /// Its viewer may come in only if the seat is still held, which the shard asks.
     Asking,
-    /// Its viewer is in the call, and takes no video here.
+    /// Its viewer is in the call or waits for the camera, and takes no video here.
     Connected,
     /// Its viewer has gone without a word, and room is kept for its return.
     Absent,

@@ -8,11 +8,12 @@ use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::placement;
 use panorelay_proto::room::ParticipantId;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Constraints, Message, Newcomer};
+use panorelay_proto::wire::{Constraints, Message, Newcomer, SeatChange, SeatUse};
 
 use super::CallRouter;
 use super::admission_queue::{Asker, Request};
 use super::links::MAX_WIDTH;
+use super::seats::NO_SHARD;
 use crate::admission::params::params;
 use crate::admission::{AdmissionContext, threshold, voice_reservation};
 use crate::context::Context;
@@ -51,10 +52,10 @@ impl CallRouter {
         }
     }
 
-    /// Takes a home's answer.
+    /// Takes a home's answer. If the other home has answered first, this one gets its seat back.
     pub(super) fn on_assigned(
         &mut self,
-        request_id: u64,
+        (conn, request_id): (ConnId, u64),
         endpoints: Vec<Endpoint>,
         seat: Option<ParticipantId>,
         cx: &mut Context<'_>,
@@ -62,6 +63,14 @@ impl CallRouter {
         if let Some(request) = self.admissions.waiting.remove(&request_id) {
             let outcome = self.bar(&request).unwrap_or(AssignOutcome::Assigned(endpoints, seat));
             self.answer(&request, outcome, cx);
+        } else if let Some(seat) = seat {
+            let unused = SeatChange {
+                seat,
+                shard: NO_SHARD,
+                usage: SeatUse::Unused,
+                ..SeatChange::default()
+            };
+            cx.net.send(conn, Message::Seats { changes: vec![unused] });
         }
     }
 
@@ -94,9 +103,15 @@ impl CallRouter {
     /// Answers a request, passes it on, or leaves it waiting.
     fn attend(&mut self, number: u64, mut request: Request, cx: &mut Context<'_>) {
         let is_overdue = cx.now - request.since >= params().answer_timeout;
-        let is_briefed = self.clock.is_some() || self.links.have_answered(cx.now, None);
-        if let Some(outcome) = self.bar(&request).filter(|_| is_briefed || is_overdue) {
-            return self.answer(&request, outcome, cx);
+        if let Some(outcome) = self.bar(&request) {
+            // A briefing may yet lift the bar, and a new lock may yet name the seat.
+            let is_briefed = self.clock.is_some() || self.links.have_answered(cx.now, None);
+            let is_decided = !matches!(outcome, AssignOutcome::Barred(Entry::Undecided))
+                || request.newcomer.is_some_and(|it| !it.keeps_seat);
+            if is_overdue || (is_briefed && is_decided) {
+                let outcome = if is_decided { outcome } else { AssignOutcome::Nobody(None) };
+                return self.answer(&request, outcome, cx);
+            }
         } else if self.decides(&request, cx) {
             if let Some(mut endpoints) = self.choose(&request, cx) {
                 let constraints = &request.applicant.constraints;
@@ -107,7 +122,10 @@ impl CallRouter {
                 return self.answer(&request, AssignOutcome::Assigned(endpoints, seat), cx);
             }
         } else if is_overdue {
-            let outcome = self.seat_early_guide(&request, cx).unwrap_or(AssignOutcome::Nobody);
+            let outcome = self.seat_early_guide(&request, cx).unwrap_or_else(|| {
+                let waiting = request.newcomer.filter(|_| request.is_local());
+                AssignOutcome::Nobody(waiting.map(|newcomer| self.number_seat(newcomer, cx)))
+            });
             return self.answer(&request, outcome, cx);
         } else if request.is_local() {
             self.pass_on(number, &mut request, cx);
@@ -262,10 +280,15 @@ impl CallRouter {
     }
 
     fn answer(&mut self, request: &Request, outcome: AssignOutcome, cx: &mut Context<'_>) {
-        if let AssignOutcome::Barred(Entry::Locked | Entry::Undecided | Entry::Named) = outcome
-            && let Some((newcomer, presence)) = request.newcomer.zip(request.presence.as_ref())
-        {
-            self.on_knock(cx.now, newcomer.seat, presence.name.clone());
+        match (&outcome, request.newcomer) {
+            (&AssignOutcome::Nobody(Some(seat)), _) => {
+                self.note_newcomer(cx.now, seat, SeatUse::Connected, request);
+            }
+            (AssignOutcome::Barred(Entry::Removed | Entry::Ended), _) => {}
+            (AssignOutcome::Barred(_), Some(newcomer)) if request.presence.is_some() => {
+                self.note_newcomer(cx.now, newcomer.seat, SeatUse::Knocking, request);
+            }
+            _ => {}
         }
         match request.from {
             Asker::Shard(shard, conn) => {
@@ -278,7 +301,7 @@ impl CallRouter {
                     AssignOutcome::Assigned(endpoints, seat) => (endpoints, seat),
                     // The decisions have gone ahead on this link, so the asker knows why.
                     AssignOutcome::Barred(_) => (Vec::new(), None),
-                    AssignOutcome::Nobody => return,
+                    AssignOutcome::Nobody(_) => return,
                 };
                 cx.net.send(conn, Message::Assigned { request_id, endpoints, seat });
             }

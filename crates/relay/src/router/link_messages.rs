@@ -58,7 +58,7 @@ impl CallRouter {
                 self.on_assign((conn, request_id), newcomer, constraints, cx)
             }
             Message::Assigned { request_id, endpoints, seat } => {
-                self.on_assigned(request_id, endpoints, seat, cx)
+                self.on_assigned((conn, request_id), endpoints, seat, cx)
             }
             Message::Migrate(migration) => self.on_migration(migration, cx),
             Message::InterRegionDelay { ms } if link.dialled => link.inter_region_delay_ms = ms,

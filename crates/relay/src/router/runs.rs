@@ -67,7 +67,7 @@ impl CallRouter {
     /// Whether the run goes on: there is a guide, a live take, or someone who waits for one.
     pub(super) fn is_active(&self, now: Time) -> bool {
         let is_awaited =
-            self.runs.finished.is_none() && (!self.shards.is_empty() || self.seats.has_knocks());
+            self.runs.finished.is_none() && (!self.shards.is_empty() || self.seats.has_newcomers());
         self.is_live(now) || is_awaited || self.shards.values().any(|interest| interest.has_guide)
     }
 

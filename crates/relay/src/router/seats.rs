@@ -11,13 +11,14 @@ use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Message, Newcomer, SeatChange, SeatQuery, SeatUse, Verdict};
 
 use super::CallRouter;
+use super::admission_queue::Request;
 use crate::context::Context;
 use crate::params::room::params;
 use crate::seats::ledger::{Ledger, Reporter, Setting};
 use crate::shard_message::ShardMessage;
 
-/// What stands for the shard of a knock, which the router itself keeps.
-const KNOCKS: usize = Member::MAX_SHARDS;
+/// What stands for the shard of a newcomer who waits or knocks, whose seat the router itself reports.
+pub(super) const NO_SHARD: usize = Member::MAX_SHARDS;
 /// The most changes in one message. A new home gets a large call's seats over several ticks.
 const MAX_CHANGES: usize = 512;
 
@@ -31,8 +32,8 @@ pub(super) struct Seats {
     own: BTreeMap<Key, SeatChange>,
     /// For each link on which those are reported, the ones that it has yet to be told of.
     unsent: BTreeMap<ConnId, BTreeSet<Key>>,
-    /// When each viewer last knocked here.
-    knocks: BTreeMap<ParticipantId, Time>,
+    /// When each newcomer who waits or knocks here last asked.
+    newcomers: BTreeMap<ParticipantId, Time>,
     /// The number of the last seat that it has given.
     last: Option<ParticipantId>,
     /// The lock, and whether this relay was the ingest, when all seats were last reviewed.
@@ -51,20 +52,29 @@ impl Seats {
         }
     }
 
-    pub fn has_knocks(&self) -> bool {
-        !self.knocks.is_empty()
+    pub fn has_newcomers(&self) -> bool {
+        !self.newcomers.is_empty()
     }
 }
 
 impl CallRouter {
-    /// Gives a newcomer its seat. A home numbers them from a random start, so two never give the same.
-    pub(super) fn give_seat(&mut self, newcomer: Newcomer, cx: &mut Context<'_>) -> ParticipantId {
-        let mut seat = newcomer.seat;
-        if !newcomer.keeps_seat && !self.decisions.is_ruled_on(seat) {
-            let start = || cx.shard.seat_numbers.u64(..ParticipantId::MAX.0 / 2);
-            let last = self.seats.last.map_or_else(start, |last| last.0);
-            seat = *self.seats.last.insert(ParticipantId(last + 1));
+    /// The seat of a newcomer. A router numbers them from a random start, so two never give the same.
+    pub(super) fn number_seat(
+        &mut self,
+        newcomer: Newcomer,
+        cx: &mut Context<'_>,
+    ) -> ParticipantId {
+        if newcomer.keeps_seat || self.decisions.is_ruled_on(newcomer.seat) {
+            return newcomer.seat;
         }
+        let start = || cx.shard.seat_numbers.u64(..ParticipantId::MAX.0 / 2);
+        let last = self.seats.last.map_or_else(start, |last| last.0);
+        *self.seats.last.insert(ParticipantId(last + 1))
+    }
+
+    /// Gives a newcomer its seat, with a lease.
+    pub(super) fn give_seat(&mut self, newcomer: Newcomer, cx: &mut Context<'_>) -> ParticipantId {
+        let seat = self.number_seat(newcomer, cx);
         self.seats.ledger.issue(cx.now, seat, newcomer.passes_lock);
         seat
     }
@@ -82,12 +92,20 @@ impl CallRouter {
         self.review_seats(cx);
     }
 
-    /// Notes that a viewer at this relay still knocks.
-    pub(super) fn on_knock(&mut self, now: Time, seat: ParticipantId, name: String) {
-        let usage = SeatUse::Knocking;
-        let change = SeatChange { seat, shard: KNOCKS, usage, name, ..SeatChange::default() };
-        self.seats.knocks.insert(seat, now);
-        if self.seats.own.get(&(seat, KNOCKS)) != Some(&change) {
+    /// Notes that a newcomer at this relay still waits or knocks.
+    pub(super) fn note_newcomer(
+        &mut self,
+        now: Time,
+        seat: ParticipantId,
+        usage: SeatUse,
+        request: &Request,
+    ) {
+        let name = request.presence.as_ref().map(|it| it.name.clone()).unwrap_or_default();
+        let passes_lock = request.newcomer.is_some_and(|it| it.passes_lock);
+        let change =
+            SeatChange { seat, shard: NO_SHARD, usage, has_lease: false, passes_lock, name };
+        self.seats.newcomers.insert(seat, now);
+        if self.seats.own.get(&(seat, NO_SHARD)) != Some(&change) {
             self.seats.note(now, change);
         }
     }
@@ -126,8 +144,8 @@ impl CallRouter {
 
     pub(super) fn tend_seats(&mut self, cx: &mut Context<'_>) {
         let is_over = |_: &_, at: &mut Time| cx.now - *at >= params().refresh_interval * 3.0;
-        for (seat, _) in self.seats.knocks.extract_if(.., is_over).collect::<Vec<_>>() {
-            self.seats.note(cx.now, SeatChange { seat, shard: KNOCKS, ..SeatChange::default() });
+        for (seat, _) in self.seats.newcomers.extract_if(.., is_over).collect::<Vec<_>>() {
+            self.seats.note(cx.now, SeatChange { seat, shard: NO_SHARD, ..SeatChange::default() });
         }
         self.seats.ledger.expire_reporters(cx.now, |conn| self.links.open.contains_key(&conn));
         self.report_seats(cx);

@@ -94,8 +94,12 @@ impl Ledger {
         let SeatChange { seat: id, shard, usage, has_lease, passes_lock, .. } = *change;
         self.reporters.extend(reporter.map(|conn| (conn, None)));
         let record = self.records.entry(id).or_insert_with(|| Record::new(now));
-        record.holders.retain(|it| (it.reporter, it.shard) != (reporter, shard));
-        if usage != SeatUse::Gone {
+        if usage != SeatUse::Unused {
+            record.holders.retain(|it| (it.reporter, it.shard) != (reporter, shard));
+        } else if record.holders.is_empty() {
+            record.held_until = now;
+        }
+        if usage > SeatUse::Unused {
             record.holders.push(Holder { reporter, shard, usage, has_lease });
             record.passes_lock = passes_lock;
         }
@@ -261,7 +265,7 @@ fn verdicts(
     let is_held = setting.now < record.held_until;
     record.holders.iter().filter_map(move |&holder| {
         let verdict = match holder.usage {
-            SeatUse::Gone | SeatUse::Knocking => return None,
+            SeatUse::Gone | SeatUse::Unused | SeatUse::Knocking => return None,
             SeatUse::Asking if is_held => Verdict::Held,
             SeatUse::Asking => Verdict::Lapsed,
             SeatUse::Absent | SeatUse::Paused if edge != Some((holder.reporter, holder.shard)) => {

@@ -5,14 +5,14 @@ use panorelay_proto::access::Ticket;
 use panorelay_proto::machine::Net;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::room::{CallMarks, Presence, Role, Ruling};
-use panorelay_proto::wire::{Message, Reason, SeatQuery, SeatState};
+use panorelay_proto::wire::{Hello, Message, Reason, Seat, SeatQuery, SeatState};
 
 use crate::calls::{ingest, ranked, running};
 use crate::decisions::{restart, rule, stop_camera};
-use crate::locks::stay;
+use crate::locks::{homes_and_others, stay};
 use crate::room::{act, join, room, talk, voices, watched};
 use crate::spares::find;
-use crate::tickets::{LINK, Puppet, lock, replace_link};
+use crate::tickets::{LINK, Puppet, door, hello, knock, lock, replace_link};
 use crate::world::{Node, World, take};
 
 /// Opens the shared link in a page, which may have kept a ticket.
@@ -59,6 +59,17 @@ fn knocking(world: &World, guide: usize) -> Vec<&str> {
     let mut names = Vec::from_iter(room(world, guide).knocking.iter().map(|it| it.name.as_str()));
     names.sort_unstable();
     names
+}
+
+fn seats(world: &mut World, guide: usize) -> Vec<Seat> {
+    act(world, guide, |viewer, _, _| viewer.find_seats(SeatQuery::default()));
+    world.run(500);
+    match watched(world, guide).signals.last() {
+        Some((at, RoomEvent::Seats(page))) if (world.now() - *at).as_ms() < 500.0 => {
+            page.seats.clone()
+        }
+        _ => panic!("the search was not answered"),
+    }
 }
 
 fn answer(world: &mut World, guide: usize, name: &str, ruling: Ruling) {
@@ -142,11 +153,13 @@ fn a_lock_before_the_camera_starts_is_seen_by_everyone_and_holds_when_it_does() 
         let mut world = World::new(relays, 1000.0);
         world = if has_catalog { world.with_catalog() } else { world };
         dead.into_iter().for_each(|rank: usize| world.kill(ranked(&world.members)[rank]));
-        let (guide, ann) = (join(&mut world, "guide", "gus"), open_page(&mut world, "ann", None));
+        let (guide, early) = (join(&mut world, "guide", "gus"), open_page(&mut world, "cy", None));
         world.run(4000);
-        assert_eq!(watched(&world, ann).notes, [Output::Waiting]);
+        assert_eq!(seats(&mut world, guide).len(), 2);
+        assert_eq!(watched(&world, early).notes, [Output::Waiting]);
         act(&mut world, guide, |viewer, _, net| viewer.lock(true, net));
-        let bob = open_page(&mut world, "bob", None);
+        world.run(200);
+        let [ann, bob] = ["ann", "bob"].map(|name| open_page(&mut world, name, None));
         world.run(4000);
         let case = format!("{relays} relays without {dead:?}");
         assert!(room(&world, guide).locked && !room(&world, guide).pending, "{case}");
@@ -156,13 +169,19 @@ fn a_lock_before_the_camera_starts_is_seen_by_everyone_and_holds_when_it_does() 
             "{case}"
         );
         assert_eq!(knocking(&world, guide), ["ann", "bob"], "{case}");
+        assert!(marks(&world, early).locked && last_refusal(&world, early).is_none(), "{case}");
         answer(&mut world, guide, "ann", Ruling::Admitted);
         world.run(3000);
         assert_eq!(watched(&world, ann).notes.last(), Some(&Output::Waiting));
         world.add_camera(0, take(1));
         world.run(4000);
-        assert_eq!([ann, bob].map(|it| is_watching(&world, it)), [true, false], "{case}");
+        assert_eq!(
+            [early, ann, bob].map(|it| is_watching(&world, it)),
+            [true, true, false],
+            "{case}"
+        );
         assert!(marks(&world, ann).locked && knocking(&world, guide) == ["bob"], "{case}");
+        assert_eq!(seats(&mut world, guide).len(), 4, "{case}");
     }
 }
 
@@ -185,12 +204,10 @@ fn a_viewer_who_reloads_is_still_muted_passes_the_lock_and_is_back_once_its_remo
             assert!(
                 !is_watching(&world, ann) && last_refusal(&world, ann) == Some(Reason::Removed)
             );
-            act(&mut world, guide, |viewer, _, _| viewer.find_seats(SeatQuery::default()));
-            world.run(500);
-            let Some((_, RoomEvent::Seats(page))) = watched(&world, guide).signals.last() else {
-                panic!("the search was not answered")
-            };
-            let removed = page.seats.iter().find(|it| it.state == SeatState::Removed).unwrap();
+            let removed = seats(&mut world, guide)
+                .into_iter()
+                .find(|it| it.state == SeatState::Removed)
+                .unwrap();
             assert_eq!((removed.id, &*removed.name, removed.muted), (id, "ann", true));
         } else {
             let view = room(&world, ann);
@@ -209,6 +226,12 @@ fn a_page_that_was_away_while_its_link_was_replaced_is_told_so() {
         let ticket = close_page(&mut world, page);
         replace_link(&world, LINK);
         world.run(35_000);
+        // Asking to be admitted again must not renew its seat.
+        let (address, newcomer) = (door(&world, 0), Some(Box::default()));
+        let join =
+            Message::Join { hello: Hello { newcomer, ..hello(LINK) }, ticket: ticket.clone() };
+        Puppet::dial(&mut world, address, join);
+        world.run(500);
         let page = open_page(&mut world, "ann", ticket);
         world.run(3000);
         assert!(watched(&world, page).last_picture.is_none());
@@ -241,4 +264,19 @@ fn everyone_knows_that_a_call_is_recorded_before_its_first_picture_and_through_f
     world.add_camera(0, take(3));
     world.run(3000);
     assert!([guide, silent, late].iter().all(|&it| !marks(&world, it).recorded));
+}
+
+#[test]
+fn a_newcomer_whom_both_homes_admit_has_one_seat() {
+    let (mut world, others) = homes_and_others();
+    let (home, guide) = (ingest(&world), join(&mut world, "guide", "gus"));
+    world.run(2000);
+    knock(&mut world, others[0].0, "good guide for gus");
+    world.pause(home);
+    let newcomer = knock(&mut world, others[0].0, LINK);
+    world.resume(true);
+    world.run(200);
+    assert!(newcomer.is_assigned(&world));
+    lock(&mut world, guide);
+    assert_eq!(seats(&mut world, guide).len(), 2);
 }
