@@ -105,6 +105,10 @@ impl Peer {
             (self.is_left_alone, self.is_refusing) = (true, false);
             return Need::HangUp;
         }
+        if self.is_down && presence.is_none() && !needs_room && now >= self.in_use_until {
+            // Its replicas have been made anew, so nothing waits for its return.
+            return Need::HangUp;
+        }
         let is_silent = now - self.heard > params().peer_timeout;
         self.is_down |= is_silent && may_time_out;
         let is_dead = is_silent && now - self.dialled > params().peer_timeout;

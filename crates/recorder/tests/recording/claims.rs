@@ -164,9 +164,9 @@ fn after_two_lost_disks(relays: usize) -> Site {
 fn a_take_that_no_other_relay_knows_fails_reads_if_both_homes_have_lost_their_disks() {
     let orders = [[0, 1, 2], [1, 2, 0], [2, 0, 1], [1, 0, 2]];
     for (relays, order) in [3, 5].into_iter().flat_map(|it| orders.map(|order| (it, order))) {
-        for (apart_s, is_witness_down) in [(0.0, false), (10.0, false), (10.0, true)] {
+        for (apart_s, is_third_down) in [(0.0, false), (10.0, false), (10.0, true)] {
             let mut site = after_two_lost_disks(relays);
-            if is_witness_down {
+            if is_third_down {
                 site.kill(2);
             }
             // Each starts twice, so that nothing rests on what a process remembers.

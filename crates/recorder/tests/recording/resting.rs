@@ -61,3 +61,19 @@ fn a_take_stays_in_the_catalog_if_the_archive_has_lost_a_frame() {
     site.run(RETIRED_AFTER_S);
     assert!(is_in_catalog(&site) && !site.verify().is_whole());
 }
+
+#[test]
+fn a_dead_relay_is_dialled_only_until_its_takes_are_repaired_and_is_used_again_once_it_is_back() {
+    let mut site = Site::new(4);
+    site.record(3.0);
+    site.exit(1);
+    site.run(20.0);
+    for _ in 0..50 {
+        site.run(0.1);
+        assert!([0, 2, 3].iter().all(|&relay| site.connections(relay) == 0));
+    }
+    site.replace_disks(&[1]);
+    site.wipe(2);
+    site.run(10.0);
+    assert_eq!(site.on_disk(1), site.saved());
+}
