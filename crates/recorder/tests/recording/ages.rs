@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use panorelay_proto::access::Right;
-use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{CameraId, Manifest, Owner, RecorderHello, RecorderMessage};
+use panorelay_proto::recording::{CameraId, Manifest, RecorderHello, RecorderMessage};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
-use panorelay_recorder::{Age, DiskRequest, Finding, Task};
+use panorelay_reader::{Age, Finding, Task};
+use panorelay_recorder::DiskRequest;
 
-use crate::owners::{make_old, manifest_on, record};
 use crate::site::{Site, take};
+use crate::upgrades::upgrade;
 
 /// The true date at the site's start. The camera's, by its take's number, is 1970.
 const START_MS: u64 = 1_800_000_000_000;
@@ -20,13 +20,18 @@ fn true_ms(site: &Site) -> u64 {
     START_MS + site.now.0 as u64 / 1000
 }
 
-/// Sets every relay's calendar, that of one wrongly.
-fn set_calendars(site: &mut Site, (wrong, error_ms): (usize, i64)) {
-    let (now, true_ms) = (site.now, true_ms(site));
-    for (number, relay) in site.relays.iter_mut().enumerate() {
-        let calendar_ms = true_ms.saturating_add_signed(if number == wrong { error_ms } else { 0 });
-        relay.recorder.as_mut().unwrap().set_calendar(now, calendar_ms);
+/// Sets every relay's wall clock, that of one wrongly.
+fn set_clocks(site: &mut Site, (wrong, error_ms): (usize, i64)) {
+    for relay in 0..site.relays.len() {
+        let error_ms = if relay == wrong { error_ms } else { 0 };
+        site.set_wall_clock(relay, true_ms(site).saturating_add_signed(error_ms));
     }
+}
+
+/// Makes every take one from before takes had cameras and dates.
+fn make_old(site: &mut Site) {
+    site.key.camera = None;
+    upgrade(site, |it| (it.camera, it.began_ms, it.heard_ms) = (None, None, None));
 }
 
 /// The take's age, for an operator whose own clock is wrong by so much.
@@ -42,8 +47,8 @@ fn a_takes_age_is_not_the_cameras_and_no_one_wrong_clock_adds_to_it() {
         for (wrong, error_ms) in (0..relays).flat_map(|it| [(it, 0), (it, -YEAR_MS), (it, YEAR_MS)])
         {
             let mut site = Site::new(relays);
-            set_calendars(&mut site, (wrong, error_ms));
-            record(&mut site, 3.0);
+            set_clocks(&mut site, (wrong, error_ms));
+            site.record(3.0);
             site.run(20.0);
             // The operator may be on the machine whose clock is wrong.
             let Age { quiet, is_over, .. } = age(&mut site, error_ms);
@@ -56,16 +61,16 @@ fn a_takes_age_is_not_the_cameras_and_no_one_wrong_clock_adds_to_it() {
 #[test]
 fn a_clock_that_jumps_ahead_ages_nothing() {
     let mut site = Site::new(2);
-    set_calendars(&mut site, (0, 0));
-    record(&mut site, 3.0);
-    set_calendars(&mut site, (0, YEAR_MS));
+    set_clocks(&mut site, (0, 0));
+    site.record(3.0);
+    set_clocks(&mut site, (0, YEAR_MS));
     assert!(age(&mut site, YEAR_MS).quiet < Duration::from_secs(5));
 }
 
 #[test]
 fn a_take_ends_when_its_camera_does_however_long_that_stalled() {
     let mut site = Site::new(3);
-    set_calendars(&mut site, (0, 0));
+    set_clocks(&mut site, (0, 0));
     site.run(2.0);
     site.filming = false;
     site.run(200.0);
@@ -82,7 +87,7 @@ fn a_take_ends_when_its_camera_does_however_long_that_stalled() {
 #[test]
 fn a_take_from_before_there_were_stamps_counts_its_age_from_the_upgrade() {
     let mut site = Site::new(3);
-    record(&mut site, 3.0);
+    site.record(3.0);
     site.run(100.0);
     make_old(&mut site);
     site.run(10.0);
@@ -97,7 +102,7 @@ fn a_running_take_is_not_over_because_one_with_a_later_number_is() {
     let mut site = Site::new(2);
     site.run(1.0);
     let mut short = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
-    short.owner = manifest_on(&site, 0).unwrap().owner;
+    (short.camera, short.began_ms) = (site.key.camera, site.manifest_on(0).unwrap().began_ms);
     short.close(1);
     site.relays[0].disk.serve(DiskRequest::WriteManifest(short.into()));
     site.relays[0].disk.serve(DiskRequest::Sync);
@@ -109,17 +114,17 @@ fn a_running_take_is_not_over_because_one_with_a_later_number_is() {
 #[test]
 fn a_running_take_is_not_over_because_a_second_camera_has_begun_another() {
     let mut site = Site::new(2);
-    set_calendars(&mut site, (0, 0));
+    set_clocks(&mut site, (0, 0));
     site.run(3.0);
     let mut later = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
-    later.owner = Owner::camera(CameraId::of(None, "second"));
+    later.camera = Some(CameraId::of(None, "second"));
     // One of the relays that saw it has a clock that is a minute ahead.
-    later.owner.add_sighting(true_ms(&site) + 60_000, RelayId(9));
+    later.began_ms = Some(true_ms(&site) + 60_000);
     later.close(0);
     site.relays[0].disk.serve(DiskRequest::WriteManifest(later.into()));
     site.relays[0].disk.serve(DiskRequest::Sync);
     site.start(0);
-    set_calendars(&mut site, (0, 0));
+    set_clocks(&mut site, (0, 0));
     site.run(5.0);
     assert!(!age(&mut site, 0).is_over);
     site.kill_camera();
@@ -152,7 +157,7 @@ fn a_take_whose_homes_have_both_lost_their_disks_is_not_ended_as_empty() {
     for relay in 0..2 {
         site.wipe(relay);
     }
-    let manifest = manifest_on(&site, 2).unwrap();
+    let manifest = site.manifest_on(2).unwrap();
     let hello = RecorderHello::new(String::new(), Right::Peer, None);
     let notes = [RecorderMessage::Hello(hello), RecorderMessage::Manifest { manifest }];
     for relay in 0..2 {
@@ -180,7 +185,7 @@ fn an_empty_take_from_before_the_upgrade_fails_no_read() {
     site.run(3.0);
     site.kill_camera();
     // Older relays named themselves holders before they had synced a frame.
-    let mut manifest = manifest_on(&site, 0).unwrap();
+    let mut manifest = site.manifest_on(0).unwrap();
     manifest.holders.extend(manifest.pair.relays.clone());
     for relay in &mut site.relays {
         relay.disk.serve(DiskRequest::WriteManifest(manifest.clone().into()));
@@ -193,20 +198,12 @@ fn an_empty_take_from_before_the_upgrade_fails_no_read() {
 }
 
 #[test]
-#[should_panic(expected = "out of order")]
-fn known_issue_takes_are_read_out_of_order_if_the_cameras_clock_is_set_back_between_them() {
+fn takes_are_read_in_order_although_the_cameras_clock_is_set_back_between_them() {
     let mut site = Site::new(2);
-    set_calendars(&mut site, (0, 0));
-    record(&mut site, 3.0);
-    let mut later = Manifest::new(site.key.call.clone(), Take { id: TakeId(6), ..take() });
-    later.owner = Owner::camera(CameraId::of(None, "set back"));
-    later.owner.add_sighting(true_ms(&site), RelayId(0));
-    later.close(0);
-    site.relays[0].disk.serve(DiskRequest::WriteManifest(later.into()));
-    site.relays[0].disk.serve(DiskRequest::Sync);
-    site.start(0);
-    set_calendars(&mut site, (0, 0));
-    site.run(5.0);
+    set_clocks(&mut site, (0, 0));
+    site.record(3.0);
+    site.begin_take(TakeId(6), &[0, 1]);
+    assert!(!site.record(1.0).is_empty());
     let begun = |finding| match finding {
         Finding::Take(manifest) => Some(manifest.take.id.0),
         _ => None,
@@ -224,15 +221,15 @@ fn order_of(sightings: [[(u64, u32); 2]; 2]) -> Vec<u64> {
         site.wipe(relay);
         for (id, seen) in (1..).zip(sightings) {
             let mut made = Manifest::new(site.key.call.clone(), Take { id: TakeId(id), ..take() });
-            made.owner = Owner::camera(CameraId::of(None, "camera"));
-            seen.iter().for_each(|&(at_s, by)| made.owner.add_sighting(at_s * 1000, RelayId(by)));
+            made.camera = Some(CameraId::of(None, "camera"));
+            made.began_ms = seen.iter().map(|&(at_s, _)| at_s * 1000).max();
             made.close(0);
             site.relays[relay].disk.serve(DiskRequest::WriteManifest(made.into()));
         }
         site.relays[relay].disk.serve(DiskRequest::Sync);
         site.start(relay);
     }
-    set_calendars(&mut site, (0, 0));
+    set_clocks(&mut site, (0, 0));
     site.run(5.0);
     let findings = site.operate(Task::List, "").unwrap();
     let [Finding::Listed(listing)] = &findings[..] else { panic!("{findings:?}") };
@@ -240,7 +237,7 @@ fn order_of(sightings: [[(u64, u32); 2]; 2]) -> Vec<u64> {
 }
 
 #[test]
-fn relays_calendars_that_differ_or_are_set_back_put_no_takes_out_of_order() {
+fn relays_clocks_that_differ_or_are_set_back_put_no_takes_out_of_order() {
     // Relay 2 is ahead, relays 2 and 3 are behind, and relay 0 is set back.
     assert_eq!(order_of([[(100, 0), (900, 2)], [(110, 0), (110, 1)]]), [1, 2]);
     assert_eq!(order_of([[(100, 0), (100, 1)], [(10, 2), (10, 3)]]), [1, 2]);
@@ -250,7 +247,7 @@ fn relays_calendars_that_differ_or_are_set_back_put_no_takes_out_of_order() {
 }
 
 #[test]
-fn a_take_is_over_by_the_word_of_one_home_once_the_other_is_removed_and_not_before() {
+fn a_take_is_over_two_minutes_after_its_camera_died_and_not_before_although_one_home_is_down() {
     let mut site = Site::new(4);
     site.set_homes(&[0, 3]);
     site.run(5.0);
@@ -261,22 +258,18 @@ fn a_take_is_over_by_the_word_of_one_home_once_the_other_is_removed_and_not_befo
     site.run(30.0);
     assert!(matches!(age(&mut site, 0), Age { is_over: false, is_stuck: false, .. }));
     site.run(120.0);
-    assert!(matches!(age(&mut site, 0), Age { is_over: false, is_stuck: true, .. }));
-    site.unlist_last();
-    site.run(5.0);
     assert!(matches!(age(&mut site, 0), Age { is_over: true, is_stuck: false, .. }));
 }
 
 #[test]
-#[should_panic(expected = "nobody ends it")]
-fn known_issue_a_dead_cameras_take_stays_open_if_both_its_homes_are_removed_within_two_minutes() {
+fn a_dead_cameras_take_is_ended_although_both_its_homes_are_removed_within_two_minutes() {
     let mut site = Site::new(5);
     site.set_homes(&[3, 4]);
     site.run(5.0);
     site.kill_camera();
     for _ in 0..2 {
         site.run(15.0);
-        site.drain_last(true);
+        site.drain_last();
         site.run(5.0);
         site.unlist_last();
     }

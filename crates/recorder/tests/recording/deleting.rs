@@ -1,12 +1,11 @@
 //! A take is said to be deleted only once every archive within reach has erased it.
 
 use panorelay_proto::machine::Event;
-use panorelay_proto::recording::{Key, Manifest, RecorderMessage};
+use panorelay_proto::recording::{Key, Listed, Manifest, RecorderMessage};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::wire::Message;
-use panorelay_recorder::{
-    AdminError, ArchiveMode, ArchiveRequest, Finding, MemoryArchive, MemoryDisk, Survey, Task,
-};
+use panorelay_reader::{AdminError, Finding, Task};
+use panorelay_recorder::{ArchiveMode, ArchiveRequest, MemoryArchive, Survey};
 
 use crate::doubt::{folder, record};
 use crate::site::Site;
@@ -57,9 +56,9 @@ fn a_deletion_succeeds_if_an_archive_in_doubt_fails_only_its_entry() {
     site.relays[0].tamper = Some(|mut message| {
         // The entry's archive comes back just after the listing.
         if let Message::Recording(note) = &mut message
-            && let RecorderMessage::Status(status) = &mut **note
+            && let RecorderMessage::Deleted(deleted) = &mut **note
         {
-            status.owes_archive = false;
+            deleted.is_in_archive = Some(true);
         }
         Event::Message(message)
     });
@@ -84,8 +83,8 @@ fn a_deletion_that_went_to_an_empty_mount_point_reaches_the_share_once_that_is_m
 #[test]
 fn relays_erase_a_take_that_they_find_deleted_from_the_archive() {
     let mut site = mirrored();
-    let tombstone = Manifest { deleted: true, ..site.archive.takes(None).manifests[0].clone() };
-    site.archive.serve(ArchiveRequest::Erase(tombstone.into()), &MemoryDisk::default());
+    let tombstone = Manifest { deleted: true, ..site.archive.manifest(&site.key).unwrap() };
+    site.archive.serve(ArchiveRequest::Erase(tombstone.into()), &site.relays[0].disk);
     let findings = site.operate(Task::List, "").unwrap();
     assert!(matches!(&findings[0], Finding::Listed(listing) if listing.kept().count() == 0));
     site.run(5.0);
@@ -97,9 +96,10 @@ fn a_deletion_that_was_not_told_of_every_damaged_take_says_that_some_may_be_left
     let mut site = mirrored();
     site.relays[0].tamper = Some(|mut message| {
         if let Message::Recording(note) = &mut message
-            && let RecorderMessage::Listed { archive_report: Some(report), .. } = &mut **note
+            && let RecorderMessage::Listed(Listed { archive: Some(report), .. }) = &mut **note
         {
-            let key = |take| Key { call: "hall".parse().unwrap(), take: TakeId(take) };
+            let key =
+                |take| Key { call: "hall".parse().unwrap(), take: TakeId(take), camera: None };
             report.damaged = (100..164).map(key).collect();
         }
         Event::Message(message)

@@ -6,12 +6,16 @@ use panorelay_client::camera::Output;
 use panorelay_proto::access::{Authority, Right, Secret};
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{FrameSet, Manifest, RecorderHello, RecorderMessage};
+use panorelay_proto::recording::{
+    FrameSet, ListRequest, ListSource, Manifest, RecorderHello, RecorderMessage,
+};
 use panorelay_proto::units::Rate;
 use panorelay_proto::wire::Reason;
-use panorelay_recorder::{AdminError, DiskRequest, Finding, Task, params};
+use panorelay_reader::{AdminError, Finding, Task};
+use panorelay_recorder::{DiskRequest, params};
 
-use crate::old_disks::{RETURNS, backup};
+use crate::checks::assert_missed_aloud;
+use crate::old_disks::{backup, restore};
 use crate::repair::recorded;
 use crate::site::{FPS, KEYFRAME_EVERY, Site, take};
 
@@ -65,9 +69,7 @@ fn a_missing_tail_is_never_silent() {
     // No other relay has yet heard of the last frames that these two saved.
     site.kill(4);
     site.kill(5);
-    let account = site.verify();
-    assert!(account.manifest.saved.end() < site.saved().end());
-    assert!(account.tail_unknown && !account.is_whole());
+    assert_missed_aloud(&mut site);
 }
 
 #[test]
@@ -191,25 +193,23 @@ fn a_relay_with_almost_no_egress_to_spare_is_slow_and_not_taken_for_dead() {
 
 #[test]
 fn an_old_disk_is_not_passed_off_as_the_whole_take_while_the_other_holder_is_down() {
-    for restore in RETURNS {
-        let mut site = Site::new(2);
-        site.run(3.0);
-        let backup = backup(&site);
-        site.run(3.0);
-        site.finish();
-        site.kill_camera();
-        site.kill(1);
-        restore(&mut site, &backup, &[0]);
-        site.run(200.0);
-        assert!(site.verify().tail_unknown);
+    let mut site = Site::new(2);
+    site.run(3.0);
+    let backup = backup(&site);
+    site.run(3.0);
+    site.finish();
+    site.kill_camera();
+    site.kill(1);
+    restore(&mut site, &backup, &[0]);
+    site.run(200.0);
+    assert_missed_aloud(&mut site);
 
-        site.start(1);
-        site.run(4.0);
-        site.kill(1);
-        let account = site.verify();
-        assert!(account.is_whole());
-        assert_eq!(account.present, site.saved());
-    }
+    site.start(1);
+    site.run(4.0);
+    site.kill(1);
+    let account = site.verify();
+    assert!(account.is_whole());
+    assert_eq!(account.present, site.saved());
 }
 
 #[test]
@@ -230,19 +230,15 @@ fn one_holder_that_has_run_all_along_or_has_compared_notes_can_vouch_for_an_open
 #[test]
 fn a_relay_that_comes_back_alone_does_not_pass_off_its_disk_as_everything() {
     let mut site = Site::new(2);
-    let may_hide_takes = |site: &mut Site| {
-        let findings = site.operate(Task::List, "").unwrap();
-        matches!(&findings[0], Finding::Listed(listing) if listing.may_hide_takes())
-    };
     site.begin_call("hall".parse().unwrap(), &[0, 1]);
     site.run(3.0);
     site.kill_camera();
     site.kill(1);
-    assert!(!may_hide_takes(&mut site), "the survivor saw everything");
+    assert!(site.verify().is_whole(), "the survivor saw everything");
     site.wipe(0);
     site.start(0);
     site.run(4.0);
-    assert!(may_hide_takes(&mut site));
+    assert_missed_aloud(&mut site);
 }
 
 #[test]
@@ -259,11 +255,10 @@ fn listings_share_a_bounded_part_of_each_tick_and_one_call_costs_only_its_own_ta
     let listing = |call: Option<&str>| {
         [
             hello.clone(),
-            RecorderMessage::List {
-                call: call.map(|it| it.parse().unwrap()),
-                members: false,
-                known: None,
-            },
+            RecorderMessage::List(ListRequest::new(
+                ListSource::Disk,
+                call.map(|it| it.parse().unwrap()),
+            )),
         ]
     };
 

@@ -78,11 +78,17 @@ fn hall() -> CallName {
 }
 
 fn manifest(id: u64) -> Manifest {
-    Manifest::new(hall(), Take { id: TakeId(id), ..take() })
+    let camera = Some(CameraId::of(None, "token"));
+    Manifest { camera, ..Manifest::new(hall(), Take { id: TakeId(id), ..take() }) }
 }
 
 fn save(id: u64) -> RecorderMessage {
-    RecorderMessage::Save { manifest: manifest(id), from: 0, levels: Levels::new(RecordMode::Top) }
+    RecorderMessage::Save {
+        manifest: manifest(id),
+        from: 0,
+        levels: Levels::new(RecordMode::Top),
+        age_ms: None,
+    }
 }
 
 impl Desk {
@@ -90,8 +96,10 @@ impl Desk {
         let member = Member::new(RelayId(0), [10, 0, 0, 1].into(), vec![0], Rate::mbps(100.0));
         let (now, keys) = (Time(0), Arc::new(Keys(Mutex::new(Standing::Good))));
         let (mut recorder, mut closed) =
-            (Recorder::new(now, &member, keys.clone()), Closed::default());
-        recorder.on_disk(now, MemoryDisk::default().boot(), &mut closed);
+            (Recorder::new(now, &member, keys.clone(), 1), Closed::default());
+        for event in MemoryDisk::new(DiskId(1)).boot() {
+            recorder.on_disk(now, event, &mut closed);
+        }
         Self { now, keys, recorder, closed, opened: 0 }
     }
 
@@ -145,7 +153,6 @@ fn an_expired_token_finishes_reading_but_lists_and_deletes_nothing_and_reads_no_
     assert!(desk.accepts(camera, save(2)));
     desk.set(Standing::Expired);
     let read = |id| RecorderMessage::Read {
-        apart: None,
         key: manifest(id).key(),
         frame: 0,
         archived: false,
@@ -153,11 +160,13 @@ fn an_expired_token_finishes_reading_but_lists_and_deletes_nothing_and_reads_no_
     };
     assert!(desk.accepts(reader, read(1)));
     assert!(!desk.accepts(reader, read(2)));
-    assert!(!desk.accepts(
-        lister,
-        RecorderMessage::List { call: Some(hall()), members: false, known: None }
-    ));
-    assert!(!desk.accepts(deleter, RecorderMessage::Delete { manifest: manifest(1) }));
+    assert!(
+        !desk.accepts(
+            lister,
+            RecorderMessage::List(ListRequest::new(ListSource::Disk, Some(hall())))
+        )
+    );
+    assert!(!desk.accepts(deleter, RecorderMessage::Delete { key: manifest(1).key() }));
 }
 
 #[test]
