@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
 use panorelay_node::local::{LocalCluster, Plan};
-use panorelay_proto::recording::FrameSet;
+use panorelay_proto::recording::{FrameSet, Key, Manifest};
+use panorelay_proto::unit::{TakeId, checksum};
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -261,4 +262,34 @@ fn list_and_expire_fail_while_the_archive_is_down_and_a_take_that_is_named_twice
 
     let fetched = site.says(&format!("fetch hall --take {take} --take {take}"));
     assert_eq!(fetched.matches(" frames (").count(), 1, "{fetched}");
+}
+
+#[test]
+fn a_bucket_with_more_calls_than_it_lists_at_once_has_each_listed_once() {
+    let s3 = S3::new();
+    // A bucket lists `a/` after all the others.
+    let calls =
+        Vec::from_iter(["a".into()].into_iter().chain((0..1100).map(|it| format!("a-{it:04}"))));
+    for call in &calls {
+        let key = Key { call: call.parse().unwrap(), take: TakeId(7), camera: None };
+        let json =
+            serde_json::to_vec(&Manifest { deleted: false, ..Manifest::tombstone(key) }).unwrap();
+        let folder = s3.folder.path().join(format!("recordings/site/manifests/{call}/7"));
+        fs::create_dir_all(&folder).unwrap();
+        fs::write(folder.join(format!("0-{:08x}.json", checksum(&json))), json).unwrap();
+    }
+    let list = |options: &str| {
+        let arguments = format!("recording list --json --archive {LOCATION} {options}");
+        let output = Command::new(PROGRAM)
+            .envs(s3.variables("secret"))
+            .args(arguments.split(' '))
+            .output()
+            .unwrap();
+        let page: Value =
+            serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+        let takes = page["takes"].as_array().unwrap().iter();
+        Vec::from_iter(takes.map(|it| it["account"]["manifest"]["call"].clone()))
+    };
+    assert_eq!(list("--limit 3"), calls[..3]);
+    assert_eq!(list("--after a-1089"), calls[1091..]);
 }

@@ -1,7 +1,7 @@
 //! From the one setting that names an archive to a connection that has been tried.
 
 use std::path::PathBuf;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
@@ -13,6 +13,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreScheme, RetryConfig};
 use url::Url;
 
+use super::calls::Bucket;
 use super::identity::Mismatch;
 use super::{Archive, Threads, requests};
 
@@ -88,7 +89,7 @@ impl Archive {
         // Whoever names such an endpoint has chosen plain HTTP, which the client would refuse.
         let is_plain =
             |endpoint: &Option<String>| endpoint.iter().any(|it| it.starts_with("http://"));
-        let (endpoint, store): (_, Box<dyn ObjectStore>) = match scheme {
+        let (endpoint, store): (_, Arc<dyn Bucket>) = match scheme {
             ObjectStoreScheme::AmazonS3 => {
                 let builder = AmazonS3Builder::from_env()
                     .with_config(
@@ -101,7 +102,7 @@ impl Archive {
                 let endpoint = keys.iter().find_map(|key| builder.get_config_value(key));
                 let builder =
                     if is_plain(&endpoint) { builder.with_allow_http(true) } else { builder };
-                (endpoint, Box::new(builder.build().map_err(unusable)?))
+                (endpoint, Arc::new(builder.build().map_err(unusable)?))
             }
             ObjectStoreScheme::GoogleCloudStorage => {
                 let builder = GoogleCloudStorageBuilder::from_env()
@@ -109,7 +110,7 @@ impl Archive {
                     .with_url(url)
                     .with_retry(retry);
                 let endpoint = builder.get_config_value(&GoogleConfigKey::BaseUrl);
-                (endpoint, Box::new(builder.build().map_err(unusable)?))
+                (endpoint, Arc::new(builder.build().map_err(unusable)?))
             }
             ObjectStoreScheme::MicrosoftAzure => {
                 let builder = MicrosoftAzureBuilder::from_env()
@@ -122,11 +123,13 @@ impl Archive {
                 let endpoint = emulator.or(builder.get_config_value(&AzureConfigKey::Endpoint));
                 let builder =
                     if is_plain(&endpoint) { builder.with_allow_http(true) } else { builder };
-                (endpoint, Box::new(builder.build().map_err(unusable)?))
+                (endpoint, Arc::new(builder.build().map_err(unusable)?))
             }
             _ => return Err(unusable("expected s3://, gs://, az:// or a folder")),
         };
-        Ok(Self { endpoint, ..Self::new(PrefixStore::new(store, prefix), None) })
+        let (bucket, store): (_, Arc<dyn ObjectStore>) =
+            (Some((store.clone(), prefix.clone())), store);
+        Ok(Self { bucket, endpoint, ..Self::new(PrefixStore::new(store, prefix), None) })
     }
 
     /// Signs in, and writes, looks at and removes a small object, as a relay must be able to. It

@@ -11,6 +11,7 @@
 
 #[cfg(test)]
 mod bad_disk;
+mod calls;
 mod check;
 #[cfg(test)]
 mod check_tests;
@@ -57,6 +58,8 @@ pub struct Archive {
     store: Arc<dyn ObjectStore>,
     /// The folder that it is, if it is one.
     folder: Option<std::path::PathBuf>,
+    /// The bucket that it is in, if it is, and its prefix there.
+    bucket: Option<(Arc<dyn calls::Bucket>, Path)>,
     /// The URL of a bucket's server, unless that is its provider's own.
     endpoint: Option<String>,
     /// The relay that uses it, unless a command does.
@@ -70,8 +73,8 @@ pub struct Archive {
 impl Archive {
     fn new(store: impl ObjectStore, folder: Option<std::path::PathBuf>) -> Self {
         let calls = Arc::new(Semaphore::new(requests::MAX_FOLDER_CALLS));
-        let (endpoint, binding, doublings) = Default::default();
-        Self { store: Arc::new(store), folder, endpoint, binding, calls, doublings }
+        let (bucket, endpoint, binding, doublings) = Default::default();
+        Self { store: Arc::new(store), folder, bucket, endpoint, binding, calls, doublings }
     }
 
     /// Every pair of folders that may have a take: its own, and then any old ones.

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, ObjectMeta, ObjectStoreExt, PutMode, PutPayload, Result};
-use panorelay_proto::call::CallName;
 
 use super::{Archive, failure};
 
@@ -150,39 +149,6 @@ impl Archive {
         let list =
             async move { Ok(store.list_with_delimiter(Some(&prefix)).await?.common_prefixes) };
         self.promptly(list).await
-    }
-
-    /// The names of the first `most` calls that have a folder under `kind`, and that come after one.
-    pub(super) async fn first_calls(
-        &self,
-        kind: &'static str,
-        after: Option<CallName>,
-        most: usize,
-    ) -> Result<Vec<CallName>> {
-        let first = move |names: &mut dyn Iterator<Item = &str>| {
-            let calls = names.filter_map(|name| name.parse().ok());
-            let is_later = |call: &CallName| after.as_ref().is_none_or(|it| it < call);
-            let mut calls = Vec::from_iter(calls.filter(is_later));
-            if calls.len() > most {
-                calls.select_nth_unstable(most);
-                calls.truncate(most);
-            }
-            calls
-        };
-        let Some(folder) = self.folder.as_ref().map(|folder| folder.join(kind)) else {
-            return Ok(first(
-                &mut self.folders(kind.into()).await?.iter().filter_map(Path::filename),
-            ));
-        };
-        // The store's own listing looks at every entry, which takes ten times as long.
-        self.blocking(move || match std::fs::read_dir(folder) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-            entries => {
-                let names: io::Result<Vec<_>> = entries?.map(|it| Ok(it?.file_name())).collect();
-                Ok(first(&mut names?.iter().filter_map(|name| name.to_str())))
-            }
-        })
-        .await
     }
 
     /// The objects under `prefix` whose names sort after `offset`.

@@ -1,0 +1,95 @@
+//! Finding the next few calls in the archive, without going through all that it has.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::{fmt, fs};
+
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
+use object_store::{ObjectStore, Result};
+use panorelay_proto::call::CallName;
+
+use super::Archive;
+
+/// A store that lists folders page by page, from any name on.
+pub(super) trait Bucket: ObjectStore + PaginatedListStore + fmt::Debug {}
+
+impl<T: ObjectStore + PaginatedListStore> Bucket for T {}
+
+impl Archive {
+    /// The first `most` calls that have a folder under `kind` and come after one, in any order. Calls
+    /// that have none may be among them.
+    pub(super) async fn first_calls(
+        &self,
+        kind: &'static str,
+        after: Option<CallName>,
+        most: usize,
+    ) -> Result<Vec<CallName>> {
+        let after = after.map(String::from).unwrap_or_default();
+        let names = match (&self.folder, &self.bucket) {
+            (Some(folder), _) => {
+                let folder = folder.join(kind);
+                self.blocking(move || names_in(&folder)).await?
+            }
+            (_, Some((bucket, root))) => {
+                self.first_names(bucket, root.clone().join(kind), &after, most).await?
+            }
+            _ => names_of(&self.folders(kind.into()).await?).collect(),
+        };
+        let later = names.iter().filter(|&name| *name > after);
+        let mut calls = Vec::from_iter(later.filter_map(|name| name.parse().ok()));
+        if calls.len() > most {
+            calls.select_nth_unstable(most);
+            calls.truncate(most);
+        }
+        Ok(calls)
+    }
+
+    /// Enough names of folders under `prefix` to include those of the first `most` calls after one.
+    async fn first_names(
+        &self,
+        bucket: &Arc<dyn Bucket>,
+        prefix: Path,
+        after: &str,
+        most: usize,
+    ) -> Result<Vec<String>> {
+        let offset = (!after.is_empty()).then(|| format!("{prefix}/{after}"));
+        let mut options =
+            PaginatedListOptions { offset, delimiter: Some("/".into()), ..<_>::default() };
+        let mut names = Vec::<String>::new();
+        loop {
+            let (bucket, prefix, asked) = (bucket.clone(), format!("{prefix}/"), options.clone());
+            let page = self
+                .promptly(async move { bucket.list_paginated(Some(&prefix), asked).await })
+                .await?;
+            let is_wanted =
+                |name: &String| name.as_str() > after && name.parse::<CallName>().is_ok();
+            names.extend(names_of(&page.result.common_prefixes).filter(is_wanted));
+            options.page_token = page.page_token;
+            // A store that lists in no order has to be gone through to its end.
+            let has_enough = names.len() >= most && names.is_sorted_by_key(|it| format!("{it}/"));
+            if has_enough || options.page_token.is_none() {
+                break;
+            }
+        }
+        // A bucket lists `hall-2/` before `hall/`, which may therefore be still to come.
+        let last =
+            names.last().cloned().filter(|_| options.page_token.is_some()).unwrap_or_default();
+        names.extend(last.match_indices('-').map(|(at, _)| last[..at].to_owned()));
+        Ok(names)
+    }
+}
+
+fn names_of(folders: &[Path]) -> impl Iterator<Item = String> {
+    folders.iter().filter_map(Path::filename).map(String::from)
+}
+
+/// The store's own listing would look at every entry, and not just at its name.
+fn names_in(folder: &std::path::Path) -> io::Result<Vec<String>> {
+    match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        entries => {
+            entries?.map(|it| Ok(it?.file_name().into_string().unwrap_or_default())).collect()
+        }
+    }
+}
