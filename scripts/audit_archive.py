@@ -21,7 +21,11 @@ class Archived(Cluster):
         return sorted((self.folder / "store").glob("frames/*/*/*.panorec"))
 
     def archived(self):
-        return {(int(each.parent.name), frame) for each in self.objects() for (_, frame), _ in frames_in(each.read_bytes())}
+        return {
+            (int(each.parent.name.partition("-")[0]), frame)
+            for each in self.objects()
+            for (_, frame), _ in frames_in(each.read_bytes())
+        }
 
     def take_archive_down(self):
         (self.folder / "store").rename(self.folder / "away")

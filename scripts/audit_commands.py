@@ -72,7 +72,7 @@ class Cluster:
     def start(self, *numbers):
         (self.folder / "members").touch()
         for n in numbers:
-            flags = f"--id {n} --port 0 --http-port 0 --threads 1 --members members --recordings {n}"
+            flags = f"--id {n} --port 0 --http-port 0 --threads 1 --members members --catalog catalog --recordings {n}"
             self.relays[n] = self.spawn(f"relay {flags} {self.flags(n)}")
             self.members[n] = json.loads(self.relays[n].stdout.readline())
         (self.folder / "list").write_text("\n".join(map(json.dumps, self.members.values())))
@@ -102,7 +102,7 @@ class Cluster:
         expect(self.hear(self.client(f"{CAMERA} {seconds}")) == 0, "the camera failed")
 
     def takes(self):
-        return json.loads(self.client("recording list --json").communicate()[0])["takes"]
+        return json.loads(self.client("recording list hall --json").communicate()[0])["takes"]
 
     def holders(self):
         return self.takes()[-1]["account"]["manifest"]["pair"]["relays"]
