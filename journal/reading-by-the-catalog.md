@@ -1,0 +1,28 @@
+# A read owes what the catalog says
+
+A reader used to ask every member what it held, and then judge whether the silent ones could hide a take. With 2 relays of 100 down, neither of
+them a holder, `list`, `fetch`, `verify` and `expire` all failed. One dead relay added 3 s to every read, and a list of 100,000 takes took 17 s.
+Eight known cases gave a short read in silence, since no relay can know that there is no more.
+
+## The design
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Who puts the answers together | The entry relay; **the client** | The relay then only forwards one page of one source, and keeps nothing between them. The client can turn to another relay for the catalog or the archive, in the middle of a listing too. It costs two more round trips |
+| In which order it asks | Catalog, archive, holders; **catalog, holders, archive** | The first was the plan. In it, a frame that is uploaded and dropped between the last two answers is in neither, and the old reader listed the archive twice for that reason. Takes and frames only move towards the archive, so asking it last needs no second look |
+| What a holder is believed about | Also what is saved; **only where frames are** | A holder that answers late knows of newer frames than one that answered early. That made frames look lost, and needed a second round of its own |
+| A holder that is silent | Wait 3 s; do not wait; **wait 0.5 s once the others suffice** | Without a wait, the slower of two live holders would often be left out, and their copies would not be compared. `verify` still waits 3 s |
+| A frame that is not where it was listed | Fail; look again for each; **look again until that is once in vain** | A long read can outlive all its holders, through repairs and drains. A take with a thousand real gaps must not be looked up a thousand times |
+| What a page is | So many takes; **whole calls** | Ranks order the takes of a call, and `expire` joins them into visits. Neither works on half a call. A page ends where the first of the two sources stops, and the next reads both again from there |
+| Two cameras with one number | Choose one; fail; **two takes** | Choosing needed proofs from all members. Any camera can add a take to its call anyway, so a shared number gives it nothing more. Only `--take` is then ambiguous, and fails with the names |
+
+The last choice holds for old takes too. A read of a whole call that used to fail with "several cameras have used this number" now returns both takes, with that remark.
+
+## What went wrong
+
+- Pages first went through calls in the order of `CALL/`, as buckets list them, in the belief that the catalog's keys would too. They sort by the bare
+  name. The two differ only in that `hall-2/` comes before `hall/`. So a bucket's page is completed with the prefixes of its last name.
+- Holders' addresses came from the entry's member list alone, so a read failed if that list was older than the catalog. Other members are now asked for
+  theirs, but only if frames are lacking without that holder.
+- Relays used to date an undated archived take when a listing showed it to them. Without that, takes of caaae12 would never have expired. They are now as
+  old as their last manifest, by the store's clock.
