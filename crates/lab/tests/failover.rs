@@ -109,3 +109,25 @@ fn a_relay_wakes_from_a_pause_after_all_its_viewers_have_left_it() {
     assert!(viewers.iter().all(|it| moved_at(it, paused).is_some_and(|at| at < woken)));
     assert!(viewers.iter().all(|it| moved_at(it, woken).is_none()));
 }
+
+/// The freezes when zone 1 of two dies, perhaps after other faults.
+fn freezes_at_a_zones_death(earlier: &[&str]) -> u64 {
+    let scenario = "duration_s = 18\ncluster = { relays = 4, zones = 2 }\n\
+        [[calls]]\ncount = 4\nviewers = 3\ncamera.top_mbps = 6\ncamera.grid = [4, 2]";
+    let death = "{ at_s = 15, fault = { kind = 'kill', relay = 'zone:1' } }";
+    let faults: Vec<_> = earlier.iter().chain([&death]).map(|it| it.to_string()).collect();
+    let (population, history) = run(scenario, &faults);
+    judge(&population, history.run, &history.viewers, None).unwrap().violations.freeze
+}
+
+#[test]
+fn nobody_freezes_when_a_zone_dies() {
+    assert_eq!(freezes_at_a_zones_death(&[]), 0);
+}
+
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_a_standby_chosen_during_another_zones_outage_stays_in_its_edges_zone() {
+    let outage = "{ at_s = 4, fault = { kind = 'kill', relay = 'zone:0', for_s = 3 } }";
+    assert_eq!(freezes_at_a_zones_death(&[outage]), 0, "viewers froze");
+}
