@@ -18,7 +18,7 @@ use crate::view::View;
 
 #[derive(Clone, Debug)]
 enum Purpose {
-    Listing { is_of_all: bool, fails_at: Time },
+    Listing { is_of_all: bool, fails_at: Time, has_waited: bool },
     Rank { key: Key, began: Time, length: TimeDelta, least: u64 },
 }
 
@@ -38,31 +38,46 @@ pub enum Answer {
 
 /// The queries of one relay. They run side by side.
 #[derive(Clone, Debug, Default)]
-pub struct Queries(BTreeMap<QueryId, Query>);
+pub struct Queries {
+    open: BTreeMap<QueryId, Query>,
+    /// When the store last answered any of the relay's requests.
+    answered_at: Option<Time>,
+    /// Listings that were read before this time are read again.
+    trusted_from: Time,
+}
 
 impl Queries {
+    /// After a break, the store may be a backup that is newer than all that this relay has seen. Listings
+    /// then wait until the relays that have seen more have had time to begin a rebuild.
+    pub fn note_answer(&mut self, now: Time) {
+        let heartbeat = params().heartbeat;
+        if self.answered_at.replace(now).is_some_and(|last| now - last > heartbeat * 1.5) {
+            self.trusted_from = now + heartbeat * 2.0;
+        }
+    }
+
     pub fn list(&mut self, now: Time, id: QueryId, scope: &Scope, lookup: Lookup) {
         let (is_of_all, fails_at) = (*scope == Scope::All, now + params().patience);
-        let purpose = Purpose::Listing { is_of_all, fails_at };
-        self.0.insert(id, Query { purpose, lookup, due: now });
+        let purpose = Purpose::Listing { is_of_all, fails_at, has_waited: false };
+        self.open.insert(id, Query { purpose, lookup, due: now });
     }
 
     pub fn rank(&mut self, now: Time, id: QueryId, manifest: &Manifest, began: Time) {
         let (key, length) = (manifest.key(), rank::length(manifest));
         let lookup = Lookup::new(&Scope::Call(key.call.clone()), None, MAX_PAGE);
         let purpose = Purpose::Rank { least: key.take.0, key, began, length };
-        self.0.insert(id, Query { purpose, lookup, due: now });
+        self.open.insert(id, Query { purpose, lookup, due: now });
     }
 
     /// While the store is not `reachable`, ranks wait, so that an outage does not multiply requests.
     pub fn deadline(&self, reachable: bool) -> Time {
-        let may_run = self.0.values().filter(|query| query.may_run(reachable));
+        let may_run = self.open.values().filter(|query| query.may_run(reachable));
         may_run.map(|query| query.due).min().unwrap_or(Time::NEVER)
     }
 
     /// The operations of each query that is due.
     pub fn poll(&mut self, now: Time, reachable: bool) -> Vec<(QueryId, Vec<Op>)> {
-        let due = self.0.iter_mut().filter(|(_, it)| it.due <= now && it.may_run(reachable));
+        let due = self.open.iter_mut().filter(|(_, it)| it.due <= now && it.may_run(reachable));
         due.map(|(&id, query)| {
             query.due = Time::NEVER;
             (id, query.lookup.ops())
@@ -77,8 +92,16 @@ impl Queries {
         results: Result<&Results, CatalogError>,
         view: &View,
     ) -> Option<Answer> {
-        let query = self.0.get_mut(&id)?;
+        let query = self.open.get_mut(&id)?;
         query.due = now;
+        if let Purpose::Listing { has_waited, .. } = &mut query.purpose
+            && results.is_ok()
+            && now < self.trusted_from
+            && !std::mem::replace(has_waited, true)
+        {
+            query.due = self.trusted_from;
+            return None;
+        }
         let answer =
             results.and_then(|it| query.absorb(now, it, view)).unwrap_or_else(|error| {
                 query.due = now + params().min_interval * 2.0;
@@ -86,7 +109,7 @@ impl Queries {
                     matches!(query.purpose, Purpose::Listing { fails_at, .. } if now >= fails_at);
                 is_over.then_some(Answer::Listed(Err(error)))
             })?;
-        self.0.remove(&id);
+        self.open.remove(&id);
         Some(answer)
     }
 }

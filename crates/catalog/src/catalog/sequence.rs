@@ -246,13 +246,14 @@ impl Catalog {
         self.view.reset(results, sent.roster_version != Revision::ABSENT)
     }
 
-    /// Has the disk keep a new epoch at once, and other news once a heartbeat.
+    /// Has the disk keep a new epoch at once, the relay's own writes within a heartbeat, and the
+    /// store's revision now and then.
     fn remember(&mut self, now: Time) {
         let (schedule, memory) = (&mut self.schedule, &self.view.memory);
         let is_due = schedule.remembered.as_ref().is_none_or(|(at, kept)| {
             let has_news = schedule.has_written || kept.relays != memory.relays;
             kept.position.epoch != memory.position.epoch
-                || has_news && now - *at >= params().heartbeat
+                || now - *at >= params().heartbeat * if has_news { 1.0 } else { 10.0 }
         });
         if is_due {
             (schedule.remembered, schedule.has_written) = (Some((now, memory.clone())), false);

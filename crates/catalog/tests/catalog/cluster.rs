@@ -302,16 +302,19 @@ impl Cluster {
         after: Option<Key>,
     ) -> Result<Listing, CatalogError> {
         let mut catalog = self.relays[relay].catalog.clone();
-        let later = self.now + TimeDelta::secs(3.0);
-        catalog.poll(later, 0, &self.relays[relay].disk);
+        let is_lookup = |op: &Op| matches!(op, Op::List(list) if list.prefix.starts_with("takes/"));
         catalog.list(self.now, scope, after, MAX_PAGE);
-        loop {
-            let request = catalog.poll(later, 0, &self.relays[relay].disk).pop().unwrap();
-            catalog.on_reply(later, self.apply(&request));
+        for seconds in 0..9 {
+            let now = self.now + TimeDelta::secs(seconds.into());
+            let requests = catalog.poll(now, 0, &self.relays[relay].disk);
+            for request in requests.iter().filter(|request| request.ops.iter().any(is_lookup)) {
+                catalog.on_reply(now, self.apply(request));
+            }
             if let Some(Event::Listed(_, listing)) = catalog.events().pop() {
                 return listing;
             }
         }
+        panic!("a listing was never answered");
     }
 
     /// A take as a relay lists it.

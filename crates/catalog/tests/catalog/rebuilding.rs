@@ -1,8 +1,9 @@
 //! New clusters, upgrades, and stores that are lost or restored.
 
-use panorelay_catalog::{CatalogError, Scope, State};
+use panorelay_catalog::{CatalogError, Event, Scope, State};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Manifest};
+use panorelay_proto::units::TimeDelta;
 use panorelay_store::{MemoryStore, Op};
 
 use crate::cluster::{Cluster, manifest};
@@ -163,4 +164,20 @@ fn disks_that_cannot_be_read_stay_listed_and_report_to_a_rebuild_once_they_can()
     cluster.run(3.0);
     assert_eq!(cluster.find(0, &take).manifest.saved, (0..30).into());
     assert_eq!(cluster.status().warning, None);
+}
+
+#[test]
+fn a_relay_that_saw_nothing_newer_than_the_backup_lists_nothing_before_others_have_noticed() {
+    let mut cluster = Cluster::new("aaa");
+    cluster.kill(2);
+    let backup = cluster.store.clone();
+    cluster.record("hall", [0, 1]);
+    cluster.run(2.0);
+    cluster.store = backup;
+    for (relay, delay_ms) in [(0, 1500), (1, 1500), (2, 0)] {
+        cluster.relays[relay].runs_from = cluster.now + TimeDelta::ms(delay_ms);
+    }
+    cluster.relays[2].catalog.list(cluster.now, Scope::All, None, 9);
+    cluster.run(3.0);
+    assert!(matches!(&cluster.answers[..], [Event::Listed(_, Ok(it))] if it.takes.len() == 1));
 }
