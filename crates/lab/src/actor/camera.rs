@@ -1,12 +1,13 @@
 //! A scenario's camera: it sends what its source makes, and logs what it made and was told.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use panorelay_client::camera::{Camera, Config, Output};
+use panorelay_client::camera::{Camera, Config, MemorySpool, Output, SpoolRequest};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
-use panorelay_proto::recording::RecordMode;
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::recording::{Key, RecordMode};
+use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::{CameraSource, Clock, call_name, entries};
@@ -15,16 +16,33 @@ use crate::population::{Population, stream};
 use crate::scenario::Record;
 use crate::source::{Payload, Source, Structure};
 
+/// The size of a camera's spool, as `panorelay publish` has it.
+const SPOOL_BYTES: u64 = 10_000_000_000;
+
 /// What can happen to a camera that goes on running.
 #[derive(Clone, Debug, PartialEq)]
-pub enum CameraFault {}
+pub enum CameraFault {
+    /// Its spool has room for only so many more bytes.
+    SpoolFills(u64),
+    /// Its spool does nothing for so long.
+    SpoolHangs(TimeDelta),
+    /// Its spool loses this frame of every take.
+    SpoolLoses(Frame),
+    /// Its encoder holds the frames of so long back, and then gives them all at once.
+    EncoderStalls(TimeDelta),
+}
 
 /// One take of one call, from its start to the end of the run.
 pub struct CameraActor {
     /// What the camera has made and been told. The driver adds what it offered its uplink.
     pub log: CameraLog,
     camera: Camera,
+    spool: MemorySpool,
+    /// What the spool has yet to do, and until when it hangs.
+    spool_queue: VecDeque<(Key, SpoolRequest)>,
+    spool_hangs_until: Time,
     source: CameraSource,
+    stalls_until: Time,
     clock: Clock,
     start: Time,
     /// The capture time of frame 0, on the camera's own clock. Later frames follow at that clock's
@@ -91,7 +109,11 @@ impl CameraActor {
             camera: Camera::new(clock.local(start), config),
             // Cameras that start together are still not in step.
             first_frame: clock.local(start) + source.take().frame_interval() * rng.f64(),
+            spool: MemorySpool::new(SPOOL_BYTES),
+            spool_queue: VecDeque::new(),
+            spool_hangs_until: start,
             source,
+            stalls_until: start,
             clock,
             start,
             end: population.scenario.end(),
@@ -101,12 +123,20 @@ impl CameraActor {
 
     /// Takes over from the call's last camera, which has died.
     pub fn succeed(&mut self, last: Self) {
-        self.log = last.log;
+        (self.log, self.spool) = (last.log, last.spool);
+        for take in self.spool.takes() {
+            self.camera.resume(self.clock.local(self.start), take);
+        }
     }
 
     /// Has something happen to it.
-    pub fn suffer(&mut self, _now: Time, fault: CameraFault) {
-        match fault {}
+    pub fn suffer(&mut self, now: Time, fault: CameraFault) {
+        match fault {
+            CameraFault::SpoolFills(bytes) => self.spool.free_bytes = bytes,
+            CameraFault::SpoolHangs(span) => self.spool_hangs_until = now + span,
+            CameraFault::SpoolLoses(frame) => self.spool.lose(frame),
+            CameraFault::EncoderStalls(span) => self.stalls_until = now + span,
+        }
     }
 
     /// Whether the run has ended and all that the camera made has been delivered.
@@ -130,7 +160,20 @@ impl CameraActor {
         if self.finished { Time::NEVER } else { self.clock.truth(self.next_frame()).min(self.end) }
     }
 
+    fn serve_spool(&mut self, now: Time) {
+        let local = self.clock.local(now);
+        self.spool_queue.extend(self.camera.spool_requests(local));
+        while let Some((key, request)) =
+            self.spool_queue.pop_front_if(|_| now >= self.spool_hangs_until)
+        {
+            if let Some(event) = self.spool.serve(&key, request) {
+                self.camera.on_spool(local, &key, event);
+            }
+        }
+    }
+
     fn record(&mut self, now: Time) {
+        self.serve_spool(now);
         for output in self.camera.outputs() {
             if !matches!(output, Output::Saved { .. } | Output::Held { .. }) {
                 tracing::debug!("{now} camera {}: {output:?}", self.log.call);
@@ -172,7 +215,7 @@ impl Machine for CameraActor {
             return;
         }
         let local = self.clock.local(now);
-        while self.next_cue() <= now {
+        while self.next_cue().max(self.stalls_until) <= now {
             let captured = self.next_cue();
             if captured == self.end {
                 self.finished = true;
@@ -191,6 +234,9 @@ impl Machine for CameraActor {
     }
 
     fn deadline(&self) -> Time {
-        self.clock.truth(self.camera.deadline()).min(self.next_cue()).max(self.start)
+        self.clock
+            .truth(self.camera.deadline())
+            .min(self.next_cue().max(self.stalls_until))
+            .max(self.start)
     }
 }

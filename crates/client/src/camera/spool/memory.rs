@@ -12,7 +12,8 @@ use super::messages::{FrameInfo, SpoolEvent, SpoolRequest, SpooledTake, TakeStat
 pub struct MemorySpool {
     takes: BTreeMap<Key, TakeState>,
     frames: BTreeMap<(Key, Frame), (FrameInfo, RecordedFrame)>,
-    free_bytes: u64,
+    /// How much more it has room for.
+    pub free_bytes: u64,
 }
 
 impl MemorySpool {
@@ -30,9 +31,9 @@ impl MemorySpool {
         self.takes.iter().map(spooled).collect()
     }
 
-    /// Loses a frame, as a bad disk would.
-    pub fn damage(&mut self, key: &Key, frame: Frame) {
-        self.frames.remove(&(key.clone(), frame));
+    /// Loses this frame of every take, as a bad disk would.
+    pub fn lose(&mut self, frame: Frame) {
+        self.frames.retain(|&(_, kept), _| kept != frame);
     }
 
     /// Carries out a request, and returns its answer if it has one.
