@@ -125,7 +125,7 @@ fn of_camera(fault: CameraFault) -> InjectedFault {
 
 /// 100 s of this are more than a camera keeps in memory.
 const LARGE: &str =
-    "record = 'top'\ncamera = { top_mbps = 60, uplink = { mbps = 400, rtt_ms = 30 } }";
+    "record = true\ncamera = { top_mbps = 60, uplink = { mbps = 400, rtt_ms = 30 } }";
 
 #[test]
 fn a_camera_that_is_cut_off_for_ten_minutes_and_restarted_meanwhile_saves_all_that_it_captured() {

@@ -87,10 +87,7 @@ impl Camera {
                 self.is_denied = false;
                 self.outputs.push(Output::Homes { ingest, second: relays.next() });
             }
-            let live = self.homes.iter_mut().filter(|_| !self.stage.is_over());
-            for (home, selection) in live.zip([Selection::ALL, Selection::BASE]) {
-                home.filter.take_over(now, selection, undelivered, &self.cache);
-            }
+            self.direct_tracks(now, undelivered);
             if let Some(Recording { uploader, .. }) = &mut self.recording {
                 uploader.set_homes(now, self.homes.iter().map(|home| &home.endpoint), net);
             }
@@ -100,6 +97,16 @@ impl Camera {
         }
         let spare = self.precedence.spare_for_dials(now, self.homes.first());
         self.search.seek(now, &self.homes, self.epoch > 0, spare, net);
+    }
+
+    /// Has every track flow to the ingest and the base to the second, unless viewers are to get nothing.
+    /// A track that starts has its chain sent, and its frames from `first_missed` on.
+    pub(super) fn direct_tracks(&mut self, now: Time, first_missed: Option<Frame>) {
+        let is_live = !self.stage.is_over() && !self.burst.is_skipping();
+        for (home, selection) in self.homes.iter_mut().zip([Selection::ALL, Selection::BASE]) {
+            let selection = if is_live { selection } else { Selection::default() };
+            home.filter.take_over(now, selection, first_missed, &self.cache);
+        }
     }
 
     /// Makes the best home the ingest, and lets go of a useless second. After a change of ingest, returns

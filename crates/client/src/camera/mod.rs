@@ -9,6 +9,7 @@
 mod allocator;
 mod audition;
 mod backoff;
+mod burst;
 mod catalog;
 mod earlier;
 mod home;
@@ -29,7 +30,6 @@ mod zones;
 
 use std::sync::Arc;
 
-use panorelay_cc::filter::Selection;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::{Budget, Catalog};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
@@ -39,6 +39,7 @@ use panorelay_proto::unit::{Tracks, Unit};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{DuplicateFilter, Message, Reason, Refusal, SwitchCause};
 
+use self::burst::Burst;
 use self::earlier::EarlierTakes;
 use self::home::Home;
 pub use self::interface::{Config, Output, Unsaved};
@@ -99,6 +100,7 @@ pub struct Camera {
     review_at: Time,
     /// When it was last given a frame.
     pushed_at: Time,
+    burst: Burst,
     /// Whether it has told of a denial since it last had homes.
     is_denied: bool,
     /// Whether it has hung up for want of anything to send, and whether it has for good.
@@ -129,6 +131,7 @@ impl Camera {
             voices: DuplicateFilter::default(),
             review_at: now,
             pushed_at: Time::NEVER,
+            burst: Burst::default(),
             is_denied: false,
             is_idle: false,
             is_stopped: false,
@@ -165,7 +168,10 @@ impl Camera {
             }
             return;
         }
-        self.pushed_at = now;
+        let gap = now - std::mem::replace(&mut self.pushed_at, now).min(now);
+        self.burst.review(now, gap, self.cache.take().frame_interval());
+        self.burst.on_frame(now, gap, self.cache.take().frame_interval());
+        self.direct_tracks(now, self.cache.newest());
         let mut encoded = Tracks::default();
         for unit in units {
             if (2..self.cache.take().track_count()).contains(&unit.header.track.index()) {
@@ -182,6 +188,12 @@ impl Camera {
         }
         if self.tracks.on_encoded(encoded, &self.cache) {
             self.select_tracks(now);
+        }
+        if let Some(recording) = &mut self.recording {
+            recording.is_cut_off |= self.burst.is_skipping();
+            if recording.is_cut_off {
+                recording.decide_levels(now, None, &self.tracks);
+            }
         }
     }
 
@@ -262,10 +274,8 @@ impl Camera {
     fn leave_call(&mut self, now: Time, ends_call: bool, net: &mut dyn Net) {
         self.stage = Stage::Over { ends_call };
         self.announce(net);
-        for home in &mut self.homes {
-            home.filter.select(now, Selection::default(), &self.cache);
-            home.filter.trunk.is_backlog_urgent = false;
-        }
+        self.direct_tracks(now, None);
+        self.homes.iter_mut().for_each(|home| home.filter.trunk.is_backlog_urgent = false);
         if let Some(Recording { uploader, .. }) = self.recording.take() {
             self.earlier.add(now, uploader, net);
         }
@@ -382,6 +392,12 @@ impl Machine for Camera {
             return self.on_final_refusal(now, refusal, net);
         }
         if now >= self.review_at {
+            self.burst.review(
+                now,
+                now - self.pushed_at.min(now),
+                self.cache.take().frame_interval(),
+            );
+            self.direct_tracks(now, self.cache.newest());
             self.select_tracks(now);
             self.review(now, net);
             self.publish_catalog(now, net);

@@ -192,6 +192,11 @@ panorelay_proto::params! {
         second_share: f64 = 0.5,
         /// After an outage this long, a trunk starts from the newest frame and does not catch up.
         long_outage: TimeDelta = TimeDelta::ms(400),
+        /// Frames that come more than this many times as fast as they play are a burst. A relay takes
+        /// the base no faster for long.
+        burst_speed: f64 = 4.0,
+        /// How much of a burst viewers are sent, and the longest that they then wait for its end.
+        max_burst: TimeDelta = TimeDelta::ms(1000),
         /// After this long without a frame, a new trunk no longer waits for the base to measure its path.
         idle_after: TimeDelta = TimeDelta::ms(250),
         /// How long a draining ingest is kept, while the second home pulls every track's chain from

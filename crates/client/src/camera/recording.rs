@@ -30,9 +30,9 @@ pub(super) struct Recording {
     ingest: Option<ConnId>,
     /// When a home was last late with its feedback or missing, or the ingest changed.
     unanswered_at: Time,
-    /// Whether a frame has waited in vain for an ingest that is still silent. Later ones do not wait,
-    /// since only a frame whose level is decided can be spooled.
-    is_cut_off: bool,
+    /// Whether frames do not reach the ingest at present. They then do not wait for it, since only a
+    /// frame whose level is decided can be spooled.
+    pub is_cut_off: bool,
 }
 
 impl Recording {

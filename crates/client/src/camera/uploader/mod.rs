@@ -416,8 +416,8 @@ impl Machine for Uploader {
                 self.count_held(now, net);
             }
             RecorderMessage::Saved { frames, ended } => self.on_saved(&frames, ended),
-            RecorderMessage::Alive { refusal, .. } => {
-                self.cluster.meet(relay, None, None);
+            RecorderMessage::Alive { refusal, catalog, disk, .. } => {
+                self.cluster.meet(relay, catalog, disk);
                 replica.refusing = refusal.is_some();
                 if let Some(why) = refusal {
                     self.report_refusal(relay, why);
