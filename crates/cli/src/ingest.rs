@@ -16,6 +16,7 @@ use panorelay_proto::units::TimeDelta;
 use crate::failure::{Outcome, bad_input};
 use crate::logging;
 use crate::options::{self, Roots};
+use crate::publish::SpoolArgs;
 use crate::signals::{ASK_EVERY, Stop};
 
 /// Take RTMP, RTMPS and SRT from cameras, and publish each stream as a call. SIGTERM drains it
@@ -52,6 +53,8 @@ pub struct Args {
     #[command(flatten)]
     cameras: Cameras,
     #[command(flatten)]
+    spool: SpoolArgs,
+    #[command(flatten)]
     pub logs: logging::Args,
 }
 
@@ -83,7 +86,7 @@ pub struct Cameras {
     // Gains a sphere from a camera that does not stitch; its quality and cost were not measured.
     // Off because a picture does not tell its lenses' angle. Turn it on for such a camera. See
     // journal/ingest.md.
-    /// Stitch streams that are dual fisheye: each lens sees this much [default: refuse them]
+    /// Stitch pictures that look like dual fisheye: each lens sees this much [default: warn of them]
     #[arg(long, value_name = "DEGREES", value_parser = options::lens_fov)]
     fisheye_fov: Option<f32>,
 }
@@ -126,6 +129,7 @@ pub fn run(args: Args) -> Outcome {
         entries: args.relay.clone(),
         trust: args.roots.trust_for(&args.relay, &args.pin)?,
         tiling: args.cameras.tiling(),
+        saving: args.spool.saving(None)?,
     })?;
     println!("{}", serde_json::to_string(&ingest.ports())?);
 

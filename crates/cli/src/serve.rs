@@ -10,6 +10,7 @@ use console::style;
 use panorelay_server::{Acme, Config, Server};
 
 use crate::failure::{Outcome, bad_input};
+use crate::publish::SpoolArgs;
 use crate::signals::{ASK_EVERY, Stop};
 use crate::{ingest, logging};
 
@@ -58,6 +59,8 @@ pub struct Args {
     #[command(flatten)]
     cameras: ingest::Cameras,
     #[command(flatten)]
+    spool: SpoolArgs,
+    #[command(flatten)]
     pub logs: logging::Args,
 }
 
@@ -78,9 +81,11 @@ impl Args {
             Some(_) => None,
             None => self.address.or_else(local_address),
         };
+        let data = self.data.clone().or_else(at_home).ok_or(bad_input("give --data"))?;
         Ok(Config {
             program: env::current_exe()?,
-            data: self.data.clone().or_else(at_home).ok_or(bad_input("give --data"))?,
+            saving: self.spool.saving(Some(data.join("spool")))?,
+            data,
             listen: match address {
                 Some(IpAddr::V6(_)) => std::net::Ipv6Addr::UNSPECIFIED.into(),
                 _ => Ipv4Addr::UNSPECIFIED.into(),

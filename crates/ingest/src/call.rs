@@ -12,7 +12,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::TakeId;
-use panorelay_publisher::{Config, Publisher, Report, new_take_id};
+use panorelay_publisher::{Config, Publisher, Report, Unfinished, combine, new_take_id};
 
 use crate::feed::{Feed, Stream};
 use crate::registry::{Registry, Stop};
@@ -51,7 +51,16 @@ fn publish(registry: &Arc<Registry>, call: &CallName) -> anyhow::Result<()> {
         Some(publisher) => publisher.finish(),
         None => Ok(()),
     };
-    outcome.and(ending)
+    match ending {
+        // The camera is back, and its next publisher goes on with the spool.
+        Err(error) if is_kept(&error) && registry.has_connection(call) => outcome,
+        ending => combine(outcome, ending),
+    }
+}
+
+/// Whether all that a publisher has left unsaved is safe.
+fn is_kept(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Unfinished::Spooled { .. } | Unfinished::Unconfirmed(_)))
 }
 
 /// Publishes a take for each kind of stream that the camera sends.
@@ -95,7 +104,8 @@ fn publish_streams(
     Ok(())
 }
 
-fn config(registry: &Arc<Registry>, call: &CallName, record: RecordMode) -> Config {
+/// How a call is published.
+pub fn config(registry: &Arc<Registry>, call: &CallName, record: RecordMode) -> Config {
     let (keys, name) = (registry.config.keys.clone(), call.clone());
     // A token is good only while its key is in the file, and a key stops signing before it goes.
     let mut signer = None;
@@ -104,8 +114,7 @@ fn config(registry: &Arc<Registry>, call: &CallName, record: RecordMode) -> Conf
         let is_new = std::mem::replace(&mut signer, newest) != newest;
         is_new.then(|| keys.issue(Some(&name), &[Right::Publish], TOKEN_LIFE))
     };
-    let (stopping, reporting) =
-        ((registry.clone(), call.clone()), (registry.clone(), call.clone()));
+    let [stopping, reporting, returning] = [(); 3].map(|()| (registry.clone(), call.clone()));
     let draining = registry.clone();
     Config {
         entries: registry.config.entries.clone(),
@@ -114,11 +123,8 @@ fn config(registry: &Arc<Registry>, call: &CallName, record: RecordMode) -> Conf
         token: renew_token().unwrap_or_default(),
         renew_token: Box::new(renew_token),
         record,
-        saving: panorelay_publisher::Saving {
-            spool: None,
-            patience: panorelay_proto::units::TimeDelta::secs(60.0),
-        },
-        has_successor: Box::new(|| false),
+        saving: registry.config.saving.clone(),
+        has_successor: Box::new(move || returning.0.has_connection(&returning.1)),
         should_stop: Box::new(move || stopping.0.stop_of(&stopping.1) == Some(Stop::End)),
         is_draining: Box::new(move || draining.is_draining()),
         report: Box::new(move |news| report(&reporting.0, &reporting.1, news)),

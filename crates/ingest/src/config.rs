@@ -6,6 +6,7 @@ use std::sync::Arc;
 use panorelay_node::keys::Keys;
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_proto::call::CallName;
+use panorelay_publisher::Saving;
 use serde::Serialize;
 
 /// Says whether a call's stream keys have been withdrawn.
@@ -29,6 +30,8 @@ pub struct Config {
     pub trust: Trust,
     /// How streams are tiled.
     pub tiling: Tiling,
+    /// Where recorded frames wait until they are saved.
+    pub saving: Saving,
 }
 
 /// Where an ingest listens.

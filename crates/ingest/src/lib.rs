@@ -17,6 +17,7 @@ mod http;
 mod key;
 pub mod params;
 mod registry;
+mod resume;
 pub mod rtmp;
 mod srt;
 mod status;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 
 use panorelay_node::http::Room;
 use panorelay_proto::call::CallName;
+pub use panorelay_publisher::Saving;
 use tokio::runtime::Runtime;
 
 pub use self::config::{Config, IsRevoked, Ports, Tiling};
@@ -74,6 +76,7 @@ impl Ingest {
         if let Some(listener) = http {
             tokio::spawn(http::serve(listener.try_into()?, registry.clone()));
         }
+        resume::spawn(Arc::downgrade(&registry))?;
         Ok(Self { registry, ports, _runtime: runtime })
     }
 

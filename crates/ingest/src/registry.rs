@@ -348,6 +348,9 @@ impl Registry {
     /// Takes in what a call's publisher reports.
     pub fn report(&self, call: &CallName, report: Report) {
         let state = &mut *self.state.lock();
+        if let Report::Progress(progress) = &report {
+            state.status.calls.entry(call.clone()).or_default().spooled = progress.spooled;
+        }
         let Some(running) = state.running.get_mut(call) else { return };
         let status = state.status.calls.entry(call.clone()).or_default();
         match report {
@@ -362,6 +365,20 @@ impl Registry {
                 (status.frames, status.saved) = (progress.frames, progress.saved);
             }
         }
+    }
+
+    /// Notes what has come of saving the spool of a call that had ended: a problem, or none any longer.
+    pub fn note_spool(&self, call: &CallName, problem: Option<String>) {
+        let state = &mut *self.state.lock();
+        if !state.running.contains_key(call) {
+            state.status.calls.entry(call.clone()).or_default().problem = problem;
+            state.ended.insert(call.clone(), Instant::now());
+        }
+    }
+
+    /// Whether the call has a thread.
+    pub fn is_running(&self, call: &CallName) -> bool {
+        self.state.lock().running.contains_key(call)
     }
 
     /// Whether the call has been told to stop, and how.

@@ -44,6 +44,8 @@ pub struct CallStatus {
     pub frames: u64,
     /// How many of them are saved, if it is recorded.
     pub saved: Option<u64>,
+    /// How many frames wait in the spool, those from before a restart included. 0 while saving keeps up.
+    pub spooled: usize,
     /// Pictures that arrived and are in no frame, other than those of a frame rate that is thinned.
     pub dropped: u64,
     /// How many seconds of stream have arrived and are not yet published live.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use panorelay_node::keys::Keys;
 use panorelay_node::tls::{Identity, Trust};
 use panorelay_proto::access::Authority;
+use panorelay_publisher::Saving;
 
 use crate::registry::Registry;
 use crate::{Config, Ports, StreamKey, Tiling};
@@ -24,6 +25,7 @@ pub fn registry() -> (Arc<Registry>, String) {
         is_revoked: Box::new(|_| false),
         entries: Vec::new(),
         trust: Trust::loopback(),
+        saving: Saving { spool: None, patience: Default::default() },
         tiling: Tiling { cores: 1.0, max_width: 768, keep_size: true, fisheye_fov_deg: None },
     };
     (Arc::new(Registry::new(config, |_, _| Ok(()))), key)

@@ -40,3 +40,11 @@ impl Unfinished {
         undone.into_iter().flatten().collect()
     }
 }
+
+/// The outcome of publishing and then ending, with neither error hiding the other.
+pub fn combine(published: anyhow::Result<()>, ended: anyhow::Result<()>) -> anyhow::Result<()> {
+    match (published, ended) {
+        (Err(first), Err(second)) => anyhow::bail!("{first:#}; {second:#}"),
+        (published, ended) => published.and(ended),
+    }
+}

@@ -4,7 +4,8 @@ use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 use std::{io, thread};
 
-use panorelay_client::camera::{Camera, Unsaved};
+use panorelay_client::camera::{Camera, Output, Unsaved};
+use panorelay_media::VoiceInbox;
 use panorelay_node::runner::{Runner, Running, Stopped};
 use panorelay_proto::units::Time;
 
@@ -18,6 +19,7 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 /// Where all that a camera has to say goes.
 #[derive(Clone)]
 struct Outlets {
+    voices: VoiceInbox,
     news: Sender<News>,
     /// None without a spool. The camera limits how much waits here.
     jobs: Option<Sender<Job>>,
@@ -25,7 +27,12 @@ struct Outlets {
 
 impl Outlets {
     fn drain(&self, now: Time, camera: &mut Camera) {
-        camera.outputs().for_each(|output| _ = self.news.send(News::Camera(output)));
+        for output in camera.outputs() {
+            match output {
+                Output::Voice(at, voice) => self.voices.push(at, voice),
+                output => _ = self.news.send(News::Camera(output)),
+            }
+        }
         if let Some(jobs) = &self.jobs {
             for (key, request) in camera.spool_requests(now) {
                 _ = jobs.send(Job::Request(key, request));
@@ -48,7 +55,11 @@ impl Link {
         news: Sender<News>,
     ) -> io::Result<Self> {
         let (sender, jobs) = mpsc::channel();
-        let outlets = Outlets { news: news.clone(), jobs: spool.is_some().then_some(sender) };
+        let outlets = Outlets {
+            voices: VoiceInbox::default(),
+            news: news.clone(),
+            jobs: spool.is_some().then_some(sender),
+        };
         let (runner, observer) =
             (Runner::client(config.entries[0], config.trust.clone(), camera)?, outlets.clone());
         let camera = runner.spawn("camera", move |now, camera, _| observer.drain(now, camera))?;
@@ -58,6 +69,11 @@ impl Link {
             thread::Builder::new().name("spool".into()).spawn(serve)?;
         }
         Ok(Self { camera, outlets })
+    }
+
+    /// The voices that the camera has heard.
+    pub fn voices(&self) -> VoiceInbox {
+        self.outlets.voices.clone()
     }
 
     /// Where other threads send their news.

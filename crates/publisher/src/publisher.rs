@@ -5,8 +5,8 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 
 use anyhow::{anyhow, ensure};
-use panorelay_client::camera::{self, Camera, Output};
-use panorelay_media::{LiveEncoder, Step, VoiceInbox};
+use panorelay_client::camera::{self, Camera};
+use panorelay_media::{LiveEncoder, Step};
 use panorelay_node::clock;
 use panorelay_node::keys::Keys;
 use panorelay_node::runner::{Handle, Stopped};
@@ -38,7 +38,6 @@ pub struct Publisher {
     link: Link,
     news: Receiver<News>,
     tally: Tally,
-    voices: VoiceInbox,
     /// The threads that encode the backlogs of takes that a later one has overtaken.
     backlogs: Vec<JoinHandle<anyhow::Result<()>>>,
     /// Whether one of those has the newest take.
@@ -82,15 +81,15 @@ impl Publisher {
     ) -> anyhow::Result<Self> {
         let (sender, news) = mpsc::channel();
         let link = Link::start(&config, camera, spool, sender)?;
-        let (voices, backlogs, review_at) = (VoiceInbox::default(), Vec::new(), tally.started);
-        Ok(Self { config, link, news, tally, voices, backlogs, is_overtaken: false, review_at })
+        let (backlogs, review_at) = (Vec::new(), tally.started);
+        Ok(Self { config, link, news, tally, backlogs, is_overtaken: false, review_at })
     }
 
     /// Publishes what `live` makes, until its source ends or is overtaken, or the publisher is to stop.
     pub fn run(&mut self, mut live: LiveEncoder) -> anyhow::Result<()> {
         if self.config.record.is_on() {
             live.encoder().record_origins();
-            live.record_voices(self.voices.clone());
+            live.record_voices(self.link.voices());
         }
         let (mut last_notice, mut is_stopped) = (None, false);
         loop {
@@ -285,12 +284,7 @@ impl Publisher {
     }
 
     fn take_news(&mut self) {
-        for news in self.news.try_iter() {
-            match news {
-                News::Camera(Output::Voice(at, voice)) => self.voices.push(at, voice),
-                news => self.tally.on_news(clock::now(), news),
-            }
-        }
+        self.news.try_iter().for_each(|news| self.tally.on_news(clock::now(), news));
         self.tally.refused.take_if(|it| it.is_superseded() && (self.config.is_draining)());
         self.tally.reports.drain(..).for_each(&self.config.report);
     }

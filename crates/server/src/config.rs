@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use panorelay_ingest::{Ports, Tiling};
+use panorelay_ingest::{Ports, Saving, Tiling};
 
 use crate::acme::Acme;
 
@@ -28,6 +28,8 @@ pub struct Config {
     pub ingest_ports: Ports,
     /// How cameras' streams are tiled.
     pub tiling: Tiling,
+    /// Where recorded frames wait until they are saved.
+    pub saving: Saving,
     /// How long after its end a recording is deleted.
     pub keep_recordings: Option<Duration>,
     /// Where finished stretches of recordings go, if not to a folder beside the relays' own.

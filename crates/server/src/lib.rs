@@ -92,6 +92,7 @@ impl Server {
             entries: relays.entries(),
             trust: trust.clone(),
             tiling: config.tiling,
+            saving: config.saving.clone(),
         })?;
         let cluster = Cluster { entries: relays.entries(), trust, keys: keys.clone() };
         let (ingest, upstreams) = (Arc::new(ingest), relays.upstreams(config.listen));

@@ -85,7 +85,7 @@ pub struct Args {
     // Gains a sphere from a camera that does not stitch; its quality and cost were not measured.
     // Off because a picture does not tell its lenses' angle. Turn it on for such a camera. See
     // journal/ingest.md.
-    /// If the input is dual fisheye, stitch it: each lens sees this much [default: refuse it]
+    /// Stitch pictures that look like dual fisheye: each lens sees this much [default: warn of them]
     #[arg(long, value_name = "DEGREES", requires = "input", value_parser = options::lens_fov)]
     pub fisheye_fov: Option<f32>,
     /// Give up when the input has given no picture for so long

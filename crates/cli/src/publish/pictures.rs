@@ -9,7 +9,7 @@ use panorelay_media::{
     Error, Format, Input, InputTakes, LiveEncoder, Pace, PreEncodedLoop, Scene, Settings, Source,
 };
 use panorelay_node::clock;
-use panorelay_publisher::{Publisher, new_take_id};
+use panorelay_publisher::{Publisher, combine, new_take_id};
 
 use super::args::{Args, DEFAULT_FPS};
 use crate::failure::bad_input;
@@ -72,7 +72,7 @@ fn with_publisher(
     let mut publisher = None;
     let outcome = takes(&mut publisher);
     // Whatever happened, what was sent must still be saved, and the viewers told.
-    outcome.and(publisher.map_or(Ok(()), Publisher::finish))
+    combine(outcome, publisher.map_or(Ok(()), Publisher::finish))
 }
 
 fn take(

@@ -16,7 +16,7 @@ use tempfile::TempDir;
 use crate::ingest::{Cluster, Ingest, PATTERN, camera, complaint};
 use crate::live_call::eventually;
 
-fn ffmpeg(arguments: &str) -> Vec<u8> {
+pub fn ffmpeg(arguments: &str) -> Vec<u8> {
     let output = Command::new("ffmpeg").args(["-v", "error"]).args(arguments.split(' ')).output();
     let output = output.unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -24,7 +24,7 @@ fn ffmpeg(arguments: &str) -> Vec<u8> {
 }
 
 /// A picture of one shade, which `luma` gives for frame `N`.
-fn shaded(luma: &str) -> String {
+pub fn shaded(luma: &str) -> String {
     format!("color=s=2x2:r=10,geq=lum={luma}:cb=128:cr=128,scale=384x192")
 }
 
@@ -48,7 +48,7 @@ fn samples_of(path: &str, nth: usize) -> Vec<u8> {
 }
 
 /// The shade of each frame of a call's recording.
-fn recorded_shades(cluster: &Cluster, call: &str) -> Vec<u8> {
+pub fn recorded_shades(cluster: &Cluster, call: &str) -> Vec<u8> {
     shades_of(&exported(cluster, call).1)
 }
 
@@ -249,7 +249,7 @@ fn what_had_arrived_is_recorded_though_the_camera_connects_again() {
 #[test]
 fn a_drain_waits_for_a_relay_while_frames_are_kept_and_then_fails() {
     let mut cluster = Cluster::start(2);
-    let [mut patient, mut hasty] = ["", " --set camera.max_unsaved=2000ms"]
+    let [mut patient, mut hasty] = ["", " --save-timeout-s 2"]
         .map(|more| cluster.ingest(&format!("--cores 2 --drain-s 0.1{more}")));
     let _cameras = [(&patient, "hall"), (&hasty, "yard")].map(|(ingest, name)| {
         let camera = camera(PATTERN, &ingest.url("rtmp", &cluster.key(name)));
@@ -280,30 +280,6 @@ fn a_take_of_a_few_frames_is_saved() {
         assert!(command.args(arguments).status().unwrap().success(), "{frames}");
         assert!(recorded_shades(&cluster, &format!("hall{frames}")).len() >= frames);
     }
-}
-
-#[test]
-fn a_publish_that_ends_in_an_outage_waits_while_frames_are_kept_and_then_names_them() {
-    let mut cluster = Cluster::start(2);
-    let [mut patient, mut hasty] = ["hall", "yard --set camera.max_unsaved=2000ms"].map(|more| {
-        let mut command = cluster.command();
-        command.env("PANORELAY_TOKEN", cluster.relays.token(&[Right::Publish]).unwrap());
-        let arguments = format!("publish --synthetic still --top-mbps 1 --record --call {more}");
-        let mut publish =
-            crate::live_call::Process::spawn(command.stderr(Stdio::piped()), &arguments);
-        while !publish.line().starts_with("Recording") {}
-        publish
-    });
-    (0..2).for_each(|relay| cluster.relays.pause(relay).unwrap());
-    thread::sleep(Duration::from_secs(1));
-    [&patient, &hasty].iter().for_each(|publish| publish.signal(Signal::TERM));
-    assert!(!hasty.succeeds());
-    let said = std::io::read_to_string(hasty.child.stderr.take().unwrap()).unwrap();
-    // Longer than a relay has to answer at the start.
-    thread::sleep(Duration::from_secs(11));
-    (0..2).for_each(|relay| cluster.relays.resume(relay).unwrap());
-    assert!(said.contains("are lost unsaved"), "{said}");
-    assert!(patient.succeeds(), "{:?}", patient.child.stderr.take().map(std::io::read_to_string));
 }
 
 #[test]

@@ -20,5 +20,6 @@ mod pki;
 mod recording;
 mod restarts;
 mod serve;
+mod spool;
 mod stores;
 mod takes;
