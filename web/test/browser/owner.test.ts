@@ -95,7 +95,7 @@ test("the guide sees its notices beside its list, and ends the call and opens it
 
 test("all three see a lock from before the camera starts, and the guide lets in whoever knocks", async () => {
   const { owner, card, guide, page } = await openCall();
-  await sees(page, "Waiting for the camera");
+  for (const it of [page, guide]) await sees(it, "Waiting for the camera");
   await guide.getByRole("button", { name: /^Remove: / }).waitFor();
   await press(guide, "Lock call");
   await guide.getByRole("button", { name: "Locked", pressed: true }).waitFor();
@@ -109,6 +109,11 @@ test("all three see a lock from before the camera starts, and the guide lets in 
   await sees(late, "Waiting for the camera");
   await push(owner);
   for (const it of [page, late]) await it.waitForFunction(() => viewer.status === "live");
+  await guide.getByRole("searchbox").fill("Bob");
+  await sees(guide, "1 found");
+  await guide.getByRole("searchbox").clear();
+  await guide.getByText("1 found").waitFor({ state: "hidden" });
+  await expect.poll(() => guide.getByRole("listitem").count(), patiently).toBe(3);
   await press(guide, "Locked");
   for (const it of [owner, card, page]) await it.locator(".locked").waitFor({ state: "hidden" });
 });
