@@ -8,6 +8,7 @@ use anyhow::Context;
 use panorelay_proto::call::CallName;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
 
 use crate::data;
 
@@ -69,12 +70,12 @@ impl Calls {
         self.calls.lock().get(name).filter(|call| !call.deleted).cloned()
     }
 
-    /// Whether a call has been deleted, and one of its links ever bore this token.
-    pub fn was_deleted_with(&self, name: &CallName, token: &str) -> bool {
-        self.calls.lock().get(name).filter(|call| call.deleted).is_some_and(|call| {
-            let present = [&call.viewer_token, &call.guide_token];
-            call.former_tokens.iter().chain(present).any(|it| it == token)
-        })
+    /// A call, even if it is deleted, if one of its links has ever borne this token.
+    pub fn get_by_link(&self, name: &CallName, token: &str) -> Option<Call> {
+        let calls = self.calls.lock();
+        let call = calls.get(name)?;
+        let mut tokens = call.former_tokens.iter().chain([&call.viewer_token, &call.guide_token]);
+        tokens.any(|it| it.as_bytes().ct_eq(token.as_bytes()).into()).then(|| call.clone())
     }
 
     /// A call's title, even if it is deleted.

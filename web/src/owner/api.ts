@@ -55,6 +55,8 @@ export interface Recording {
 /** The server does not accept the token. */
 export class Unauthorized extends Error {}
 
+export class NotFound extends Error {}
+
 /** The message of an {@link Unauthorized} whose link was good until its call was deleted. */
 export const DELETED = "The call has been deleted.";
 
@@ -85,6 +87,7 @@ export class Api {
     const answer = await response?.json().catch(() => undefined);
     if (response?.status === 204 || (response?.ok && answer)) return answer;
     const why = sentence(answer?.error ?? "the server does not answer");
+    if (response?.status === 404) throw new NotFound(why);
     if (response?.status !== 401) throw new Error(why);
     throw new Unauthorized(
       why === DELETED

@@ -5,45 +5,10 @@
 
 import { instantiate } from "../dom";
 import type { Notices, ViewerElement } from "../index";
-import { Api, type Call, type CallSummary, DELETED } from "../owner/api";
+import { Api, type Call, type CallSummary, DELETED, NotFound } from "../owner/api";
 
-export function followServer(player: ViewerElement): void {
-  const api = new Api(player.getAttribute("token") ?? "");
-  const forViewer = `viewer/${encodeURIComponent(player.getAttribute("call") ?? "")}`;
-  const reopen = player.appendChild(instantiate("reopen"));
-  let requests = 0;
-  const refresh = async () => {
-    const request = ++requests;
-    const mayReopen = player.hasAttribute("guide") && player.viewer?.reason === "closed";
-    reopen.hidden = true;
-    try {
-      const call = await api.request<CallSummary & Partial<Call>>(
-        "GET",
-        mayReopen ? "guide" : forViewer,
-      );
-      if (request < requests) return;
-      document.title = `${call.title} · panorelay`;
-      player.setAttribute("call-title", call.title);
-      player.notices = call.record ? { waiting: { text: RECORDED } } : {};
-      reopen.hidden = call.closed_by !== "guide";
-    } catch (error) {
-      if ((error as Error).message === DELETED) player.notices = WHEN_DELETED;
-    }
-  };
-  reopen.onclick = () =>
-    api
-      .request("POST", "guide/open")
-      .catch((error: Error) => alert(error.message))
-      .finally(refresh);
-  let seen: string = "connecting";
-  player.viewer?.on("change", () => {
-    const standing = player.viewer?.reason ?? player.viewer?.status ?? seen;
-    if (standing !== seen) void refresh();
-    seen = standing;
-  });
-  void refresh();
-}
-
+/** How often the guide of a closed call asks who may open it. */
+const CLOSED_REFRESH_MS = 2000;
 const RECORDED = "You are in. The call begins when the camera starts, and it will be recorded.";
 const deleted = { title: "This call has been deleted", text: "Its links no longer work." };
 const WHEN_DELETED: Notices = {
@@ -53,3 +18,48 @@ const WHEN_DELETED: Notices = {
   closed: deleted,
   ended: deleted,
 };
+
+export function followServer(player: ViewerElement): void {
+  const api = new Api(player.getAttribute("token") ?? "");
+  let [isKnown, isElsewhere, seen] = [false, false, ""];
+  const refresh = async () => {
+    const standing = player.viewer?.reason ?? player.viewer?.status ?? "";
+    // All viewers of a call change status at once, so they ask only when the answer may be new.
+    const isDue = standing !== seen && !isElsewhere && (!isKnown || standing in WHEN_DELETED);
+    seen = standing;
+    if (!isDue) return;
+    try {
+      await showSummary(player, api);
+      isKnown = true;
+    } catch (error) {
+      isElsewhere = error instanceof NotFound;
+      if ((error as Error).message === DELETED) player.notices = WHEN_DELETED;
+    }
+  };
+  player.viewer?.on("change", refresh);
+  void refresh();
+  if (player.hasAttribute("guide")) offerReopening(player, api, () => isKnown);
+}
+
+async function showSummary(player: ViewerElement, api: Api): Promise<void> {
+  const path = `viewer/${encodeURIComponent(player.getAttribute("call") ?? "")}`;
+  const { title, record } = await api.request<CallSummary>("GET", path);
+  document.title = `${title} · panorelay`;
+  player.setAttribute("call-title", title);
+  if (record) player.notices = { waiting: { text: RECORDED } };
+}
+
+/** Gives the guide a button to open a call that it has ended. */
+function offerReopening(player: ViewerElement, api: Api, hasServer: () => boolean): void {
+  const button = player.appendChild(instantiate("reopen"));
+  const refresh = async () => {
+    const isClosed = hasServer() && player.viewer?.reason === "closed";
+    const call = isClosed
+      ? await api.request<Call>("GET", "guide").catch(() => undefined)
+      : undefined;
+    button.hidden = call?.closed_by !== "guide";
+  };
+  button.onclick = () =>
+    api.request("POST", "guide/open").then(refresh, (error: Error) => alert(error.message));
+  setInterval(refresh, CLOSED_REFRESH_MS);
+}

@@ -95,6 +95,8 @@ function showButtons(player: HTMLElement, room: Room): void {
     if (isPressed !== undefined) find(player, selector).ariaPressed = String(isPressed);
   };
   player.classList.toggle("has-room", view !== undefined);
+  // It lies over the lists, where it neither moves a row under a finger nor scrolls out of sight.
+  setText(player, ".pending", view?.pending ? "Your decision is not in effect yet." : "");
   show(".recording", room.isRecorded);
   show(".locked", room.isLocked);
   // A microphone that is on can always be seen, and turned off.
@@ -120,7 +122,7 @@ function showOverview(panel: HTMLElement, room: Room, view: RoomView): void {
   setText(panel, "h2", `${view.audience.toLocaleString()} watching`);
   find(panel, "#lock").ariaPressed = String(view.locked);
   const limit = view.saturated ? "No more can be muted or removed: lock the call." : "";
-  setText(panel, ".caveat", view.pending ? "Your decision is not in effect yet." : limit);
+  setText(panel, ".caveat", limit);
   showMap(panel, room, view);
 }
 

@@ -1,4 +1,4 @@
-/** Pointers, as seen in a headset, which shows nothing of the page but what WebGL draws. */
+/** Pointers and the recording mark in a headset, which shows nothing of the page but what WebGL draws. */
 
 import { type Camera, combine } from "../draw/camera";
 import { Patch } from "../draw/patch";
@@ -13,6 +13,23 @@ const CLEAR_FOV: Fov = [60, 60];
 /** A marker's square has this many pixels, and reaches this far from its centre: 11 degrees. */
 const SIDE_PX = 256;
 const REACH = 0.2;
+const RING = "M30 0a30 30 0 1 0 0 .1zM22 0a22 22 0 1 1 0-.1z";
+const ARROW = "M30 0-24-24-12 0-24 24z";
+
+/** A shape with words under it. The shape is turned clockwise by `turnRad`. */
+interface Marker {
+  readonly text: string;
+  readonly tint: string;
+  readonly shape: string;
+  readonly turnRad: number;
+}
+
+const RECORDING: Marker = {
+  text: "Recording",
+  tint: "#f43f5e",
+  shape: "M16 0a16 16 0 1 0 0 .1z",
+  turnRad: 0,
+};
 // biome-ignore format: one vertex to a line
 const SQUARE = Float32Array.of(
   -1, 1, 1, 0, 0,
@@ -26,7 +43,7 @@ export class Markers {
   private readonly program: Program;
   private readonly square: Patch;
   /** By participant: its marker's image, and what that shows. */
-  private readonly images = new Map<number, { textures: Textures; shows: string }>();
+  private readonly images = new Map<number | "recording", { textures: Textures; shows: string }>();
 
   constructor(
     private readonly gl: WebGL2RenderingContext,
@@ -39,19 +56,15 @@ export class Markers {
 
   /** Draws them all for one eye of a head that looks along `gaze`. */
   draw(camera: Camera, gaze: Gaze): void {
-    const { gl, program } = this;
-    for (const [id, spot] of this.room.pointers) {
+    const { room } = this;
+    for (const [id, spot] of room.pointers) {
       const { at, inView } = markerOf(spot, gaze, CLEAR_FOV);
-      const [right, up, forward] = axesOf(inView ? spot : spotAt(at, gaze, CLEAR_FOV));
-      const axes = [combine(right, REACH), combine(up, REACH), forward];
-      const ofSquare = camera.flatMap((row: Vec3) => axes.map((axis) => dot(row, axis)));
-      const textures = this.image(id, inView ? undefined : Math.atan2(-at[1], at[0]));
-      program.use();
-      gl.uniformMatrix3fv(program.uniform("camera"), false, ofSquare);
-      gl.uniform4f(program.uniform("crop"), 0, 0, 1, 1);
-      textures.bind(program);
-      gl.enable(gl.BLEND);
-      this.square.draw();
+      const [shape, turnRad] = inView ? [RING, 0] : [ARROW, Math.atan2(-at[1], at[0])];
+      const image = this.image(id, { text: room.nameOf(id), tint: tintOf(id), shape, turnRad });
+      this.drawAt(camera, inView ? spot : spotAt(at, gaze, CLEAR_FOV), image);
+    }
+    if (room.isRecorded) {
+      this.drawAt(camera, spotAt([0, 1], gaze, CLEAR_FOV), this.image("recording", RECORDING));
     }
   }
 
@@ -61,13 +74,27 @@ export class Markers {
     this.program.free();
   }
 
-  /** A participant's marker: an arrow if it has a direction, clockwise from the right. */
-  private image(id: number, arrowRad: number | undefined): Textures {
-    const [name, known] = [this.room.nameOf(id), this.images.get(id)];
-    const shows = `${arrowRad?.toFixed(1)} ${name}`;
+  private drawAt(camera: Camera, spot: Gaze, textures: Textures): void {
+    const { gl, program } = this;
+    const [right, up, forward] = axesOf(spot);
+    const axes = [combine(right, REACH), combine(up, REACH), forward];
+    const ofSquare = camera.flatMap((row: Vec3) => axes.map((axis) => dot(row, axis)));
+    program.use();
+    gl.uniformMatrix3fv(program.uniform("camera"), false, ofSquare);
+    gl.uniform4f(program.uniform("crop"), 0, 0, 1, 1);
+    textures.bind(program);
+    gl.enable(gl.BLEND);
+    this.square.draw();
+  }
+
+  private image(id: number | "recording", marker: Marker): Textures {
+    const [shows, known] = [
+      `${marker.turnRad.toFixed(1)} ${marker.shape} ${marker.text}`,
+      this.images.get(id),
+    ];
     if (known?.shows === shows) return known.textures;
     const textures = known?.textures ?? new Textures(this.gl);
-    const frame = new VideoFrame(paint(name, tintOf(id), arrowRad), { timestamp: 0 });
+    const frame = new VideoFrame(paint(marker), { timestamp: 0 });
     textures.upload(frame);
     frame.close();
     this.images.set(id, { textures, shows });
@@ -75,7 +102,7 @@ export class Markers {
   }
 }
 
-function paint(name: string, tint: string, arrowRad: number | undefined): OffscreenCanvas {
+function paint({ text, tint, shape, turnRad }: Marker): OffscreenCanvas {
   const canvas = new OffscreenCanvas(SIDE_PX, SIDE_PX);
   const pen = canvas.getContext("2d");
   if (!pen) return canvas;
@@ -86,12 +113,11 @@ function paint(name: string, tint: string, arrowRad: number | undefined): Offscr
   pen.strokeStyle = "#0a0e17";
   pen.lineJoin = "round";
   pen.lineWidth = 6;
-  pen.strokeText(name, 0, 66, SIDE_PX - 8);
-  pen.fillText(name, 0, 66, SIDE_PX - 8);
-  pen.rotate(arrowRad ?? 0);
-  const ring = "M30 0a30 30 0 1 0 0 .1zM22 0a22 22 0 1 1 0-.1z";
-  const shape = new Path2D(arrowRad === undefined ? ring : "M30 0-24-24-12 0-24 24z");
-  pen.stroke(shape);
-  pen.fill(shape, "evenodd");
+  pen.strokeText(text, 0, 66, SIDE_PX - 8);
+  pen.fillText(text, 0, 66, SIDE_PX - 8);
+  pen.rotate(turnRad);
+  const path = new Path2D(shape);
+  pen.stroke(path);
+  pen.fill(path, "evenodd");
   return canvas;
 }

@@ -6,7 +6,7 @@ import { createServer, type OutgoingHttpHeaders, request, type Server } from "no
 import { type AddressInfo, connect } from "node:net";
 import type { Browser, Frame, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
-import { Cluster, FAKE_MICROPHONE, launch, openPage, PATIENCE_MS } from "./harness";
+import { Cluster, FAKE_MICROPHONE, launch, openPage, PATIENCE_MS, stopTimers } from "./harness";
 
 const GUIDE = readFileSync(new URL("../../../docs/guide/embedding.md", import.meta.url), "utf8");
 
@@ -54,13 +54,17 @@ function siteWith(html: string, headers: OutgoingHttpHeaders = {}): Promise<stri
 
 const siteUnder = (csp: string) => siteWith(snippet(), { "content-security-policy": csp });
 
-/** A proxy with the first relay under `/tour/`. `statusOf` may answer a path in the relay's place. */
-async function proxy({ upgrades = false, statusOf = (_: string): number | false => false } = {}) {
-  const port = Number(new URL(relay).port);
+/** A proxy with a relay under `/tour/`. `statusOf` may answer a path in the relay's place. */
+async function proxy({
+  target = relay,
+  upgrades = false,
+  statusOf = (_: string): number | false => false,
+} = {}) {
+  const port = Number(new URL(target).port);
   const server = createServer(({ url = "" }, answer) => {
     const status = url.startsWith("/tour/") ? statusOf(url) : 404;
     if (status) return void answer.writeHead(status, { "access-control-allow-origin": "*" }).end();
-    request(relay + url.slice("/tour".length), (it) =>
+    request(target + url.slice("/tour".length), (it) =>
       it.pipe(answer.writeHead(it.statusCode ?? 502, it.headers)),
     )
       .on("error", () => answer.destroy())
@@ -153,12 +157,16 @@ test.each([
 
 test("it names a policy or a frame that forbids the microphone", async () => {
   const page = await openPage(browser, await siteUnder(policy().replace("data:", "")));
+  await plays(page);
+  await stopTimers(page);
   await page.getByTitle("Microphone").click();
   await page.getByText("must allow data: in script-src").waitFor();
   expect(await page.evaluate(() => viewer.room.presence.microphone)).toBe(false);
   await page.close();
 
   const frame = await openFrame(cluster.link("hall", "name=Ann"), "");
+  await plays(frame);
+  await stopTimers(frame);
   await frame.getByTitle("Microphone").click();
   await frame.getByText("the frame that the call is in, does not allow the microphone").waitFor();
 });
@@ -190,7 +198,12 @@ test("a relay under a proxy's path plays, embedded and on its own page", async (
 test("where only the proxy can be reached, it plays through that, or says that it passes no WebSocket", async () => {
   const visit = async (base: string) =>
     openPage(browser, await siteWith(snippet(base, base)), { prepareWorkers: behindFirewall });
-  await plays(await visit(await proxy({ upgrades: true })));
+  // Any relay may be behind the proxy, whether or not it is one of the call's homes.
+  for (const { url } of cluster.relays) {
+    const page = await visit(await proxy({ upgrades: true, target: new URL(url).origin }));
+    await plays(page);
+    await page.close();
+  }
   await expectBlocked(
     await visit(await proxy()),
     /neither WebTransport nor a WebSocket gets through/,

@@ -11,6 +11,7 @@ import {
   PHONE,
   settled,
   spyOnMicrophone,
+  stopTimers,
 } from "./harness";
 
 const NAME = "<img src=x onerror=a()>";
@@ -77,8 +78,7 @@ test("a tap on faded buttons only brings them back, and the recording mark never
     "RECORDING",
   ]);
 
-  // From here on the buttons stay, however long a busy machine takes between two taps.
-  await page.evaluate("void (setTimeout = () => 0)");
+  await stopTimers(page);
   await page.touchscreen.tap(x + 20, y + 20);
   await barBecomes("1");
   expect(await microphone.getAttribute("aria-pressed")).toBe("false");

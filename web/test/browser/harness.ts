@@ -4,7 +4,7 @@ import { type ChildProcess, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { type Browser, chromium, type Locator, type Page } from "playwright-core";
+import { type Browser, chromium, type Frame, type Locator, type Page } from "playwright-core";
 import type { Viewer, ViewerElement } from "../../src";
 
 /** Long enough for a slow machine that is doing much else. Nothing waits it out when all is well. */
@@ -45,7 +45,8 @@ export class Program {
   /** Waits until it has printed something, and returns all that it has printed. */
   async printed(pattern: RegExp): Promise<string> {
     while (!pattern.test(this.output)) {
-      if (!this.running) throw new Error(`panorelay ended, after this:\n${this.output}`);
+      if (!this.running && this.child.stdout?.closed)
+        throw new Error(`panorelay ended, after this:\n${this.output}`);
       await sleep(50);
     }
     return this.output;
@@ -187,6 +188,9 @@ export async function settled(page: Page): Promise<number> {
 
 /** The window of a small phone. */
 export const PHONE = { width: 360, height: 640 };
+
+/** Keeps buttons from fading and messages from going, however long a busy machine takes to look. */
+export const stopTimers = (page: Page | Frame) => page.evaluate("void (setTimeout = () => 0)");
 
 /** Whether an element is what one sees at its own middle. */
 export function isUncovered(locator: Locator): Promise<boolean> {

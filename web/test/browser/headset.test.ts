@@ -4,6 +4,7 @@ import { readFileSync } from "node:fs";
 import type { XRDevice } from "iwer";
 import type { Page } from "playwright-core";
 import { expect, onTestFinished, test } from "vitest";
+import { tintOf } from "../../src/room/markers";
 import { directionOf, dot, type Layout, type Vec3 } from "../../src/sphere";
 import { axesOfPose, cameraOfEye, fovOfEyes } from "../../src/xr/pose";
 import { Cluster, launch, openPage, settled } from "./harness";
@@ -109,7 +110,7 @@ test("in a headset the head's pose is the gaze, and pointers and look here work"
     const hue = Math.atan2(Math.sqrt(3) * (g - b), 2 * r - g - b) * 57.29578;
     return (
       Math.max(r, g, b) - Math.min(r, g, b) > 100 &&
-      Math.cos((hue - (guideId % 360)) / 57.29578) > 0.98
+      Math.cos((hue - Number(tintOf(guideId).match(/[\d.]+/))) / 57.29578) > 0.98
     );
   };
   await expect.poll(hueOnRing, { timeout: 60_000 }).toBe(true);
@@ -130,4 +131,21 @@ test("in a headset the head's pose is the gaze, and pointers and look here work"
   await page.evaluate(() => viewer.leaveHeadset());
   await page.waitForFunction(() => !viewer.inHeadset && viewer.eye.fov[1] < 60);
   await page.evaluate(() => new Promise((resolve) => viewer.on("draw", resolve)));
+});
+
+test("a headset shows the recording mark, 30 degrees above the gaze", async () => {
+  const [cluster, browser] = await Promise.all([Cluster.start(), launch()]);
+  onTestFinished(() => browser.close().then(() => cluster.stop()));
+  cluster.publish("hall", ..."--record --width 768 --keep-size --fps 10".split(" "));
+  const viewport = { width: 800, height: 400 };
+  const page = await openPage(browser, cluster.link("hall"), { prepare: EMULATE, viewport });
+  await page.getByTitle("Watch in a headset").click();
+  await turn(page, "head", 90, 0);
+  const view: View = { yawDeg: 90, pitchDeg: 0, rollDeg: 0, slopes: [-1, 1, -1, 1] };
+  const dot = project(directionOf("erp", [0.75, 0.5 - 30 / 180]), view) ?? [];
+  const colour = async () =>
+    (await colours(page, (await eyes(page))[0] ?? "", [dot]))[0]?.slice(0, 3);
+  await expect
+    .poll(colour, { timeout: 60_000 })
+    .toEqual([244, 63, 94].map((it) => expect.closeTo(it, -1)));
 });

@@ -1,9 +1,11 @@
 /** The pages of `panorelay serve`, as an owner, a guide and a viewer meet them. */
 
 import { once } from "node:events";
+import { appendFileSync } from "node:fs";
+import { join } from "node:path";
 import type { Page } from "playwright-core";
 import { afterEach, beforeEach, expect, test } from "vitest";
-import { isUncovered, PATIENCE_MS, PHONE, spyOnMicrophone } from "./harness";
+import { isUncovered, PATIENCE_MS, PHONE, Program, spyOnMicrophone } from "./harness";
 import { linkOf, Site } from "./site";
 
 const SOURCE =
@@ -26,6 +28,16 @@ async function pressAndAnswer(page: Page, name: string, answer: "accept" | "dism
   const asked = page.waitForEvent("dialog").then((it) => it[answer]().then(() => it.message()));
   await press(page, name);
   return asked;
+}
+
+/** Opens a link that has just been replaced. Relays take up to a second to learn of that. */
+async function openOnceRefused(link: string): Promise<Page> {
+  for (;;) {
+    const page = await site.open(link);
+    await page.waitForFunction(() => ["denied", "live", "ended"].includes(viewer.status));
+    if (await page.evaluate(() => viewer.status === "denied")) return page;
+    await page.close();
+  }
 }
 
 /** A new call with all its pages: the guide has its card, and the page on which it talks. */
@@ -150,17 +162,11 @@ test("a replaced link keeps who is in, a new one works in the same tab, and dele
   await page.waitForFunction(() => viewer.status === "live");
   await pressAndAnswer(owner, "Replace the viewers' link", "accept");
   await expect.poll(() => linkOf(owner, "Watch"), patiently).not.toBe(link);
-  let late: Page | undefined;
-  // Relays take up to a second to learn of it.
-  do {
-    await late?.close();
-    late = await site.open(link);
-    await late.waitForFunction(() => ["denied", "live"].includes(viewer.status));
-  } while (await late.evaluate(() => viewer.status !== "denied"));
+  const late = await openOnceRefused(link);
   await late.getByText("It has been replaced").waitFor();
   await late.goto(await linkOf(owner, "Watch"));
   await page.reload();
-  for (const it of [late, page]) await sees(it, "Live");
+  for (const it of [late, page]) await Promise.all([sees(it, "Live"), sees(it, TITLE)]);
 
   await pressAndAnswer(owner, "Delete call", "accept");
   for (const it of [late, page, guide]) {
@@ -169,6 +175,40 @@ test("a replaced link keeps who is in, a new one works in the same tab, and dele
   }
   await sees(card, "The call has been deleted.");
   for (const it of [owner, card]) await it.locator(".call").waitFor({ state: "detached" });
+});
+
+test("revoking puts a viewer out, and whoever stayed on an old link does not see the next visit", async () => {
+  const owner = await site.makeCall("Hall");
+  const [link, keys] = [await linkOf(owner, "Watch"), join(site.folder, "data", "keys")];
+  const token = await new Program([
+    "token",
+    "--keys",
+    keys,
+    "--call",
+    "hall",
+    "--right",
+    "watch",
+  ]).printed(/\n/);
+  const [own, old] = [
+    await site.open(link.replace(/token=.*/, `token=${token.trim()}`)),
+    await site.open(link),
+  ];
+  await push(owner);
+  for (const it of [own, old]) await sees(it, "Live");
+  appendFileSync(keys, `revoked ${token}`);
+  await sees(own, "It has been withdrawn.");
+
+  await pressAndAnswer(owner, "Replace the viewers' link", "accept");
+  await expect.poll(() => linkOf(owner, "Watch"), patiently).not.toBe(link);
+  await pressAndAnswer(owner, "End now", "accept");
+  await old.waitForFunction(() => viewer.reason);
+  await (await openOnceRefused(link)).close();
+  await press(owner, "Open again");
+  await sees(owner, "No camera");
+  await push(owner);
+  await sees(await site.open(await linkOf(owner, "Watch")), "Live");
+  await old.getByText("It has been replaced").waitFor();
+  expect(await own.evaluate(() => viewer.status)).toBe("denied");
 });
 
 test("the owner's form keeps its title until the call is made, and a card says whether it records", async () => {

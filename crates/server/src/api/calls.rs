@@ -134,11 +134,17 @@ pub async fn show_to_viewer(
     headers: HeaderMap,
 ) -> Answer {
     let token = bearer(&headers);
-    if site.calls.was_deleted_with(&name, token) {
+    // Someone who stays on a link that has been replaced may still reload.
+    let Call { title, record, deleted, .. } = match site.calls.get_by_link(&name, token) {
+        Some(call) => call,
+        None => {
+            site.keys.verify(token, Some(&name), Right::Watch).map_err(unauthorized)?;
+            find_call(&site, &name)?
+        }
+    };
+    if deleted {
         return Err(unauthorized(DELETED));
     }
-    site.keys.verify(token, Some(&name), Right::Watch).map_err(unauthorized)?;
-    let Call { title, record, .. } = find_call(&site, &name)?;
     Ok(Json(json!({ "title": title, "record": record })))
 }
 
