@@ -139,18 +139,18 @@ fn the_last_sound_of_a_camera_that_has_gone_is_saved_before_its_take_ends() {
 
 #[test]
 fn a_drain_saves_all_of_a_camera_that_is_ahead_and_moves_to_another_ingest() {
-    move_a_camera(&ahead_by(8), Duration::ZERO, true);
+    move_a_camera(&ahead_by(8), Duration::ZERO);
 }
 
 #[test]
-fn a_drain_keeps_a_camera_that_is_minutes_ahead_until_it_has_caught_up() {
-    move_a_camera(&ahead_by(240), Duration::from_secs(240), true);
+fn a_drain_saves_all_of_a_camera_that_is_minutes_ahead() {
+    move_a_camera(&ahead_by(240), Duration::from_secs(240));
 }
 
 #[test]
 fn a_drain_saves_the_rest_of_a_camera_that_outruns_it_and_moves() {
     let picture = "color=gray:s=384x192:r=2,noise=alls=40:allf=t";
-    move_a_camera(picture, Duration::from_secs(300), false);
+    move_a_camera(picture, Duration::from_secs(300));
 }
 
 #[test]
@@ -202,8 +202,8 @@ fn ahead_by(seconds: u32) -> String {
     format!("color=gray:s=384x192:r=2,{pace},setpts=N/2/TB")
 }
 
-/// Drains a camera's ingest, which may take `catching_up` longer than usual to cut it off.
-fn move_a_camera(picture: &str, catching_up: Duration, is_caught: bool) {
+/// Drains a camera's ingest, which may take up to `rest` longer than usual to record what had arrived.
+fn move_a_camera(picture: &str, rest: Duration) {
     let cluster = Cluster::start(2);
     let [mut drained, next] = [(); 2].map(|()| cluster.ingest("--cores 2 --drain-s 0.1"));
     let key = cluster.key("hall");
@@ -211,19 +211,13 @@ fn move_a_camera(picture: &str, catching_up: Duration, is_caught: bool) {
     let url = drained.url("rtmp", &key);
     let arguments = format!("-v error -nostdin -f lavfi -i {picture} {encoding} -f flv {url}");
     let mut command = Command::new("ffmpeg");
-    let mut pushing =
+    let pushing =
         Process(command.args(arguments.split(' ')).stderr(Stdio::piped()).spawn().unwrap());
     eventually("it is live", || call(&drained, "hall")["state"] == "live");
     drained.process.signal(Signal::TERM);
     let signalled = Instant::now();
-    while pushing.is_running() && signalled.elapsed() < catching_up {
-        thread::sleep(Duration::from_millis(5));
-    }
     complaint(pushing);
     let _camera = camera(&shaded("200"), &next.url("rtmp", &key));
-    // The rest would be saved even if the camera were cut off sooner, but viewers would not see it.
-    assert!(!is_caught || signalled.elapsed() >= catching_up / 4, "it is kept until it is caught");
-    let rest = if is_caught { Duration::ZERO } else { catching_up };
     while drained.process.child.try_wait().unwrap().is_none() && signalled.elapsed() < rest {
         thread::sleep(Duration::from_millis(5));
     }
@@ -314,20 +308,27 @@ fn takes_that_begin_in_an_outage_cost_no_frame_of_their_own_or_of_the_last() {
 }
 
 #[test]
-fn what_a_newer_connection_leaves_unplayed_is_counted_and_told_of() {
+fn a_newer_connection_goes_live_at_once_and_the_backlog_of_the_last_is_recorded() {
     let cluster = Cluster::start(2);
-    let ingest = cluster.ingest("--cores 2");
+    let mut ingest = cluster.ingest("--cores 2 --drain-s 0.1");
     let url = ingest.url("rtmp", &cluster.key("hall"));
     ffmpeg(&format!(
         "-f lavfi -i {} -t 90 -c:v libx264 -preset ultrafast -f flv {url}",
         shaded("80")
     ));
     ingest.saves_more("hall");
+    assert!(call(&ingest, "hall")["behind_s"].as_f64() > Some(10.0));
     let _again = camera(&shaded("30"), &url);
-    ingest.finds_problem("hall", "pictures are dropped");
-    publishes_more(&ingest, "hall");
-    let status = call(&ingest, "hall");
-    assert!(status["dropped"].as_u64() > Some(0) && status["problem"].is_string(), "{status}");
+    eventually("it is live", || call(&ingest, "hall")["behind_s"].as_f64() < Some(2.0));
+    for frames in [300, 600, 930] {
+        eventually("more is saved", || call(&ingest, "hall")["saved"].as_u64() > Some(frames));
+    }
+    assert_eq!(call(&ingest, "hall")["dropped"], 0);
+    ingest.process.signal(Signal::TERM);
+    assert_eq!(exit_code(&mut ingest), Some(0));
+    let shades = recorded_shades(&cluster, "hall");
+    let (old, new) = shades.split_at(shades.iter().position(|&shade| shade < 55).unwrap());
+    assert!(old.len() == 900 && new.iter().all(|&shade| shade < 55), "{shades:?}");
 }
 
 /// Rewrites the key file, and waits until the ingest has read it.

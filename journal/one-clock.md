@@ -1,0 +1,61 @@
+# One rule for timestamps, and a backlog behind what is live
+
+## The problem
+
+Nine modules (1,112 lines) repaired a camera's timestamps, one for each fault that had been found, and imported each other in a circle. They served only
+pushed streams. Seventeen tests of inputs were expected failures, and some of those lost pictures. After a stall of 20 s behind an ordinary uplink, viewers
+stayed 15 to 17 s behind, and what was skipped was not recorded. Nor was the first second of each connection.
+
+## Rules that were weighed
+
+| Rule | Outcome |
+|---|---|
+| Trust timestamps, keep one offset, start again at a large jump, as most servers do | Not built. By reading the tests, it fails all those of coarse, slow and stopped clocks, and drops crowded pictures |
+| Repair after decoding, where the length of sound is exact | Kept for files only. A replay for late sound needs the same times from two decoders, and a second of 8K is 1.3 GB |
+| Decide at once, and make up for a wrong guess with a gap in the other track | Not built. The first packet of a burst looks like a loss, so each burst would leave a gap |
+| The median of timestamps, count and order | Not built. On paper it fails for a slow clock that also loses pictures |
+| **Count; make a packet that disagrees wait; let a second clock decide** | Chosen |
+
+The old modules had to answer for each packet at once, so most of their code took guesses back. Waiting removes that. Since the count keeps pictures a
+frame apart, the timeline has no way left to drop one.
+
+## What went wrong on the way
+
+The rule was first run on made-up streams: each fault at five rates, three moments, several sizes and in each track. Four of eleven tests passed at first.
+
+- Errors of under a frame were ignored if they scattered. Random losses scatter too, and left pictures a frame early. Only a swing back towards the count is jitter.
+- A track took over the other's offset whenever that had just changed. With both clocks 15% slow, that added up to 68 ms. A track in doubt now shares nothing.
+- When two stopped clocks caught up, each took the other's jump for lost time: 0.24 to 0.29 s out of step.
+- Following a drift while the clock was known to be slow added 52 ms.
+- On real streams, 29 of 120 tests failed. Mostly, a decision looked at all that one read had brought, up to 6 s. The clock now admits one packet at a
+  time. With two small fixes, that left 7.
+- 48 was among the usual rates, so a slow clock's 45.5 was rounded to it and halved.
+- Matroska cut times to milliseconds, which put a decoder's first picture just before its start. Times are now whole milliseconds.
+
+Left: when a jitter of 100 ms begins at 15 frames/s, one made-up case of nine ended 82 ms out of step. The made-up tests go to 60 ms, and the real one has 100 ms at 30.
+
+Of the seventeen expected failures, thirteen now pass, two are ambiguous and are named, and two remain, both of what viewers get of very late sound.
+The price is the wait: two frames after a loss, and a still of 1.2 s at a small jump. A clock that stays slow keeps the call 1.2 s later.
+
+## The backlog
+
+| Option | Outcome |
+|---|---|
+| Skip it, as before | The recording lacks it |
+| Play it faster | Kept, at three times. Alone it needs half the stall's length, and CPU to spare |
+| Number frames ahead, and fill the hole later | Not built. Every part that handles a take would have to expect frames out of order |
+| Decode it fast into a temporary file | Not built. Its time grows with the stall |
+| **Split the compressed stream, and begin a new take at its newest picture** | Chosen |
+
+The same step serves a newer connection, which used to drop what was unplayed after 10 s, and a drain, which had its own policy for catching up.
+After a stall of 20 s, viewers of three calls were 0.6, 0.7 and 1.4 s behind, 30 s later (one run, four calls and other tests on four cores). In that run the second
+decoder took 0.9 to 4 s to start, during which the picture stands still. Starting it on another thread would hide that, and has not been done.
+
+A live URL is fetched by an ffmpeg that only copies bytes, so that it takes the same way.
+
+## The end of a take, and voices
+
+Opus holds up to 26 ms. A flushed copy in each frame would have more than doubled the sound's bitrate, so each recorded frame waits for 26 ms of the
+next one's sound instead. The delay to the screen has not been measured again.
+
+Stills during an absence would have saved voices sooner, but would tell viewers that the camera is back. So later frames carry them, with a note that has the export pause.
