@@ -67,31 +67,25 @@ impl Takes {
 
     /// Takes in what was on the disk at the start, whenever that could be read.
     pub fn load(&mut self, now: Time, wall_clock_ms: u64, found: Vec<(Manifest, FrameSet)>) {
+        let mut lacking = Vec::with_capacity(found.len());
         for (manifest, frames) in found {
-            let key = manifest.key();
             let new = || Box::new(TakeState::found(now, manifest.clone()));
-            let take = self.all.entry(key.clone()).or_insert_with(new);
-            let comparison = take.comparison.take();
-            take.edit(now, |own| {
-                own.merge(&manifest);
-                // Only its camera's clock says that a take of an early release is any older.
-                own.heard_ms = own.heard_ms.or((!own.deleted).then_some(wall_clock_ms));
-                // The power may have failed between a first frame and the manifest that says so.
-                if !frames.is_empty() {
-                    own.add_holder(self.me);
-                }
-            });
-            take.comparison = comparison;
-            self.stale.insert(key.clone());
+            let take = self.all.entry(manifest.key()).or_insert_with(new);
+            self.held_count -= usize::from(!take.held.is_empty());
+            take.add_found((now, wall_clock_ms), self.me, &manifest, &frames);
+            self.held_count += usize::from(!take.held.is_empty());
             if take.erased {
-                self.tombstones.insert(&key);
+                self.tombstones.insert(&manifest.key());
             }
-            if !take.manifest().deleted {
-                let lacking_copy = frames.without(&take.manifest().archived.frames).len();
-                self.set_shortfall(&key, Shortfall { lacking_copy, ..Shortfall::default() });
-                self.change_held(&key, |held| held.add(&frames));
-            }
+            lacking.push((manifest.key(), take.held.without(&manifest.archived.frames).len()));
         }
+        // These are soon emptied. Built apart from the takes, they then leave no holes in the heap.
+        self.stale.append(&mut lacking.iter().map(|(key, _)| key.clone()).collect());
+        self.unreported.append(&mut lacking.iter().map(|(key, _)| key.clone()).collect());
+        let uncompared =
+            |(key, lacking_copy)| (key, Shortfall { lacking_copy, ..Shortfall::default() });
+        self.shortfalls
+            .append(&mut lacking.into_iter().filter(|it| it.1 > 0).map(uncompared).collect());
     }
 
     /// Merges a valid manifest from anywhere, learning of the take if it is new.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Manifest, RecordedFrame, ReplicaStatus};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Rate, Time};
@@ -91,6 +92,31 @@ impl TakeState {
         let erased = manifest.deleted;
         let owes_tombstone = erased && !manifest.archived.erased;
         Self { erased, owes_tombstone, unwritten: Unwritten::Nothing, ..Self::new(now, manifest) }
+    }
+
+    /// Takes in what the disk of the relay `me` has been found to have. It begins no comparison, since
+    /// a whole disk's would come at once.
+    pub fn add_found(
+        &mut self,
+        (now, wall_clock_ms): (Time, u64),
+        me: RelayId,
+        manifest: &Manifest,
+        frames: &FrameSet,
+    ) {
+        let comparison = self.comparison.take();
+        self.edit(now, |own| {
+            own.merge(manifest);
+            // Only its camera's clock says that a take of an early release is any older.
+            own.heard_ms = own.heard_ms.or((!own.deleted).then_some(wall_clock_ms));
+            // The power may have failed between a first frame and the manifest that says so.
+            if !frames.is_empty() {
+                own.add_holder(me);
+            }
+        });
+        self.comparison = comparison;
+        if !self.manifest.deleted {
+            self.held.add(frames);
+        }
     }
 
     pub fn manifest(&self) -> &Manifest {
