@@ -1,6 +1,6 @@
 # A third copy was not made after overlapping cuts
 
-Reports: none; found by [the outside check](outside-check.md#the-seventeenth-round). **Open; no fix has been tried.**
+Reports: none; found by [the outside check](outside-check.md#the-seventeenth-round). Its likely cause was [found and mended later](recorder-on-the-catalog.md#the-third-copy-that-never-came).
 
 **How it showed.** Among six relays, a take of 269 frames changed homes during cuts that overlapped. 30 s after the last fault its last 79 frames were still on two disks. Nothing was lost, and `verify --two-copies` passed.
 
