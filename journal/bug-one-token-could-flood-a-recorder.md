@@ -10,7 +10,7 @@ Readers that took nothing could each leave 128 MiB in memory. And readers that k
 **Fix.** All who have proved one right over one call share one allowance, so a reader cannot delay the camera.
 
 - A message is paid for by its length before it is read ([`pace.rs`](../crates/node/src/transport/pace.rs)). Meanwhile QUIC's flow control holds the sender back, so nothing is refused. A camera's frames do not come this way.
-- Reads wait while 64 MiB are on their way to the call's readers ([`clients.rs`](../crates/recorder/src/recorder/clients.rs)). Those have one turn in the outbox together, and do not count against replicas.
+- Reads wait while 64 MiB are on their way to the call's readers ([`clients.rs`](../crates/recorder/src/inbound/clients.rs)). Those have one turn in the outbox together, and do not count against replicas.
 - They may have 256 connections. One more reader is refused as `full`, and one more camera closes the oldest.
 - A first message must be a hello.
 
