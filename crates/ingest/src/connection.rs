@@ -10,8 +10,9 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use crate::key::Admission;
-use crate::registry::Refusal;
 
+/// Why a drain closes a connection.
+pub const DRAINING: &str = "the server is shutting down";
 /// What may wait for the decoder: seconds of the fastest camera. Beyond it the camera is held up.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// What each piece counts for at least, so that tiny pieces cannot use up memory either.
@@ -86,7 +87,7 @@ impl Writer {
 
     /// Whether a drain has closed the connection. The call then plays whatever is still written.
     pub fn is_drained(&self) -> bool {
-        *self.closer.0.borrow() == Some(Refusal::Draining.to_string())
+        self.closer.0.borrow().as_deref() == Some(DRAINING)
     }
 
     /// Waits until the call closes the connection, and returns why.

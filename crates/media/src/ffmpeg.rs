@@ -76,6 +76,11 @@ impl Ffmpeg {
                 let Some((_, text)) = levels.iter().find_map(|it| line.split_once(it)) else {
                     continue;
                 };
+                // Since version 7, these follow every failure, and would push its cause out.
+                let echoes = ["Task finished", "Terminating thread", "Nothing was written"];
+                if echoes.iter().any(|echo| text.starts_with(echo)) {
+                    continue;
+                }
                 let last = &mut *kept.lock().expect("nothing panics with it");
                 last.retain(|old| old != text.trim());
                 last.push_back(text.trim().to_owned());

@@ -1,7 +1,7 @@
 //! Range, matrix, primaries, transfer function and depth. ffmpeg's `zscale` is the reference.
 
 use crate::chart::{BT709, H264, HEVC, changing, clip};
-use crate::ways::{is_refused, shows_chart};
+use crate::ways::{Way, is_refused, shows_chart};
 
 /// The filter and the encoding for primaries, a transfer function, a matrix, a range and a sampling.
 fn graded(codec: &str, tags: &str) -> (String, String) {
@@ -57,6 +57,14 @@ fn hlg_and_then_no_tags(codec: &str) -> Vec<u8> {
 #[test]
 fn tags_end_with_the_encoder_that_gave_them() {
     shows_chart("HEVC", &hlg_and_then_no_tags(HEVC), 20);
+    for (tags, extension) in [(HLG, "ts"), (FULL_601, "flv")] {
+        let (filter, encoding) = graded(H264, tags);
+        Way::Push.shows_chart(
+            tags,
+            &changing([(&filter, &encoding), (BT709, H264)], extension),
+            20,
+        );
+    }
 }
 
 #[test]

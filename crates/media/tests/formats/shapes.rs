@@ -93,10 +93,7 @@ fn the_orientation_in_a_pushed_keyframe_holds_until_the_next() {
         ("transpose=clock", "rotate=90"),
     ] {
         for extension in ["flv", "ts"] {
-            let played = Way::Push.play(&oriented(filter, message, extension)).unwrap();
-            let errors = Vec::from_iter(played.pictures.iter().map(error));
-            let is_right = errors.len() >= 20 && errors.iter().all(|&it| it < 10.0);
-            assert!(is_right, "{message} {extension}: {errors:.0?}");
+            Way::Push.shows_chart(message, &oriented(filter, message, extension), 20);
         }
     }
 }

@@ -84,7 +84,8 @@ fn loudspeakers_are_heard_on_their_sides() {
 fn the_layout_and_the_rate_may_change() {
     for (extension, header_bytes) in [("ts", 0), ("flv", 13)] {
         let first = with_sound("A:c=mono", "-c:a aac -ar 44100", extension);
-        let second = with_sound("0|0|A|0|L|R:c=5.1", "-c:a aac -output_ts_offset 1.05", extension);
+        // The first part is 45 frames of AAC, and the second begins one frame before its offset.
+        let second = with_sound("0|0|A|0|L|R:c=5.1", "-c:a aac -output_ts_offset 1.066", extension);
         let stream = [&first, &second[header_bytes..]].concat();
         for way in Way::all_for(&stream) {
             is_in_place(&format!("{extension}, {way:?}"), &way.play(&stream).unwrap().sound, 1.5);

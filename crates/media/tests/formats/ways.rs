@@ -34,6 +34,15 @@ impl Way {
         [Self::File, Self::Url].into_iter().chain(container(clip).map(|_| Self::Push))
     }
 
+    /// Checks that there are so many frames at least, and that each is the chart.
+    #[track_caller]
+    pub fn shows_chart(self, case: &str, clip: &[u8], frames: usize) {
+        let played = self.play(clip).unwrap_or_else(|error| panic!("{case}, {self:?}: {error}"));
+        let errors = Vec::from_iter(played.pictures.iter().map(chart::error));
+        let is_right = errors.len() >= frames && errors.iter().all(|&error| error < 10.0);
+        assert!(is_right, "{case}, {self:?}: {errors:.0?}");
+    }
+
     pub fn play(self, clip: &[u8]) -> Result<Played, Error> {
         self.play_with_lenses(clip, None)
     }
@@ -85,14 +94,11 @@ impl Played {
     }
 }
 
-/// Checks that by every way there are so many frames at least, and that each is the chart.
+/// Checks that the chart is shown by every way.
 #[track_caller]
 pub fn shows_chart(case: &str, clip: &[u8], frames: usize) {
     for way in Way::all_for(clip) {
-        let played = way.play(clip).unwrap_or_else(|error| panic!("{case}, {way:?}: {error}"));
-        let errors = Vec::from_iter(played.pictures.iter().map(chart::error));
-        let is_right = errors.len() >= frames && errors.iter().all(|&error| error < 10.0);
-        assert!(is_right, "{case}, {way:?}: {errors:.0?}");
+        way.shows_chart(case, clip, frames);
     }
 }
 

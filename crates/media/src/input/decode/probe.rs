@@ -15,8 +15,6 @@ use crate::{Error, Size};
 
 /// How long ffprobe may take over the start of a stream, all of which it is given at once.
 const STUDY_TIMEOUT: Duration = Duration::from_secs(10);
-/// What is assumed of an input whose frame rate is not known.
-pub const USUAL_FPS: f64 = 30.0;
 /// The memory that ffprobe may take, which holds a few pictures of 8K.
 const MEMORY_BYTES: usize = 900 << 20;
 
@@ -25,7 +23,7 @@ const MEMORY_BYTES: usize = 900 << 20;
 pub struct Probe {
     /// The size of its pictures.
     pub size: Size,
-    /// Frames a second.
+    /// Frames a second, once its timestamps have been measured.
     pub fps: f64,
     /// None unless the input's sound is ambisonic.
     pub(super) ambisonic_order: Option<usize>,
@@ -35,17 +33,7 @@ impl Probe {
     fn parse(stream: &Value, sound: Option<&Value>) -> Option<Self> {
         let side = |name: &str| stream[name].as_u64().filter(|&pixels| pixels > 0);
         let size = Size { width: side("width")? as usize, height: side("height")? as usize };
-        let rate = |name: &str| {
-            let (frames, seconds) = stream[name].as_str()?.split_once('/')?;
-            let fps = frames.parse::<f64>().ok()? / seconds.parse::<f64>().ok()?;
-            (1.0..=120.0).contains(&fps).then_some(fps)
-        };
-        let fps = match (rate("r_frame_rate"), rate("avg_frame_rate")) {
-            // The nominal rate is exact, but is a multiple of the true one if timestamps are uneven.
-            (Some(nominal), Some(mean)) if nominal > 1.2 * mean => mean,
-            (nominal, mean) => nominal.or(mean).unwrap_or(USUAL_FPS),
-        };
-        Some(Self { size, fps, ambisonic_order: sound.and_then(ambisonic_order) })
+        Some(Self { size, fps: 0.0, ambisonic_order: sound.and_then(ambisonic_order) })
     }
 }
 

@@ -7,7 +7,7 @@ use bytes::Buf;
 
 use super::flv_tag::{self, Format, Packet};
 use super::piece::{Codec, Demuxer, Kind, Piece, SECOND};
-use super::{duration, matroska, orientation, starts};
+use super::{duration, h264, matroska, starts};
 
 const FILE_HEADER_BYTES: usize = 13;
 const TAG_HEADER_BYTES: usize = 11;
@@ -21,8 +21,7 @@ struct Track {
     codec: Arc<Codec>,
     /// Parameter sets that a running decoder has yet to be given.
     new_parameters: Vec<u8>,
-    /// The unit that says how pictures are turned.
-    orientation: Option<Vec<u8>>,
+    statements: h264::Statements,
 }
 
 impl Track {
@@ -36,7 +35,7 @@ impl Track {
             config,
             codec: Arc::default(),
             new_parameters: vec![],
-            orientation: None,
+            statements: h264::Statements::default(),
         };
         // A decoder of pictures takes new parameter sets as it goes.
         let goes_on = old.as_ref().is_some_and(|old| {
@@ -47,7 +46,8 @@ impl Track {
         if goes_on {
             track.new_parameters = track.parameter_sets().unwrap_or_default();
         }
-        let id = old.map_or(0, |old| old.codec.id.wrapping_add(u8::from(!goes_on)));
+        let id = old.as_ref().map_or(0, |old| old.codec.id.wrapping_add(u8::from(!goes_on)));
+        track.statements = old.filter(|_| goes_on).map(|old| old.statements).unwrap_or_default();
         track.codec = Arc::new(Codec { id, setup: track.entry(kind) });
         track
     }
@@ -117,11 +117,13 @@ impl Track {
     fn preface(&mut self, packet: &Packet) -> Vec<u8> {
         let mut preface = std::mem::take(&mut self.new_parameters);
         if self.format == Format::H264 {
-            let stated = self.units(packet.data).find_map(orientation::stated_in);
-            if stated.is_some() || packet.is_key {
-                self.orientation = stated.flatten();
+            if packet.is_key {
+                let parameters = self.parameter_sets().unwrap_or_default();
+                if self.statements.update(self.units(&parameters).chain(self.units(packet.data))) {
+                    Arc::make_mut(&mut self.codec).id = self.codec.id.wrapping_add(1);
+                }
             }
-            preface.extend(self.orientation.iter().flat_map(|unit| self.framed(unit)));
+            preface.extend(self.statements.orientation.iter().flat_map(|unit| self.framed(unit)));
         }
         preface
     }

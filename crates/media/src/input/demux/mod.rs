@@ -4,9 +4,9 @@
 mod duration;
 mod flv;
 mod flv_tag;
+mod h264;
 mod matroska;
 mod mpegts;
-mod orientation;
 mod pes;
 mod piece;
 mod starts;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::piece::{Codec, Demuxer, Kind, Piece};
 use super::starts::{self, Scanner};
-use super::{duration, orientation, pes};
+use super::{duration, h264, pes};
 
 const PACKET_BYTES: usize = 188;
 const SYNC_BYTE: u8 = 0x47;
@@ -16,6 +16,8 @@ const MAP_PID: u16 = 0x1000;
 const H264: u8 = 0x1b;
 const HEVC: u8 = 0x24;
 const PRIVATE: u8 = 0x06;
+/// A reserved type, which stands in for H.264's to call for a new decoder.
+const RENEWED_H264: u8 = 0;
 /// The most of a track's descriptors that is kept, so that the program map fits one packet.
 const MAX_DESCRIPTOR_BYTES: usize = 72;
 const MAX_SECTION_BYTES: usize = 1024;
@@ -41,9 +43,10 @@ pub struct MpegTs {
     /// For each kind, the newest piece and the PES packet in it. Sound and keyframes are held until they
     /// are whole, for which ffmpeg would wait too.
     held: [Option<(Piece, Vec<u8>)>; 2],
-    /// The unit that says how pictures are turned.
-    orientation: Option<Vec<u8>>,
-    /// How many transport packets have been added for that, by which the continuity counter is ahead.
+    statements: h264::Statements,
+    /// Whether those have called for a new decoder an odd number of times.
+    is_renewed: bool,
+    /// How many transport packets have been added for the orientation, by which the continuity counter is ahead.
     added: u8,
 }
 
@@ -120,9 +123,9 @@ impl MpegTs {
             0x0f => piece.length = duration::adts(data),
             PRIVATE => piece.length = duration::opus_in_mpegts(data),
             H264 => {
-                if piece.is_key {
-                    self.orientation =
-                        starts::units(data).find_map(orientation::stated_in).flatten();
+                self.is_renewed ^= piece.is_key && self.statements.update(starts::units(data));
+                if self.is_renewed {
+                    Arc::make_mut(&mut piece.codec).id = RENEWED_H264;
                 }
                 self.repeat_orientation(&mut piece);
             }
@@ -136,7 +139,7 @@ impl MpegTs {
         for packet in piece.bytes.chunks_mut(PACKET_BYTES) {
             packet[3] = packet[3] & 0xf0 | packet[3].wrapping_add(self.added) & 15;
         }
-        let unit = self.orientation.as_ref().filter(|_| piece.begins_picture)?;
+        let unit = self.statements.orientation.as_ref().filter(|_| piece.begins_picture)?;
         let packet: [u8; PACKET_BYTES] = *piece.bytes.first_chunk()?;
         let pes = &packet[payload_at(&packet)?..];
         let data = pes::payload(pes);
@@ -225,7 +228,8 @@ pub fn header(picture: &Codec, sound: Option<&Codec>) -> Vec<u8> {
     let mut map = vec![0xff, 0xff, 0xf0, 0];
     for (pid, codec) in [(PICTURE_PID, picture)].into_iter().chain(Some(SOUND_PID).zip(sound)) {
         let length = [0xf0, codec.setup.len() as u8];
-        map.extend([&[codec.id][..], &reference(pid), &length, &codec.setup].concat());
+        let stream_type = if codec.id == RENEWED_H264 { H264 } else { codec.id };
+        map.extend([&[stream_type][..], &reference(pid), &length, &codec.setup].concat());
     }
     [table(0, 0, &[[0, 1], reference(MAP_PID)].concat()), table(MAP_PID, 2, &map)].concat()
 }

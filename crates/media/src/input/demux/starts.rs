@@ -36,13 +36,14 @@ pub fn is_first_slice(is_hevc: bool, unit: &[u8]) -> bool {
     role(is_hevc, unit) == Role::FirstSlice
 }
 
-/// The units in some bytes that have start codes. Each may end in the first zero of the next's.
+/// The units in some bytes that have start codes.
 pub fn units(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     let find = |bytes: &[u8]| bytes.windows(3).position(|it| it == [0, 0, 1]);
     let mut rest = &bytes[find(bytes).unwrap_or(bytes.len())..];
     std::iter::from_fn(move || {
         rest.split_off(..3)?;
-        rest.split_off(..find(rest).unwrap_or(rest.len()))
+        let unit = rest.split_off(..find(rest).unwrap_or(rest.len()))?;
+        Some(unit.strip_suffix(&[0]).unwrap_or(unit))
     })
 }
 
