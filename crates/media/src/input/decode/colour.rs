@@ -3,7 +3,7 @@
 //! ffmpeg could do this only with a filter that is chosen before the stream is seen, and only if it
 //! was built with `zscale`.
 
-use glam::{Mat3A, Vec3A};
+use glam::{Mat3A, Vec3A, Vec4};
 use rayon::prelude::*;
 
 use super::description::ColourTags;
@@ -140,10 +140,16 @@ impl Recolour {
             for column in 0..colour.width {
                 let [u, v] = [from_u, from_v].map(|it| level(it[band * colour.width + column]));
                 let (left, right) = (2 * column, (2 * column + 1).min(size.width - 1));
+                let block = [left, right, below + left, below + right];
+                let levels = Vec4::from_array(block.map(|at| level(from_y[at])));
+                // The four share their colour, so only the darkest and the brightest are converted.
+                let (low, high) = (levels.min_element(), levels.max_element());
+                let dark = self.pixel(Vec3A::new(low - 16.0, u - 128.0, v - 128.0));
+                let bright = self.pixel(Vec3A::new(high - 16.0, u - 128.0, v - 128.0));
+                let shares = (levels - low) / (high - low).max(f32::EPSILON);
                 let mut sum = Vec3A::ZERO;
-                for at in [left, right, below + left, below + right] {
-                    let yuv =
-                        self.pixel(Vec3A::new(level(from_y[at]) - 16.0, u - 128.0, v - 128.0));
+                for (at, share) in block.into_iter().zip(shares.to_array()) {
+                    let yuv = dark.lerp(bright, share);
                     to_y[at] = (yuv.x + 16.5) as u8;
                     sum += yuv;
                 }

@@ -86,7 +86,7 @@ fn add_output(command: &mut Command, thinning: &str, ambisonic_order: Option<usi
     command.args(["-loglevel", "repeat+level+info", "-hide_banner", "-nostats"]);
     // This converts the range, the sampling and RGB. The matrix of YUV pictures is left alone.
     let pictures = format!(
-        "{thinning}showinfo=checksum=0,\
+        "{thinning}showinfo=checksum=0,setparams=colorspace=bt709,\
          scale=in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv:interl=-1,\
          format=yuv420p|yuv420p10le"
     );
