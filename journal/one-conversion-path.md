@@ -15,14 +15,15 @@ Only the last was built. The log's words were compared between ffmpeg 5.1.9 and 
 A picture without a description is an error and not a guess, but a label that is renamed again would be missed, which `tests/formats` would show.
 
 **Cost.** These are milliseconds of CPU for a frame of 3840x1920, for all of `publish --width 768` with its ffmpeg: three alternating runs of 30 frames on a busy
-machine. The new figures are from the dev profile. The cores that an ingest sets aside do not count conversion, and never did.
+machine. The new figures are from the dev profile. The last column was taken later and alone, and its first row shows that the machine was quieter then.
+The cores that an ingest sets aside do not count conversion, and never did.
 
 | | Before | Each pixel converted | Two of each four converted |
 |---|---|---|---|
-| BT.709 | 86 to 96 | 78 to 88 | @709 |
-| BT.601's matrix | 88 to 96 | 132 to 144 | @601 |
-| BT.601's primaries too, which were ignored | 83 to 98 | 294 to 307 | @170 |
-| HLG | 274 to 289 | 375 to 380 | @hlg |
+| BT.709 | 86 to 96 | 78 to 88 | 64 to 67 |
+| BT.601's matrix | 88 to 96 | 132 to 144 | 108 to 122 |
+| BT.601's primaries too, which were ignored | 83 to 98 | 294 to 307 | 197 to 203 |
+| HLG | 274 to 289 | 375 to 380 | 267 to 281 |
 
 **Wrong guesses.**
 

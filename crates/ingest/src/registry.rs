@@ -49,7 +49,7 @@ impl Protocol {
 pub enum Refusal {
     #[error("{0}")]
     Key(&'static str),
-    #[error("the server is shutting down")]
+    #[error("{}", connection::DRAINING)]
     Draining,
     #[error("the server is too busy: all its cores are taken by other calls")]
     Busy,

@@ -3,7 +3,8 @@
 use panorelay_media::Fisheye;
 
 use crate::chart::{
-    BT709, H264, HEVC, cell, changing, clip, error, error_at, mp4_box, sphere_box, with_boxes,
+    BT709, H264, HEVC, cell, changing, clip, error, error_at, ffmpeg, mp4_box, sphere_box,
+    with_boxes,
 };
 use crate::ways::{Way, is_refused, shows_chart};
 
@@ -176,6 +177,16 @@ fn dual_fisheye_is_told_of_and_stitched_only_on_request() {
             assert_eq!(error(&played.pictures[9]) < 10.0, fov_deg.is_some(), "{way:?}");
         }
     }
+}
+
+#[test]
+fn stitching_gives_back_the_picture_that_the_lenses_saw() {
+    let world = "-f lavfi -i testsrc2=s=384x192:d=0.2,gblur=sigma=3,lutyuv=y=val/2+90";
+    let [original, stitched] = [BT709.into(), lenses()].map(|filter| {
+        let file = ffmpeg(&format!("{world} -vf {filter} -c:v libx264 -crf 5"), "mkv");
+        Way::File.play_with_lenses(&file, Some(195.0)).unwrap().pictures.remove(0)
+    });
+    assert!(stitched.psnr(&original) > 35.0, "{} dB", stitched.psnr(&original));
 }
 
 #[test]

@@ -185,8 +185,10 @@ impl Decoder {
             if line.contains(" Stream #") && line.contains(": Audio: ") {
                 sound_line.get_or_init(|| line.into());
             }
-            // The decoder may have been dropped.
-            let _ = log.read(line).map(|description| describe.send(description));
+            if let Some(description) = log.read(line) {
+                // The decoder may have been dropped.
+                let _ = describe.send(description);
+            }
         };
         let mut ffmpeg = Ffmpeg::spawn_logged(command.stdout(OwnedFd::from(theirs)), read_log)?;
         // The command holds the other end, which must close when ffmpeg ends.
