@@ -6,7 +6,15 @@ import { createServer, type OutgoingHttpHeaders, request, type Server } from "no
 import { type AddressInfo, connect } from "node:net";
 import type { Browser, Frame, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
-import { Cluster, FAKE_MICROPHONE, launch, openPage, PATIENCE_MS, stopTimers } from "./harness";
+import {
+  Cluster,
+  FAKE_MICROPHONE,
+  launch,
+  openPage,
+  PATIENCE_MS,
+  SMALL,
+  stopTimers,
+} from "./harness";
 
 const GUIDE = readFileSync(new URL("../../../docs/guide/embedding.md", import.meta.url), "utf8");
 
@@ -16,7 +24,7 @@ let relay: string;
 
 beforeAll(async () => {
   [browser, cluster] = await Promise.all([launch(undefined, FAKE_MICROPHONE), Cluster.start()]);
-  cluster.publish("hall", "--width", "768", "--keep-size", "--fps", "10");
+  cluster.publish("hall", ...SMALL);
   relay = new URL(cluster.link("hall")).origin;
 });
 afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));

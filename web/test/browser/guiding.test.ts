@@ -9,6 +9,7 @@ import {
   openPage,
   PATIENCE_MS,
   PHONE,
+  SMALL,
   settled,
   spyOnMicrophone,
   stopTimers,
@@ -27,15 +28,7 @@ afterAll(() => browser.close());
 async function startCall(...publish: string[]) {
   const cluster = await Cluster.start();
   onTestFinished(() => cluster.stop());
-  const camera = cluster.publish(
-    "hall",
-    "--width",
-    "768",
-    "--keep-size",
-    "--fps",
-    "10",
-    ...publish,
-  );
+  const camera = cluster.publish("hall", ...SMALL, ...publish);
   const guide = await openPage(browser, cluster.link("hall", "guide&video=off"), {
     viewport: PHONE,
   });

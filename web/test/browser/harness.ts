@@ -16,6 +16,9 @@ export const FAKE_MICROPHONE = [
   "--use-fake-ui-for-media-stream",
 ];
 
+/** A camera that costs little to encode and to draw. */
+export const SMALL = ["--width", "768", "--keep-size", "--fps", "10"];
+
 const BINARY =
   process.env.PANORELAY ??
   fileURLToPath(new URL("../../../target/debug/panorelay", import.meta.url));

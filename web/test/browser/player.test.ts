@@ -2,9 +2,7 @@
 
 import type { Browser } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
-import { Cluster, launch, openPage, settled } from "./harness";
-
-const SMALL = ["--width", "768", "--keep-size", "--fps", "10"];
+import { Cluster, launch, openPage, SMALL, settled } from "./harness";
 
 let browser: Browser;
 let cluster: Cluster;

@@ -12,6 +12,7 @@ import {
   launch,
   openPage,
   PATIENCE_MS,
+  SMALL,
   settled,
   spyOnMicrophone,
 } from "./harness";
@@ -51,15 +52,7 @@ afterAll(async () => {
 async function startCall(name: string, ...publish: string[]) {
   const cluster = await Cluster.start();
   onTestFinished(() => cluster.stop());
-  const camera = cluster.publish(
-    "hall",
-    "--width",
-    "768",
-    "--keep-size",
-    "--fps",
-    "10",
-    ...publish,
-  );
+  const camera = cluster.publish("hall", ...SMALL, ...publish);
   const guide = await openPage(browser, cluster.link("hall", "guide&video=off&name=Gus"));
   const other = await openPage(browser, cluster.link("hall", `name=${encodeURIComponent(name)}`));
   for (const page of [guide, other]) {
