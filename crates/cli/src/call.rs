@@ -43,5 +43,5 @@ pub fn run(Args { call, order, cluster }: Args) -> Outcome {
             Err(error) => failures.push(format!("{relay}: {error}")),
         }
     }
-    Err(anyhow!(failures.join("; ")).into())
+    Err(anyhow!(failures.join("; ")))
 }

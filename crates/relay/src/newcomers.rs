@@ -1,9 +1,11 @@
 //! A shard's side of admission: it asks the router for assignments, and tells the viewer the answer.
 
 use panorelay_proto::call::CallName;
-use panorelay_proto::decisions::Entry;
+use panorelay_proto::decisions::{Decisions, Entry};
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::room::{CallMarks, Presence, Role};
+use panorelay_proto::member::Endpoint;
+use panorelay_proto::room::{CallMarks, ParticipantId, Presence, Role};
+use panorelay_proto::take::Take;
 use panorelay_proto::wire::{Constraints, Message, Reason, Refusal};
 
 use super::context::Context;
@@ -74,6 +76,22 @@ impl ViewerSession {
         cx.net.send(conn, Message::Assignment { endpoints, ticket, take });
     }
 
+    fn assign(
+        &mut self,
+        conn: ConnId,
+        (endpoints, seat): (Vec<Endpoint>, ParticipantId),
+        take: Option<Take>,
+        decisions: &Decisions,
+        cx: &mut Context<'_>,
+    ) {
+        // `assign_pending` stays set, so that one connection cannot be admitted twice.
+        (self.assign_pending, self.is_assigned) = (true, true);
+        cx.shard.counters.admitted += 1;
+        let during = (&self.call, take.as_ref().map(|take| take.id));
+        let ticket = self.credentials.first_ticket(during, seat, decisions, cx);
+        cx.net.send(conn, Message::Assignment { endpoints, ticket, take });
+    }
+
     fn on_admission_answered(
         &mut self,
         conn: ConnId,
@@ -85,13 +103,11 @@ impl ViewerSession {
         self.heard = cx.now;
         match outcome {
             AssignOutcome::Assigned(endpoints, Some(seat)) => {
-                // `assign_pending` stays set, so that one connection cannot be admitted twice.
-                cx.shard.counters.admitted += 1;
-                (self.assign_pending, self.is_assigned) = (true, true);
                 let take = homes.map(|homes| homes.take.clone());
-                let during = (&self.call, take.as_ref().map(|take| take.id));
-                let ticket = self.credentials.first_ticket(during, seat, &decisions, cx);
-                cx.net.send(conn, Message::Assignment { endpoints, ticket, take });
+                self.assign(conn, (endpoints, seat), take, &decisions, cx);
+            }
+            AssignOutcome::Early(endpoints, seat) => {
+                self.assign(conn, (endpoints, seat), None, &decisions, cx)
             }
             AssignOutcome::Assigned(_, None) => {
                 return Err(for_now(Refusal::new(Reason::Full, "the call is full"), cx));

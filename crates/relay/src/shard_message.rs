@@ -111,6 +111,8 @@ pub(super) struct AssignResponse {
 pub(super) enum AssignOutcome {
     /// Where to connect, and a newcomer's seat. A newcomer without one finds the cluster full.
     Assigned(Vec<Endpoint>, Option<ParticipantId>),
+    /// The same for a guide, although no home has answered.
+    Early(Vec<Endpoint>, ParticipantId),
     /// The decisions keep a newcomer out.
     Barred(Entry),
     /// No home has answered. A newcomer waits in this seat, which has no lease yet.

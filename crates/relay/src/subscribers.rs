@@ -46,6 +46,8 @@ pub(super) struct Subscribers {
     pub room: Room,
     pub common_target: CommonTarget,
     pub conns: BTreeSet<(ViewerId, ConnId)>,
+    /// The guides who came while there was no camera. They are told of no take until one is live.
+    pub early: BTreeSet<ConnId>,
     /// Limits each viewer's requests to move, however many connections it makes.
     pub moves: BTreeMap<ViewerId, RateLimit>,
     pub leases: Leases,
@@ -82,6 +84,7 @@ impl Subscribers {
             room: Room::default(),
             common_target: CommonTarget::default(),
             conns,
+            early: BTreeSet::new(),
             moves: BTreeMap::new(),
             leases: Leases::default(),
             snapshots: SnapshotQueue::new(now),
@@ -146,7 +149,7 @@ impl Subscribers {
     /// Sends a new viewer the state that the others have been told already.
     pub fn brief(&self, conn: ConnId, cx: &mut Context<'_>) {
         if self.marks != CallMarks::default() {
-            cx.net.send(conn, Message::Marks(self.marks));
+            cx.net.send(conn, self.marks_for(conn));
         }
         self.send_notice(conn, cx);
         if let Some((summary, _)) = self.uplink {
@@ -160,8 +163,18 @@ impl Subscribers {
             self.homes.as_ref().is_some_and(|homes| homes.record.is_on() && !homes.ended);
         let marks = CallMarks { recorded, locked: self.room.decided.decisions.is_locked() };
         if std::mem::replace(&mut self.marks, marks) != marks {
-            self.conns.iter().for_each(|&(_, conn)| cx.net.send(conn, Message::Marks(marks)));
+            self.conns.iter().for_each(|&(_, conn)| cx.net.send(conn, self.marks_for(conn)));
         }
+    }
+
+    fn marks_for(&self, conn: ConnId) -> Message {
+        let recorded = self.marks.recorded && !self.early.contains(&conn);
+        Message::Marks(CallMarks { recorded, ..self.marks })
+    }
+
+    /// Whether viewers have been told that the camera has finished. Nobody is heard after that.
+    pub fn has_ended(&self) -> bool {
+        self.notice == Notice::Ended
     }
 
     fn send_notice(&self, conn: ConnId, cx: &mut Context<'_>) {
@@ -169,6 +182,7 @@ impl Subscribers {
             cx.net.send(conn, Message::InterRegionDelay { ms: self.inter_region_delay_ms });
         }
         match (self.notice, &self.cache) {
+            _ if self.early.contains(&conn) => cx.net.send(conn, Message::Waiting),
             (Notice::Live, None) => {}
             (Notice::Live, Some(cache)) => cx.net.send(conn, Message::Take(cache.take().clone())),
             (Notice::Waiting, _) => cx.net.send(conn, Message::Waiting),
@@ -245,6 +259,9 @@ impl Subscribers {
         self.work.tick(cx.now);
         if self.notice == Notice::Live && cx.now - self.advanced > self.camera_timeout() {
             self.announce(Notice::Waiting, cx);
+        }
+        if self.is_live() && !self.is_stale() {
+            std::mem::take(&mut self.early).into_iter().for_each(|conn| self.brief(conn, cx));
         }
         self.send_uplink_summary(cx);
     }

@@ -90,6 +90,7 @@ impl Viewers {
             }
         }
         subscribers.conns.insert((credentials.viewer, conn));
+        subscribers.early.extend(credentials.take().is_none().then_some(conn));
         cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
         subscribers.brief(conn, cx);
         if cx.shard.is_draining() {
@@ -123,7 +124,7 @@ impl Viewers {
                 self.timers.set(&conn, &mut session.alarm, next);
             }
             (Event::Datagram(Datagram::Signal(signal)), Some(subscribers)) => {
-                if session.is_in {
+                if session.is_in && !subscribers.has_ended() {
                     subscribers.room.on_signal(conn, &session.call, signal, cx);
                 }
             }
@@ -224,6 +225,7 @@ impl Viewers {
         };
         if let Some(subscribers) = self.by_call.get_mut(&session.call) {
             subscribers.conns.remove(&(session.credentials.viewer, conn));
+            subscribers.early.remove(&conn);
             subscribers.room.forget(conn);
             let usage = session.seat_use(now).min(SeatUse::Connected);
             let credentials = &session.credentials;

@@ -148,7 +148,8 @@ impl Viewers {
 impl ViewerSession {
     fn tend(&mut self, conn: ConnId, subscribers: &mut Subscribers, cx: &mut Context<'_>) {
         if self.is_in {
-            let take = subscribers.homes.as_ref().map(|homes| homes.take.id);
+            let homes = subscribers.homes.as_ref().filter(|_| !subscribers.early.contains(&conn));
+            let take = homes.map(|homes| homes.take.id);
             let decisions = &subscribers.room.decided.decisions;
             self.credentials.renew_viewer((&self.call, conn), take, decisions, cx);
         }

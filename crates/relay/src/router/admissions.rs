@@ -157,8 +157,7 @@ impl CallRouter {
         let member = |id| cx.shard.members.iter().find(|it| it.id == id && !it.ports.is_empty());
         let best = self.links.listed().filter(is_heard).filter_map(member).take(2);
         let endpoints: Vec<_> = best.map(|member| placement::router(&self.call, member)).collect();
-        (!endpoints.is_empty())
-            .then(|| AssignOutcome::Assigned(endpoints, Some(self.give_seat(guide, cx))))
+        (!endpoints.is_empty()).then(|| AssignOutcome::Early(endpoints, self.give_seat(guide, cx)))
     }
 
     /// Whether it is for this relay to give the assignments: as a home, or for want of one that answers.
@@ -301,7 +300,7 @@ impl CallRouter {
                     AssignOutcome::Assigned(endpoints, seat) => (endpoints, seat),
                     // The decisions have gone ahead on this link, so the asker knows why.
                     AssignOutcome::Barred(_) => (Vec::new(), None),
-                    AssignOutcome::Nobody(_) => return,
+                    AssignOutcome::Early(..) | AssignOutcome::Nobody(_) => return,
                 };
                 cx.net.send(conn, Message::Assigned { request_id, endpoints, seat });
             }

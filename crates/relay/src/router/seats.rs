@@ -125,7 +125,8 @@ impl CallRouter {
         }
     }
 
-    /// Has the first home that answers look for seats, for the guide on a shard's connection.
+    /// Has a home look for seats, for the guide on a shard's connection. The ingest has more to do than
+    /// the second home, so it is asked last.
     pub(crate) fn find_seats(
         &mut self,
         asker: (usize, u64),
@@ -133,8 +134,11 @@ impl CallRouter {
         cx: &mut Context<'_>,
     ) {
         let me = cx.shard.id();
-        let mut keepers = self.ledger_keepers(cx).into_iter();
-        let keeper = keepers.find(|&it| it == me || self.links.is_alive(cx.now, it));
+        let mut keepers = self.ledger_keepers(cx);
+        if self.hears_home(cx) {
+            keepers.reverse();
+        }
+        let keeper = keepers.into_iter().find(|&it| it == me || self.links.is_alive(cx.now, it));
         if let Some(conn) = keeper.and_then(|keeper| self.links.to(keeper)) {
             return cx.net.send(conn, Message::Find { asker, query });
         }

@@ -38,6 +38,21 @@ fn state(locked: bool, ended: bool) -> CallState {
     CallState { locked, ended, pending: false }
 }
 
+/// Has the camera finish, and waits until a viewer has been told.
+fn finish_take(world: &mut World, page: usize) {
+    let now = world.now();
+    for node in &mut world.nodes {
+        if let Node::Camera(camera, ..) = node {
+            camera.finish(now);
+        }
+    }
+    while !watched(world, page).notes.contains(&Output::Ended) {
+        assert!((world.now() - now).as_ms() < 120_000.0, "the take does not end");
+        world.run(100);
+    }
+    stop_camera(world);
+}
+
 fn expire_link(world: &World) {
     world.keys.expired_tokens.lock().unwrap().push(LINK.into());
 }
@@ -107,17 +122,7 @@ fn a_ticket_outlives_its_token_into_a_take_that_follows_soon_and_not_into_a_late
             let mut world = running(3, 1000.0, 0);
             let mut page = open_page(&mut world, "ann", None);
             world.run(2000);
-            let now = world.now();
-            for node in &mut world.nodes {
-                if let Node::Camera(camera, ..) = node {
-                    camera.finish(now);
-                }
-            }
-            while !watched(&world, page).notes.contains(&Output::Ended) {
-                assert!((world.now() - now).as_ms() < 120_000.0, "the take does not end");
-                world.run(100);
-            }
-            stop_camera(&mut world);
+            finish_take(&mut world, page);
             let ticket = (!stays_open).then(|| close_page(&mut world, page));
             expire_link(&world);
             world.run(gap_ms);
@@ -163,4 +168,24 @@ fn an_end_and_the_owners_lock_outlast_idle_time_and_restarts() {
             assert_eq!(stranger.refusal(&world), Some(reason), "with a catalog: {has_catalog}");
         }
     }
+}
+
+#[test]
+fn after_a_finished_take_nobody_is_heard_and_a_guide_who_comes_waits_for_the_next() {
+    let mut world = running(3, 1000.0, 0);
+    let [ann, bob] = ["ann", "bob"].map(|name| open_page(&mut world, name, None));
+    talk(&mut world, &[ann], 2000);
+    finish_take(&mut world, ann);
+    let (heard, guide) = (voices(&world, bob).len(), join(&mut world, "guide", "gus"));
+    talk(&mut world, &[ann], 5000);
+    assert!(heard > 0 && voices(&world, bob).len() == heard);
+    let seen = watched(&world, guide);
+    assert!(
+        seen.takes.is_empty()
+            && seen.notes.contains(&Output::Waiting)
+            && !seen.notes.contains(&Output::Ended)
+    );
+    world.add_camera(0, take(2));
+    world.run(2000);
+    assert_eq!(watched(&world, guide).takes[0].0, take(2).id);
 }

@@ -49,7 +49,8 @@ fn a_lock_names_all_who_were_admitted_while_five_thousand_joined_each_second() {
 fn a_lock_of_a_hundred_thousand_seats_is_searched_stored_and_passed_on_whole() {
     let mut world = running_with_catalog(3);
     let home = ingest(&world).0;
-    let (guide, edge) = (guide_at(&mut world, (home + 1) % 3, GUS), link(&mut world, home));
+    let guide = guide_at(&mut world, (home + 1) % 3, GUS);
+    let edge = [0, 1, 2].map(|relay| link(&mut world, relay));
     // As many again have come and gone, which is the worst case for a set of ranges.
     let seat = |nth: u64| ParticipantId((1 << 40) + 2 * nth);
     let change = |nth| SeatChange {
@@ -59,10 +60,8 @@ fn a_lock_of_a_hundred_thousand_seats_is_searched_stored_and_passed_on_whole() {
         ..SeatChange::default()
     };
     for first in (0..100_000).step_by(500) {
-        world.wires.send(
-            edge.conn,
-            Message::Seats { changes: (first..first + 500).map(change).collect() },
-        );
+        let seats = Message::Seats { changes: (first..first + 500).map(change).collect() };
+        edge.iter().for_each(|link| world.wires.send(link.conn, seats.clone()));
     }
     stay(&mut world, &[guide], 200);
     lock(&mut world, guide);
