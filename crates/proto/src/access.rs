@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::CallName;
 use crate::decisions::Decisions;
-use crate::room::{ParticipantId, Role};
+use crate::room::{ParticipantId, Role, is_default};
 use crate::unit::TakeId;
 
 /// What a token allows.
@@ -190,10 +190,6 @@ pub struct Terms {
     /// The run in which it was issued, and [some of its decisions](Decisions::for_ticket).
     #[serde(skip_serializing_if = "is_default")]
     pub decisions: Decisions,
-}
-
-pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
 }
 
 impl Pass {

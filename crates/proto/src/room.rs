@@ -8,9 +8,7 @@ use std::cmp::Reverse;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::access::is_default;
 use crate::sphere::Gaze;
-use crate::wire::Seat;
 
 /// In a call of up to so many viewers, each is listed and can see where the others look.
 pub const SMALL_CALL: u32 = 40;
@@ -138,6 +136,33 @@ pub struct ClockReading {
     pub now_ms: u64,
     /// How long the clock has run. Of two clocks, the older stands.
     pub age_ms: u64,
+}
+
+/// One seat, as a guide is shown it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// Its number.
+    pub id: ParticipantId,
+    /// The name that its viewer last gave, if that is known.
+    pub name: String,
+    /// Where its viewer is.
+    pub state: SeatState,
+    /// Whether a guide has muted it.
+    pub muted: bool,
+}
+
+/// Where the viewer of a [`Seat`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SeatState {
+    /// In the call.
+    Here,
+    /// Not connected, and free to come back.
+    Away,
+    /// Asking to be let in.
+    Knocking,
+    /// Put out by a guide.
+    Removed,
 }
 
 /// What everyone in a call is told of it.
@@ -338,42 +363,32 @@ pub struct RoomUpdate {
 impl RoomUpdate {
     /// The view that it describes. `listed` is the viewer's list, which it brings up to date.
     pub fn into_view(self, listed: &mut Vec<Participant>) -> RoomView {
-        let Self {
-            you,
-            role,
-            muted,
-            locked,
-            saturated,
-            pending,
-            audience,
-            participants,
-            gazes,
-            heat,
-            knocking,
-            knocks,
-        } = self;
-        if let Some(participants) = participants {
+        if let Some(participants) = self.participants {
             *listed = participants;
         }
         for participant in listed.iter_mut() {
-            let gaze = gazes.iter().find(|[id, ..]| *id == participant.id.short());
+            let gaze = self.gazes.iter().find(|[id, ..]| *id == participant.id.short());
             participant.gaze = gaze.map(|&[_, yaw, pitch]| [yaw as i16, pitch as i16]);
         }
-        let participants = listed.clone();
         RoomView {
-            you,
-            role,
-            muted,
-            locked,
-            saturated,
-            pending,
-            audience,
-            participants,
-            heat,
-            knocking,
-            knocks,
+            you: self.you,
+            role: self.role,
+            muted: self.muted,
+            locked: self.locked,
+            saturated: self.saturated,
+            pending: self.pending,
+            audience: self.audience,
+            heat: self.heat,
+            knocking: self.knocking,
+            knocks: self.knocks,
+            participants: listed.clone(),
         }
     }
+}
+
+/// Whether a field can be left out of JSON.
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 #[cfg(test)]

@@ -8,11 +8,11 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::{
-    MAX_LISTED, Participant, ParticipantId, Presence, Role, RoomState, RoomUpdate,
+    MAX_LISTED, Participant, ParticipantId, Presence, Role, RoomState, RoomUpdate, Seat,
 };
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Message, Seat, Signal, SignalBody};
+use panorelay_proto::wire::{Datagram, Message, Signal, SignalBody};
 
 use super::bundle::Bundle;
 use super::context::Context;

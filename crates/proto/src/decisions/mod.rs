@@ -11,6 +11,7 @@
 //!   decision is void once a later [`Turn`] of its guide is known, or a much earlier reading of the same.
 
 mod act;
+mod next_run;
 mod run;
 mod seat_set;
 mod text;

@@ -6,10 +6,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::act::{Act, Author, Decision, Subject};
-use super::{Decisions, SeatSet};
-use crate::access::is_default;
-use crate::room::ParticipantId;
+use super::act::Author;
+use crate::room::is_default;
 use crate::unit::TakeId;
 
 /// Where the present run of a call begins.
@@ -18,16 +16,16 @@ use crate::unit::TakeId;
 pub struct Run {
     /// When the owner last opened the call after an end, in the order of [`Author::at_ms`].
     #[serde(skip_serializing_if = "is_default")]
-    opened_ms: u64,
+    pub(super) opened_ms: u64,
     /// Counts the runs since then.
     #[serde(skip_serializing_if = "is_default")]
-    number: u32,
+    pub(super) number: u32,
     /// Decisions from before this are of earlier runs.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) since_ms: u64,
     /// The last take whose tickets are void.
     #[serde(skip_serializing_if = "is_default")]
-    last_void_take: TakeId,
+    pub(super) last_void_take: TakeId,
 }
 
 impl Run {
@@ -58,61 +56,5 @@ impl Run {
         self.opened_ms == earlier.opened_ms
             && self.number > earlier.number
             && self.since_ms > earlier.since_ms
-    }
-}
-
-impl Decisions {
-    /// The new run that begins when the owner opens the call again, whose last take was `take`.
-    pub fn reopening(&self, take: Option<TakeId>, now_ms: u64) -> Self {
-        let since_ms = now_ms.max(self.next_ms());
-        // Cameras number their takes by the wall clock, which serves if the last is not known here.
-        let least = TakeId(self.run.last_void_take.0.saturating_add(1));
-        let last_void_take = take.unwrap_or(TakeId(now_ms)).max(least);
-        Self::new(Run { opened_ms: since_ms, number: 0, since_ms, last_void_take }, [])
-    }
-
-    /// The account which says that a take was finished, and that no other followed it soon.
-    pub fn voiding_tickets_of(last_void_take: TakeId) -> Self {
-        Self::new(Run { last_void_take, ..Run::default() }, [])
-    }
-
-    /// The run that follows this one when the call has lain idle. It is ended if this one is, and
-    /// keeps a lock of the owner's, which then names no seat.
-    pub fn after_idle(&self) -> Self {
-        let (number, since_ms) = (self.run.number.saturating_add(1), self.next_ms());
-        let by = Author { at_ms: since_ms, guide: ParticipantId::OWNER, turn: None };
-        let lasting = self.lasting_acts().filter(|act| act.decision != Decision::Unlock);
-        let run = Run { number, since_ms, ..self.run };
-        let mut next = Self::new(run, lasting.map(|act| Act { by, ..act }));
-        next.name_no_seat();
-        next
-    }
-
-    /// These decisions in a run after `other`, which has wrongly taken the call for idle.
-    pub fn outliving(&self, other: Run) -> Self {
-        Self { run: Run { number: other.number.saturating_add(1), ..self.run }, ..self.clone() }
-    }
-
-    /// What a relay keeps of a call that it has had no part in for long: an end, and the owner's word.
-    pub fn lasting(&self) -> Self {
-        let mut lasting = Self::new(self.run, self.lasting_acts());
-        lasting.name_no_seat();
-        if lasting.has_any() || self.run.opened_ms > 0 { lasting } else { Self::default() }
-    }
-
-    fn lasting_acts(&self) -> impl Iterator<Item = Act> {
-        // A guide's unlocking must last as long as the owner's lock that it has undone.
-        let mut locks = self.acts.get(&Subject::Lock).into_iter().flatten();
-        let has_owners = locks.any(|act| act.by.guide == ParticipantId::OWNER);
-        let lock = self.standing(Subject::Lock).filter(|act| {
-            act.by.guide == ParticipantId::OWNER || (has_owners && act.decision == Decision::Unlock)
-        });
-        lock.into_iter().chain(self.standing(Subject::End))
-    }
-
-    /// Gives the lock no seats, in the form that any better knowledge replaces.
-    fn name_no_seat(&mut self) {
-        let none = super::NamedSeats::new(SeatSet::default(), false);
-        self.named.extend(self.lock().map(|lock| (lock, none)));
     }
 }

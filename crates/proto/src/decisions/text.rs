@@ -8,8 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::act::{Act, Author, Decision, LockId, Subject};
 use super::seat_set::NamedSeats;
 use super::{Decisions, MAX_RULED, Run, SeatSet};
-use crate::access::is_default;
-use crate::room::{ParticipantId, Ruling, Turn};
+use crate::room::{ParticipantId, Ruling, Turn, is_default};
 
 /// The most rulings in a ticket. They fit in a first message beside the longest token.
 const TICKET_RULINGS: usize = 180;

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::bytes::{Malformed, VERSION};
 use super::{
-    Census, MigrationCause, Newcomer, Piece, SeatChange, SeatPage, SeatQuery, SwitchCause, Verdict,
+    Census, MigrationCause, Newcomer, Piece, Refusal, SeatChange, SeatPage, SeatQuery, SwitchCause,
+    Verdict,
 };
 use crate::access::Ticket;
 use crate::call::{CallName, Homes};
@@ -461,50 +462,6 @@ pub enum Want {
     All,
 }
 
-/// Why a relay says no.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{detail}")]
-pub struct Refusal {
-    /// The reason, for programs.
-    pub reason: Reason,
-    /// The reason in words, for people.
-    pub detail: String,
-    /// When to try again; none if that would not help.
-    #[serde(default)]
-    pub retry_ms: Option<u32>,
-}
-
-impl Refusal {
-    /// A refusal that trying again would not change.
-    pub fn new(reason: Reason, detail: impl ToString) -> Self {
-        Self { reason, detail: detail.to_string(), retry_ms: None }
-    }
-}
-
-/// The kinds of [`Refusal`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Reason {
-    /// The peer speaks another version of the protocol.
-    Version,
-    /// The call's name is not valid.
-    BadCall,
-    /// The token or the ticket does not give the right.
-    Denied,
-    /// One more viewer would put the others' base at risk.
-    Full,
-    /// The call has a camera with a later take.
-    Superseded,
-    /// The peer broke the protocol, or sent too much.
-    Misbehaved,
-    /// A guide has put the viewer out of the call.
-    Removed,
-    /// A guide has locked the call against newcomers.
-    Locked,
-    /// A guide or the owner has ended the call, and the owner has not opened it again.
-    Ended,
-}
-
 impl Message {
     /// The most turns that one [`Self::Turns`] holds.
     pub const MAX_TURNS: usize = 64;
@@ -551,11 +508,6 @@ impl Message {
         let Versioned { version } = serde_json::from_slice(json).ok()?;
         (version != VERSION).then_some(Self::OtherVersion { version })
     }
-}
-
-/// The refusal of a peer that has broken the protocol.
-pub fn misbehaved(what: impl ToString) -> Refusal {
-    Refusal::new(Reason::Misbehaved, what)
 }
 
 impl From<RecorderMessage> for Message {

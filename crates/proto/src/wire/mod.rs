@@ -4,12 +4,11 @@
 //! Media and feedback travel as [`Datagram`]s. Everything rare travels as a [`Message`] on one
 //! ordered stream.
 
-pub use self::message::misbehaved;
-
 mod bytes;
 mod datagram;
 mod heartbeat;
 mod message;
+mod refusal;
 mod report;
 mod seats;
 mod signal;
@@ -19,13 +18,11 @@ pub use crate::cause::{MigrationCause, SwitchCause};
 pub use datagram::{Datagram, Fec, Fragment, Media, Parity};
 pub use heartbeat::RelayHeartbeat;
 pub use message::{
-    Constraints, Hello, Holds, MAX_MESSAGE_BYTES, Message, Migration, Reason, Refusal,
-    SnapshotRequest, Want,
+    Constraints, Hello, Holds, MAX_MESSAGE_BYTES, Message, Migration, SnapshotRequest, Want,
 };
+pub use refusal::{Reason, Refusal, misbehaved};
 pub use report::{Due, Limits, Partial, Report, Start, Stop, TransportFeedback, View};
-pub use seats::{
-    Census, Newcomer, Seat, SeatChange, SeatPage, SeatQuery, SeatState, SeatUse, Verdict,
-};
+pub use seats::{Census, Newcomer, SeatChange, SeatPage, SeatQuery, SeatUse, Verdict};
 pub use signal::{DuplicateFilter, Signal, SignalBody};
 pub use whole::Piece;
 

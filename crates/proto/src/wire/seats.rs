@@ -4,9 +4,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::access::is_default;
 use crate::decisions::{LockId, SeatSet};
-use crate::room::ParticipantId;
+use crate::room::{ParticipantId, Seat, is_default};
 
 /// A viewer who asks to be admitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,33 +95,6 @@ pub struct Census {
     pub knocking: Vec<Seat>,
     /// How many knock.
     pub knocks: u32,
-}
-
-/// One seat, as a guide is shown it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
-    /// Its number.
-    pub id: ParticipantId,
-    /// The name that its viewer last gave, if that is known.
-    pub name: String,
-    /// Where its viewer is.
-    pub state: SeatState,
-    /// Whether a guide has muted it.
-    pub muted: bool,
-}
-
-/// Where the viewer of a [`Seat`] is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum SeatState {
-    /// In the call.
-    Here,
-    /// Not connected, and free to come back.
-    Away,
-    /// Asking to be let in.
-    Knocking,
-    /// Put out by a guide.
-    Removed,
 }
 
 /// Which seats a guide looks for.

@@ -12,19 +12,6 @@ use crate::context::Context;
 use crate::params::peers::params as peer_params;
 use crate::params::room::params;
 
-pub(super) struct Absence {
-    /// When a camera or a relay was last heard.
-    heard: Time,
-    /// When the last silence of them all ended.
-    ended: Option<Time>,
-}
-
-impl Absence {
-    pub fn new(now: Time) -> Self {
-        Self { heard: now, ended: None }
-    }
-}
-
 impl CallRouter {
     /// Notes that a camera or a relay has spoken.
     pub(super) fn on_heard(&mut self, now: Time) {

@@ -10,9 +10,9 @@ use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::{ClockReading, Role};
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::Message;
 
 use super::CallRouter;
+use super::link::brief;
 use crate::clock::CallClock;
 use crate::context::Context;
 use crate::credentials::ended;
@@ -68,7 +68,7 @@ impl CallRouter {
         self.sources.values_mut().for_each(|source| source.credentials.on_new_decisions(&news));
         for (&conn, link) in &self.links.open {
             if link.is_briefed && Some(conn) != from {
-                send(conn, &news, None, cx);
+                brief(conn, &news, None, cx);
             }
         }
         for &shard in self.shards.keys() {
@@ -107,7 +107,7 @@ impl CallRouter {
     pub(super) fn tend_briefings(&mut self, cx: &mut Context<'_>) {
         for (&conn, link) in &mut self.links.open {
             if !std::mem::replace(&mut link.is_briefed, true) {
-                send(conn, &self.decisions, self.clock, cx);
+                brief(conn, &self.decisions, self.clock, cx);
             }
         }
         if self.clock.is_some() {
@@ -132,7 +132,7 @@ impl CallRouter {
         {
             self.clock_sent = cx.now;
             for (&conn, _) in self.links.open.iter().filter(|(_, it)| it.is_briefed) {
-                send(conn, &Decisions::default(), self.clock, cx);
+                brief(conn, &Decisions::default(), self.clock, cx);
             }
         }
     }
@@ -158,22 +158,8 @@ impl CallRouter {
         }
         self.shards.keys().for_each(|&shard| self.brief_shard(shard, cx));
         for (&conn, _) in self.links.open.iter().filter(|(_, link)| link.is_briefed) {
-            send(conn, &Decisions::default(), self.clock, cx);
+            brief(conn, &Decisions::default(), self.clock, cx);
         }
         self.nudge_admissions(cx.now);
-    }
-}
-
-/// Sends decisions in as many messages as it takes. The clock goes last, as it says that all have gone.
-pub(super) fn send(
-    conn: ConnId,
-    decisions: &Decisions,
-    clock: Option<CallClock>,
-    cx: &mut Context<'_>,
-) {
-    let mut parts = decisions.parts().into_iter().peekable();
-    while let Some(part) = parts.next() {
-        let clock = clock.filter(|_| parts.peek().is_none()).map(|it| it.reading(cx.now));
-        cx.net.send(conn, Message::Briefing { decisions: Box::new(part), clock });
     }
 }

@@ -4,45 +4,18 @@
 //! it then reports are all that the lock has to name, however fast viewers were joining. If the homes do
 //! not answer, the lock names those that they last reported, and whoever has come since must knock.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use panorelay_proto::decisions::{Decisions, LockId, SeatSet};
+use panorelay_proto::decisions::{Decisions, SeatSet};
 use panorelay_proto::member::RelayId;
-use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Census, Message};
 
 use super::CallRouter;
+use super::room_state::Naming;
 use crate::context::Context;
 use crate::params::room::params;
 use crate::params::session::params as session_params;
 use crate::shard_message::ShardMessage;
-
-#[derive(Default)]
-pub(super) struct Censuses {
-    /// The last of each relay that has answered, with the last seats that it has told of, and when it came.
-    latest: BTreeMap<RelayId, (Census, Time)>,
-    /// When seats were last asked for.
-    asked_at: Option<Time>,
-    /// Whether the decisions have changed since the homes were last asked.
-    pub is_outdated: bool,
-    naming: Option<Naming>,
-}
-
-/// A lock that names no seats yet.
-struct Naming {
-    lock: LockId,
-    since: Time,
-    /// Whether it was made at this relay. If not, this one names them only if that fails to.
-    is_own: bool,
-}
-
-impl Censuses {
-    /// The answers that have come since then.
-    pub fn since(&self, since: Time) -> impl Iterator<Item = &Census> {
-        self.latest.values().filter(move |&&(_, at)| at >= since).map(|(census, _)| census)
-    }
-}
 
 impl CallRouter {
     /// What this relay knows itself.

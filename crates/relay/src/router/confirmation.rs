@@ -4,42 +4,15 @@
 //! guide is told that a decision is pending until a home is seen to know it. Meanwhile it is sent to the
 //! relays that are not heard here, in case it reaches them: its ticket holds the decisions.
 
-use std::sync::Arc;
-
 use panorelay_proto::cache::Cache;
-use panorelay_proto::decisions::Decisions;
 use panorelay_proto::placement;
 use panorelay_proto::units::Time;
 
 use super::CallRouter;
+use super::room_state::Confirmation;
 use crate::context::Context;
 use crate::params::room::params;
 use crate::shard_message::ShardMessage;
-
-#[derive(Default)]
-pub(super) struct Confirmation {
-    /// The decisions that are known to hold.
-    confirmed: Arc<Decisions>,
-    /// When the latest of any others came.
-    since: Option<Time>,
-    /// When guides were last sent to another relay, and how often they have been.
-    carried_at: Option<Time>,
-    tries: usize,
-}
-
-impl Confirmation {
-    pub fn new(now: Time, recalled: &Decisions) -> Self {
-        Self { since: (!recalled.is_empty()).then_some(now), ..Self::default() }
-    }
-
-    pub fn await_since(&mut self, now: Time) {
-        self.since = Some(now);
-    }
-
-    pub fn is_awaited(&self) -> bool {
-        self.since.is_some()
-    }
-}
 
 impl CallRouter {
     /// Tells the shards that the decisions hold, once they are in effect and stored.

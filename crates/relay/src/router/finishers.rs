@@ -5,19 +5,12 @@
 
 use std::sync::Arc;
 
-use panorelay_proto::call::Homes;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::wire::{Datagram, Media, Message, Reason, Refusal, misbehaved};
 
-use super::source::{Source, too_many_messages};
+use super::source::{Finisher, Source, too_many_messages};
 use super::{CallRouter, MAX_SOURCES};
 use crate::context::Context;
-
-/// A superseded camera, and what it last said of its take.
-pub(super) struct Finisher {
-    pub source: Source,
-    homes: Homes,
-}
 
 impl CallRouter {
     /// Refuses the cameras of earlier takes, but for those that are draining into a recording.

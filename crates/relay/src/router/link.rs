@@ -6,6 +6,7 @@ use panorelay_proto::access::{Right, Secret};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
 use panorelay_proto::catalog::CatalogSender;
+use panorelay_proto::decisions::Decisions;
 use panorelay_proto::load::Load;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
@@ -15,6 +16,7 @@ use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Hello, Holds, Message, Want};
 
 use super::allowance::OPENING_STEP_COST;
+use crate::clock::CallClock;
 use crate::context::Context;
 use crate::credentials::denial;
 use crate::egress::MaxLevel;
@@ -68,6 +70,20 @@ pub(super) struct Link {
 pub(super) struct Pull {
     pub take: TakeId,
     pub want: Want,
+}
+
+/// Sends decisions in as many messages as it takes. The clock goes last, as it says that all have gone.
+pub(super) fn brief(
+    conn: ConnId,
+    decisions: &Decisions,
+    clock: Option<CallClock>,
+    cx: &mut Context<'_>,
+) {
+    let mut parts = decisions.parts().into_iter().peekable();
+    while let Some(part) = parts.next() {
+        let clock = clock.filter(|_| parts.peek().is_none()).map(|it| it.reading(cx.now));
+        cx.net.send(conn, Message::Briefing { decisions: Box::new(part), clock });
+    }
 }
 
 impl Link {

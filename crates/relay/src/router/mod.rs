@@ -21,6 +21,7 @@ mod media;
 mod migration;
 mod partition;
 mod room;
+mod room_state;
 mod runs;
 mod seats;
 mod source;
@@ -46,20 +47,14 @@ use panorelay_proto::wire::{
 pub(super) use room::Origin;
 pub(super) use source::candidates;
 
-use self::absence::Absence;
 use self::admission_queue::AdmissionQueue;
 use self::allowance::{Allowance, Fanout, OPENING_BURST};
-use self::census::Censuses;
-use self::confirmation::Confirmation;
-use self::finishers::Finisher;
 use self::link::Link;
 use self::links::Links;
 use self::partition::PartitionDetector;
 use self::room::{Destinations, RoomRouter};
-use self::runs::Runs;
-use self::seats::Seats;
-use self::source::Source;
-use self::stored::Stored;
+use self::room_state::{Absence, Censuses, Confirmation, Runs, Seats, Stored};
+use self::source::{Finisher, Source};
 use self::tap::Tap;
 use super::clock::CallClock;
 use super::context::Context;
@@ -142,8 +137,6 @@ pub(super) struct CallRouter {
 impl CallRouter {
     /// A router that has only what this relay remembers of the call.
     pub fn new(now: Time, call: CallName, Memory { decisions, finished }: Memory) -> Self {
-        let mut runs = Runs::default();
-        runs.finished = finished;
         Self {
             homes: None,
             cache: None,
@@ -161,7 +154,7 @@ impl CallRouter {
             seats: Seats::default(),
             censuses: Censuses::default(),
             stored: Stored::default(),
-            runs,
+            runs: Runs { finished, ..Runs::default() },
             partition: PartitionDetector::default(),
             was_partitioned: false,
             was_curbed: false,
@@ -191,7 +184,7 @@ impl CallRouter {
         let mut link = Link::new(cx.now, relay, false);
         (link.token, link.is_briefed) = (Some((token, cx.shard.key_generation)), true);
         self.void_tickets_of_finished_take(cx);
-        briefing::send(conn, &self.decisions, self.clock, cx);
+        link::brief(conn, &self.decisions, self.clock, cx);
         link.send_heartbeat(conn, &self.load(cx), cx);
         if let (Some(homes), Some(cache)) = (&self.homes, &self.cache) {
             link.update(conn, (homes, cache), None, &mut self.openings, cx);

@@ -4,22 +4,11 @@
 use panorelay_proto::call::Homes;
 use panorelay_proto::decisions::{Decision, Decisions};
 use panorelay_proto::room::{CallState, Order, ParticipantId};
-use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 
 use super::CallRouter;
 use crate::context::Context;
 use crate::params::room::params;
-
-#[derive(Default)]
-pub(super) struct Runs {
-    /// The last take, if its camera has finished it, and when that was heard.
-    pub finished: Option<(TakeId, Time)>,
-    /// An account that takes the call for idle although this take seems to be live, and when it came.
-    disputed: Option<(Decisions, TakeId, Time)>,
-    /// When the owner last asked about the call here.
-    ordered_at: Option<Time>,
-}
 
 impl CallRouter {
     /// Carries out an order of the owner's, if there is one, and says how the call stands. It does

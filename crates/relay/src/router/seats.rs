@@ -1,9 +1,8 @@
 //! A router's part in the call's [seats](crate::seats): it reports its relay's to the homes, and as a
 //! home it numbers new ones and keeps the ledger.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use panorelay_proto::decisions::LockId;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::room::ParticipantId;
@@ -12,6 +11,7 @@ use panorelay_proto::wire::{Message, Newcomer, SeatChange, SeatQuery, SeatUse, V
 
 use super::CallRouter;
 use super::admission_queue::Request;
+use super::room_state::{SeatKey, Seats};
 use crate::context::Context;
 use crate::params::room::params;
 use crate::seats::ledger::{Ledger, Reporter, Setting};
@@ -21,41 +21,6 @@ use crate::shard_message::ShardMessage;
 pub(super) const NO_SHARD: usize = Member::MAX_SHARDS;
 /// The most changes in one message. A new home gets a large call's seats over several ticks.
 const MAX_CHANGES: usize = 512;
-
-/// A seat, and the shard that has it.
-type Key = (ParticipantId, usize);
-
-#[derive(Default)]
-pub(super) struct Seats {
-    ledger: Ledger,
-    /// What the shards of this relay last said.
-    own: BTreeMap<Key, SeatChange>,
-    /// For each link on which those are reported, the ones that it has yet to be told of.
-    unsent: BTreeMap<ConnId, BTreeSet<Key>>,
-    /// When each newcomer who waits or knocks here last asked.
-    newcomers: BTreeMap<ParticipantId, Time>,
-    /// The number of the last seat that it has given.
-    last: Option<ParticipantId>,
-    /// The lock, and whether this relay was the ingest, when all seats were last reviewed.
-    reviewed: (Option<LockId>, bool),
-}
-
-impl Seats {
-    fn note(&mut self, now: Time, change: SeatChange) {
-        let key = (change.seat, change.shard);
-        self.ledger.on_change(now, None, &change);
-        self.unsent.values_mut().for_each(|unsent| _ = unsent.insert(key));
-        if change.usage == SeatUse::Gone {
-            self.own.remove(&key);
-        } else {
-            self.own.insert(key, change);
-        }
-    }
-
-    pub fn has_newcomers(&self) -> bool {
-        !self.newcomers.is_empty()
-    }
-}
 
 impl CallRouter {
     /// The seat of a newcomer. A router numbers them from a random start, so two never give the same.
@@ -191,7 +156,7 @@ impl CallRouter {
         for conn in heard.filter_map(|keeper| self.links.to(keeper)) {
             unsent.entry(conn).or_insert_with(|| own.keys().copied().collect());
         }
-        let describe = |key @ (seat, shard): Key| {
+        let describe = |key @ (seat, shard): SeatKey| {
             own.get(&key).cloned().unwrap_or(SeatChange { seat, shard, ..SeatChange::default() })
         };
         for (&conn, unsent) in unsent.iter_mut().filter(|(_, unsent)| !unsent.is_empty()) {

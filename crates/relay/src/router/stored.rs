@@ -5,34 +5,14 @@
 
 use std::sync::Arc;
 
-use panorelay_proto::decisions::Decisions;
 use panorelay_proto::units::Time;
-use panorelay_store::{Applied, Op, Outcome, RequestId, Revision};
+use panorelay_store::{Applied, Op, Outcome, RequestId};
 
 use super::CallRouter;
+use super::room_state::Exchange;
 use crate::context::Context;
 use crate::params::room::params;
 use crate::room_store::{self, Asker, state_key};
-
-#[derive(Default)]
-pub(super) struct Stored {
-    /// What the catalog was last seen to hold, and at which revision.
-    decisions: Arc<Decisions>,
-    revision: Revision,
-    /// Whether the router may know more than that.
-    pub is_behind: bool,
-    /// Whether the catalog answered the last request. None before the first has ended.
-    pub has_answered: Option<bool>,
-    under_way: Option<(RequestId, Exchange)>,
-    asked_at: Option<Time>,
-    marked_at: Option<Time>,
-}
-
-/// A request: the decisions that it writes, if any, and whether it marks the run as going on.
-struct Exchange {
-    writes: Option<Arc<Decisions>>,
-    marks: bool,
-}
 
 impl CallRouter {
     /// Reads or writes the room, if that is due. Most routers never do, since the ingest briefs them.

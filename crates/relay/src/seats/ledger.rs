@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::decisions::{Decisions, Entry, SeatSet};
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::room::ParticipantId;
+use panorelay_proto::room::{ParticipantId, Seat, SeatState};
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::{Seat, SeatChange, SeatPage, SeatQuery, SeatState, SeatUse, Verdict};
+use panorelay_proto::wire::{SeatChange, SeatPage, SeatQuery, SeatUse, Verdict};
 use smallvec::SmallVec;
 
 use crate::admission::params::params as admission_params;

@@ -4,8 +4,8 @@ use panorelay_client::viewer::{Config, Output, RoomEvent};
 use panorelay_proto::access::Ticket;
 use panorelay_proto::machine::Net;
 use panorelay_proto::recording::RecordMode;
-use panorelay_proto::room::{CallMarks, Presence, Role, Ruling};
-use panorelay_proto::wire::{Hello, Message, Reason, Seat, SeatQuery, SeatState};
+use panorelay_proto::room::{CallMarks, Presence, Role, Ruling, Seat, SeatState};
+use panorelay_proto::wire::{Hello, Message, Reason, SeatQuery};
 
 use crate::calls::{ingest, ranked, running};
 use crate::decisions::{restart, rule, stop_camera};

@@ -3,8 +3,8 @@
 
 use panorelay_proto::access::ViewerId;
 use panorelay_proto::machine::Net;
-use panorelay_proto::room::{ParticipantId, Presence};
-use panorelay_proto::wire::{Message, Reason, Seat, SeatPage, SeatQuery, SeatState};
+use panorelay_proto::room::{ParticipantId, Presence, Seat, SeatState};
+use panorelay_proto::wire::{Message, Reason, SeatPage, SeatQuery};
 
 use crate::calls::{ingest, running};
 use crate::decisions::restart;

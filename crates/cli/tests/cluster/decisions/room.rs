@@ -4,8 +4,8 @@ use std::io::Write;
 
 use panorelay_node::http::Client;
 use panorelay_node::tls::Trust;
-use panorelay_proto::room::{CallState, Order, Ruling};
-use panorelay_proto::wire::{SeatQuery, SeatState};
+use panorelay_proto::room::{CallState, Order, Ruling, SeatState};
+use panorelay_proto::wire::SeatQuery;
 use serde_json::Value;
 
 use super::*;
