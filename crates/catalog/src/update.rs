@@ -95,18 +95,12 @@ impl Update<'_> {
         })
     }
 
-    /// An empty record, if the take needs one. A manifest that outlives its frames does not bring a
-    /// retired take back.
+    /// An empty record, if the take needs one. A manifest that outlives its frames needs one only in a
+    /// rebuild, so that a read fails if the archive no longer has them.
     fn new_record(&self) -> Option<Record> {
         let needs_record = |Stored { manifest, frames }: &&Stored| {
-            let archived = &manifest.archived;
-            let is_archived = !archived.is_empty() && archived.frames.covers(&manifest.saved);
             !frames.is_empty()
-                || if manifest.deleted {
-                    !archived.erased
-                } else {
-                    self.is_recovery && !is_archived
-                }
+                || if manifest.deleted { !manifest.archived.erased } else { self.is_recovery }
         };
         let tombstone = self.deletes.then(|| Manifest::tombstone(self.key.clone()));
         let manifest = (self.commit.map(|commit| &commit.manifest))

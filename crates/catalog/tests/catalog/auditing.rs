@@ -101,17 +101,19 @@ fn a_writer_that_stood_still_until_its_take_was_retired_confirms_nothing_unliste
 }
 
 #[test]
-fn neither_a_restart_nor_a_rebuild_brings_a_retired_take_or_tombstone_back() {
+fn only_a_rebuild_brings_a_retired_take_back_and_none_its_tombstone() {
     let mut cluster = Cluster::unstarted("aa", true);
     cluster.run(1.0);
-    let [_, deleted] = ["hall", "yard"].map(|call| cluster.record(call, [0, 1]));
+    let [kept, deleted] = ["hall", "yard"].map(|call| cluster.record(call, [0, 1]));
     cluster.relays[0].catalog.delete(cluster.now, deleted.key());
     cluster.run(3500.0);
     assert_eq!(cluster.count_keys("takes/"), 2);
     cluster.run(300.0);
     cluster.restart(0);
     cluster.run(1.0);
+    assert_eq!(cluster.page(0, Scope::All, None).unwrap().takes, []);
     cluster.rebuild();
     cluster.run(2.0);
-    assert_eq!(cluster.page(0, Scope::All, None).unwrap().takes, []);
+    assert_eq!(cluster.find(0, &kept).manifest.archived.frames, (0..30).into());
+    assert_eq!(cluster.count_keys("takes/"), 1);
 }
