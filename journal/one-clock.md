@@ -51,6 +51,9 @@ The same step serves a newer connection, which used to drop what was unplayed af
 After a stall of 20 s, viewers of three calls were 0.6, 0.7 and 1.4 s behind, 30 s later (one run, four calls and other tests on four cores). In that run the second
 decoder took 0.9 to 4 s to start, during which the picture stands still. Starting it on another thread would hide that, and has not been done.
 
+At first a second decoder could begin at a keyframe from before a rise of the rate. It was left at that rise without a picture, and the camera was cut off.
+Now it waits for a later keyframe, and a jump that fails leaves the first decoder running.
+
 A live URL is fetched by an ffmpeg that only copies bytes, so that it takes the same way.
 
 ## The end of a take, and voices

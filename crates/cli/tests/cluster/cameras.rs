@@ -467,6 +467,8 @@ fn a_camera_that_becomes_faster_than_there_are_cores_for_is_narrowed_and_loses_n
     eventually("the new rate is found", || {
         call(&ingest, "hall")["input"].to_string().contains("at 30")
     });
+    // The status has the encoder's own width, which changes when the new take begins.
+    eventually("it is narrowed", || call(&ingest, "hall")["width"] == 384);
     let status = call(&ingest, "hall");
     assert!(status["width"] == 384 && status["cores"].as_f64() <= Some(1.0), "{status}");
     ingest.process.signal(Signal::TERM);

@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use panorelay_media::{Error, Input, Push, Sequel, Size, Source};
+use panorelay_media::{Error, Input, Push, Size, Source};
 use panorelay_proto::call::CallName;
 
 use crate::capacity::Grant;
@@ -78,14 +78,26 @@ impl Stream {
         if let repeated_s @ 1.0.. = sequel.repeated_s() {
             tracing::warn!(%call, "sound came late: {repeated_s:.0} s are shown again");
         }
-        self.resume(registry, call, sequel)
+        let opened = opening.decode(Push::resume(sequel), Some(self.grant.fps));
+        if opened.is_err() {
+            registry.note_loss(call, "its stream changed, and could not be decoded any further");
+        }
+        opening.finish(opened)
     }
 
     /// Goes on from the camera's present, if viewers should jump there. This one keeps what comes before.
     pub fn overtaker(&mut self, registry: &Registry, call: &CallName) -> Option<Self> {
         let edge = self.input.live_edge()?;
         tracing::info!(%call, "{:.0} s behind its camera: viewers jump ahead", self.input.behind_s());
-        let mut live = self.resume(registry, call, edge)?;
+        let opening = self.opening(registry, call);
+        let opened = opening.decode(Push::resume(edge), Some(self.grant.fps));
+        if let Err((_, why)) = &opened {
+            // This stream still has all of it, and goes on.
+            tracing::warn!(%call, why, "cannot jump ahead");
+            registry.restore(call, self.grant);
+            return None;
+        }
+        let mut live = opening.finish(opened)?;
         live.input.overtake(&mut self.input);
         Some(live)
     }
@@ -120,15 +132,6 @@ impl Stream {
             }
         };
         kind(self) == kind(earlier) && has_room
-    }
-
-    fn resume(&self, registry: &Registry, call: &CallName, sequel: Sequel) -> Option<Self> {
-        let opening = self.opening(registry, call);
-        let opened = opening.decode(Push::resume(sequel), Some(self.grant.fps));
-        if opened.is_err() {
-            registry.note_loss(call, "its stream changed, and could not be decoded any further");
-        }
-        opening.finish(opened)
     }
 
     fn opening<'a>(&self, registry: &'a Registry, call: &'a CallName) -> Opening<'a> {

@@ -77,8 +77,10 @@ impl Source for InputTakes {
     fn advance(&mut self) -> Result<Advance, Error> {
         if self.successor.is_none() {
             self.input.hurry(Input::BACKLOG_FPS);
-        } else if let Some(edge) = self.input.live_edge() {
-            let mut live = self.decode(edge)?;
+        } else if let Some(edge) = self.input.live_edge()
+            // If that fails, this input still has all of the stream.
+            && let Ok(mut live) = self.decode(edge)
+        {
             live.overtake(&mut self.input);
             self.successor.take().inspect(|successor| drop(successor.send(live)));
             return Ok(Advance::Overtaken);

@@ -17,10 +17,12 @@ use crate::timing::repeated;
 
 const FPS: u32 = 10;
 const CLIP_MS: u32 = 6000;
+/// The most times that a clip is sent.
+const LAPS: u32 = 50;
 /// What is sent at once.
 const BACKLOG_MS: u32 = 25_000;
 
-/// Sends a clip over and over, at its own pace after the backlog, until `end_ms`.
+/// Sends a stream, at its own pace after the backlog, until `end_ms`.
 fn send(
     listener: &TcpListener,
     clip: &[Tag],
@@ -33,9 +35,7 @@ fn send(
     let filler =
         [&(padding as u32 + 2).to_be_bytes()[..], &[12], &vec![0xff; padding], &[0x80]].concat();
     let mut caught_up = None;
-    for mut tag in
-        repeated(clip, 50).into_iter().take_while(|it| it.ms < end_ms.load(Ordering::Relaxed))
-    {
+    for mut tag in clip.iter().cloned().take_while(|it| it.ms < end_ms.load(Ordering::Relaxed)) {
         if let Some(since_ms) = tag.ms.checked_sub(BACKLOG_MS) {
             let due = *caught_up.get_or_insert_with(Instant::now)
                 + Duration::from_millis(since_ms.into());
@@ -75,7 +75,7 @@ fn record(clip: &[Tag], padding: usize) -> (Recording, usize) {
 
 #[track_caller]
 fn jumps_and_is_whole(encoding: &str, padding: usize) {
-    let (takes, times) = record(&tags(FPS, &format!("{AAC} {encoding}")), padding);
+    let (takes, times) = record(&repeated(&tags(FPS, &format!("{AAC} {encoding}")), LAPS), padding);
     let backlog_frames = (BACKLOG_MS * FPS / 1000) as usize;
     assert!(
         takes.len() > 1 && takes[0].1.len() > backlog_frames,
@@ -95,6 +95,22 @@ fn viewers_jump_over_a_backlog_and_the_recording_has_it() {
 #[test]
 fn they_may_jump_to_the_middle_of_a_long_group_of_reordered_pictures() {
     jumps_and_is_whole("-g 60 -bf 2 -b_strategy 0", 0);
+}
+
+#[test]
+fn a_rate_that_has_risen_since_the_newest_keyframe_does_not_end_the_stream() {
+    let slow =
+        "-vf select=gt(t\\,1.99)+not(mod(n\\,2)) -fps_mode passthrough -enc_time_base:v 1:1000";
+    let mut sent = repeated(&tags(FPS, &format!("{AAC} -g 60 {slow}")), 1);
+    sent.extend(repeated(&tags(FPS, AAC), LAPS).into_iter().filter(|tag| tag.ms >= CLIP_MS));
+    // No keyframe is marked as such until well after the backlog.
+    let is_hidden =
+        |tag: &&mut Tag| tag.kind == PICTURE && (1000..BACKLOG_MS + CLIP_MS).contains(&tag.ms);
+    sent.iter_mut().filter(is_hidden).for_each(|tag| tag.body[0] = 0x27);
+    let (takes, times) = record(&sent, 0);
+    let mut shown = Played::exported(&takes, FPS).0.pictures;
+    shown.dedup();
+    assert_eq!(shown.len(), 60 * times - 10);
 }
 
 #[test]

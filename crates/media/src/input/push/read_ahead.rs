@@ -260,7 +260,9 @@ impl Tap {
     pub fn fork(&self) -> Option<Queue> {
         self.shared.change(|state| {
             let [pictures, sound] = &state.recent;
-            if pictures.entries.is_empty() || state.is_full || state.has_ended {
+            // A decoder is left at a change, so one that began before it would never reach the present.
+            let key = pictures.entries.front()?.timed.piece.time?;
+            if key + OVERLAP / 4 < state.changed || state.is_full || state.has_ended {
                 return None;
             }
             let (mut entries, mut sound) = (Entries::default(), sound.entries.iter().peekable());
