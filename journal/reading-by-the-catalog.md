@@ -24,5 +24,7 @@ The last choice holds for old takes too. A read of a whole call that used to fai
   name. The two differ only in that `hall-2/` comes before `hall/`. So a bucket's page is completed with the prefixes of its last name.
 - Holders' addresses came from the entry's member list alone, so a read failed if that list was older than the catalog. Other members are now asked for
   theirs, but only if frames are lacking without that holder.
+- The second look also asked only listed holders. Two random trials then called frames lost that two running disks had: the archive's manifest was newer than
+  the catalog. A third copy is listed late too. So the second look asks every member, which costs nothing unless a read is about to fail.
 - Relays used to date an undated archived take when a listing showed it to them. Without that, takes of caaae12 would never have expired. They are now as
   old as their last manifest, by the store's clock.

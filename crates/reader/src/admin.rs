@@ -114,10 +114,6 @@ impl AdminClient {
         Some(Ok(()))
     }
 
-    fn look_up(&mut self, now: Time, request: Request) -> Box<Lookup> {
-        Box::new(Lookup::new(now, request, &mut self.links))
-    }
-
     fn on_listing(&mut self, now: Time, mut listing: Listing, is_second: bool, net: &mut dyn Net) {
         let task = self.request.task;
         // Frames that were being copied between holders may have been missed. A read finds that out.
@@ -127,7 +123,8 @@ impl AdminClient {
             && listing.archive != ArchiveAnswer::Silent
             && listing.kept().any(lacks_frames)
         {
-            self.stage = Stage::Listing(self.look_up(now, self.request.clone()), true);
+            let lookup = Lookup::second(now, self.request.clone(), &mut self.links);
+            self.stage = Stage::Listing(Box::new(lookup), true);
             return;
         }
         if task == Task::Delete {
@@ -149,7 +146,8 @@ impl AdminClient {
                 let error = self.last_word.take();
                 return self.finish(error, net);
             }
-            self.stage = Stage::Listing(self.look_up(now, self.request.clone()), false);
+            let lookup = Lookup::new(now, self.request.clone(), &mut self.links);
+            self.stage = Stage::Listing(Box::new(lookup), false);
             return;
         };
         let copies = &self.listing.takes[&key];
@@ -167,7 +165,8 @@ impl AdminClient {
             let Key { call, take, .. } = reading.key.clone();
             let request =
                 Request { call: Some(call), take: Some(take), after: None, ..self.request.clone() };
-            self.stage = Stage::Seeking(reading, self.look_up(now, request));
+            let lookup = Lookup::second(now, request, &mut self.links);
+            self.stage = Stage::Seeking(reading, Box::new(lookup));
         }
     }
 

@@ -33,18 +33,24 @@ pub(crate) struct Lookup {
     with_archive: BTreeSet<RelayId>,
     /// Holders whose addresses no relay has given yet.
     unplaced: BTreeSet<RelayId>,
+    /// Whether every member is asked, and not only the listed holders.
+    asks_all: bool,
+    /// What disks have of takes that are not in the catalog. The archive may yet name them.
+    unlisted: Vec<(RelayId, Found)>,
 }
 
 impl Lookup {
     pub fn new(now: Time, request: Request, links: &mut Links) -> Self {
         let stage = Stage::Catalog(Box::new(CatalogRead::new(now, &request, links)));
-        Self {
-            request,
-            stage,
-            listing: Listing::default(),
-            with_archive: BTreeSet::new(),
-            unplaced: BTreeSet::new(),
-        }
+        let (listing, with_archive, unplaced, unlisted) = Default::default();
+        let asks_all = request.task.is_partial();
+        Self { request, stage, listing, with_archive, unplaced, asks_all, unlisted }
+    }
+
+    /// A second look, for frames that the first did not find. The catalog lists some copies late, so
+    /// for one call it asks every member.
+    pub fn second(now: Time, request: Request, links: &mut Links) -> Self {
+        Self { asks_all: lists_disks(&request), ..Self::new(now, request, links) }
     }
 
     /// Does whatever the answers so far allow. Returns the outcome, once.
@@ -77,6 +83,9 @@ impl Lookup {
             }
         }
         let mut listing = std::mem::take(&mut self.listing);
+        for (relay, found) in self.unlisted.drain(..) {
+            listing.add_from_disk(relay, found, false);
+        }
         listing.narrow(self.request.take, self.request.camera);
         (listing.refused, listing.wall_clocks_ms) =
             (links.refused.clone(), links.wall_clocks_ms.clone());
@@ -90,8 +99,8 @@ impl Lookup {
         (self.listing.has_read_catalog, self.with_archive) = (true, with_archive);
     }
 
-    /// Only the holders that the catalog names are asked, unless the read is partial. A list of many
-    /// calls finds out no more than whether they are up.
+    /// Begins with the holders that the catalog names. A list of many calls finds out no more than
+    /// whether they are up.
     fn ask_holders(&mut self, links: &mut Links) -> Round {
         let holders = self.listing.kept().flat_map(|copies| copies.listed.keys());
         self.listing.silent = holders.copied().collect();
@@ -104,7 +113,7 @@ impl Lookup {
         }
         for relay in self.listing.silent.clone() {
             if links.conn_of(relay).is_some() {
-                on_holder(&mut self.listing, &self.request, relay, Vec::new(), &Listed::default());
+                self.on_holder(relay, Vec::new(), &Listed::default());
             }
         }
         Round::new(links.greeting(), self.listing.silent.clone())
@@ -116,12 +125,13 @@ impl Lookup {
         round.waiting.extend(self.unplaced.extract_if(.., |it| links.members.contains_key(it)));
         for (relay, answer) in round.poll(now, links, net) {
             if let Answer::Listed(found, listed) = answer {
-                self.with_archive.extend(&listed.with_archive);
-                on_holder(&mut self.listing, &self.request, relay, found, &listed);
+                self.on_holder(relay, found, &listed);
             }
         }
-        let task = self.request.task;
-        if task.is_partial() {
+        let (Stage::Holders(round), task) = (&mut self.stage, self.request.task) else {
+            return None;
+        };
+        if self.asks_all {
             // Any relay may know of members that the entry does not.
             let Listing { answered, silent, .. } = &mut self.listing;
             let members = links.members.keys().copied();
@@ -133,6 +143,36 @@ impl Lookup {
                 && !has_enough(&self.listing, task)
                 && links.seek_members(now, net);
         (round.is_over(now, links, has_enough(&self.listing, task)) && !is_seeking).then_some(())
+    }
+
+    fn on_holder(&mut self, relay: RelayId, found: Vec<Found>, listed: &Listed) {
+        let Self { listing, request, .. } = self;
+        self.with_archive.extend(&listed.with_archive);
+        if listed.error.is_some() {
+            return;
+        }
+        listing.silent.remove(&relay);
+        listing.answered.insert(relay);
+        if !lists_disks(request) {
+            listing.presume_held(relay);
+        }
+        let span = ListRequest {
+            after: request.cursor(),
+            through: listing.next.clone(),
+            ..ListRequest::new(ListSource::Disk, request.call.clone())
+        };
+        for found in found.into_iter().filter(|found| span.spans(&found.manifest.call)) {
+            if request.task.is_partial() || listing.takes.contains_key(&found.manifest.key()) {
+                listing.add_from_disk(relay, found, request.task.is_partial());
+            } else {
+                self.unlisted.push((relay, found));
+            }
+        }
+        for copies in listing.takes.values_mut().filter(|_| listed.hides_takes) {
+            if copies.listed.contains_key(&relay) && !copies.held.contains_key(&relay) {
+                copies.has_more.insert(relay);
+            }
+        }
     }
 
     fn archive_request(&self) -> ListRequest {
@@ -163,36 +203,6 @@ impl Lookup {
 /// Whether holders are asked what they have.
 fn lists_disks(request: &Request) -> bool {
     request.call.is_some() || request.task.is_partial()
-}
-
-fn on_holder(
-    listing: &mut Listing,
-    request: &Request,
-    relay: RelayId,
-    found: Vec<Found>,
-    listed: &Listed,
-) {
-    if listed.error.is_some() {
-        return;
-    }
-    listing.silent.remove(&relay);
-    listing.answered.insert(relay);
-    if !lists_disks(request) {
-        listing.presume_held(relay);
-    }
-    let span = ListRequest {
-        after: request.cursor(),
-        through: listing.next.clone(),
-        ..ListRequest::new(ListSource::Disk, request.call.clone())
-    };
-    for found in found.into_iter().filter(|found| span.spans(&found.manifest.call)) {
-        listing.add_from_disk(relay, found, request.task.is_partial());
-    }
-    for copies in listing.takes.values_mut().filter(|_| listed.hides_takes) {
-        if copies.listed.contains_key(&relay) && !copies.held.contains_key(&relay) {
-            copies.has_more.insert(relay);
-        }
-    }
 }
 
 /// Whether the task can do without the holders that have yet to answer.
