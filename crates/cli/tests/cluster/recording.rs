@@ -3,11 +3,10 @@
 mod files;
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::BufReader;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::process::{Command, Output, Stdio};
-use std::time::Instant;
+use std::process::{Command, Output};
 
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_node::recording::{Record, read_fetched};
@@ -32,7 +31,9 @@ impl RecordedCall {
         let plan = Plan::new(PROGRAM.into(), folder.path().into(), relays);
         let arguments = arguments.iter().map(Into::into).collect();
         let cluster = LocalCluster::start(Plan { threads: 1, arguments, ..plan }).unwrap();
-        let camera = Process::start(&format!("{CAMERA} --record --relay {}", entries(&cluster)));
+        let spool = format!("--spool {}/spool --save-timeout-s 10", folder.path().display());
+        let camera =
+            Process::start(&format!("{CAMERA} --record {spool} --relay {}", entries(&cluster)));
         Self { cluster, camera, folder }
     }
 
@@ -338,23 +339,6 @@ fn a_full_disk_is_refused_aloud_and_the_call_goes_on() {
 
     recorded.camera.signal(Signal::INT);
     assert!(!recorded.camera.succeeds(), "the camera knows that not all was saved");
-}
-
-#[test]
-#[should_panic(expected = "frames are given up before they are 60 s old")]
-fn known_issue_a_publish_that_is_stopped_on_a_full_disk_keeps_its_frames_for_ten_seconds() {
-    let folder = TempDir::new().unwrap();
-    let plan = Plan::new(PROGRAM.into(), folder.path().into(), 2);
-    let arguments = ["--recordings-gb", "0.002"].map(Into::into).into();
-    let cluster = LocalCluster::start(Plan { threads: 1, arguments, ..plan }).unwrap();
-    let publish = format!("{CAMERA} --record --relay {}", entries(&cluster));
-    let mut camera = Process::spawn(Command::new(PROGRAM).stderr(Stdio::piped()), &publish);
-    let mut said = BufReader::new(camera.child.stderr.take().unwrap()).lines();
-    assert!(said.any(|line| line.unwrap().contains("the disk is full")));
-    let stopped = Instant::now();
-    camera.signal(Signal::INT);
-    assert!(said.any(|line| line.unwrap().contains("are lost unsaved")));
-    assert!(stopped.elapsed().as_secs() >= 45, "frames are given up before they are 60 s old");
 }
 
 #[test]

@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use panorelay_proto::access::Right;
-use panorelay_proto::recording::{CameraId, Manifest, RecorderHello, RecorderMessage};
+use panorelay_proto::recording::{
+    CameraId, Manifest, RecordedFrame, RecorderHello, RecorderMessage,
+};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 use panorelay_reader::{Age, Finding, Task};
 use panorelay_recorder::DiskRequest;
 
+use crate::checks::is_call_whole;
 use crate::site::{Site, take};
 use crate::upgrades::upgrade;
 
@@ -32,6 +35,17 @@ fn set_clocks(site: &mut Site, (wrong, error_ms): (usize, i64)) {
 fn make_old(site: &mut Site) {
     site.key.camera = None;
     upgrade(site, |it| (it.camera, it.began_ms, it.heard_ms) = (None, None, None));
+}
+
+/// Puts an ended take of one frame on a relay's disk, to be found at its next start.
+pub fn store(site: &mut Site, relay: usize, mut manifest: Manifest) {
+    manifest.saved.insert(0);
+    manifest.close(1);
+    let (disk, whole) =
+        (&mut site.relays[relay].disk, RecordedFrame { frame: 0, units: [].into() });
+    disk.serve(DiskRequest::Write(manifest.key(), whole));
+    disk.serve(DiskRequest::WriteManifest(manifest.into()));
+    disk.serve(DiskRequest::Sync);
 }
 
 /// The take's age, for an operator whose own clock is wrong by so much.
@@ -103,9 +117,7 @@ fn a_running_take_is_not_over_because_one_with_a_later_number_is() {
     site.run(1.0);
     let mut short = Manifest::new(site.key.call.clone(), Take { id: TakeId(8), ..take() });
     (short.camera, short.began_ms) = (site.key.camera, site.manifest_on(0).unwrap().began_ms);
-    short.close(1);
-    site.relays[0].disk.serve(DiskRequest::WriteManifest(short.into()));
-    site.relays[0].disk.serve(DiskRequest::Sync);
+    store(&mut site, 0, short);
     site.start(0);
     site.run(5.0);
     assert!(!age(&mut site, 0).is_over);
@@ -120,9 +132,7 @@ fn a_running_take_is_not_over_because_a_second_camera_has_begun_another() {
     later.camera = Some(CameraId::of(None, "second"));
     // One of the relays that saw it has a clock that is a minute ahead.
     later.began_ms = Some(true_ms(&site) + 60_000);
-    later.close(0);
-    site.relays[0].disk.serve(DiskRequest::WriteManifest(later.into()));
-    site.relays[0].disk.serve(DiskRequest::Sync);
+    store(&mut site, 0, later);
     site.start(0);
     set_clocks(&mut site, (0, 0));
     site.run(5.0);
@@ -133,7 +143,7 @@ fn a_running_take_is_not_over_because_a_second_camera_has_begun_another() {
 }
 
 #[test]
-fn a_take_that_crashed_before_its_first_frame_is_whole_and_is_ended() {
+fn a_take_that_crashed_before_its_first_frame_fails_no_read_and_is_not_left_open() {
     for relays in [2, 3, 5] {
         let mut site = Site::new(relays);
         site.relays.iter_mut().for_each(|relay| relay.disk.full = true);
@@ -141,10 +151,11 @@ fn a_take_that_crashed_before_its_first_frame_is_whole_and_is_ended() {
         site.kill_camera();
         (0..relays).for_each(|relay| site.start(relay));
         site.run(5.0);
-        assert!(site.verify().is_whole());
+        assert!(is_call_whole(&mut site));
         site.run(125.0);
-        let account = site.verify();
-        assert!(account.is_whole() && account.manifest.is_closed());
+        assert!(
+            is_call_whole(&mut site) && site.listing().kept().all(|it| it.manifest.is_closed())
+        );
     }
 }
 
@@ -223,10 +234,8 @@ fn order_of(sightings: [[(u64, u32); 2]; 2]) -> Vec<u64> {
             let mut made = Manifest::new(site.key.call.clone(), Take { id: TakeId(id), ..take() });
             made.camera = Some(CameraId::of(None, "camera"));
             made.began_ms = seen.iter().map(|&(at_s, _)| at_s * 1000).max();
-            made.close(0);
-            site.relays[relay].disk.serve(DiskRequest::WriteManifest(made.into()));
+            store(&mut site, relay, made);
         }
-        site.relays[relay].disk.serve(DiskRequest::Sync);
         site.start(relay);
     }
     set_clocks(&mut site, (0, 0));

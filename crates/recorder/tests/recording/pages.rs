@@ -4,21 +4,20 @@ use panorelay_proto::recording::{Key, Manifest};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 use panorelay_reader::{Finding, PAGE_TAKES, Task};
-use panorelay_recorder::{ArchiveRequest, DiskRequest, Upload};
+use panorelay_recorder::{ArchiveRequest, Upload};
 
+use crate::ages::store;
 use crate::site::{Site, take};
 
-/// Puts an empty take into the archive alone, or on a disk from which it reaches the catalog.
+/// Puts a take into the archive alone, or on a disk from which it reaches the catalog.
 fn plant(site: &mut Site, call: &str, number: u64, is_retired: bool) -> Key {
-    let mut manifest = Manifest::new(call.parse().unwrap(), Take { id: TakeId(number), ..take() });
-    manifest.close(0);
-    let (key, disk) = (manifest.key(), &mut site.relays[0].disk);
+    let manifest = Manifest::new(call.parse().unwrap(), Take { id: TakeId(number), ..take() });
+    let (key, disk) = (manifest.key(), &site.relays[0].disk);
     if is_retired {
         let upload = Upload { key: key.clone(), manifest: Some(manifest.into()), frames: 0..0 };
         site.archive.serve(ArchiveRequest::Upload(upload), disk);
     } else {
-        disk.serve(DiskRequest::WriteManifest(manifest.into()));
-        disk.serve(DiskRequest::Sync);
+        store(site, 0, manifest);
     }
     key
 }
@@ -82,4 +81,15 @@ fn a_read_follows_frames_that_have_left_every_holder_since_it_looked_them_up() {
         }
     });
     assert!(account.is_whole() && account.present == saved, "{account:?}");
+}
+
+#[test]
+fn a_read_finds_a_copy_that_the_catalog_has_yet_to_hear_of() {
+    let mut site = Site::new(3);
+    site.relays[2].catalog_down = true;
+    site.record(3.0);
+    assert_eq!(site.on_disk(2), site.saved());
+    site.kill(1);
+    site.relays[0].disk.failing = true;
+    seconds_to_fetch(&mut site);
 }
