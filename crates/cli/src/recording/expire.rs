@@ -20,7 +20,13 @@ pub struct Args {
 
 pub fn run(Args { keep, cluster }: Args) -> Outcome {
     let recordings = Recordings::new(cluster.entries.clone(), cluster.trust()?, cluster.token);
-    recordings
-        .expire(keep, |recording, take| println!("Deleted {} take {}", recording.call, take.0))?;
+    let mut has_deleted = false;
+    recordings.expire(keep, |recording, take| {
+        has_deleted = true;
+        println!("Deleted {} take {}", recording.call, take.0);
+    })?;
+    if !has_deleted {
+        eprintln!("No recording has expired.");
+    }
     Ok(ExitCode::SUCCESS)
 }

@@ -210,7 +210,7 @@ pub fn print(reading: &Reading) {
         let (key, frames) = (account.manifest.key(), account.present.len());
         let running = if account.manifest.is_closed() { "" } else { " so far" };
         println!("{key}: {frames} frames{running} ({})", length(account));
-        if !account.manifest.saved.is_empty() {
+        if account.manifest.level_shares().next().is_some() {
             println!("  level: {}", levels(&account.manifest));
         }
         remarks(account).iter().for_each(|remark| println!("  {remark}"));

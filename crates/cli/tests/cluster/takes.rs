@@ -20,6 +20,8 @@ use crate::archive::files_under;
 use crate::live_call::{PROGRAM, Process, entries, eventually};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/stored");
+/// A take whose camera is gone is ended for it after a second, and not after two minutes.
+const SEAL_SOON: &str = "--set=catalog.seal_after=1000ms";
 const LOG: &str = "hall.1764589940949.log";
 
 fn copy_folder(from: &Path, to: &Path) {
@@ -106,10 +108,13 @@ fn an_old_take_in_the_archive_alone_is_read_and_does_not_expire_by_its_cameras_d
 #[test]
 fn a_log_of_the_first_release_that_was_cut_off_is_read_whole_with_a_remark() {
     let (folder, logs) = (TempDir::new().unwrap(), fixture("8a60bcb"));
-    let plan = Plan { threads: 1, ..Plan::new(PROGRAM.into(), folder.path().into(), 2) };
+    let plan = Plan::new(PROGRAM.into(), folder.path().into(), 2);
     (0..2).for_each(|relay| copy_folder(&logs, &plan.recordings(relay)));
-    let said = fetches(&LocalCluster::start(plan).unwrap(), "cut", &files_under(&logs), 12);
-    assert!(said.contains("its camera never ended it"), "{said}");
+    let plan = Plan { threads: 1, arguments: vec![SEAL_SOON.into()], ..plan };
+    let cluster = LocalCluster::start(plan).unwrap();
+    eventually("it is ended", || {
+        fetches(&cluster, "cut", &files_under(&logs), 12).contains("its camera never ended it")
+    });
 }
 
 #[test]
@@ -117,7 +122,8 @@ fn the_last_release_without_a_catalog_is_read_whole_and_no_archived_object_is_re
     let (folder, stored) = (TempDir::new().unwrap(), fixture("06bdbae"));
     copy_folder(&stored, folder.path());
     let archive = folder.path().join("archive");
-    let arguments = vec!["--archive".into(), archive.into(), "--trust-archive-disk".into()];
+    let arguments =
+        vec!["--archive".into(), archive.into(), "--trust-archive-disk".into(), SEAL_SOON.into()];
     let plan = Plan::new(PROGRAM.into(), folder.path().into(), 2);
     let cluster = LocalCluster::start(Plan { threads: 1, arguments, ..plan }).unwrap();
     let log = [stored.join("recordings-0/cut.1799397077972.log")];
