@@ -30,6 +30,8 @@ impl<V: Copy> SortedMap<V> {
         match self.0.binary_search_by_key(&key, |&(it, _)| it) {
             Ok(at) => Some(std::mem::replace(&mut self.0[at].1, value)),
             Err(at) => {
+                // A vector would begin with room for four.
+                self.0.reserve_exact(usize::from(self.0.is_empty()));
                 self.0.insert(at, (key, value));
                 None
             }

@@ -50,11 +50,20 @@ fn unnamed(key: &Key) -> Key {
     Key { camera: Some(CameraId::default()), ..key.clone() }
 }
 
+/// A tree that has been filled in order has half-empty nodes, and one that is built at once has not.
+fn compact<V>(map: &mut BTreeMap<Key, V>) {
+    *map = std::mem::take(map).into_iter().collect();
+}
+
 impl Store {
     /// Finds every take. What cannot be read is left as it is, for [`Self::reload`].
     pub(in crate::recording) fn load(&mut self) -> Vec<(Manifest, FrameSet)> {
         self.is_listed = false;
-        self.reload()
+        let takes = self.reload();
+        compact(&mut self.segments);
+        compact(&mut self.marks);
+        compact(&mut self.index.lock());
+        takes
     }
 
     /// Tries again whatever could not be read. Returns the takes with the frames that this adds.
