@@ -26,5 +26,7 @@ The last choice holds for old takes too. A read of a whole call that used to fai
   theirs, but only if frames are lacking without that holder.
 - The second look also asked only listed holders. Two random trials then called frames lost that two running disks had: the archive's manifest was newer than
   the catalog. A third copy is listed late too. So the second look asks every member, which costs nothing unless a read is about to fail.
+- With a share unmounted, `delete` used to notice that the take was missing from the empty mount point. That was luck: the archive is now listed a little
+  later, by when relays have copied the take there anew. They now remember what they had copied to the share, and say so in their answer.
 - Relays used to date an undated archived take when a listing showed it to them. Without that, takes of caaae12 would never have expired. They are now as
   old as their last manifest, by the store's clock.

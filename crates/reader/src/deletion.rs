@@ -106,7 +106,9 @@ impl Deletion {
         }
         let is_unseen = listing.archive == ArchiveAnswer::Silent
             || listing.has_other_archives && archived.frames.is_empty();
-        if archived.may_have_frames() && !copies.is_in_archive && !is_unseen {
+        if archived.may_have_frames() && !copies.is_in_archive && !is_unseen
+            || self.answers.values().any(|it| it.is_left_behind)
+        {
             return Err(AdminError::ArchivedElsewhere(key));
         }
         let has_erased = |relay: &RelayId| self.answers.get(relay).is_some_and(|it| it.is_on_disk);

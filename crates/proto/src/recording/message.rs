@@ -172,6 +172,9 @@ pub struct Deleted {
     pub is_on_disk: bool,
     /// Whether the relay's archive has erased the take. None if it has no archive.
     pub is_in_archive: Option<bool>,
+    /// Whether the relay has copied frames of it to an archive that another has since replaced.
+    #[serde(default)]
+    pub is_left_behind: bool,
 }
 
 /// One run of a relay's process. What it has said of its disk holds only for that run.

@@ -48,6 +48,8 @@ pub(crate) struct Archiver {
     mirrored: BTreeMap<Key, Archived>,
     /// The identity of that folder. Another may be mounted over it.
     identity: String,
+    /// The takes that were copied to each folder that has been there before.
+    left_behind: BTreeMap<String, BTreeMap<Key, Archived>>,
     retirements: Retirements,
     /// The takes that are wholly archived, oldest first, and since when.
     finished: VecDeque<(Time, Key)>,
@@ -131,6 +133,11 @@ impl Archiver {
         }
     }
 
+    /// Whether it has copied frames of a take to a folder that is no longer there.
+    pub fn has_left_behind(&self, key: &Key) -> bool {
+        self.left_behind.values().filter_map(|it| it.get(key)).any(Archived::may_have_frames)
+    }
+
     /// Begins to put a take's final manifest in the archive, so that the catalog can do without it.
     pub fn retire(&mut self, manifest: Manifest) {
         if self.mode == ArchiveMode::Durable {
@@ -200,8 +207,10 @@ impl Archiver {
         let mode = self.reliance.reconsider(takes.me, members).unwrap_or(self.mode);
         let identity = self.reliance.identity();
         if (self.mode, self.identity.as_str()) != (mode, identity) {
+            let mirrored = std::mem::take(&mut self.mirrored);
+            self.left_behind.insert(self.identity.clone(), mirrored);
+            self.left_behind.remove(identity);
             (self.mode, self.identity) = (mode, identity.to_owned());
-            self.mirrored.clear();
             takes.stale.extend(takes.all.keys().cloned());
         }
     }

@@ -30,7 +30,13 @@ struct Deletion {
 pub(crate) struct Deletions(Vec<Deletion>);
 
 fn fail(conn: ConnId, key: Key, why: String, net: &mut dyn Net) {
-    let outcome = Deleted { key, failure: Some(why), is_on_disk: false, is_in_archive: None };
+    let outcome = Deleted {
+        key,
+        failure: Some(why),
+        is_on_disk: false,
+        is_in_archive: None,
+        is_left_behind: false,
+    };
     RecorderMessage::Deleted(outcome).send(conn, net);
 }
 
@@ -100,7 +106,13 @@ impl Deletions {
             if !is_on_disk && now - since < params().sync_timeout {
                 return true;
             }
-            let outcome = Deleted { key: key.clone(), failure: None, is_on_disk, is_in_archive };
+            let outcome = Deleted {
+                key: key.clone(),
+                failure: None,
+                is_on_disk,
+                is_in_archive,
+                is_left_behind: archiver.has_left_behind(key),
+            };
             RecorderMessage::Deleted(outcome).send(*conn, net);
             false
         });

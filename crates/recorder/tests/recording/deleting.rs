@@ -71,8 +71,6 @@ fn a_deletion_that_went_to_an_empty_mount_point_reaches_the_share_once_that_is_m
     let mut site = mirrored();
     let survey = |identity: &str| Survey { identity: identity.into(), ..folder(&[1, 2], &[0]) };
     let share = std::mem::take(&mut site.archive);
-    // Only until they have copied the take anew does anything show that it is elsewhere.
-    site.relays.iter_mut().for_each(|relay| relay.disk.failing = true);
     (0..3).for_each(|relay| site.survey(relay, survey("mount point")));
     let error = site.operate(Task::Delete, "").err();
     assert_eq!(error, Some(AdminError::ArchivedElsewhere(site.key.clone())));
