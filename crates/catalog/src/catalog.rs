@@ -243,8 +243,8 @@ impl Catalog {
         let Some((sent, ops)) = self.sent.remove(&reply.id) else { return };
         let results = reply.result.map(|it| Results::new(ops, it)).map_err(CatalogError::from);
         let results = results.as_ref().map_err(Clone::clone);
-        if results.is_ok() {
-            self.queries.note_answer(now);
+        if let Ok(results) = results {
+            self.queries.outage.note_answer(now, results.revision);
         }
         let roster_version = self.view.roster.version();
         match sent.asker {

@@ -18,6 +18,7 @@ mod job;
 mod keys;
 mod lease;
 mod lookup;
+mod outage;
 mod params;
 mod progress;
 mod queries;

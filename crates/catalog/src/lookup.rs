@@ -37,17 +37,19 @@ pub struct Page {
 pub struct Lookup {
     list: List,
     writers: BTreeSet<RelayId>,
+    /// Whether it reads the progress keys of relays that are no writers too.
+    pub wants_all_progress: bool,
 }
 
 impl Lookup {
     pub fn new(scope: &Scope, after: Option<&Key>, limit: usize) -> Self {
         let after = after.map(|key| keys::take(keys::TAKES, key));
         let list = List { after, ..List::under(keys::scope(scope), limit.clamp(1, MAX_PAGE)) };
-        Self { list, writers: BTreeSet::new() }
+        Self { list, writers: BTreeSet::new(), wants_all_progress: false }
     }
 
     fn reads_all_progress(&self) -> bool {
-        self.writers.len() > MAX_OPS / 2
+        self.wants_all_progress || self.writers.len() > MAX_OPS / 2
     }
 
     pub fn ops(&self) -> Vec<Op> {

@@ -9,6 +9,7 @@ use panorelay_store::Op;
 use crate::interface::{CatalogError, Listing, QueryId, Scope};
 use crate::keys;
 use crate::lookup::{Lookup, MAX_PAGE, Page};
+use crate::outage::{Outage, longest_wait};
 use crate::params::params;
 use crate::rank;
 use crate::rebuild::Epoch;
@@ -18,7 +19,7 @@ use crate::view::View;
 
 #[derive(Clone, Debug)]
 enum Purpose {
-    Listing { is_of_all: bool, fails_at: Time, has_waited: bool },
+    Listing { is_of_all: bool, fails_at: Time },
     Rank { key: Key, began: Time, length: TimeDelta, least: u64 },
 }
 
@@ -40,25 +41,13 @@ pub enum Answer {
 #[derive(Clone, Debug, Default)]
 pub struct Queries {
     open: BTreeMap<QueryId, Query>,
-    /// When the store last answered any of the relay's requests.
-    answered_at: Option<Time>,
-    /// Listings that were read before this time are read again.
-    trusted_from: Time,
+    pub outage: Outage,
 }
 
 impl Queries {
-    /// After a break, the store may be a backup that is newer than all that this relay has seen. Listings
-    /// then wait until the relays that have seen more have had time to begin a rebuild.
-    pub fn note_answer(&mut self, now: Time) {
-        let heartbeat = params().heartbeat;
-        if self.answered_at.replace(now).is_some_and(|last| now - last > heartbeat * 1.5) {
-            self.trusted_from = now + heartbeat * 2.0;
-        }
-    }
-
     pub fn list(&mut self, now: Time, id: QueryId, scope: &Scope, lookup: Lookup) {
         let (is_of_all, fails_at) = (*scope == Scope::All, now + params().patience);
-        let purpose = Purpose::Listing { is_of_all, fails_at, has_waited: false };
+        let purpose = Purpose::Listing { is_of_all, fails_at };
         self.open.insert(id, Query { purpose, lookup, due: now });
     }
 
@@ -94,13 +83,14 @@ impl Queries {
     ) -> Option<Answer> {
         let query = self.open.get_mut(&id)?;
         query.due = now;
-        if let Purpose::Listing { has_waited, .. } = &mut query.purpose
-            && results.is_ok()
-            && now < self.trusted_from
-            && !std::mem::replace(has_waited, true)
-        {
-            query.due = self.trusted_from;
-            return None;
+        if let (Ok(results), Purpose::Listing { fails_at, .. }) = (&results, &query.purpose) {
+            self.outage.note_heartbeats(results, &view.roster);
+            if view.is_ready() && self.outage.is_unchecked(now) && now < *fails_at + longest_wait()
+            {
+                query.lookup.wants_all_progress = true;
+                query.due = now + params().heartbeat * 0.2;
+                return None;
+            }
         }
         let answer =
             results.and_then(|it| query.absorb(now, it, view)).unwrap_or_else(|error| {

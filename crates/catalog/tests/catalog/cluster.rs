@@ -304,7 +304,7 @@ impl Cluster {
         let mut catalog = self.relays[relay].catalog.clone();
         let is_lookup = |op: &Op| matches!(op, Op::List(list) if list.prefix.starts_with("takes/"));
         catalog.list(self.now, scope, after, MAX_PAGE);
-        for seconds in 0..9 {
+        for seconds in 0..12 {
             let now = self.now + TimeDelta::secs(seconds.into());
             let requests = catalog.poll(now, 0, &self.relays[relay].disk);
             for request in requests.iter().filter(|request| request.ops.iter().any(is_lookup)) {

@@ -174,7 +174,7 @@ fn a_relay_that_saw_nothing_newer_than_the_backup_lists_nothing_before_others_ha
     cluster.record("hall", [0, 1]);
     cluster.run(2.0);
     cluster.store = backup;
-    for (relay, delay_ms) in [(0, 1500), (1, 1500), (2, 0)] {
+    for (relay, delay_ms) in [(0, 2500), (1, 2500), (2, 0)] {
         cluster.relays[relay].runs_from = cluster.now + TimeDelta::ms(delay_ms);
     }
     cluster.relays[2].catalog.list(cluster.now, Scope::All, None, 9);
