@@ -103,7 +103,12 @@ impl View {
         let epoch: Option<Epoch> = results.value(keys::EPOCH)?;
         let number = epoch.as_ref().map(|epoch| epoch.number);
         let own_revision = results.revision_of(&keys::progress(self.relay));
-        if number.is_none() || number != sent.epoch || number != self.memory.position.epoch {
+        if sent.epoch.is_none() || sent.epoch != self.memory.position.epoch {
+            return Ok(Continuity::Broken);
+        }
+        if number != sent.epoch {
+            // The relay's epoch is over, so a store that shows it again is a backup.
+            self.memory.position.revision = Revision(u64::MAX);
             return Ok(Continuity::Broken);
         }
         self.needs_epoch |= results.revision < sent.revision || own_revision < sent.own_revision;

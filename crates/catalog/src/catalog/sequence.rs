@@ -11,7 +11,6 @@ use crate::encoding::encode;
 use crate::handover::Handover;
 use crate::interface::{CatalogError, Event, Inventory};
 use crate::keys;
-use crate::outage::Outage;
 use crate::params::{params, progress_interval, spacing};
 use crate::results::Results;
 use crate::roster::DiskState;
@@ -238,7 +237,6 @@ impl Catalog {
         results: &Results,
     ) -> Result<(), CatalogError> {
         self.writer.forget_store();
-        self.queries.outage = Outage::default();
         (self.ages, self.lease, self.scan, self.handover) = Default::default();
         if self.registration.state() == DiskState::Drained {
             self.registration.set_state(DiskState::Closed);

@@ -3,7 +3,7 @@
 use panorelay_catalog::{CatalogError, Event, Scope, State};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Manifest};
-use panorelay_proto::units::TimeDelta;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_store::{MemoryStore, Op};
 
 use crate::cluster::{Cluster, manifest};
@@ -180,4 +180,16 @@ fn a_relay_that_saw_nothing_newer_than_the_backup_lists_nothing_before_others_ha
     cluster.relays[2].catalog.list(cluster.now, Scope::All, None, 9);
     cluster.run(3.0);
     assert!(matches!(&cluster.answers[..], [Event::Listed(_, Ok(it))] if it.takes.len() == 1));
+}
+
+#[test]
+fn a_relay_that_has_had_one_glimpse_of_a_later_epoch_does_not_go_back_to_its_own() {
+    let mut cluster = Cluster::new("a");
+    let (backup, epoch) = (cluster.store.clone(), cluster.relays[0].catalog.epoch());
+    cluster.rebuild();
+    let glimpse = cluster.next_request(Time::NEVER).unwrap();
+    cluster.carry_out(&glimpse);
+    cluster.store = backup;
+    cluster.run(2.0);
+    assert_ne!(cluster.relays[0].catalog.epoch(), epoch);
 }
