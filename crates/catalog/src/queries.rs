@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::recording::{Key, Manifest};
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::Time;
 use panorelay_store::Op;
 
 use crate::interface::{CatalogError, Listing, QueryId, Scope};
@@ -11,7 +11,7 @@ use crate::keys;
 use crate::lookup::{Lookup, MAX_PAGE, Page};
 use crate::outage::{Outage, longest_wait};
 use crate::params::params;
-use crate::rank;
+use crate::rank::Ranking;
 use crate::rebuild::Epoch;
 use crate::results::Results;
 use crate::roster::DiskState;
@@ -20,7 +20,7 @@ use crate::view::View;
 #[derive(Clone, Debug)]
 enum Purpose {
     Listing { is_of_all: bool, fails_at: Time },
-    Rank { key: Key, began: Time, length: TimeDelta, least: u64 },
+    Rank(Ranking),
 }
 
 #[derive(Clone, Debug)]
@@ -52,9 +52,8 @@ impl Queries {
     }
 
     pub fn rank(&mut self, now: Time, id: QueryId, manifest: &Manifest, began: Time) {
-        let (key, length) = (manifest.key(), rank::length(manifest));
-        let lookup = Lookup::new(&Scope::Call(key.call.clone()), None, MAX_PAGE);
-        let purpose = Purpose::Rank { least: key.take.0, key, began, length };
+        let lookup = Lookup::new(&Scope::Call(manifest.call.clone()), None, MAX_PAGE);
+        let purpose = Purpose::Rank(Ranking::new(manifest, began));
         self.open.insert(id, Query { purpose, lookup, due: now });
     }
 
@@ -122,16 +121,17 @@ impl Query {
                 let epoch = epoch.ok_or_else(|| view.rebuilding())?;
                 Ok(page?.map(|page| Answer::Listed(listing(page, *is_of_all, &epoch, view))))
             }
-            Purpose::Rank { key, began, length, least } => {
+            Purpose::Rank(ranking) => {
+                let answer =
+                    |ranking: &Ranking| Answer::Ranked(ranking.key.clone(), ranking.rank());
                 // Another relay's damaged progress must not keep this take from being saved.
-                let Ok(page) = page else { return Ok(Some(Answer::Ranked(key.clone(), *least))) };
-                let Some(Page { items, next, .. }) = page else { return Ok(None) };
-                for other in items.iter().filter(|it| it.key != *key && !it.record.deleted) {
-                    let other = other.record.manifest(&other.key);
-                    *least = rank::least_beside(&other, now - *began, *length).max(*least);
-                }
-                self.lookup = Lookup::new(&Scope::Call(key.call.clone()), next.as_ref(), MAX_PAGE);
-                Ok(next.is_none().then(|| Answer::Ranked(key.clone(), *least)))
+                let Ok(page) = page else { return Ok(Some(answer(ranking))) };
+                let Some(Page { mut items, next, .. }) = page else { return Ok(None) };
+                items.retain(|other| other.key != ranking.key && !other.record.deleted);
+                items.iter().for_each(|it| ranking.compare_with(now, &it.record.manifest(&it.key)));
+                self.lookup =
+                    Lookup::new(&Scope::Call(ranking.key.call.clone()), next.as_ref(), MAX_PAGE);
+                Ok(next.is_none().then(|| answer(ranking)))
             }
         }
     }

@@ -98,6 +98,16 @@ fn takes_that_began_in_one_outage_keep_their_order_whichever_is_committed_first(
 }
 
 #[test]
+fn the_rest_of_a_take_follows_it_although_a_later_take_was_committed_first() {
+    let mut cluster = Cluster::new("aa");
+    let [first, later, rest] = [100_000, 500_000, 100_001].map(|number| {
+        let began = cluster.now;
+        rank(&mut cluster, manifest("hall", number), began)
+    });
+    assert!(first < rest && rest < later);
+}
+
+#[test]
 fn a_deleted_take_takes_no_commit_and_a_holder_that_was_down_erases_it_later() {
     let mut cluster = Cluster::new("aaa");
     let mut take = cluster.record("hall", [0, 1]);
