@@ -17,7 +17,7 @@ A call in which nothing is decided has no key, and costs three reads a minute.
 ## Who says that a run is over
 
 A date in the record would let one relay with a wrong clock unlock every call. So a relay ends a run only when it has itself seen the call's marker unchanged for ten minutes.
-The price is that a cluster which was switched off keeps a lock for ten minutes after it starts. Everyone sees that lock, and can knock.
+The price is that a cluster which was switched off or asleep keeps a lock for ten minutes after it starts. Everyone sees that lock, and can knock.
 
 If a call's own relays lose the catalog for ten minutes while another has it, the run is ended wrongly. A relay whose take is still live 2 s after hearing so keeps its decisions, under a later number.
 It must wait those 2 s, since a relay that has stood still also believes at first that its take is live.

@@ -184,7 +184,7 @@ impl Credentials {
     ) -> Result<(), Refusal> {
         if run.voids(self.run, self.terms.take) {
             cx.shard.config.authority.check(&self.token, call, Right::Watch).map_err(denial)?;
-            (self.run, self.renew_at) = (run, cx.now);
+            (self.run, self.terms.take, self.renew_at) = (run, None, cx.now);
         }
         Ok(())
     }
@@ -198,7 +198,7 @@ impl Credentials {
         cx: &Context<'_>,
     ) -> Ticket {
         (self.viewer, self.terms.waiting, self.terms.take) =
-            (self.viewer.in_seat(seat), false, take);
+            (self.viewer.in_seat(seat), false, take.or(self.terms.take));
         self.extend(cx);
         self.ticket(call, decisions)
     }

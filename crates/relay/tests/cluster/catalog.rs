@@ -10,7 +10,7 @@ use crate::calls::{ranked, running_with_catalog};
 use crate::cuts::is_pending;
 use crate::decisions::{assert_guarded, guard, leave, restart, stop_camera};
 use crate::knocks::{close_page, is_watching, last_refusal, open_page};
-use crate::locks::{GUS, lock, stay};
+use crate::locks::{GUS, lock, show, stay};
 use crate::returns::guide_at;
 use crate::tickets::{LINK, knock};
 use crate::world::{World, take};
@@ -21,6 +21,13 @@ fn keys(world: &World) -> Vec<&str> {
 
 fn cut_off_from_catalog(world: &mut World, relays: impl IntoIterator<Item = u32>) {
     world.catalog.as_mut().unwrap().cut_off = relays.into_iter().map(RelayId).collect();
+}
+
+fn restart_everything(world: &mut World) {
+    stop_camera(world);
+    restart(world, &Vec::from_iter(0..world.members.len() as u32));
+    world.add_camera(0, take(2));
+    world.run(2000);
 }
 
 #[test]
@@ -80,10 +87,7 @@ fn a_catalog_that_was_lost_gets_a_running_calls_decisions_again() {
     leave(&mut world, guide);
     world.catalog.as_mut().unwrap().store = Default::default();
     world.run(25_000);
-    stop_camera(&mut world);
-    restart(&mut world, &[0, 1]);
-    world.add_camera(0, take(2));
-    world.run(2000);
+    restart_everything(&mut world);
     assert_guarded(&mut world);
 }
 
@@ -133,9 +137,30 @@ fn a_call_whose_relays_cannot_reach_the_catalog_is_not_ended_by_one_that_can() {
     }
     assert!(is_watching(&world, ann) && last_refusal(&world, ann).is_none());
     close_page(&mut world, ann);
-    stop_camera(&mut world);
-    restart(&mut world, &[0, 1, 2, 3, 4, 5]);
-    world.add_camera(0, take(2));
-    world.run(2000);
+    restart_everything(&mut world);
     assert_guarded(&mut world);
+}
+
+/// Restarts a locked call's camera and relays while the catalog is out of reach. Returns whether a
+/// stranger saw it before the catalog was back.
+fn is_seen_after_a_restart_without_the_catalog() -> bool {
+    let (mut world, guide) = guard(running_with_catalog(2));
+    leave(&mut world, guide);
+    cut_off_from_catalog(&mut world, 0..2);
+    restart_everything(&mut world);
+    let ticket = knock(&mut world, 0, LINK).ticket(&world);
+    let stranger = show(&mut world, 0, ticket);
+    stay(&mut world, &[stranger], 1000);
+    cut_off_from_catalog(&mut world, []);
+    stay(&mut world, &[stranger], 4000);
+    assert_eq!(stranger.refusal(&world), Some(Reason::Locked));
+    stranger.was_fed(&world)
+}
+
+/// Admission never waits for the catalog, and nothing else is left that knows of the lock.
+#[test]
+#[should_panic(expected = "the stranger saw the call")]
+fn known_issue_relays_without_a_folder_that_restart_with_the_camera_admit_until_the_catalog_answers()
+ {
+    assert!(!is_seen_after_a_restart_without_the_catalog(), "the stranger saw the call");
 }

@@ -47,7 +47,19 @@ fn a_relay_that_was_paused_for_long_brings_no_lock_into_a_later_call_of_that_nam
 
 #[test]
 fn a_relay_whose_clocks_stood_still_brings_no_lock_into_a_later_call_of_that_name() {
-    let (mut world, guide) = guard(running_with_catalog(2));
+    assert_no_lock_is_brought(running_with_catalog(2));
+}
+
+/// Nothing is left that knows the earlier run to be over.
+#[test]
+#[should_panic(expected = "the old lock put the viewer out")]
+fn known_issue_without_a_catalog_a_relay_whose_clocks_stood_still_brings_an_old_lock() {
+    assert_no_lock_is_brought(running(2, 1000.0, 0));
+}
+
+/// Locks this call, and has a relay that saved the lock start during a later one, as if no time had passed.
+fn assert_no_lock_is_brought(world: World) {
+    let (mut world, guide) = guard(world);
     world.disks = Some(Default::default());
     leave(&mut world, guide);
     world.kill(RelayId(0));

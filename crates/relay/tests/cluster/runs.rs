@@ -3,15 +3,17 @@
 use panorelay_client::viewer::Output;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::placement::router_shard;
-use panorelay_proto::room::{CallState, Order};
-use panorelay_proto::wire::Reason;
+use panorelay_proto::room::{CallState, Order, Presence};
+use panorelay_proto::wire::{Hello, Message, Reason};
 
 use crate::calls::{running, running_with_catalog};
 use crate::decisions::{guard, restart, stop_camera};
 use crate::knocks::{close_page, is_watching, last_refusal, open_page};
-use crate::locks::{show, stay};
+use crate::locks::{GUS, show, stay};
 use crate::room::{act, join, talk, voices, watched};
-use crate::tickets::{LINK, knock, publish_at, replace_link, revoke};
+use crate::tickets::{
+    LINK, Puppet, admitted, door, hello, knock, publish_at, replace_link, revoke,
+};
 use crate::world::{Node, TOKEN, World, take};
 
 /// Gives a relay an order of the owner's as its HTTP server does, and waits for up to two seconds.
@@ -188,4 +190,23 @@ fn after_a_finished_take_nobody_is_heard_and_a_guide_who_comes_waits_for_the_nex
     world.add_camera(0, take(2));
     world.run(2000);
     assert_eq!(watched(&world, guide).takes[0].0, take(2).id);
+}
+
+#[test]
+fn a_guide_does_not_carry_an_expired_token_into_the_next_visit_by_coming_early_for_it() {
+    let mut world = running(2, 1000.0, 0);
+    let (ann, ticket) = (open_page(&mut world, "ann", None), admitted(&mut world, GUS));
+    finish_take(&mut world, ann);
+    world.run(40_000);
+    world.keys.expired_tokens.lock().unwrap().push(GUS.into());
+    let newcomer = Some(Box::new(Presence { guide: true, ..Presence::default() }));
+    let (address, hello) = (door(&world, 0), Hello { newcomer, ..hello(GUS) });
+    let early = Puppet::dial(&mut world, address, Message::Join { hello, ticket });
+    world.run(110_000);
+    assert!(early.is_assigned(&world));
+    world.add_camera(0, take(2));
+    let ticket = early.ticket(&world);
+    let guide = Puppet::join(&mut world, address, GUS, ticket);
+    stay(&mut world, &[guide], 2000);
+    assert!(!guide.was_fed(&world) && guide.refusal(&world) == Some(Reason::Denied));
 }
