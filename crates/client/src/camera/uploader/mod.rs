@@ -7,6 +7,7 @@ mod buffer;
 mod cluster;
 mod confirm;
 mod holdup;
+mod protocol;
 mod receipts;
 mod replica;
 mod spooling;
@@ -19,8 +20,7 @@ use panorelay_proto::access::{Right, Ticket};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::recording::{
-    CameraId, FrameSet, HeldTwice, Key, LevelRun, Manifest, Pair, RecorderHello, RecorderMessage,
-    TakeSecret,
+    CameraId, FrameSet, Key, Manifest, Pair, RecorderHello, RecorderMessage, TakeSecret,
 };
 use panorelay_proto::unit::{Frame, Level, TakeId, Unit};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -283,103 +283,6 @@ impl Uploader {
         let (take, lost) = (self.take(), self.buffer.take_lost());
         self.outputs.extend(lost.runs().map(|frames| Output::GaveUp { take, frames }));
         self.outputs.drain(..)
-    }
-
-    /// Finds the frames that both homes have held at one moment, with all that they need.
-    fn count_held(&mut self, now: Time, net: &mut dyn Net) {
-        let [one, other] = &self.replicas[..] else { return };
-        let holders = [one.relay, other.relay];
-        let Some(held_by_both) = self.confirmations.update(now, [one, other], net) else { return };
-        let receipts = [one, other].map(|it| it.status.as_ref()?.receipt.clone());
-        let [Some(one), Some(other)] = receipts else { return };
-        if one.relay == other.relay || one.disk == other.disk {
-            return;
-        }
-        let frames = self.buffer.settle(&held_by_both.common(&one.frames).common(&other.frames));
-        if frames.is_empty() {
-            return;
-        }
-        let levels = || frames.iter().map(|frame| (frame, self.buffer.level_of(frame)));
-        levels().for_each(|(frame, level)| self.manifest.add_saved(frame, level));
-        self.receipts.add(levels(), [one, other]);
-        self.has_new_receipts = true;
-        self.holdup.on_saved(now, holders, self.buffer.lag(now));
-        self.outputs.push(Output::Held { take: self.take(), frames, holders });
-        if self.replicas.iter().all(|replica| !replica.refusing) {
-            self.reported_refusals.clear();
-        }
-        self.send_new_receipts(now, net);
-    }
-
-    /// Takes in what a home has entered in the catalog.
-    fn on_saved(&mut self, frames: &FrameSet, ended: Option<Frame>) {
-        for (frame, level, holders) in self.receipts.confirm(frames) {
-            self.outputs.push(Output::Saved { take: self.take(), frame, level, holders });
-        }
-        self.is_end_saved |= self.manifest.is_closed() && ended >= self.manifest.ended;
-    }
-
-    fn send_new_receipts(&mut self, now: Time, net: &mut dyn Net) {
-        let is_due = now - self.commit_sent_at >= self.message_interval();
-        if self.has_new_receipts && is_due && !self.gives_way {
-            self.send_receipts(now, net);
-        }
-    }
-
-    /// Asks both homes to enter the frames that are held twice in the catalog.
-    fn send_receipts(&mut self, now: Time, net: &mut dyn Net) {
-        let held = &self.receipts.held[..self.receipts.held.len().min(HeldTwice::MAX_PER_COMMIT)];
-        for conn in self.replicas.iter().filter_map(|it| it.conn).filter(|_| !held.is_empty()) {
-            (self.commit_sent_at, self.has_new_receipts) = (now, false);
-            RecorderMessage::Commit { held: held.to_vec() }.send(conn, net);
-        }
-    }
-
-    /// The least time between two messages of one kind.
-    fn message_interval(&self) -> TimeDelta {
-        params().message_interval.max(self.confirmations.interval)
-    }
-
-    fn send_manifest(&mut self, now: Time, net: &mut dyn Net) {
-        let last_sent_at = std::mem::replace(&mut self.manifest_sent_at, now);
-        self.is_pair_untold = false;
-        self.manifest.settled = self.buffer.oldest_unsaved().unwrap_or(self.buffer.end());
-        let may_go = self.stays_until.is_some_and(|until| now >= until || self.rescue_bytes() == 0);
-        // A take that ended in the catalog before all its frames were there would pass for whole.
-        if may_go && self.buffer.unsaved_count() == 0 && self.receipts.held.is_empty() {
-            self.manifest.close(self.buffer.end());
-        }
-        let (from, levels) = (self.buffer.oldest_needed(), self.buffer.levels_to_tell());
-        (self.levels_sent, self.told) = ((now, levels.end()), levels.frames());
-        let age_ms = self.began.map(|began| (now - began).as_ms() as u64);
-        for replica in &mut self.replicas {
-            if let Some(conn) = replica.connect(now, &self.hello, net)
-                && self.cluster.is_own()
-            {
-                let (manifest, levels) = (self.manifest.clone(), levels.clone());
-                RecorderMessage::Save { manifest, from, levels, age_ms }.send(conn, net);
-            }
-        }
-        if self.commit_sent_at <= last_sent_at && self.cluster.is_own() {
-            self.send_receipts(now, net);
-        }
-    }
-
-    /// The holders can write no frame before they know its level.
-    fn send_levels(&mut self, now: Time, net: &mut dyn Net) {
-        let (levels, (sent_at, sent_end)) = (self.buffer.levels(), self.levels_sent);
-        let Some(&LevelRun { start, .. }) = levels.runs().last() else { return };
-        let end = levels.end();
-        if levels.is_fixed() || end == sent_end || now - sent_at < self.message_interval() {
-            return;
-        }
-        if start >= sent_end {
-            return self.send_manifest(now, net);
-        }
-        self.levels_sent = (now, end);
-        for conn in self.replicas.iter().filter_map(|replica| replica.conn) {
-            RecorderMessage::Decided { start, end }.send(conn, net);
-        }
     }
 
     fn report_refusal(&mut self, relay: RelayId, why: String) {
