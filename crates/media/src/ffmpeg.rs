@@ -69,7 +69,7 @@ impl Ffmpeg {
         let listener = thread::spawn(move || {
             for line in stderr.split(b'\n').map_while(Result::ok) {
                 let line = String::from_utf8_lossy(&line);
-                has_lacked.fetch_or(line.contains("get_buffer() failed"), Ordering::Relaxed);
+                has_lacked.fetch_or(line.contains("_buffer() failed"), Ordering::Relaxed);
                 read(&line);
                 // The level follows the name and address of the part that wrote the line.
                 let levels = ["[error] ", "[fatal] ", "[panic] "];
