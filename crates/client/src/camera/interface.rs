@@ -79,8 +79,8 @@ pub enum Output {
     },
     /// A participant's voice has arrived at this time, to be recorded.
     Voice(Time, Voice),
-    /// Relays turn its running take away, as when its token is revoked. It keeps the frames, and
-    /// goes on dialling.
+    /// Relays turn its take away for now, as when they are full or its token is revoked in mid-call. It
+    /// keeps the frames, and goes on dialling.
     Denied(Refusal),
     /// The cluster will not have its take live. It has stopped, unless it has a recording to save.
     Refused(Refusal),
