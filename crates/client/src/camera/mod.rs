@@ -326,7 +326,7 @@ impl Camera {
 
     /// A take that may not be live is still saved. If that is refused too, it stays in the spool.
     fn on_final_refusal(&mut self, now: Time, refusal: Refusal, net: &mut dyn Net) {
-        let was = self.stage;
+        let was_over = self.stage.is_over();
         // A mistyped token should leave no recording of a second behind.
         let is_false_start =
             now - self.began < params().attempt_memory && refusal.reason != Reason::Superseded;
@@ -338,11 +338,12 @@ impl Camera {
         }
         self.hang_up(net);
         self.leave_call(now, false, net);
-        if was != (Stage::Over { ends_call: true }) {
+        // These two only keep a take from being live, which is no news once it is over.
+        if !was_over || !matches!(refusal.reason, Reason::Superseded | Reason::Ended) {
             self.outputs.push(Output::Refused(refusal));
-        }
-        if was == self.stage {
-            self.stop(net);
+            if was_over {
+                self.stop(net);
+            }
         }
         self.is_idle = self.earlier.uploaders.is_empty();
     }

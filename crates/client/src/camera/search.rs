@@ -178,7 +178,8 @@ impl Search {
             self.spread_at =
                 now + (spare * share).time_for(DIAL_BYTES).max(params().retry_interval);
             self.tried.insert(endpoint.relay, now);
-            self.attempts.push(Attempt::new(now, net.dial(endpoint.address), endpoint));
+            let attempt = Attempt::new(now, net.dial(endpoint.address), endpoint);
+            self.attempts.push(Attempt { insist: true, ..attempt });
         }
     }
 
