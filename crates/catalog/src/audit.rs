@@ -43,6 +43,7 @@ enum Step {
 struct Pass {
     lookup: Lookup,
     record: AuditRecord,
+    has_found_work: bool,
 }
 
 /// The auditor's state. It has one request under way at a time.
@@ -52,6 +53,7 @@ pub struct Auditor {
     pass: Option<Pass>,
     /// The outcome of the last whole pass.
     pub finished: Option<AuditRecord>,
+    had_work: bool,
     /// Transactions that wait, each with the number of takes that it is about.
     writes: VecDeque<(Vec<Op>, usize)>,
     heartbeats_due: Time,
@@ -61,7 +63,15 @@ pub struct Auditor {
 impl Auditor {
     pub fn new(now: Time) -> Self {
         let writes = VecDeque::new();
-        Self { step: None, pass: None, finished: None, writes, heartbeats_due: now, due: now }
+        Self {
+            step: None,
+            pass: None,
+            finished: None,
+            had_work: false,
+            writes,
+            heartbeats_due: now,
+            due: now,
+        }
     }
 
     pub fn deadline(&self) -> Time {
@@ -85,6 +95,7 @@ impl Auditor {
         self.step = Some(Step::Page);
         let pass = self.pass.get_or_insert_with(|| Pass {
             lookup: Lookup::new(&Scope::All, None, MAX_PAGE),
+            has_found_work: false,
             record: AuditRecord { auditor, counted_for: Some(basis), counts: Counts::default() },
         });
         Some(pass.lookup.ops())
@@ -143,16 +154,18 @@ impl Auditor {
             work.examine(item, context, &mut pass.record.counts);
         }
         events.extend(work.retirements.drain(..).take(MAX_BATCH));
+        pass.has_found_work |= !work.ops.is_empty();
         self.writes.extend(work.into_transactions(results));
 
         let is_settled = self.finished.as_ref().is_some_and(|last| {
             last.counted_for.is_some_and(|(_, version)| version == context.roster.version())
-                && last.counts.frames_lacking_copies + last.counts.frames_in_one_zone == 0
+                && !self.had_work
         });
         let is_hurried = !is_settled && page.next.is_some();
         self.due = now + params().heartbeat * if is_hurried { 0.1 } else { 1.0 };
         pass.lookup = Lookup::new(&Scope::All, page.next.as_ref(), MAX_PAGE);
         if page.next.is_none() {
+            self.had_work = pass.has_found_work;
             self.finished = self.pass.take().map(|pass| pass.record);
         }
         Ok(())
@@ -181,7 +194,7 @@ impl PageWork {
         let (Item { key, record, revision }, roster) = (item, context.roster);
         let is_older = |age| context.ages.is_older(context.sent_at, *revision, age);
         let manifest = record.manifest(key);
-        let shortfall = Shortfall::of(record, roster, context.config.replicas);
+        let shortfall = Shortfall::to_report(record, roster, context.config.replicas);
         if !record.deleted {
             counts.add(&manifest, &shortfall);
         }
@@ -195,8 +208,9 @@ impl PageWork {
             self.evictions.entry(writer).or_default().push(rewrite(item, evict));
         } else if is_abandoned && !record.deleted && !manifest.is_closed() {
             self.ops.push(rewrite(item, |record| record.seal(key)));
-        } else {
-            self.prompt(key, record, shortfall.repairable(), context);
+        } else if !shortfall.repairable().is_empty() {
+            let mendable = Shortfall::to_repair(record, roster, context.config.replicas);
+            self.prompt(key, record, mendable.repairable(), context);
         }
         // A holder that is not listed would never hear of a deletion.
         let is_needed = |holder| roster.of_holder(holder).is_some_and(RelayRecord::may_be_needed);

@@ -19,7 +19,7 @@ pub struct Epoch {
     pub number: u64,
     /// Whether its rebuild is over.
     pub is_ready: bool,
-    /// When that ended, in milliseconds since 1970.
+    /// When that ended, in milliseconds since 1970, or 0 if it never has.
     pub ready_ms: u64,
     /// The relays whose earlier disks it had to do without.
     pub missing: BTreeSet<RelayId>,
@@ -59,14 +59,20 @@ impl Epoch {
 
     /// The epoch once its rebuild is over.
     pub fn finished(&self, roster: &Roster, wall_clock_ms: u64) -> Self {
-        let is_missing = |record: &RelayRecord| {
+        // A relay that came blank or was removed after the first end of the rebuild had no part in it.
+        let is_first = self.ready_ms == 0;
+        let is_missing = |&(relay, record): &(RelayId, &RelayRecord)| {
             let has_new_disk = record.report.is_blank && record.disk.is_some();
-            record.state == DiskState::Removed || has_new_disk || record.report.is_partial
+            let is_gone = record.state == DiskState::Removed || has_new_disk;
+            let counts = is_first || self.missing.contains(&relay) || record.disk.is_none();
+            is_gone && counts || record.report.is_partial
         };
         let veterans = self.reporters(roster).filter(|record| !record.report.is_blank);
         let known_before = veterans.flat_map(|record| &record.report.awaits).copied().collect();
-        let missing = &roster.those(is_missing) & &known_before;
-        Self { number: self.number, is_ready: true, ready_ms: wall_clock_ms, missing }
+        let missing: BTreeSet<_> =
+            roster.iter().filter(is_missing).map(|(relay, _)| relay).collect();
+        let (ready_ms, missing) = (wall_clock_ms.max(1), &missing & &known_before);
+        Self { number: self.number, is_ready: true, ready_ms, missing }
     }
 
     /// Why takes from before the rebuild may be missing, if they may. Every saved frame was on two

@@ -25,14 +25,28 @@ pub struct Shortfall {
 }
 
 impl Shortfall {
-    pub fn of(record: &Record, roster: &Roster, replicas: usize) -> Self {
+    /// What the relays that are up and open could mend now.
+    pub fn to_repair(record: &Record, roster: &Roster, replicas: usize) -> Self {
+        Self::of(
+            record,
+            roster,
+            wanted(roster, RelayRecord::accepts_copies, &record.region, replicas),
+        )
+    }
+
+    /// What is short of all that the cluster could hold if every relay were up. One copy is always too few.
+    pub fn to_report(record: &Record, roster: &Roster, replicas: usize) -> Self {
+        let (copies, zones) = wanted(roster, RelayRecord::may_be_needed, &record.region, replicas);
+        Self::of(record, roster, (copies.max(2), zones))
+    }
+
+    fn of(record: &Record, roster: &Roster, (wanted_copies, wanted_zones): (usize, usize)) -> Self {
         if record.deleted {
             return Self::default();
         }
         let copies = &record.progress.copies;
         let up = copies.iter().filter(|&(holder, _)| roster.is_up(holder));
         let present = copies.on(|holder| roster.is_up(holder)).without(record.archived());
-        let (wanted_copies, wanted_zones) = wanted(roster, &record.region, replicas);
         let fewer_than = |count| present.without(&in_at_least(count, up.clone().map(|it| it.1)));
 
         let mut few_copies = fewer_than(wanted_copies);
@@ -61,13 +75,18 @@ impl Shortfall {
     }
 }
 
-/// How many copies, and in how many zones, the relays that take copies can give a frame of a region.
+/// How many copies, and in how many zones, the chosen relays can give a frame of a region.
 /// Copies leave the region only if it cannot hold two.
-fn wanted(roster: &Roster, region: &str, replicas: usize) -> (usize, usize) {
-    let open = roster.iter().map(|(_, record)| record).filter(|it| it.accepts_copies());
-    let near = open.clone().filter(|record| record.region == region);
+fn wanted(
+    roster: &Roster,
+    is_chosen: fn(&RelayRecord) -> bool,
+    region: &str,
+    replicas: usize,
+) -> (usize, usize) {
+    let chosen = roster.iter().map(|(_, record)| record).filter(|it| is_chosen(it));
+    let near = chosen.clone().filter(|record| record.region == region);
     let zones: BTreeSet<_> = near.clone().map(|record| &record.zone).collect();
-    (replicas.min(near.count()).max(open.take(2).count()), zones.len().min(2))
+    (replicas.min(near.count()).max(chosen.take(2).count()), zones.len().min(2))
 }
 
 /// How many other open disks must have each frame before a closed one may go. The last copy is left to

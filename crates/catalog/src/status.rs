@@ -33,9 +33,9 @@ pub struct Counts {
     pub open_takes: u64,
     /// Those with frames in any count below, or whose records cannot be decoded.
     pub short_takes: u64,
-    /// The saved frames that have a copy, and fewer than the relays that are up could hold.
+    /// The saved frames that have copies on relays that are up, and fewer than two or than all relays could hold.
     pub frames_lacking_copies: u64,
-    /// The saved frames whose copies are in one zone, although another of their region is up.
+    /// The saved frames whose copies are in one zone, although their region has another.
     pub frames_in_one_zone: u64,
     /// The saved frames that no relay which is up has.
     pub unreachable_frames: u64,
@@ -99,7 +99,7 @@ impl Status {
         }
     }
 
-    /// Whether every saved frame is known to have all the copies and zones that it can have.
+    /// Whether every saved frame is known to have all the copies and zones that it should have.
     pub fn is_clean(&self) -> bool {
         self.state == State::Ready && self.is_audited && self.counts.short_takes == 0
     }

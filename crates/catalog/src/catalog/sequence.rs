@@ -285,7 +285,9 @@ impl Catalog {
         let is_draining = self.handover.is_some();
         if demands.notice && !is_draining {
             let own = record.progress.copies.on(|holder| holder.relay == relay);
-            frames = Shortfall::of(record, roster, self.config.replicas).repairable().common(&own);
+            frames = Shortfall::to_repair(record, roster, self.config.replicas)
+                .repairable()
+                .common(&own);
         }
         if !frames.is_empty() {
             let counts = |it| if is_draining { roster.is_open(it) } else { roster.is_up(it) };

@@ -30,7 +30,7 @@ fn the_status_is_not_clean_until_frames_saved_in_a_zones_outage_are_in_two() {
     let mut take = cluster.record("hall", [0, 1]);
     cluster.end(&mut take, 1);
     cluster.run(10.0);
-    assert!(cluster.status().is_clean());
+    assert_eq!(cluster.status().counts.frames_in_one_zone, 30);
 
     cluster.restart(3);
     cluster.run(0.05);
@@ -40,6 +40,20 @@ fn the_status_is_not_clean_until_frames_saved_in_a_zones_outage_are_in_two() {
     }
     cluster.run(3.0);
     assert!(cluster.status().is_clean());
+}
+
+#[test]
+fn the_status_is_not_clean_while_a_needed_relay_is_down_nor_ever_with_one_copy() {
+    let mut cluster = Cluster::new("aaa");
+    cluster.record("hall", [0, 1]);
+    for (relay, is_clean_without) in [(2, true), (1, false)] {
+        cluster.kill(relay);
+        cluster.run(8.0);
+        assert_eq!(cluster.status().counts.frames_lacking_copies, 30);
+        cluster.remove_relay(relay as u32);
+        cluster.run(3.0);
+        assert_eq!(cluster.status().is_clean(), is_clean_without);
+    }
 }
 
 #[test]

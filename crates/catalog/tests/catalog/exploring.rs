@@ -220,7 +220,12 @@ impl Trial {
             ("mislisted", (0..3).all(is_listed_truly)),
             ("unerased", !found.manifest.deleted || found.copies.is_empty()),
             ("unconfirmed", is_deleted || self.told() == self.take.saved),
-            ("unclean", is_deleted || self.cluster.status().is_clean()),
+            (
+                "unclean",
+                is_deleted
+                    || (0..3).any(|it| !self.cluster.takes_frames(it))
+                    || self.cluster.status().is_clean(),
+            ),
         ];
         checks.into_iter().find(|check| !check.1).map_or(Ok(()), |check| Err(check.0))
     }

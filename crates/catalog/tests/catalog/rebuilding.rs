@@ -144,6 +144,7 @@ fn a_relay_that_no_other_knew_of_adds_its_takes_to_a_catalog_that_is_ready() {
     cluster.restart(2);
     cluster.run(0.5);
     assert_eq!(cluster.find(0, &take).manifest.saved, (0..30).into());
+    assert_eq!(cluster.status().warning, None, "the founders' disks were taken for replacements");
 }
 
 #[test]

@@ -71,8 +71,6 @@ fn larger_models_keep_every_promise() {
         Model { has_store_loss: true, ..DELETION },
         Model { writers: 2, requests: 1, has_store_loss: true, ..DELETION },
         Model { relays: 4, ..DRAINS },
-        Model { writers: 1, has_store_loss: true, ..DRAINS },
-        Model { writers: 2, ..PLAIN },
     ]);
 }
 

@@ -102,7 +102,7 @@ impl World<'_> {
     }
 
     /// Waits until the store has no fault and the catalog is ready. As an operator would, it removes the
-    /// relays that a rebuild waits for and that are gone for good.
+    /// relays that the catalog waits for and that are gone for good.
     fn let_catalog_catch_up(&mut self, script: &mut Script) {
         let ends = self.population.scenario.catalog_faults().map(|(during, _)| during.end);
         // Relays need a moment to notice what the store has come back with.
@@ -116,7 +116,12 @@ impl World<'_> {
                 return self.catalog = status;
             }
             let gone = self.faults.iter().filter(|fault| fault.until.is_none()).map(|it| it.relay);
-            for relay in gone.filter(|&it| status.awaited.contains(&self.relays[it].member.id)) {
+            let missed = if self.options.awaits_repair {
+                &status.awaited | &status.down
+            } else {
+                status.awaited.clone()
+            };
+            for relay in gone.filter(|&it| missed.contains(&self.relays[it].member.id)) {
                 self.store.remove_relay(relay);
             }
             self.catalog = status;
