@@ -15,7 +15,7 @@ use super::config::{Config, Discovery};
 use super::params::params;
 use super::pool::Pool;
 use super::select::{Role, State};
-use crate::dialer::{Dialer, is_same_host};
+use crate::dialer::{Dialer, Peer, is_same_host};
 
 pub(super) struct Signaling {
     pub dialer: Dialer,
@@ -96,7 +96,9 @@ impl Signaling {
         let peer = self.dialer.peer(conn);
         self.dialer.take(conn, net);
         if now >= self.dial_at {
-            self.dial_at = now + self.backoff;
+            // The first dial after an outage leaves before any relay has said that it has nothing to give.
+            let was_blind = self.backoff == params().initial_backoff && is_stranded(pool, peer);
+            self.dial_at = if was_blind { now } else { now + self.backoff };
             self.backoff = (self.backoff * 2.0).min(params().max_backoff);
         }
         let mut found = Candidate::new(now, conn, None, Role::Found);
@@ -209,17 +211,8 @@ impl Signaling {
 
     /// Whether no candidate is of any use, so that any relay is worth dialling.
     fn is_lost(&self, now: Time, pool: &Pool) -> bool {
-        // Another port of a relay that has nothing to give has nothing either.
-        let is_stranded = |found: &Candidate| {
-            let stranded = pool
-                .candidates
-                .iter()
-                .filter(|it| it.state.is_answering() && !it.state.is_viable());
-            let mut pairs = stranded.filter_map(|it| it.peer.zip(found.peer));
-            pairs.any(|(one, other)| is_same_host(one.address, other.address))
-        };
         let is_of_use = |it: &Candidate| match it.role {
-            Role::Found => it.state.is_usable() && !is_stranded(it),
+            Role::Found => it.state.is_usable() && !is_stranded(pool, it.peer),
             _ => it.state.is_viable(),
         };
         if pool.candidates.iter().any(is_of_use) {
@@ -327,6 +320,14 @@ fn dial_rate(pool: &Pool, take: Option<&Take>) -> Rate {
         Some(take) if is_out => (pool.link.meter.rate() * params().dial_share).max(take.base_rate),
         _ => Rate::UNLIMITED,
     }
+}
+
+/// Whether a peer is another port of a relay that answers and has nothing to give.
+fn is_stranded(pool: &Pool, peer: Option<Peer>) -> bool {
+    let stranded =
+        pool.candidates.iter().filter(|it| it.state.is_answering() && !it.state.is_viable());
+    let mut pairs = stranded.filter_map(|it| it.peer.zip(peer));
+    pairs.any(|(one, other)| is_same_host(one.address, other.address))
 }
 
 #[cfg(test)]
