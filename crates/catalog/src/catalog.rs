@@ -243,8 +243,9 @@ impl Catalog {
         let Some((sent, ops)) = self.sent.remove(&reply.id) else { return };
         let results = reply.result.map(|it| Results::new(ops, it)).map_err(CatalogError::from);
         let results = results.as_ref().map_err(Clone::clone);
-        if let Ok(results) = results {
-            self.queries.outage.note_answer(now, results.revision);
+        match results {
+            Ok(results) => self.queries.outage.note_answer(now, results.revision),
+            Err(_) => self.queries.outage.note_failure(now),
         }
         let roster_version = self.view.roster.version();
         match sent.asker {

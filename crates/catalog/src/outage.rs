@@ -23,6 +23,11 @@ pub struct Outage {
 }
 
 impl Outage {
+    /// A relay that starts during an outage cannot know how long that has been.
+    pub fn note_failure(&mut self, now: Time) {
+        self.answered_at.get_or_insert(now - longest_wait());
+    }
+
     pub fn note_answer(&mut self, now: Time, revision: Revision) {
         if self.answered_at.replace(now).is_some_and(|last| now - last > params().heartbeat * 1.5) {
             self.unchecked = Some((now, revision));
