@@ -95,7 +95,10 @@ impl Catalog {
     /// Sets the cluster's members, all of which a rebuild waits for. The relay does not register before
     /// the first call.
     pub fn set_members(&mut self, members: &[Member]) {
-        self.members = Some(members.iter().filter(|it| !it.is_gone()).map(|it| it.id).collect());
+        // A disk from before the catalog cannot remember which of those that have gone had recordings.
+        let is_upgrade = !self.config.is_new_disk && self.view.memory.relays.is_empty();
+        self.members =
+            Some(members.iter().filter(|it| is_upgrade || !it.is_gone()).map(|it| it.id).collect());
     }
 
     /// Enters frames that two disks hold, and what `manifest` says of their take, such as its end. The

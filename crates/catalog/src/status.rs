@@ -72,6 +72,8 @@ pub struct AuditRecord {
 pub struct Status {
     /// Whether it answers reads.
     pub state: State,
+    /// The number of its epoch. Relays that show different ones for long use different stores.
+    pub epoch: Option<u64>,
     /// The relays that a rebuild waits for.
     pub awaited: BTreeSet<RelayId>,
     /// The relays that may have frames, and whose heartbeats have stopped.
@@ -91,6 +93,7 @@ impl Status {
         };
         Self {
             state: if epoch.is_ready { State::Ready } else { State::Rebuilding },
+            epoch: Some(epoch.number),
             awaited: if epoch.is_ready { BTreeSet::new() } else { epoch.awaited(roster) },
             down: roster.those(|record| record.is_down && record.may_be_needed()),
             counts: audit.counts,

@@ -3,7 +3,7 @@
 use panorelay_catalog::{CatalogError, Event, Scope, State};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Manifest};
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_store::{MemoryStore, Op};
 
 use crate::cluster::{Cluster, manifest};
@@ -193,4 +193,16 @@ fn a_relay_that_has_had_one_glimpse_of_a_later_epoch_does_not_go_back_to_its_own
     cluster.store = backup;
     cluster.run(2.0);
     assert_ne!(cluster.relays[0].catalog.epoch(), epoch);
+}
+
+#[test]
+fn the_first_relay_to_be_upgraded_waits_for_those_that_its_member_list_has_as_gone() {
+    let mut cluster = Cluster::unstarted("aaa", false);
+    for relay in [1, 2] {
+        cluster.kill(relay);
+        (cluster.members[relay].draining, cluster.members[relay].capacity) = (true, Rate::ZERO);
+    }
+    cluster.restart(0);
+    cluster.run(5.0);
+    assert_eq!(cluster.status().awaited, [RelayId(1), RelayId(2)].into());
 }
