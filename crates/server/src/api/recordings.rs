@@ -72,7 +72,7 @@ pub async fn delete_recording(
 /// A recording that no camera is adding to, whether through this server's ingest or not. A take
 /// that has not ended must have been `quiet` for so long.
 fn find_ended(site: &Site, name: &CallName, id: u64, quiet: Duration) -> Answer<Recording> {
-    let all = block_in_place(|| site.recordings().list())?;
+    let all = block_in_place(|| site.recordings().of_call(name))?;
     let recording = all.into_iter().find(|it| (&it.call, it.id) == (name, id));
     let recording =
         recording.ok_or(Failure(StatusCode::NOT_FOUND, "there is no such recording".into()))?;

@@ -26,15 +26,16 @@ impl Archive {
         most: usize,
     ) -> Result<Vec<CallName>> {
         let after = after.map(String::from).unwrap_or_default();
-        let names = match (&self.folder, &self.bucket) {
-            (Some(folder), _) => {
-                let folder = folder.join(kind);
-                self.blocking(move || names_in(&folder)).await?
-            }
-            (_, Some((bucket, root))) => {
+        let in_folder = match self.folder.as_ref().map(|folder| folder.join(kind)) {
+            Some(folder) => self.blocking(move || names_in(&folder)).await?,
+            None => Vec::new(),
+        };
+        let names = match &self.bucket {
+            Some((bucket, root)) => {
                 self.first_names(bucket, root.clone().join(kind), &after, most).await?
             }
-            _ => names_of(&self.folders(kind.into()).await?).collect(),
+            None if in_folder.is_empty() => names_of(&self.folders(kind.into()).await?).collect(),
+            None => in_folder,
         };
         let later = names.iter().filter(|&name| *name > after);
         let mut calls = Vec::from_iter(later.filter_map(|name| name.parse().ok()));

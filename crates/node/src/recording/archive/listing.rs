@@ -24,6 +24,7 @@ struct Contents {
     /// The names in its folders of manifests. Those of damaged files still say something.
     names: Vec<Path>,
     frames: FrameSet,
+    folders: Vec<Folders>,
     /// Whether the disk has failed to read one of its manifests.
     is_unreadable: bool,
 }
@@ -33,6 +34,7 @@ impl Contents {
         if let Some(found) = other.manifest {
             self.manifest.get_or_insert_with(|| found.clone()).merge(&found);
         }
+        self.folders.extend(other.folders);
         self.names.extend(other.names);
         self.frames.add(&other.frames);
         self.is_unreadable |= other.is_unreadable;
@@ -152,12 +154,9 @@ impl Archive {
         for (key, contents) in takes {
             let has_take = contents.has_take();
             // An uploader may have died before it saw the tombstone. A reader may lack the right to
-            // mend that.
-            if has_take
-                && contents.is_deleted()
-                && let Ok(folders) = self.all_folders(&key).await
-            {
-                self.sweep(&folders).await.ok();
+            // mend that. In a folder, an upload that was cut short is not listed.
+            if contents.is_deleted() && (has_take || self.folder.is_some()) {
+                self.sweep(&contents.folders).await.ok();
             }
             match contents.into_manifest(&key) {
                 Some(manifest) => listed.manifests.push(manifest),
@@ -187,6 +186,6 @@ impl Archive {
         for object in self.objects(&folders).await? {
             contents.frames.add(&object.frames.into());
         }
-        Ok((folders, Contents { names, ..contents }))
+        Ok((folders.clone(), Contents { names, folders: vec![folders], ..contents }))
     }
 }
