@@ -214,6 +214,14 @@ fn scrub(index: &Index, alive: &Receiver<()>, tell: impl Fn(DiskEvent)) {
         rest = match last.clone().map(|(key, frame)| index.read(key, frame)) {
             None => SCRUB_EVERY,
             Some(DiskEvent::Read(_, frame)) => clock::duration(SCRUB_RATE.time_for(frame.bytes())),
+            // The frame may have been erased or archived since it was chosen.
+            Some(_)
+                if last
+                    .as_ref()
+                    .is_some_and(|(key, frame)| index.position(key, *frame).is_none()) =>
+            {
+                Duration::ZERO
+            }
             Some(trouble) => {
                 let has_failed = matches!(trouble, DiskEvent::Unreadable(..));
                 tell(trouble);

@@ -54,9 +54,13 @@ impl Index {
         log::path_of(&self.directory, &key.call, name, segment)
     }
 
+    pub fn position(&self, key: &Key, frame: Frame) -> Option<Position> {
+        self.lock().get(key)?.get(frame)
+    }
+
     /// Reads and checks a frame.
     pub fn read(&self, key: Key, frame: Frame) -> DiskEvent {
-        let offset = self.lock().get(&key).and_then(|offsets| offsets.get(frame));
+        let offset = self.position(&key, frame);
         let read = |Position { segment, offset }| {
             log::read(&File::open(self.path(&key, segment))?, offset)
         };

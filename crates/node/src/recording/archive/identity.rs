@@ -14,7 +14,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_recorder::Survey;
 
 use super::mount::Place;
-use super::{Archive, requests};
+use super::{Archive, ArchiveError, requests};
 use crate::recording::identity::replace_durably;
 
 const IDENTITY: &str = "identity";
@@ -104,6 +104,19 @@ impl Archive {
         };
         let known = Mutex::new(Known { is_pinned: identity.is_some(), identity });
         Ok(Self { binding: Some(Arc::new(Binding { user, known })), ..self })
+    }
+
+    /// Fails if the relay with this folder has moved recordings to an archive. If it ran without one,
+    /// readers might not know to look there.
+    pub fn ensure_not_needed(recordings: &std::path::Path) -> Result<(), ArchiveError> {
+        let pin = recordings.join(PIN);
+        if !pin.exists() {
+            return Ok(());
+        }
+        Err(ArchiveError::Unusable(format!(
+            "this relay has moved recordings to an archive, so it needs --archive. To give them up, remove {}",
+            pin.display()
+        )))
     }
 
     /// Whether its relay has dropped frames for it, or for another.
