@@ -1,5 +1,7 @@
 //! Reading a recording out of the cluster, and saying what is wrong with it.
 
+use std::collections::BTreeSet;
+
 use anyhow::ensure;
 use indicatif::{ProgressBar, ProgressStyle};
 use panorelay_node::recording::Record;
@@ -51,9 +53,15 @@ pub fn read(
 ) -> anyhow::Result<Reading> {
     let mut reading = Reading { accounts: Vec::new(), gaps: Vec::new() };
     let progress = progress_bar()?;
+    // Programs tell a file's takes apart by their numbers, so a second camera's must be asked for.
+    let (mut numbers, mut is_left_out) = (BTreeSet::new(), false);
     for finding in target.start(task) {
         match finding? {
+            Finding::Take(manifest) if numbers.contains(&manifest.take.id) => is_left_out = true,
+            Finding::Frame { .. } if is_left_out => {}
+            Finding::Read(_) if is_left_out => is_left_out = false,
             Finding::Listed(listing) => {
+                numbers.clear();
                 if listing.kept().next().is_none() {
                     let is_deleted = !listing.takes.is_empty() && listing.damaged.is_empty();
                     ensure!(!is_deleted, "that recording of {} has been deleted", target.call);
@@ -72,15 +80,7 @@ pub fn read(
             Finding::Read(account) => {
                 let key = account.manifest.key();
                 reading.gaps.extend(gaps(&account).into_iter().map(|gap| format!("{key}: {gap}")));
-                // Whoever asks for one take must not be given two.
-                if !target.take.is_empty()
-                    && account
-                        .claimants
-                        .first()
-                        .is_some_and(|it| it.camera == key.camera.unwrap_or_default().to_string())
-                {
-                    reading.gaps.extend(shared_number(&account).map(|gap| format!("{key}: {gap}")));
-                }
+                numbers.extend((!account.present.is_empty()).then_some(key.take));
                 reading.accounts.push(account);
             }
             Finding::Deleted { .. } => {}
@@ -147,6 +147,7 @@ pub fn gaps(account: &Account) -> Vec<String> {
              --partial --unconfirmed"
         ));
     }
+    gaps.extend(shared_number(account));
     if account.tail_unknown {
         let from = manifest.saved.end().max(account.present.end());
         gaps.push(format!(
@@ -176,13 +177,7 @@ pub fn remarks(account: &Account) -> Vec<String> {
     let single = (!single.is_empty()).then(|| format!("frames {single} lack a second copy"));
     let silent =
         single.as_ref().and(silent.first()).map(|_| format!("no answer from {}", relays(silent)));
-    never
-        .into_iter()
-        .chain(single)
-        .chain(silent)
-        .chain(shared_number(account))
-        .chain(presumed)
-        .collect()
+    never.into_iter().chain(single).chain(silent).chain(presumed).collect()
 }
 
 /// The levels that a take was saved at, as `top` or `low 12%, middle 88%`.

@@ -12,7 +12,8 @@ use std::process::{Command, Output};
 
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_node::recording::{Record, read_fetched};
-use panorelay_proto::recording::RecordedFrame;
+use panorelay_proto::recording::{CameraId, Manifest, RecordedFrame};
+use panorelay_proto::unit::checksum;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -167,4 +168,48 @@ fn serve_finds_the_calls_recordings_and_tombstones_of_the_last_release_without_a
     assert_eq!(column("recordings", "title"), ["Cut", "Ended"]);
     assert_eq!(column("recordings", "seconds"), [6.4, 1.2]);
     assert_eq!(column("recordings", "whole"), [true; 2]);
+}
+
+#[test]
+fn a_file_gets_two_cameras_takes_of_one_number_only_if_both_are_named() {
+    let (folder, stored) = (TempDir::new().unwrap(), fixture("06bdbae/archive"));
+    let (archive, number) = (folder.path().join("archive"), "1799397066919");
+    copy_folder(&stored, &archive);
+    let original = fs::read(&files_under(&stored.join("manifests/ended"))[0]).unwrap();
+    let first: Manifest = serde_json::from_slice(&original).unwrap();
+    let (camera, began_ms) = (Some(CameraId::of(None, "second")), first.began_ms.map(|it| it + 1));
+    let second = serde_json::to_vec(&Manifest { camera, began_ms, ..first.clone() }).unwrap();
+    let [one, other] = [first.camera, camera].map(|it| format!("{number}-{}", it.unwrap()));
+    copy_folder(
+        &stored.join("frames/ended").join(number),
+        &archive.join("frames/ended").join(&other),
+    );
+    let manifests = archive.join("manifests/ended").join(&other);
+    fs::create_dir(&manifests).unwrap();
+    fs::write(manifests.join(format!("12-{:08x}.json", checksum(&second))), second).unwrap();
+
+    let cameras_fetched = |options: &str| {
+        let arguments = format!("recording fetch ended --archive archive {options}");
+        let mut fetch = Command::new(PROGRAM);
+        let output =
+            fetch.args(arguments.split_whitespace()).current_dir(&folder).output().unwrap();
+        let file = output
+            .status
+            .success()
+            .then(|| fs::read(folder.path().join("ended.panorec")))?
+            .unwrap();
+        let cameras = read_fetched(&file[..]).filter_map(|record| match record.unwrap() {
+            Record::Manifest(manifest) => Some(manifest.camera),
+            Record::Frame(_) => None,
+        });
+        Some(Vec::from_iter(cameras))
+    };
+    assert_eq!(cameras_fetched(""), None);
+    assert_eq!(cameras_fetched(&format!("--take {number}")), None);
+    assert_eq!(cameras_fetched("--partial"), Some(vec![first.camera]));
+    assert_eq!(cameras_fetched(&format!("--camera {}", camera.unwrap())), Some(vec![camera]));
+    assert_eq!(
+        cameras_fetched(&format!("--take {one} --take {other}")),
+        Some(vec![first.camera, camera])
+    );
 }
