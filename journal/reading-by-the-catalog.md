@@ -14,9 +14,7 @@ Eight known cases gave a short read in silence, since no relay can know that the
 | A holder that is silent | Wait 3 s; do not wait; **wait 0.5 s once the others suffice** | Without a wait, the slower of two live holders would often be left out, and their copies would not be compared. `verify` still waits 3 s |
 | A frame that is not where it was listed | Fail; look again for each; **look again until that is once in vain** | A long read can outlive all its holders, through repairs and drains. A take with a thousand real gaps must not be looked up a thousand times |
 | What a page is | So many takes; **whole calls** | Ranks order the takes of a call, and `expire` joins them into visits. Neither works on half a call. A page ends where the first of the two sources stops, and the next reads both again from there |
-| Two cameras with one number | Choose one; fail; **two takes** | Choosing needed proofs from all members. Any camera can add a take to its call anyway, so a shared number gives it nothing more. Only `--take` is then ambiguous, and fails with the names |
-
-The last choice holds for old takes too. A read of a whole call that used to fail with "several cameras have used this number" now returns both takes, with that remark.
+| Two cameras with one number | Choose one; return both; **keep both, and have the reader name one** | Choosing needed proofs from all members, and leaves out frames that a camera was told are saved. Returning both was built first. A program that goes by a fetched file's take numbers then saw all 119 frames of a take replaced by a second camera's |
 
 ## What went wrong
 
@@ -28,5 +26,7 @@ The last choice holds for old takes too. A read of a whole call that used to fai
   the catalog. A third copy is listed late too. So the second look asks every member, which costs nothing unless a read is about to fail.
 - With a share unmounted, `delete` used to notice that the take was missing from the empty mount point. That was luck: the archive is now listed a little
   later, by when relays have copied the take there anew. They now remember what they had copied to the share, and say so in their answer.
+- A list of all calls first only asked whether holders were up, and took the catalog's word for what they held. It then showed third copies late, and lacked
+  fields that scripts use. Holders now list each page's calls, as they do one call.
 - Relays used to date an undated archived take when a listing showed it to them. Without that, takes of caaae12 would never have expired. They are now as
   old as their last manifest, by the store's clock.

@@ -95,7 +95,10 @@ impl Listing {
 
     fn claimants(&self, manifest: &Manifest) -> Vec<Claimant> {
         let namesakes = self.takes.range(Key::of_number(&manifest.call, manifest.take.id));
-        let namesakes = Vec::from_iter(namesakes.filter(|(_, it)| !it.manifest.deleted));
+        let has_frames =
+            |it: &Copies| !it.manifest.saved.is_empty() || !it.once_and_twice().0.is_empty();
+        let namesakes =
+            Vec::from_iter(namesakes.filter(|(_, it)| !it.manifest.deleted && has_frames(it)));
         let claimant = |&(key, copies): &(&Key, &Copies)| Claimant {
             camera: key.camera.unwrap_or_default().to_string(),
             began_ms: copies.manifest.began_ms,

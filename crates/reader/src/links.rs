@@ -131,7 +131,7 @@ impl Links {
     }
 
     /// Asks only who answers, and which members it knows.
-    pub fn greeting(&self) -> Question {
+    fn greeting(&self) -> Question {
         let all = ListRequest::new(ListSource::Disk, self.hello.call.clone());
         Question {
             serial: 0,

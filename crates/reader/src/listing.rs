@@ -117,7 +117,7 @@ impl Listing {
     /// The takes that have not been deleted, call by call, and each call's by rank.
     pub fn kept(&self) -> impl Iterator<Item = &Copies> {
         let mut kept = Vec::from_iter(self.takes.values().filter(|it| !it.manifest.deleted));
-        kept.sort_by_key(|copies| (&copies.manifest.call, copies.rank()));
+        kept.sort_by_key(|copies| (&copies.manifest.call, copies.rank(), copies.manifest.began_ms));
         kept.into_iter()
     }
 
@@ -182,14 +182,6 @@ impl Listing {
         copies.has_more.extend(uncertainty.has_more.then_some(relay));
         copies.is_doubtful |= uncertainty.is_doubtful;
         copies.has_camera |= has_camera;
-    }
-
-    /// Takes a relay that answers to hold what the catalog says.
-    pub(crate) fn presume_held(&mut self, relay: RelayId) {
-        for copies in self.takes.values_mut() {
-            let listed = copies.listed.get(&relay).filter(|frames| !frames.is_empty());
-            copies.held.extend(listed.map(|frames| (relay, frames.clone())));
-        }
     }
 
     pub(crate) fn add_from_archive(

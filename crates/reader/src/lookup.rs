@@ -48,9 +48,9 @@ impl Lookup {
     }
 
     /// A second look, for frames that the first did not find. The catalog lists some copies late, so
-    /// for one call it asks every member.
+    /// it asks every member.
     pub fn second(now: Time, request: Request, links: &mut Links) -> Self {
-        Self { asks_all: lists_disks(&request), ..Self::new(now, request, links) }
+        Self { asks_all: true, ..Self::new(now, request, links) }
     }
 
     /// Does whatever the answers so far allow. Returns the outcome, once.
@@ -72,7 +72,10 @@ impl Lookup {
         }
         if let Stage::Holders(_) = self.stage {
             self.poll_holders(now, links, net)?;
-            self.stage = Stage::Archive(Box::new(AnyLister::new(self.archive_request(), links)));
+            self.stage = Stage::Archive(Box::new(AnyLister::new(
+                ListRequest { limit: Some(PAGE_TAKES), ..self.page_of(ListSource::Archive) },
+                links,
+            )));
         }
         if let (Stage::Archive(lister), false) = (&mut self.stage, self.with_archive.is_empty()) {
             self.listing.archive = ArchiveAnswer::Silent;
@@ -99,24 +102,14 @@ impl Lookup {
         (self.listing.has_read_catalog, self.with_archive) = (true, with_archive);
     }
 
-    /// Begins with the holders that the catalog names. A list of many calls finds out no more than
-    /// whether they are up.
+    /// Begins with the holders that the catalog names.
     fn ask_holders(&mut self, links: &mut Links) -> Round {
         let holders = self.listing.kept().flat_map(|copies| copies.listed.keys());
         self.listing.silent = holders.copied().collect();
         let unplaced = self.listing.silent.iter().filter(|it| !links.members.contains_key(it));
         self.unplaced = unplaced.copied().collect();
-        if lists_disks(&self.request) {
-            let request = ListRequest::new(ListSource::Disk, self.request.call.clone());
-            let question = links.question(RecorderMessage::List(request));
-            return Round::new(question, self.listing.silent.clone());
-        }
-        for relay in self.listing.silent.clone() {
-            if links.conn_of(relay).is_some() {
-                self.on_holder(relay, Vec::new(), &Listed::default());
-            }
-        }
-        Round::new(links.greeting(), self.listing.silent.clone())
+        let question = links.question(RecorderMessage::List(self.page_of(ListSource::Disk)));
+        Round::new(question, self.listing.silent.clone())
     }
 
     /// None while it is worth waiting for more of them.
@@ -153,15 +146,7 @@ impl Lookup {
         }
         listing.silent.remove(&relay);
         listing.answered.insert(relay);
-        if !lists_disks(request) {
-            listing.presume_held(relay);
-        }
-        let span = ListRequest {
-            after: request.cursor(),
-            through: listing.next.clone(),
-            ..ListRequest::new(ListSource::Disk, request.call.clone())
-        };
-        for found in found.into_iter().filter(|found| span.spans(&found.manifest.call)) {
+        for found in found {
             if request.task.is_partial() || listing.takes.contains_key(&found.manifest.key()) {
                 listing.add_from_disk(relay, found, request.task.is_partial());
             } else {
@@ -175,12 +160,12 @@ impl Lookup {
         }
     }
 
-    fn archive_request(&self) -> ListRequest {
+    /// Asks for the calls of the catalog's page.
+    fn page_of(&self, source: ListSource) -> ListRequest {
         ListRequest {
             after: self.request.cursor(),
             through: self.listing.next.clone(),
-            limit: Some(PAGE_TAKES),
-            ..ListRequest::new(ListSource::Archive, self.request.call.clone())
+            ..ListRequest::new(source, self.request.call.clone())
         }
     }
 
@@ -198,11 +183,6 @@ impl Lookup {
         let spare = others.find(|&relay| links.conn_of(relay).is_some());
         listing.gateways = spare.into_iter().chain([listed.relay]).collect();
     }
-}
-
-/// Whether holders are asked what they have.
-fn lists_disks(request: &Request) -> bool {
-    request.call.is_some() || request.task.is_partial()
 }
 
 /// Whether the task can do without the holders that have yet to answer.

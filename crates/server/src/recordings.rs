@@ -78,12 +78,7 @@ impl Recordings {
         Self { ends_ms, ..self }
     }
 
-    /// All of them, newest first.
-    pub fn list(&self) -> io::Result<Vec<Recording>> {
-        Ok(self.list_with_doubt()?.0)
-    }
-
-    /// The same, and whether there may be more, as when the archive is down or damaged.
+    /// All of them, newest first, and whether there may be more, as when the archive is down.
     pub fn list_with_doubt(&self) -> io::Result<(Vec<Recording>, bool)> {
         let (mut recordings, mut may_be_short) = (Vec::new(), false);
         for listing in self.pages(None)? {

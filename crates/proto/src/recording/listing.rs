@@ -31,7 +31,7 @@ pub struct ListRequest {
     /// calls, and goes on after this take's call.
     #[serde(default)]
     pub after: Option<Key>,
-    /// Of the archive: the last call that is wanted.
+    /// Of the archive or a disk: the last call that is wanted.
     #[serde(default)]
     pub through: Option<CallName>,
     /// About how many takes to go through, or all. With 0, a reader only learns who answers.
@@ -102,7 +102,7 @@ impl Uncertainty {
 pub struct Listed {
     /// Who answers.
     pub relay: RelayId,
-    /// Its member list.
+    /// Its member list, unless the listing is a later page.
     pub members: Vec<Member>,
     /// Its wall clock, in milliseconds since 1970.
     pub wall_clock_ms: u64,

@@ -63,6 +63,7 @@ struct PendingListing {
     hello: RecorderHello,
     /// What is left to ask the source for.
     request: ListRequest,
+    is_first_page: bool,
     stage: Stage,
     /// The takes that have yet to be sent.
     found: VecDeque<Found>,
@@ -104,6 +105,7 @@ impl Listings {
         self.queue.push_back(PendingListing {
             conn,
             hello,
+            is_first_page: request.after.is_none(),
             request,
             stage,
             found,
@@ -180,7 +182,7 @@ impl Listings {
         let limit = limit.unwrap_or(usize::MAX).min(MAX_PAGE);
         match source {
             ListSource::Disk => {
-                let (takes, next) = page_of_disk(sources.takes, call.as_ref(), after, limit);
+                let (takes, next) = page_of_disk(sources.takes, &listing.request, limit);
                 listing.add_page(takes, next);
             }
             ListSource::Archive if sources.archiver.mode == ArchiveMode::Off => {
@@ -247,7 +249,7 @@ impl PendingListing {
     fn finish(mut self, sources: &Sources<'_>, net: &mut dyn Net) {
         let mut outcome = Listed {
             relay: sources.takes.me,
-            members: sources.members.to_vec(),
+            members: if self.is_first_page { sources.members.to_vec() } else { Vec::new() },
             wall_clock_ms: sources.wall_clock_ms,
             hides_takes: self.request.source == ListSource::Disk
                 && sources.takes.unread.hides_takes,
@@ -267,17 +269,17 @@ impl PendingListing {
 /// Up to `limit` of the relay's own takes, and where the next page begins if there are more.
 fn page_of_disk(
     takes: &Takes,
-    call: Option<&CallName>,
-    after: Option<Key>,
+    ListRequest { call, after, through, .. }: &ListRequest,
     limit: usize,
 ) -> (Vec<Found>, Option<Key>) {
-    let first = call.map(|call| Key::of_call(call).into_inner().0);
-    let start = match after.filter(|after| Some(after) >= first.as_ref()) {
+    let first = call.as_ref().map(|call| Key::of_call(call).into_inner().0);
+    let start = match after.clone().filter(|after| Some(after) >= first.as_ref()) {
         Some(after) => Bound::Excluded(after),
         None => first.map_or(Bound::Unbounded, Bound::Included),
     };
     let rest = takes.all.range((start, Bound::Unbounded));
-    let mut rest = rest.take_while(|(key, _)| call.is_none_or(|call| *call == key.call));
+    let last = call.as_ref().or(through.as_ref());
+    let mut rest = rest.take_while(|(key, _)| last.is_none_or(|last| key.call <= *last));
     let page =
         Vec::from_iter(rest.by_ref().take(limit).map(|(key, take)| on_disk(takes, key, take)));
     let next = rest.next().and(page.last()).map(|last| last.manifest.key());
