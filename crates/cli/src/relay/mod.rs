@@ -185,6 +185,9 @@ impl Args {
         if catalog.is_none() && self.recordings.is_some() {
             return Err(bad_input(NO_CATALOG));
         }
+        if let (None, Some(folder)) = (&self.archive, &self.recordings) {
+            Archive::ensure_not_needed(folder).map_err(bad_input)?;
+        }
         let store = self.recordings.as_deref().map(|folder| self.store(folder)).transpose()?;
         Ok(Settings {
             member: Member {

@@ -213,3 +213,11 @@ fn a_file_gets_two_cameras_takes_of_one_number_only_if_both_are_named() {
         Some(vec![first.camera, camera])
     );
 }
+
+#[test]
+fn a_relay_that_has_moved_recordings_to_an_archive_does_not_start_without_one() {
+    let folder = TempDir::new().unwrap();
+    copy_folder(&fixture("06bdbae"), folder.path());
+    let refusal = LocalCluster::start(Plan::new(PROGRAM.into(), folder.path().into(), 1)).err();
+    assert!(refusal.unwrap().to_string().contains("it needs --archive"));
+}
