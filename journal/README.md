@@ -103,7 +103,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 ## Bugs
 
 One entry for each: how it showed, its cause, the fix and its test. The numbers are those of the review of commit caaae12.
-What is still open is in the README's [known issues](../README.md#known-issues).
+What is still open is in the [known issues](../docs/known-issues.md).
 
 ### Recording
 
