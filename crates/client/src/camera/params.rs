@@ -81,6 +81,8 @@ panorelay_proto::params! {
         trickle_interval: TimeDelta = TimeDelta::ms(60),
         /// The share of the uplink that messages to the recorders may take.
         recorder_share: f64 = 0.05,
+        /// The longest that they are spaced for that. The manifest and the receipts go with every fourth round.
+        max_round_interval: TimeDelta = TimeDelta::ms(330),
         /// How long a rise of the bandwidth estimate must last before it is used.
         rise_after: TimeDelta = TimeDelta::ms(300),
         /// The time over which the median of the bandwidth estimate is taken.

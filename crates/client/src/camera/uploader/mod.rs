@@ -159,7 +159,7 @@ impl Uploader {
         let interval = (uplink * params().recorder_share).time_for(ROUND_BYTES);
         let is_short = interval < params().review_interval * 2.0;
         self.confirmations.interval =
-            if is_short { TimeDelta::ZERO } else { interval.min(params().manifest_interval) };
+            if is_short { TimeDelta::ZERO } else { interval.min(params().max_round_interval) };
     }
 
     /// Has it send nothing for now, or again as usual.
