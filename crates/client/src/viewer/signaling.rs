@@ -96,9 +96,7 @@ impl Signaling {
         let peer = self.dialer.peer(conn);
         self.dialer.take(conn, net);
         if now >= self.dial_at {
-            // The first dial after an outage leaves before any relay has said that it has nothing to give.
-            let was_blind = self.backoff == params().initial_backoff && is_stranded(pool, peer);
-            self.dial_at = if was_blind { now } else { now + self.backoff };
+            self.dial_at = now + self.backoff;
             self.backoff = (self.backoff * 2.0).min(params().max_backoff);
         }
         let mut found = Candidate::new(now, conn, None, Role::Found);
@@ -186,7 +184,7 @@ impl Signaling {
         // On a thin link other handshakes would push a new relay's first picture out of the buffer.
         let is_about_to_send = |it: &Candidate| {
             let is_new = it.welcomed_at.is_some_and(|at| now - at < params().max_silence);
-            is_new && it.reporter.is_asking() && it.state.is_usable()
+            is_new && it.reporter.is_asking() && it.state.is_usable() && !is_stranded(pool, it.peer)
         };
         if (pool.is_thin && pool.candidates.iter().any(is_about_to_send))
             || (pool.edge().is_some_and(is_sound) && pool.standby().is_some_and(is_sound))
