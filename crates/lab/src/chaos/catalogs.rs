@@ -15,7 +15,7 @@ use crate::scenario::{
     self, Calls, CatalogFault, CatalogFaultKind, Cluster, Event, Fault, FaultKind, Record,
     Scenario, Target, moment,
 };
-use crate::sim::{ArchiveOptions, History, InjectedFault, Options};
+use crate::sim::{ArchiveOptions, EarlyRead, History, InjectedFault, Options};
 
 /// A frame that two disks hold is confirmed this soon after any trouble has ended.
 const CONFIRMED_WITHIN: TimeDelta = TimeDelta::ms(2000);
@@ -124,13 +124,21 @@ pub fn counts(population: &Population, history: &History) -> [(&'static str, u64
     [
         ("unread", cameras.map(unread_frames).sum()),
         ("failed_read", history.failed_reads),
-        (
-            "failed_early_read",
-            history.early_reads.iter().filter(|it| !it.is_sure && !it.may_fail).count() as u64,
-        ),
+        ("failed_early_read", needless_failures(population, history)),
         ("unrepaired", u64::from(!history.catalog.is_clean())),
         ("confirmed_late", late.sum()),
     ]
+}
+
+/// How many reads in mid-run failed although they had the catalog throughout. A read needs it again if
+/// frames move meanwhile.
+fn needless_failures(population: &Population, history: &History) -> u64 {
+    let is_needless = |early: &&EarlyRead| {
+        let mut faults = population.scenario.catalog_faults().map(|(during, _)| during);
+        let met_fault = faults.any(|it| it.start <= early.until && early.read.at <= it.end);
+        !early.is_sure && !early.may_fail && !met_fault
+    };
+    history.early_reads.iter().filter(is_needless).count() as u64
 }
 
 /// How many saved frames the last read did not return.

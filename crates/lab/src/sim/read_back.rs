@@ -32,8 +32,10 @@ impl World<'_> {
             recorded.iter().all(|&call| world.cameras[call].host.machine.is_done())
         });
         let mut logs: Vec<_> = self.cameras.drain(..).map(|it| it.host.machine.log).collect();
-        for Reader { call, read, has_doubt, may_fail, .. } in self.finish_reads(script) {
-            self.early_reads.push(EarlyRead { call, read, is_sure: !has_doubt, may_fail });
+        for Reader { call, read, has_doubt, may_fail, last_finding_at: until, .. } in
+            self.finish_reads(script)
+        {
+            self.early_reads.push(EarlyRead { call, read, is_sure: !has_doubt, until, may_fail });
         }
         self.let_archive_catch_up(script);
         if !recorded.is_empty() {
@@ -151,6 +153,7 @@ impl World<'_> {
             operator: AdminClient::new(self.now, request),
             read,
             has_doubt: false,
+            last_finding_at: self.now,
             may_fail: false,
         };
         let link = Link { rtt: self.window, ..Link::default() };

@@ -14,6 +14,7 @@ pub struct Reader {
     pub read: ReadBack,
     /// Whether a command would have failed.
     pub has_doubt: bool,
+    pub last_finding_at: Time,
     pub may_fail: bool,
 }
 
@@ -26,6 +27,8 @@ pub struct EarlyRead {
     pub read: ReadBack,
     /// Whether it passed that for all that had been saved.
     pub is_sure: bool,
+    /// When it was over.
+    pub until: Time,
     /// Whether it was cut off from some relays, or found no catalog.
     pub may_fail: bool,
 }
@@ -44,6 +47,7 @@ impl Reader {
             if is_doubtful {
                 tracing::debug!("{now} a read of call {} fails: {finding:?}", self.call);
             }
+            self.last_finding_at = now;
             self.has_doubt |= is_doubtful;
             self.may_fail |= matches!(finding, Err(AdminError::NoCatalog(_)));
             let Ok(finding) = finding else { return };
