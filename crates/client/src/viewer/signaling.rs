@@ -193,7 +193,14 @@ impl Signaling {
         } else if !self.is_lost(now, pool) {
             self.dialer.rest(now, net);
         } else if self.ticket.is_some() {
-            self.dialer.dial_urgently(self.dial_at.max(now), dial_rate(pool, take));
+            // The first dial after an outage leaves before any relay can say that it has nothing to give.
+            let was_blind = self.backoff <= params().initial_backoff * 2.0
+                && pool
+                    .candidates
+                    .iter()
+                    .any(|it| it.role == Role::Found && is_stranded(pool, it.peer));
+            let at = if was_blind { now } else { self.dial_at.max(now) };
+            self.dialer.dial_urgently(at, dial_rate(pool, take));
             // If any relay answers, the link is not to blame for the others.
             let is_up = pool.candidates.iter().any(|it| it.state.is_answering());
             let tried = pool.candidates.iter().filter(|_| is_up).filter_map(|it| it.peer);
