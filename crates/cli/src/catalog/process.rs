@@ -16,6 +16,8 @@ use crate::signals::ASK_EVERY;
 const LINGER: Duration = Duration::from_secs(1);
 
 /// Serves a folder until no relay uses it. It does nothing if another process does that already.
+///
+/// It also ends if the folder is removed or replaced, so that all relays move to the new one together.
 pub fn serve(folder: &Path) -> anyhow::Result<()> {
     let server = match StoreServer::start(folder) {
         Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
@@ -24,7 +26,7 @@ pub fn serve(folder: &Path) -> anyhow::Result<()> {
         }
     };
     let mut last_used = Instant::now();
-    while last_used.elapsed() < LINGER {
+    while last_used.elapsed() < LINGER && server.is_in_place() {
         thread::sleep(ASK_EVERY);
         if server.is_in_use() {
             last_used = Instant::now();

@@ -4,7 +4,8 @@
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -34,7 +35,8 @@ pub struct StoreServer {
     committing: Option<JoinHandle<()>>,
     /// Each connection holds a clone.
     connections: Arc<()>,
-    _lock: File,
+    lock: File,
+    lock_path: PathBuf,
 }
 
 impl StoreServer {
@@ -43,7 +45,8 @@ impl StoreServer {
     pub fn start(folder: &Path) -> io::Result<Self> {
         let folder = Folder::open(folder)?;
         crate::private::folder(&folder.path);
-        let lock = File::create(folder.path.join("catalog.lock"))?;
+        let lock_path = folder.path.join("catalog.lock");
+        let lock = File::create(&lock_path)?;
         lock.try_lock()?;
         let database = Database::open(folder.path.join(FILE)).map_err(io::Error::other)?;
         folder.sync()?;
@@ -58,7 +61,13 @@ impl StoreServer {
         let connections = Arc::new(());
         let counter = Arc::downgrade(&connections);
         let accepting = RUNTIME.spawn(accept_all(listener, jobs, counter)).abort_handle();
-        Ok(Self { accepting, committing, connections, _lock: lock })
+        Ok(Self { accepting, committing, connections, lock, lock_path })
+    }
+
+    /// Whether its folder is still at its path. Relays that start later cannot find it otherwise.
+    pub fn is_in_place(&self) -> bool {
+        let inode = |file: io::Result<fs::Metadata>| file.ok().map(|it| (it.dev(), it.ino()));
+        inode(self.lock_path.metadata()) == inode(self.lock.metadata())
     }
 
     /// Whether any relay is connected.
