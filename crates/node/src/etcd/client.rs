@@ -66,7 +66,8 @@ pub(crate) struct Client(Grpc<Channel>);
 
 impl Client {
     pub async fn connect(url: &Uri, tls: &Tls) -> Result<Self, EtcdError> {
-        let mut endpoint = Endpoint::from(url.clone());
+        // TCP may wait 2 s before its third SYN. Dialling anew finds the end of an outage sooner.
+        let mut endpoint = Endpoint::from(url.clone()).connect_timeout(TIMEOUT / 2);
         if url.scheme_str() == Some("https") {
             let config = tls.load().map_err(EtcdError::from_cause)?;
             endpoint = endpoint.tls_config(config).map_err(EtcdError::from_cause)?;
