@@ -8,7 +8,7 @@ use panorelay_store::Revision;
 use serde::{Deserialize, Serialize};
 
 use crate::rebuild::Epoch;
-use crate::roster::Roster;
+use crate::roster::{DiskState, Roster};
 use crate::shortfall::Shortfall;
 
 /// Whether the catalog answers reads.
@@ -76,6 +76,8 @@ pub struct Status {
     pub epoch: Option<u64>,
     /// The relays that a rebuild waits for.
     pub awaited: BTreeSet<RelayId>,
+    /// The relays whose copies count.
+    pub up: BTreeSet<RelayId>,
     /// The relays that may have frames, and whose heartbeats have stopped.
     pub down: BTreeSet<RelayId>,
     /// The last audit's counts.
@@ -95,6 +97,8 @@ impl Status {
             state: if epoch.is_ready { State::Ready } else { State::Rebuilding },
             epoch: Some(epoch.number),
             awaited: if epoch.is_ready { BTreeSet::new() } else { epoch.awaited(roster) },
+            up: roster
+                .those(|it| it.disk.is_some() && !it.is_down && it.state != DiskState::Removed),
             down: roster.those(|record| record.is_down && record.may_be_needed()),
             counts: audit.counts,
             is_audited: audit.counted_for == Some((epoch.number, roster.version())),

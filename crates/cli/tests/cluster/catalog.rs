@@ -7,7 +7,8 @@ use std::process::{Command, Output};
 
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_node::recording::{Record, read_fetched};
-use panorelay_node::relay::ClusterStatus;
+use panorelay_node::relay::{ClusterStatus, write_members};
+use panorelay_proto::units::Rate;
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -203,6 +204,24 @@ fn a_relay_that_was_down_does_not_undo_the_removal_of_another() {
     assert_eq!(site.fetch(2, ""), Ok(frames));
 }
 
+/// A release without a catalog lists the relays of a stopped cluster as gone.
+#[test]
+fn an_upgrade_waits_for_relays_that_are_listed_as_gone() {
+    let (mut site, frames) = Site::recorded();
+    let mut members = [0, 1].map(|relay| site.cluster.status(relay).unwrap().member);
+    (members[1].draining, members[1].capacity) = (true, Rate::ZERO);
+    site.each([0, 1], LocalCluster::kill);
+    site.etcd.process = None;
+    let plan = site.cluster.plan();
+    fs::remove_file(plan.recordings(0).join("catalog-memory")).unwrap();
+    write_members(&plan.folder.join("members-0.jsonl"), &members).unwrap();
+    site.etcd.start("empty");
+    site.cluster.restart(0).unwrap();
+    site.status_comes_to_say(0, "reads wait for relay 1");
+    site.cluster.restart(1).unwrap();
+    site.comes_to_fetch(0, frames);
+}
+
 fn reads_whole_after_a_restore(is_announced: bool) {
     let (mut site, first) = Site::recorded();
     site.etcd.process = None;
@@ -327,6 +346,19 @@ fn relays_that_drain_in_turn_leave_every_frame_with_those_that_stay() {
     }
     site.cluster.kill(2).unwrap();
     assert_eq!(site.fetch(3, ""), Ok(frames));
+}
+
+#[test]
+fn recordings_are_not_called_safe_while_the_copies_of_a_relay_that_has_left_are_counted() {
+    let mut site = Site::new(3);
+    site.cluster.drain(2).unwrap();
+    eventually("the relay ends", || !site.cluster.is_running(2));
+    let mut status = ClusterStatus::default();
+    eventually("the recordings are safe", || {
+        status = site.status(0);
+        status.recordings_are_safe
+    });
+    assert!(status.catalog.unwrap().up.iter().all(|relay| relay.0 != 2));
 }
 
 #[test]

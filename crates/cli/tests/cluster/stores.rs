@@ -1,15 +1,18 @@
 //! etcd and the embedded store answer just as the simulator's store does.
 
+use std::fs;
 use std::io::ErrorKind;
+use std::process::Command;
 
 use panorelay_node::ports;
+use panorelay_node::relay::{ClusterStatus, write_members};
 use panorelay_node::store::{StoreClient, StoreServer};
 use panorelay_store::{List, MAX_OPS, MemoryStore, Op, Outcome, Revision, StoreError};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::etcd::Etcd;
-use crate::live_call::{Process, eventually};
+use crate::live_call::{PROGRAM, Process, eventually};
 
 const KEYS: [&str; 6] = ["a", "a/1", "a/2", "a/ü", "a0", "b/1"];
 
@@ -141,4 +144,37 @@ fn a_relay_starts_the_catalogs_process_which_outlives_it_and_ends_with_its_last_
     put(&store, "a", b"3");
     drop(store);
     eventually("the folder is free", || StoreServer::start(folder.path()).is_ok());
+}
+
+#[test]
+fn a_running_relay_moves_to_a_new_catalog_if_the_folder_is_removed() {
+    let root = TempDir::new().unwrap();
+    let folder = root.path().join("catalog");
+    let _relay = Process::relay(&format!("--catalog {}", folder.display()));
+    put(&StoreClient::local(&folder, || ()).unwrap(), "a", b"1");
+    fs::rename(&folder, root.path().join("old")).unwrap();
+    assert_eq!(value(&StoreClient::local(&folder, || ()).unwrap(), "a"), None);
+}
+
+#[test]
+fn status_names_a_member_that_was_given_another_catalog() {
+    let folder = TempDir::new().unwrap();
+    let (root, members) = (folder.path().display(), folder.path().join("members"));
+    fs::write(&members, "").unwrap();
+    let relays = [(0, "right"), (1, "right"), (2, "wrong")].map(|(id, catalog)| {
+        Process::relay(&format!(
+            "--id {id} --members {root}/members --recordings {root}/{id} --catalog {root}/{catalog}"
+        ))
+    });
+    write_members(&members, &relays.each_ref().map(|(_, member)| member.clone())).unwrap();
+    let port = relays[0].1.web.as_ref().unwrap().http_port;
+    let mut status = ClusterStatus::default();
+    eventually("the catalog is clean, and relay 2 is named", || {
+        let arguments = format!("status --json --http 127.0.0.1:{port}");
+        let output = Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap();
+        status = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        let named = status.relays.iter().map(|it| it.troubles.concat().contains("another catalog"));
+        named.eq([false, false, true]) && status.catalog.as_ref().is_some_and(|it| it.is_clean())
+    });
+    assert!(!status.recordings_are_safe);
 }

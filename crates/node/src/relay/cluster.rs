@@ -158,13 +158,18 @@ async fn ask(client: &Client, member: &Member) -> io::Result<RelayStatus> {
 
 impl ClusterStatus {
     fn of(answers: &[(io::Result<RelayStatus>, Member)], catalog: Option<catalog::Status>) -> Self {
+        let has_other_catalog = |status: &RelayStatus| {
+            let [its, ours] = [&status.recorder.catalog, &catalog].map(|it| it.as_ref()?.epoch);
+            its.zip(ours).is_some_and(|(its, ours)| its != ours)
+        };
+        let answered = answers.iter().flat_map(|(answer, _)| answer);
         let line = |(answer, member): &(io::Result<_>, _)| match answer {
-            Ok(status) => RelayLine::answering(status),
+            Ok(status) => RelayLine::answering(status, has_other_catalog(status)),
             Err(error) => RelayLine::silent(member, error),
         };
         let relays: Vec<_> = answers.iter().map(line).collect();
         let (mut calls, mut lacking_copy) = (BTreeMap::new(), Vec::new());
-        for status in answers.iter().flat_map(|(answer, _)| answer) {
+        for status in answered.clone() {
             let relay = status.member.id;
             for part in status.calls() {
                 let call = calls.entry(&part.call).or_insert_with(|| CallLine::new(&part.call));
@@ -184,14 +189,13 @@ impl ClusterStatus {
             }));
         }
         // The catalog takes a few seconds to learn that a relay is down, or what its disk holds.
-        let recordings_are_safe = catalog.as_ref().is_some_and(|catalog| {
-            let is_counted = |relay: &RelayLine| match relay.health {
-                Health::Ready | Health::Draining | Health::Gone => true,
-                Health::Starting => false,
-                Health::Silent => catalog.down.contains(&relay.id),
-            };
-            catalog.is_clean() && relays.iter().all(is_counted)
-        });
+        let stays = |relay: &RelayId| {
+            let status = answered.clone().find(|status| status.member.id == *relay);
+            status.is_some_and(|it| it.recorder.is_registered && !it.member.draining)
+        };
+        let recordings_are_safe = !answered.clone().any(has_other_catalog)
+            && catalog.as_ref().is_some_and(|it| it.is_clean() && it.up.iter().all(stays))
+            && relays.iter().all(|relay| relay.health != Health::Starting);
         Self {
             catalog,
             recordings_are_safe,
@@ -233,7 +237,7 @@ impl RelayLine {
         Self { troubles: vec![error.to_string()], ..Self::listed(member, health) }
     }
 
-    fn answering(status: &RelayStatus) -> Self {
+    fn answering(status: &RelayStatus, has_other_catalog: bool) -> Self {
         let recorder = &status.recorder;
         let is_starting =
             recorder.is_loading || (recorder.catalog.is_some() && !recorder.is_registered);
@@ -245,6 +249,9 @@ impl RelayLine {
         let troubles = [
             status.etcd_trouble.as_ref().map(|why| format!("not following etcd: {why}")),
             status.catalog_trouble.as_ref().map(|why| format!("no answer from the catalog: {why}")),
+            has_other_catalog.then(|| {
+                "uses another catalog, so reads may miss what it saves: give all the same".into()
+            }),
             status.recorder.refusal.as_ref().map(|why| format!("not recording: {why}")),
             status.recorder.archive_trouble.as_ref().map(|why| {
                 let waiting_mb = status.recorder.archive_backlog_bytes / 1_000_000;
