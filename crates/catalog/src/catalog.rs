@@ -24,11 +24,11 @@ use crate::registration::Registration;
 use crate::results::Results;
 use crate::roster::{DiskState, RelayRecord};
 use crate::scan::Scan;
+use crate::schedule::Schedule;
 use crate::status::Status;
 use crate::update::Commit;
 use crate::view::{Continuity, Memory, Position, View};
 use crate::writer::Writer;
-use sequence::Schedule;
 
 /// Whom a reply is for.
 #[derive(Clone, Copy, Debug)]

@@ -29,6 +29,7 @@ mod registration;
 mod results;
 mod roster;
 mod scan;
+mod schedule;
 mod shortfall;
 mod status;
 mod update;

@@ -17,39 +17,8 @@ use crate::roster::DiskState;
 use crate::scan::Scan;
 use crate::shortfall::{self, Shortfall};
 use crate::update::MAX_BATCH;
-use crate::view::{Continuity, Memory};
+use crate::view::Continuity;
 use crate::writer::{Output, Settled, Turn};
-
-/// When the main sequence next has something to do.
-#[derive(Clone, Debug, Default)]
-pub struct Schedule {
-    pub is_reachable: bool,
-    pub answered_at: Option<Time>,
-    is_waiting: bool,
-    /// Whether the relay has worked out what it owes the present epoch.
-    has_joined: bool,
-    /// Since when something has needed a transaction at once.
-    urgent_since: Option<Time>,
-    not_before: Time,
-    progress_due: Time,
-    heartbeat_due: Time,
-    /// What the disk was last given to keep, and when.
-    remembered: Option<(Time, Memory)>,
-    /// Whether the relay has written more than heartbeats since then.
-    has_written: bool,
-}
-
-impl Schedule {
-    /// Has the next transaction made at once.
-    pub fn hurry(&mut self, now: Time) {
-        self.urgent_since.get_or_insert(now);
-    }
-
-    /// Has a transaction made at once, even if there is nothing to write.
-    pub fn look_again(&mut self, now: Time) {
-        self.heartbeat_due = self.heartbeat_due.min(now);
-    }
-}
 
 impl Catalog {
     fn relay_count(&self) -> usize {
