@@ -65,7 +65,7 @@ A restore without a rebuild cannot be made safe. If the only relay that saw more
 **The model** holds in seven sizes, the largest with 26,408,995 states. All have one frame. Two frames, and drains together with a writer and the store's loss, were given up as too large; the latter had passed 10 GB.
 The search over pairs of faults on the real machines was stopped after about 45 minutes without a failure, and its shorter form has yet to be run to its end.
 
-**About 11,400 random trials** ran on four successive builds, as the mends above went in. None lost a saved frame or confirmed one late. Four gave a short read, all after a restore without a rebuild, and each passed
+**About 11,200 random trials** ran on three successive builds, as the mends above went in. None lost a saved frame or confirmed one late. Four gave a short read, all after a restore without a rebuild, and each passed
 when replayed after its mend. The last 2,100 ran with all those mends, and gave none. Ten had a read fail aloud around a fault of the store.
 
 About one trial in 200 freezes a viewer. The five that were traced had edge and standby in one zone. New standbys now avoid their edge's zone, but one that was chosen while no other zone was up is never moved.
