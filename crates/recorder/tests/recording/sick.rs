@@ -7,8 +7,9 @@ use crate::stopped::after_one_call_on_all_three;
 /// Relay 2 takes in next to no frames. The camera replaces a stuck home with the relay that is left,
 /// until a new frame is saved. Returns how many seconds that took, and the homes that it left.
 fn until_saved(site: &mut Site, mut homes: [usize; 2]) -> (f64, Vec<usize>) {
-    let (began, saved, mut left) = (site.now, site.saved().len(), Vec::new());
-    while site.saved().len() == saved && (site.now - began).as_secs() < 30.0 {
+    // Frames that two disks held already may yet be confirmed, which does not show that saving goes on.
+    let (began, held_end, mut left) = (site.now, site.held_twice().end(), Vec::new());
+    while site.saved().end() <= held_end && (site.now - began).as_secs() < 30.0 {
         site.trunk = homes[1] != 2;
         site.run(0.01);
         if let Some(stuck) = site.stuck_home().map(|relay| relay.0 as usize) {
