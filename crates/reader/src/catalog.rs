@@ -12,8 +12,6 @@ use crate::links::{Links, Reply, TICK, TIMEOUT};
 use crate::request::{AdminError, Request};
 use crate::round::AnyLister;
 
-/// About how many takes a page has.
-pub const PAGE_TAKES: usize = 250;
 /// How long the catalog is tried for. That outlasts an election in its store.
 const PATIENCE: TimeDelta = TimeDelta::ms(8000);
 
@@ -48,7 +46,7 @@ impl CatalogRead {
         let patience = if request.task.is_partial() { TIMEOUT } else { PATIENCE };
         let request = ListRequest {
             after: request.cursor(),
-            limit: Some(PAGE_TAKES),
+            limit: Some(request.page_takes),
             ..ListRequest::new(ListSource::Catalog, request.call.clone())
         };
         let (lister, (takes, failed, error)) =

@@ -23,7 +23,6 @@ pub use account::{Account, Claimant};
 pub use admin::AdminClient;
 pub use age::Age;
 pub use archive_alone::read_archive_alone;
-pub use catalog::PAGE_TAKES;
 pub use listing::{ArchiveAnswer, Copies, Listing};
 pub use request::{AdminError, Finding, Request, Task};
 pub use take_name::TakeName;

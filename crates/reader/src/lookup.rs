@@ -11,7 +11,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{Found, ListRequest, ListSource, Listed, RecorderMessage};
 use panorelay_proto::units::Time;
 
-use crate::catalog::{CatalogPage, CatalogRead, PAGE_TAKES};
+use crate::catalog::{CatalogPage, CatalogRead};
 use crate::links::{Answer, Links, Reply};
 use crate::listing::{ArchiveAnswer, Copies, Listing};
 use crate::request::{AdminError, Request, Task};
@@ -73,7 +73,10 @@ impl Lookup {
         if let Stage::Holders(_) = self.stage {
             self.poll_holders(now, links, net)?;
             self.stage = Stage::Archive(Box::new(AnyLister::new(
-                ListRequest { limit: Some(PAGE_TAKES), ..self.page_of(ListSource::Archive) },
+                ListRequest {
+                    limit: Some(self.request.page_takes),
+                    ..self.page_of(ListSource::Archive)
+                },
                 links,
             )));
         }

@@ -11,6 +11,9 @@ use panorelay_proto::wire::Refusal;
 use crate::account::Account;
 use crate::listing::Listing;
 
+/// About how many takes a page has, unless fewer are asked for.
+const PAGE_TAKES: usize = 250;
+
 /// What to do, after the listing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Task {
@@ -51,6 +54,8 @@ pub struct Request {
     pub call: Option<CallName>,
     /// Only the calls that come after this one, as [`Listing::next`] names it.
     pub after: Option<CallName>,
+    /// About how many takes each page is to have. At least one.
+    pub page_takes: usize,
     /// Only the takes of this number.
     pub take: Option<TakeId>,
     /// Only the takes of this camera. All zeros stands for the takes that name none.
@@ -67,7 +72,16 @@ impl Request {
         call: Option<CallName>,
         task: Task,
     ) -> Self {
-        Self { entries, token, call, after: None, take: None, camera: None, task }
+        Self {
+            entries,
+            token,
+            call,
+            after: None,
+            page_takes: PAGE_TAKES,
+            take: None,
+            camera: None,
+            task,
+        }
     }
 
     /// The key after which its first page begins.

@@ -52,10 +52,11 @@ struct Row {
 }
 
 pub fn run(args: Args) -> Outcome {
-    let request = Request { after: args.after, ..args.source.request(args.call, Task::List) };
+    let mut request = Request { after: args.after, ..args.source.request(args.call, Task::List) };
     let (mut report, mut table, mut warnings) =
         (Report::default(), Table::default(), BTreeSet::new());
     let mut wanted = args.limit.map_or(usize::MAX, |limit| limit as usize);
+    request.page_takes = request.page_takes.min(wanted);
     for finding in args.source.start(request)? {
         let Finding::Listed(listing) = finding? else { continue };
         let rows;

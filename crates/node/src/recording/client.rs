@@ -5,9 +5,7 @@ use std::io;
 use crossbeam_channel::Receiver;
 use panorelay_proto::recording::{Key, ListRequest, ListSource, Manifest};
 use panorelay_proto::units::TimeDelta;
-use panorelay_reader::{
-    AdminClient, AdminError, Finding, PAGE_TAKES, Request, Task, read_archive_alone,
-};
+use panorelay_reader::{AdminClient, AdminError, Finding, Request, Task, read_archive_alone};
 
 use super::archive::{Archive, ArchiveReader, Threads};
 use crate::clock;
@@ -87,7 +85,7 @@ fn work_on_archive(
     };
     loop {
         let all = ListRequest::new(ListSource::Archive, request.call.clone());
-        let page = ListRequest { after: request.cursor(), limit: Some(PAGE_TAKES), ..all };
+        let page = ListRequest { after: request.cursor(), limit: Some(request.page_takes), ..all };
         let takes = runtime.block_on(archive.list(&page)).map_err(io::Error::other)?;
         let listing = read_archive_alone(takes, &request, &mut read, emit)?;
         for (key, copies) in listing.takes.into_iter().filter(|_| request.task == Task::Delete) {

@@ -3,11 +3,14 @@
 use panorelay_proto::recording::{Key, Manifest};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
-use panorelay_reader::{Finding, PAGE_TAKES, Task};
+use panorelay_reader::{Finding, Task};
 use panorelay_recorder::{ArchiveRequest, Upload};
 
 use crate::ages::store;
 use crate::site::{Site, take};
+
+/// About how many takes a page has.
+const PAGE_TAKES: usize = 250;
 
 /// Puts a take into the archive alone, or on a disk from which it reaches the catalog.
 fn plant(site: &mut Site, call: &str, number: u64, is_retired: bool) -> Key {
