@@ -55,6 +55,8 @@ pub(super) struct Credentials {
     terms: Terms,
     /// The run in which it was last found good.
     run: Run,
+    /// The take that its ticket was for, if that run has ended. It then waits as a newcomer does.
+    void_take: Option<TakeId>,
     expiry_s: u64,
     /// As of this generation of the keys.
     withdrawal: Option<Withdrawal>,
@@ -75,6 +77,7 @@ impl Credentials {
             viewer: pass.viewer,
             overdue: None,
             run: pass.terms.decisions.run(),
+            void_take: None,
             terms: pass.terms,
             expiry_s: pass.expiry_s,
             withdrawal: cx.shard.config.authority.withdrawal(&token, right),
@@ -126,6 +129,12 @@ impl Credentials {
         self.withdrawal.filter(|_| !self.terms.outlasts_link).map(denial).map_or(Ok(()), Err)
     }
 
+    /// Refuses a viewer whose link was replaced while it had yet to see a take of this run.
+    fn check_link_if_early(&self) -> Result<(), Refusal> {
+        let is_early = self.terms.take.is_none() && self.viewer != ViewerId::CAMERA;
+        if is_early { self.check_link() } else { Ok(()) }
+    }
+
     /// Notes the seat in which a newcomer waits for the camera.
     pub fn wait_in(&mut self, now: Time, seat: ParticipantId) {
         if !std::mem::replace(&mut self.terms.has_arrived, true) {
@@ -142,10 +151,17 @@ impl Credentials {
     ) -> Result<(), Refusal> {
         self.review(Right::Watch, cx)?;
         self.check_link()?;
-        match &self.overdue {
-            Some(refusal) if take.is_none() || take != self.terms.take => Err(*refusal.clone()),
-            _ => self.check_run(call, decisions.run(), cx),
+        if let Some(refusal) = &self.overdue
+            && (take.is_none() || take != self.terms.take)
+        {
+            return Err(*refusal.clone());
         }
+        self.check_run(call, decisions.run(), cx)?;
+        // The ticket of one who knocks must not outlast those of the viewers.
+        if decisions.is_locked() && take.is_some() {
+            (self.run, self.terms.take) = (decisions.run(), take);
+        }
+        Ok(())
     }
 
     /// Whether the bearer of a ticket is in the call. That may depend on whether its seat `is_held`,
@@ -158,6 +174,7 @@ impl Credentials {
         cx: &mut Context<'_>,
     ) -> Result<bool, Refusal> {
         self.check_run(call, decisions.run(), cx)?;
+        self.check_link_if_early()?;
         let entry = decisions.entry(self.seat(), self.passes_lock());
         let withdrawal = self.withdrawal.filter(|_| !self.terms.outlasts_link);
         let is_sure = match entry {
@@ -184,7 +201,7 @@ impl Credentials {
     ) -> Result<(), Refusal> {
         if run.voids(self.run, self.terms.take) {
             cx.shard.config.authority.check(&self.token, call, Right::Watch).map_err(denial)?;
-            (self.run, self.terms.take, self.renew_at) = (run, None, cx.now);
+            (self.run, self.void_take, self.renew_at) = (run, self.terms.take.take(), cx.now);
         }
         Ok(())
     }
@@ -224,7 +241,8 @@ impl Credentials {
         decisions: &Decisions,
         cx: &mut Context<'_>,
     ) {
-        let (take, outlasts_link) = (take.or(self.terms.take), self.withdrawal.is_some());
+        let take = take.filter(|_| take != self.void_take).or(self.terms.take);
+        let outlasts_link = self.withdrawal.is_some();
         if self.is_due(cx)
             || take != self.terms.take
             || (outlasts_link && !self.terms.outlasts_link)
@@ -292,7 +310,7 @@ impl Credentials {
         if std::mem::replace(&mut self.secret, secrets[0]) != secrets[0] {
             self.renew_at = cx.now;
         }
-        Ok(())
+        self.check_link_if_early()
     }
 
     fn renew_soon(&mut self) {

@@ -66,7 +66,8 @@ impl Decided {
 
     /// Whether a decision may not hold yet where the frames are.
     pub fn is_pending(&self) -> bool {
-        !self.withheld.is_empty() || !self.confirmed.includes(&self.decisions)
+        !self.withheld.is_empty()
+            || (self.decisions.has_any() && !self.confirmed.includes(&self.decisions))
     }
 
     pub fn on_census(&mut self, census: &Census, hears_catalog: bool) {

@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 
 use self::act::{Act, Subject};
 pub use self::act::{Author, Decision, LockId};
-pub use self::run::Run;
+pub use self::run::{Finish, Run};
 use self::seat_set::NamedSeats;
 pub use self::seat_set::SeatSet;
 use crate::room::{ParticipantId, Ruling, Turn};

@@ -1,7 +1,7 @@
 //! How one run of a call follows another, and what passes into it.
 
 use super::act::{Act, Author, Decision, Subject};
-use super::{Decisions, Run, SeatSet};
+use super::{Decisions, Finish, Run, SeatSet};
 use crate::room::ParticipantId;
 use crate::unit::TakeId;
 
@@ -10,14 +10,24 @@ impl Decisions {
     pub fn reopening(&self, take: Option<TakeId>, now_ms: u64) -> Self {
         let since_ms = now_ms.max(self.next_ms());
         // Cameras number their takes by the wall clock, which serves if the last is not known here.
-        let least = TakeId(self.run.last_void_take.0.saturating_add(1));
-        let last_void_take = take.unwrap_or(TakeId(now_ms)).max(least);
-        Self::new(Run { opened_ms: since_ms, number: 0, since_ms, last_void_take }, [])
+        let last = take.unwrap_or(TakeId(now_ms)).max(self.run.finish.take);
+        let void = self.run.next_finish(last);
+        Self::new(Run { opened_ms: since_ms, since_ms, void, ..Run::default() }, [])
+    }
+
+    /// The account which says that a take has just come to its end.
+    pub fn finishing(finish: Finish) -> Self {
+        Self::new(Run { finish, ..Run::default() }, [])
+    }
+
+    /// The account which says that another take has followed the last finish.
+    pub fn going_on(&self) -> Self {
+        Self::finishing(self.run.next_finish(TakeId::default()))
     }
 
     /// The account which says that a take was finished, and that no other followed it soon.
-    pub fn voiding_tickets_of(last_void_take: TakeId) -> Self {
-        Self::new(Run { last_void_take, ..Run::default() }, [])
+    pub fn voiding_tickets_of(void: Finish) -> Self {
+        Self::new(Run { void, ..Run::default() }, [])
     }
 
     /// The run that follows this one when the call has lain idle. It is ended if this one is, and

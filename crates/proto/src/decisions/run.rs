@@ -10,6 +10,16 @@ use super::act::Author;
 use crate::room::is_default;
 use crate::unit::TakeId;
 
+/// That a take has come to its end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Finish {
+    /// Orders the finishes of a call. It is the take's number, unless a camera's wrong clock has
+    /// made that lower than the rank of an earlier one.
+    pub(super) rank: u64,
+    /// The take.
+    pub take: TakeId,
+}
+
 /// Where the present run of a call begins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(default)]
@@ -23,15 +33,37 @@ pub struct Run {
     /// Decisions from before this are of earlier runs.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) since_ms: u64,
-    /// The last take whose tickets are void.
+    /// The highest take whose tickets are void, and the highest rank among the finishes of those.
     #[serde(skip_serializing_if = "is_default")]
-    pub(super) last_void_take: TakeId,
+    pub(super) void: Finish,
+    /// The last finish, for relays that restart before its tickets are void. It has take 0 once
+    /// another take has followed.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) finish: Finish,
 }
 
 impl Run {
     /// The later of two.
     pub(super) fn merge(self, other: Self) -> Self {
-        Self { last_void_take: self.last_void_take.max(other.last_void_take), ..self.max(other) }
+        let rank = self.void.rank.max(other.void.rank);
+        let void = Finish { rank, take: self.void.take.max(other.void.take) };
+        Self { void, finish: self.finish.max(other.finish), ..self.max(other) }
+    }
+
+    /// The finish of a take: the one that is known, or else a new one that follows all others.
+    pub fn finish_of(self, take: TakeId) -> Finish {
+        if self.finish.take == take { self.finish } else { self.next_finish(take) }
+    }
+
+    pub(super) fn next_finish(self, take: TakeId) -> Finish {
+        let least = self.void.rank.max(self.finish.rank).saturating_add(1);
+        Finish { rank: take.0.max(least), take }
+    }
+
+    /// The last finish, unless its tickets are void already or another take has followed it.
+    pub fn recent_finish(self) -> Option<Finish> {
+        let is_recent = self.finish.rank > self.void.rank && !is_default(&self.finish.take);
+        is_recent.then_some(self.finish)
     }
 
     pub(super) fn has(self, by: Author) -> bool {
@@ -41,14 +73,14 @@ impl Run {
     /// Whether a ticket that was `issued` in that run, during that take, no longer stands for its token.
     pub fn voids(self, issued: Self, take: Option<TakeId>) -> bool {
         match take {
-            Some(take) => issued.last_void_take < self.last_void_take && self.follows(take),
+            Some(take) => issued.void.rank < self.void.rank && self.follows(take),
             None => issued.opened_ms < self.opened_ms,
         }
     }
 
     /// Whether a take belongs to an earlier run.
     pub fn follows(self, take: TakeId) -> bool {
-        take <= self.last_void_take
+        take <= self.void.take
     }
 
     /// Whether it says that the `earlier` run has ended by lying idle.

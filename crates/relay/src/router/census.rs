@@ -91,7 +91,8 @@ impl CallRouter {
         let mut others =
             self.censuses.latest.values().filter_map(|(it, _)| it.held.as_ref()).peekable();
         let knows_call = others.peek().is_some() || self.homes.is_none() || self.is_home(cx);
-        knows_call.then(|| others.fold(own, |all, other| all.union(other)))
+        (knows_call && !self.may_miss_homes(cx.now))
+            .then(|| others.fold(own, |all, other| all.union(other)))
     }
 
     /// Names a new lock's seats, once every home has answered or has had time to.

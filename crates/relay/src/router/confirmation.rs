@@ -34,7 +34,9 @@ impl CallRouter {
     /// unless it has gone to a relay that is not heard here.
     fn are_in_effect(&self, since: Time, cx: &Context<'_>) -> bool {
         let hears_all = self.links.hears_all_sought(cx.now);
-        let Some(homes) = &self.homes else { return hears_all || cx.shard.catalog.is_some() };
+        let Some(homes) = &self.homes else {
+            return hears_all || (cx.shard.catalog.is_some() && !self.may_miss_homes(cx.now));
+        };
         let echoes: Vec<_> =
             self.censuses.since(since).filter(|it| it.digest == self.decisions.digest()).collect();
         if self.has_heard_camera_since(since, cx) || echoes.iter().any(|census| census.has_camera) {

@@ -132,7 +132,12 @@ impl Links {
     }
 
     pub fn hears_all_sought(&self, now: Time) -> bool {
-        self.sought.keys().all(|&relay| self.is_alive(now, relay))
+        self.unheard(now) == 0
+    }
+
+    /// How many of the relays that are sought it does not hear.
+    pub fn unheard(&self, now: Time) -> usize {
+        self.sought.keys().filter(|&&relay| !self.is_alive(now, relay)).count()
     }
 
     /// Whether it has been trying some relay for long enough to expect an answer.

@@ -34,12 +34,12 @@ use std::sync::Arc;
 
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::{CallName, Homes};
-use panorelay_proto::decisions::Decisions;
+use panorelay_proto::decisions::{Decisions, Finish};
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::RoomState;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{TakeId, Unit};
+use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{
     Datagram, Message, Refusal, Signal, TransportFeedback, Want, misbehaved,
@@ -79,7 +79,7 @@ const MAX_BASE_RATE: Rate = Rate::mbps(10.0);
 pub(super) struct Memory {
     pub decisions: Arc<Decisions>,
     /// The last take, if its camera has finished it, and when that was heard.
-    pub finished: Option<(TakeId, Time)>,
+    pub finished: Option<(Finish, Time)>,
 }
 
 pub(super) struct CallRouter {
@@ -332,6 +332,11 @@ impl CallRouter {
     fn hears_home(&self, cx: &Context<'_>) -> bool {
         let mut homes = self.homes.iter().flat_map(|homes| homes.relays());
         homes.any(|home| home == cx.shard.id() || self.links.is_alive(cx.now, home))
+    }
+
+    /// Whether the call may be live unknown to this relay, since two that could be its homes are silent.
+    fn may_miss_homes(&self, now: Time) -> bool {
+        self.homes.is_none() && self.links.unheard(now) >= 2
     }
 
     /// Whether the base is reaching it.

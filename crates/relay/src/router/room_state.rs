@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use panorelay_proto::decisions::{Decisions, LockId};
+use panorelay_proto::decisions::{Decisions, Finish, LockId};
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::ParticipantId;
@@ -85,7 +85,7 @@ impl Censuses {
 #[derive(Default)]
 pub(super) struct Runs {
     /// The last take, if its camera has finished it, and when that was heard.
-    pub finished: Option<(TakeId, Time)>,
+    pub finished: Option<(Finish, Time)>,
     /// An account that takes the call for idle although this take seems to be live, and when it came.
     pub disputed: Option<(Decisions, TakeId, Time)>,
     /// When the owner last asked about the call here.

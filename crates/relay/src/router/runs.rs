@@ -63,16 +63,38 @@ impl CallRouter {
     /// Notes the newest homes, which may finish a take or follow a finished one.
     pub(super) fn note_take(&mut self, homes: &Homes, cx: &mut Context<'_>) {
         self.void_tickets_of_finished_take(cx);
-        let earlier = self.runs.finished.filter(|&(take, _)| take == homes.take.id);
-        self.runs.finished = homes.ended.then(|| earlier.unwrap_or((homes.take.id, cx.now)));
+        let earlier = self.runs.finished.filter(|(finish, _)| finish.take == homes.take.id);
+        let finish = self.decisions.run().finish_of(homes.take.id);
+        self.runs.finished = homes.ended.then(|| earlier.unwrap_or((finish, cx.now)));
+    }
+
+    /// Keeps the last finish in the decisions, so that it outlasts a restart of the relays. Otherwise a
+    /// page that stays open would take them for waiting for its camera, and have its ticket renewed.
+    fn share_finish(&mut self, cx: &mut Context<'_>) {
+        let (run, recent) = (self.decisions.run(), self.decisions.run().recent_finish());
+        let Some(take) = self.homes.as_ref().map(|homes| homes.take.id) else {
+            self.runs.finished = self.runs.finished.or(recent.map(|finish| (finish, cx.now)));
+            return;
+        };
+        let has_clients = !self.shards.is_empty() || self.seats.has_newcomers();
+        let news = if let Some((finish, _)) = self.runs.finished.filter(|_| has_clients) {
+            Decisions::finishing(finish)
+        } else if self.decisions.is_ended() && recent.is_none_or(|it| it.take < take) {
+            Decisions::finishing(run.finish_of(take))
+        } else if self.is_live(cx.now) && recent.is_some_and(|it| it.take != take) {
+            self.decisions.going_on()
+        } else {
+            return;
+        };
+        self.on_decisions(None, &news, cx);
     }
 
     /// Whoever was told long ago that the call had ended needs a good token for its next take.
     pub(super) fn void_tickets_of_finished_take(&mut self, cx: &mut Context<'_>) {
-        if let Some((take, at)) = self.runs.finished
+        if let Some((finish, at)) = self.runs.finished
             && cx.now - at >= params().next_take_time
         {
-            self.on_decisions(None, &Decisions::voiding_tickets_of(take), cx);
+            self.on_decisions(None, &Decisions::voiding_tickets_of(finish), cx);
         }
     }
 
@@ -91,6 +113,7 @@ impl CallRouter {
     /// Settles a dispute: if that take is still live, its run has not ended.
     pub(super) fn tend_run(&mut self, cx: &mut Context<'_>) {
         self.void_tickets_of_finished_take(cx);
+        self.share_finish(cx);
         let is_ripe = |(.., at): &mut (_, _, Time)| cx.now - *at >= params().catch_up;
         let Some((other, take, _)) = self.runs.disputed.take_if(is_ripe) else { return };
         if self.is_live(cx.now) && self.homes.as_ref().is_some_and(|homes| homes.take.id == take) {

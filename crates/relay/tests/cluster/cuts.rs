@@ -50,6 +50,13 @@ fn the_catalog_carries_a_removal_across_a_cut_that_keeps_the_guide_from_both_hom
 }
 
 #[test]
+#[should_panic(expected = "the removed viewer still watches")]
+fn known_issue_without_a_catalog_a_cut_that_keeps_the_guide_from_both_homes_delays_a_removal() {
+    let (world, far) = homes_and_others();
+    assert!(is_removed_across_a_cut(world, far), "the removed viewer still watches");
+}
+
+#[test]
 fn whoever_gets_in_beyond_a_cut_just_after_the_lock_is_out_once_that_is_heard() {
     let (mut world, far) = homes_and_others();
     let (home, guide) = (ingest(&world).0, guide_at(&mut world, far[0].0, GUS));

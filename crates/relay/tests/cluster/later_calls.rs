@@ -12,8 +12,8 @@ use crate::calls::{running, running_with_catalog};
 use crate::decisions::{assert_guarded, guard, guarded, leave, restart, stop_camera};
 use crate::locks::{GUS, remove, show, stay};
 use crate::returns::guide_at;
-use crate::tickets::{LINK, Puppet, admitted, door, knock, shards};
-use crate::world::{Node, World, take};
+use crate::tickets::{LINK, Puppet, admitted, door, knock, publish, shards};
+use crate::world::{Node, TOKEN, World, take};
 
 /// Stops a relay's shards, which lose their packets, until they are put back.
 fn pause(world: &mut World, relay: RelayId) -> Vec<(usize, Node)> {
@@ -82,8 +82,18 @@ fn assert_no_lock_is_brought(world: World) {
 
 #[test]
 fn a_running_relay_whose_clocks_stood_still_brings_no_lock_into_a_later_call() {
+    assert_no_running_relay_brings_a_lock(|| running_with_catalog(3));
+}
+
+#[test]
+#[should_panic(expected = "the old lock put the viewer out")]
+fn known_issue_without_a_catalog_a_running_relay_whose_clocks_stood_still_brings_an_old_lock() {
+    assert_no_running_relay_brings_a_lock(|| running(3, 1000.0, 0));
+}
+
+fn assert_no_running_relay_brings_a_lock(new_call: fn() -> World) {
     for relay in (0..3).map(RelayId) {
-        let (mut world, guide) = guard(running_with_catalog(3));
+        let (mut world, guide) = guard(new_call());
         let (asleep, stopped_at) = (pause(&mut world, relay), world.now());
         world.nodes[guide] = Node::Dead;
         stop_camera(&mut world);
@@ -238,4 +248,23 @@ fn a_removal_holds_in_a_next_take_that_began_beyond_a_cut_with_a_calendar_far_ah
     away.into_iter().for_each(|(index, node)| world.nodes[index] = node);
     world.run(10_000);
     assert_eq!(open_to_mal(&mut world, 3, &ticket), [0; 0], "the removal is forgotten");
+}
+
+#[test]
+fn a_cameras_ticket_outlasts_its_date_but_the_decisions_in_it_do_not() {
+    for (late_s, refusal) in [(Ticket::LIFE_S - 1, Some(Reason::Locked)), (Ticket::LIFE_S, None)] {
+        let (mut world, guide) = guarded(2);
+        leave(&mut world, guide);
+        stop_camera(&mut world);
+        let camera = publish(&mut world, TOKEN, None, 2);
+        world.run(1000);
+        let ticket = camera.ticket(&world);
+        restart(&mut world, &[0, 1]);
+        world.keys.calendar_s.store(late_s, Ordering::Relaxed);
+        world.keys.expired_tokens.lock().unwrap().push(TOKEN.into());
+        assert_eq!(publish(&mut world, TOKEN, ticket, 2).refusal(&world), None);
+        let stranger = knock(&mut world, 0, LINK);
+        world.run(1000);
+        assert_eq!(stranger.refusal(&world), refusal);
+    }
 }

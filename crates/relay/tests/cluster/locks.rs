@@ -174,6 +174,19 @@ fn saved_decisions_outlast_a_restart_of_everything_but_not_the_call() {
     }
 }
 
+/// No process, client or file is left that knew of the lock.
+#[test]
+#[should_panic(expected = "the call is open again")]
+fn known_issue_relays_with_no_folder_or_catalog_lose_the_lock_when_they_restart_with_the_camera() {
+    let (mut world, guide) = guarded(2);
+    leave(&mut world, guide);
+    stop_camera(&mut world);
+    restart(&mut world, &[0, 1]);
+    world.add_camera(0, take(2));
+    world.run(2000);
+    assert!(!knock(&mut world, 0, LINK).is_assigned(&world), "the call is open again");
+}
+
 #[test]
 fn a_removal_puts_out_nobody_else_who_is_away_from_a_locked_call() {
     let mut world = running(2, 1000.0, 0);

@@ -6,10 +6,10 @@ use panorelay_proto::placement::router_shard;
 use panorelay_proto::room::{CallState, Order, Presence};
 use panorelay_proto::wire::{Hello, Message, Reason};
 
-use crate::calls::{running, running_with_catalog};
-use crate::decisions::{guard, restart, stop_camera};
+use crate::calls::{ingest, running, running_with_catalog};
+use crate::decisions::{guard, leave, restart, stop_camera};
 use crate::knocks::{close_page, is_watching, last_refusal, open_page};
-use crate::locks::{GUS, show, stay};
+use crate::locks::{GUS, cut_off, not_homes, show, stay};
 use crate::room::{act, join, talk, voices, watched};
 use crate::tickets::{
     LINK, Puppet, admitted, door, hello, knock, publish_at, replace_link, revoke,
@@ -209,4 +209,145 @@ fn a_guide_does_not_carry_an_expired_token_into_the_next_visit_by_coming_early_f
     let guide = Puppet::join(&mut world, address, GUS, ticket);
     stay(&mut world, &[guide], 2000);
     assert!(!guide.was_fed(&world) && guide.refusal(&world) == Some(Reason::Denied));
+}
+
+/// Begins a take, and expects a page to be refused for its token without seeing any of it.
+#[track_caller]
+fn assert_denied_at_take(world: &mut World, page: usize, id: u64) {
+    world.add_camera(0, take(id));
+    world.run(15_000);
+    let shown = watched(world, page).last_picture.is_some_and(|(_, take)| take.0 == id);
+    assert_eq!((shown, last_refusal(world, page)), (false, Some(Reason::Denied)));
+}
+
+#[test]
+fn a_link_that_is_replaced_between_two_visits_does_not_show_the_second_to_an_open_page() {
+    let mut world = running(3, 1000.0, 0);
+    let (ann, lea) = (open_page(&mut world, "ann", None), join(&mut world, "listener", "lea"));
+    world.run(2000);
+    finish_take(&mut world, ann);
+    world.run(150_000);
+    replace_link(&world, LINK);
+    world.run(1000);
+    assert_denied_at_take(&mut world, ann, 2);
+    assert!(is_watching(&world, lea));
+}
+
+#[test]
+fn a_page_that_stayed_open_for_the_next_visit_outlasts_a_replacement_during_it() {
+    let mut world = running(3, 1000.0, 0);
+    let ann = open_page(&mut world, "ann", None);
+    world.run(2000);
+    finish_take(&mut world, ann);
+    world.run(150_000);
+    world.add_camera(0, take(2));
+    world.run(2000);
+    replace_link(&world, LINK);
+    world.run(1000);
+    restart(&mut world, &[0, 1, 2]);
+    world.run(10_000);
+    assert!(is_watching(&world, ann) && last_refusal(&world, ann).is_none());
+}
+
+#[test]
+fn knocking_does_not_carry_an_expired_token_into_the_next_run() {
+    let mut world = running_with_catalog(2);
+    let ann = open_page(&mut world, "ann", None);
+    let (mut world, guide) = guard(world);
+    let knocker = open_page(&mut world, "kim", None);
+    world.run(2000);
+    expire_link(&world);
+    leave(&mut world, guide);
+    finish_take(&mut world, ann);
+    world.run(700_000);
+    assert_denied_at_take(&mut world, knocker, 2);
+}
+
+#[test]
+fn a_restart_of_all_relays_just_after_a_take_changes_nothing_about_its_tickets() {
+    for is_later_visit in [true, false] {
+        let mut world = running_with_catalog(2);
+        let ann = open_page(&mut world, "ann", None);
+        world.run(2000);
+        expire_link(&world);
+        finish_take(&mut world, ann);
+        world.run(2000);
+        restart(&mut world, &[0, 1]);
+        if is_later_visit {
+            world.run(150_000);
+            assert_denied_at_take(&mut world, ann, 2);
+            continue;
+        }
+        world.run(20_000);
+        world.add_camera(0, take(2));
+        world.run(150_000);
+        assert!(is_watching(&world, ann) && last_refusal(&world, ann).is_none());
+    }
+}
+
+/// Nothing is left that knows how long ago the take was finished.
+#[test]
+#[should_panic(expected = "the ticket is still good")]
+fn known_issue_a_closed_pages_ticket_lasts_its_ten_minutes_if_all_relays_restart_between_visits() {
+    let mut world = running_with_catalog(2);
+    let ann = open_page(&mut world, "ann", None);
+    world.run(2000);
+    expire_link(&world);
+    finish_take(&mut world, ann);
+    let ticket = close_page(&mut world, ann);
+    world.run(150_000);
+    restart(&mut world, &[0, 1]);
+    world.add_camera(0, take(2));
+    world.run(2000);
+    let ann = open_page(&mut world, "ann", ticket);
+    world.run(3000);
+    assert!(!is_watching(&world, ann), "the ticket is still good");
+}
+
+#[test]
+fn a_run_ends_though_an_earlier_cameras_clock_gave_its_take_a_higher_number() {
+    let mut world = World::new(2, 1000.0).with_catalog();
+    let mut page = 0;
+    for id in [9, 2] {
+        restart(&mut world, &[0, 1]);
+        world.keys.expired_tokens.lock().unwrap().clear();
+        world.add_camera(0, take(id));
+        page = open_page(&mut world, "ann", None);
+        world.run(3000);
+        expire_link(&world);
+        finish_take(&mut world, page);
+        world.run(150_000);
+    }
+    assert_denied_at_take(&mut world, page, 3);
+}
+
+#[test]
+fn opening_a_call_after_a_restart_voids_the_tickets_of_a_camera_whose_clock_was_ahead() {
+    let mut world = World::new(2, 1000.0).with_catalog();
+    world.add_camera(0, take(3_600_000));
+    let ann = open_page(&mut world, "ann", None);
+    world.run(3000);
+    expire_link(&world);
+    order(&mut world, 0, Some(Order::End));
+    world.run(1000);
+    stop_camera(&mut world);
+    restart(&mut world, &[0, 1]);
+    assert_eq!(order(&mut world, 0, Some(Order::Open)), state(false, false));
+    assert_denied_at_take(&mut world, ann, 3_700_000);
+}
+
+#[test]
+fn the_owners_order_at_a_relay_that_hears_only_the_catalog_is_pending_and_a_lock_keeps_who_is_in() {
+    for (given, refusal) in [(Order::Lock, None), (Order::End, Some(Reason::Ended))] {
+        let mut world = running_with_catalog(4);
+        let ([apart, _], home) = (not_homes(&world), ingest(&world).0);
+        let ticket = admitted(&mut world, LINK);
+        let viewer = show(&mut world, home, ticket);
+        cut_off(&mut world, [apart; 2]);
+        restart(&mut world, &[apart.0]);
+        let is_pending = order(&mut world, apart.0, Some(given)).pending;
+        stay(&mut world, &[viewer], 30_000);
+        assert_eq!((is_pending, viewer.refusal(&world)), (true, refusal));
+        assert!(!knock(&mut world, home, LINK).is_assigned(&world));
+    }
 }
