@@ -31,7 +31,7 @@ impl Request {
             }
             Message::Lock { locked: true, turn, undoes } => (Decision::Lock, turn, undoes),
             Message::Lock { locked: false, turn, undoes } => (Decision::Unlock, turn, undoes),
-            Message::End => (Decision::End, None, false),
+            Message::End { turn } => (Decision::End, turn, false),
             _ => return None,
         };
         Some(Self { decision, turn, undoes })

@@ -61,7 +61,7 @@ impl Made {
         let turn = Some(self.turn);
         match self.decision {
             Decision::Rule(participant, ruling) => Message::Rule { participant, ruling, turn },
-            Decision::End => Message::End,
+            Decision::End => Message::End { turn },
             either => Message::Lock { locked: either == Decision::Lock, turn, undoes: self.undoes },
         }
     }

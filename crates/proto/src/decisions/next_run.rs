@@ -12,7 +12,8 @@ impl Decisions {
         // Cameras number their takes by the wall clock, which serves if the last is not known here.
         let last = take.unwrap_or(TakeId(now_ms)).max(self.run.finish.take);
         let void = self.run.next_finish(last);
-        Self::new(Run { opened_ms: since_ms, since_ms, void, ..Run::default() }, [])
+        let ended_by = self.standing(Subject::End).and_then(|it| Some((it.by.guide, it.by.turn?)));
+        Self::new(Run { opened_ms: since_ms, since_ms, ended_by, void, ..Run::default() }, [])
     }
 
     /// The account which says that a take has just come to its end.

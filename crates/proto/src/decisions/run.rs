@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::act::Author;
-use crate::room::is_default;
+use crate::room::{ParticipantId, Turn, is_default};
 use crate::unit::TakeId;
 
 /// That a take has come to its end.
@@ -33,6 +33,10 @@ pub struct Run {
     /// Decisions from before this are of earlier runs.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) since_ms: u64,
+    /// The guide who ended the call before it was last opened, and in which turn. A relay that was paused
+    /// may yet read that turn or an earlier one.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) ended_by: Option<(ParticipantId, Turn)>,
     /// The highest take whose tickets are void, and the highest rank among the finishes of those.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) void: Finish,
@@ -67,7 +71,10 @@ impl Run {
     }
 
     pub(super) fn has(self, by: Author) -> bool {
-        by.at_ms >= self.since_ms
+        let was_read_late = self.ended_by.zip(by.turn).is_some_and(|((guide, last), turn)| {
+            (guide, last.0) == (by.guide, turn.0) && turn.1 <= last.1
+        });
+        by.at_ms >= self.since_ms && !was_read_late
     }
 
     /// Whether a ticket that was `issued` in that run, during that take, no longer stands for its token.

@@ -46,13 +46,13 @@ pub enum Message {
         ticket: Option<Ticket>,
     },
     /// A camera's first message. It is answered by `Candidates`, then by `Welcome` if this is the
-    /// shard where the call would live, and by `Leave` if it is not or the relay is busy.
+    /// shard where the call would live, and by `Leave` if it is not. A full relay refuses it.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Publish {
         /// Who asks.
         #[serde(flatten)]
         hello: Hello,
-        /// Whether even a busy relay should take the call.
+        /// Whether the take is running already, so that even a full relay must take it.
         #[serde(default)]
         insist: bool,
         /// From `Ticket`. It stands in for a token that has expired in mid-call.
@@ -201,7 +201,12 @@ pub enum Message {
         undoes: bool,
     },
     /// From a guide, to each of its relays: ends the call for everyone.
-    End,
+    #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
+    End {
+        /// The same at each relay, and when it is sent again.
+        #[serde(default)]
+        turn: Option<Turn>,
+    },
     /// From a guide: asks for some of the call's seats. Answered by `SeatPage`.
     #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
     FindSeats(SeatQuery),

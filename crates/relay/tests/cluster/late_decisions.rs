@@ -1,17 +1,19 @@
 //! A relay that was paused reads a guide's decisions long after they were made.
 
 use panorelay_proto::machine::Net;
-use panorelay_proto::room::{Role, Ruling, Turn};
+use panorelay_proto::room::{Order, Role, Ruling, Turn};
 use panorelay_proto::wire::{Message, Reason};
 
-use crate::calls::running;
-use crate::decisions::rule;
+use crate::calls::{running, running_with_catalog};
+use crate::decisions::{rule, stop_camera};
+use crate::knocks::{is_watching, open_page};
 use crate::locks::{GUS, stay};
 use crate::refusals::relays;
 use crate::returns::guide_at;
 use crate::room::{act, join, room};
+use crate::runs::order;
 use crate::tickets::{LINK, knock};
-use crate::world::World;
+use crate::world::{World, take};
 
 /// Locks the call and mutes `bob`, or does the opposite of both.
 fn decide(world: &mut World, guide: usize, bob: usize, is_strict: bool) {
@@ -128,4 +130,26 @@ fn a_lock_that_changes_nothing_voids_the_unlocking_that_is_still_on_its_way() {
     }
     stay(&mut world, &guides, 2000);
     assert_eq!(knock(&mut world, 0, LINK).refusal(&world), Some(Reason::Locked));
+}
+
+#[test]
+fn a_paused_relay_does_not_end_a_call_again_that_has_been_opened_since() {
+    for (standby, viewers_first) in [(0, true), (0, false), (1, true), (1, false)] {
+        let mut world = running_with_catalog(4);
+        let (guide, ann) = (join(&mut world, "guide", "gus"), open_page(&mut world, "ann", None));
+        world.run(2500);
+        let paused = relays(&world, guide)[standby].unwrap();
+        let other = (paused.0 + 1) % 4;
+        world.pause(paused);
+        act(&mut world, guide, |viewer, _, net| viewer.end_call(net));
+        world.run(2000);
+        assert!(order(&mut world, other, None).ended);
+        stop_camera(&mut world);
+        order(&mut world, other, Some(Order::Open));
+        world.add_camera(other as usize, take(2));
+        world.run(2000);
+        world.resume(viewers_first);
+        world.run(15_000);
+        assert!(is_watching(&world, ann), "the call was ended again");
+    }
 }
