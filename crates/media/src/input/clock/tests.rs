@@ -7,6 +7,8 @@ const SOUND: &[Kind] = &[Kind::Sound];
 const BOTH: &[Kind] = &[Kind::Picture, Kind::Sound];
 const AAC_S: f64 = 1024.0 / 48_000.0;
 const LENGTH_S: f64 = 20.0;
+/// The promised 40 ms, and the rounding of a timestamp.
+const IN_STEP_S: f64 = 0.041;
 
 /// A packet, after the moment at which it was made.
 type Made = (f64, Packet);
@@ -72,10 +74,17 @@ impl Outcome {
     fn jumps(&self) -> Vec<Jump> {
         self.placed.iter().filter_map(|it| it.2.jump).collect()
     }
+
+    #[track_caller]
+    fn is_in_step_or_named(&self) {
+        let (skew_s, is_named) = (self.skew_s(0.0), !self.jumps().is_empty());
+        assert!(skew_s <= IN_STEP_S || is_named, "sound is out of step in silence, by {skew_s} s");
+    }
 }
 
 /// Tries a `fault` of each size, in each of the `tracks`, at several rates and moments. Sound must be
-/// within 40 ms or one frame of its picture from `after_s` later, and the rate must be the camera's.
+/// within 40 ms of its picture from `after_s` later, or within one frame at 15 frames/s. The rate must be
+/// the camera's.
 #[track_caller]
 fn is_mended(
     tracks: &[&[Kind]],
@@ -94,7 +103,8 @@ fn is_mended(
             fault(&mut sent, tracks, at_s, size);
             let outcome = Outcome::of(&sent);
             let (skew_s, found) = (outcome.skew_s(at_s + after_s), outcome.fps);
-            if skew_s > 0.041f64.max(1.01 / fps) || found != fps {
+            let limit_s = if fps == 15.0 { 1.01 / fps } else { IN_STEP_S };
+            if skew_s > limit_s || found != fps {
                 failures.push(format!(
                     "{size} in {tracks:?} at {at_s} s and {fps}: {skew_s:.3} s at {found}"
                 ));
@@ -127,10 +137,12 @@ fn a_loss_is_left_as_a_gap_and_holds_little_up() {
         &[0.03, 0.1, 0.4, 0.95, 1.05, 6.0],
         6.0,
         |sent, tracks, at_s, size_s| {
+            let frame_s = sent.iter().filter(|it| it.1.kind == Kind::Picture).nth(1).unwrap().0;
             sent.retain(|it| {
                 !tracks.contains(&it.1.kind) || !(at_s..at_s + size_s).contains(&it.0)
             });
-            assert!(Outcome::of(sent).wait_s < 0.21, "{tracks:?} {at_s} {size_s}");
+            let limit_s = 0.15f64.max(3.1 * frame_s);
+            assert!(Outcome::of(sent).wait_s < limit_s, "{tracks:?} {at_s} {size_s}");
         },
     );
 }
@@ -161,13 +173,14 @@ fn a_clock_may_stand_still_whether_or_not_it_catches_up() {
 
 #[test]
 fn a_clock_may_turn_coarse_whichever_way_it_rounds() {
-    for round in [f64::floor, f64::ceil, f64::round] {
+    let roundings = [f64::floor, f64::ceil, f64::round];
+    for (round, phase_s) in roundings.into_iter().flat_map(|it| [(it, 0.0), (it, 0.003)]) {
         is_mended(
             &[PICTURES, SOUND, BOTH],
             &[0.04, 0.1, 0.25, 1.0],
             0.0,
             |sent, tracks, at_s, tick_s| {
-                restamp(sent, tracks, at_s, |it| round((it + 0.003) / tick_s) * tick_s);
+                restamp(sent, tracks, at_s, |it| round((it + phase_s) / tick_s) * tick_s);
             },
         );
     }
@@ -187,12 +200,59 @@ fn packets_may_be_stamped_as_they_leave_in_bursts() {
     });
 }
 
+fn jitter(sent: &mut [Made], tracks: &[Kind], at_s: f64, size_s: f64) {
+    let mut random = fastrand::Rng::with_seed(at_s.to_bits() + sent.len() as u64);
+    restamp(sent, tracks, at_s, |it| it + size_s * (2.0 * random.f64() - 1.0));
+}
+
 #[test]
 fn timestamps_may_begin_to_jitter() {
-    is_mended(&[PICTURES, SOUND, BOTH], &[0.01, 0.03, 0.06], 0.0, |sent, tracks, at_s, size_s| {
-        let mut random = fastrand::Rng::with_seed(at_s.to_bits() + sent.len() as u64);
-        restamp(sent, tracks, at_s, |it| it + size_s * (2.0 * random.f64() - 1.0));
-    });
+    let fault =
+        |sent: &mut Vec<Made>, tracks: &[Kind], at_s, size_s| jitter(sent, tracks, at_s, size_s);
+    is_mended(&[PICTURES, SOUND, BOTH], &[0.01, 0.03, 0.06], 0.0, fault);
+    is_mended(&[PICTURES, SOUND], &[0.1], 0.0, fault);
+}
+
+#[test]
+#[should_panic(expected = "sound is out of step in silence")]
+fn known_issue_a_very_large_jitter_at_fifteen_frames_a_second_can_leave_sound_out_of_step() {
+    let mut sent = camera(15.0, AAC_S);
+    jitter(&mut sent, BOTH, 5.21, 0.1);
+    Outcome::of(&sent).is_in_step_or_named();
+}
+
+#[test]
+#[should_panic(expected = "sound is out of step in silence")]
+fn known_issue_pictures_whose_slow_clock_gives_an_everyday_rate_run_away_from_their_sound() {
+    let mut sent = camera(15.0, AAC_S);
+    restamp(&mut sent, PICTURES, 0.0, |it| it / 2.0);
+    Outcome::of(&sent).is_in_step_or_named();
+}
+
+#[test]
+fn the_pictures_clock_alone_may_be_slow_from_the_start_if_that_gives_no_everyday_rate() {
+    for (fps, speed) in [24.0, 25.0, 30.0, 60.0]
+        .into_iter()
+        .flat_map(|it| [0.1, 0.5, 0.6, 0.85].map(|speed| (it, speed)))
+    {
+        let mut sent = camera(fps, AAC_S);
+        restamp(&mut sent, PICTURES, 0.0, |it| it * speed);
+        let outcome = Outcome::of(&sent);
+        assert!(outcome.skew_s(0.0) <= IN_STEP_S && outcome.fps == fps, "{speed} at {fps}");
+    }
+}
+
+/// A packet is lost at the step, so the sound's own timestamps tell its size only roughly.
+#[test]
+fn late_sound_takes_exactly_the_step_back_that_its_pictures_took() {
+    let mut sent = camera(30.0, 1.0 / 30.0);
+    sent.retain(|it| it.1.kind == Kind::Picture || (it.0 - 8.0).abs() > 0.01);
+    restamp(&mut sent, BOTH, 7.99, |it| it - 0.6);
+    for (made_s, packet) in sent.iter_mut().filter(|it| it.1.kind == Kind::Sound && it.0 > 1.0) {
+        packet.arrived_s = Some(*made_s + 3.0);
+    }
+    sent.sort_by(|a, b| a.1.arrived_s.partial_cmp(&b.1.arrived_s).unwrap());
+    assert!(Outcome::of(&sent).skew_s(0.0) < 0.002);
 }
 
 #[test]
