@@ -17,3 +17,6 @@ earlier formats must still be read, and nothing stored may be rewritten.
 A relay kept two trees for each take: of its frames' positions, and of its segments' sizes. A tree's smallest node has room for eleven entries, and nodes that
 are filled in order stay half empty. Both are now sorted vectors, with 16 bytes for a frame. Keeping only every 32nd position was considered and not built:
 one damaged head would then hide the frames behind it.
+
+A relay with 100,000 takes then still needed 2.2 KiB for each, in all. Rebuilding the three trees of takes after the load, which fills their nodes, and giving a
+new vector room for one entry in place of four, brought that to 1.7 KiB and about 235 MiB. Each figure is of one run.

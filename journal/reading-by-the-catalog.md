@@ -16,6 +16,23 @@ Eight known cases gave a short read in silence, since no relay can know that the
 | What a page is | So many takes; **whole calls** | Ranks order the takes of a call, and `expire` joins them into visits. Neither works on half a call. A page ends where the first of the two sources stops, and the next reads both again from there |
 | Two cameras with one number | Choose one; return both; **keep both, and have the reader name one** | Choosing needed proofs from all members, and leaves out frames that a camera was told are saved. Returning both was built first. A program that goes by a fetched file's take numbers then saw all 119 frames of a take replaced by a second camera's |
 
+## What it takes
+
+These are whole commands, five runs each unless one figure is given. Relays, etcd and the command shared three cores of a machine with a load average above 100,
+so they are upper bounds. The takes are copies of one of three frames.
+
+| Command | Among | Seconds |
+|---|---|---|
+| `list CALL` | 100,000 takes in the catalog | 0.06 to 0.11 |
+| `list --limit 100` | The same | 0.11 to 0.15 |
+| `list --limit 250` | The same | 0.22 to 0.29, and up to 0.54 in an earlier series |
+| `list --limit 10000`, which is 40 pages | The same | 3.3, or 0.08 a page |
+| `list CALL --archive` | 100,000 calls in a folder | 0.02 to 0.07 |
+| `list --limit 250 --archive` | The same | 0.13 to 0.27 |
+| `fetch`, and `fetch --partial` | 30 relays, of which two bystanders are dead | 0.12, and 3.2 |
+
+A page took 0.04 s while holders were only greeted, so asking them has doubled it.
+
 ## What went wrong
 
 - Pages first went through calls in the order of `CALL/`, as buckets list them, in the belief that the catalog's keys would too. They sort by the bare
