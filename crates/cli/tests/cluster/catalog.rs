@@ -204,6 +204,22 @@ fn a_relay_that_was_down_does_not_undo_the_removal_of_another() {
     assert_eq!(site.fetch(2, ""), Ok(frames));
 }
 
+/// Nothing within its reach shows that the cluster has run before.
+#[test]
+#[should_panic(expected = "the take is not listed")]
+fn known_issue_a_lone_relay_with_an_empty_disk_and_an_empty_etcd_lists_nothing() {
+    let (mut site, _) = Site::recorded();
+    site.cluster.kill(1).unwrap();
+    site.cluster.wipe(0).unwrap();
+    fs::remove_file(site.cluster.plan().folder.join("members-0.jsonl")).unwrap();
+    site.etcd.process = None;
+    site.etcd.start("empty");
+    site.cluster.restart(0).unwrap();
+    site.becomes_safe(0);
+    let listed = site.run(&format!("recording list --relay {}", site.cluster.entries()[0]));
+    assert!(String::from_utf8_lossy(&listed.stdout).contains("yard"), "the take is not listed");
+}
+
 /// A release without a catalog lists the relays of a stopped cluster as gone.
 #[test]
 fn an_upgrade_waits_for_relays_that_are_listed_as_gone() {
