@@ -64,15 +64,19 @@ fn a_viewer_keeps_its_connection_when_its_address_changes() {
 /// A port that is bound is given to no connection. Nor can it be bound by a socket that will not share it.
 #[test]
 #[cfg(target_os = "linux")]
-fn the_port_of_a_relay_that_is_down_is_kept_for_it() {
+fn the_ports_of_a_relay_that_is_down_are_kept_for_it() {
     let folder = tempfile::TempDir::new().unwrap();
     let program = env!("CARGO_BIN_EXE_panorelay").into();
     let plan = panorelay_node::local::Plan::new(program, folder.path().into(), 1);
     let mut cluster = LocalCluster::start(plan).unwrap();
-    let address = cluster.http(0);
+    let before = cluster.members()[0].clone();
     cluster.kill(0).unwrap();
-    let bind = |address| tokio::net::TcpSocket::new_v4().unwrap().bind(address);
-    assert!(bind(address).is_err() && std::net::TcpStream::connect(address).is_err());
+    assert!(std::net::TcpStream::connect(cluster.http(0)).is_err());
+    let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap();
+    let first_ephemeral: u16 = range.split_whitespace().next().unwrap().parse().unwrap();
+    for port in [before.ports[0], before.recorder_port, cluster.http(0).port()] {
+        assert!(port < first_ephemeral, "the kernel may give {port} to any socket");
+    }
     cluster.restart(0).unwrap();
-    assert_eq!(cluster.http(0), address);
+    assert_eq!(cluster.members()[0], before);
 }
