@@ -202,3 +202,12 @@ fn no_picture_decides_the_projection_of_later_ones_or_overrules_metadata() {
     let stated = marked(&lenses(), &sphere_box([0; 3], b"equi", &[0; 20]));
     assert_eq!(Way::File.play_with_lenses(&stated, Some(195.0)).unwrap().guesses, [None; 10]);
 }
+
+#[test]
+fn a_first_keyframe_is_found_behind_any_amount_of_side_data() {
+    // Out of an MP4, the encoder's notes come before the parameter sets.
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, clip(BT709, H264, "mp4")).unwrap();
+    let stream = crate::chart::ffmpeg(&format!("-i {} -c copy", file.path().display()), "ts");
+    shows_chart("copied", &stream, 10);
+}

@@ -94,12 +94,13 @@ impl MpegTs {
             time: times.map(|it| it.0),
             shown_after: times.map_or(0, |it| it.1),
             length: None,
-            is_key: times.is_some() && starts_keyframe(payload, &codec),
+            is_key: false,
             begins_picture,
             codec,
             bytes: Vec::new(),
         };
         let (piece, pes) = self.held[kind as usize].get_or_insert_with(|| (piece(), Vec::new()));
+        piece.is_key = piece.time_of(Kind::Picture).is_some() && self.scanner.is_key;
         piece.bytes.extend(packet);
         pes.extend(payload);
         if pes::is_whole(pes) || pes.len() > MAX_HELD_BYTES {
@@ -112,7 +113,8 @@ impl MpegTs {
     /// What has come of a picture that is not held until it is whole.
     fn release_unless_key(&mut self) -> Option<Piece> {
         let (piece, _) = self.held[Kind::Picture as usize].as_ref()?;
-        if piece.is_key { None } else { self.release(Kind::Picture) }
+        let may_be_key = piece.is_key || (piece.time.is_some() && !self.scanner.has_slice);
+        if may_be_key { None } else { self.release(Kind::Picture) }
     }
 
     fn release(&mut self, kind: Kind) -> Option<Piece> {
@@ -273,13 +275,6 @@ pub fn restamp(packets: &mut [u8], decoding: i64, shown: i64) {
     if let Some(at) = packets.first_chunk().and_then(payload_at) {
         pes::restamp(&mut packets[at..], decoding, shown);
     }
-}
-
-/// Whether a sequence parameter set is among the first bytes of a PES packet.
-fn starts_keyframe(pes: &[u8], codec: &Codec) -> bool {
-    matches!(codec.id, H264 | HEVC)
-        && starts::units(pes::payload(pes))
-            .any(|it| starts::is_sequence_header(codec.id == HEVC, it))
 }
 
 /// A packet with a whole table, of program or stream number 1.

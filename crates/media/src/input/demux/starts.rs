@@ -60,7 +60,9 @@ pub struct Scanner {
     /// Whether a picture has begun, and has had no slice.
     awaits_slice: bool,
     /// Whether the rest of the present packet is of no interest.
-    has_slice: bool,
+    pub has_slice: bool,
+    /// Whether it has had a sequence header, which any amount of side data may precede.
+    pub is_key: bool,
     /// The latest bytes: room for a start code and three of its unit.
     recent: u64,
 }
@@ -68,7 +70,7 @@ pub struct Scanner {
 impl Scanner {
     /// Whether a packet with these first bytes begins a picture.
     pub fn begin(&mut self, is_hevc: bool, bytes: &[u8]) -> bool {
-        (self.has_slice, self.recent) = (false, u64::MAX);
+        (self.has_slice, self.is_key, self.recent) = (false, false, u64::MAX);
         self.scan(is_hevc, bytes)
     }
 
@@ -81,6 +83,7 @@ impl Scanner {
             self.recent = self.recent << 8 | u64::from(byte);
             let [_, _, 0, 0, 1, unit @ ..] = self.recent.to_be_bytes() else { continue };
             let role = role(is_hevc, &unit);
+            self.is_key |= is_sequence_header(is_hevc, &unit);
             has_begun |= match role {
                 Role::Delimiter => true,
                 Role::Preface | Role::FirstSlice => !self.awaits_slice,
