@@ -33,6 +33,8 @@ pub enum Export {
     Ready {
         url: String,
         bytes: u64,
+        /// Each place where the file differs from what happened, such as a gap that is left out.
+        notes: Vec<String>,
     },
     Failed {
         error: String,
@@ -111,9 +113,9 @@ impl Exports {
         let task = tokio::spawn(async move {
             let _turn = turn.lock().await;
             command.env("PANORELAY_TOKEN", cluster.recordings().token);
-            let made = run(command).await.and_then(|()| fs::metadata(file));
+            let made = run(command).await.and_then(|notes| Ok((fs::metadata(file)?, notes)));
             *outcome.lock() = match made {
-                Ok(file) => Export::Ready { url, bytes: file.len() },
+                Ok((file, notes)) => Export::Ready { url, bytes: file.len(), notes },
                 Err(error) => Export::Failed { error: error.to_string() },
             };
         });
@@ -164,16 +166,20 @@ fn key(recording: &Recording) -> (CallName, u64) {
     (recording.call.clone(), recording.id)
 }
 
-async fn run(mut command: tokio::process::Command) -> io::Result<()> {
+/// Runs an export, and returns its warnings and notes.
+async fn run(mut command: tokio::process::Command) -> io::Result<Vec<String>> {
     let child = command.kill_on_drop(true).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
     if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
         let _ = setpriority_process(Some(pid), NICENESS);
     }
     let output = child.wait_with_output().await?;
-    if output.status.success() {
-        return Ok(());
-    }
     let said = String::from_utf8_lossy(&output.stderr);
+    if output.status.success() {
+        let notes = said
+            .lines()
+            .filter_map(|it| it.strip_prefix("NOTE: ").or(it.strip_prefix("WARNING: ")));
+        return Ok(notes.map(String::from).collect());
+    }
     let reason = said.lines().last().unwrap_or("the export was stopped");
     Err(io::Error::other(reason.trim_start_matches("panorelay: ")))
 }

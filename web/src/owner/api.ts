@@ -37,7 +37,12 @@ export interface Call extends CallSummary {
 
 export type Export =
   | { readonly state: "working" }
-  | { readonly state: "ready"; readonly url: string; readonly bytes: number }
+  | {
+      readonly state: "ready";
+      readonly url: string;
+      readonly bytes: number;
+      readonly notes: readonly string[];
+    }
   | { readonly state: "failed"; readonly error: string };
 
 export interface Recording {

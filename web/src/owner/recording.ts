@@ -28,6 +28,7 @@ export class RecordingRow implements View<Recording> {
     );
     const missing = whole ? "" : "Part of it is out of reach.";
     setText(element, ".problem", file?.state === "failed" ? sentence(file.error) : missing);
+    setText(element, ".notes", file?.state === "ready" ? file.notes.map(sentence).join(" ") : "");
 
     const [button, link] = [
       find<HTMLButtonElement>(element, ".export"),

@@ -171,6 +171,25 @@ fn an_mp4_goes_with_its_recording_however_that_is_deleted() {
 }
 
 #[test]
+fn an_mp4_comes_with_a_note_on_the_gap_that_it_leaves_out() {
+    let folder = TempDir::new().unwrap();
+    let server = start(folder.path());
+    let key = &server.make_call()["stream_key"];
+    let state = || server.ask("GET", "/api/calls/site")["camera"]["state"].clone();
+    for _ in 0..2 {
+        let pushing = server.push(key);
+        server.saves_more();
+        drop(pushing);
+        eventually("the camera is missed", || state() == "reconnecting");
+    }
+    server.ask("POST", "/api/calls/site/end");
+    eventually("the recording ends", || server.recordings()[0]["ended"] == true);
+    server.export(&format!("/api/recordings/site/{}", server.recordings()[0]["id"]));
+    let notes = server.recordings()[0]["export"]["notes"].to_string();
+    assert!(notes.contains("is left out"), "{notes}");
+}
+
+#[test]
 fn recordings_are_private_in_a_folder_that_someone_else_made() {
     let folder = TempDir::new().unwrap();
     let data = folder.path().join("data");
