@@ -139,6 +139,8 @@ impl Pull {
             drop(fetcher);
             return open(&name, &self.options);
         }
+        // The decoder would take a timeout here for the stream's end. It has its own.
+        fetcher.socket.set_read_timeout(None)?;
         let fetched = Arc::into_inner(self.copy).and_then(|copy| copy.into_inner().ok());
         let mut bytes = Cursor::new(fetched.unwrap_or_default()).chain(fetcher);
         let folder =
