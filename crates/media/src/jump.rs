@@ -19,6 +19,14 @@ pub struct Jump {
 impl fmt::Display for Jump {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let track = if self.is_sound { "sound's" } else { "pictures'" };
+        if self.is_gap && self.size_s < 0.0 {
+            return write!(
+                out,
+                "the {track} timestamps fall {:.2} s behind the other track's, and are believed. \
+                 If only their clock is wrong, sound may be out of step by that much",
+                -self.size_s
+            );
+        }
         let way = if self.size_s < 0.0 { "back" } else { "ahead" };
         let reading = match self.is_gap {
             true => "lost packets. If only their clock jumped",

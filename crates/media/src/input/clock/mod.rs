@@ -72,6 +72,8 @@ pub struct Clock {
     last_set: Option<Kind>,
     /// The picture since which the pictures' clock has been losing time.
     slow_since: Option<Counted>,
+    /// How far the pictures have been said to be behind their sound.
+    named_lag_s: f64,
 }
 
 /// More packets must come before the first can be placed.
@@ -117,7 +119,10 @@ impl Clock {
         track.is_sparse = before_s.is_some_and(|it| track.time_s - track.offset_s - it > NOTABLE_S);
         track.advance(step_s, next.packet.stamp_s, other_s);
         let time_s = track.time_s;
-        Some(Placed { time_s, jump: jump.or_else(|| self.rejoin(kind)) })
+        Some(Placed {
+            time_s,
+            jump: jump.or_else(|| self.rejoin(kind)).or_else(|| self.name_lag(kind)),
+        })
     }
 
     fn track(&self, kind: Kind) -> Option<&Track> {
@@ -320,6 +325,16 @@ impl Clock {
         }
         self.last_set = Some(kind);
         Some(Jump { is_sound, size_s: undone_s, is_gap: false })
+    }
+
+    /// Names each further stretch by which pictures fall behind their sound. They may only be late, as on a
+    /// thin uplink, but a slow clock of theirs that gives an everyday rate looks the same.
+    fn name_lag(&mut self, kind: Kind) -> Option<Jump> {
+        (kind == Kind::Picture && !self.setting.keeps_gaps).then_some(())?;
+        let lag_s = self.track(Kind::Sound)?.time_s - self.track(Kind::Picture)?.time_s;
+        let size_s = Some(self.named_lag_s - lag_s).filter(|&it| it < -MAX_SKEW_S)?;
+        self.named_lag_s = lag_s;
+        Some(Jump { is_sound: false, size_s, is_gap: true })
     }
 
     /// Puts the tracks on one clock again, if this one keeps being ahead by about what was added to it.
