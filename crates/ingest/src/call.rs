@@ -40,11 +40,31 @@ pub fn spawn(registry: Arc<Registry>, call: CallName) -> io::Result<()> {
 
 fn publish(registry: &Arc<Registry>, call: &CallName) -> anyhow::Result<()> {
     let connection = registry.next_connection(call, Duration::ZERO);
-    let Some(stream) = connection.and_then(|it| Stream::open(registry, call, it, None)) else {
-        return Ok(());
-    };
+    let mut next = connection.and_then(|it| Stream::open(registry, call, it, None));
+    let mut outcome = Ok(());
+    while let Some(stream) = next.take() {
+        let mut silent = None;
+        outcome = publish_run(registry, call, stream, &mut silent);
+        if let Some(silent) = silent {
+            let problem = outcome.as_ref().err().map(ToString::to_string);
+            problem.iter().for_each(|why| tracing::warn!(%call, "{why}"));
+            registry.pause(call, problem);
+            next = silent.await_return(registry, call);
+            next.iter().for_each(|_| registry.restart(call));
+        }
+    }
+    outcome
+}
+
+/// Publishes until the call ends for its viewers. If the camera is still connected then, it is left in `silent`.
+fn publish_run(
+    registry: &Arc<Registry>,
+    call: &CallName,
+    stream: Stream,
+    silent: &mut Option<Stream>,
+) -> anyhow::Result<()> {
     let mut publisher = None;
-    let outcome = publish_streams(registry, call, stream, &mut publisher);
+    let outcome = publish_streams(registry, call, stream, &mut publisher).map(|it| *silent = it);
     // Whatever happened, what was sent must still be saved.
     let ending = match publisher {
         Some(publisher) if registry.stop_of(call) == Some(Stop::HandOver) => publisher.hand_over(),
@@ -63,16 +83,19 @@ fn is_kept(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Unfinished::Spooled { .. } | Unfinished::Unconfirmed(_)))
 }
 
-/// Publishes a take for each kind of stream that the camera sends.
+/// Publishes a take for each kind of stream that the camera sends. Returns the last, if it has fallen silent.
 fn publish_streams(
     registry: &Arc<Registry>,
     call: &CallName,
     first: Stream,
     publisher: &mut Option<Publisher>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<Stream>> {
     let (successor, streams) = mpsc::channel();
     let mut last_id = None;
     for stream in [first].into_iter().chain(streams.try_iter()) {
+        if stream.is_silent {
+            return Ok(Some(stream));
+        }
         let grant = stream.grant;
         let record = if stream.is_recorded() { RecordMode::Fit } else { RecordMode::Off };
         let format =
@@ -101,7 +124,7 @@ fn publish_streams(
             publisher.run(live)
         })?;
     }
-    Ok(())
+    Ok(None)
 }
 
 /// How a call is published.

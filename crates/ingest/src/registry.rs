@@ -376,9 +376,24 @@ impl Registry {
         }
     }
 
-    /// Whether the call has a thread.
+    /// Whether the call has a thread that does more than wait for a silent camera.
     pub fn is_running(&self, call: &CallName) -> bool {
-        self.state.lock().running.contains_key(call)
+        let state = self.state.lock();
+        let has_ended = state.status.calls.get(call).is_some_and(|it| it.state == CallState::Ended);
+        state.running.contains_key(call) && !has_ended
+    }
+
+    /// Notes that a call has ended, with a `problem` or none, while its thread waits for a silent camera.
+    pub fn pause(&self, call: &CallName, problem: Option<String>) {
+        self.update(call, |it| (it.state, it.cores, it.problem) = (CallState::Ended, 0.0, problem));
+        if let Some(running) = self.state.lock().running.get_mut(call) {
+            running.troubles = Troubles::default();
+        }
+    }
+
+    /// Notes that such a camera has spoken again.
+    pub fn restart(&self, call: &CallName) {
+        self.update(call, |it| (it.state, it.problem) = (CallState::Starting, None));
     }
 
     /// Whether the call has been told to stop, and how.
@@ -390,7 +405,7 @@ impl Registry {
     pub fn retire(&self, call: &CallName) -> bool {
         let state = &mut *self.state.lock();
         let status = state.status.calls.entry(call.clone()).or_default();
-        status.cores = 0.0;
+        (status.cores, status.behind_s) = (0.0, 0.0);
         if let Some(running) = state.running.get_mut(call) {
             if !running.pending.is_empty() {
                 running.stop = state.is_handing_over.then_some(Stop::HandOver);

@@ -34,7 +34,7 @@ pub use encode::{Settings, SphereEncoder, params};
 pub use error::Error;
 pub use export::{Cut, Event, Export, Exported, Remark, WidthCheck};
 pub use format::Format;
-pub use input::{Container, Fisheye, Input, InputTakes, Probe, Push, Sequel};
+pub use input::{Backlog, Container, Fisheye, Input, InputTakes, Probe, Push, Sequel, StreamLog};
 pub use jump::{Jump, JumpLog};
 pub use lineage::Lineage;
 pub use live::{LiveEncoder, Notice, Pace, Step};

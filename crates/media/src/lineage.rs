@@ -3,6 +3,7 @@
 //! Viewers can read a stream's name, and whoever may publish can copy it. So the name is the hash of
 //! a key (Ed25519), which signs the numbers of the stream's takes.
 
+use std::fmt;
 use std::sync::Mutex;
 
 use bytes::Buf;
@@ -20,8 +21,8 @@ const SIGNATURE_BYTES: usize = 64;
 const MAX_TAKES: usize = 16;
 
 /// One stream of an input. It outlasts decoders and takes.
-#[derive(Debug)]
 pub struct Lineage {
+    seed: [u8; 32],
     key: Ed25519KeyPair,
     takes: Mutex<Vec<TakeId>>,
 }
@@ -30,12 +31,27 @@ impl Default for Lineage {
     fn default() -> Self {
         let seed =
             rand::generate::<[u8; 32]>(&SystemRandom::new()).expect("the system has entropy");
-        let key = Ed25519KeyPair::from_seed_unchecked(&seed.expose()).expect("any seed is a key");
-        Self { key, takes: Mutex::default() }
+        Self::with_seed(seed.expose())
+    }
+}
+
+impl fmt::Debug for Lineage {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_tuple("Lineage").field(&self.name()).finish()
     }
 }
 
 impl Lineage {
+    pub(crate) fn with_seed(seed: [u8; 32]) -> Self {
+        let key = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any seed is a key");
+        Self { seed, key, takes: Mutex::default() }
+    }
+
+    /// The secret with which another process can go on with this stream.
+    pub(crate) fn seed(&self) -> [u8; 32] {
+        self.seed
+    }
+
     pub(crate) fn name(&self) -> Name {
         name_of(self.key.public_key().as_ref())
     }

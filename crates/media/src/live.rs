@@ -8,6 +8,7 @@ use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::adapter::ResolutionAdapter;
+use crate::input::HURRY;
 use crate::{
     Advance, Error, Fisheye, Format, Jump, JumpLog, Losses, Settings, Source, SphereEncoder,
     VoiceInbox, VoiceQueue,
@@ -27,12 +28,14 @@ pub struct Pace {
     interval: TimeDelta,
     due: Option<Time>,
     slipped: TimeDelta,
+    /// Time that frames have yet to make up for.
+    debt: TimeDelta,
 }
 
 impl Pace {
     /// One frame every `interval` of `clock`, from the first that is asked for.
     pub fn new(clock: fn() -> Time, interval: TimeDelta) -> Self {
-        Self { clock, interval, due: None, slipped: TimeDelta::ZERO }
+        Self { clock, interval, due: None, slipped: TimeDelta::ZERO, debt: TimeDelta::ZERO }
     }
 
     /// Waits until the next frame is due, and returns that moment.
@@ -40,12 +43,22 @@ impl Pace {
         let now = (self.clock)();
         let mut due = self.due.unwrap_or(now);
         if now - due > MAX_LAG {
-            self.slipped += now - due;
+            let lost = if self.debt > TimeDelta::ZERO { &mut self.debt } else { &mut self.slipped };
+            *lost += now - due;
             due = now;
         }
         std::thread::sleep(Duration::from_micros((due - now).0.max(0) as u64));
-        self.due = Some(due + self.interval);
+        let gain = self.debt.min(self.interval * (1.0 - 1.0 / f64::from(HURRY)));
+        self.debt -= gain;
+        self.due = Some(due + self.interval - gain);
         due
+    }
+
+    /// Has the next frames make up for a `wait` that is just over, if that was long.
+    fn make_up_for(&mut self, wait: TimeDelta) {
+        if wait > NOTABLE_SLIP {
+            (self.debt, self.due) = (self.debt + wait, None);
+        }
     }
 }
 
@@ -192,6 +205,7 @@ impl LiveEncoder {
     }
 
     /// Takes no more from the source. The steps that are left give what has been taken, and then the end.
+    /// A recorded take that is far behind is [overtaken](Step::Overtaken) first, and ends with what has arrived.
     pub fn stop(&mut self) {
         self.is_stopped = true;
     }
@@ -225,7 +239,13 @@ impl LiveEncoder {
 
     /// Waits for the source, and acts on what comes of that.
     fn advance(&mut self) -> Result<Advance, Error> {
-        let outcome = if self.is_stopped { Ok(Advance::Ended) } else { self.source.advance() };
+        let outcome = if !self.is_stopped || self.is_overtaken {
+            self.source.advance()
+        } else if self.voices.is_some() && self.source.end_after_backlog() {
+            Ok(Advance::Overtaken)
+        } else {
+            Ok(Advance::Ended)
+        };
         let advance = *outcome.as_ref().unwrap_or(&Advance::Ended);
         if matches!(advance, Advance::Stalled | Advance::Ended)
             && self.encoder.holds_sound(&*self.source)
@@ -266,7 +286,10 @@ impl LiveEncoder {
         let captured = match self.source.due() {
             // The first frame may have been due before the clock started, which no unit can say.
             Some(due) => (clock() - TimeDelta::secs(due.elapsed().as_secs_f64())).max(Time(0)),
-            None => self.pace.wait(),
+            None => {
+                self.pace.make_up_for(TimeDelta::secs(self.source.take_wait().as_secs_f64()));
+                self.pace.wait()
+            }
         };
         self.next_due = captured + self.pace.interval;
         if std::mem::take(&mut self.stalled) {
@@ -282,6 +305,7 @@ impl LiveEncoder {
         }
         let began = clock();
         self.encoder.submit(&*self.source, captured, false)?;
+        self.source.note_encoded(self.encoder.take());
         // A backlog keeps its size, however long it takes.
         if !self.is_overtaken {
             self.review(clock() - began);

@@ -2,9 +2,10 @@
 
 use std::fmt;
 use std::ops::AddAssign;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use panorelay_proto::sphere::Tile;
+use panorelay_proto::take::Take;
 
 use crate::{Error, Fisheye, Format, Origin, Picture};
 
@@ -80,6 +81,12 @@ pub trait Source: Send + Sync {
         None
     }
 
+    /// How long the present frame was awaited, if later ones may have piled up meanwhile, and the source has
+    /// no pace of its own by which to make up for that.
+    fn take_wait(&mut self) -> Duration {
+        Duration::ZERO
+    }
+
     /// What has been lost since this was last asked.
     fn take_losses(&mut self) -> Losses {
         Losses::default()
@@ -105,5 +112,14 @@ pub trait Source: Send + Sync {
     /// Where the present frame is from, if that is an input.
     fn origin(&self) -> Option<&Origin> {
         None
+    }
+
+    /// Is told that a take has the present frame.
+    fn note_encoded(&self, _take: &Take) {}
+
+    /// If much has arrived that is in no frame yet, has the source end after that, as if it had been
+    /// [overtaken](Advance::Overtaken). Says whether that is so.
+    fn end_after_backlog(&mut self) -> bool {
+        false
     }
 }

@@ -17,7 +17,7 @@ pub use self::config::{Config, Saving};
 pub use self::ending::{Unfinished, combine};
 pub use self::publisher::Publisher;
 pub use self::report::{Progress, Report};
-pub use self::spool::Spool;
+pub use self::spool::{Destination, Spool, encode_backlogs};
 pub use self::tally::Refused;
 
 /// Milliseconds since 1970, so that a camera that restarts begins a later take.

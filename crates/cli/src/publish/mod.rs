@@ -8,7 +8,7 @@ mod synthetic;
 use std::process::ExitCode;
 
 use panorelay_proto::units::Rate;
-use panorelay_publisher::{Publisher, Refused, Unfinished};
+use panorelay_publisher::{Publisher, Refused, Unfinished, combine, encode_backlogs};
 
 pub use self::args::Args;
 pub use self::spool::SpoolArgs;
@@ -46,13 +46,25 @@ pub fn run(args: Args) -> Outcome {
 }
 
 fn publish(args: &Args) -> anyhow::Result<()> {
+    if !args.spool_only && args.record.is_none() {
+        return publish_live(args);
+    }
+    let config = args.config(Box::new(|| false))?;
+    let backlogs = std::thread::spawn(move || (encode_backlogs(&config), config));
+    let outcome = if args.spool_only { Ok(()) } else { publish_live(args) };
+    let (encoded, config) = backlogs.join().map_err(|_| anyhow::anyhow!("internal error"))?;
+    outcome?;
+    // A live take may have ended before the last backlog was in the spool.
+    let may_have_more = args.spool_only || !matches!(encoded, Ok(false));
+    let saved = if may_have_more { Publisher::save_spool(config) } else { Ok(false) };
+    if args.spool_only && matches!((&encoded, &saved), (Ok(_), Ok(false))) {
+        println!("The spool has nothing of {} that is waiting for a publisher", args.call);
+    }
+    combine(encoded.map(drop), saved.map(drop))
+}
+
+fn publish_live(args: &Args) -> anyhow::Result<()> {
     match (&args.input, &args.pre_encoded, args.synthetic) {
-        _ if args.spool_only => {
-            if !Publisher::save_spool(args.config(Box::new(|| false))?)? {
-                println!("The spool has nothing of {} that is waiting for a publisher", args.call);
-            }
-            Ok(())
-        }
         (Some(name), ..) => pictures::input(args, name),
         (_, Some(path), _) => pictures::pre_encoded(args, path),
         (.., Some(motion)) => synthetic::publish(args, motion),

@@ -9,7 +9,7 @@ use panorelay_media::{
     Error, Format, Input, InputTakes, LiveEncoder, Pace, PreEncodedLoop, Scene, Settings, Source,
 };
 use panorelay_node::clock;
-use panorelay_publisher::{Publisher, combine, new_take_id};
+use panorelay_publisher::{Destination, Publisher, combine, new_take_id};
 
 use super::args::{Args, DEFAULT_FPS};
 use crate::failure::bad_input;
@@ -40,11 +40,15 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
         options.extend(["-stream_loop", "-1"].map(String::from));
     }
     let timeout = clock::duration(args.input_timeout_s);
-    let input = Input::open_with_lenses(name, &options, args.fps, args.fisheye_fov, timeout)
+    let config = args.config(Box::new(|| false))?;
+    let destination = Destination::new(&config.entries, &config.token);
+    let spool = config.saving.spool.filter(|_| config.record.is_on());
+    let log = spool.and_then(|it| it.log_stream(&args.call, destination, args.fisheye_fov));
+    let input = Input::open_with_lenses(name, &options, args.fps, args.fisheye_fov, timeout, log)
         .map_err(|error| match error {
-            Error::Stalled(_) | Error::Io(_) => error.into(),
-            _ => bad_input(error),
-        })?;
+        Error::Stalled(_) | Error::Io(_) => error.into(),
+        _ => bad_input(error),
+    })?;
     with_publisher(|publisher| {
         let mut next = Some(input);
         while let Some(input) = next {

@@ -1,5 +1,7 @@
 //! `panorelay ingest` before real relays, with ffmpeg as the camera.
 
+mod backlogs;
+
 use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::process::{Command, Stdio};
@@ -155,7 +157,7 @@ fn wrong_keys_and_hostile_or_unusable_streams_harm_no_other_call() {
     for (call, picture, words) in [
         ("flat", "testsrc2=s=640x360:r=10", "twice as wide as it is high"),
         ("large", "color=s=3840x1920:r=30", "needs at least"),
-        ("mute", "sine", "pictures"),
+        ("mute", "sine", "has no pictures"),
     ] {
         let url = ingest.url("rtmp", &cluster.key(call));
         // Sound alone is given up after ten seconds of it, which need not take as long.
@@ -305,4 +307,16 @@ fn a_recorded_call_says_at_once_that_one_relay_cannot_save_it() {
     let ingest = cluster.ingest("--cores 2");
     let _camera = camera(PATTERN, &ingest.url("rtmp", &cluster.key("hall")));
     ingest.finds_problem("hall", "nothing is being saved");
+}
+
+#[test]
+fn the_status_names_a_jump_of_the_timestamps() {
+    let cluster = Cluster::start(2);
+    let ingest = cluster.ingest("--cores 2");
+    let encoding = "-c:v libx264 -preset ultrafast -g 10 -bsf:v setts=ts=TS+gte(N\\,30)*500/TB";
+    let url = ingest.url("rtmp", &cluster.key("hall"));
+    crate::cameras::ffmpeg(&format!("-f lavfi -i {PATTERN} -t 6 {encoding} -f flv {url}"));
+    eventually("it is named", || {
+        ingest.status()["calls"]["hall"]["jumps"].to_string().contains("ahead by 500")
+    });
 }

@@ -14,6 +14,7 @@ use panorelay_media::{Advance, Error, Format, Input, Origin, Picture, Source};
 use panorelay_node::clock;
 use panorelay_proto::call::CallName;
 use panorelay_proto::sphere::Tile;
+use panorelay_proto::take::Take;
 
 use crate::params::params;
 use crate::registry::{Refusal, Registry, Stop};
@@ -236,6 +237,10 @@ impl Source for Feed {
         }
         self.status.set_live(&self.registry, &self.call, false);
         let is_gone = self.last_picture.elapsed() > clock::duration(params().reconnect_timeout);
+        if is_gone && self.is_connected {
+            let silent = self.stream.split_off();
+            self.pass_on(silent);
+        }
         Ok(if is_gone { Advance::Ended } else { Advance::Stalled })
     }
 
@@ -253,5 +258,14 @@ impl Source for Feed {
 
     fn origin(&self) -> Option<&Origin> {
         self.stream.input.origin()
+    }
+
+    fn note_encoded(&self, take: &Take) {
+        self.stream.input.note_encoded(take);
+    }
+
+    fn end_after_backlog(&mut self) -> bool {
+        self.is_overtaken = self.is_connected && self.stream.input.end_after_backlog();
+        self.is_overtaken
     }
 }

@@ -1,19 +1,22 @@
 //! One connection of a camera, with the decoder and the cores that it has at present.
 
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use panorelay_media::{Error, Input, Push, Size, Source};
+use panorelay_media::{Error, Input, Push, Size, Source, StreamLog};
 use panorelay_proto::call::CallName;
+use panorelay_publisher::Destination;
 
 use crate::capacity::Grant;
 use crate::connection::{Closer, Connection};
 use crate::key::Admission;
-use crate::registry::Registry;
+use crate::registry::{Registry, Stop};
 
 /// How long a stream that is being opened may send nothing, and how many times that its first picture may take.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(15);
 const OPENING_ROUNDS: u32 = 5;
+/// How long a silent connection stays open after its call has ended. A camera's TCP gives up in that time.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// A camera that returns slower by up to this share of its rate goes on in its take.
 const MAX_SLOWDOWN: f64 = 0.05;
 
@@ -33,6 +36,8 @@ pub struct Stream {
     pub grant: Grant,
     /// Whether it goes on with the connection of an earlier one.
     pub is_sequel: bool,
+    /// Whether it has sent nothing for so long that its call has ended.
+    pub is_silent: bool,
     /// Its rate before any thinning.
     pub camera_fps: f64,
     /// Shared by all takes of its call that are being encoded, which it counts.
@@ -63,7 +68,7 @@ impl Stream {
                     );
                 }
             });
-            opening.decode(Push::probe_timed(container, reader, arrivals), fps)
+            opening.decode(Push::probe_timed(container, reader, arrivals, opening.log()), fps)
         });
         opening.finish(opened).inspect(|_| registry.update(call, |status| status.problem = None))
     }
@@ -83,6 +88,25 @@ impl Stream {
             registry.note_loss(call, "its stream changed, and could not be decoded any further");
         }
         opening.finish(opened)
+    }
+
+    /// Ends one that has stalled, and returns its connection to be [awaited](Self::await_return).
+    pub fn split_off(&mut self) -> Self {
+        let (closer, admission) = (self.closer.clone(), self.admission.clone());
+        let (input, backlogs) = (self.input.split_off(), Arc::default());
+        Self { input, closer, admission, backlogs, is_silent: true, ..*self }
+    }
+
+    /// Waits for a silent camera to send what it has held back, unless it connects anew or the call is stopped.
+    pub fn await_return(mut self, registry: &Registry, call: &CallName) -> Option<Self> {
+        let began = Instant::now();
+        let is_wanted = || {
+            !self.closer.is_closed() && !registry.is_draining() && began.elapsed() < SILENCE_TIMEOUT
+        };
+        while self.input.stays_silent() {
+            is_wanted().then_some(())?;
+        }
+        (registry.stop_of(call) != Some(Stop::End)).then(|| self.sequel(registry, call))?
     }
 
     /// Goes on from the camera's present, if viewers should jump there. This one keeps what comes before.
@@ -150,6 +174,14 @@ struct Opening<'a> {
 }
 
 impl Opening<'_> {
+    /// Where it is kept until takes have it, if it is recorded.
+    fn log(&self) -> Option<Arc<StreamLog>> {
+        let config = &self.registry.config;
+        let spool = config.saving.spool.as_ref().filter(|_| self.admission.record)?;
+        let destination = Destination::new(&config.entries, "");
+        spool.log_stream(self.call, destination, config.tiling.fisheye_fov_deg)
+    }
+
     fn reserve(&self, size: Size, camera_fps: f64) -> Result<Grant, Failure> {
         self.registry
             .reserve(self.call, size, camera_fps, self.is_sequel)
@@ -189,6 +221,7 @@ impl Opening<'_> {
             grant,
             camera_fps,
             is_sequel,
+            is_silent: false,
             backlogs: Arc::default(),
         })
     }

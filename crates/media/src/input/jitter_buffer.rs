@@ -22,7 +22,7 @@ const MAX_LAG: Duration = Duration::from_millis(100);
 /// The longest delay that is kept.
 pub const MAX_DELAY: Duration = Duration::from_millis(1500);
 /// How much faster frames play while they make up for a longer one.
-const HURRY: u32 = 3;
+pub const HURRY: u32 = 3;
 
 /// Time that frames have yet to make up for.
 #[derive(Clone, Copy)]

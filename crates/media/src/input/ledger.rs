@@ -12,7 +12,7 @@ use crate::{Jump, Lineage, Origin};
 
 const RATE: f64 = SAMPLE_RATE as f64;
 /// How much a time may have been rounded on its way.
-const ROUNDING_S: f64 = 0.002;
+pub const ROUNDING_S: f64 = 0.002;
 /// A decoder may have been left before pictures that are shown among this many of its last.
 const REORDERED: usize = 32;
 /// How many frames' worth of late sound one frame carries. Relays limit the bitrate of sound.

@@ -2,7 +2,8 @@
 //!
 //! A live stream is taken apart (`demux`), timed (`clock`) and only then decoded (`push`, `decode`). A file is
 //! decoded first, and then timed by the same clock (`retime`). Either way the `timeline` makes frames of it,
-//! on a thread of their own (`reader`), and `playback` gives them out at their pace.
+//! on a thread of their own (`reader`), and `playback` gives them out at their pace. Until it is in a take, a
+//! recorded stream is also on disk (`stream_log`).
 
 mod clock;
 mod decode;
@@ -17,13 +18,15 @@ mod push;
 mod reader;
 mod retime;
 mod soundtrack;
+mod stream_log;
 mod take;
 mod takes;
 mod timeline;
 
 pub use self::decode::{Fisheye, Probe};
 pub use self::demux::Container;
+pub(crate) use self::jitter_buffer::HURRY;
 pub use self::open::Push;
-pub use self::push::Sequel;
-pub use self::take::Input;
+pub use self::stream_log::{Backlog, StreamLog};
+pub use self::take::{Input, Sequel};
 pub use self::takes::InputTakes;

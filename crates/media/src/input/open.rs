@@ -11,12 +11,13 @@ use super::demux::{Container, Kind};
 use super::ledger::Ledger;
 use super::playback::Playback;
 use super::pull::Pull;
-use super::push::{Pump, Queue, Sequel, Study, TimedPieces, Window, decoded_s};
+use super::push::{Pump, Queue, Remainder, Study, Timed, TimedPieces, Window, decoded_s};
 use super::reader::Timing;
 use super::retime::Retimer;
-use super::take::Input;
+use super::stream_log::{Backlog, StreamLog};
+use super::take::{Input, Sequel};
 use super::timeline::{Handover, Plan};
-use crate::{Error, Picture};
+use crate::{Error, Lineage, Picture};
 
 /// How long ffmpeg may take over the first picture, which ffprobe has already found.
 const START_TIMEOUT: Duration = Duration::from_secs(15);
@@ -31,16 +32,18 @@ impl Input {
         fps: Option<f64>,
         timeout: Duration,
     ) -> Result<Self, Error> {
-        Self::open_with_lenses(name, options, fps, None, timeout)
+        Self::open_with_lenses(name, options, fps, None, timeout, None)
     }
 
     /// Like `open`. With the field of view of each lens, pictures that look like dual fisheye are stitched.
+    /// With a `log`, a stream whose bytes pass through our hands is kept there until takes have it.
     pub fn open_with_lenses(
         name: &str,
         options: &[String],
         fps: Option<f64>,
         fisheye_fov_deg: Option<f32>,
         timeout: Duration,
+        log: Option<Arc<StreamLog>>,
     ) -> Result<Self, Error> {
         // With a format named, the name may be something else than a path.
         let is_path =
@@ -55,7 +58,7 @@ impl Input {
             None => open(name, options)?,
             Some(pull) => match pull
                 .container()
-                .map(|it| Push::probe_timed(it, pull.bytes(), pull.arrivals()))
+                .map(|it| Push::probe_timed(it, pull.bytes(), pull.arrivals(), log))
             {
                 Some(Ok(push)) => {
                     let fps = fps.unwrap_or(push.found().fps);
@@ -65,25 +68,40 @@ impl Input {
                 _ => pull.leave_to(open)?,
             },
         };
-        Self::retimed(decoder, fps, is_live(name).then_some(began), timeout)
+        Self::retimed(decoder, fps, is_live(name), began, timeout)
     }
 
-    /// One whose decoder has opened it itself. If it is live, it has been so since `live_at`.
+    /// Starts to decode what a crash has left in a `log`, at the rate of the take that it follows.
+    pub fn of_backlog(backlog: &Backlog, log: Arc<StreamLog>) -> Result<Self, Error> {
+        let (after, half_frame_s) = (&backlog.after, 0.5 / backlog.after.take.fps);
+        let stream = Lineage::with_seed(after.lineage_seed);
+        stream.note(after.take.id);
+        let window = Window::new(after.container, Queue::replay(backlog.pieces()));
+        let mut remainder = Remainder::new(window, 0, Ledger::of_stream(stream.into()));
+        remainder.ledger.from_s = Some(after.until_s - half_frame_s);
+        remainder.handover =
+            backlog.until_s.map(|sound_s| Handover { picture_s: sound_s - half_frame_s, sound_s });
+        let push = Push::resume(Sequel { remainder, log: Some(log) })?;
+        Push { fisheye_fov_deg: after.fisheye_fov_deg, ..push }.decode(after.take.fps)
+    }
+
+    /// One whose decoder has opened it itself. It `began` to at that moment.
     fn retimed(
         (process, mut decoder): (Process, Decoder),
         fixed_fps: Option<f64>,
-        live_at: Option<Instant>,
+        is_live: bool,
+        began: Instant,
         timeout: Duration,
     ) -> Result<Self, Error> {
-        let (streams, is_live, is_thinned) =
-            (decoder.streams, live_at.is_some(), fixed_fps.is_some());
+        let (streams, is_thinned) = (decoder.streams, fixed_fps.is_some());
         let retimer = Retimer::start(&mut decoder, is_live).map_err(|it| stall_or(it, timeout))?;
         let fps = check_rate(fixed_fps.unwrap_or(retimer.fps()))?;
         let plan = Plan { fps, is_thinned, is_live, looks_ahead: true, from_s: f64::MIN };
         let timing = Timing::Decoded(retimer.into(), !is_thinned);
         let mut playback =
             Playback::start((process, decoder), timing, plan, Ledger::default(), timeout)?;
-        playback.live_at = live_at;
+        playback.live_at = is_live.then_some(began);
+        playback.waited = (!is_live && !streams.has_length).then(|| began.elapsed());
         Ok(Self::new(playback, Picture::new(streams.size), streams.has_sound))
     }
 }
@@ -96,6 +114,7 @@ pub struct Push {
     from: i64,
     ledger: Ledger,
     handover: Option<Handover>,
+    log: Option<Arc<StreamLog>>,
     fisheye_fov_deg: Option<f32>,
     is_recorded: bool,
     timeout: Duration,
@@ -104,18 +123,24 @@ pub struct Push {
 impl Push {
     /// Reads the start of a stream, to learn its size and frame rate.
     pub fn probe(container: Container, stream: impl Read + Send + 'static) -> Result<Self, Error> {
-        Self::probe_timed(container, stream, || None)
+        Self::probe_timed(container, stream, || None, None)
     }
 
     /// Like `probe`, for a stream of which it is known when the bytes that were last read had `arrived`,
     /// counted from any moment. That shows whether the clock of a camera without sound is slow.
+    /// With a `log`, the stream is kept there until takes have it.
     pub fn probe_timed(
         container: Container,
         stream: impl Read + Send + 'static,
         arrived: impl Fn() -> Option<Duration> + Send + 'static,
+        log: Option<Arc<StreamLog>>,
     ) -> Result<Self, Error> {
-        let queue = Queue::start(TimedPieces::new(container, Box::new(stream), Box::new(arrived)));
-        Self::resume(Sequel::new(Window::new(container, queue), 0, Ledger::default()))
+        let pieces = TimedPieces::new(container, Box::new(stream), Box::new(arrived));
+        let append = log.as_deref().map(StreamLog::appender);
+        let queue =
+            Queue::start(pieces, move |it: &Timed| append.iter().for_each(|append| append(it)));
+        let remainder = Remainder::new(Window::new(container, queue), 0, Ledger::default());
+        Self::resume(Sequel { remainder, log })
     }
 
     /// Reads a stream to its end without decoding it, and counts its pictures.
@@ -125,11 +150,22 @@ impl Push {
     }
 
     /// Probes the rest of a stream.
-    pub fn resume(Sequel { window, from, ledger, handover, .. }: Sequel) -> Result<Self, Error> {
+    pub fn resume(Sequel { remainder, log }: Sequel) -> Result<Self, Error> {
+        let Remainder { window, from, ledger, handover, .. } = remainder;
         let (began, study) = (Instant::now(), Study::of(window)?);
         check_rate(study.probe.fps)?;
         let (fisheye_fov_deg, is_recorded, timeout) = (None, true, Duration::MAX);
-        Ok(Self { study, began, from, ledger, handover, fisheye_fov_deg, is_recorded, timeout })
+        Ok(Self {
+            study,
+            began,
+            from,
+            ledger,
+            handover,
+            log,
+            fisheye_fov_deg,
+            is_recorded,
+            timeout,
+        })
     }
 
     /// What the stream holds.
@@ -185,7 +221,9 @@ impl Push {
         let mut playback =
             Playback::start(decoder, Timing::Pumped(pump), plan, self.ledger, START_TIMEOUT)?;
         (playback.timeout, playback.live_at) = (self.timeout, Some(self.began));
-        Ok(Input::new(playback, Picture::new(streams.size), streams.has_sound))
+        let mut input = Input::new(playback, Picture::new(streams.size), streams.has_sound);
+        input.log = self.log;
+        Ok(input)
     }
 }
 

@@ -40,6 +40,8 @@ pub struct Playback {
     pub jitter_buffer: Option<JitterBuffer>,
     /// Until a first frame has been due: when the camera was where that frame is.
     pub live_at: Option<Instant>,
+    /// If it may be live though it has no pace of its own, as a pipe may: how long its next frame was awaited.
+    pub waited: Option<Duration>,
 }
 
 impl Playback {
@@ -73,6 +75,7 @@ impl Playback {
             losses,
             jitter_buffer: plan.is_live.then(|| JitterBuffer::new(interval)),
             live_at: None,
+            waited: None,
         })
     }
 
@@ -81,7 +84,10 @@ impl Playback {
         if self.next.is_some() {
             return Ok(Advance::Frame);
         }
-        match self.frames.get_mut().expect("never locked").recv_timeout(STALL) {
+        let began = Instant::now();
+        let received = self.frames.get_mut().expect("never locked").recv_timeout(STALL);
+        self.waited = self.waited.map(|earlier| earlier + began.elapsed());
+        match received {
             Ok(decoded) => {
                 let Decoded { frame, arrived } = decoded?;
                 (self.next, self.arrived, self.unanswered) = (Some(frame), arrived, Duration::ZERO);

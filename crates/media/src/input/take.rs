@@ -1,8 +1,10 @@
 //! As much of an input as one take can hold, and how another goes on from there.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use panorelay_proto::sphere::{Layout, Projection, Tile};
+use panorelay_proto::take::Take;
 use rayon::prelude::*;
 
 use super::decode::{Fisheye, Process};
@@ -10,7 +12,8 @@ use super::jitter_buffer::JitterBuffer;
 use super::lag::{LagWatch, Progress};
 use super::ledger::Ledger;
 use super::playback::Playback;
-use super::push::{Pump, Sequel};
+use super::push::{Pump, Remainder};
+use super::stream_log::StreamLog;
 use super::timeline::{Frame, Handover};
 use crate::remap::Remap;
 use crate::sound::Sample;
@@ -32,6 +35,21 @@ pub struct Input {
     lag: LagWatch,
     is_hurried: bool,
     cut: Cut,
+    /// None unless its stream is kept on disk until takes have it.
+    pub(super) log: Option<Arc<StreamLog>>,
+}
+
+/// The rest of an input's stream, for another decoder.
+pub struct Sequel {
+    pub(super) remainder: Remainder,
+    pub(super) log: Option<Arc<StreamLog>>,
+}
+
+impl Sequel {
+    /// How many seconds of pictures it begins with that have been shown already.
+    pub fn repeated_s(&self) -> f64 {
+        self.remainder.repeated_s()
+    }
 }
 
 /// How a tile is got from the input's picture.
@@ -61,6 +79,7 @@ impl Input {
             lag: LagWatch::default(),
             is_hurried: false,
             cut: Cut::Rectangles(Layout::DEFAULT),
+            log: None,
             playback: Some(playback),
         }
     }
@@ -103,14 +122,33 @@ impl Input {
         playback.jitter_buffer = playback.jitter_buffer.map(|_| JitterBuffer::new(interval));
         playback.live_at = Some(Instant::now());
         let rest = Self::new(playback, self.picture.clone(), self.has_sound);
-        Some(Self { from_s: self.from_s, ..rest })
+        Some(Self { from_s: self.from_s, log: self.log.clone(), ..rest })
     }
 
     /// Once it has ended: the rest of its stream, if that needs a decoder of its own.
     pub fn sequel(&mut self) -> Option<Sequel> {
-        let mut sequel = self.pump()?.take_sequel()?;
-        sequel.ledger.from_s = sequel.ledger.from_s.or(self.from_s);
-        Some(sequel)
+        let mut remainder = self.pump()?.take_sequel()?;
+        remainder.ledger.from_s = remainder.ledger.from_s.or(self.from_s);
+        Some(Sequel { remainder, log: self.log.clone() })
+    }
+
+    /// Ends one that has stalled. The input that is returned has no frames of its own, but may have a
+    /// [`rest`](Self::rest) or a [`sequel`](Self::sequel) once it is no longer [silent](Self::stays_silent).
+    pub fn split_off(&mut self) -> Self {
+        Self {
+            playback: self.playback.take(),
+            frame: Frame::default(),
+            picture: self.picture.clone(),
+            lag: LagWatch::default(),
+            cut: Cut::Rectangles(Layout::DEFAULT),
+            log: self.log.take(),
+            ..*self
+        }
+    }
+
+    /// Waits a few seconds. True if no frame has come, and one still may.
+    pub fn stays_silent(&mut self) -> bool {
+        self.playback.as_mut().is_some_and(|it| matches!(it.wait(), Ok(Advance::Stalled)))
     }
 
     /// Has a live input play as a backlog does from now on: faster than it was made, and at `min_fps` or more.
@@ -138,7 +176,8 @@ impl Input {
     pub fn live_edge(&mut self) -> Option<Sequel> {
         let progress = self.progress().filter(|_| self.is_far_behind())?;
         self.lag.should_jump(Instant::now(), progress).then_some(())?;
-        self.pump()?.fork(Ledger::of_stream(self.frame.origin.stream.clone()))
+        let remainder = self.pump()?.fork(Ledger::of_stream(self.frame.origin.stream.clone()))?;
+        Some(Sequel { remainder, log: self.log.clone() })
     }
 
     /// Skips the time that it took to open, and has `earlier` end where this now begins. Between them they
@@ -205,6 +244,11 @@ impl Source for Input {
         self.process()?.fisheye()
     }
 
+    fn take_wait(&mut self) -> Duration {
+        let waited = self.playback.as_mut().and_then(|it| it.waited.as_mut());
+        waited.map(std::mem::take).unwrap_or_default()
+    }
+
     fn take_losses(&mut self) -> Losses {
         self.playback.as_ref().map(Playback::take_losses).unwrap_or_default()
     }
@@ -267,5 +311,20 @@ impl Source for Input {
 
     fn origin(&self) -> Option<&Origin> {
         Some(&self.frame.origin)
+    }
+
+    fn note_encoded(&self, take: &Take) {
+        if let Some((log, pump)) = self.log.as_ref().zip(self.pump()) {
+            log.note(take, pump.container, &self.frame.origin);
+        }
+    }
+
+    fn end_after_backlog(&mut self) -> bool {
+        let progress = self.progress().filter(|it| it.is_far_behind());
+        let Some((progress, pump)) = progress.zip(self.pump()) else { return false };
+        let end_s = progress.arrived_s + 1.0 / self.fps;
+        pump.hand_over(Handover { picture_s: end_s, sound_s: end_s });
+        pump.tap.end_now();
+        true
     }
 }

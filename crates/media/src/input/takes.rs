@@ -4,10 +4,10 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use panorelay_proto::sphere::Tile;
+use panorelay_proto::take::Take;
 
 use super::open::Push;
-use super::push::Sequel;
-use super::take::Input;
+use super::take::{Input, Sequel};
 use crate::sound::Sample;
 use crate::{Advance, Error, Fisheye, Format, Losses, Origin, Picture, Source};
 
@@ -21,6 +21,8 @@ pub struct InputTakes {
     format: Option<Format>,
     /// Takes the input of the next take. None once one has overtaken this.
     successor: Option<Sender<Input>>,
+    /// Whether it has yet to say that all its frames are only for a recording.
+    starts_overtaken: bool,
 }
 
 impl InputTakes {
@@ -34,9 +36,24 @@ impl InputTakes {
     ) -> (Self, Receiver<Input>) {
         let (successor, next) = mpsc::channel();
         (
-            Self { input, fps, fisheye_fov_deg, timeout, format: None, successor: Some(successor) },
+            Self {
+                input,
+                fps,
+                fisheye_fov_deg,
+                timeout,
+                format: None,
+                successor: Some(successor),
+                starts_overtaken: false,
+            },
             next,
         )
+    }
+
+    /// Wraps the input [of a backlog](Input::of_backlog), all of which goes in one take.
+    pub fn of_backlog(input: Input, fisheye_fov_deg: Option<f32>) -> Self {
+        let fps = Some(input.fps());
+        let (live, _) = Self::new(input, fps, fisheye_fov_deg, Duration::MAX);
+        Self { successor: None, starts_overtaken: true, ..live }
     }
 
     fn decode(&self, sequel: Sequel) -> Result<Input, Error> {
@@ -66,6 +83,10 @@ impl Source for InputTakes {
         self.input.fisheye()
     }
 
+    fn take_wait(&mut self) -> Duration {
+        self.input.take_wait()
+    }
+
     fn take_losses(&mut self) -> Losses {
         self.input.take_losses()
     }
@@ -75,7 +96,9 @@ impl Source for InputTakes {
     }
 
     fn advance(&mut self) -> Result<Advance, Error> {
-        if self.successor.is_none() {
+        if std::mem::take(&mut self.starts_overtaken) {
+            return Ok(Advance::Overtaken);
+        } else if self.successor.is_none() {
             self.input.hurry(Input::BACKLOG_FPS);
         } else if let Some(edge) = self.input.live_edge()
             // If that fails, this input still has all of the stream.
@@ -119,5 +142,13 @@ impl Source for InputTakes {
 
     fn origin(&self) -> Option<&Origin> {
         self.input.origin()
+    }
+
+    fn note_encoded(&self, take: &Take) {
+        self.input.note_encoded(take);
+    }
+
+    fn end_after_backlog(&mut self) -> bool {
+        self.successor.take_if(|_| self.input.end_after_backlog()).is_some()
     }
 }

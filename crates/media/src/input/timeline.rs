@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use super::clock::{MAX_DRIFT, MAX_GAP_S};
 use super::decode::{Packet, Streams};
-use super::ledger::Ledger;
+use super::ledger::{Ledger, ROUNDING_S};
 use super::soundtrack::Soundtrack;
 use crate::sound::{self, LOOKAHEAD_SAMPLES, SAMPLE_RATE, Sample};
 use crate::{Jump, Losses, Origin, Picture};
@@ -86,6 +86,8 @@ pub struct Timeline {
     wait_for_sound_s: f64,
     wait_for_picture_s: f64,
     has_ended: bool,
+    /// Sound that outlasts the last frame by no more than this needs no other.
+    padding_s: f64,
 }
 
 impl Timeline {
@@ -108,6 +110,7 @@ impl Timeline {
             wait_for_sound_s: MIN_WAIT_S,
             wait_for_picture_s: MIN_WAIT_S,
             has_ended: false,
+            padding_s: if plan.is_live { 0.0 } else { PADDING_S },
         }
     }
 
@@ -116,6 +119,10 @@ impl Timeline {
     pub fn push(&mut self, packet: Option<Packet>, handover: Option<Handover>) {
         let share_s =
             self.plan.from_s..handover.map_or(f64::MAX, |it| it.picture_s - HYSTERESIS_S / 4.0);
+        if handover.is_some() {
+            // The two inputs count their frames from times that are rounded differently.
+            self.padding_s = ROUNDING_S;
+        }
         match packet {
             Some(Packet::Picture(time_s, _)) if !share_s.contains(&time_s) => {}
             Some(Packet::Picture(time_s, picture)) => {
@@ -244,7 +251,7 @@ impl Timeline {
         let is_heard = self.sound.end_s().is_some_and(|heard_s| heard_s >= needed_s);
         if self.pictures.is_empty() {
             // The last sound need not fill its frame. That of a file may be only what pads its last packet.
-            let from_s = time_s + if self.plan.is_live { 0.0 } else { PADDING_S };
+            let from_s = time_s + self.padding_s;
             let mut rest = self.sound.between(from_s, end_s).flat_map(|it| it.1);
             let is_heard =
                 is_heard || (self.has_ended && !self.has_sequel && rest.any(sound::is_audible));
@@ -256,5 +263,26 @@ impl Timeline {
         let wait_s = if self.sound.end_s().is_some() { self.wait_for_sound_s } else { MAX_WAIT_S };
         let has_waited = waited_s > wait_s || self.pictures.len() > self.max_pictures.max(1);
         is_heard || has_waited || !self.has_sound || self.has_ended
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_handover_at_a_rounded_time_adds_no_silent_frame() {
+        let streams =
+            Streams { size: [2, 2].into(), fps: None, has_sound: true, has_length: false };
+        let plan =
+            Plan { fps: 30.0, is_thinned: false, is_live: true, looks_ahead: true, from_s: 0.0 };
+        let mut timeline = Timeline::new(streams, plan, Ledger::default());
+        let handover = Some(Handover { picture_s: 0.067, sound_s: 0.067 });
+        for time_s in [0.0, 0.033, 0.067] {
+            timeline.push(Some(Packet::Picture(time_s, Picture::new(streams.size))), handover);
+        }
+        timeline.push(Some(Packet::Sound(0.0, vec![[0.5; 2]; 4800])), handover);
+        timeline.push(None, handover);
+        assert_eq!(std::iter::from_fn(|| timeline.pop()).count(), 2);
     }
 }

@@ -66,8 +66,10 @@ pub fn ambisonic_opus() -> Vec<u8> {
 fn ambisonic_sound_is_heard_from_where_it_came() {
     let order_and_channels =
         [&[0, 0, 0, 0, 0, 1, 0, 0], [4, 0, 1, 2, 3].map(u32::to_be_bytes).as_flattened()].concat();
-    let file = with_sound(AMBISONIC, "-c:a aac -b:a 384k", "mp4");
-    plays_in_place("SA3D", &with_boxes(&file, b"mp4a", &mp4_box(b"SA3D", &order_and_channels)));
+    for index in ["", " -movflags frag_keyframe+empty_moov+default_base_moof"] {
+        let file = with_sound(AMBISONIC, &format!("-c:a aac -b:a 384k{index}"), "mp4");
+        plays_in_place("SA3D", &with_boxes(&file, b"mp4a", &mp4_box(b"SA3D", &order_and_channels)));
+    }
     plays_in_place("Opus", &ambisonic_opus());
 }
 

@@ -1,4 +1,4 @@
-//! Plays the same bytes as a file, from a URL, and as a camera pushes them.
+//! Plays the same bytes as a file, through a pipe, from a URL, and as a camera pushes them.
 
 use std::io::{BufRead, BufReader, Cursor, Write};
 use std::net::TcpListener;
@@ -15,6 +15,7 @@ use crate::chart;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Way {
     File,
+    Pipe,
     Url,
     Push,
 }
@@ -31,7 +32,10 @@ pub struct Played {
 impl Way {
     /// Those by which a clip in its container can come.
     pub fn all_for(clip: &[u8]) -> impl Iterator<Item = Self> {
-        [Self::File, Self::Url].into_iter().chain(container(clip).map(|_| Self::Push))
+        let [data_at, index_at] =
+            [b"mdat", b"moov"].map(|name| clip.windows(4).position(|it| it == name));
+        let pipe = (index_at <= data_at).then_some(Self::Pipe);
+        [Self::File, Self::Url].into_iter().chain(pipe).chain(container(clip).map(|_| Self::Push))
     }
 
     /// Checks that there are so many frames at least, and that each is the chart.
@@ -51,10 +55,17 @@ impl Way {
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, clip)?;
         let open = |name: &str| {
-            Input::open_with_lenses(name, &[], Some(10.0), fov_deg, Duration::from_secs(120))
+            Input::open_with_lenses(name, &[], Some(10.0), fov_deg, Duration::from_secs(120), None)
         };
         let mut input = match self {
             Self::File => open(file.path().to_str().unwrap())?,
+            Self::Pipe => {
+                let (path, clip) = (file.path().to_owned(), clip.to_vec());
+                std::fs::remove_file(&path)?;
+                assert!(std::process::Command::new("mkfifo").arg(&path).status()?.success());
+                std::thread::spawn(move || std::fs::write(path, clip));
+                open(file.path().to_str().unwrap())?
+            }
             Self::Url => open(&serve(clip.into()))?,
             Self::Push => {
                 let mut push = Push::probe(container(clip).unwrap(), Cursor::new(clip.to_vec()))?;

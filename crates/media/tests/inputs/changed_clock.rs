@@ -22,7 +22,7 @@ pub fn timed(sent: Vec<Tag>, arrivals_ms: impl Iterator<Item = u32>, fps: u32) -
     }
     let (sent, now) = (Vec::from_iter(sent.into_iter().zip(arrivals_ms)), Arc::default());
     let stream = io::Cursor::new(flv([])).chain(Arrivals(sent.into_iter(), Arc::clone(&now)));
-    let push = Push::probe_timed(Container::Flv, stream, move || *now.lock().unwrap());
+    let push = Push::probe_timed(Container::Flv, stream, move || *now.lock().unwrap(), None);
     Played::of(push.unwrap(), fps)
 }
 

@@ -8,6 +8,7 @@ mod call;
 mod folder;
 mod segment;
 mod service;
+mod streams;
 mod take;
 #[cfg(test)]
 mod tests;
@@ -15,4 +16,5 @@ mod tests;
 pub(crate) use self::call::CallSpool;
 pub use self::folder::Spool;
 pub(crate) use self::service::{Job, serve};
-pub(crate) use self::take::Destination;
+pub use self::streams::encode_backlogs;
+pub use self::take::Destination;

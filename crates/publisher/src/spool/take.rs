@@ -18,13 +18,14 @@ const STATE_FILE: &str = "take.json";
 
 /// Whom a take was being sent to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Destination {
+pub struct Destination {
     relays: Vec<SocketAddr>,
     /// None for a cluster without keys.
     token_hash: Option<String>,
 }
 
 impl Destination {
+    /// That of a publisher with these addresses and this token, which may be empty.
     pub fn new(relays: &[SocketAddr], token: &str) -> Self {
         let token_hash = (!token.is_empty()).then(|| blake3::hash(token.as_bytes()).to_string());
         Self { relays: relays.to_vec(), token_hash }

@@ -11,6 +11,7 @@ mod description;
 mod fisheye;
 mod geometry;
 mod nut;
+mod pipe;
 mod probe;
 mod warp;
 
@@ -19,7 +20,7 @@ use std::io::{ErrorKind, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::process::{ChildStdin, Command};
+use std::process::{ChildStdin, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -28,6 +29,7 @@ pub use self::command::{Pushed, TIME_OFFSET_S, is_live};
 use self::convert::Converter;
 pub use self::convert::Fisheye;
 use self::description::{Description, LogReader};
+use self::pipe::Pipe;
 pub use self::probe::{Probe, Prober};
 use crate::ffmpeg::Ffmpeg;
 use crate::sound::Sample;
@@ -48,6 +50,8 @@ pub struct Streams {
     pub size: Size,
     pub fps: Option<f64>,
     pub has_sound: bool,
+    /// Whether it says how long it lasts, which a live one cannot.
+    pub has_length: bool,
 }
 
 /// A picture or some sound, after its timestamp in seconds. A picture's size may differ from the last's.
@@ -126,9 +130,17 @@ impl Decoder {
         timeout: Duration,
     ) -> Result<(Process, Self), Error> {
         let sound_line = Arc::<OnceLock<String>>::default();
+        let pipe = Pipe::named(name);
         let open = |ambisonic_order| {
-            let command = command::named(name, options, ambisonic_order);
-            Self::start(name, command, |_| (), sound_line.clone(), fisheye_fov_deg, timeout)
+            let name = if pipe.is_some() { "pipe:0" } else { name };
+            let mut command = command::named(name, options, ambisonic_order);
+            command.stdin(if pipe.is_some() { Stdio::piped() } else { Stdio::inherit() });
+            let feed = |ffmpeg: &mut Ffmpeg| {
+                if let Some((pipe, decoder)) = pipe.clone().zip(ffmpeg.take_stdin()) {
+                    std::thread::spawn(move || pipe.feed(decoder));
+                }
+            };
+            Self::start(name, command, feed, sound_line.clone(), fisheye_fov_deg, timeout)
         };
         // ffmpeg takes ambisonic sound for loudspeakers if only the container says what it is, and
         // fails if the codec does. Either way the input is opened again, with a mix of our own.
@@ -136,14 +148,21 @@ impl Decoder {
         let can_be_read_twice = name.starts_with("http") || Path::new(name).is_file();
         let is_plain = |line: &&String| line.contains(", mono") || line.contains(", stereo");
         let order = sound_line.get().filter(|line| !is_plain(line)).and_then(|line| {
-            let of_container = || can_be_read_twice.then(|| Prober::ambisonic_order_of(name))?;
+            let of_container = || match &pipe {
+                Some(pipe) => Prober::ambisonic_order_of("pipe:0", &pipe.kept()),
+                None => can_be_read_twice.then(|| Prober::ambisonic_order_of(name, &[]))?,
+            };
             probe::order_in(line).or_else(of_container)
         });
         if order.is_none() {
             return opened;
         }
         drop(opened);
-        open(order).map_err(|error| {
+        let reopened = match pipe.as_ref().is_none_or(|it| it.can_rewind()) {
+            true => open(order).map_err(|error| error.to_string()),
+            false => Err("too much of the pipe has been read".into()),
+        };
+        reopened.map_err(|error| {
             Error::Unreadable(format!(
                 "its sound is ambisonic, so it must be opened twice: {error}"
             ))
@@ -181,7 +200,14 @@ impl Decoder {
         let (socket, theirs) = UnixStream::pair()?;
         socket.set_read_timeout(Some(timeout))?;
         let (mut log, (describe, descriptions)) = (LogReader::default(), mpsc::channel());
+        let has_length = Arc::<OnceLock<bool>>::default();
+        let stated_length = has_length.clone();
         let read_log = move |line: &str| {
+            if let Some((_, length)) = line.split_once("  Duration: ") {
+                stated_length.get_or_init(|| {
+                    !["N/A", "00:00:00.00"].iter().any(|it| length.starts_with(it))
+                });
+            }
             if line.contains(" Stream #") && line.contains(": Audio: ") {
                 sound_line.get_or_init(|| line.into());
             }
@@ -199,8 +225,12 @@ impl Decoder {
         let stalled = |error| stall_or(error, timeout);
         let frames = nut::Reader::new(socket.try_clone()?).map_err(stalled)?;
         let frames = frames.ok_or_else(|| process.refusal())?;
-        let streams =
-            Streams { size: [0, 0].into(), fps: frames.fps, has_sound: frames.has_sound() };
+        let streams = Streams {
+            size: [0, 0].into(),
+            fps: frames.fps,
+            has_sound: frames.has_sound(),
+            has_length: true,
+        };
         let (converter, opening) = (Converter::new(fisheye_fov_deg), VecDeque::new());
         let fisheye = process.fisheye.clone();
         let mut decoder =
@@ -213,6 +243,8 @@ impl Decoder {
             }
             decoder.opening.push_back(packet);
         }
+        // The log has been read up to the first picture's description.
+        decoder.streams.has_length = has_length.get() != Some(&false);
         Ok((process, decoder))
     }
 

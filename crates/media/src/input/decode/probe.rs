@@ -55,10 +55,13 @@ impl Prober {
     }
 
     /// The order of an input's ambisonic sound, as its container says. Nothing is decoded for this,
-    /// since AAC's decoder would overwrite what an MP4 says.
-    pub(super) fn ambisonic_order_of(name: &str) -> Option<usize> {
+    /// since AAC's decoder would overwrite what an MP4 says. Of a pipe, only the `start` is read.
+    pub(super) fn ambisonic_order_of(name: &str, start: &[u8]) -> Option<usize> {
         let arguments = ["-nofind_stream_info", "-select_streams", "a:0", "-i", name];
-        ambisonic_order(&Self::start(&arguments).ok()?.answer().ok()?["streams"][0])
+        let mut prober = Self::start(&arguments).ok()?;
+        // ffprobe hangs up when it has seen enough.
+        _ = prober.socket.write_all(start);
+        ambisonic_order(&prober.answer().ok()?["streams"][0])
     }
 
     fn start(arguments: &[&str]) -> Result<Self, Error> {

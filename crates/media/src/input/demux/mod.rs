@@ -14,7 +14,7 @@ mod starts;
 pub use self::piece::{Codec, Demuxer, Kind, Piece, SECOND};
 
 /// What a pushed stream is wrapped in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Container {
     /// FLV, as RTMP carries it. Its pieces are Matroska, in which any ffmpeg knows HEVC and Opus.
     Flv,

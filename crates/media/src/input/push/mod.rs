@@ -12,8 +12,8 @@ mod tally;
 mod timed;
 mod window;
 
-pub use self::pump::{Pump, Sequel, decoded_s};
+pub use self::pump::{Pump, Remainder, decoded_s};
 pub use self::read_ahead::Queue;
 pub use self::study::Study;
-pub use self::timed::TimedPieces;
+pub use self::timed::{MAX_BYTES, Timed, TimedPieces};
 pub use self::window::Window;

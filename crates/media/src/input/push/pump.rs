@@ -25,7 +25,7 @@ const MAX_UNFED: i64 = SECOND;
 
 /// The rest of a stream, for another decoder: it has gained sound, changed a codec or its rate, left its sound
 /// behind, or left its viewers behind.
-pub struct Sequel {
+pub struct Remainder {
     pub(in crate::input) window: Window,
     /// The time up to which the last decoder has everything.
     pub(in crate::input) from: i64,
@@ -35,7 +35,7 @@ pub struct Sequel {
     pub(in crate::input) handover: Option<Handover>,
 }
 
-impl Sequel {
+impl Remainder {
     pub(in crate::input) fn new(window: Window, from: i64, ledger: Ledger) -> Self {
         Self { window, from, repeated: 0, ledger, handover: None }
     }
@@ -48,7 +48,7 @@ impl Sequel {
 
 /// What a pump's thread shares with its input.
 pub struct Pump {
-    container: Container,
+    pub container: Container,
     pub tap: Tap,
     /// Whether the decoder is being written to, or has been given all.
     is_offering: AtomicBool,
@@ -64,7 +64,7 @@ struct Notes {
     lag: i64,
     jumps: Vec<(i64, Jump)>,
     handover: Option<Handover>,
-    sequel: Option<Sequel>,
+    sequel: Option<Remainder>,
     ledger: Ledger,
 }
 
@@ -102,9 +102,9 @@ impl Pump {
     }
 
     /// The stream from its newest picture on, for a second decoder.
-    pub fn fork(&self, ledger: Ledger) -> Option<Sequel> {
+    pub fn fork(&self, ledger: Ledger) -> Option<Remainder> {
         let queue = self.tap.fork()?;
-        Some(Sequel::new(Window::new(self.container, queue), self.tap.newest()?, ledger))
+        Some(Remainder::new(Window::new(self.container, queue), self.tap.newest()?, ledger))
     }
 
     /// Has this decoder's share end where that one's begins.
@@ -120,16 +120,19 @@ impl Pump {
     /// Whether the decoder has been left before the end of its share.
     pub fn has_sequel(&self) -> bool {
         let Notes { sequel, handover, .. } = &*self.notes();
-        let is_ours = |it: &Sequel| {
+        let is_ours = |it: &Remainder| {
             handover.is_none_or(|end| decoded_s(it.from) + 1.0 / it.window.fps < end.picture_s)
         };
         sequel.as_ref().is_some_and(is_ours)
     }
 
     /// What is left of that share, once the decoder has ended.
-    pub fn take_sequel(&self) -> Option<Sequel> {
+    pub fn take_sequel(&self) -> Option<Remainder> {
         let mut notes = self.has_sequel().then(|| self.notes())?;
-        Some(Sequel { ledger: std::mem::take(&mut notes.ledger).resumed(), ..notes.sequel.take()? })
+        Some(Remainder {
+            ledger: std::mem::take(&mut notes.ledger).resumed(),
+            ..notes.sequel.take()?
+        })
     }
 
     /// Keeps for a sequel what has been put in frames, once the decoder has ended.
@@ -203,7 +206,7 @@ fn pass_on(
     held: &mut Holdback,
     note: impl Fn(&mut Window, &Holdback),
     mut feed: impl FnMut(&Piece) -> Option<()>,
-) -> Option<Sequel> {
+) -> Option<Remainder> {
     let codecs = |window: &Window| [Kind::Picture, Kind::Sound].map(|kind| window.codec_id(kind));
     let decoded = codecs(&window);
     let mut heard = decoded[1].and(window.times(Kind::Sound).next_back());
@@ -254,7 +257,7 @@ fn pass_on(
 }
 
 /// The stream from the first picture or sound that a decoder has not had. Its last sound was `heard`.
-fn sequel(mut window: Window, held: &Holdback, heard: Option<i64>) -> Sequel {
+fn sequel(mut window: Window, held: &Holdback, heard: Option<i64>) -> Remainder {
     let newest = window.times(Kind::Picture).next_back().unwrap_or(0);
     let picture = held.newest_passed().map_or(newest, |shown| shown + 1);
     let unheard = window.times(Kind::Sound).find(|&it| Some(it) > heard);
@@ -267,5 +270,5 @@ fn sequel(mut window: Window, held: &Holdback, heard: Option<i64>) -> Sequel {
     window.owed = unheard.filter(|_| resumed.is_none());
     window.forget_before(from - SECOND / 2);
     window.unread_pictures_after(from + SECOND / 2);
-    Sequel { repeated: picture - from, ..Sequel::new(window, from, Ledger::default()) }
+    Remainder { repeated: picture - from, ..Remainder::new(window, from, Ledger::default()) }
 }

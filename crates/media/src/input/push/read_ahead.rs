@@ -142,11 +142,13 @@ struct Producer {
 
 impl Producer {
     /// Reads until the stream ends, or no decoder is left.
-    fn run(mut self, mut pieces: TimedPieces) -> Option<()> {
+    fn run(mut self, pieces: impl Iterator<Item = io::Result<Timed>>) -> Option<()> {
         // While there is a backlog, the pieces of a picture are joined, since each takes some memory.
         let mut open: Option<Timed> = None;
-        while let Some(next) = pieces.next() {
-            self.shared.lock().announces_sound = pieces.announces_sound();
+        for next in pieces {
+            let Ok(next) = next.map_err(|error| self.shared.lock().failure = Some(error)) else {
+                break;
+            };
             if let Some(open) = open.as_mut().filter(|open| is_more_of(&open.piece, &next.piece)) {
                 open.piece.bytes.extend(next.piece.bytes);
                 continue;
@@ -156,7 +158,6 @@ impl Producer {
                 self.add(open.take()?)?;
             }
         }
-        self.shared.lock().failure = pieces.failure;
         self.add(open?)
     }
 
@@ -197,9 +198,30 @@ fn is_more_of(open: &Piece, next: &Piece) -> bool {
 pub struct Queue(Tap);
 
 impl Queue {
-    /// Starts to read a stream.
-    pub fn start(pieces: TimedPieces) -> Self {
+    /// Starts to read a stream. Each piece is given to `log` as it arrives.
+    pub fn start(mut pieces: TimedPieces, log: impl Fn(&Timed) + Send + 'static) -> Self {
         let shared = Arc::<Shared>::default();
+        let told = shared.clone();
+        let next = move || {
+            let next = pieces.next().inspect(&log);
+            told.lock().announces_sound = pieces.announces_sound();
+            next.map(Ok).or_else(|| pieces.failure.take().map(Err))
+        };
+        Self::spawn(shared, std::iter::from_fn(next))
+    }
+
+    /// Starts to read pieces that were logged.
+    pub fn replay(pieces: impl Iterator<Item = io::Result<Timed>> + Send + 'static) -> Self {
+        let shared = Arc::<Shared>::default();
+        // Waiting for sound takes no time here.
+        shared.lock().announces_sound = true;
+        Self::spawn(shared, pieces)
+    }
+
+    fn spawn(
+        shared: Arc<Shared>,
+        pieces: impl Iterator<Item = io::Result<Timed>> + Send + 'static,
+    ) -> Self {
         shared.lock().queues.insert(0, Default::default());
         let producer = Producer { shared: shared.clone(), spill: Spill::default(), began: None };
         std::thread::spawn(move || producer.run(pieces));
@@ -284,6 +306,11 @@ impl Tap {
     /// Ends this queue's share at a time.
     pub fn end_at(&self, time: i64) {
         self.shared.change(|state| state.queues.get_mut(&self.number).map(|it| it.1 = Some(time)));
+    }
+
+    /// Has every queue end once it is dry, since nothing more is wanted of the stream.
+    pub fn end_now(&self) {
+        self.shared.change(|state| state.has_ended = true);
     }
 
     /// Why the stream, or its backlog on disk, could not be read to its end.

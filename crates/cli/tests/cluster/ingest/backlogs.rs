@@ -1,0 +1,109 @@
+//! What a camera has sent and no take has yet, through kills, stops and long silences.
+
+use std::io::Write;
+use std::net::TcpListener;
+use std::{fs, thread};
+
+use panorelay_proto::access::Right;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use super::{Cluster, Ingest, camera};
+use crate::cameras::{ffmpeg, recorded_shades, shaded};
+use crate::live_call::{Process, eventually};
+
+const FRAMES: usize = 200;
+/// A crash may lose the frames that were being encoded.
+const IN_FLIGHT: usize = 10;
+
+/// Twenty seconds, in which the shade rises by one with each frame.
+fn ramp() -> String {
+    format!("{},trim=end_frame={FRAMES}", shaded("30+N"))
+}
+
+/// Sends the whole ramp at once.
+fn send(target: &str) -> Vec<u8> {
+    ffmpeg(&format!(
+        "-f lavfi -i {} -c:v libx264 -preset ultrafast -qp 0 -g 10 -f flv {target}",
+        ramp()
+    ))
+}
+
+#[track_caller]
+fn has_the_ramp(cluster: &Cluster, may_lack: usize) {
+    let shades = recorded_shades(cluster, "hall");
+    let is_in_place = |(frame, &shade): (usize, &u8)| {
+        (frame + 25..=frame + 35 + may_lack).contains(&usize::from(shade))
+    };
+    let is_whole = (FRAMES - may_lack..=FRAMES).contains(&shades.len());
+    assert!(is_whole && shades.iter().enumerate().all(is_in_place), "{shades:?}");
+}
+
+fn ingest(cluster: &Cluster, spool: &TempDir, more: &str) -> Ingest {
+    cluster.ingest(&format!("--cores 2 --drain-s 0.1 --spool {}{more}", spool.path().display()))
+}
+
+fn publish(cluster: &Cluster, spool: &TempDir, input: &str) -> Process {
+    let (token, spool) = (cluster.relays.token(&[Right::Publish]).unwrap(), spool.path().display());
+    cluster.run(&format!("publish {input} --call hall --token {token} --spool {spool}"))
+}
+
+/// A publisher that has been sent the whole ramp at once, and has played a few seconds of it.
+fn publisher_with_a_backlog(cluster: &Cluster, spool: &TempDir) -> Process {
+    let (listener, clip) = (TcpListener::bind("127.0.0.1:0").unwrap(), send("-"));
+    let input = format!("tcp://{} --record --keep-size", listener.local_addr().unwrap());
+    thread::spawn(move || listener.accept()?.0.write_all(&clip));
+    let mut publisher = publish(cluster, spool, &input);
+    while !publisher.line().contains(" saved") {}
+    publisher
+}
+
+fn is_empty(spool: &TempDir) -> bool {
+    fs::read_dir(spool).unwrap().next().is_none()
+}
+
+#[test]
+fn an_ingest_that_is_killed_with_a_backlog_records_it_after_its_restart() {
+    let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
+    let killed = ingest(&cluster, &spool, "");
+    send(&killed.url("rtmp", &cluster.key("hall")));
+    killed.saves_more("hall");
+    drop(killed);
+    let _restarted = ingest(&cluster, &spool, "");
+    eventually("the spool is saved", || is_empty(&spool));
+    has_the_ramp(&cluster, IN_FLIGHT);
+}
+
+#[test]
+fn a_publish_that_is_killed_with_a_backlog_has_it_recorded_by_the_next() {
+    let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
+    drop(publisher_with_a_backlog(&cluster, &spool));
+    assert!(publish(&cluster, &spool, "--spool-only").succeeds() && is_empty(&spool));
+    has_the_ramp(&cluster, IN_FLIGHT);
+}
+
+#[test]
+fn a_publish_that_is_stopped_with_a_backlog_records_it_first() {
+    let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
+    let mut publisher = publisher_with_a_backlog(&cluster, &spool);
+    publisher.signal(Signal::TERM);
+    assert!(publisher.succeeds() && is_empty(&spool));
+    has_the_ramp(&cluster, 0);
+}
+
+#[test]
+fn a_camera_that_is_silent_until_its_call_has_ended_can_still_send_what_it_has_held_back() {
+    let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
+    let ingest = ingest(&cluster, &spool, " --set ingest.reconnect_timeout=5000ms");
+    let mut pushing = camera(&ramp(), &ingest.url("rtmp", &cluster.key("hall")));
+    let has_ended = || ingest.status()["calls"]["hall"]["state"] == "ended";
+    ingest.saves_more("hall");
+    kill_process(Pid::from_child(&pushing.0), Signal::STOP).unwrap();
+    eventually("the call ends", has_ended);
+    assert_eq!(ingest.status()["calls"]["hall"]["cores"], 0.0);
+    kill_process(Pid::from_child(&pushing.0), Signal::CONT).unwrap();
+    eventually("the call begins again", || !has_ended());
+    eventually("the camera has sent all", || !pushing.is_running());
+    eventually("the call ends again", has_ended);
+    has_the_ramp(&cluster, 0);
+}

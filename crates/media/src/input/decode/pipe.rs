@@ -1,0 +1,72 @@
+//! Keeps the start of a pipe, so that ffmpeg can open it a second time.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileTypeExt;
+use std::path::Path;
+use std::process::ChildStdin;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// Several times what ffmpeg studies before it decodes anything.
+const MAX_KEPT_BYTES: usize = 32 << 20;
+const STANDARD_INPUT: [&str; 4] = ["-", "pipe:", "pipe:0", "/dev/stdin"];
+
+/// The standard input, or a named pipe.
+pub struct Pipe {
+    name: String,
+    /// None until it is first read, since opening a named pipe waits for its writer.
+    source: Mutex<Option<File>>,
+    kept: Mutex<Vec<u8>>,
+}
+
+impl Pipe {
+    /// None if an input of this name is something else.
+    pub fn named(name: &str) -> Option<Arc<Self>> {
+        let is_named_pipe = Path::new(name).metadata().is_ok_and(|it| it.file_type().is_fifo());
+        let (source, kept) = Default::default();
+        (is_named_pipe || STANDARD_INPUT.contains(&name))
+            .then(|| Arc::new(Self { name: name.into(), source, kept }))
+    }
+
+    /// Its first bytes.
+    pub fn kept(&self) -> MutexGuard<'_, Vec<u8>> {
+        self.kept.lock().expect("nothing panics with it")
+    }
+
+    /// Whether all that has been read of it is kept.
+    pub fn can_rewind(&self) -> bool {
+        self.kept().len() < MAX_KEPT_BYTES
+    }
+
+    /// Gives a decoder all of it from the first byte, until either ends.
+    pub fn feed(&self, mut decoder: ChildStdin) -> io::Result<()> {
+        let (mut fed, mut buffer) = (0, vec![0; 64 << 10]);
+        loop {
+            let unfed = self.kept()[fed..].to_vec();
+            decoder.write_all(&unfed)?;
+            fed += unfed.len();
+            let mut source = self.source.lock().expect("nothing panics with it");
+            if fed < self.kept().len() {
+                // The last decoder's thread has read more meanwhile.
+                continue;
+            }
+            let opened = source.take().map_or_else(|| self.open(), Ok)?;
+            let source = source.insert(opened);
+            if !self.can_rewind() {
+                return io::copy(source, &mut decoder).map(drop);
+            }
+            match source.read(&mut buffer)? {
+                0 => return Ok(()),
+                len => self.kept().extend(&buffer[..len]),
+            }
+        }
+    }
+
+    fn open(&self) -> io::Result<File> {
+        match STANDARD_INPUT.contains(&self.name.as_str()) {
+            true => Ok(io::stdin().as_fd().try_clone_to_owned()?.into()),
+            false => File::open(&self.name),
+        }
+    }
+}
