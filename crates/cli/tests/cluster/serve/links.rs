@@ -174,13 +174,12 @@ fn an_mp4_goes_with_its_recording_however_that_is_deleted() {
 fn an_mp4_comes_with_a_note_on_the_gap_that_it_leaves_out() {
     let folder = TempDir::new().unwrap();
     let server = start(folder.path());
-    let key = &server.make_call()["stream_key"];
-    let state = || server.ask("GET", "/api/calls/site")["camera"]["state"].clone();
-    for _ in 0..2 {
-        let pushing = server.push(key);
-        server.saves_more();
-        drop(pushing);
-        eventually("the camera is missed", || state() == "reconnecting");
+    let call = server.make_call();
+    let url = format!("{}/{}", text(&call["rtmp_url"]), text(&call["stream_key"]));
+    let saved = || server.ask("GET", "/api/calls/site")["camera"]["saved"].as_u64();
+    for frames in [30, 60] {
+        crate::cameras::ffmpeg(&format!("-f lavfi -i {PATTERN} -t 3 -c:v libx264 -f flv {url}"));
+        eventually("all is saved", || saved() >= Some(frames));
     }
     server.ask("POST", "/api/calls/site/end");
     eventually("the recording ends", || server.recordings()[0]["ended"] == true);
@@ -246,7 +245,10 @@ fn an_export_names_saved_frames_that_it_cannot_show_and_fails_unless_it_may_be_p
             command.args(words.split(' ')).args(flags).current_dir(&folder).output().unwrap();
         (output.status.success(), String::from_utf8(output.stderr).unwrap())
     };
-    assert!(run("recording fetch site -o fetched", &Vec::from_iter(server.flags())).0);
+    // On a busy machine, viewers may have jumped to a second take.
+    let fetch =
+        format!("recording fetch site -o fetched --take={}", server.recordings()[0]["takes"][0]);
+    assert!(run(&fetch, &Vec::from_iter(server.flags())).0);
     let fetched = fs::read(folder.path().join("fetched")).unwrap();
     let mut records: Vec<_> = read_fetched(&fetched[..]).map(Result::unwrap).collect();
     let Record::Manifest(mut manifest) = records.remove(0) else { panic!("no manifest") };
