@@ -31,8 +31,9 @@ killed again while it encoded them. The exports were in order, with sound within
 
 ## What held
 
-- 1280 wide for 8 s, once each against the last release: 38.7 dB from a file in both, and the same by RTMP and SRT, where the old one lost up to 20 pictures at the start.
-  CPU was 8.2 s against 9.2 from a file, 10.9 against 8.3 by RTMP, 9.8 against 8.7 by SRT, and 12.9 against 9.1 with BT.601's primaries. The new figures are from the dev profile.
+- 1280 wide for 8 s, three times each against the last release: 38.7 dB from a file in both, and the same by RTMP and SRT, where the old one lost up to 65 pictures at the start.
+  Viewers were 0.3 to 0.4 s behind. CPU seconds, new against old: 8.2 to 9.8 against 7.8 to 9.2 from a file, 8.8 to 10.9 against 7.4 to 8.3 by RTMP, 9.3 to 10.0 against 6.2 to 8.7
+  by SRT. With BT.601's primaries, which used to be ignored, it is clearly worse: 12.9 to 14.2 against 7.1 to 9.1. The new figures are from the dev profile, and for more pictures.
 - After stalls of 4 s by SRT and 130 s by TCP, viewers were 0.8 s behind within 3 s. With the cores overloaded they were up to 4 s behind, and jumped repeatedly.
 - The spool saved every frame through two kills of an ingest in an outage, an expired token, and two publishers at once. It left a take alone before another cluster.
   On a full disk, frames were saved from memory, or named as lost with exit status 1.

@@ -12,7 +12,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::TakeId;
-use panorelay_publisher::{Config, Publisher, Report, Unfinished, combine, new_take_id};
+use panorelay_publisher::{Config, Publisher, Refused, Report, Unfinished, combine, new_take_id};
 
 use crate::feed::{Feed, Stream};
 use crate::registry::{Registry, Stop};
@@ -71,10 +71,19 @@ fn publish_run(
         Some(publisher) => publisher.finish(),
         None => Ok(()),
     };
+    let [outcome, ending] = [outcome, ending].map(unless_ended);
     match ending {
         // The camera is back, and its next publisher goes on with the spool.
         Err(error) if is_kept(&error) && registry.has_connection(call) => outcome,
         ending => combine(outcome, ending),
+    }
+}
+
+/// It is no failure if relays hear of a call's end before the ingest does. Unsaved frames give another error.
+fn unless_ended(outcome: anyhow::Result<()>) -> anyhow::Result<()> {
+    match outcome {
+        Err(error) if error.downcast_ref().is_some_and(Refused::is_end_of_call) => Ok(()),
+        outcome => outcome,
     }
 }
 

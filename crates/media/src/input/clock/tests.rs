@@ -222,8 +222,7 @@ fn known_issue_a_very_large_jitter_at_fifteen_frames_a_second_can_leave_sound_ou
 }
 
 #[test]
-#[should_panic(expected = "sound is out of step in silence")]
-fn known_issue_pictures_whose_slow_clock_gives_an_everyday_rate_run_away_from_their_sound() {
+fn pictures_whose_slow_clock_gives_an_everyday_rate_are_named() {
     let mut sent = camera(15.0, AAC_S);
     restamp(&mut sent, PICTURES, 0.0, |it| it / 2.0);
     Outcome::of(&sent).is_in_step_or_named();
