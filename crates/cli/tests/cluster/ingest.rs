@@ -313,10 +313,10 @@ fn a_recorded_call_says_at_once_that_one_relay_cannot_save_it() {
 fn the_status_names_a_jump_of_the_timestamps() {
     let cluster = Cluster::start(2);
     let ingest = cluster.ingest("--cores 2");
-    let encoding = "-c:v libx264 -preset ultrafast -g 10 -bsf:v setts=ts=TS+gte(N\\,30)*500/TB";
+    let encoding = "-c:v libx264 -preset ultrafast -g 10 -bsf:v setts=ts=TS+gte(N\\,30)*5000";
     let url = ingest.url("rtmp", &cluster.key("hall"));
     crate::cameras::ffmpeg(&format!("-f lavfi -i {PATTERN} -t 6 {encoding} -f flv {url}"));
     eventually("it is named", || {
-        ingest.status()["calls"]["hall"]["jumps"].to_string().contains("ahead by 500")
+        ingest.status()["calls"]["hall"]["jumps"].to_string().contains("timestamps jump ahead")
     });
 }

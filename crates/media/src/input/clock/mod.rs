@@ -330,8 +330,11 @@ impl Clock {
     /// Names each further stretch by which pictures fall behind their sound. They may only be late, as on a
     /// thin uplink, but a slow clock of theirs that gives an everyday rate looks the same.
     fn name_lag(&mut self, kind: Kind) -> Option<Jump> {
-        (kind == Kind::Picture && !self.setting.keeps_gaps).then_some(())?;
-        let lag_s = self.track(Kind::Sound)?.time_s - self.track(Kind::Picture)?.time_s;
+        let (pictures, sound) = (self.track(Kind::Picture)?, self.track(Kind::Sound)?);
+        // Whatever has parted their clocks has been named already.
+        let share_a_clock = (sound.offset_s - pictures.offset_s).abs() <= MAX_GAP_S;
+        (kind == Kind::Picture && share_a_clock && !self.setting.keeps_gaps).then_some(())?;
+        let lag_s = sound.time_s - pictures.time_s;
         let size_s = Some(self.named_lag_s - lag_s).filter(|&it| it < -MAX_SKEW_S)?;
         self.named_lag_s = lag_s;
         Some(Jump { is_sound: false, size_s, is_gap: true })
