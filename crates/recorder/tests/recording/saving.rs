@@ -176,6 +176,15 @@ fn a_camera_that_reuses_a_takes_number_is_not_told_that_the_old_frames_are_its_o
 }
 
 #[test]
+fn nor_is_a_camera_that_reuses_the_secret_along_with_the_number() {
+    let mut site = Site::new(2);
+    site.run(3.0);
+    site.begin_call(site.key.call.clone(), &[0, 1]);
+    site.run(2.0);
+    assert!(matches!(&site.outputs[..], [Output::NotSaving { .. }]), "{:?}", site.outputs);
+}
+
+#[test]
 fn no_frame_is_given_up_while_there_is_room_for_it_even_after_the_take_has_ended() {
     for filmed_s in [40, 150] {
         let mut site = Site::new(2);

@@ -313,6 +313,15 @@ impl Machine for Uploader {
             _ => return,
         };
         match message {
+            // A take from the spool may lack its last frames, which a relay then has.
+            RecorderMessage::Status(status)
+                if self.began.is_some()
+                    && status.held.end() > self.buffer.end()
+                    && !self.abandoned =>
+            {
+                self.abandon();
+                self.report_refusal(relay, "another take of this number has been recorded".into());
+            }
             RecorderMessage::Status(status) if status.relay == relay => {
                 status.receipt.iter().for_each(|receipt| self.receipts.renew(receipt));
                 replica.on_status(now, status);
