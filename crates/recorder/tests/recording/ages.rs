@@ -215,12 +215,16 @@ fn takes_are_read_in_order_although_the_cameras_clock_is_set_back_between_them()
     site.record(3.0);
     site.begin_take(TakeId(6), &[0, 1]);
     assert!(!site.record(1.0).is_empty());
+    assert_eq!(order_of_read(&mut site), [7, 6], "out of order");
+}
+
+/// The numbers of the call's takes, as a fetch gives them.
+pub fn order_of_read(site: &mut Site) -> Vec<u64> {
     let begun = |finding| match finding {
         Finding::Take(manifest) => Some(manifest.take.id.0),
         _ => None,
     };
-    let findings = site.operate(Task::Fetch, "").unwrap();
-    assert_eq!(Vec::from_iter(findings.into_iter().filter_map(begun)), [7, 6], "out of order");
+    site.operate(Task::Fetch, "").unwrap().into_iter().filter_map(begun).collect()
 }
 
 /// The order in which takes 1 and 2 are read, each with the seconds at which relays saw it.
@@ -253,6 +257,23 @@ fn relays_clocks_that_differ_or_are_set_back_put_no_takes_out_of_order() {
     assert_eq!(order_of([[(100, 0), (100, 1)], [(10, 0), (110, 1)]]), [1, 2]);
     // Both relays are set back, or both takes began in an outage and the later got through first.
     assert_eq!(order_of([[(100, 0), (100, 1)], [(10, 0), (10, 1)]]), [1, 2]);
+}
+
+#[test]
+fn nor_do_they_for_takes_that_are_ranked_as_they_are_saved() {
+    for (homes, error_ms) in
+        [[0, 1], [0, 2], [2, 3]].into_iter().flat_map(|it| [(it, -YEAR_MS), (it, YEAR_MS)])
+    {
+        let mut site = Site::new(4);
+        set_clocks(&mut site, (0, 0));
+        site.record(3.0);
+        for home in homes {
+            site.set_wall_clock(home, true_ms(&site).saturating_add_signed(error_ms));
+        }
+        site.begin_take(TakeId(9000), &homes);
+        site.record(3.0);
+        assert_eq!(order_of_read(&mut site), [7, 9000], "{homes:?} by {error_ms}");
+    }
 }
 
 #[test]
