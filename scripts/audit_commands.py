@@ -102,7 +102,7 @@ class Cluster:
         expect(self.hear(self.client(f"{CAMERA} {seconds}")) == 0, "the camera failed")
 
     def takes(self):
-        return json.loads(self.client("recording list hall --json").communicate()[0])["takes"]
+        return json.loads(self.client("recording list --json").communicate()[0])["takes"]
 
     def holders(self):
         return self.takes()[-1]["account"]["manifest"]["pair"]["relays"]

@@ -279,13 +279,14 @@ fn farthest_and_thinnest(loss: &str) -> String {
     scenario.replace("[100, 150]", "150").replace("0.002", loss)
 }
 
-/// One seed in five has a freeze, so ten of sixteen do by chance once in 4,000 draws. If the delay does not
-/// cover repairs, each seed has about six.
+/// One seed in five has a freeze, so ten of sixteen do by chance once in 4,000 draws. Sixteen have about
+/// four freezes in all. If the delay does not cover repairs, nine seeds in ten have some, over two on average.
 #[test]
 fn far_viewers_on_twice_the_base_seldom_freeze_in_pauses_and_heavy_loss() {
     let reports = run_on(&Vec::from_iter(1..=16), &farthest_and_thinnest("0.08"));
     let freezes: Vec<_> = reports.iter().map(|report| report.violations.freeze).collect();
     assert!(freezes.iter().filter(|&&count| count > 0).count() < 10, "viewers froze: {freezes:?}");
+    assert!(freezes.iter().sum::<u64>() < 13, "viewers froze often: {freezes:?}");
 }
 
 /// One seed in four has a freeze.

@@ -1,7 +1,7 @@
 //! Live encoding on a clock that its source puts forward, so that any machine seems slow.
 
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{LazyLock, Mutex};
 use std::time::Instant;
 
 use panorelay_media::sound::Sample;
@@ -14,6 +14,8 @@ use panorelay_proto::units::Time;
 
 static START: LazyLock<Instant> = LazyLock::new(Instant::now);
 static LABOUR_US: AtomicI64 = AtomicI64::new(0);
+/// Tests share the clock, so only one runs at a time.
+static TURN: Mutex<()> = Mutex::new(());
 
 fn clock() -> Time {
     Time(START.elapsed().as_micros() as i64 + LABOUR_US.load(Ordering::Relaxed))
@@ -57,6 +59,7 @@ impl Source for Laborious {
 fn a_machine_that_is_too_slow_says_so_and_goes_on_in_the_same_take_at_a_smaller_size() {
     let layout = Layout::grid(Projection::Erp, 2, 1);
     let format = Format { layout, width: 960, fps: 30.0, top_rate: None };
+    let _turn = TURN.lock();
     let (source, settings) = (Box::new(Laborious), Settings::default());
     let mut live = LiveEncoder::new(source, format, TakeId(7), settings, clock).unwrap();
     let (mut notices, mut frames) = (Vec::new(), Vec::new());
@@ -80,4 +83,16 @@ fn a_machine_that_is_too_slow_says_so_and_goes_on_in_the_same_take_at_a_smaller_
     widths.dedup();
     assert_eq!(widths, [480, 96]);
     assert!(frames.windows(2).all(|pair| pair[0][0].header.captured <= pair[1][0].header.captured));
+}
+
+#[test]
+fn a_size_that_is_kept_is_not_given_up() {
+    let layout = Layout::grid(Projection::Erp, 2, 1);
+    let format = Format { layout, width: 960, fps: 30.0, top_rate: None };
+    let _turn = TURN.lock();
+    let (source, settings) =
+        (Box::new(Laborious), Settings { keep_size: true, ..Settings::default() });
+    let mut live = LiveEncoder::new(source, format, TakeId(7), settings, clock).unwrap();
+    let mut steps = (0..30).map(|_| live.step().unwrap());
+    assert!(!steps.any(|it| matches!(it, Step::Notice(Notice::Resized { .. }))));
 }

@@ -108,7 +108,7 @@ impl ArchivedCluster {
     }
 
     fn listed(&self) -> Value {
-        let output = self.run("list hall --json");
+        let output = self.run("list --json");
         let listed = serde_json::from_slice::<Value>(&output.stdout);
         let listed = listed.unwrap_or_else(|_| panic!("{output:?}"));
         let is_down = listed["warning"] == "whole takes may be missing: the archive did not answer";

@@ -6,11 +6,16 @@ use panorelay_reader::{Account, Finding, Task};
 use crate::site::Site;
 
 /// Reads the take. Every frame that its camera was told is saved must be there, or be named as missing.
+/// None that a disk still has may be called lost.
 #[track_caller]
 pub fn honest_read(site: &mut Site) -> Account {
     let (saved, account) = (site.saved(), site.verify());
     let named = account.present.union(&account.unreachable).union(&account.lost);
     assert_eq!(saved.without(&named), FrameSet::default(), "saved frames are missing in silence");
+    for relay in 0..site.relays.len() {
+        let kept = account.lost.common(&site.on_disk(relay));
+        assert!(kept.is_empty(), "frames {kept} are called lost, but relay {relay} has them");
+    }
     account
 }
 

@@ -1,6 +1,6 @@
 //! No call uses up what all calls share, and neither does a long life.
 
-use panorelay_proto::access::Right;
+use panorelay_proto::access::{Open, Right};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::*;
 use panorelay_proto::take::Take;
@@ -154,6 +154,46 @@ fn a_camera_that_sends_no_frames_makes_relays_keep_little() {
         assert!(kept.len() < 300 && runs < 5000, "{} takes with {runs} runs", kept.len());
     }
     assert!(site.saved().len() > 2 * FPS);
+}
+
+#[test]
+fn a_take_with_thousands_of_gaps_has_no_saved_frame_called_unsaved() {
+    let mut site = Site::new(2);
+    site.kill_camera();
+    let saved: FrameSet = (0..4200).map(|run| 2 * run).collect();
+    let pair = Pair { turn: 1, relays: vec![RelayId(0), RelayId(1)] };
+    let gappy = Manifest { camera: Some(CameraId::of(None, "")), pair, ..manifest("yard", 7) };
+    site.key = gappy.key();
+    for relay in 0..2 {
+        let disk = &mut site.relays[relay].disk;
+        disk.serve(DiskRequest::WriteManifest(gappy.clone().into()));
+        for frame in saved.iter() {
+            disk.serve(DiskRequest::Write(gappy.key(), RecordedFrame { frame, units: [].into() }));
+        }
+        disk.serve(DiskRequest::Sync);
+        site.start(relay);
+    }
+    site.run(2.0);
+    // A receipt has room for only so many runs.
+    for part in Vec::from_iter(saved.iter()).chunks(50) {
+        let frames = FrameSet::from_iter(part.iter().copied());
+        let receipts = [0, 1].map(|relay| {
+            let disk = (RelayId(relay as u32), site.relays[relay].disk.id());
+            Receipt::issue(&Open, &site.key, disk, &frames, 0)
+        });
+        let (manifest, levels) = (gappy.clone(), Levels::new(RecordMode::Top));
+        let notes = [
+            hello(Right::Publish),
+            RecorderMessage::Save { manifest, from: 0, levels, age_ms: None },
+            RecorderMessage::Commit { held: vec![HeldTwice { frames, receipts }] },
+        ];
+        site.pester(0, 1, &notes);
+        site.run(0.5);
+    }
+    for wait_s in [2.0, 150.0] {
+        site.run(wait_s);
+        assert!(site.listing().takes[&site.key].manifest.saved == saved, "after {wait_s} s");
+    }
 }
 
 #[test]
