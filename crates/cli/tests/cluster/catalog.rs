@@ -299,7 +299,19 @@ fn a_take_fails_aloud_if_its_homes_beyond_a_cut_are_lost_and_return_with_new_dis
     site.syncs_more(old);
     site.each(old, LocalCluster::isolate);
     site.syncs_more(new);
-    let frames = finish(camera);
+    let saved_end = || {
+        let list = format!("recording list yard --json --relay {}", site.cluster.entries()[new[0]]);
+        let listed: serde_json::Value = serde_json::from_slice(&site.run(&list).stdout).ok()?;
+        listed["takes"][0]["account"]["manifest"]["saved"].as_array()?.last()?[1].as_u64()
+    };
+    let mut ends = Vec::new();
+    eventually("it saves beyond the cut", || {
+        ends.extend(saved_end());
+        ends.last().is_some_and(|&end| end > ends[0] + 60)
+    });
+    // The camera dies, and so never says where its take ends.
+    drop(camera);
+    let frames = ends[ends.len() - 1] as usize;
     site.each(new, LocalCluster::wipe);
     site.each(old, LocalCluster::rejoin);
     site.each(new, LocalCluster::restart);
