@@ -14,7 +14,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::clock;
 use crate::socket::{RecvBuffer, Socket};
-use crate::thread_stats::ThreadStats;
+use crate::thread_stats::{LoadMeter, ThreadStats};
 use crate::tls::Trust;
 use crate::transport::{Burst, Config, Host, Sink};
 
@@ -32,6 +32,12 @@ const READ_BUDGET: TimeDelta = TimeDelta::ms(6);
 /// In one tick commands are run for at most this long, or for as long as reading took, so that a
 /// flood of them cannot keep the thread from its socket and its timers.
 const COMMAND_BUDGET: TimeDelta = TimeDelta::ms(20);
+/// In one tick new clients are accepted for at most this long, after all else. Ticks grow longer as
+/// the core fills, so handshakes get the time that media leaves, however many ask.
+const ACCEPT_BUDGET: TimeDelta = TimeDelta::ms(1);
+/// A thread that has read so many batches in one tick is behind. It then drops the reports that have
+/// waited this long, since newer ones follow, which the kernel would drop if its buffer filled.
+const STALE_AFTER: (usize, TimeDelta) = (32, TimeDelta::ms(50));
 /// A thread that has not finished a tick for this long counts as stopped.
 const MAX_STALL: TimeDelta = TimeDelta::ms(3000);
 /// A packet counts as having arrived when the kernel got it, but at most this long ago.
@@ -177,25 +183,27 @@ impl<M: Machine + Send + 'static> Runner<M> {
     }
 
     fn run(mut self, mut observe: impl FnMut(Time, &mut M, &mut dyn Net)) {
-        let mut inbox = RecvBuffer::default();
+        let (mut inbox, mut meter) = (RecvBuffer::default(), LoadMeter::of_this_thread());
         while !self.handle.waker.stop.load(Ordering::SeqCst) {
             let started = clock::now();
-            let flooded = (0..MAX_BATCHES).all(|_| self.receive(&mut inbox));
+            let flooded = (0..MAX_BATCHES).all(|batch| self.receive(&mut inbox, batch));
             self.now = clock::now();
             self.obey(COMMAND_BUDGET.max(self.now - started));
             self.wake(TIMER_BUDGET.max(self.now - started - READ_BUDGET));
+            let has_accepted_all = self.accept();
             self.handle.stats.sent(self.socket.sent_bytes() + self.host.tunnelled_bytes());
             let (now, sink) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
             self.host.act(now, sink, |machine, net| observe(now, machine, net));
             self.handle.stats.worked(started, clock::now());
-            if !flooded {
+            meter.measure(self.now, &self.handle.stats);
+            if !flooded && has_accepted_all {
                 self.sleep(started + self.tick);
             }
         }
         self.host.shut_down(clock::now(), &mut |burst| self.socket.send(burst));
     }
 
-    fn receive(&mut self, inbox: &mut RecvBuffer) -> bool {
+    fn receive(&mut self, inbox: &mut RecvBuffer, batches_read: usize) -> bool {
         let read = clock::now();
         self.socket.receive(inbox, |batch| {
             self.host.prefetch_for(batch.iter().map(|(packet, _)| packet.bytes));
@@ -205,7 +213,9 @@ impl<M: Machine + Send + 'static> Runner<M> {
                 self.handle.stats.waited(waited, joined.len());
                 self.now = self.now.max(read - waited.min(MAX_BACKDATING));
                 let packets = joined.iter().map(|&(packet, _)| packet);
-                self.host.receive_all(self.now, packets, &mut |burst| self.socket.send(burst));
+                let are_stale = batches_read >= STALE_AFTER.0 && waited >= STALE_AFTER.1;
+                let sink = &mut |burst: Burst<'_>| self.socket.send(burst);
+                self.host.receive_urgent(self.now, packets, are_stale, sink);
             }
         })
     }
@@ -227,6 +237,19 @@ impl<M: Machine + Send + 'static> Runner<M> {
             self.now = clock::now();
             self.host.wake(self.now, &mut |burst| self.socket.send(burst));
         }
+    }
+
+    /// Accepts the clients that wait, or as many as fit the budget. Returns whether that was all.
+    fn accept(&mut self) -> bool {
+        let started = clock::now();
+        while self.host.accept(self.now, &mut |burst| self.socket.send(burst)) {
+            let before = std::mem::replace(&mut self.now, clock::now()).max(started);
+            self.handle.stats.accepted(self.now - before);
+            if self.now - started >= ACCEPT_BUDGET {
+                return false;
+            }
+        }
+        true
     }
 
     /// Waits until there is work, and at least until `next_turn`.

@@ -1,6 +1,8 @@
 //! How hard a network thread works, and how long packets wait for it.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -11,10 +13,24 @@ use crate::clock;
 /// Waits are counted in steps of this, up to a quarter of a second.
 const STEP: TimeDelta = TimeDelta(250);
 const STEPS: usize = 1000;
+/// Long enough to span several frames, whose arrival makes the work uneven.
+pub(crate) const LOAD_WINDOW: TimeDelta = TimeDelta::ms(200);
+
+/// How a thread has lately spent its time, in shares from 0 to 1.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ThreadLoad {
+    /// At work on anything but accepting connections.
+    pub busy: f64,
+    /// Running, or waiting for a core.
+    pub runnable: f64,
+}
 
 /// Totals that one thread writes and any may read.
 pub struct ThreadStats {
     busy_us: AtomicU64,
+    accepting_us: AtomicU64,
+    /// The bits of the two shares of a [`ThreadLoad`].
+    load: [AtomicU64; 2],
     worked_until_us: AtomicU64,
     sent_bytes: AtomicU64,
     waits: [AtomicU64; STEPS],
@@ -24,6 +40,8 @@ impl Default for ThreadStats {
     fn default() -> Self {
         Self {
             busy_us: 0.into(),
+            accepting_us: 0.into(),
+            load: Default::default(),
             worked_until_us: (clock::now().0 as u64).into(),
             sent_bytes: 0.into(),
             waits: std::array::from_fn(|_| 0.into()),
@@ -49,6 +67,15 @@ impl ThreadStats {
         self.sent_bytes.load(Relaxed)
     }
 
+    pub(crate) fn load(&self) -> ThreadLoad {
+        let [busy, runnable] = self.load.each_ref().map(|it| f64::from_bits(it.load(Relaxed)));
+        ThreadLoad { busy, runnable }
+    }
+
+    pub(crate) fn accepted(&self, span: TimeDelta) {
+        add(&self.accepting_us, span.0 as u64);
+    }
+
     pub(crate) fn sent(&self, total_bytes: u64) {
         self.sent_bytes.store(total_bytes, Relaxed);
     }
@@ -65,6 +92,45 @@ impl ThreadStats {
 
     pub(crate) fn waited(&self, span: TimeDelta, packets: usize) {
         add(&self.waits[((span.0 / STEP.0) as usize).min(STEPS - 1)], packets as u64);
+    }
+}
+
+/// Keeps a thread's [`ThreadLoad`] up to date.
+pub(crate) struct LoadMeter {
+    /// Linux's count of how long the thread has run, and waited to. Without it, the wait between
+    /// being woken and getting a core goes unseen.
+    schedstat: Option<File>,
+    window_start: Time,
+    /// How long the thread had been busy, accepting and runnable by then.
+    totals: [TimeDelta; 3],
+}
+
+impl LoadMeter {
+    pub fn of_this_thread() -> Self {
+        let schedstat = File::open("/proc/thread-self/schedstat").ok();
+        Self { schedstat, window_start: clock::now(), totals: Default::default() }
+    }
+
+    pub fn measure(&mut self, now: Time, stats: &ThreadStats) {
+        let span = now - self.window_start;
+        if span < LOAD_WINDOW {
+            return;
+        }
+        let accepting = TimeDelta(stats.accepting_us.load(Relaxed) as i64);
+        let totals = [stats.busy(), accepting, self.runnable().unwrap_or_default()];
+        let [busy, accepting, runnable] = [0, 1, 2].map(|it| (totals[it] - self.totals[it]) / span);
+        for (kept, share) in stats.load.iter().zip([busy - accepting, runnable.max(busy)]) {
+            kept.store(share.clamp(0.0, 1.0).to_bits(), Relaxed);
+        }
+        (self.window_start, self.totals) = (now, totals);
+    }
+
+    fn runnable(&self) -> Option<TimeDelta> {
+        let mut line = [0; 64];
+        let length = self.schedstat.as_ref()?.read_at(&mut line, 0).ok()?;
+        let fields = str::from_utf8(&line[..length]).ok()?.split(' ').take(2);
+        let ns: Option<i64> = fields.map(|field| field.parse::<i64>().ok()).sum();
+        Some(TimeDelta(ns? / 1000))
     }
 }
 

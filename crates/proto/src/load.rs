@@ -26,8 +26,9 @@ pub struct Load {
     pub reserved_for: Option<RelayId>,
     /// The egress that the relay would use if it had no limit.
     pub demand: Rate,
-    /// Whether the relay is so short of CPU that it can take no newcomers.
-    pub strained: bool,
+    /// What its cores have room for. None if they are not measured, as in a simulation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cpu: Option<CpuRoom>,
     /// Each shard's work for all calls, counted in viewers.
     pub work: Vec<u32>,
     /// Each shard's viewers of this call, without standbys.
@@ -35,6 +36,17 @@ pub struct Load {
     /// The sender's calendar, in seconds since 1970.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub calendar_s: Option<u64>,
+}
+
+/// How much more work that cannot be shed a relay's cores would carry, in nominal cores.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CpuRoom {
+    /// With the reserve for a failure kept. Newcomers get no more than this.
+    pub spare: f64,
+    /// With the reserve used up. Below zero, the relay has more than it should.
+    pub unused: f64,
+    /// Whether it has room to look for another call, and to wait for its camera.
+    pub seeks_calls: bool,
 }
 
 impl Load {
@@ -75,7 +87,7 @@ mod tests {
             reserved: Rate(-1),
             reserved_for: None,
             demand: huge,
-            strained: false,
+            cpu: None,
             work: vec![u32::MAX],
             viewers: vec![u32::MAX],
             calendar_s: None,

@@ -24,6 +24,7 @@ use super::room_store::Requests;
 use super::shard_message::{ShardEnvelope, ShardMessage};
 use super::shares::Curb;
 use crate::admission::threshold;
+use crate::params::cpu::params as cpu_params;
 use crate::params::session::params;
 
 /// The part of a shard that belongs to no one call.
@@ -41,6 +42,15 @@ pub(super) struct ShardState {
     pub pacer: Pacer,
     /// Its viewers' feeds at the last tick, and those that have started since.
     pub feeds: Feeds,
+    /// The new cameras that it has taken since its last tick, and in the tick before. The summary
+    /// may show neither yet.
+    pub new_cameras: [u32; 2],
+    /// When another relay last said that it has the CPU to look for a call.
+    pub room_elsewhere_at: Option<Time>,
+    /// Limits the calls that it looks for while it is full.
+    searches: RateLimit,
+    /// Spaces the returns of those that it refuses for lack of room.
+    pub retries: RateLimit,
     /// Limits how fast the shard's viewers are found new standbys.
     pub moves: RateLimit,
     /// The least time between two bursts to one viewer.
@@ -87,6 +97,10 @@ impl ShardState {
             pacer: Pacer::new(now, config.member.capacity, shards),
             moves: RateLimit::new(now, params().move_burst),
             feeds: Feeds::default(),
+            searches: RateLimit::new(now, cpu_params().search_interval * 8.0),
+            retries: RateLimit::new(now, TimeDelta::ZERO),
+            new_cameras: [0; 2],
+            room_elsewhere_at: None,
             gap: TimeDelta::ZERO,
             is_shared: false,
             random: fastrand::Rng::with_seed(config.seed),
@@ -145,6 +159,29 @@ impl ShardState {
             sum = [sum[0] + committed, sum[1] + firm];
         }
         sum
+    }
+
+    /// Whether the relay has the CPU for another camera.
+    pub fn takes_cameras(&self) -> bool {
+        self.summary.cpu.is_none_or(|cpu| cpu.cameras > 0.0)
+    }
+
+    /// Whether the cameras that have just come may turn out to take all the CPU that is left, if
+    /// each shard has had as many as this one.
+    pub fn has_too_many_new_cameras(&self) -> bool {
+        let taken = self.new_cameras.iter().sum::<u32>() as usize * self.config.member.ports.len();
+        self.summary.cpu.is_some_and(|cpu| taken as f64 > cpu.cameras)
+    }
+
+    /// Whether the relay has the CPU for another call whose viewers wait for their camera.
+    pub fn seeks_calls(&self) -> bool {
+        self.summary.cpu.is_none_or(|cpu| cpu.room.seeks_calls)
+    }
+
+    /// Whether to look for a call that is not known here, which takes links to other relays. Even a
+    /// full relay looks for a few, since they may be running elsewhere.
+    pub fn may_seek_call(&mut self, now: Time) -> bool {
+        self.seeks_calls() || self.searches.allows(now, cpu_params().search_interval)
     }
 
     /// Whether several calls are short of its core.

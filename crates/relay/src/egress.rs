@@ -15,6 +15,7 @@ use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::Want;
 use panorelay_recorder::Need;
 
+use super::cpu::{CpuSummary, CpuUsage};
 use super::fair_share::water_level;
 use super::shares::{self, CallUsage, Greedy};
 use crate::admission::params::params as admission_params;
@@ -87,8 +88,7 @@ pub(super) struct Usage {
     pub has_live_peer: bool,
     /// Whether any of its calls has long tried in vain to reach another relay.
     pub has_unreachable_peer: bool,
-    /// Whether it is short of CPU.
-    pub strained: bool,
+    pub cpu: CpuUsage,
 }
 
 impl Usage {
@@ -114,7 +114,8 @@ pub(super) struct Summary {
     pub ordinary_handover: Option<(RelayId, Rate)>,
     pub greedy: BTreeMap<CallName, Greedy>,
     pub demand: Rate,
-    pub strained: bool,
+    /// None while the relay's threads are not measured.
+    pub cpu: Option<CpuSummary>,
     /// Whether it was cut off from the other relays, or the last alive, when it last tried them.
     pub partitioned: bool,
     pub work: Vec<u32>,
@@ -197,7 +198,7 @@ impl Accounts {
             ordinary_handover: self.worst_handover(false),
             greedy: self.greedy.clone(),
             demand: demand * params().spent_share + all_trunks,
-            strained: 2 * self.shards.iter().filter(|it| it.strained).count() > self.shards.len(),
+            cpu: None,
             partitioned: self.partitioned,
             work: self.shards.iter().map(|shard| shard.work).collect(),
             feeds: self.shards.iter().map(Usage::feeds).collect(),

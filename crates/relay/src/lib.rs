@@ -14,6 +14,7 @@ mod clock;
 mod config;
 mod context;
 mod counters;
+mod cpu;
 mod credentials;
 mod egress;
 mod events;
@@ -66,13 +67,15 @@ use self::calls::Calls;
 pub use self::config::Config;
 use self::config::TICK;
 use self::context::{Context, ShardState};
-use self::egress::Accounts;
+pub use self::cpu::CpuLoad;
+use self::cpu::{CpuAccount, CpuMeter};
+use self::egress::{Accounts, MaxLevel, Usage};
 use self::hello::Identity;
 use self::room_sweeper::Sweeper;
 use self::router::{CallRouter, Origin};
 use self::shard_message::ShardMessage;
 use self::viewers::Viewers;
-use crate::admission::threshold;
+use crate::admission::{surviving_share, threshold};
 pub use counters::Counters;
 pub use events::{EventKind, RelayEvent, Resource};
 pub use limits::RateLimit;
@@ -91,8 +94,9 @@ pub struct Shard {
     calls: Calls,
     /// Connections that have yet to say who they are, and since when.
     unauthenticated: FxHashMap<ConnId, Time>,
+    cpu: CpuMeter,
     /// Only the first shard keeps these.
-    accounts: Option<Accounts>,
+    accounts: Option<(Accounts, CpuAccount)>,
     /// Likewise, and only with a catalog.
     sweepers: Vec<Sweeper>,
     tick_at: Time,
@@ -105,7 +109,9 @@ impl Shard {
             viewers: Viewers::new(config.member.capacity),
             calls: Calls::new(),
             unauthenticated: FxHashMap::default(),
-            accounts: (config.shard == 0).then(|| Accounts::new(now, config.member.ports.len())),
+            cpu: CpuMeter::new(now),
+            accounts: (config.shard == 0)
+                .then(|| (Accounts::new(now, config.member.ports.len()), CpuAccount::new(now))),
             sweepers: Vec::new(),
             tick_at: now,
             state: ShardState::new(now, config),
@@ -119,16 +125,16 @@ impl Shard {
         }
     }
 
-    /// Sets the share of recent time, from 0 to 1, for which the shard's thread was busy.
-    pub fn set_cpu_load(&mut self, busy: f64) {
-        self.viewers.throttle.busy = busy;
+    /// Says how hard the threads have lately worked. Until then, the CPU is taken to have no limit.
+    pub fn set_cpu_load(&mut self, load: CpuLoad) {
+        (self.viewers.throttle.busy, self.cpu.load) = (load.busy, Some(load));
     }
 
     /// Charges the relay's `bucket` for all that the shard's socket has sent, headers included, and
     /// learns how long the queue is. It should be called after every turn.
     pub fn sync_egress(&mut self, now: Time, sent_bytes: u64, bucket: &mut EgressBucket) {
         self.state.pacer.set_drained_at(bucket.charge_shard(now, sent_bytes));
-        if let Some(accounts) = &mut self.accounts
+        if let Some((accounts, _)) = &mut self.accounts
             && let Some(need) = bucket.settle_with_recorder(self.state.summary.for_recorder)
         {
             accounts.need = need;
@@ -198,7 +204,8 @@ impl Shard {
         let [excess, _] = self.state.excess_beside(None);
         let room =
             config.member.capacity * threshold(members, Rate::ZERO) - (summary.committed - excess);
-        if summary.strained || config.member.draining { Rate::ZERO } else { room.max(Rate::ZERO) }
+        let is_out_of_cpu = summary.cpu.is_some_and(|cpu| cpu.room.spare <= 0.0);
+        if is_out_of_cpu || config.member.draining { Rate::ZERO } else { room.max(Rate::ZERO) }
     }
 
     fn on_hello(&mut self, now: Time, conn: ConnId, first: Message, net: &mut dyn Net) {
@@ -207,12 +214,13 @@ impl Shard {
             net.send(conn, RecorderMessage::Elsewhere { address }.into());
             return net.close(conn);
         }
-        let has_room = self.room() > Rate::ZERO;
+        let has_room = self.room() > Rate::ZERO && self.state.takes_cameras();
         let cx = &mut Context { now, net, shard: &mut self.state };
         let (call, identity) = match hello::identify(first, cx) {
             Ok(identified) => identified,
             Err(refusal) => return cx.refuse(conn, refusal),
         };
+        let is_known = self.calls.routers.get(&call).is_some_and(|it| it.homes.is_some());
         match identity {
             Identity::Newcomer(credentials, presence) => {
                 self.viewers.receive((conn, call), credentials, presence, cx)
@@ -221,16 +229,20 @@ impl Shard {
             Identity::Camera { credentials, insist, camera } => {
                 cx.net.send(conn, router::candidates(&call, cx.shard));
                 // A call that is here already needs no more room, and its viewers are waiting.
-                let is_known = self.calls.routers.get(&call).is_some_and(|it| it.homes.is_some());
-                let is_welcome = has_room || insist || is_known;
-                if cx.shard.routers(&call) && !cx.shard.is_draining() && is_welcome {
+                let is_new = !insist && !is_known;
+                let must_wait = is_new && has_room && cx.shard.has_too_many_new_cameras();
+                if !cx.shard.routers(&call) || cx.shard.is_draining() || must_wait {
+                    cx.net.send(conn, Message::Leave);
+                    self.unauthenticated.insert(conn, now);
+                } else if has_room || !is_new {
+                    cx.shard.new_cameras[0] += 1;
                     self.calls.with(now, &call, |router| {
                         router.add_camera(conn, credentials, camera, cx)
                     });
                     self.calls.calls.insert(conn, call);
                 } else {
-                    cx.net.send(conn, Message::Leave);
-                    self.unauthenticated.insert(conn, now);
+                    let refusal = newcomers::full("the relay has no room for another camera", cx);
+                    cx.refuse(conn, refusal);
                 }
             }
             Identity::Relay(relay, token) if cx.shard.routers(&call) && relay != cx.shard.id() => {
@@ -255,6 +267,7 @@ impl Shard {
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.tick_at = now + TICK;
         self.state.read_authority(now);
+        self.state.new_cameras = [0, self.state.new_cameras[0]];
         if let Some(requests) = &mut self.state.catalog {
             self.sweepers.iter_mut().for_each(|sweeper| sweeper.tick(now, requests));
         }
@@ -267,13 +280,24 @@ impl Shard {
         let mut usage = self.viewers.tick(cx);
         self.calls.with_all(|router| router.tick(&mut usage, cx));
         self.calls.drop_idle(now);
-        let Some(accounts) = &mut self.accounts else {
-            return cx.shard.post(0, ShardMessage::Usage(cx.shard.config.shard, usage));
+        usage.cpu.firm_bytes += cpu::sending_cost(usage.trunks_under(MaxLevel::Recording));
+        self.cpu.read(now, &self.state.counters, &mut usage.cpu);
+        self.account_for(now, usage);
+    }
+
+    /// Passes a tick's usage to the first shard, which tells all how the relay stands.
+    fn account_for(&mut self, now: Time, usage: Usage) {
+        let state = &mut self.state;
+        let Some((accounts, cpu)) = &mut self.accounts else {
+            return state.post(0, ShardMessage::Usage(state.config.shard, usage));
         };
         accounts.shards[0] = usage;
-        let summary = Arc::new(accounts.settle(now, cx.shard.config.member.capacity));
+        let mut summary = accounts.settle(now, state.config.member.capacity);
+        let share = surviving_share(&state.members, Rate::ZERO);
+        summary.cpu = cpu.settle(now, accounts.shards.iter().map(|it| &it.cpu), share);
+        let summary = Arc::new(summary);
         for shard in 0..accounts.shards.len() {
-            cx.shard.post(shard, ShardMessage::Summary(summary.clone()));
+            state.post(shard, ShardMessage::Summary(summary.clone()));
         }
     }
 
@@ -300,7 +324,7 @@ impl Shard {
         let by_call = &mut self.viewers.by_call;
         match message {
             ShardMessage::Usage(shard, usage) => {
-                if let Some(accounts) = &mut self.accounts {
+                if let Some((accounts, _)) = &mut self.accounts {
                     accounts.shards[shard] = usage;
                 }
             }
@@ -312,6 +336,14 @@ impl Shard {
                 let interest = interest.map(|interest| *interest);
                 self.calls.with(now, &call, |router| router.on_interest(shard, interest, cx));
             }
+            ShardMessage::AssignRequest(call, ask)
+                if ask.newcomer.is_some()
+                    && !self.calls.routers.get(&call).is_some_and(|it| it.homes.is_some())
+                    && !cx.shard.may_seek_call(now) =>
+            {
+                cx.shard.post(ask.shard, ShardMessage::NoRoom(ask.conn));
+            }
+            ShardMessage::NoRoom(conn) => self.viewers.on_no_room(conn, cx),
             ShardMessage::AssignRequest(call, ask) => {
                 self.calls.with(now, &call, |it| it.on_assign_request(ask, cx))
             }
@@ -393,6 +425,7 @@ impl Shard {
 impl Machine for Shard {
     fn handle(&mut self, now: Time, conn: ConnId, event: Event<'_>, net: &mut dyn Net) {
         self.forget_if_paused(now, net);
+        self.cpu.handshakes += u64::from(matches!(event, Event::Opened));
         let cx = &mut Context { now, net, shard: &mut self.state };
         if let Some(event) = self.viewers.handle(conn, event, cx) {
             match (self.calls.calls.get(&conn).cloned(), event) {

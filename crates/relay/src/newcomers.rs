@@ -6,6 +6,7 @@ use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::Endpoint;
 use panorelay_proto::room::{CallMarks, ParticipantId, Presence, Role};
 use panorelay_proto::take::Take;
+use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Constraints, Message, Reason, Refusal};
 
 use super::context::Context;
@@ -14,7 +15,39 @@ use super::session::ViewerSession;
 use super::shard_message::{AssignOutcome, AssignResponse};
 use super::viewers::Viewers;
 use crate::admission::params::params;
+use crate::params::cpu::params as cpu_params;
+use crate::params::peers::params as peer_params;
 use crate::params::room::params as room_params;
+
+/// The refusal of a viewer whose call is not here. A brief one has it try another relay at once.
+fn no_room_for_call(cx: &mut Context<'_>) -> Refusal {
+    let detail = "the relay has no room for another call";
+    if cx.shard.room_elsewhere_at.is_some_and(|at| cx.now - at < peer_params().suspect_after) {
+        brief(detail)
+    } else {
+        full(detail, cx)
+    }
+}
+
+fn brief(detail: &str) -> Refusal {
+    let retry_ms = Some(params().assignment_timeout.as_ms() as u32);
+    Refusal { retry_ms, ..Refusal::new(Reason::Full, detail) }
+}
+
+/// A refusal for lack of room. The more are refused, the longer each is told to wait.
+pub(super) fn full(detail: &str, cx: &mut Context<'_>) -> Refusal {
+    let mut refusal = for_now(Refusal::new(Reason::Full, detail), cx);
+    if cx.shard.summary.cpu.is_some() {
+        let mut delay = (cx.shard.retries.free_at() - cx.now).max(TimeDelta::ZERO);
+        if delay < cpu_params().max_retry_delay {
+            cx.shard.retries.spend(cx.now, cpu_params().retry_spacing);
+        } else {
+            delay = delay * cx.shard.random.f64().sqrt();
+        }
+        refusal.retry_ms = refusal.retry_ms.map(|ms| ms + delay.as_ms() as u32);
+    }
+    refusal
+}
 
 impl Viewers {
     /// Takes in a viewer that has no seat or must ask for it again, and asks for its admission.
@@ -31,15 +64,21 @@ impl Viewers {
         }
         let key = (call.clone(), credentials.viewer);
         if self.last_join.contains_key(&key) {
-            let refusal = Refusal::new(Reason::Full, "this viewer has only just been let in");
-            let retry_ms = Some(params().assignment_timeout.as_ms() as u32);
-            return cx.refuse(conn, Refusal { retry_ms, ..refusal });
+            return cx.refuse(conn, brief("this viewer has only just been let in"));
         }
         self.last_join.insert(key, cx.now);
         let mut session = ViewerSession::new(cx.now, call, credentials, false);
         presence.into_iter().for_each(|presence| session.introduce(*presence));
         session.ask(conn, Constraints::default(), cx);
         self.sessions.insert(conn, session);
+    }
+
+    /// Refuses a newcomer to a call that the relay has no room for.
+    pub fn on_no_room(&mut self, conn: ConnId, cx: &mut Context<'_>) {
+        if self.sessions.contains_key(&conn) {
+            let refusal = no_room_for_call(cx);
+            cx.refuse(conn, refusal);
+        }
     }
 
     pub fn on_answer(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
@@ -110,7 +149,7 @@ impl ViewerSession {
                 self.assign(conn, (endpoints, seat), None, &decisions, cx)
             }
             AssignOutcome::Assigned(_, None) => {
-                return Err(for_now(Refusal::new(Reason::Full, "the call is full"), cx));
+                return Err(full("the call is full", cx));
             }
             AssignOutcome::Barred(entry)
                 if self.newcomer.is_none() || matches!(entry, Entry::Removed | Entry::Ended) =>
@@ -122,6 +161,9 @@ impl ViewerSession {
                 self.credentials.renew_waiting((&self.call, conn), &decisions, cx);
                 cx.net.send(conn, Message::Knocking);
                 self.knock_at = Some(cx.now + room_params().refresh_interval);
+            }
+            AssignOutcome::Nobody(_) if !cx.shard.seeks_calls() => {
+                return Err(no_room_for_call(cx));
             }
             AssignOutcome::Nobody(seat) => {
                 seat.into_iter().for_each(|seat| self.credentials.wait_in(cx.now, seat));

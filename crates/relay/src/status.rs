@@ -19,6 +19,9 @@ pub struct Status {
     pub calls: Vec<CallStatus>,
     /// How much more bitrate the whole relay would reserve for newcomers. The same on every shard.
     pub room: Rate,
+    /// The CPU that the whole relay has committed, as a share of the most that admission allows.
+    #[serde(default)]
+    pub cpu_fullness: f64,
     /// The bitrate to which a shortage of egress or CPU caps each viewer; none if neither is short.
     pub cap: Option<Rate>,
     /// Whether the relay is sending everyone away.
@@ -60,6 +63,7 @@ impl Shard {
         Status {
             calls: calls.into_iter().map(|call| self.call_status(call)).collect(),
             room: self.room(),
+            cpu_fullness: self.state.summary.cpu.map_or(0.0, |cpu| cpu.fullness),
             cap: viewers.is_short.then_some(viewers.cap),
             draining: self.state.is_draining(),
             counters: self.state.counters.clone(),

@@ -49,11 +49,6 @@ impl Throttle {
     pub fn sheds(&self) -> bool {
         self.budget.is_some()
     }
-
-    /// Whether so little is left for tiles that more bases might not fit.
-    pub fn is_strained(&self, usage: &Usage) -> bool {
-        self.budget.is_some_and(|budget| budget < (usage.bases * 1.5).min(usage.demand))
-    }
 }
 
 #[cfg(test)]
@@ -65,9 +60,8 @@ mod tests {
         let usage =
             Usage { bases: Rate::mbps(100.0), demand: Rate::mbps(1500.0), ..Usage::default() };
         let mut throttle = Throttle { busy: 1.0, ..Throttle::default() };
-        assert!(throttle.step(&usage) < usage.demand && !throttle.is_strained(&usage));
+        assert!(throttle.step(&usage) < usage.demand);
         assert_eq!((0..100).map(|_| throttle.step(&usage)).last(), Some(usage.bases));
-        assert!(throttle.is_strained(&usage));
         throttle.busy = 0.5;
         assert_eq!((0..100).map(|_| throttle.step(&usage)).last(), Some(Rate::UNLIMITED));
     }

@@ -10,6 +10,7 @@ use panorelay_proto::units::Rate;
 use panorelay_proto::wire::Constraints;
 
 use super::context::Context;
+use super::cpu;
 use super::egress::Usage;
 use super::events::{EventKind, RelayEvent, Resource};
 use super::excess::{Stake, base_stake, uncounted};
@@ -21,6 +22,7 @@ use super::subscribers::Subscribers;
 use super::viewers::{Viewers, tell};
 use crate::admission::base_reservation;
 use crate::admission::params::params;
+use crate::params::cpu::params as cpu_params;
 
 /// What has been counted so far in one tick.
 struct Tally {
@@ -43,7 +45,6 @@ impl Viewers {
         let egress = cx.shard.pacer.set_budget(cx.now, egress);
         let budget = egress.min(self.throttle.step(&usage));
         cx.shard.gap = self.throttle.step_gap();
-        usage.strained = self.throttle.is_strained(&usage);
         self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);
         let scarce = if budget < egress { Resource::Cpu } else { Resource::Egress };
         self.set_short(usage.demand > budget, scarce, cx);
@@ -190,6 +191,8 @@ impl Tally {
         let Some(feed) = session.active_feed(cx.now) else {
             if let Some(edge) = session.beside.filter(|_| session.is_present(cx.now)) {
                 *usage.handovers.entry(edge).or_default() += reservation;
+                *usage.cpu.handovers.entry(edge).or_default() += cpu::viewer_cost(reservation);
+                usage.cpu.peers += cpu_params().standby;
                 if of_call.stake == Stake::Base {
                     *of_call.handovers.entry(edge).or_default() += reservation;
                 }
@@ -213,6 +216,8 @@ impl Tally {
         }
         self.demands.push(demand);
         usage.viewers += 1;
+        usage.cpu.peers += cpu_params().viewer;
+        usage.cpu.firm_bytes += cpu::sending_cost(reservation);
         usage.bases += base;
         usage.reservations += reservation;
         usage.base_reservations += cache.map_or(Rate::ZERO, base_reservation);

@@ -314,7 +314,8 @@ impl Camera {
         if may_retry || matches!(refusal.reason, Reason::Version | Reason::Denied) {
             let stands = self.search.on_refused(now, conn, &refusal);
             if !stands || may_retry || self.epoch > 0 {
-                if stands && !may_retry && !std::mem::replace(&mut self.is_denied, true) {
+                let is_lasting = !may_retry || refusal.reason == Reason::Full;
+                if stands && is_lasting && !std::mem::replace(&mut self.is_denied, true) {
                     self.outputs.push(Output::Denied(refusal));
                 }
                 net.close(conn);

@@ -6,7 +6,7 @@ use panorelay_proto::access::Ticket;
 use panorelay_proto::machine::{ConnId, Event, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Hello, Message, Refusal};
+use panorelay_proto::wire::{Hello, Message, Reason, Refusal};
 
 use super::backoff::Backoff;
 use super::home::Home;
@@ -35,6 +35,10 @@ pub(super) struct Search {
     spreads: Backoff,
     spread_at: Time,
     tried: BTreeMap<RelayId, Time>,
+    /// Whether the take has had a home, after which even a full relay must take it.
+    is_running: bool,
+    /// Until then, the relays that are full, and when each has said to try again.
+    full: BTreeMap<RelayId, Time>,
     /// The earliest that another candidate may be dialled.
     dial_at: Time,
 }
@@ -45,8 +49,6 @@ struct Attempt {
     endpoint: Endpoint,
     /// When it was dialled, or else opened.
     since: Time,
-    /// Whether even a busy relay is asked to take the call.
-    insist: bool,
     is_open: bool,
     /// Whether its relay has said that it is cut off from the others.
     partitioned: bool,
@@ -54,7 +56,7 @@ struct Attempt {
 
 impl Attempt {
     fn new(now: Time, conn: ConnId, endpoint: Endpoint) -> Self {
-        Self { conn, endpoint, since: now, insist: false, is_open: false, partitioned: false }
+        Self { conn, endpoint, since: now, is_open: false, partitioned: false }
     }
 }
 
@@ -83,6 +85,8 @@ impl Search {
             spreads: Backoff::default(),
             spread_at: now,
             tried: BTreeMap::new(),
+            is_running: false,
+            full: BTreeMap::new(),
             dial_at: now,
         }
     }
@@ -114,8 +118,14 @@ impl Search {
     }
 
     /// Notes a refusal on `conn`, and returns whether it stands. A candidate's does not, since
-    /// the relay that named it had no objection.
+    /// the relay that named it had no objection, unless most candidates are full.
     pub fn on_refused(&mut self, now: Time, conn: ConnId, refusal: &Refusal) -> bool {
+        if let Some(attempt) = self.attempts.iter().find(|attempt| attempt.conn == conn)
+            && let (Reason::Full, Some(ms)) = (refusal.reason, refusal.retry_ms)
+        {
+            self.full.insert(attempt.endpoint.relay, now + TimeDelta::ms(ms.into()));
+            return 2 * self.full.len() > self.candidates.len();
+        }
         self.dialer.peer(conn).is_some_and(|peer| self.dialer.on_refused(now, peer, refusal))
     }
 
@@ -178,8 +188,7 @@ impl Search {
             self.spread_at =
                 now + (spare * share).time_for(DIAL_BYTES).max(params().retry_interval);
             self.tried.insert(endpoint.relay, now);
-            let attempt = Attempt::new(now, net.dial(endpoint.address), endpoint);
-            self.attempts.push(Attempt { insist: true, ..attempt });
+            self.attempts.push(Attempt::new(now, net.dial(endpoint.address), endpoint));
         }
     }
 
@@ -193,6 +202,8 @@ impl Search {
         spare: Rate,
         net: &mut dyn Net,
     ) {
+        self.is_running = running || !homes.is_empty();
+        self.full.retain(|_, &mut until| now < until && !self.is_running);
         let healthy = homes.iter().filter(|home| home.is_healthy(now)).count();
         for attempt in std::mem::take(&mut self.attempts) {
             let is_of_use = healthy < 2 || self.would_spread(homes, attempt.endpoint.relay);
@@ -224,13 +235,10 @@ impl Search {
             && let Some(endpoint) = self.next(now, homes, is_cut_off)
         {
             self.dial_at = now + spare.time_for(DIAL_BYTES);
-            let insist = self.tried.insert(endpoint.relay, now).is_some() || running;
-            self.attempts.push(Attempt {
-                insist,
-                ..Attempt::new(now, net.dial(endpoint.address), endpoint)
-            });
+            self.tried.insert(endpoint.relay, now);
+            self.attempts.push(Attempt::new(now, net.dial(endpoint.address), endpoint));
         }
-        if is_cut_off {
+        if is_cut_off && self.full.is_empty() {
             // Candidates that it knows come first, so most of what is spare is theirs.
             let spare = if spare < Rate::UNLIMITED { spare.max(Rate(2)) * 0.5 } else { spare };
             self.dialer.dial_urgently(now + params().candidates_timeout, spare);
@@ -252,8 +260,8 @@ impl Search {
         match (event, attempt) {
             (Event::Opened, Some(index)) => {
                 (self.attempts[index].is_open, self.attempts[index].since) = (true, now);
-                let Attempt { endpoint: Endpoint { relay, .. }, insist, .. } = self.attempts[index];
-                net.send(conn, self.publish_message(insist));
+                let relay = self.attempts[index].endpoint.relay;
+                net.send(conn, self.publish_message());
                 let is_twin = |it: &mut Attempt| it.endpoint.relay == relay && it.conn != conn;
                 self.attempts.extract_if(.., is_twin).for_each(|twin| net.close(twin.conn));
             }
@@ -274,7 +282,7 @@ impl Search {
             (Event::Opened, None) if self.dialer.owns(conn) => {
                 let took = self.dialer.dialled_at(conn).map(|at| now - at);
                 self.first_handshake = self.first_handshake.or(took);
-                net.send(conn, self.publish_message(false))
+                net.send(conn, self.publish_message())
             }
             (Event::Closed, None) if self.dialer.owns(conn) => self.dialer.give_up(now, conn, net),
             _ => {}
@@ -285,7 +293,7 @@ impl Search {
     /// Shows a home the latest ticket. It takes a connection, since a ticket is read only in a first message.
     pub fn show_ticket(&mut self, home: &Endpoint, net: &mut dyn Net) {
         let conn = net.dial(home.address);
-        net.send(conn, self.publish_message(true));
+        net.send(conn, self.publish_message());
         self.showing.replace(conn).into_iter().for_each(|conn| net.close(conn));
     }
 
@@ -320,6 +328,7 @@ impl Search {
                 && (is_cut_off
                     || self.attempts.iter().all(|attempt| attempt.endpoint.relay != endpoint.relay))
                 && tried(endpoint).is_none_or(|&at| now - at >= retry_after)
+                && !self.full.contains_key(&endpoint.relay)
         };
         let (mut kept, mut silent) = (Vec::new(), Vec::new());
         for home in homes {
@@ -330,7 +339,8 @@ impl Search {
         self.candidates.iter().filter(is_free).min_by_key(order).cloned()
     }
 
-    fn publish_message(&self, insist: bool) -> Message {
+    fn publish_message(&self) -> Message {
+        let insist = self.is_running;
         Message::Publish { hello: self.hello.clone(), insist, ticket: self.ticket.clone() }
     }
 }

@@ -328,8 +328,10 @@ impl Dialer {
         match self.urgent_interval {
             _ if self.is_probing() => params().blind_interval,
             Some(interval) => interval,
-            None if self.turn < params().eager_dials => params().interval,
-            None => params().idle_interval,
+            None => {
+                let repeats = (self.turn + 1).saturating_sub(self.entries.len().min(MAX_ATTEMPTS));
+                (params().interval * f64::from(1 << repeats.min(16))).min(params().idle_interval)
+            }
         }
     }
 

@@ -11,10 +11,9 @@ panorelay_proto::params! {
         /// The interval while a picture is waiting. It is out of step with QUIC's own
         /// retransmissions, so that those fill the gaps.
         urgent_interval: TimeDelta = TimeDelta::ms(65),
-        /// The interval after `eager_dials`, unless a picture is waiting.
+        /// Once each address has been tried, the interval doubles up to this, unless a picture is
+        /// waiting. Relays that all fail to answer may be overwhelmed by dials.
         idle_interval: TimeDelta = TimeDelta::ms(2000),
-        /// How many dials are made before the dialer backs off to `idle_interval`.
-        eager_dials: usize = 200,
         /// How long a relay that has finished its handshake gets to answer, beyond an RTT. It is
         /// also the longest interval while a picture is waiting, however thin the link.
         answer_timeout: TimeDelta = TimeDelta::ms(500),

@@ -103,6 +103,9 @@ impl Metrics {
         ] {
             self.gauge(name, help, rate.0 as f64 / 8.0);
         }
+        let fullness = status.shards.first().map_or(0.0, |it| it.shard.cpu_fullness);
+        let help = "The CPU that it has committed, as a share of the most that it admits";
+        self.gauge("cpu_committed_ratio", help, fullness);
     }
 
     /// Each camera is counted by its ingest alone. No series names a call, as there are thousands.

@@ -135,8 +135,15 @@ impl Relay {
         )?;
         let (_event_log, events) = EventLog::start()?;
         let catalog = settings.catalog.clone();
-        let outputs =
-            shard::Outputs { tap, egress, turns: turns.clone(), events, decisions, catalog };
+        let outputs = shard::Outputs {
+            tap,
+            recorder: Handle::clone(&recorder),
+            egress,
+            turns: turns.clone(),
+            events,
+            decisions,
+            catalog,
+        };
         let threads = shard::spawn_all(
             &member,
             sockets,

@@ -9,10 +9,11 @@ use panorelay_proto::member::Member;
 use panorelay_proto::placement::router_shard;
 use panorelay_proto::room::{CallState, Order};
 use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_recorder::Recorder;
 use panorelay_relay as relay;
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
-use panorelay_relay::{EgressBucket, Shard, ShardEnvelope};
+use panorelay_relay::{CpuLoad, EgressBucket, Shard, ShardEnvelope};
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::oneshot;
 
@@ -24,12 +25,11 @@ use crate::recording::Tap;
 use crate::runner::{Handle, Runner, Running, Stopped};
 use crate::socket::Socket;
 use crate::store::StoreClient;
+use crate::thread_stats::{LOAD_WINDOW, ThreadLoad};
 use crate::transport::{Config, Host};
 
 /// Waking a thread costs as much as sealing a burst, so a shard wakes at most this often.
 const TICK: TimeDelta = TimeDelta::ms(2);
-/// Long enough to span several frames, whose arrival makes the work uneven.
-const LOAD_WINDOW: TimeDelta = TimeDelta::ms(200);
 /// A shorter suspension of the machine cannot be told from the time that it takes to read two clocks.
 const LEAST_SUSPENSION: TimeDelta = TimeDelta::ms(1000);
 /// Events that follow others this closely are held back, and logged as one line with a count.
@@ -40,6 +40,8 @@ const EVENT_INTERVAL: TimeDelta = TimeDelta::ms(1000);
 pub(super) struct Outputs {
     /// Recorded units.
     pub tap: Tap,
+    /// The thread that takes them, whose load limits new cameras.
+    pub recorder: Handle<Recorder>,
     /// The count of all that the relay sends.
     pub egress: EgressBucket,
     /// The turn-to-sharp times that viewers report.
@@ -109,7 +111,6 @@ struct AfterPoll {
     /// One turn's messages for each shard, which travels as one command.
     batches: Vec<Vec<ShardEnvelope>>,
     window_start: Time,
-    busy_before: TimeDelta,
     next_events_at: Time,
     /// How much of the machine's suspensions the shard has been told of.
     suspended: TimeDelta,
@@ -129,7 +130,6 @@ impl AfterPoll {
             shards,
             batches,
             window_start: clock::now(),
-            busy_before: TimeDelta::ZERO,
             next_events_at: clock::now(),
             suspended,
             outputs,
@@ -179,10 +179,11 @@ impl AfterPoll {
             self.suspended += span;
             shard.note_suspension(span);
         }
+        let ThreadLoad { busy, runnable } = self.shards[self.index].stats().load();
+        let recorder = self.outputs.recorder.stats().load().runnable;
+        shard.set_cpu_load(CpuLoad { busy, runnable, recorder });
         if now - self.window_start >= LOAD_WINDOW {
-            let busy = self.shards[self.index].stats().busy();
-            shard.set_cpu_load(((busy - self.busy_before) / (now - self.window_start)).min(1.0));
-            (self.window_start, self.busy_before) = (now, busy);
+            self.window_start = now;
             if span < LEAST_SUSPENSION {
                 self.outputs.decisions.iter().for_each(|file| file.save(now, shard));
             }
@@ -203,7 +204,6 @@ mod tests {
     use panorelay_proto::sample::Wire;
     use panorelay_proto::units::Rate;
     use panorelay_proto::wire::{Hello, Message};
-    use panorelay_recorder::Recorder;
 
     use super::super::event_log::EventLog;
     use super::super::metrics;
@@ -236,14 +236,16 @@ mod tests {
         let (transport, now) = (Config::client(Trust::loopback()), clock::now());
         let egress = EgressBucket::new(now, member().capacity);
         let recorder = Recorder::new(now, &member(), Arc::new(Open), 1);
-        let (_, tap) =
+        let (recorder, tap) =
             recording::start(recorder, socket(), &transport, None, None, None, egress.clone())
                 .unwrap();
         let (log, events) = EventLog::start().unwrap();
         // Dropping it would wait for the sink.
         std::mem::forget(log);
         let turns = metrics::turns();
-        let outputs = Outputs { tap, egress, turns, events, decisions: file, catalog: None };
+        let recorder = Handle::clone(&recorder);
+        let outputs =
+            Outputs { tap, recorder, egress, turns, events, decisions: file, catalog: None };
         let runner = Runner::new(socket(), Host::new(&transport, new_shard(now)), TICK).unwrap();
         let after_poll = AfterPoll::new(0, vec![runner.handle()], outputs, BEFORE);
         let now = after_poll.window_start;

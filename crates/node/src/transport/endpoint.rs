@@ -19,12 +19,13 @@ use smallvec::SmallVec;
 use super::config::{Config, PacketPath};
 use super::connection::{Connection, Phase};
 use super::handshake_limiter::{Decision, HandshakeLimiter, Load};
-use super::ids::{ID_BYTES, Ids};
+use super::ids::{self, ID_BYTES, Ids};
 use super::pace::Budgets;
 use super::path::Path;
 use super::stream::{Stream, StreamLimits};
 use super::tunnel::Tunnel;
 use crate::clock;
+use crate::packet::Packet;
 use crate::tls::Trust;
 
 /// A [`ConnId`] is a serial number, then so many bits of slot.
@@ -118,6 +119,18 @@ impl Endpoint {
         Ok(self.insert(now, made))
     }
 
+    /// Whether a packet would begin a client's connection. It needs no keys.
+    pub fn is_from_new_client(&mut self, now: Time, packet: Packet<'_>) -> bool {
+        let Some(id) = ids::initial_id(packet.bytes) else { return false };
+        let is_under_way = <&[u8; ID_BYTES]>::try_from(id)
+            .is_ok_and(|id| self.is_id_of(now, u16::from_be_bytes([id[4], id[5]]).into(), id));
+        self.limiter.is_some() && !is_under_way && !self.is_relay(packet.from)
+    }
+
+    fn is_relay(&self, address: SocketAddr) -> bool {
+        self.relays.contains(&SocketAddr::new(address.ip().to_canonical(), address.port()))
+    }
+
     /// Answers a client's first packet: with a slot, or else with what is in `reply`, or not at all.
     pub fn admit(
         &mut self,
@@ -128,8 +141,7 @@ impl Endpoint {
         let (from, validated) =
             (incoming.remote_address().ip(), incoming.remote_address_validated());
         let load = Load { handshakes: self.handshakes, connections: self.connections() };
-        let port = incoming.remote_address().port();
-        let is_relay = self.relays.contains(&SocketAddr::new(from.to_canonical(), port));
+        let is_relay = self.is_relay(incoming.remote_address());
         // Running calls need new links whenever a relay fails, so no flood may keep those out.
         let decide = |limiter: &mut HandshakeLimiter| {
             if is_relay && validated {

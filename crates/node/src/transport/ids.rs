@@ -28,6 +28,12 @@ pub(super) fn slot_of(packet: &[u8]) -> Option<usize> {
     Some(u16::from_be_bytes(*packet.get(5..)?.first_chunk()?).into())
 }
 
+/// The connection ID that an Initial packet is sent to. None for a packet of any other type.
+pub(super) fn initial_id(packet: &[u8]) -> Option<&[u8]> {
+    let length = usize::from(*packet.get(5)?);
+    packet.get(6..6 + length).filter(|_| packet[0] & 0xb0 == 0x80)
+}
+
 /// Makes a host's identifiers. Clones are the same generator.
 #[derive(Clone)]
 pub(super) struct Ids {

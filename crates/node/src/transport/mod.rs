@@ -7,6 +7,7 @@
 //! the machine, and all other frames to quinn, whose state `connection` turns into events. Bursts
 //! leave through `path`. With [`PacketPath::Quinn`], quinn handles whole packets instead.
 
+mod accept_queue;
 mod acquaintances;
 mod config;
 mod connection;
@@ -27,6 +28,7 @@ mod webtransport;
 
 use std::net::SocketAddr;
 
+use accept_queue::AcceptQueue;
 pub use config::{Config, MAX_PACKET_BYTES, NATIVE_PROTOCOL, PacketPath};
 use connection::Connection;
 use endpoint::Endpoint;
@@ -45,6 +47,7 @@ pub use crate::packet::{Burst, Packet, Sink};
 pub struct Host<M> {
     machine: M,
     endpoint: Endpoint,
+    unaccepted: AcceptQueue,
 }
 
 impl<M: Machine> Host<M> {
@@ -55,7 +58,7 @@ impl<M: Machine> Host<M> {
 
     /// A client that shares its socket: [`tag_of`] gives `tag` for every packet meant for it.
     pub fn tagged(config: &Config, tag: u32, machine: M) -> Self {
-        Self { machine, endpoint: Endpoint::new(config, tag) }
+        Self { machine, endpoint: Endpoint::new(config, tag), unaccepted: AcceptQueue::default() }
     }
 
     /// The machine.
@@ -96,6 +99,35 @@ impl<M: Machine> Host<M> {
                 net.receive(packet, machine);
             }
         });
+    }
+
+    /// As [`Self::receive_all`], for a thread that may be short of time. Packets that would begin a
+    /// client's connection wait for [`Self::accept`]. If the packets `are_stale`, viewers' reports
+    /// among them are dropped.
+    pub fn receive_urgent<'a>(
+        &mut self,
+        now: Time,
+        packets: impl Iterator<Item = Packet<'a>>,
+        are_stale: bool,
+        sink: Sink<'_>,
+    ) {
+        let mut net = Tick::new(&mut self.endpoint, now, sink);
+        net.drops_reports = are_stale;
+        for packet in packets {
+            if net.endpoint.is_from_new_client(now, packet) {
+                self.unaccepted.push(now, packet);
+            } else {
+                net.receive(packet, &mut self.machine);
+            }
+        }
+        net.finish(&mut self.machine);
+    }
+
+    /// Takes in the newest packet that waits to begin a connection. Returns whether there was one.
+    pub fn accept(&mut self, now: Time, sink: Sink<'_>) -> bool {
+        let Some((origin, bytes)) = self.unaccepted.pop(now) else { return false };
+        self.receive(now, Packet { bytes: &bytes, ..origin }, sink);
+        true
     }
 
     /// Asks the processor for what taking in these packets needs. It changes nothing.

@@ -36,6 +36,8 @@ thread_local! {
 
 pub(super) struct Tick<'a> {
     pub endpoint: &'a mut Endpoint,
+    /// Whether viewers' reports are dropped, but for those that ask for a new start.
+    pub drops_reports: bool,
     now: Time,
     sink: Sink<'a>,
     scratch: Box<Scratch>,
@@ -49,6 +51,7 @@ impl<'a> Tick<'a> {
     pub fn new(endpoint: &'a mut Endpoint, now: Time, sink: Sink<'a>) -> Self {
         Self {
             endpoint,
+            drops_reports: false,
             now,
             sink,
             scratch: SCRATCH.take().unwrap_or_default(),
@@ -174,6 +177,7 @@ impl<'a> Tick<'a> {
         };
         let bytes = bytes.strip_prefix(connection.datagram_prefix()).ok_or(Malformed("session"));
         match bytes.and_then(Datagram::decode) {
+            Ok(Datagram::Report(report)) if self.drops_reports && report.start.is_none() => {}
             Ok(datagram) => {
                 machine.handle(self.now, connection.id, Event::Datagram(datagram), self)
             }

@@ -14,6 +14,7 @@ macro_rules! tests_on {
 
             mod attacks;
             mod delivery;
+            mod overload;
             mod pace;
             mod stock;
             mod trust;

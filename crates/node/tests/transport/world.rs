@@ -59,6 +59,10 @@ pub struct World {
     /// Whether packets that arrive together are taken in together, and the most that have been.
     pub joins_packets: bool,
     pub largest_join: usize,
+    /// How many first packets of clients the server has time for in each millisecond.
+    pub accepts: usize,
+    /// Whether packets have waited long in the kernel.
+    pub is_behind: bool,
     /// The packet path of the hosts that are added from now on.
     pub path: PacketPath,
     /// All that has been sent to each machine, whether or not it was lost.
@@ -80,6 +84,8 @@ impl World {
             loses: Box::new(|_, _| false),
             joins_packets: false,
             largest_join: 0,
+            accepts: usize::MAX,
+            is_behind: false,
             path,
             bytes_to: BTreeMap::new(),
             flying,
@@ -175,9 +181,13 @@ impl World {
                     }
                     self.largest_join = self.largest_join.max(joined.len());
                     let packets = joined.iter().map(|bytes| Packet { from, local_ip: None, bytes });
-                    self.with(peer, |now, host, sink| host.receive_all(now, packets, sink));
+                    let are_stale = self.is_behind;
+                    self.with(peer, |now, host, sink| {
+                        host.receive_urgent(now, packets, are_stale, sink)
+                    });
                 }
             }
+            (0..self.accepts).all(|_| self.with(SERVER, |now, host, sink| host.accept(now, sink)));
             for peer in 0..self.peers.len() {
                 if self.peers[peer].host.deadline() <= self.now {
                     self.with(peer, |now, host, sink| host.wake(now, sink));

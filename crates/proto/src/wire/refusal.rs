@@ -32,7 +32,7 @@ pub enum Reason {
     BadCall,
     /// The token or the ticket does not give the right.
     Denied,
-    /// One more viewer would put the others' base at risk.
+    /// One more viewer or camera would put the others' base at risk.
     Full,
     /// The call has a camera with a later take.
     Superseded,

@@ -6,7 +6,7 @@ use std::ops::Deref;
 
 use fastrand::Rng;
 use panorelay_proto::call::{CallName, Homes};
-use panorelay_proto::load::Load;
+use panorelay_proto::load::{CpuRoom, Load};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::placement::router_shard;
 use panorelay_proto::take::Take;
@@ -14,6 +14,7 @@ use panorelay_proto::unit::Level;
 use panorelay_proto::units::{Rate, Time};
 
 use crate::admission::params::params;
+use crate::cpu::viewer_cost;
 
 /// What the choice of assignments depends on, besides the loads.
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +25,8 @@ pub struct AdmissionContext<'a> {
     pub homes: &'a Homes,
     /// The egress that one viewer is reserved, from [`super::Floor::reservation`].
     pub reservation: Rate,
+    /// How many times each assignment counts against a relay's CPU until its load shows it.
+    pub weight: f64,
     /// The share of a relay's egress that may be committed, from [`super::threshold`].
     pub threshold: f64,
 }
@@ -118,6 +121,16 @@ impl Candidate {
         (self.load.firm + reservation * self.promised.len() as f64) / self.load.member.capacity
     }
 
+    /// What is left of a `part` of its CPU after the assignments that its load does not show yet.
+    fn cpu_left(&self, part: fn(CpuRoom) -> f64, each: f64) -> f64 {
+        self.load.cpu.map_or(f64::INFINITY, part) - each * self.promised.len() as f64
+    }
+
+    /// The CPU that it has for newcomers, in nominal cores.
+    pub fn spare_cpu(&self, context: AdmissionContext<'_>) -> f64 {
+        self.cpu_left(|cpu| cpu.spare, viewer_cost(context.reservation) * context.weight)
+    }
+
     fn can_take_over(&self, reservation: Rate) -> bool {
         self.committed(reservation) + self.load.reserved
             < self.load.member.capacity * params().takeover_share
@@ -126,11 +139,12 @@ impl Candidate {
     /// Whether it carries more bases than any relay is ever given but by a failure.
     pub fn is_overfull(&self) -> bool {
         self.load.firm > self.load.member.capacity * params().overfull_share
+            || self.load.cpu.is_some_and(|cpu| cpu.unused < 0.0)
     }
 
     /// Whether it can take a viewer from a relay that is overfull, and not become so itself.
     pub fn can_relieve(&self, reservation: Rate) -> bool {
-        !self.load.strained
+        self.cpu_left(|cpu| (cpu.spare + cpu.unused) / 2.0, viewer_cost(reservation)) > 0.0
             && self.fullness(reservation) + reservation / self.load.member.capacity
                 < params().committed_share
     }
@@ -149,10 +163,9 @@ impl Candidate {
     /// How hard it would be for it to take over one more viewer: 0 with ease, 1 at a pinch, and 2 not at all.
     pub fn strain_as_standby(&self, reservation: Rate) -> usize {
         let exposure = self.exposure(reservation);
-        [params().committed_share, params().takeover_share]
-            .into_iter()
-            .filter(|&share| exposure >= share)
-            .count()
+        let shares = [params().committed_share, params().takeover_share];
+        let of_egress = shares.into_iter().filter(|&share| exposure >= share).count();
+        of_egress.max(self.load.cpu.is_some_and(|cpu| cpu.unused < 0.0).into())
     }
 
     /// Gives a standby's assignment, on the shards that the call would use if its edge's `viewers` came.
@@ -169,13 +182,11 @@ impl Candidate {
         self.load.member.endpoint(shard.unwrap_or(0))
     }
 
-    pub fn has_room(
-        &self,
-        AdmissionContext { reservation, threshold, .. }: AdmissionContext<'_>,
-    ) -> bool {
+    pub fn has_room(&self, context: AdmissionContext<'_>) -> bool {
+        let AdmissionContext { reservation, threshold, .. } = context;
         // On a small relay one viewer too many is a large share. The call's first is let in even so.
         let own = if self.viewers > 0 { reservation } else { Rate::ZERO };
-        !self.load.strained
+        self.spare_cpu(context) > 0.0
             && self.committed(reservation) + own <= self.load.member.capacity * threshold
             && self.committed(reservation) + reservation
                 < self.load.member.capacity * params().takeover_share

@@ -108,14 +108,13 @@ impl LoadTable {
 
     /// Whether its relays together have promised all that they may, as when one has come back empty
     /// and the others still carry its viewers.
-    fn is_full(
-        &self,
-        AdmissionContext { reservation, threshold, .. }: AdmissionContext<'_>,
-    ) -> bool {
+    fn is_full(&self, context: AdmissionContext<'_>) -> bool {
+        let AdmissionContext { reservation, threshold, .. } = context;
         let room = |it: &Candidate| {
             it.load.member.capacity * (threshold - it.fullness(reservation).min(MAX_FULLNESS))
         };
         self.relays.values().map(room).sum::<Rate>() <= Rate::ZERO
+            || self.relays.values().map(|it| it.spare_cpu(context)).sum::<f64>() <= 0.0
     }
 
     /// The least used of the call's edges near the viewer, or a new edge if the call has outgrown

@@ -86,9 +86,14 @@ pub fn steady_reservation(bitrate: Rate) -> Rate {
 /// The share of each living relay's egress that may be committed, given the capacity of the
 /// members that are known to be `dead`.
 pub fn threshold(members: &[Member], dead: Rate) -> f64 {
+    params().committed_share * surviving_share(members, dead)
+}
+
+/// The share of the living relays' capacity that the loss of the largest would leave.
+pub fn surviving_share(members: &[Member], dead: Rate) -> f64 {
     let capacities = members.iter().filter(|member| !member.draining).map(|member| member.capacity);
     let living = capacities.clone().sum::<Rate>() - dead;
     let all_but_one = living - capacities.max().unwrap_or_default();
     // A relay that is alone has no failure to prepare for.
-    params().committed_share * if all_but_one > Rate::ZERO { all_but_one / living } else { 1.0 }
+    if all_but_one > Rate::ZERO { all_but_one / living } else { 1.0 }
 }

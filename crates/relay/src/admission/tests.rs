@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::call::Homes;
-use panorelay_proto::load::Load;
+use panorelay_proto::load::{CpuRoom, Load};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Constraints;
@@ -27,7 +27,7 @@ impl Home {
             reserved: Rate::ZERO,
             reserved_for: None,
             demand: Rate::ZERO,
-            strained: false,
+            cpu: None,
             calendar_s: None,
             work: vec![0; 3],
             viewers: vec![0; 3],
@@ -58,8 +58,13 @@ impl Home {
         };
         let members: Vec<_> = self.loads.iter().map(|load| load.member.clone()).collect();
         let (call, threshold) = (&"hall".parse().unwrap(), threshold(&members, Rate::ZERO));
-        let context =
-            AdmissionContext { call, homes, reservation: homes.take.base_rate, threshold };
+        let context = AdmissionContext {
+            call,
+            homes,
+            reservation: homes.take.base_rate,
+            weight: 1.0,
+            threshold,
+        };
         self.loads.iter().for_each(|load| self.load_table.update(Time(0), load.clone()));
         ask(self, context)
     }
@@ -105,6 +110,8 @@ fn tally<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
         counts
     })
 }
+
+const OUT_OF_CPU: CpuRoom = CpuRoom { spare: -0.2, unused: 0.1, seeks_calls: false };
 
 #[test]
 fn a_small_call_stays_on_one_shard_of_each_home() {
@@ -158,10 +165,18 @@ fn a_seat_that_has_been_taken_is_not_counted_twice() {
 }
 
 #[test]
-fn relays_that_are_draining_strained_or_spoken_for_get_no_newcomers() {
+fn assignments_count_against_the_cpu_before_any_load_shows_them() {
+    let mut home = Home::new(1, 10_000.0);
+    let spare = crate::cpu::viewer_cost(Rate::mbps(1.0)) * 49.5;
+    home.loads[0].cpu = Some(CpuRoom { spare, ..OUT_OF_CPU });
+    assert_eq!(home.admit(200).iter().filter(|endpoints| !endpoints.is_empty()).count(), 50);
+}
+
+#[test]
+fn relays_that_are_draining_out_of_cpu_or_spoken_for_get_no_newcomers() {
     let mut home = Home::new(4, 1000.0);
     home.loads[0].member.draining = true;
-    home.loads[1].strained = true;
+    home.loads[1].cpu = Some(OUT_OF_CPU);
     home.loads[2].reserved = Rate::mbps(950.0);
     let edges: BTreeSet<_> = home.admit(200).iter().map(|endpoints| endpoints[0].relay).collect();
     assert_eq!(edges, BTreeSet::from([RelayId(3)]));
@@ -260,7 +275,7 @@ fn a_viewer_is_sent_far_only_when_no_near_relay_has_room() {
     let mut home = Home { region: "west".into(), ..Home::new(4, 1000.0) };
     home.loads[2..].iter_mut().for_each(|load| load.member.region = "west".into());
     assert!(home.admit(100).iter().flatten().all(|endpoint| endpoint.relay >= RelayId(2)));
-    home.loads[2..].iter_mut().for_each(|load| load.strained = true);
+    home.loads[2..].iter_mut().for_each(|load| load.cpu = Some(OUT_OF_CPU));
     assert_eq!(home.admit(1)[0][0].relay, RelayId(0));
 }
 

@@ -1,5 +1,6 @@
 //! The constants of a relay's policies, apart from those of `admission` and `feed`.
 
+pub mod cpu;
 pub mod egress;
 pub mod peers;
 pub mod room;

@@ -199,8 +199,8 @@ impl CallRouter {
         let call = self.call.clone();
         let mut context = self.context(&call, &homes, cx);
         let is_secondary = request.applicant.newcomer && self.links.is_alive(cx.now, homes.ingest);
-        context.reservation =
-            context.reservation * if is_secondary { params().secondary_weight } else { 1.0 };
+        context.weight = if is_secondary { params().secondary_weight } else { 1.0 };
+        context.reservation = context.reservation * context.weight;
         let endpoints = self.admissions.load_table.assign(
             cx.now,
             context,
@@ -229,7 +229,7 @@ impl CallRouter {
             homes.take.base_rate * params().unknown_bases + tiles
         });
         let reservation = reservation + voice_reservation(&self.room.everyone);
-        AdmissionContext { call, homes, reservation, threshold }
+        AdmissionContext { call, homes, reservation, weight: 1.0, threshold }
     }
 
     /// What one viewer needs, once a keyframe has shown how still the picture is.

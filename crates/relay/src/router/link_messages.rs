@@ -82,6 +82,9 @@ impl CallRouter {
         if let Some(calendar_s) = load.calendar_s {
             cx.shard.note_calendar(cx.now, load.member.id, calendar_s);
         }
+        if load.cpu.is_none_or(|cpu| cpu.seeks_calls) {
+            cx.shard.room_elsewhere_at = Some(cx.now);
+        }
         self.links.meet(&load.member);
         if self.links.is_sought(load.member.id) || self.admissions.load_table.has_use_for(&load) {
             self.admissions.load_table.update(cx.now, load);

@@ -17,9 +17,11 @@ use super::partition::PartitionDetector;
 use crate::admission::params::params as admission_params;
 use crate::admission::{base_reservation, voice_reservation};
 use crate::context::Context;
+use crate::cpu::{self, CpuUsage};
 use crate::egress::{MaxLevel, Usage};
 use crate::events::{EventKind, RelayEvent};
 use crate::excess::{Stake, base_stake, recording_stake, uncounted};
+use crate::params::cpu::params as cpu_params;
 use crate::params::peers::params;
 use crate::shard_message::ShardMessage;
 use crate::watched::Watched;
@@ -77,9 +79,35 @@ impl CallRouter {
         self.rebalance(cx);
         self.cache.iter_mut().for_each(|cache| cache.tick(cx.now));
         self.count_trunks(usage, cx);
+        self.count_cpu(&mut usage.cpu, cx);
         let is_curbed = cx.shard.curb(&self.call).is_some_and(|curb| curb.binds);
         if !std::mem::replace(&mut self.was_curbed, is_curbed) && is_curbed {
             cx.shard.events.push(RelayEvent::of_call(EventKind::OverShare, &self.call, None));
+        }
+    }
+
+    /// Counts the call's connections, what comes in, and its recording. A take counts for the
+    /// bitrates that it has declared until it has shown its own.
+    fn count_cpu(&self, usage: &mut CpuUsage, cx: &Context<'_>) {
+        let conns = self.links.open.len() + self.sources.len();
+        let of_peers = cpu_params().call + cpu_params().link * conns as f64;
+        let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else {
+            usage.waiting += of_peers;
+            return;
+        };
+        usage.peers += of_peers;
+        if homes.ended {
+            return;
+        }
+        let is_new = self.home_since.is_some_and(|at| cx.now - at < cpu_params().memory);
+        let declared = if is_new { cpu::USUAL_TAKE_RATE } else { Rate::ZERO };
+        let cost_of = |want| {
+            cpu::receiving_cost(MaxLevel::Top.select(want, homes.record).bitrate(cache, declared))
+        };
+        let is_ingest = homes.ingest == cx.shard.id();
+        usage.firm_bytes += cost_of(if is_ingest { Want::All } else { self.wants(homes, cx).0 });
+        if self.has_camera() && homes.record.is_on() {
+            usage.recordings += cpu_params().recording + cost_of(Want::Recorded);
         }
     }
 
@@ -231,7 +259,7 @@ impl CallRouter {
             reserved,
             reserved_for,
             demand: summary.demand,
-            strained: summary.strained,
+            cpu: summary.cpu.map(|it| it.room),
             work: summary.work.clone(),
             viewers: (0..summary.work.len()).map(viewers).collect(),
             calendar_s: Some(cx.shard.config.authority.calendar_s()).filter(|&it| it > 0),

@@ -95,22 +95,6 @@ fn cameras_and_viewers_stay_in_the_region_that_they_dial() {
 }
 
 #[test]
-fn relays_that_are_short_of_cpu_take_no_newcomers_whatever_their_egress() {
-    let mut world = running(2, 10_000.0, 140);
-    let set_load = |world: &mut World, relay, busy| {
-        world.each_shard(RelayId(relay), |_, shard, _| shard.set_cpu_load(busy));
-        world.run(4000);
-        world.add_viewer(0);
-        world.run(500);
-        world.viewers().last().and_then(|newcomer| newcomer.edge)
-    };
-    assert_eq!(set_load(&mut world, 0, 1.0), Some(RelayId(1)));
-    assert_eq!(set_load(&mut world, 1, 1.0), None);
-    assert!(world.viewers().all(|viewer| viewer.longest_gap.as_ms() <= 500.0));
-    assert_eq!(set_load(&mut world, 0, 0.5), Some(RelayId(0)));
-}
-
-#[test]
 fn standbys_move_to_a_relay_that_returns_to_a_full_cluster() {
     let mut world = running(3, 5.0, 100);
     let all: Arc<[_]> = world.members.clone().into();

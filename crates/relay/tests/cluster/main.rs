@@ -8,6 +8,7 @@ mod browsers;
 mod calendars;
 mod calls;
 mod catalog;
+mod cpu;
 mod cuts;
 mod decisions;
 mod hidden;

@@ -36,7 +36,7 @@ pub fn relays(world: &World, node: usize) -> [Option<RelayId>; 2] {
     viewer.relays().map(|path| path.map(|it| it.1))
 }
 
-fn refusals(world: &World) -> Vec<&Refusal> {
+pub fn refusals(world: &World) -> Vec<&Refusal> {
     let notes = world.viewers().flat_map(|viewer| &viewer.notes);
     let refusals = notes.filter_map(|note| match note {
         Output::Refused(refusal) | Output::Dropped(refusal) => Some(refusal),
