@@ -83,9 +83,6 @@ pub struct Homes {
     /// Whose take it is. The relay that the camera tells writes this; one that is too old leaves it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub camera: Option<CameraId>,
-    /// Whether the camera is sending the last of its take, which is to be recorded even after a later one has begun.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub draining: bool,
 }
 
 impl Homes {

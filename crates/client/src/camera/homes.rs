@@ -182,17 +182,8 @@ impl Camera {
         self.epoch += 1;
         let (take, epoch, record) = (self.cache.take().clone(), self.epoch, self.record);
         let (replaces, ended) = (self.failed.take(), self.stage.is_over());
-        let homes = Box::new(Homes {
-            take,
-            epoch,
-            ingest,
-            second,
-            record,
-            ended,
-            replaces,
-            camera: None,
-            draining: false,
-        });
+        let homes =
+            Box::new(Homes { take, epoch, ingest, second, record, ended, replaces, camera: None });
         self.homes.iter().for_each(|home| net.send(home.conn, Message::Homes(homes.clone())));
     }
 

@@ -13,7 +13,6 @@ mod cameras;
 mod catalog;
 mod census;
 mod confirmation;
-mod finishers;
 mod link;
 mod link_messages;
 mod links;
@@ -42,7 +41,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{
-    Datagram, Message, Refusal, Signal, TransportFeedback, Want, misbehaved,
+    Datagram, Message, Reason, Refusal, Signal, TransportFeedback, Want, misbehaved,
 };
 pub(super) use room::Origin;
 pub(super) use source::candidates;
@@ -54,7 +53,7 @@ use self::links::Links;
 use self::partition::PartitionDetector;
 use self::room::{Destinations, RoomRouter};
 use self::room_state::{Absence, Censuses, Confirmation, Runs, Seats, Stored};
-use self::source::{Finisher, Source};
+use self::source::Source;
 use self::tap::Tap;
 use super::clock::CallClock;
 use super::context::Context;
@@ -99,7 +98,6 @@ pub(super) struct CallRouter {
     /// Since when this relay has been a home, if it is one.
     home_since: Option<Time>,
     sources: BTreeMap<ConnId, Source>,
-    finishers: BTreeMap<ConnId, Finisher>,
     links: Links,
     absence: Absence,
     seats: Seats,
@@ -148,7 +146,6 @@ impl CallRouter {
             call,
             home_since: None,
             sources: BTreeMap::new(),
-            finishers: BTreeMap::new(),
             links: Links::default(),
             absence: Absence::new(now),
             seats: Seats::default(),
@@ -194,7 +191,6 @@ impl CallRouter {
 
     pub fn forget(&mut self, conn: ConnId) {
         self.sources.remove(&conn);
-        self.finishers.remove(&conn);
         self.links.remove(conn);
     }
 
@@ -216,9 +212,6 @@ impl CallRouter {
     }
 
     pub fn handle(&mut self, conn: ConnId, event: Event<'_>, cx: &mut Context<'_>) {
-        if self.finishers.contains_key(&conn) {
-            return self.on_finisher_event(conn, event, cx);
-        }
         if matches!(event, Event::Message(_) | Event::Datagram(_)) {
             self.sources.entry(conn).and_modify(|source| source.heard = cx.now);
             self.on_heard(cx.now);
@@ -251,7 +244,7 @@ impl CallRouter {
             self.flush(cx);
         }
         self.review(cx);
-        self.cameras_mut().for_each(|(conn, it)| it.receiver.wake(cx.now, conn, cx.net));
+        self.sources.iter_mut().for_each(|(&conn, it)| it.receiver.wake(cx.now, conn, cx.net));
         let is_spare = self.homes.as_ref().is_some_and(|homes| homes.ingest != cx.shard.id());
         let keyframe = self.cache.as_ref().map_or(0, Cache::base_keyframe_bytes);
         let is_small = cx.shard.config.member.capacity.time_for(keyframe)
@@ -269,16 +262,14 @@ impl CallRouter {
     }
 
     pub fn deadline(&self) -> Time {
-        let finishers = self.finishers.values().map(|finisher| &finisher.source);
-        let sources =
-            self.sources.values().chain(finishers).map(|source| source.receiver.deadline());
+        let sources = self.sources.values().map(|source| source.receiver.deadline());
         let soonest =
             self.admissions.deadline().min(self.links.deadline()).min(self.partition.deadline());
         sources.chain(self.flush_at).fold(soonest, Time::min)
     }
 
     pub fn drain(&mut self, cx: &mut Context<'_>) {
-        self.cameras_mut().for_each(|(conn, _)| cx.net.send(conn, Message::Leave));
+        self.sources.keys().for_each(|&conn| cx.net.send(conn, Message::Leave));
         self.links.open.values_mut().for_each(|link| link.load_sent = None);
         self.reconcile(cx);
     }
@@ -317,7 +308,17 @@ impl CallRouter {
             && !self.admissions.is_busy(now)
             && !self.has_owner(now)
             && !self.awaits_catalog();
-        unused && self.sources.is_empty() && self.finishers.is_empty() && self.links.open.is_empty()
+        unused && self.sources.is_empty() && self.links.open.is_empty()
+    }
+
+    /// Refuses the cameras that have declared earlier takes. They may come back with a backlog.
+    fn dismiss_old_cameras(&mut self, cx: &mut Context<'_>) {
+        let newest = self.homes.as_ref().map(|homes| homes.take.id);
+        for (&conn, _) in
+            self.sources.iter().filter(|(_, it)| it.homes.is_some() && it.take < newest)
+        {
+            cx.refuse(conn, Refusal::new(Reason::Superseded, "a later camera has the call"));
+        }
     }
 
     fn is_home(&self, cx: &Context<'_>) -> bool {

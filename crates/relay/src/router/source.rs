@@ -51,12 +51,6 @@ pub(super) struct Source {
     messages: RateLimit,
 }
 
-/// A superseded camera, and what it last said of its take.
-pub(super) struct Finisher {
-    pub source: Source,
-    pub homes: Homes,
-}
-
 impl Source {
     pub fn new(credentials: Credentials, camera: CameraId, cx: &Context<'_>) -> Self {
         Self {

@@ -50,9 +50,6 @@ impl CallRouter {
             source.credentials.set_pass_on(is_apart && self.decisions.has_any());
             source.tick(&self.call, conn, &self.decisions, cx);
         }
-        for (&conn, finisher) in &mut self.finishers {
-            finisher.source.tick(&self.call, conn, &self.decisions, cx);
-        }
         for (&conn, link) in &mut self.links.open {
             link.review_token(&self.call, conn, cx);
         }
@@ -360,7 +357,8 @@ impl CallRouter {
             let kind = if partitioned { EventKind::Partitioned } else { EventKind::Rejoined };
             cx.shard.events.push(RelayEvent::of_call(kind, &self.call, None));
         }
-        self.cameras_mut()
-            .for_each(|(conn, source)| source.send_partitioned(conn, partitioned, cx));
+        self.sources
+            .iter_mut()
+            .for_each(|(&conn, source)| source.send_partitioned(conn, partitioned, cx));
     }
 }

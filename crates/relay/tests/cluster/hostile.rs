@@ -89,7 +89,6 @@ fn publish(world: &mut World, take: Take) -> (usize, ConnId) {
         record: Default::default(),
         ended: false,
         replaces: None,
-        draining: false,
         camera: None,
     };
     world.wires.send(conn, Message::Homes(Box::new(homes)));
@@ -156,7 +155,6 @@ fn another_camera_cannot_go_on_with_a_running_take() {
             record: Default::default(),
             ended: true,
             replaces: None,
-            draining: false,
             camera: Some(CameraId::of(Some(TakeSecret::default()), TOKEN)),
         };
         world.wires.send(conn, Message::Homes(Box::new(homes)));
@@ -170,7 +168,6 @@ fn pull_as_relay_of(world: &mut World, secret: TakeSecret) -> (usize, ConnId) {
     let first = Message::Link { hello, relay: RelayId(5) };
     let (puppet, conn) = world.add_puppet(address(world, "hall"), first);
     let homes = Homes {
-        draining: false,
         take: take(1),
         epoch: 0,
         ingest: RelayId(5),

@@ -45,10 +45,6 @@ fn dial(world: &mut World, relay: u32, first: Message) -> (usize, ConnId) {
 
 /// A camera of the call `other`, which has declared a recorded take to a relay.
 pub fn declare(world: &mut World, relay: u32, take: &Take) -> (usize, ConnId) {
-    declare_draining(world, relay, take, false)
-}
-
-fn declare_draining(world: &mut World, relay: u32, take: &Take, draining: bool) -> (usize, ConnId) {
     let first = Message::Publish { hello: hello("other"), insist: true, ticket: None };
     let camera = dial(world, relay, first);
     let homes = Homes {
@@ -59,7 +55,6 @@ fn declare_draining(world: &mut World, relay: u32, take: &Take, draining: bool) 
         record: RecordMode::Top,
         ended: false,
         replaces: None,
-        draining,
         camera: None,
     };
     world.wires.send(camera.1, Message::Homes(Box::new(homes)));
@@ -132,21 +127,28 @@ fn bytes_in(world: &mut World) -> u64 {
 }
 
 #[test]
-fn a_superseded_camera_that_drains_is_only_recorded_and_only_a_few_are_kept() {
+fn a_superseded_takes_backlog_is_only_recorded_and_only_a_few_senders_are_kept() {
     let mut world = cluster(100.0);
-    let [(_, draining), (_, plain)] =
-        [true, false].map(|draining| declare_draining(&mut world, 0, &take(1), draining));
-    declare(&mut world, 0, &take(2));
-    assert!(world.is_open(draining) && !world.is_open(plain));
-    send(&mut world, draining, &unit(Track::BASE, 7, None, 3000));
+    let offer_backlog = |world: &mut World| {
+        let first = Message::Publish { hello: hello("other"), insist: true, ticket: None };
+        let (_, conn) = dial(world, 0, first);
+        world.wires.send(conn, Message::Backlog { take: TakeId(1), secret: Default::default() });
+        world.run(50);
+        conn
+    };
+    let (backlog, (_, plain)) = (offer_backlog(&mut world), declare(&mut world, 0, &take(1)));
+    let (_, live) = declare(&mut world, 0, &take(2));
+    assert!(world.is_open(backlog) && !world.is_open(plain));
+    send(&mut world, backlog, &unit(Track::BASE, 7, None, 3000));
     world.run(50);
     let mut recorded = Vec::new();
     world.each_shard(RelayId(0), |_, shard, _| recorded.extend(shard.recorded()));
     let [(_, Some(_), unit)] = &recorded[..] else { panic!("{} units", recorded.len()) };
     assert_eq!((unit.header.take, unit.header.frame), (TakeId(1), 7));
 
-    let more: Vec<_> = (0..6).map(|_| declare_draining(&mut world, 0, &take(1), true).1).collect();
-    assert_eq!(more.iter().filter(|&&conn| world.is_open(conn)).count(), 4);
+    let more: Vec<_> = (0..6).map(|_| offer_backlog(&mut world)).collect();
+    assert_eq!(more.iter().filter(|&&conn| world.is_open(conn)).count(), 3);
+    assert!(world.is_open(live));
     assert_hall_is_unharmed(&mut world, &[]);
 }
 

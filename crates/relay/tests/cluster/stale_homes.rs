@@ -98,7 +98,6 @@ impl Relay {
             record,
             ended: false,
             replaces: None,
-            draining: false,
             camera: None,
         };
         let hello = Hello::new(&self.call, "");

@@ -178,7 +178,6 @@ pub fn publish_at(
         record: Default::default(),
         ended: false,
         replaces: None,
-        draining: false,
         camera: None,
     };
     world.wires.send(camera.conn, Message::Homes(Box::new(homes)));
