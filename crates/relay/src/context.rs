@@ -1,6 +1,6 @@
 //! The state and the network that every part of a shard may use.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use panorelay_proto::access::{Secret, Ticket};
@@ -45,6 +45,8 @@ pub(super) struct ShardState {
     /// The new cameras that it has taken since its last tick, and in the tick before. The summary
     /// may show neither yet.
     pub new_cameras: [u32; 2],
+    /// The calls whose cameras it has refused, and when those will try again.
+    pub refused_cameras: BTreeMap<CallName, Time>,
     /// When another relay last said that it has the CPU to look for a call.
     pub room_elsewhere_at: Option<Time>,
     /// Limits the calls that it looks for while it is full.
@@ -100,6 +102,7 @@ impl ShardState {
             searches: RateLimit::new(now, cpu_params().search_interval * 8.0),
             retries: RateLimit::new(now, TimeDelta::ZERO),
             new_cameras: [0; 2],
+            refused_cameras: BTreeMap::new(),
             room_elsewhere_at: None,
             gap: TimeDelta::ZERO,
             is_shared: false,

@@ -241,8 +241,7 @@ impl Shard {
                     });
                     self.calls.calls.insert(conn, call);
                 } else {
-                    let refusal = newcomers::full("the relay has no room for another camera", cx);
-                    cx.refuse(conn, refusal);
+                    newcomers::refuse_camera(conn, call, cx);
                 }
             }
             Identity::Relay(relay, token) if cx.shard.routers(&call) && relay != cx.shard.id() => {
@@ -267,6 +266,7 @@ impl Shard {
     fn tick(&mut self, now: Time, net: &mut dyn Net) {
         self.tick_at = now + TICK;
         self.state.read_authority(now);
+        self.state.refused_cameras.retain(|_, &mut until| now < until);
         self.state.new_cameras = [0, self.state.new_cameras[0]];
         if let Some(requests) = &mut self.state.catalog {
             self.sweepers.iter_mut().for_each(|sweeper| sweeper.tick(now, requests));

@@ -19,10 +19,19 @@ use crate::params::cpu::params as cpu_params;
 use crate::params::peers::params as peer_params;
 use crate::params::room::params as room_params;
 
+/// Refuses a new camera. Until it is back, viewers who find no call here are refused too.
+pub(super) fn refuse_camera(conn: ConnId, call: CallName, cx: &mut Context<'_>) {
+    let refusal = full("the relay has no room for another camera", cx);
+    let until = cx.now + TimeDelta::ms(refusal.retry_ms.unwrap_or_default().into());
+    cx.shard.refused_cameras.insert(call, until);
+    cx.refuse(conn, refusal);
+}
+
 /// The refusal of a viewer whose call is not here. A brief one has it try another relay at once.
 fn no_room_for_call(cx: &mut Context<'_>) -> Refusal {
     let detail = "the relay has no room for another call";
-    if cx.shard.room_elsewhere_at.is_some_and(|at| cx.now - at < peer_params().suspect_after) {
+    let is_fresh = |at| cx.now - at < peer_params().suspect_after;
+    if !cx.shard.seeks_calls() && cx.shard.room_elsewhere_at.is_some_and(is_fresh) {
         brief(detail)
     } else {
         full(detail, cx)
@@ -35,7 +44,7 @@ fn brief(detail: &str) -> Refusal {
 }
 
 /// A refusal for lack of room. The more are refused, the longer each is told to wait.
-pub(super) fn full(detail: &str, cx: &mut Context<'_>) -> Refusal {
+fn full(detail: &str, cx: &mut Context<'_>) -> Refusal {
     let mut refusal = for_now(Refusal::new(Reason::Full, detail), cx);
     if cx.shard.summary.cpu.is_some() {
         let mut delay = (cx.shard.retries.free_at() - cx.now).max(TimeDelta::ZERO);

@@ -36,7 +36,7 @@ pub(super) enum ShardMessage {
     AssignRequest(CallName, AssignRequest),
     /// From a router: the answer to an `AssignRequest`.
     AssignResponse(ConnId, AssignResponse),
-    /// Instead of that: the call is not here, and the relay has no CPU for another.
+    /// Instead of that: the call is not here, and the relay has no room for another.
     NoRoom(ConnId),
     /// From a router to each shard with subscribers: the call's homes.
     Homes(CallName, Arc<Homes>),

@@ -279,6 +279,13 @@ impl CallRouter {
     }
 
     fn answer(&mut self, request: &Request, outcome: AssignOutcome, cx: &mut Context<'_>) {
+        if let (AssignOutcome::Nobody(Some(_)), Asker::Shard(shard, conn)) =
+            (&outcome, request.from)
+            && self.homes.is_none()
+            && cx.shard.refused_cameras.contains_key(&self.call)
+        {
+            return cx.shard.post(shard, ShardMessage::NoRoom(conn));
+        }
         match (&outcome, request.newcomer) {
             (&AssignOutcome::Nobody(Some(seat)), _) => {
                 self.note_newcomer(cx.now, seat, SeatUse::Connected, request);
