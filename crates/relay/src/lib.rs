@@ -338,7 +338,7 @@ impl Shard {
             }
             ShardMessage::AssignRequest(call, ask)
                 if ask.newcomer.is_some()
-                    && !self.calls.routers.get(&call).is_some_and(|it| it.homes.is_some())
+                    && self.calls.routers.get(&call).is_none_or(|it| it.homes.is_none())
                     && !cx.shard.may_seek_call(now) =>
             {
                 cx.shard.post(ask.shard, ShardMessage::NoRoom(ask.conn));

@@ -53,7 +53,6 @@ impl Home {
             record: Default::default(),
             ended: false,
             replaces: None,
-            draining: false,
             camera: None,
         };
         let members: Vec<_> = self.loads.iter().map(|load| load.member.clone()).collect();

@@ -1,6 +1,7 @@
 //! Relays whose cores are the limit. Each is told the load that its work would put on a slow core.
 
 use panorelay_client::camera;
+use panorelay_client::viewer::{Config, Output};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::wire::Reason;
@@ -139,7 +140,10 @@ fn a_new_camera_is_refused_however_often_it_tries_and_comes_in_once_there_is_roo
     assert!(load < 0.9, "{load} with {} cameras", live(&world));
     assert!((30..75).contains(&before) && live(&world) < 75, "{before}, {}", live(&world));
     assert!(world.dialled() - dialled < 12 * (101 - before), "they do not wait as they are told");
-    let is_told = |output: &camera::Output| matches!(output, camera::Output::Denied(it) if it.reason == Reason::Full && it.retry_ms.is_some());
+    let is_told = |output: &camera::Output| match output {
+        camera::Output::Denied(it) => it.reason == Reason::Full && it.retry_ms.is_some(),
+        _ => false,
+    };
     assert!(cameras(&world).all(|it| homes(it).is_some() || it.iter().any(is_told)));
     run(&mut world, |_| CpuLoad::default(), 13_000);
     assert_eq!(live(&world), 101);
@@ -162,8 +166,23 @@ fn viewers_do_not_wait_at_full_relays_for_cameras_that_are_refused() {
     let mut world = with_too_many_cameras();
     for number in 0..60 {
         let call = format!("unborn-{number}").parse().unwrap();
-        world.add_viewer_with(number, |config| panorelay_client::viewer::Config { call, ..config });
+        world.add_viewer_with(number, |config| Config { call, ..config });
     }
     run(&mut world, slow, 2000);
     assert_eq!(refusals(&world).len(), 60);
+}
+
+#[test]
+fn a_camera_and_its_viewers_are_refused_for_lack_of_egress_too() {
+    let mut world = crate::calls::running(3, 5.0, 100);
+    world.kill(ingest(&world));
+    world.run(2000);
+    let before = refusals(&world).len();
+    world.add_camera_of("late", 0, take(1), RecordMode::Off);
+    let call = "late".parse().unwrap();
+    world.add_viewer_with(0, |config| Config { call, ..config });
+    world.run(2000);
+    assert!(before > 0 && cameras(&world).last().and_then(homes).is_none());
+    let notes = &world.viewers().last().unwrap().notes;
+    assert!(matches!(&notes[..], [Output::Refused(it)] if it.retry_ms.is_some()), "{notes:?}");
 }
