@@ -877,3 +877,39 @@ Many of the later seven testers' finds were caused by the fixes for the first th
 The first tester also ran the driver (7101 to 7104) and eleven scenarios (7103) on d495e69c. Voices stopped for up to 764 ms on thin links, and in `returns` frames waited up to 26 s to be saved, in both runs of that seed and not with 7105.
 
 Not covered: `swing`, `tour`, hostile peers under load, throttled relays in turn in a full cluster, Firefox under faults, and a voice that never comes back. The last fixes, from 932e02f7 on, were run by these scripts but hardly attacked anew.
+
+## The eighteenth round
+
+**Commit bcfcd05e**, the first with the catalog and the spool, built in the dev profile. The checker wrote none of the code. Static clusters got their catalog from `scripts/with_catalog.py`.
+The machine was busy, and two or more runs shared four cores, so void runs were mostly not repeated. Their timings do not count, but their pictures and frames do.
+**No saved frame was lost, no picture was wrong, and no read left a frame out in silence. Nobody froze in a valid run.**
+
+| Runs | Seed | Void | Breaches in the valid ones |
+|---|---|---|---|
+| The driver | 659794655 to 659794661 | 4 of 7 | **1**, in 659794658 (full) |
+| Twelve scenarios for `bench` | 73310517 | `blink`, `brief` | **1**, in `talk-thin`; **2**, in `returns` |
+
+1. **Voices stopped** for up to 680 ms for 10 of 12 listeners in a full cluster, and for 520 ms for 2 of 40 on thin links. Both are known issues. On thin links 06bdbae had 565 ms for one.
+2. **Fifteen frames were still unsaved 15.5 s after they were made,** when the run ended, against a limit of 15 s. 06bdbae kept within it on that seed. In a second pair of runs, both void, the
+   longest waits that were sampled were 13.5 s now and 12.1 s before, and in the simulator 12.7 and 12.6 s. So it is not known whether this has become worse.
+
+The first run of the driver failed, since a list of all calls no longer named each take's homes. That was mended meanwhile. A later one found takes twice: cameras of the failed run had left them
+in the default spool, and the next run's relays had the same addresses. Give each run an empty spool.
+
+### The tests that the catalog changed
+
+The checker also read every fault test of recording and of the cameras that had changed since 06bdbae, and ran what had been dropped or eased.
+
+| Changed | Run as it had been | Now |
+|---|---|---|
+| A camera that reuses a take's number was given a secret of its own | Failed: it was told that the old take's frames were saved | The uploader has its check again |
+| Two tests listed one call in place of all | That had hidden the missing homes | Restored |
+| The clock's tests allowed one frame in place of 40 ms, a wait of 0.21 s in place of 0.15, and less jitter | Failed only at 15 frames/s, by up to 84 ms | Strict at the other rates, and a known issue |
+| They left out a slow clock of the pictures alone | Failed in 2 cases of 20: sound ran up to 10 s apart in 20 s, without a word | It is named |
+| A take with 4,200 gaps, a kept size, late sound at a step back, and a camera that dies beyond a cut were no longer tested | Passed | Restored |
+| Far viewers in 8% of loss had to get through four seeds, and then through seven of sixteen | One seed in five freezes, with 06bdbae too, so the four were luck. With `playout.max_repairs=0ms`, nine of ten did | Kept, with a bound on all their freezes |
+| The tests' network no longer loses a dial that is on its way when a relay starts | One test waits 2 s for the next dial. QUIC would send it again, and the camera's code for dialling is unchanged | Kept |
+
+Six limits of the catalog had no test, and now fail as known issues. Three of them are reads that are short in silence.
+
+Not covered: zones, overload, locks, browsers and ingests on real processes, and an outage of the catalog during these runs.
