@@ -38,6 +38,10 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 |---|---|
 | [Admission](admission.md) | The ingest decides once, and no relay refuses a ticket |
 | [Load balancing](load-balancing.md) | Draw edges from the lighter half, migrate viewers, keep to regions |
+| [CPU overload](cpu-overload.md) | Admit by the measured CPU that cannot be shed |
+| [A seat is a lease](seats-as-leases.md) | Two classes of feed, and no ages |
+| [A lock names its seats](seats-and-locks.md) | Numbered seats in place of clocks |
+| [Runs of a call](runs-of-a-call.md) | The room is in the catalog, and no wall clock ends a run |
 
 ## Recording
 
@@ -48,6 +52,12 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [One bucket, one queue](one-bucket-one-queue.md) | A relay's threads share one token bucket with strict priority; saved frames go before new ones |
 | [The archive](archive.md) | Relays are a write-ahead log in front of object storage |
 | [Recording what the uplink carries](recording-fit.md) | The level may change, and the frames after a change carry their chains |
+| [The catalog](catalog.md) | One record of what is saved, with one key of progress for each relay |
+| [Its stores](catalog-stores.md) | etcd's transactions, also on an embedded database |
+| [The recorder on the catalog](recorder-on-the-catalog.md) | Compare a take only when something has happened to it |
+| [Reading by the catalog](reading-by-the-catalog.md) | A read owes what the catalog says |
+| [Names on disk](names-on-disk.md) | Takes are named by their cameras, and old files stay where they are |
+| [Receipts and zones](camera-receipts-and-zones.md) | The camera carries receipts, and keeps its homes in two zones |
 
 ## The relay as a process
 
@@ -67,6 +77,12 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Still footage](still-footage.md) | Chains of up to 512 frames that a take declares, and larger keyframes where they are rare |
 | [AV1](av1.md) | libaom, with one reference for each frame |
 | [Thin uplinks](thin-uplinks.md) | Leave out whole tracks |
+| [The spool](camera-spool.md) | Frames wait on the camera's disk until two relays hold them |
+| [A backlog behind live](backlog-behind-live.md) | Earlier frames and takes go to the recorder alone |
+| [One clock](one-clock.md) | One rule for timestamps, and a new take to jump over a backlog |
+| [One conversion path](one-conversion-path.md) | ffmpeg only decodes |
+| [FLV as Matroska](flv-as-matroska.md) | RTMP's newer codecs work with an older ffmpeg |
+| [SRT's passphrase](srt-passphrase.md) | It is the end of the stream key |
 | [Ingest](ingest.md) | Libraries for RTMP and SRT, one take across a dropout, an adaptive jitter buffer |
 | [The built-in scene](built-in-scene.md) | Trace the rays once, and loop the encoded units |
 
@@ -79,6 +95,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [What a device can decode](device-limits.md) | The viewer reports its limits, and the planner obeys |
 | [Outages in a browser](browser-outages.md) | Probe by HTTP before dialling |
 | [Talking back](room.md) | Voices and pointers as soft state, through both homes |
+| [True pages](true-pages.md) | A page claims only what it has heard |
 
 ## Measuring
 
@@ -99,6 +116,9 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [The promises at their limits](limits-of-the-promises.md) | The runs that set each condition, and the trials that still fail |
 | [Fuzzing](fuzzing.md) | Targets, runs and findings |
 | [A checker written apart from the judge](outside-check.md) | Each round of it, and a verdict on every test that was changed |
+| [A check of the catalog](check-of-the-catalogs-procedures.md) | The operator's procedures, under load and faults |
+| [A check of the cameras](check-of-the-cameras.md) | Odd streams, stalls and crashes |
+| [A check of the room](check-of-the-room.md) | Ways back into a locked or ended call |
 
 ## Bugs
 
