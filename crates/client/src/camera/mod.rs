@@ -371,6 +371,10 @@ impl Machine for Camera {
                     self.search.show_ticket(&other.endpoint, net);
                 }
             }
+            // A relay that has just started may know only itself, and the homes then know better.
+            (Event::Message(Message::Candidates { endpoints, .. }), None)
+                if self.homes.iter().any(|home| home.is_healthy(now))
+                    && self.homes.iter().all(|home| !endpoints.contains(&home.endpoint)) => {}
             (Event::Message(Message::Candidates { endpoints, zones }), _) => {
                 self.search.on_candidates(now, conn, (endpoints, zones), net);
                 self.review(now, net);

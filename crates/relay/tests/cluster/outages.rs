@@ -1,4 +1,4 @@
-//! Cameras and viewers whose own links go out, and come back.
+//! Cameras and viewers whose own links, or whose other zone, go out and come back.
 
 use panorelay_client::camera;
 use panorelay_proto::member::RelayId;
@@ -196,4 +196,18 @@ fn the_camera_leaves_a_dead_ingest_within_three_frames_but_not_for_an_outage_of_
         world.run(1000);
         assert_eq!(changes_of_home(&world), before, "after {cut_ms} ms");
     }
+}
+
+#[test]
+fn a_relay_that_knows_only_itself_does_not_keep_a_camera_in_one_zone() {
+    let mut world = World::with(3, 1000.0, |member| member.zone = (member.id.0 / 2).to_string());
+    let has_camera_at_2 =
+        |world: &World| world.hall().iter().any(|(relay, call)| relay.0 == 2 && call.camera);
+    world.kill(RelayId(2));
+    world.add_camera(0, take(1));
+    world.run(3000);
+    assert!(!has_camera_at_2(&world));
+    world.start(RelayId(2), &world.members[2..].into());
+    world.run(5000);
+    assert!(has_camera_at_2(&world));
 }
