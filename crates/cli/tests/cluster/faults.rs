@@ -61,7 +61,7 @@ fn a_viewer_keeps_its_connection_when_its_address_changes() {
     assert_eq!((counters.admitted, live.viewers()), (1, 1));
 }
 
-/// A port that is bound is given to no connection. Nor can it be bound by a socket that will not share it.
+/// The kernel gives a new socket no port from below its ephemeral range.
 #[test]
 #[cfg(target_os = "linux")]
 fn the_ports_of_a_relay_that_is_down_are_kept_for_it() {
