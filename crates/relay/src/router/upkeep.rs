@@ -86,6 +86,10 @@ impl CallRouter {
     /// Counts the call's connections, what comes in, and its recording. A take counts for the
     /// bitrates that it has declared until it has shown its own.
     fn count_cpu(&self, usage: &mut CpuUsage, cx: &Context<'_>) {
+        // A camera whose take is over or not yet declared may be here to upload its backlog.
+        let records = !self.sources.is_empty()
+            && self.homes.as_ref().is_none_or(|homes| homes.record.is_on());
+        usage.recordings += if records { cpu_params().recording } else { 0.0 };
         let conns = self.links.open.len() + self.sources.len();
         let of_peers = cpu_params().call + cpu_params().link * conns as f64;
         let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else {
@@ -103,8 +107,8 @@ impl CallRouter {
         };
         let is_ingest = homes.ingest == cx.shard.id();
         usage.firm_bytes += cost_of(if is_ingest { Want::All } else { self.wants(homes, cx).0 });
-        if self.has_camera() && homes.record.is_on() {
-            usage.recordings += cpu_params().recording + cost_of(Want::Recorded);
+        if records {
+            usage.recordings += cost_of(Want::Recorded);
         }
     }
 

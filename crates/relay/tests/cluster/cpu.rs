@@ -3,13 +3,14 @@
 use panorelay_client::camera;
 use panorelay_client::viewer::{Config, Output};
 use panorelay_proto::member::RelayId;
+use panorelay_proto::placement::router;
 use panorelay_proto::recording::RecordMode;
-use panorelay_proto::wire::Reason;
+use panorelay_proto::wire::{Hello, Message, Reason};
 use panorelay_relay::{CpuLoad, Status};
 
 use crate::calls::ingest;
 use crate::refusals::refusals;
-use crate::world::{Node, World, take};
+use crate::world::{Node, TOKEN, World, take};
 
 /// So much that egress limits nothing.
 const EGRESS_MBPS: f64 = 100_000.0;
@@ -185,4 +186,20 @@ fn a_camera_and_its_viewers_are_refused_for_lack_of_egress_too() {
     assert!(before > 0 && cameras(&world).last().and_then(homes).is_none());
     let notes = &world.viewers().last().unwrap().notes;
     assert!(matches!(&notes[..], [Output::Refused(it)] if it.retry_ms.is_some()), "{notes:?}");
+}
+
+#[test]
+fn cameras_that_bring_only_a_backlog_fill_the_recorder_too() {
+    let mut world = running(contended, 0);
+    let mut welcomed = 0;
+    for number in 0..40 {
+        let call = format!("call-{number}").parse().unwrap();
+        let hello = Hello::new(&call, TOKEN);
+        let address = router(&call, &world.members[0]).address;
+        let (_, conn) =
+            world.add_puppet(address, Message::Publish { hello, insist: false, ticket: None });
+        run(&mut world, contended, 300);
+        welcomed += usize::from(world.is_open(conn));
+    }
+    assert!((10..25).contains(&welcomed), "{welcomed}");
 }

@@ -1,0 +1,80 @@
+# More viewers and calls than the cores carry
+
+## The problem
+
+Admission counted egress. It knew CPU as one flag, which a relay raised once it had shed nearly all tiles. A crowd was let in before any load showed, no CPU was kept for a failure,
+and a camera's second try overrode a refusal.
+
+All runs here have three real relays of one shard each, etcd, TLS, and 50 Gbit/s of `egress-mbps`. Each relay has one EPYC core, or all three share one. Calls are light: two tiles and 0.3 Mbit/s.
+Sixty viewers are watching when more come: 480 recorded calls of four in 12 s (*calls*), or 5,000 viewers of a tour in 15 s (*ramp*) or 2 s (*flash*). In *ramp-kill* a relay dies at the top.
+Except for 06bdbae, they are dev builds. Other work on the machine changed a core's speed by up to a half from run to run.
+
+| Before | Cores | Offered | Freezes over 500 ms | Longest |
+|---|---|---|---|---|
+| 06bdbae | Shared | Flash of 4,000 | 2,015 among 1,589 | 21.7 s |
+| 06bdbae | Shared | 240 calls (void) | 995 among 301; nothing saved in time | 18.8 s |
+| With the catalog | Shared | 60 calls | 2,474 among 289; nothing saved in time | 10.7 s |
+| With the catalog | Own | Ramp of 4,500 (void) | 12,717 | 5.3 s |
+
+## What the cores carry
+
+| Until the cores are full | Own cores | One shared |
+|---|---|---|
+| Viewers, each with a standby | About 4,200, and so 2,800 with a relay lost | 1,260 to 1,400 |
+| Recorded calls of four | 147 | About 35 |
+
+- Cost is far from proportional. 20 viewers took 6% of a core, 800 took 63%, and 1,400 took 99%: about 0.065% each, and up to 12% for waking.
+- A light recorded call took 0.2% of each shard, and 0.33% of each recorder and its disk threads. Admission saw none of the latter.
+- A connection costs about 0.5 ms, and a newcomer needs three.
+- The shard's busy time misleads on a shared core. It read 34% when the core was 95% full, since it misses the wait between waking and running. Running and waiting together, from `schedstat`, read 73%.
+
+## The design
+
+**CPU is a second capacity** (`crates/relay/src/cpu.rs`). Each kind of work has a nominal cost. The nominal cost of all that is done, over the share of time that the threads are runnable, is the relay's speed.
+Only work that cannot be shed counts against it, with promised assignments and new cameras counted before they show. The recorder has its own estimate.
+
+**Handshakes get the time that is left** (`crates/node/src/transport/accept_queue.rs`). First packets wait, undecrypted, until a tick's media is done, and then get 1 ms, the newest first.
+Ticks lengthen as the core fills, so no rate has to be learned. Other relays' handshakes do not wait. The limit of 1,400 a second remains only to share them fairly among addresses.
+
+A thread that has read 32 batches in one tick drops reports older than 50 ms, so that the kernel need not drop new ones. What that gains by itself was not measured.
+
+## Each step
+
+Single runs. Those marked void had a driver that ran late.
+
+| Step | Result |
+|---|---|
+| The account and the queue | Calls, own cores: no freeze (void). Flash, shared: 2,603 freezes, and the driver itself 8 s late. Each unanswered newcomer dialled again every 150 ms, 200 times |
+| Newcomers back off once each address has been tried | Flash, shared: no freeze among 714 (void). But those refused came back every 5 to 10 s and kept the core full, and a quarter had no standby after 20 s |
+| Returns are spaced, 40 a second for each shard. Calls that wait for a camera count as work that can be shed | **Worse:** 112 freezes on own cores and 334 on one (void, with builds on the same cores). Nothing shed those calls before the relay was full, and they made it look fast. Each has links to the other relays |
+| Waiting calls get only the room that is left for calls | Own cores: no freeze, and the first calls saved in time. Shared: 31 calls admitted, and the first viewers stalled for 7.9 s a minute (void) |
+| The cost of waking counts within the reserve, not beside it. The speed rises slowly, and never on the strength of handshakes | Shared: 22 calls, and 54 ms a minute. In a scripted flash, cheap handshakes had made slow cores seem fast, and all 1,290 got in where 800 fit |
+| Viewers of a refused camera are refused | Two of the simulator's trials had left them without any answer |
+| A camera with only a backlog counts against the recorder | When the calls ended, 50 waiting cameras had come in at once |
+
+Not built, for what the first measurements showed: a threshold on busy time, which misses a shared core and would refuse for tiles that can be shed; and one learned cost for each viewer,
+which from 20 viewers would put a core at 330.
+
+## Results
+
+| Cores | Case | Viewers admitted, by run | Freezes over 500 ms | Longest gap, ms |
+|---|---|---|---|---|
+| Own | Calls | 319; 332; 314 | 0 | 127 |
+| Own | Flash | 2,026; 1,699 | 0 | 127 |
+| Own | Ramp | 1,859; 1,789 | 0 | 127 |
+| Own | Ramp-kill | 1,530; 1,893 | 0 | 127 |
+| Shared | Calls | 125; 114; 107; 102; 104 | 0 | 133 |
+| Shared | Flash | 844; 838; 1,088 | 0 | 127 |
+| Shared | Ramp | 1,049; 795; 1,045 | 0 | 127 |
+| Shared | Ramp-kill | 794; 900 | 0 | 127 |
+
+The first runs were made before the last step. In *calls*, own cores took 71 to 87 calls or so, and the shared core 19 to 32. The first three calls had every frame saved within 1 s.
+The admitted viewers are 55 to 75% of what two relays carry with nothing to spare.
+
+## What remains
+
+- In a flash, an answer takes up to 5 s, since each refusal costs a handshake. Admitted viewers' handshakes compete with the crowd's meanwhile: a relay cannot tell them apart before it has paid for them.
+- During a flash the estimate is low. On own cores 1,550 were in 4 s after it ended, and 2,020 ten seconds later, as those refused came back.
+- In three runs of *calls* on the shared core, one of them after the last step, the driver did not read back 146 to 1,650 saved frames. `recording verify` then found every saved frame of every call intact, with two copies.
+  The driver makes 64 reads at once and counts a failed one as lost, so reads probably timed out. That was not traced.
+- A relay that is stopped for nine tenths of the time still says that it is ready, and the simulator's work still takes no time.
