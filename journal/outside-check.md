@@ -913,3 +913,8 @@ The checker also read every fault test of recording and of the cameras that had 
 Six limits of the catalog had no test, and now fail as known issues. Three of them are reads that are short in silence.
 
 Not covered: zones, overload, locks, browsers and ingests on real processes, and an outage of the catalog during these runs.
+
+## The nineteenth round
+
+**Commit f9d88b14**, which also admits by CPU, as a release build on 28 otherwise idle cores, with the new seed 51870233. **All 26 promises that the check covers held in all 19 runs, and none was void:**
+5.0 million pictures, 95,607 saved frames and 723 checks of reads. The seed of the eighteenth round was not run again, so its two breaches are neither confirmed nor cleared. It covers no more than that round did.
