@@ -358,7 +358,8 @@ impl Registry {
             Report::Warning(text) => running.troubles.warning = Some(text),
             Report::Carried(is_carried) => running.troubles.is_carried = Some(is_carried),
             Report::Progress(progress) => {
-                let is_saving = progress.saved.is_none() || progress.saved > status.saved;
+                let saved_before = status.saved.unwrap_or(0);
+                let is_saving = progress.saved.is_none_or(|saved| saved > saved_before);
                 if is_saving && progress.frames > status.frames {
                     running.troubles.warning = None;
                 }
@@ -488,6 +489,18 @@ mod tests {
             bytes
         };
         std::thread::spawn(read).join().unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_warning_about_saving_stands_until_a_frame_is_saved() {
+        let ((registry, key), call) = (testing::registry(), "site".parse().unwrap());
+        flap(&registry, &key, 1).await;
+        registry.report(&call, Report::Warning("not saving".into()));
+        for (frames, saved, problem) in [(10, Some(0), Some("not saving")), (20, Some(1), None)] {
+            let progress = panorelay_publisher::Progress { frames, saved, ..Default::default() };
+            registry.report(&call, Report::Progress(progress));
+            assert_eq!(registry.status().calls[&call].problem.as_deref(), problem);
+        }
     }
 
     #[tokio::test]
