@@ -21,7 +21,10 @@ long_simulations='package(panorelay-lab) & (test(/^chaos::/) | (kind(test) - bin
 quick="($virtual_time | kind(lib) | binary(transport)) - ($long_simulations)"
 
 # The whole workspace is always named, since a part of it would be built again with other features.
-rust() { cargo nextest run --workspace --locked --no-fail-fast -E "$1"; }
+rust() {
+  cargo nextest run --workspace --locked --no-fail-fast -E "$1" \
+    --config "target.'cfg(unix)'.runner = ['$PWD/scripts/with_own_state.sh']"
+}
 
 run() {
   case $1 in
