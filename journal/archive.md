@@ -15,7 +15,7 @@ Operators already have a store that is built for this.
 | Deleting beside uploading | A lock; **write, then look** | The deleter puts its tombstone and then lists. The uploader puts its object and then looks for the tombstone. One of them sees the other |
 | The third replica | Only while the archive is behind; **always** | A stretch reaches the archive 4 to 5 s after its first frame, and a third relay in a third of a second. Without it, two failures within those seconds would lose frames that they now do not |
 
-Two of these choices were later revised: holders [look for themselves](bug-archive-folder-not-shared.md) before they drop, and [writes have a condition](bug-archive-objects-overwritten.md).
+Two of these choices were later revised: holders [look for themselves](bugs/archive-folder-not-shared.md) before they drop, and [writes have a condition](bugs/archive-objects-overwritten.md).
 
 ## What went wrong
 

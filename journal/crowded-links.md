@@ -24,12 +24,12 @@ All figures are simulated, on seeds that nothing was tuned on: 28 before, and 10
 | The same with four on each of three links | 89% | 1% | 8, 2, 1 | 8,300 to 180 | 415 to 345 |
 | Twelve on 3.1 bases each, a buffer of 400 ms, no voices | 29% | 0 | 0, 0, 0 | 6,500 to 120 | 410 to 333 |
 | Eight on 2.25 bases each, a buffer of 60 ms | 82% | 4% | 102, 21, 6 | 7,100 to 1,400 | 380 to 344 |
-| [Far viewers on twice the base](bug-far-viewers-on-twice-the-base-froze.md), five pauses | 89% | 7% | 73, 24, 9 | 4,000 to 1,700 | 562 to 832 |
+| [Far viewers on twice the base](bugs/far-viewers-on-twice-the-base-froze.md), five pauses | 89% | 7% | 73, 24, 9 | 4,000 to 1,700 | 562 to 832 |
 | The same on 3 to 4 bases (100 seeds before too) | 1% | 2% | 10, 4, 2 (were 38, 8, 1) | 760 to 690 | 456 to 472 |
 
 **Cost.** On seeds 501 and 502, turns in time are 97.83% on `swing.toml`, 93.41% on `mobile.toml` and 97.05% on `failover.toml`, where they were 97.83, 93.42 and 96.90. Stall and age are unchanged there.
 Viewers on a crowded link that did not freeze before see a picture 30 to 60 ms older, and two behind one policer 85 ms older. Lone viewers under jitter or batching
-[were taken for crowded](bug-jitter-made-a-newcomer-cut-its-share.md) at first. With four on a link, voices miss 49% of their packets, where they missed 36%; with eight, 18% where they missed 32%.
+[were taken for crowded](bugs/jitter-made-a-newcomer-cut-its-share.md) at first. With four on a link, voices miss 49% of their packets, where they missed 36%; with eight, 18% where they missed 32%.
 Beside a download a feed keeps 19 to 42% of the link, where it kept 23 to 42%. But in a buffer of 50 ms it keeps 7 to 14%, where it kept 18 to 38%: there a download looks like a crowd.
 
 **Tried, and no gain:** backing off three times as fast; a lower limit for overloads in slow start; ending slow start at the share that passes; a longer silence timeout; no copies of repairs in an overload.

@@ -84,7 +84,7 @@ was 57 ms, against 64 without bursts. It cost 460 ms of delay.
 1. **A whole frame,** because even the `rawvideo` encoder is frame-threaded. `-threads 1` on the output.
 2. **Sound until the next picture.** A frame leaves with the sound up to the next frame, but the muxer released that sound only once it had
    the next picture. The sound's timestamps are now moved a frame earlier, in packets of 5 ms; AVI counts samples, so nothing else changes.
-   (The pipe has since become NUT, which [needs no such shift](bug-drift-put-sound-seconds-late.md).)
+   (The pipe has since become NUT, which [needs no such shift](bugs/drift-put-sound-seconds-late.md).)
 
 Sound is still the largest part that is ours to pay. At 768 wide on a busy machine it was 177 ms without sound and 312 with, and 287 after the
 second change. AAC has the sound of a frame's end some 45 ms after it. Letting pictures go ahead of their sound would save a frame or two, but would take

@@ -16,7 +16,7 @@ every new call, and be unable to dial the homes of running ones.
 
 A missing member is first waited for, for one lease (10 s). It is then listed as draining, with no
 capacity: it gets no new work and counts for nothing in admission, but can still be dialled, and a
-read of recordings still knows that it is silent. One that has drained is forgotten after ten minutes, and [any other only by an operator](bug-relays-beyond-a-long-cut-were-forgotten.md). That clock runs
+read of recordings still knows that it is silent. One that has drained is forgotten after ten minutes, and [any other only by an operator](bugs/relays-beyond-a-long-cut-were-forgotten.md). That clock runs
 only while etcd answers, and nobody is passed over while most members are missing, or while others
 are still coming back. No failover waits for any of this: viewers and cameras have left long before.
 

@@ -567,7 +567,7 @@ No run had `mixed`, `order`, `overheard`, `status`, `untold`, `new_take`, `drain
 5. **Saving still pauses for over 6 s** in `audit-returns`. *Open.*
 6. **Unexplained.** One of about a dozen sampled points was black in one screen, 200 ms after a fault, with every stamp right; the scene is nearly black at some of them.
    On the overloaded machine false alarms sent viewers to a relay that was cut off from the others, and the guide's list lacked three people for 0.9 s. Eight such faults on another machine did not repeat it.
-   *The list has since been [explained and fixed](bug-list-lacked-people-after-a-failover.md).* The black point has not come again. The check calls a point black below 3 of 255. In 3,124 screens
+   *The list has since been [explained and fixed](bugs/list-lacked-people-after-a-failover.md).* The black point has not come again. The check calls a point black below 3 of 255. In 3,124 screens
    of the same scene and window without a fault, the darkest was 23 when sharp and 13 on a link so thin that the base was mostly shown. So the scene alone is ruled out at those qualities. The coarse picture
    just after a failover may reach 3, but that was not shown.
 7. *Fixed during the round,* having been found on 25fae65: what was said while a camera was away was mixed over the seconds before it in the MP4; and a viewer
@@ -843,7 +843,7 @@ A first try with `--archive-is-apart` gave no result either. The tester's case t
 The second, the seventh and the ninth were in no known issue when they were found.
 
 1. **A page froze for 0.9 s, and voices stopped for 0.7 to 0.8 s,** a second after the camera had returned from an ingest's drain. Its thread stalled for 801 ms, and for 739 ms after the camera was killed. The MP4 has both silences.
-   That is [the last round's stall](bug-a-page-stalled-after-an-ingests-drain.md) on the same seed, so d495e69c, which keeps shaders across takes, has not cured it.
+   That is [the last round's stall](bugs/a-page-stalled-after-an-ingests-drain.md) on the same seed, so d495e69c, which keeps shaders across takes, has not cured it.
    A second run of that seed on a quieter machine had no freeze, and that page stalled for at most 119 ms. So load may matter, but the first run stands.
    In all three runs the two pages that read their pixels back stalled for up to 1.1 s while the camera was away or only just back, which no check counts.
 2. **Saving paused for 2.2 s,** for a limit of 2, while a relay sent only small packets. The last round had 2.1 s at the same kind of fault.

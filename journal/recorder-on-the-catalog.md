@@ -41,7 +41,7 @@ that preference tried a dead zone's 20 relays two at a time, and missed the 10 s
 
 ## The third copy that never came
 
-[That bug](bug-a-third-copy-was-not-made-after-overlapping-cuts.md) left the last 79 frames of a take on two disks. One holder makes the third copy, and the other
+[That bug](bugs/a-third-copy-was-not-made-after-overlapping-cuts.md) left the last 79 frames of a take on two disks. One holder makes the third copy, and the other
 helped only with frames four seconds older than its newest. If the first could not reach the third relay, a take's last four seconds were never overdue. A test with that cut
 left 100 frames of 250 behind. All frames are now overdue once a take has stood still for as long. The original run cannot be repeated, so this is its likely cause, and not a proven one.
 

@@ -1,6 +1,6 @@
 # The base first: what it bought, and what it cost
 
-Everything else now gives way to the base: voices, the list of participants, tiles on a shared link, and a second relay's copy. The entries named `bug-` have each cause.
+Everything else now gives way to the base: voices, the list of participants, tiles on a shared link, and a second relay's copy. The entries in [bugs](bugs/README.md) have each cause.
 All figures are simulated, on seeds that nothing was tuned on.
 "Before" is commit caaae12, on other seeds or fewer of them.
 
@@ -24,7 +24,7 @@ What it costs, on seeds 501 and 502 with recorded heads and links:
 
 Far viewers of a fixed camera on 3 to 4 bases see a picture that is 453 ms old, where it was 313. A full cluster in which four talk admits under half as many viewers, if the base is far thinner than the voices.
 
-**Not mended.** Two relays of four bases [can still freeze a viewer](bug-small-relays-admitted-too-many.md). Phones still miss the `sacrifice` guard. Trials 5088000236, 5000820020, 5000002125 and 8002235 freeze
+**Not mended.** Two relays of four bases [can still freeze a viewer](bugs/small-relays-admitted-too-many.md). Phones still miss the `sacrifice` guard. Trials 5088000236, 5000820020, 5000002125 and 8002235 freeze
 after a client's own outage. The README's known issues name a test for each.
 
 ## All the fixes, with real processes

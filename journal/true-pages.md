@@ -57,4 +57,4 @@ And a policy without `https:` was expected to stop WebTransport, but a source wi
 ## Cost
 
 The script grew from 37 to 43 kB gzipped. What only a relay's own page needs, such as the question for a name and all that concerns `serve`, is kept out of it.
-[The player is still over 200 kB](bug-the-player-outgrew-200-kb.md): 217 kB, of which 174 are WebAssembly.
+[The player is still over 200 kB](bugs/the-player-outgrew-200-kb.md): 217 kB, of which 174 are WebAssembly.

@@ -46,7 +46,7 @@ save. Letting each track run on without waiting for the others is the next thing
 **Reading an input.** Probing with ffprobe and then opening with ffmpeg opens a camera twice, which a listening socket
 cannot do. Two outputs of one ffmpeg fail when there is no sound. So ffmpeg writes raw pictures and sound into one AVI
 stream, whose header gives the size, the rate and whether there is sound, and which takes 60 lines to read.
-It has since become NUT, [for its timestamps](bug-drift-put-sound-seconds-late.md).
+It has since become NUT, [for its timestamps](bugs/drift-put-sound-seconds-late.md).
 
 **What failed on the way.**
 

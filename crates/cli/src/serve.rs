@@ -31,7 +31,7 @@ pub struct Args {
     data: Option<PathBuf>,
     // Gains a bound on the archive's size; that was not measured. Off because nothing should be
     // erased unasked. Turn it on if space or a policy limits how long recordings are kept. See
-    // journal/bug-recording-expired-by-the-cameras-date.md for how their age is told.
+    // journal/bugs/recording-expired-by-the-cameras-date.md for how their age is told.
     /// Delete each recording this long after its end, as in 12h or 30days [default: never]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     keep_recordings: Option<Duration>,

@@ -32,8 +32,8 @@ pub struct Args {
     valid: Duration,
     // Gains a viewer whom a removal keeps out, and who can take only a few viewers' room; there is
     // no figure for that. Off because one link for everyone is simpler to hand out. Turn it on for
-    // viewers whom you do not trust. See journal/bug-an-absence-cost-a-place-in-a-locked-call.md,
-    // and journal/bug-hoarded-tickets-took-the-room-for-a-failover.md for what a shared link
+    // viewers whom you do not trust. See journal/bugs/an-absence-cost-a-place-in-a-locked-call.md,
+    // and journal/bugs/hoarded-tickets-took-the-room-for-a-failover.md for what a shared link
     // allows.
     /// Make it for one viewer alone, who then cannot take more room than a few viewers do
     #[arg(long, value_name = "NAME")]

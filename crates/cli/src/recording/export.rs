@@ -24,13 +24,13 @@ pub struct Args {
     out: Option<PathBuf>,
     // Gains what is within reach when a read would fail; there is no figure for that. Off because a
     // script would take a short recording for the whole. Turn it on once the relays that are
-    // missing cannot be brought back. See journal/bug-a-cut-off-relay-answered-for-the-cluster.md.
+    // missing cannot be brought back. See journal/bugs/a-cut-off-relay-answered-for-the-cluster.md.
     /// Export what can be had even if saved frames are missing or cannot be decoded. They are still listed
     #[arg(long)]
     partial: bool,
     // Gains the frames that follow damage in a log's last copy, up to 32 MiB of them. Off because a
     // camera could have forged one, and nothing tells it from a true one. Turn it on if you trust
-    // the camera and no other copy is left. See journal/bug-a-partial-read-gave-a-forged-frame.md.
+    // the camera and no other copy is left. See journal/bugs/a-partial-read-gave-a-forged-frame.md.
     /// Also export frames that follow damage to a log and that no other copy confirms. A camera could have forged them
     #[arg(long, requires = "partial")]
     unconfirmed: bool,

@@ -103,7 +103,7 @@ pub struct Args {
     // Lets relays drop what a share or a named endpoint holds; the space gained was not measured
     // apart from that of `archive`. Off because no relay can see whose host the server is, and a
     // wrong word loses recordings with that one machine. Turn it on once you know that it is apart.
-    // See journal/bug-archive-on-a-relays-host.md.
+    // See journal/bugs/archive-on-a-relays-host.md.
     /// Say that the archive's server shares no machine with any relay, not even as the host of a
     /// container or virtual machine. Only a cloud provider's own bucket is relied on without this
     #[arg(long, requires = "archive")]
@@ -111,7 +111,7 @@ pub struct Args {
     // Lets relays drop what such an archive holds; the space gained was not measured apart from
     // that of `archive`. Off because that disk is then the only copy: losing it once lost all 270
     // saved frames. Turn it on if all relays share that disk anyway. See
-    // journal/bug-archive-on-one-relays-disk.md.
+    // journal/bugs/archive-on-one-relays-disk.md.
     /// Rely on a shared archive although it is on this machine's own disk, as when all relays
     /// share that disk anyway, or although some relays do not use it
     #[arg(long, requires = "archive")]
