@@ -32,3 +32,24 @@ We guessed that it would also mend one that is behind, but its newcomer had wait
 Ten idle minutes alone would let an open tab into a visit that begins 150 s after the last. So a finished take voids its tickets after two minutes, which leaves time for an ingest to begin the next take.
 
 Opening an ended call stayed pending for good on real processes, and in no simulated test: those gave the order to a relay that was no home. The last take had never been finished, so the relay waited for its frames.
+
+## A restart between two visits
+
+A closed page with an expired token saw the next visit if all relays had restarted in the gap. Three things were only in a relay's memory: a finish that no viewer was there for, how long ago any finish was,
+and that its two minutes had passed, since nothing ran in an empty call to write that down.
+
+| Option | Why not, or why |
+|---|---|
+| Void at once a finish whose age nobody knows | A restart of `serve` between two takes of one visit would put out everyone on a replaced link |
+| Compare the takes' numbers, which are the cameras' wall clocks | Nothing says when the first take ended by that clock, and the next camera may be another |
+| Date the finish, and let every relay judge by the date | One relay whose wall clock is ahead would end every run at a finish, with no restart at all |
+| **Store every finish with its date. A relay that saw it times the gap itself, and stays to save the end of the run. Any other uses the date, once another take begins** | Wall clocks count only where nothing else is left |
+
+An empty call now has an empty router for two minutes after its take, and costs two writes for each finish. The second of those marks the run as active, so a lock lasts for twelve minutes after a finish.
+
+## What stays a limit
+
+- *A lock from a relay whose clocks stood still.* To the others, such a relay is the same as one that was cut off for a moment while they and the camera restarted without their folders. Its lock is then the true one, so it must be believed.
+  Only the catalog can tell the two apart, and it would need a key for every name ever used to do so for longer than its day.
+- *A call that is open after everything that knew its lock has gone.* Only waiting for the catalog would prevent it, and live calls never do.
+- *A removal that a cut delays.* The camera's side would have to stop the picture whenever it misses a relay.

@@ -32,7 +32,7 @@ impl Remembered {
     fn age(&mut self, now: Time) -> bool {
         if !self.is_lasting && now - self.since >= params().memory {
             let decisions = Arc::new(self.memory.decisions.lasting());
-            (self.memory, self.is_lasting) = (Memory { decisions, finished: None }, true);
+            (self.memory, self.is_lasting) = (Memory { decisions, ..Memory::default() }, true);
         }
         let has_any = !self.memory.decisions.is_empty() || self.memory.finished.is_some();
         has_any && now - self.since < params().lasting_memory
@@ -71,16 +71,29 @@ impl Calls {
         }
     }
 
+    /// The calls that have a router, but for those in which that only waits for the run to end.
+    pub fn in_use(&self) -> impl Iterator<Item = &CallName> {
+        self.routers.iter().filter(|(_, router)| !router.is_dormant()).map(|(call, _)| call)
+    }
+
     pub fn remember(&mut self, call: CallName, memory: Memory, since: Time) {
         if !memory.decisions.is_empty() || memory.finished.is_some() {
             self.remembered.insert(call, Remembered { memory, since, is_lasting: false });
         }
     }
 
+    /// Drops the routers that nothing refers to. One whose take has just finished is replaced by an empty
+    /// one, which is there to save the end of the run when that comes.
     pub fn drop_idle(&mut self, now: Time) {
         self.remembered.retain(|_, remembered| remembered.age(now));
         let idle: Vec<_> = self.routers.extract_if(|_, router| router.is_idle(now)).collect();
-        idle.into_iter().for_each(|(call, router)| self.remember(call, router.into_memory(), now));
+        for (call, router) in idle {
+            let awaits_next_take = router.awaits_next_take(now);
+            self.remember(call.clone(), router.into_memory(), now);
+            if awaits_next_take {
+                self.with(now, &call, |_| {});
+            }
+        }
     }
 
     /// Drops every router, as if it had been idle `since` then.

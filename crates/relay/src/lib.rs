@@ -271,8 +271,9 @@ impl Shard {
         if let Some(requests) = &mut self.state.catalog {
             self.sweepers.iter_mut().for_each(|sweeper| sweeper.tick(now, requests));
         }
-        let mut calls = self.viewers.by_call.keys().chain(self.calls.routers.keys());
+        let mut calls = self.viewers.by_call.keys().chain(self.calls.in_use());
         self.state.is_shared = calls.next().is_some_and(|first| calls.any(|call| call != first));
+        drop(calls);
         let cx = &mut Context { now, net, shard: &mut self.state };
         let overdue =
             self.unauthenticated.iter().filter(|&(_, &since)| now - since > HELLO_TIMEOUT);

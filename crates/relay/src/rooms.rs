@@ -84,7 +84,7 @@ impl Shard {
         // The call may have run on until they were due to be saved again.
         let age = (age - params().save_interval).max(TimeDelta::ZERO);
         if self.state.routers(call) {
-            self.calls.remember(call.clone(), Memory { decisions, finished: None }, now - age);
+            self.calls.remember(call.clone(), Memory { decisions, ..Memory::default() }, now - age);
         }
     }
 

@@ -58,8 +58,8 @@ pub struct CallStatus {
 impl Shard {
     /// A snapshot of the shard, for the operator.
     pub fn status(&self) -> Status {
-        let (routers, viewers) = (&self.calls.routers, &self.viewers);
-        let calls: BTreeSet<_> = routers.keys().chain(viewers.by_call.keys()).collect();
+        let viewers = &self.viewers;
+        let calls: BTreeSet<_> = self.calls.in_use().chain(viewers.by_call.keys()).collect();
         Status {
             calls: calls.into_iter().map(|call| self.call_status(call)).collect(),
             room: self.room(),

@@ -16,14 +16,14 @@ impl Decisions {
         Self::new(Run { opened_ms: since_ms, since_ms, ended_by, void, ..Run::default() }, [])
     }
 
-    /// The account which says that a take has just come to its end.
-    pub fn finishing(finish: Finish) -> Self {
-        Self::new(Run { finish, ..Run::default() }, [])
+    /// The account which says that a take came to its end when the wall clock read `finished_s`.
+    pub fn finishing(finish: Finish, finished_s: u64) -> Self {
+        Self::new(Run { finish, finished_s, ..Run::default() }, [])
     }
 
     /// The account which says that another take has followed the last finish.
     pub fn going_on(&self) -> Self {
-        Self::finishing(self.run.next_finish(TakeId::default()))
+        Self::finishing(self.run.next_finish(TakeId::default()), 0)
     }
 
     /// The account which says that a take was finished, and that no other followed it soon.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::act::Author;
 use crate::room::{ParticipantId, Turn, is_default};
 use crate::unit::TakeId;
+use crate::units::TimeDelta;
 
 /// That a take has come to its end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +45,9 @@ pub struct Run {
     /// another take has followed.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) finish: Finish,
+    /// When that was, by the wall clocks of the relays that saw it. Zero if it is not known.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) finished_s: u64,
 }
 
 impl Run {
@@ -51,7 +55,9 @@ impl Run {
     pub(super) fn merge(self, other: Self) -> Self {
         let rank = self.void.rank.max(other.void.rank);
         let void = Finish { rank, take: self.void.take.max(other.void.take) };
-        Self { void, finish: self.finish.max(other.finish), ..self.max(other) }
+        let (finish, finished_s) =
+            (self.finish, self.finished_s).max((other.finish, other.finished_s));
+        Self { void, finish, finished_s, ..self.max(other) }
     }
 
     /// The finish of a take: the one that is known, or else a new one that follows all others.
@@ -68,6 +74,16 @@ impl Run {
     pub fn recent_finish(self) -> Option<Finish> {
         let is_recent = self.finish.rank > self.void.rank && !is_default(&self.finish.take);
         is_recent.then_some(self.finish)
+    }
+
+    /// Whether it has this finish, or a later one.
+    pub fn knows(self, finish: Finish) -> bool {
+        finish <= self.finish
+    }
+
+    /// How long ago the last finish was, if a wall clock that now reads `now_s` is right.
+    pub fn finish_age(self, now_s: u64) -> TimeDelta {
+        TimeDelta::secs(now_s.saturating_sub(self.finished_s) as f64)
     }
 
     pub(super) fn has(self, by: Author) -> bool {

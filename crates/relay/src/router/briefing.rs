@@ -50,6 +50,7 @@ impl CallRouter {
         if !self.decisions.includes(decisions) {
             let news = Arc::make_mut(&mut self.decisions).adopt(decisions);
             self.spread(from, Arc::new(news), cx);
+            self.void_tickets_of_finished_take(cx);
         }
     }
 

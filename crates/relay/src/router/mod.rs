@@ -38,7 +38,7 @@ use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::RoomState;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::Unit;
+use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{
     Datagram, Message, Reason, Refusal, Signal, TransportFeedback, Want, misbehaved,
@@ -79,6 +79,8 @@ pub(super) struct Memory {
     pub decisions: Arc<Decisions>,
     /// The last take, if its camera has finished it, and when that was heard.
     pub finished: Option<(Finish, Time)>,
+    /// The last take whose finish this relay saw as it happened.
+    pub seen_finishing: Option<TakeId>,
 }
 
 pub(super) struct CallRouter {
@@ -134,7 +136,8 @@ pub(super) struct CallRouter {
 
 impl CallRouter {
     /// A router that has only what this relay remembers of the call.
-    pub fn new(now: Time, call: CallName, Memory { decisions, finished }: Memory) -> Self {
+    pub fn new(now: Time, call: CallName, memory: Memory) -> Self {
+        let Memory { decisions, finished, seen_finishing } = memory;
         Self {
             homes: None,
             cache: None,
@@ -151,7 +154,7 @@ impl CallRouter {
             seats: Seats::default(),
             censuses: Censuses::default(),
             stored: Stored::default(),
-            runs: Runs { finished, ..Runs::default() },
+            runs: Runs { finished, seen_finishing, ..Runs::default() },
             partition: PartitionDetector::default(),
             was_partitioned: false,
             was_curbed: false,
@@ -174,7 +177,8 @@ impl CallRouter {
     }
 
     pub fn into_memory(self) -> Memory {
-        Memory { decisions: self.decisions, finished: self.runs.finished }
+        let Runs { finished, seen_finishing, .. } = self.runs;
+        Memory { decisions: self.decisions, finished, seen_finishing }
     }
 
     pub fn add_link(&mut self, conn: ConnId, relay: RelayId, token: String, cx: &mut Context<'_>) {
@@ -307,7 +311,8 @@ impl CallRouter {
         let unused = self.shards.is_empty()
             && !self.admissions.is_busy(now)
             && !self.has_owner(now)
-            && !self.awaits_catalog();
+            && !self.awaits_catalog()
+            && (self.homes.is_some() || !self.awaits_next_take(now));
         unused && self.sources.is_empty() && self.links.open.is_empty()
     }
 
@@ -387,6 +392,7 @@ impl CallRouter {
         for &shard in self.shards.keys() {
             cx.shard.post(shard, ShardMessage::Homes(self.call.clone(), homes.clone()));
         }
+        self.share_finish(cx);
         self.reconcile(cx);
         self.nudge_admissions(cx.now);
         Ok(())

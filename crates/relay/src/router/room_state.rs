@@ -86,6 +86,8 @@ impl Censuses {
 pub(super) struct Runs {
     /// The last take, if its camera has finished it, and when that was heard.
     pub finished: Option<(Finish, Time)>,
+    /// The last take whose finish this relay saw as it happened, and so can time without a wall clock.
+    pub seen_finishing: Option<TakeId>,
     /// An account that takes the call for idle although this take seems to be live, and when it came.
     pub disputed: Option<(Decisions, TakeId, Time)>,
     /// When the owner last asked about the call here.

@@ -4,6 +4,7 @@
 use panorelay_proto::call::Homes;
 use panorelay_proto::decisions::{Decision, Decisions};
 use panorelay_proto::room::{CallState, Order, ParticipantId};
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 
 use super::CallRouter;
@@ -62,25 +63,39 @@ impl CallRouter {
 
     /// Notes the newest homes, which may finish a take or follow a finished one.
     pub(super) fn note_take(&mut self, homes: &Homes, cx: &mut Context<'_>) {
-        self.void_tickets_of_finished_take(cx);
+        self.void_tickets_before(Some(homes.take.id), cx);
+        let was_running = |known: &Homes| known.take.id == homes.take.id && !known.ended;
+        if homes.ended && self.homes.as_deref().is_some_and(was_running) {
+            self.runs.seen_finishing = Some(homes.take.id);
+        }
         let earlier = self.runs.finished.filter(|(finish, _)| finish.take == homes.take.id);
         let finish = self.decisions.run().finish_of(homes.take.id);
         self.runs.finished = homes.ended.then(|| earlier.unwrap_or((finish, cx.now)));
     }
 
-    /// Keeps the last finish in the decisions, so that it outlasts a restart of the relays. Otherwise a
-    /// page that stays open would take them for waiting for its camera, and have its ticket renewed.
-    fn share_finish(&mut self, cx: &mut Context<'_>) {
+    /// Whether a take has finished so lately that its run has not ended, or that is still being saved.
+    pub(crate) fn awaits_next_take(&self, now: Time) -> bool {
+        let time = params().next_take_time + params().catch_up;
+        self.runs.finished.is_some_and(|(_, at)| now - at < time)
+    }
+
+    /// Whether it has nothing of the call but the time of its last finish.
+    pub(crate) fn is_dormant(&self) -> bool {
+        self.runs.finished.is_some() && self.homes.is_none() && self.sources.is_empty()
+    }
+
+    /// Keeps the last finish in the decisions, so that it outlasts a restart of the relays.
+    pub(super) fn share_finish(&mut self, cx: &mut Context<'_>) {
         let (run, recent) = (self.decisions.run(), self.decisions.run().recent_finish());
         let Some(take) = self.homes.as_ref().map(|homes| homes.take.id) else {
             self.runs.finished = self.runs.finished.or(recent.map(|finish| (finish, cx.now)));
             return;
         };
-        let has_clients = !self.shards.is_empty() || self.seats.has_newcomers();
-        let news = if let Some((finish, _)) = self.runs.finished.filter(|_| has_clients) {
-            Decisions::finishing(finish)
-        } else if self.decisions.is_ended() && recent.is_none_or(|it| it.take < take) {
-            Decisions::finishing(run.finish_of(take))
+        let is_cut_short = self.decisions.is_ended() && recent.is_none_or(|it| it.take < take);
+        let finish = self.runs.finished.map(|(finish, _)| finish);
+        let finish = finish.or(is_cut_short.then(|| run.finish_of(take)));
+        let news = if let Some(finish) = finish.filter(|&it| !run.knows(it)) {
+            Decisions::finishing(finish, cx.shard.config.authority.calendar_s())
         } else if self.is_live(cx.now) && recent.is_some_and(|it| it.take != take) {
             self.decisions.going_on()
         } else {
@@ -91,9 +106,21 @@ impl CallRouter {
 
     /// Whoever was told long ago that the call had ended needs a good token for its next take.
     pub(super) fn void_tickets_of_finished_take(&mut self, cx: &mut Context<'_>) {
-        if let Some((finish, at)) = self.runs.finished
-            && cx.now - at >= params().next_take_time
-        {
+        self.void_tickets_before(self.homes.as_ref().map(|homes| homes.take.id), cx);
+    }
+
+    /// The same, given the `latest` take. A relay that did not see the finish, as after a restart, has not
+    /// timed all of the gap. So once another take begins, it asks the wall clock too.
+    fn void_tickets_before(&mut self, latest: Option<TakeId>, cx: &mut Context<'_>) {
+        let (run, limit) = (self.decisions.run(), params().next_take_time);
+        let timed = self.runs.finished.filter(|&(_, at)| cx.now - at >= limit);
+        let dated = run.recent_finish().filter(|finish| {
+            let now_s = cx.shard.calendars.read(cx.now, cx.shard.config.authority.calendar_s());
+            latest.is_some_and(|take| take != finish.take)
+                && self.runs.seen_finishing != Some(finish.take)
+                && run.finish_age(now_s) >= limit
+        });
+        if let Some(finish) = timed.map(|(finish, _)| finish).max(dated) {
             self.on_decisions(None, &Decisions::voiding_tickets_of(finish), cx);
         }
     }

@@ -17,7 +17,9 @@ use crate::room_store::{self, Asker, state_key};
 impl CallRouter {
     /// Reads or writes the room, if that is due. Most routers never do, since the ingest briefs them.
     pub(super) fn tend_stored(&mut self, cx: &mut Context<'_>) {
-        let is_concerned = self.is_ingest(cx) || self.is_directed(cx.now) || self.lacks_home(cx);
+        let ends_run = self.stored.is_behind && self.awaits_next_take(cx.now);
+        let is_concerned =
+            ends_run || self.is_ingest(cx) || self.is_directed(cx.now) || self.lacks_home(cx);
         if cx.shard.catalog.is_none() || self.stored.under_way.is_some() || !is_concerned {
             return;
         }

@@ -141,9 +141,9 @@ fn a_call_whose_relays_cannot_reach_the_catalog_is_not_ended_by_one_that_can() {
     assert_guarded(&mut world);
 }
 
-/// Restarts a locked call's camera and relays while the catalog is out of reach. Returns whether a
-/// stranger saw it before the catalog was back.
-fn is_seen_after_a_restart_without_the_catalog() -> bool {
+/// Admission never waits for the catalog, and nothing else is left that knows of the lock.
+#[test]
+fn relays_without_a_folder_that_restart_with_the_camera_admit_only_until_the_catalog_answers() {
     let (mut world, guide) = guard(running_with_catalog(2));
     leave(&mut world, guide);
     cut_off_from_catalog(&mut world, 0..2);
@@ -154,13 +154,5 @@ fn is_seen_after_a_restart_without_the_catalog() -> bool {
     cut_off_from_catalog(&mut world, []);
     stay(&mut world, &[stranger], 4000);
     assert_eq!(stranger.refusal(&world), Some(Reason::Locked));
-    stranger.was_fed(&world)
-}
-
-/// Admission never waits for the catalog, and nothing else is left that knows of the lock.
-#[test]
-#[should_panic(expected = "the stranger saw the call")]
-fn known_issue_relays_without_a_folder_that_restart_with_the_camera_admit_until_the_catalog_answers()
- {
-    assert!(!is_seen_after_a_restart_without_the_catalog(), "the stranger saw the call");
+    assert!(stranger.was_fed(&world), "the call waited for the catalog");
 }

@@ -15,7 +15,8 @@ use crate::tickets::{LINK, Puppet, admitted, door, knock, publish_at};
 use crate::world::{TOKEN, World, take};
 
 /// Cuts a guide's relays off from the ingest, where a viewer watches, and removes that viewer.
-/// Returns whether it is put out within a second and a half.
+/// Returns whether it is put out within a second and a half. If not, the guide must be told so, and the
+/// viewer be out soon after the cut.
 fn is_removed_across_a_cut(mut world: World, far: [RelayId; 2]) -> bool {
     let guides = [(far[0], GUS), (far[1], EVE)].map(|it| guide_at(&mut world, it.0.0, it.1));
     let (token, address) = ("good listener for mal", door(&world, ingest(&world).0));
@@ -32,7 +33,12 @@ fn is_removed_across_a_cut(mut world: World, far: [RelayId; 2]) -> bool {
     assert_eq!(door(&world, ingest(&world).0), address);
     remove(&mut world, guides[0], ViewerId::named("mal").into());
     stay(&mut world, &all, 1500);
-    all[2].refusal(&world) == Some(Reason::Removed)
+    let is_removed = all[2].refusal(&world) == Some(Reason::Removed);
+    assert!(is_removed || is_pending(&world, guides[0]), "the guide takes the viewer for removed");
+    world.is_cut = Box::new(|_, _| false);
+    stay(&mut world, &all, 5000);
+    assert_eq!(all[2].refusal(&world), Some(Reason::Removed));
+    is_removed
 }
 
 #[test]
@@ -50,10 +56,9 @@ fn the_catalog_carries_a_removal_across_a_cut_that_keeps_the_guide_from_both_hom
 }
 
 #[test]
-#[should_panic(expected = "the removed viewer still watches")]
-fn known_issue_without_a_catalog_a_cut_that_keeps_the_guide_from_both_homes_delays_a_removal() {
+fn without_a_catalog_a_removal_is_pending_until_the_cut_from_both_homes_ends() {
     let (world, far) = homes_and_others();
-    assert!(is_removed_across_a_cut(world, far), "the removed viewer still watches");
+    assert!(!is_removed_across_a_cut(world, far), "something crossed the cut");
 }
 
 #[test]

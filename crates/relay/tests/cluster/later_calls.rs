@@ -12,6 +12,7 @@ use crate::calls::{running, running_with_catalog};
 use crate::decisions::{assert_guarded, guard, guarded, leave, restart, stop_camera};
 use crate::locks::{GUS, remove, show, stay};
 use crate::returns::guide_at;
+use crate::room::{act, join, room};
 use crate::tickets::{LINK, Puppet, admitted, door, knock, publish, shards};
 use crate::world::{Node, TOKEN, World, take};
 
@@ -47,18 +48,33 @@ fn a_relay_that_was_paused_for_long_brings_no_lock_into_a_later_call_of_that_nam
 
 #[test]
 fn a_relay_whose_clocks_stood_still_brings_no_lock_into_a_later_call_of_that_name() {
-    assert_no_lock_is_brought(running_with_catalog(2));
+    let (world, viewer) = start_a_relay_with_an_old_lock(running_with_catalog(2));
+    assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
 }
 
 /// Nothing is left that knows the earlier run to be over.
 #[test]
-#[should_panic(expected = "the old lock put the viewer out")]
-fn known_issue_without_a_catalog_a_relay_whose_clocks_stood_still_brings_an_old_lock() {
-    assert_no_lock_is_brought(running(2, 1000.0, 0));
+fn without_a_catalog_the_guide_sees_and_undoes_an_old_lock_from_a_relays_folder() {
+    let (mut world, _) = start_a_relay_with_an_old_lock(running(2, 1000.0, 0));
+    assert!(undo_any_lock(&mut world), "the guide sees no lock");
+    assert!((0..2).all(|relay| knock(&mut world, relay, LINK).is_assigned(&world)));
+}
+
+/// Has a guide come, and unlock the call if it is shown as locked. Returns whether it was.
+fn undo_any_lock(world: &mut World) -> bool {
+    let guide = join(world, "guide", "gus");
+    world.run(2000);
+    let is_locked = room(world, guide).locked;
+    if is_locked {
+        act(world, guide, |viewer, _, net| viewer.lock(false, net));
+        world.run(2000);
+    }
+    is_locked
 }
 
 /// Locks this call, and has a relay that saved the lock start during a later one, as if no time had passed.
-fn assert_no_lock_is_brought(world: World) {
+/// Returns a viewer of the later call too.
+fn start_a_relay_with_an_old_lock(world: World) -> (World, Puppet) {
     let (mut world, guide) = guard(world);
     world.disks = Some(Default::default());
     leave(&mut world, guide);
@@ -77,21 +93,25 @@ fn assert_no_lock_is_brought(world: World) {
     disk.values_mut().for_each(|(_, saved_at)| *saved_at = now);
     world.start(RelayId(0), &list);
     stay(&mut world, &[viewer], 10_000);
-    assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
+    (world, viewer)
 }
 
 #[test]
 fn a_running_relay_whose_clocks_stood_still_brings_no_lock_into_a_later_call() {
-    assert_no_running_relay_brings_a_lock(|| running_with_catalog(3));
+    assert_open_after_a_relay_wakes(
+        || running_with_catalog(3),
+        |world, viewer| assert_eq!(viewer.refusal(world), None, "the old lock put the viewer out"),
+    );
 }
 
 #[test]
-#[should_panic(expected = "the old lock put the viewer out")]
-fn known_issue_without_a_catalog_a_running_relay_whose_clocks_stood_still_brings_an_old_lock() {
-    assert_no_running_relay_brings_a_lock(|| running(3, 1000.0, 0));
+fn without_a_catalog_the_guide_sees_and_undoes_an_old_lock_from_a_running_relay() {
+    assert_open_after_a_relay_wakes(|| running(3, 1000.0, 0), |world, _| _ = undo_any_lock(world));
 }
 
-fn assert_no_running_relay_brings_a_lock(new_call: fn() -> World) {
+/// Has each relay of a locked call stand still until a later call has a viewer. That call must be open
+/// once the relay has woken and `then` is done.
+fn assert_open_after_a_relay_wakes(new_call: fn() -> World, then: fn(&mut World, Puppet)) {
     for relay in (0..3).map(RelayId) {
         let (mut world, guide) = guard(new_call());
         let (asleep, stopped_at) = (pause(&mut world, relay), world.now());
@@ -111,7 +131,7 @@ fn assert_no_running_relay_brings_a_lock(new_call: fn() -> World) {
         world.lost_time = Some((relay, world.now() - stopped_at));
         asleep.into_iter().for_each(|(index, node)| world.nodes[index] = node);
         stay(&mut world, &[viewer], 10_000);
-        assert_eq!(viewer.refusal(&world), None, "the old lock put the viewer out");
+        then(&mut world, viewer);
         for shard in shards(&world) {
             let knock = Puppet::join(&mut world, shard, LINK, None);
             stay(&mut world, &[viewer], 1000);

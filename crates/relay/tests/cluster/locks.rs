@@ -10,6 +10,7 @@ use crate::calls::{ingest, running};
 use crate::decisions::{assert_guarded, guarded, leave, restart, stop_camera};
 use crate::knocks::assert_let_in;
 use crate::returns::guide_at;
+use crate::room::{join, room};
 use crate::tickets::{LINK, Puppet, admitted, door, knock, replace_link};
 use crate::world::{World, take};
 
@@ -176,15 +177,16 @@ fn saved_decisions_outlast_a_restart_of_everything_but_not_the_call() {
 
 /// No process, client or file is left that knew of the lock.
 #[test]
-#[should_panic(expected = "the call is open again")]
-fn known_issue_relays_with_no_folder_or_catalog_lose_the_lock_when_they_restart_with_the_camera() {
+fn the_guide_is_told_that_a_call_is_open_once_everything_that_knew_its_lock_has_restarted() {
     let (mut world, guide) = guarded(2);
     leave(&mut world, guide);
     stop_camera(&mut world);
     restart(&mut world, &[0, 1]);
     world.add_camera(0, take(2));
     world.run(2000);
-    assert!(!knock(&mut world, 0, LINK).is_assigned(&world), "the call is open again");
+    let guide = join(&mut world, "guide", "gus");
+    world.run(2000);
+    assert!(knock(&mut world, 0, LINK).is_assigned(&world) && !room(&world, guide).locked);
 }
 
 #[test]

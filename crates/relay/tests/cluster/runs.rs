@@ -1,5 +1,7 @@
 //! Ending a call and opening it again, and how long tokens and tickets are good.
 
+use std::sync::atomic::Ordering;
+
 use panorelay_client::viewer::Output;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::placement::router_shard;
@@ -40,14 +42,19 @@ fn state(locked: bool, ended: bool) -> CallState {
     CallState { locked, ended, pending: false }
 }
 
-/// Has the camera finish, and waits until a viewer has been told.
-fn finish_take(world: &mut World, page: usize) {
+fn begin_finishing(world: &mut World) {
     let now = world.now();
     for node in &mut world.nodes {
         if let Node::Camera(camera, ..) = node {
             camera.finish(now);
         }
     }
+}
+
+/// Has the camera finish, and waits until a viewer has been told.
+fn finish_take(world: &mut World, page: usize) {
+    let now = world.now();
+    begin_finishing(world);
     while !watched(world, page).notes.contains(&Output::Ended) {
         assert!((world.now() - now).as_ms() < 120_000.0, "the take does not end");
         world.run(100);
@@ -285,10 +292,8 @@ fn a_restart_of_all_relays_just_after_a_take_changes_nothing_about_its_tickets()
     }
 }
 
-/// Nothing is left that knows how long ago the take was finished.
 #[test]
-#[should_panic(expected = "the ticket is still good")]
-fn known_issue_a_closed_pages_ticket_lasts_its_ten_minutes_if_all_relays_restart_between_visits() {
+fn a_closed_pages_ticket_is_void_though_all_relays_restart_between_visits() {
     let mut world = running_with_catalog(2);
     let ann = open_page(&mut world, "ann", None);
     world.run(2000);
@@ -302,6 +307,51 @@ fn known_issue_a_closed_pages_ticket_lasts_its_ten_minutes_if_all_relays_restart
     let ann = open_page(&mut world, "ann", ticket);
     world.run(3000);
     assert!(!is_watching(&world, ann), "the ticket is still good");
+}
+
+/// Lets time pass on the wall clocks too.
+fn pass_time(world: &mut World, ms: i64) {
+    world.run(ms);
+    world.keys.calendar_s.store(world.now().0 as u64 / 1_000_000, Ordering::Relaxed);
+}
+
+/// Finishes a take, and stops all relays after one span, for a second, and until a third before the next
+/// take. Returns whether a page sees that, which either `stays` open or is closed long before the finish.
+fn sees_next_take(mut world: World, [before_ms, down_ms, after_ms]: [i64; 3], stays: bool) -> bool {
+    let page = open_page(&mut world, "ann", None);
+    pass_time(&mut world, 2000);
+    expire_link(&world);
+    let ticket = (!stays).then(|| close_page(&mut world, page));
+    pass_time(&mut world, 40_000);
+    begin_finishing(&mut world);
+    while world.hall().iter().any(|(_, call)| call.camera) {
+        pass_time(&mut world, 1000);
+    }
+    stop_camera(&mut world);
+    pass_time(&mut world, before_ms);
+    (0..2).for_each(|relay| world.kill(RelayId(relay)));
+    pass_time(&mut world, down_ms);
+    restart(&mut world, &[0, 1]);
+    pass_time(&mut world, after_ms);
+    world.add_camera(0, take(2));
+    world.run(2000);
+    let page = ticket.map_or(page, |ticket| open_page(&mut world, "ann", ticket));
+    world.run(15_000);
+    watched(&world, page).last_picture.is_some_and(|(_, take)| take.0 == 2)
+}
+
+#[test]
+fn the_gap_between_two_takes_counts_whole_wherever_in_it_all_relays_restart() {
+    let gaps = [[5000; 3], [100_000, 0, 30_000], [0, 150_000, 0], [50_000; 3], [130_000, 0, 0]];
+    for (gap, has_catalog) in gaps.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        for stays in [true, false] {
+            let mut world =
+                if has_catalog { running_with_catalog(2) } else { running(2, 1000.0, 0) };
+            world.disks = (!has_catalog).then(Default::default);
+            let case = format!("{gap:?} ms, catalog {has_catalog}, page stays open {stays}");
+            assert_eq!(sees_next_take(world, gap, stays), gap == [5000; 3], "{case}");
+        }
+    }
 }
 
 #[test]

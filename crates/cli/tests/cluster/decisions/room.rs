@@ -1,9 +1,11 @@
 //! Locks, knocks, ends and revocations, against running relays and their catalog.
 
 use std::io::Write;
+use std::time::Duration;
 
 use panorelay_node::http::Client;
 use panorelay_node::tls::Trust;
+use panorelay_proto::access::Right;
 use panorelay_proto::room::{CallState, Order, Ruling, SeatState};
 use panorelay_proto::wire::SeatQuery;
 use serde_json::Value;
@@ -19,9 +21,15 @@ struct Site {
 
 impl Site {
     fn new() -> Self {
+        Self::with(&[])
+    }
+
+    fn with(arguments: &[&str]) -> Self {
         let folder = TempDir::new().unwrap();
         let plan = Plan::new(PROGRAM.into(), folder.path().into(), 2);
-        let cluster = LocalCluster::start(Plan { threads: 2, keyed: true, ..plan }).unwrap();
+        let arguments = arguments.iter().map(Into::into).collect();
+        let cluster =
+            LocalCluster::start(Plan { threads: 2, keyed: true, arguments, ..plan }).unwrap();
         Self { keys: cluster.plan().keys_file().unwrap(), cluster, _folder: folder }
     }
 
@@ -84,7 +92,7 @@ fn the_catalog_keeps_a_lock_with_its_seats_and_the_guide_lets_in_who_knocks() {
     let (mut guide, mut knocker) =
         (lock(&site.cluster.members()[0], hello(&site.keys, "guide")), None);
     eventually("the guide finds who knocks", || {
-        std::thread::sleep(std::time::Duration::from_millis(250));
+        std::thread::sleep(Duration::from_millis(250));
         guide.send(0, &serde_json::to_vec(&Message::FindSeats(SeatQuery::default())).unwrap());
         let seats = guide.join(&Message::Gauge, |message| match message {
             Message::SeatPage(page) => Some(page.seats),
@@ -145,4 +153,41 @@ fn a_replaced_link_keeps_its_viewer_and_a_revoked_one_does_not() {
     viewer.goes_on();
     site.add_to_keys(&format!("revoked {link}"));
     assert!(!viewer.succeeds());
+}
+
+#[test]
+fn a_ticket_does_not_carry_an_expired_token_into_the_next_visit_though_all_relays_are_replaced() {
+    const GAP: Duration = Duration::from_secs(5);
+    let mut site = Site::with(&["--set", "room.next_take_time=3000ms"]);
+    let (mut first, call) = (site.camera(), CALL.parse().unwrap());
+    let (keys, mut admitted) = (Keys::load(&site.keys).unwrap(), None);
+    eventually("a short token is admitted", || {
+        let token = keys.issue(Some(&call), &[Right::Watch], GAP / 2);
+        admitted = site.knock(&token).ok().map(|ticket| (Hello::new(&call, &token), Some(ticket)));
+        admitted.is_some()
+    });
+    let (hello, ticket) = admitted.unwrap();
+    let join = Message::Join { hello, ticket };
+    let refusal = |site: &Site| {
+        Fallback::open(&site.cluster.members()[0].endpoint(0)).join(
+            &join,
+            |message| match message {
+                Message::Welcome { .. } => Some(None),
+                Message::Refused(refusal) => Some(Some(refusal.reason)),
+                _ => None,
+            },
+        )
+    };
+    std::thread::sleep(GAP);
+    assert_eq!(refusal(&site), None, "the ticket outlives its token during the visit");
+
+    first.signal(rustix::process::Signal::TERM);
+    assert!(first.succeeds());
+    // The order changes nothing, and is confirmed once the catalog has all that the relays know.
+    site.order(Order::Unlock);
+    site.replace_relays();
+    std::thread::sleep(GAP);
+    let _second = site.camera();
+    site.watch(&token(&site.keys, "watch")).sees_more(&Value::Null);
+    eventually("the ticket is void", || refusal(&site) == Some(Reason::Denied));
 }
