@@ -20,6 +20,9 @@ pub enum Unfinished {
         /// The spool.
         folder: PathBuf,
     },
+    /// Frames wait in these folders of the spool, which are meant for another cluster or cannot be read.
+    #[error("frames that are not saved yet were left alone in {}", listed(.0))]
+    LeftAlone(Vec<PathBuf>),
     /// Two relays hold every frame, but the catalog was out of reach.
     #[error("{0} frames are on two relays' disks, but the catalog has yet to confirm them")]
     Unconfirmed(usize),
@@ -39,6 +42,10 @@ impl Unfinished {
         ];
         undone.into_iter().flatten().collect()
     }
+}
+
+fn listed(folders: &[PathBuf]) -> String {
+    Vec::from_iter(folders.iter().map(|it| it.display().to_string())).join(", ")
 }
 
 /// The outcome of publishing and then ending, with neither error hiding the other.

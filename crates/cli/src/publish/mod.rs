@@ -39,6 +39,7 @@ pub fn run(args: Args) -> Outcome {
             );
             SPOOLED
         }
+        Some(Unfinished::LeftAlone(_)) => SPOOLED,
         Some(Unfinished::Lost(_)) | None => return Err(error),
     };
     failure::report(&error);
@@ -56,7 +57,16 @@ fn publish(args: &Args) -> anyhow::Result<()> {
     outcome?;
     // A live take may have ended before the last backlog was in the spool.
     let may_have_more = args.spool_only || !matches!(encoded, Ok(false));
+    let spool = config.saving.spool.clone().filter(|_| args.spool_only);
     let saved = if may_have_more { Publisher::save_spool(config) } else { Ok(false) };
+    let left_alone = spool.map(|it| it.left_alone(&args.call)).unwrap_or_default();
+    let is_rest_on_disks = saved
+        .as_ref()
+        .err()
+        .is_none_or(|error| matches!(error.downcast_ref(), Some(Unfinished::Unconfirmed(_))));
+    if !left_alone.is_empty() && encoded.is_ok() && is_rest_on_disks {
+        return Err(Unfinished::LeftAlone(left_alone).into());
+    }
     if args.spool_only && matches!((&encoded, &saved), (Ok(_), Ok(false))) {
         println!("The spool has nothing of {} that is waiting for a publisher", args.call);
     }

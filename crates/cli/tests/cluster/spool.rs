@@ -158,6 +158,24 @@ fn a_publish_that_ends_in_an_outage_waits_and_then_leaves_its_frames_to_one_whos
 }
 
 #[test]
+fn saving_only_the_spool_does_not_succeed_while_frames_wait_there_for_another_cluster() {
+    let (mut own, other) = (Cluster::start(2), Cluster::start(2));
+    let machine = Machine::new(&own.relays);
+    let mut camera = machine.record("--save-timeout-s 1");
+    set_paused(&mut own.relays, true);
+    says(&mut camera, "in the spool");
+    camera.signal(Signal::TERM);
+    exits(camera, 4);
+
+    let moved = Machine { state: machine.state, ..Machine::new(&other.relays) };
+    assert!(exits(moved.publish("--spool-only"), 4).contains("were left alone in"));
+    set_paused(&mut own.relays, false);
+    let back = Machine { state: moved.state, ..Machine::new(&own.relays) };
+    exits(back.publish("--spool-only"), 0);
+    assert!(back.is_spool_empty());
+}
+
+#[test]
 fn a_publish_that_is_stopped_on_full_disks_saves_every_frame_once_they_have_room() {
     let folder = TempDir::new().unwrap();
     let (plan, arguments) =

@@ -74,12 +74,7 @@ impl CallSpool {
     }
 
     fn set_aside(&mut self, take: TakeFolder) {
-        self.notices.push(format!(
-            "{} is left alone, since it was meant for another cluster. To save it to this one, give --spool {}",
-            take.path.display(),
-            self.spool.folder().display()
-        ));
-        self.spool.set_aside.lock().insert(take.path);
+        self.notices.push(self.spool.leave_to_other_cluster(take.path));
     }
 
     /// Carries out a request of the camera, and returns its answer if it has one.

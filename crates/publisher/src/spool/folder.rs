@@ -57,6 +57,23 @@ impl Spool {
         list(&self.folder).unwrap_or_default().into_iter().filter_map(name).collect()
     }
 
+    /// The folders of a call's takes and streams that this process has found it cannot save.
+    pub fn left_alone(&self, call: &CallName) -> Vec<PathBuf> {
+        let folder = self.folder.join(call.as_str());
+        self.set_aside.lock().iter().filter(|it| it.starts_with(&folder)).cloned().collect()
+    }
+
+    /// Leaves a folder that is meant for another cluster alone, and returns the notice that says so.
+    pub(super) fn leave_to_other_cluster(&self, path: PathBuf) -> String {
+        let notice = format!(
+            "{} is left alone, since it was meant for another cluster. To save it to this one, give --spool {}",
+            path.display(),
+            self.folder.display()
+        );
+        self.set_aside.lock().insert(path);
+        notice
+    }
+
     /// How much more its disk can spare.
     pub(super) fn free_bytes(&self) -> io::Result<u64> {
         let disk = rustix::fs::statvfs(&self.folder)?;

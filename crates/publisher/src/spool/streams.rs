@@ -86,6 +86,7 @@ fn encode_log(config: &Config, spool: &Spool, folder: &Path) -> anyhow::Result<b
     let Some(lock) = adopt(folder)? else { return Ok(false) };
     let StateFile::First { destination } = serde_json::from_reader(&lock)?;
     if spool.is_shared && !destination.overlaps(&Destination::new(&config.entries, &config.token)) {
+        (config.report)(Report::Notice(spool.leave_to_other_cluster(folder.into())));
         return Ok(false);
     }
     let backlogs = Backlog::find(folder)?;
