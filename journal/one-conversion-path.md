@@ -29,13 +29,31 @@ The cores that an ingest sets aside do not count conversion, and never did.
 
 - Clamping signals to 0 before linear light put a saturated colour 13 of 255 off, coming from BT.601's narrower gamut. The table now runs from -0.5 to 1.5.
 - A decoder was expected to forget what a stream stops saying. HEVC's keeps saying HLG, H.264's keeps all colour tags, and ffmpeg 9 keeps an orientation.
-  The first shows in the primaries. For the others a pushed stream gets a new decoder; a file keeps the stale tags. A new decoder at every change of the
+  The first shows in the primaries. For the others a pushed stream gets a new decoder; a file is [corrected afterwards](#h264-that-ffmpeg-opens-itself). A new decoder at every change of the
   parameter sets was rejected, since adaptive senders make many.
 - ffmpeg 5.1 turns only those H.264 pictures that carry the orientation message, which are the keyframes. Its log gives an angle that is the same for a mirror and a
-  half turn, so we cannot turn the others. The demuxers repeat the message, and a file is refused.
+  half turn, so we cannot turn the others. The demuxers repeat the message, and a file is corrected afterwards.
 - Offering ffmpeg both stereo and ambisonic output made it fail on four unlabelled channels of Opus. Logging each packet's layout would interleave with the
   pictures' lines in a threaded ffmpeg. So the mix is chosen at the start, and an ambisonic input is opened twice. AAC's decoder overwrites what `SA3D` says,
   so only `ffprobe -nofind_stream_info` shows it.
+
+## H.264 that ffmpeg opens itself
+
+A file that ceased to state its colours kept the old ones without a word, and one whose orientation was only in its keyframes was refused. The log cannot tell
+either from a correct stream, so something must read the packets.
+
+| Option | Why not |
+|---|---|
+| Send files of FLV and MPEG-TS the way of pushed streams | Joined clips are more often MP4 or Matroska |
+| Log the headers with `trace_headers` | A threaded ffmpeg keeps no order between those lines and the pictures' |
+| Copy the packets as NUT | It drops parameter sets that arrive beside the packets, as FLV's do |
+| **The same ffmpeg copies the packets as FLV, and our demuxer reads them** | Chosen. The input is still opened once, and under `tee` the copy fails harmlessly for other codecs |
+
+Only the last was built. A picture finds its packet by timestamp. For a bare stream or AVI, the copy's timestamps were two frames off the pictures', so there it goes by
+its place. ffmpeg refuses to copy a stream whose size it has not yet found, so an input whose first keyframe lies beyond the part that it studies is opened again, to
+study up to five minutes.
+
+ffmpeg 6.1, 7.1 and 9.0 were expected to turn only keyframes too. They keep the last orientation for good instead, and their logs are alike in both cases, so the version decides.
 
 ## Dual fisheye
 

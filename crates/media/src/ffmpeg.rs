@@ -49,6 +49,18 @@ impl Ffmpeg {
         if *HAS_FPS_MODE { "-fps_mode" } else { "-vsync" }
     }
 
+    /// Whether it goes on turning pictures as the last one with an orientation said, as it does since 6.1.
+    pub fn keeps_orientation() -> bool {
+        static FILTERS_VERSION: LazyLock<Option<(u32, u32)>> = LazyLock::new(|| {
+            let versions = Command::new("ffmpeg").arg("-version").output().ok()?;
+            let versions = String::from_utf8_lossy(&versions.stdout);
+            let mut numbers = versions.split_once("\nlibavfilter")?.1.split('.');
+            let mut number = || numbers.next()?.trim().parse().ok();
+            number().zip(number())
+        });
+        *FILTERS_VERSION >= Some((9, 12))
+    }
+
     pub fn spawn(command: &mut Command) -> Result<Self, Error> {
         Self::spawn_logged(command, |_| ())
     }
@@ -78,7 +90,10 @@ impl Ffmpeg {
                 };
                 // Since version 7, these follow every failure, and would push its cause out.
                 let echoes = ["Task finished", "Terminating thread", "Nothing was written"];
-                if echoes.iter().any(|echo| text.starts_with(echo)) {
+                // A decoder's copy of the packets fails on purpose for any codec but H.264.
+                let is_of_copy = line.starts_with("[tee @")
+                    || (line.starts_with("[flv @") && text.contains("compatible with"));
+                if is_of_copy || echoes.iter().any(|echo| text.starts_with(echo)) {
                     continue;
                 }
                 let last = &mut *kept.lock().expect("nothing panics with it");

@@ -37,6 +37,13 @@ pub fn changing(parts: [(&str, &str); 2], extension: &str) -> Vec<u8> {
     [&first, &second[if extension == "flv" { 13 } else { 0 }..]].concat()
 }
 
+/// The same packets in a file with another extension.
+pub fn remuxed(clip: &[u8], extension: &str) -> Vec<u8> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, clip).unwrap();
+    ffmpeg(&format!("-i {} -c copy", file.path().display()), extension)
+}
+
 /// The red, green and blue of the chart's cell in this column and row.
 pub fn cell([column, row]: [usize; 2]) -> [f32; 3] {
     [40 + 20 * column, 50 + 40 * row, 60 + 100 * ((column + row) % 2)].map(|it| it as f32)

@@ -1,6 +1,6 @@
 //! Range, matrix, primaries, transfer function and depth. ffmpeg's `zscale` is the reference.
 
-use crate::chart::{BT709, H264, HEVC, changing, clip};
+use crate::chart::{BT709, H264, HEVC, changing, clip, remuxed};
 use crate::ways::{Way, is_refused, shows_chart};
 
 /// The filter and the encoding for primaries, a transfer function, a matrix, a range and a sampling.
@@ -49,28 +49,31 @@ fn a_grade_that_changes_is_followed_from_its_first_picture() {
     }
 }
 
-fn hlg_and_then_no_tags(codec: &str) -> Vec<u8> {
-    let (filter, encoding) = graded(codec, HLG);
-    changing([(&filter, &encoding), (BT709, codec)], "ts")
-}
-
 #[test]
 fn tags_end_with_the_encoder_that_gave_them() {
-    shows_chart("HEVC", &hlg_and_then_no_tags(HEVC), 20);
-    for (tags, extension) in [(HLG, "ts"), (FULL_601, "flv")] {
-        let (filter, encoding) = graded(H264, tags);
-        Way::Push.shows_chart(
-            tags,
-            &changing([(&filter, &encoding), (BT709, H264)], extension),
-            20,
-        );
+    for (tags, codec, extension) in [
+        (HLG, HEVC, "ts"),
+        (HLG, H264, "ts"),
+        (FULL_601, H264, "flv"),
+        (FULL_601, &format!("{H264} -bf 2"), "ts"),
+    ] {
+        let (filter, encoding) = graded(codec, tags);
+        shows_chart(tags, &changing([(&filter, &encoding), (BT709, codec)], extension), 20);
     }
 }
 
 #[test]
-#[should_panic = "H.264, File"]
-fn known_issue_a_file_of_h264_that_stops_stating_its_colours_keeps_the_last() {
-    shows_chart("H.264", &hlg_and_then_no_tags(H264), 20);
+fn tags_of_h264_end_in_any_container() {
+    for (extension, b_frames) in [("mp4", 2), ("mkv", 2), ("avi", 0), ("h264", 2)] {
+        let codec = format!("{H264} -bf {b_frames}");
+        let (filter, encoding) = graded(&codec, FULL_601);
+        let stream = changing([(&filter, &encoding), (BT709, &codec)], "ts");
+        let file = remuxed(&stream, extension);
+        shows_chart(extension, &file, 20);
+        if extension == "mkv" {
+            Way::Socket.shows_chart(extension, &file, 20);
+        }
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use panorelay_media::Fisheye;
 
 use crate::chart::{
-    BT709, H264, HEVC, cell, changing, clip, error, error_at, ffmpeg, mp4_box, sphere_box,
+    BT709, H264, HEVC, cell, changing, clip, error, error_at, ffmpeg, mp4_box, remuxed, sphere_box,
     with_boxes,
 };
 use crate::ways::{Way, is_refused, shows_chart};
@@ -87,22 +87,30 @@ fn oriented(filter: &str, message: &str, extension: &str) -> Vec<u8> {
 }
 
 #[test]
-fn the_orientation_in_a_pushed_keyframe_holds_until_the_next() {
+fn the_orientation_in_a_keyframe_holds_until_the_next() {
     for (filter, message) in [
         ("hflip,vflip", "rotate=180"),
         ("hflip", "flip=horizontal"),
+        ("vflip", "flip=vertical"),
         ("transpose=clock", "rotate=90"),
+        ("transpose=cclock", "rotate=270"),
     ] {
-        for extension in ["flv", "ts"] {
-            Way::Push.shows_chart(message, &oriented(filter, message, extension), 20);
+        let [flv, ts] = ["flv", "ts"].map(|extension| oriented(filter, message, extension));
+        for stream in [remuxed(&ts, "mp4"), flv, ts] {
+            shows_chart(message, &stream, 20);
         }
     }
 }
 
 #[test]
-#[should_panic = "only its keyframes say how it is rotated"]
-fn known_issue_a_file_whose_orientation_is_only_in_its_h264_keyframes_is_refused() {
-    shows_chart("upside down", &oriented("hflip,vflip", "rotate=180", "ts"), 20);
+fn a_file_that_begins_long_before_its_first_keyframe_is_shown_from_there() {
+    let encoding = format!(
+        "{H264} -g 90 -sc_threshold 0 -bsf:v h264_metadata=display_orientation=insert:flip=horizontal"
+    );
+    let stream = clip(&format!("loop=15:10,setpts=N/10/TB,hflip,{BT709}"), &encoding, "ts");
+    for way in [Way::File, Way::Pipe] {
+        way.shows_chart("cut", &stream[40 * 188..], 10);
+    }
 }
 
 #[test]

@@ -18,6 +18,8 @@ pub enum Way {
     Pipe,
     Url,
     Push,
+    /// A live URL that can be opened only once.
+    Socket,
 }
 
 /// All that an input gave.
@@ -67,6 +69,12 @@ impl Way {
                 open(file.path().to_str().unwrap())?
             }
             Self::Url => open(&serve(clip.into()))?,
+            Self::Socket => {
+                let (listener, clip) = (TcpListener::bind("127.0.0.1:0")?, clip.to_vec());
+                let url = format!("tcp://{}", listener.local_addr()?);
+                std::thread::spawn(move || listener.accept()?.0.write_all(&clip));
+                open(&url)?
+            }
             Self::Push => {
                 let mut push = Push::probe(container(clip).unwrap(), Cursor::new(clip.to_vec()))?;
                 push.set_lenses(fov_deg);

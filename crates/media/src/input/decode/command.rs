@@ -1,12 +1,17 @@
 //! What ffmpeg and ffprobe are told.
 
+use std::io::{self, PipeReader};
 use std::process::{Command, Stdio};
+
+use command_fds::{CommandFdExt, FdMapping};
 
 use crate::ffmpeg::Ffmpeg;
 use crate::input::demux::Container;
 
 /// What ffmpeg adds to every timestamp, since NUT has no negative ones.
 pub const TIME_OFFSET_S: f64 = 1000.0;
+/// Lets ffmpeg look through five minutes or 2 GB of an input for its first keyframe.
+pub const LONG_STUDY: [&str; 4] = ["-analyzeduration", "300M", "-probesize", "2G"];
 /// Streams whose scheme starts so, and devices whose path does, have a pace of their own.
 const LIVE_SCHEMES: [&str; 7] = ["rtsp", "rtmp", "srt", "rtp", "rist", "udp", "tcp"];
 const LIVE_DEVICES: [&str; 2] = ["/dev/video", "/dev/v4l/"];
@@ -56,6 +61,20 @@ pub fn named(name: &str, options: &[String], ambisonic_order: Option<usize>) -> 
     command.args(["-threads:a", "1"]).args(options).args(["-i", name]);
     add_output(&mut command, "", ambisonic_order);
     command
+}
+
+/// Has the ffmpeg of `named` also copy the packets of its pictures, as FLV, if they are H.264.
+pub fn add_coded_copy(command: &mut Command) -> io::Result<PipeReader> {
+    let (copy, theirs) = io::pipe()?;
+    let mapping = FdMapping { parent_fd: theirs.into(), child_fd: 3 };
+    command.fd_mappings(vec![mapping]).map_err(io::Error::other)?;
+    // 7 is FLV's tag for H.264, so the copy fails for any other codec. Under `tee`, ffmpeg then goes on.
+    command.args(["-map", "0:v:0", "-c", "copy", "-tag:v", "7", "-copyinkf", "-copytb", "1"]);
+    command.args(["-bsf:v", "setts=pts=if(eq(PTS\\,NOPTS)\\,DTS\\,PTS):dts=DTS"]);
+    command.args(["-output_ts_offset", &TIME_OFFSET_S.to_string(), "-f", "tee"]);
+    let flv = "f=flv:flvflags=no_duration_filesize+no_metadata:flush_packets=1:onfail=ignore";
+    command.arg(format!("[{flv}]pipe:3|[f=null]-"));
+    Ok(copy)
 }
 
 /// Has ffmpeg decode a pushed stream from its standard input, with so many threads.

@@ -65,13 +65,6 @@ impl Converter {
         read: impl FnOnce(&mut [u8]) -> io::Result<()>,
         mut spare: Option<Picture>,
     ) -> Result<Picture, Error> {
-        if said.has_lost_orientation {
-            return Err(Error::Unreadable(
-                "only its keyframes say how it is rotated or flipped, and ffmpeg turns only those: \
-                 send it upright, or push it to an ingest"
-                    .into(),
-            ));
-        }
         let geometry = cached(&mut self.geometry, &said.shape, Geometry::new)?;
         let recolour = cached(&mut self.recolour, &said.colours, Recolour::new)?;
         let mut blank = |size: Size| {

@@ -16,8 +16,11 @@ pub struct Description {
     pub colours: ColourTags,
     /// If it is interlaced: the row, 0 or 1, with which its earlier field begins.
     pub first_field: Option<usize>,
-    /// Whether ffmpeg has stopped turning the pictures as their keyframe said, which it does for H.264.
-    pub has_lost_orientation: bool,
+    pub is_key: bool,
+    /// Whether ffmpeg has taken its samples for the full range, and has narrowed them.
+    pub is_full_range: bool,
+    /// Whether the container says how pictures are turned, which ffmpeg follows.
+    pub is_turned: bool,
 }
 
 /// How a picture lies on the sphere.
@@ -58,6 +61,14 @@ pub struct ColourTags {
     pub transfer: String,
 }
 
+impl ColourTags {
+    /// Those of a stream that states none.
+    pub fn unstated() -> Self {
+        let [matrix, primaries, transfer] = ["unknown"; 3].map(String::from);
+        Self { matrix, primaries, transfer }
+    }
+}
+
 /// The part of the log that is being read.
 #[derive(Clone, Copy, Default)]
 enum Section {
@@ -78,9 +89,7 @@ pub struct LogReader {
     /// What the container says, once the first picture has given its margins a scale.
     container: Option<(Option<Stereo>, Option<Sphere>)>,
     last: Option<Shape>,
-    /// If the last picture was a keyframe: whether it had an orientation.
-    after_key: Option<bool>,
-    has_orientation_changed: bool,
+    is_container_turned: bool,
     has_been_wide_hlg: bool,
     /// A projection that ffmpeg has no name for, such as a mesh.
     unknown_projection: Option<String>,
@@ -92,7 +101,6 @@ impl LogReader {
         if let Some((_, name)) = line.split_once("Unknown projection type: ") {
             self.unknown_projection = Some(name.trim().replace("mshp", "mesh"));
         }
-        self.has_orientation_changed |= line.contains("display matrix changed");
         let is_heading = line.contains(" Stream ");
         self.section = match self.section {
             Section::Opening if is_heading && line.contains(": Video: ") => Section::Track,
@@ -131,6 +139,7 @@ impl LogReader {
         let container = self.container.get_or_insert_with(|| {
             // Titles and the like come before it, and may hold any words.
             let said = self.container_text.rsplit_once("Side data:").map_or("", |(_, it)| it);
+            self.is_container_turned = said.contains("rotation of");
             let unknown = self.unknown_projection.take();
             let unknown = unknown.map(|projection| Sphere { projection, ..Sphere::default() });
             (stereo(said), sphere(said, size).or(unknown))
@@ -146,13 +155,6 @@ impl LogReader {
         };
         self.last = Some(shape.clone());
 
-        // Before version 7, ffmpeg lists an orientation that it has applied. Since, only its changes.
-        let is_turned = text.contains("rotation of");
-        let has_changed = std::mem::take(&mut self.has_orientation_changed);
-        let after_key = std::mem::replace(&mut self.after_key, is_key.then_some(is_turned));
-        let has_lost_orientation =
-            !is_key && !is_turned && after_key.is_some_and(|was_turned| was_turned || has_changed);
-
         let [matrix, primaries, mut transfer] =
             [" color_space:", " color_primaries:", " color_trc:"].map(|it| field(it).to_owned());
         // HEVC's decoder goes on saying HLG after the stream has gone back to ordinary colours.
@@ -167,7 +169,9 @@ impl LogReader {
             shape,
             colours: ColourTags { matrix, primaries, transfer },
             first_field: ["T", "B"].iter().position(|&it| it == field(" i:")),
-            has_lost_orientation,
+            is_key,
+            is_full_range: field(" color_range:").starts_with("pc"),
+            is_turned: self.is_container_turned,
         })
     }
 }

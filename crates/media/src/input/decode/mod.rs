@@ -4,9 +4,11 @@
 //! one eye in BT.709, and its sound as stereo at 48 kHz. ffmpeg only decodes, and logs a `description`
 //! of each picture, by which that picture is converted (`convert`).
 
+mod coded_copy;
 mod colour;
 mod command;
 mod convert;
+mod correct;
 mod description;
 mod fisheye;
 mod geometry;
@@ -16,7 +18,7 @@ mod probe;
 mod warp;
 
 use std::collections::VecDeque;
-use std::io::{ErrorKind, Read};
+use std::io::{ErrorKind, PipeReader, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -25,6 +27,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+use self::coded_copy::CodedCopy;
 pub use self::command::{Pushed, TIME_OFFSET_S, is_live};
 use self::convert::Converter;
 pub use self::convert::Fisheye;
@@ -115,6 +118,7 @@ pub struct Decoder {
     socket: UnixStream,
     frames: nut::Reader<UnixStream>,
     descriptions: Receiver<Description>,
+    coded: Option<CodedCopy>,
     converter: Converter,
     fisheye: Arc<Mutex<Option<Fisheye>>>,
     /// What was read up to the first picture.
@@ -131,16 +135,28 @@ impl Decoder {
     ) -> Result<(Process, Self), Error> {
         let sound_line = Arc::<OnceLock<String>>::default();
         let pipe = Pipe::named(name);
-        let open = |ambisonic_order| {
+        let start = |ambisonic_order, options: &[String]| {
             let name = if pipe.is_some() { "pipe:0" } else { name };
             let mut command = command::named(name, options, ambisonic_order);
             command.stdin(if pipe.is_some() { Stdio::piped() } else { Stdio::inherit() });
+            let copy = Some(command::add_coded_copy(&mut command)?);
             let feed = |ffmpeg: &mut Ffmpeg| {
                 if let Some((pipe, decoder)) = pipe.clone().zip(ffmpeg.take_stdin()) {
                     std::thread::spawn(move || pipe.feed(decoder));
                 }
             };
-            Self::start(name, command, feed, sound_line.clone(), fisheye_fov_deg, timeout)
+            Self::start(name, command, copy, feed, sound_line.clone(), fisheye_fov_deg, timeout)
+        };
+        // ffmpeg copies no stream whose first keyframe comes after the part that it studies. It is then
+        // started again, to study more.
+        let open = |ambisonic_order| match start(ambisonic_order, options) {
+            Err(Error::Unreadable(words))
+                if words.contains("Could not write header")
+                    && pipe.as_ref().is_none_or(|it| it.can_rewind()) =>
+            {
+                start(ambisonic_order, &[options, &command::LONG_STUDY.map(String::from)].concat())
+            }
+            started => started,
         };
         // ffmpeg takes ambisonic sound for loudspeakers if only the container says what it is, and
         // fails if the codec does. Either way the input is opened again, with a mix of our own.
@@ -184,13 +200,22 @@ impl Decoder {
             ffmpeg.limit_memory(MEMORY_BYTES + probe.size.area() * bytes_a_pixel);
             feed(ffmpeg.take_stdin().expect("it is piped"));
         };
-        Self::start("pipe:0", command, confine_and_feed, Arc::default(), fisheye_fov_deg, timeout)
+        Self::start(
+            "pipe:0",
+            command,
+            None,
+            confine_and_feed,
+            Arc::default(),
+            fisheye_fov_deg,
+            timeout,
+        )
     }
 
     /// `sound_line` is set to what ffmpeg logs of the input's first track of sound.
     fn start(
         name: &str,
         mut command: Command,
+        coded_copy: Option<PipeReader>,
         on_spawn: impl FnOnce(&mut Ffmpeg),
         sound_line: Arc<OnceLock<String>>,
         fisheye_fov_deg: Option<f32>,
@@ -202,7 +227,9 @@ impl Decoder {
         let (mut log, (describe, descriptions)) = (LogReader::default(), mpsc::channel());
         let has_length = Arc::<OnceLock<bool>>::default();
         let stated_length = has_length.clone();
+        let (coded, copy_watcher) = coded_copy.map(CodedCopy::start).unzip();
         let read_log = move |line: &str| {
+            copy_watcher.iter().for_each(|watcher| watcher.read(line));
             if let Some((_, length)) = line.split_once("  Duration: ") {
                 stated_length.get_or_init(|| {
                     !["N/A", "00:00:00.00"].iter().any(|it| length.starts_with(it))
@@ -234,7 +261,7 @@ impl Decoder {
         let (converter, opening) = (Converter::new(fisheye_fov_deg), VecDeque::new());
         let fisheye = process.fisheye.clone();
         let mut decoder =
-            Self { streams, socket, frames, descriptions, converter, fisheye, opening };
+            Self { streams, socket, frames, descriptions, coded, converter, fisheye, opening };
         while decoder.streams.size.area() == 0 {
             let packet =
                 decoder.read(|| None).map_err(stalled)?.ok_or_else(|| process.refusal())?;
@@ -271,7 +298,14 @@ impl Decoder {
         };
         // It was logged before the picture was written.
         let said = self.descriptions.recv_timeout(Duration::from_secs(30));
-        let said = said.map_err(|_| Error::Ffmpeg("it has not described a picture".into()))?;
+        let mut said = said.map_err(|_| Error::Ffmpeg("it has not described a picture".into()))?;
+        let corrected = match &mut self.coded {
+            Some(coded) => {
+                correct::picture(coded, time_s, &mut said, (&mut bytes).take(len as u64))?
+            }
+            None => Vec::new(),
+        };
+        let mut bytes = corrected.chain(bytes);
         let picture = self.converter.convert(&said, len, |to| bytes.read_exact(to), spare())?;
         *self.fisheye.lock().expect("nothing panics with it") = self.converter.fisheye();
         Ok(Some(Packet::Picture(time_s, picture)))
@@ -297,7 +331,7 @@ mod tests {
     fn failure(script: &str, timeout: Duration) -> Option<Error> {
         let mut command = Command::new("sh");
         command.args(["-c", script]).stderr(std::process::Stdio::piped());
-        Decoder::start("input", command, |_| (), Arc::default(), None, timeout).err()
+        Decoder::start("input", command, None, |_| (), Arc::default(), None, timeout).err()
     }
 
     #[test]

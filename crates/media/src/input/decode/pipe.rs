@@ -2,17 +2,19 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileTypeExt;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::ChildStdin;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Several times what ffmpeg studies before it decodes anything.
 const MAX_KEPT_BYTES: usize = 32 << 20;
+const SOCKET_SCHEME: &str = "unix:";
 const STANDARD_INPUT: [&str; 4] = ["-", "pipe:", "pipe:0", "/dev/stdin"];
 
-/// The standard input, or a named pipe.
+/// The standard input, a named pipe, or a local socket that is listening.
 pub struct Pipe {
     name: String,
     /// None until it is first read, since opening a named pipe waits for its writer.
@@ -24,8 +26,10 @@ impl Pipe {
     /// None if an input of this name is something else.
     pub fn named(name: &str) -> Option<Arc<Self>> {
         let is_named_pipe = Path::new(name).metadata().is_ok_and(|it| it.file_type().is_fifo());
+        let socket = name.strip_prefix(SOCKET_SCHEME).and_then(|it| Path::new(it).metadata().ok());
+        let is_socket = socket.is_some_and(|it| it.file_type().is_socket());
         let (source, kept) = Default::default();
-        (is_named_pipe || STANDARD_INPUT.contains(&name))
+        (is_named_pipe || is_socket || STANDARD_INPUT.contains(&name))
             .then(|| Arc::new(Self { name: name.into(), source, kept }))
     }
 
@@ -64,6 +68,9 @@ impl Pipe {
     }
 
     fn open(&self) -> io::Result<File> {
+        if let Some(path) = self.name.strip_prefix(SOCKET_SCHEME) {
+            return Ok(OwnedFd::from(UnixStream::connect(path)?).into());
+        }
         match STANDARD_INPUT.contains(&self.name.as_str()) {
             true => Ok(io::stdin().as_fd().try_clone_to_owned()?.into()),
             false => File::open(&self.name),

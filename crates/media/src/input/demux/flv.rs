@@ -1,6 +1,7 @@
 //! Takes the main picture and sound out of FLV, and puts them in Matroska. In FLV, ffmpeg knows HEVC
 //! only since version 6.1, and Opus and tracks only since 8.
 
+use std::io::Read;
 use std::sync::Arc;
 
 use bytes::Buf;
@@ -175,9 +176,8 @@ impl Flv {
         };
         let packet = flv_tag::parse(kind, &tag[TAG_HEADER_BYTES..tag.len() - 4])?;
         let track = self.track_of(kind, &packet).filter(|_| !packet.is_setup)?;
-        let stamp_ms = u32::from_be_bytes([tag[7], tag[4], tag[5], tag[6]]);
         let [time, shown_after] =
-            [stamp_ms.into(), packet.composition_ms].map(|it| it * SECOND / 1000);
+            [stamp_ms(tag), packet.composition_ms].map(|it| it * SECOND / 1000);
         let data = [&track.preface(&packet), packet.data];
         Some(Piece {
             kind,
@@ -194,6 +194,18 @@ impl Flv {
                 &data,
             ),
         })
+    }
+
+    fn coded_picture(&mut self, tag: &[u8]) -> Option<h264::CodedPicture> {
+        let packet = flv_tag::parse(Kind::Picture, &tag[TAG_HEADER_BYTES..tag.len() - 4])?;
+        let track = self.track_of(Kind::Picture, &packet).filter(|_| !packet.is_setup)?;
+        let parameters = match track.statements.has_parameters() {
+            true => std::mem::take(&mut track.new_parameters),
+            false => track.parameter_sets().unwrap_or_default(),
+        };
+        let units = Vec::from_iter(track.units(&parameters).chain(track.units(packet.data)));
+        let time_s = (stamp_ms(tag) + packet.composition_ms) as f64 / 1000.0;
+        Some(track.statements.follow(time_s, packet.is_key, &units))
     }
 
     /// The track of a packet, brought up to date. None unless it is passed on.
@@ -228,4 +240,23 @@ impl Demuxer for Flv {
     fn announces_sound(&self) -> bool {
         self.tracks[Kind::Sound as usize].is_some()
     }
+}
+
+/// What holds for each picture of a stream that has only H.264, in the order of decoding.
+pub fn coded_pictures(mut stream: impl Read) -> impl Iterator<Item = h264::CodedPicture> {
+    let (mut flv, mut tag) = (Flv::default(), Vec::new());
+    let has_header = stream.read_exact(&mut [0; FILE_HEADER_BYTES]).is_ok();
+    let next_tag = move || {
+        tag.resize(TAG_HEADER_BYTES, 0);
+        stream.read_exact(&mut tag).ok().filter(|()| has_header)?;
+        let len = u32::from_be_bytes([0, tag[1], tag[2], tag[3]]) as usize;
+        tag.resize(TAG_HEADER_BYTES + len + 4, 0);
+        stream.read_exact(&mut tag[TAG_HEADER_BYTES..]).ok()?;
+        Some(flv.coded_picture(&tag))
+    };
+    std::iter::from_fn(next_tag).flatten()
+}
+
+fn stamp_ms(tag: &[u8]) -> i64 {
+    u32::from_be_bytes([tag[7], tag[4], tag[5], tag[6]]).into()
 }

@@ -7,18 +7,67 @@
 use h264_reader::nal::sps::SeqParameterSet;
 use h264_reader::nal::{Nal, RefNal};
 
-use super::starts::is_sequence_header;
+use super::starts::{is_first_slice, is_sequence_header};
 
 const SEI: u8 = 6;
 const DISPLAY_ORIENTATION: usize = 47;
+
+/// How much a stream states of its colours.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ColourStatement {
+    #[default]
+    Nothing,
+    Range,
+    /// Also primaries, a transfer function and a matrix.
+    RangeAndTags,
+}
+
+/// How a picture is to be flipped, and then rotated, before it is shown.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Orientation {
+    /// Left to right, and top to bottom.
+    pub flips: [bool; 2],
+    /// Anticlockwise, in 65,536ths of a full turn.
+    rotation: u16,
+}
+
+impl Orientation {
+    /// What a unit from `orientation_in` says.
+    fn of(unit: &[u8]) -> Option<Self> {
+        let &[_, _, _, first, second, third, ..] = unit else { return None };
+        let rotation = (u32::from_be_bytes([0, first, second, third]) >> 5) as u16;
+        Some(Self { flips: [first & 0x40 != 0, first & 0x20 != 0], rotation })
+    }
+
+    /// The rotation in right angles. None if it is over a degree from any.
+    pub fn quarter_turns(self) -> Option<u8> {
+        let quarters = f32::from(self.rotation) / 16_384.0;
+        ((quarters - quarters.round()).abs() * 90.0 < 1.0).then_some(quarters.round() as u8 % 4)
+    }
+}
+
+/// What holds for the picture of one packet.
+#[derive(Clone, Copy)]
+pub struct CodedPicture {
+    /// When it is shown.
+    pub time_s: f64,
+    pub is_key: bool,
+    pub colours: ColourStatement,
+    pub orientation: Option<Orientation>,
+    /// Whether an orientation message precedes its slices. A decoder sees no other.
+    pub follows_orientation: bool,
+    /// What the last such message said.
+    pub last_seen_orientation: Option<Orientation>,
+}
 
 /// What the last keyframe stated.
 #[derive(Default)]
 pub struct Statements {
     /// The unit to put before every picture, unless they are upright.
     pub orientation: Option<Vec<u8>>,
-    /// None without a range. With one: whether there are primaries, a transfer function and a matrix too.
-    colours: Option<bool>,
+    /// None until a sequence parameter set has come.
+    colours: Option<ColourStatement>,
+    last_seen_orientation: Option<Orientation>,
 }
 
 impl Statements {
@@ -31,11 +80,45 @@ impl Statements {
                     SeqParameterSet::from_bits(RefNal::new(unit, &[], true).rbsp_bits())
             {
                 let signal = set.vui_parameters.and_then(|it| it.video_signal_type);
-                self.colours = signal.map(|it| it.colour_description.is_some());
+                self.colours = Some(match signal.map(|it| it.colour_description) {
+                    None => ColourStatement::Nothing,
+                    Some(None) => ColourStatement::Range,
+                    Some(Some(_)) => ColourStatement::RangeAndTags,
+                });
             }
             self.orientation = orientation_in(unit).or(self.orientation.take());
         }
         (was_turned && self.orientation.is_none()) || self.colours < old_colours
+    }
+
+    /// Whether a sequence parameter set has come.
+    pub fn has_parameters(&self) -> bool {
+        self.colours.is_some()
+    }
+
+    /// Takes the units of any packet, of a stream that goes to the decoder as it is.
+    pub fn follow(&mut self, time_s: f64, is_key: bool, units: &[&[u8]]) -> CodedPicture {
+        if is_key {
+            self.update(units.iter().copied());
+        }
+        let (mut follows_orientation, mut has_begun) = (false, false);
+        for unit in units {
+            has_begun |= is_first_slice(false, unit);
+            let Some(message) = orientation_in(unit) else { continue };
+            if !has_begun {
+                (follows_orientation, self.last_seen_orientation) =
+                    (true, Orientation::of(&message));
+            }
+            self.orientation = Some(message);
+        }
+        CodedPicture {
+            time_s,
+            is_key,
+            colours: self.colours.unwrap_or_default(),
+            orientation: self.orientation.as_deref().and_then(Orientation::of),
+            follows_orientation,
+            last_seen_orientation: self.last_seen_orientation,
+        }
     }
 }
 

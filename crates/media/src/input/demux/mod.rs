@@ -11,6 +11,8 @@ mod pes;
 mod piece;
 mod starts;
 
+pub use self::flv::coded_pictures;
+pub use self::h264::{CodedPicture, ColourStatement, Orientation};
 pub use self::piece::{Codec, Demuxer, Kind, Piece, SECOND};
 
 /// What a pushed stream is wrapped in.
