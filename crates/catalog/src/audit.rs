@@ -8,11 +8,12 @@ use panorelay_proto::recording::{FrameSet, Key};
 use panorelay_proto::units::Time;
 use panorelay_store::{Op, Revision};
 
+use crate::adoption::Adoption;
 use crate::ages::Ages;
 use crate::encoding::encode;
-use crate::interface::{CatalogError, Config, Event, Scope};
+use crate::interface::{CatalogError, Config, Event};
 use crate::keys;
-use crate::lookup::{Item, Lookup, MAX_PAGE};
+use crate::lookup::{Item, Lookup};
 use crate::params::{params, spacing};
 use crate::progress::ProgressByTake;
 use crate::record::Record;
@@ -20,7 +21,7 @@ use crate::results::{Results, if_unchanged};
 use crate::roster::{DiskState, RelayRecord, Roster};
 use crate::shortfall::Shortfall;
 use crate::status::{AuditRecord, Counts};
-use crate::update::{self, MAX_BATCH, MAX_RECORD_BYTES};
+use crate::update::{self, MAX_BATCH};
 
 /// What the auditor judges by.
 pub struct Context<'a> {
@@ -34,9 +35,11 @@ pub struct Context<'a> {
 /// What the auditor has asked the store for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
-    Heartbeats,
+    /// The heartbeats, in this epoch.
+    Heartbeats(u64),
     Page,
     Write,
+    Adoption,
 }
 
 #[derive(Clone, Debug)]
@@ -53,6 +56,7 @@ pub struct Auditor {
     pass: Option<Pass>,
     /// The outcome of the last whole pass.
     pub finished: Option<AuditRecord>,
+    pub adoption: Adoption,
     had_work: bool,
     /// Transactions that wait, each with the number of takes that it is about.
     writes: VecDeque<(Vec<Op>, usize)>,
@@ -67,6 +71,7 @@ impl Auditor {
             step: None,
             pass: None,
             finished: None,
+            adoption: Adoption::default(),
             had_work: false,
             writes,
             heartbeats_due: now,
@@ -75,7 +80,8 @@ impl Auditor {
     }
 
     pub fn deadline(&self) -> Time {
-        if self.step.is_some() { Time::NEVER } else { self.due.min(self.heartbeats_due) }
+        let due = self.due.min(self.heartbeats_due).min(self.adoption.deadline());
+        if self.step.is_some() { Time::NEVER } else { due }
     }
 
     /// The next transaction, if one is due. `basis` is the present epoch and version of the roster.
@@ -84,8 +90,13 @@ impl Auditor {
             return None;
         }
         if now >= self.heartbeats_due {
-            (self.step, self.heartbeats_due) = (Some(Step::Heartbeats), now + params().heartbeat);
-            return Some(keys::list_relays(keys::PROGRESS, Revision::ABSENT).collect());
+            self.step = Some(Step::Heartbeats(basis.0));
+            self.heartbeats_due = now + params().heartbeat;
+            let heartbeats = keys::list_relays(keys::PROGRESS, Revision::ABSENT);
+            return Some(heartbeats.chain([Op::Get(keys::ADOPTED.into())]).collect());
+        }
+        if now < self.due {
+            return self.adoption.next_write(now).inspect(|_| self.step = Some(Step::Adoption));
         }
         if let Some((ops, takes)) = self.writes.pop_front() {
             self.step = Some(Step::Write);
@@ -94,7 +105,7 @@ impl Auditor {
         }
         self.step = Some(Step::Page);
         let pass = self.pass.get_or_insert_with(|| Pass {
-            lookup: Lookup::new(&Scope::All, None, MAX_PAGE),
+            lookup: Lookup::for_audit(None),
             has_found_work: false,
             record: AuditRecord { auditor, counted_for: Some(basis), counts: Counts::default() },
         });
@@ -110,13 +121,19 @@ impl Auditor {
         events: &mut Vec<Event>,
     ) {
         let step = self.step.take();
+        if step == Some(Step::Adoption) {
+            return self.adoption.absorb_write(now, results.is_ok());
+        }
         let outcome = results.and_then(|results| match step {
-            Some(Step::Heartbeats) => {
+            Some(Step::Heartbeats(epoch)) => {
                 self.mark_down(now, results, context);
+                if context.config.has_archive {
+                    events.extend(self.adoption.ask(now, epoch, results));
+                }
                 Ok(())
             }
             Some(Step::Page) => self.audit_page(now, results, context, events),
-            Some(Step::Write) | None => Ok(()),
+            Some(Step::Write | Step::Adoption) | None => Ok(()),
         });
         if outcome.is_err() {
             self.due = now + params().heartbeat;
@@ -163,7 +180,7 @@ impl Auditor {
         });
         let is_hurried = !is_settled && page.next.is_some();
         self.due = now + params().heartbeat * if is_hurried { 0.1 } else { 1.0 };
-        pass.lookup = Lookup::new(&Scope::All, page.next.as_ref(), MAX_PAGE);
+        pass.lookup = Lookup::for_audit(page.next.as_ref());
         if page.next.is_none() {
             self.had_work = pass.has_found_work;
             self.finished = self.pass.take().map(|pass| pass.record);
@@ -245,7 +262,7 @@ impl PageWork {
     fn into_transactions(self, results: &Results) -> Vec<(Vec<Op>, usize)> {
         let evictions = self.evictions.into_iter().filter_map(|(writer, ops)| {
             let (key, (mut ops, takes)) =
-                (keys::progress(writer), batches(ops).into_iter().next()?);
+                (keys::progress(writer), update::batches(ops).into_iter().next()?);
             let empty = || encode(&ProgressByTake::default());
             ops.push(Op::Put(
                 key.clone(),
@@ -254,7 +271,7 @@ impl PageWork {
             let revision = results.revision_of(&key);
             Some((vec![if_unchanged(key, revision, ops)], takes))
         });
-        evictions.chain(batches(self.ops)).collect()
+        evictions.chain(update::batches(self.ops)).collect()
     }
 }
 
@@ -263,21 +280,4 @@ fn rewrite(Item { key, record, revision }: &Item, change: impl FnOnce(&mut Recor
     change(&mut changed);
     let ops = update::write(key, Some(record), Some(&changed), None);
     if_unchanged(keys::take(keys::TAKES, key), *revision, ops)
-}
-
-/// Divides operations into transactions within the store's limits, and gives the length of each.
-fn batches(ops: Vec<Op>) -> Vec<(Vec<Op>, usize)> {
-    let (mut batches, mut bytes) = (Vec::<Vec<Op>>::new(), 0);
-    for op in ops {
-        let size = update::put_bytes(std::slice::from_ref(&op));
-        match batches.last_mut().filter(|it| it.len() < MAX_BATCH && bytes < MAX_RECORD_BYTES) {
-            Some(batch) => batch.push(op),
-            None => {
-                batches.push(vec![op]);
-                bytes = 0;
-            }
-        }
-        bytes += size;
-    }
-    batches.into_iter().map(|batch| (batch.len(), batch)).map(|(len, batch)| (batch, len)).collect()
 }

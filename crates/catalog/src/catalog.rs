@@ -149,11 +149,25 @@ impl Catalog {
         id
     }
 
-    /// Removes a take's record, unless it says more by now than the manifest of an [`Event::Retire`].
+    /// Retires a take's record, or removes its tombstone, unless that says more by now than the manifest
+    /// of an [`Event::Retire`].
     pub fn retire(&mut self, now: Time, manifest: Manifest) {
         let key = manifest.key();
         self.writer.job(&key).demands.retired = Some(manifest);
         self.schedule.hurry(now);
+    }
+
+    /// Answers the [`Event::ListArchive`] that named `after`. A page has the archive's manifests, and a
+    /// take of their last call if more calls follow. Without one, the catalog asks again later.
+    pub fn adopt(
+        &mut self,
+        now: Time,
+        after: Option<&Key>,
+        page: Option<(&[Manifest], Option<Key>)>,
+    ) {
+        if let Some(auditor) = &mut self.auditor {
+            auditor.adoption.absorb_page(now, after, page, &self.config.region);
+        }
     }
 
     /// Begins a drain. The disk must take no more frames.

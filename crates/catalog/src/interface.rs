@@ -63,8 +63,7 @@ pub enum Scope {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QueryId(pub u64);
 
-/// A page of takes. It names every frame that was confirmed before it was asked for, apart from
-/// those of takes that have been retired to the archive.
+/// A page of takes. It names every frame that was confirmed before it was asked for.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Listing {
     /// The takes, by ascending key.
@@ -102,9 +101,15 @@ pub enum Event {
         /// The frames.
         frames: FrameSet,
     },
-    /// A take can leave the catalog. Once a durable archive has this manifest and all its frames,
+    /// A take needs no more audits. Once a durable archive has this manifest and all its frames,
     /// pass it to [`Catalog::retire`](crate::Catalog::retire).
     Retire(Manifest),
+    /// The catalog may lack takes that only a durable archive has. Answer this once, with
+    /// [`Catalog::adopt`](crate::Catalog::adopt).
+    ListArchive {
+        /// A take of the call after which the page begins.
+        after: Option<Key>,
+    },
     /// Bytes to keep on the disk in place of the last, for [`Catalog::new`](crate::Catalog::new).
     Remember(Vec<u8>),
     /// The answer to [`Catalog::list`](crate::Catalog::list).

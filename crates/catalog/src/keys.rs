@@ -17,8 +17,12 @@ pub const AUDIT: &str = "audit";
 pub const RELAYS: &str = "relays/";
 /// The prefix of relays' progress.
 pub const PROGRESS: &str = "progress/";
-/// The prefix of takes' records.
+/// The prefix of the records that the audit goes through.
 pub const TAKES: &str = "takes/";
+/// The prefix of the records of takes that only the archive holds. No take is under both prefixes.
+pub const RETIRED: &str = "retired/";
+/// The last epoch in which all of the archive's takes were given records.
+pub const ADOPTED: &str = "adopted";
 
 /// Relays' keys are spread over so many prefixes, so that one transaction can list 8,000.
 const RELAY_BUCKETS: u32 = 8;
@@ -61,7 +65,7 @@ pub fn inbox(relay: RelayId) -> String {
     format!("inbox/{relay}/")
 }
 
-/// A take's key under [`TAKES`], an [`index`] or an [`inbox`]. A comma sorts before every character
+/// A take's key under [`TAKES`], [`RETIRED`], an [`index`] or an [`inbox`]. A comma sorts before every character
 /// of a call's name, so the store orders takes as [`Key`] does.
 pub fn take(prefix: &str, key: &Key) -> String {
     let camera = key.camera.map_or_else(|| "-".to_owned(), |camera| camera.to_string());
@@ -79,12 +83,12 @@ pub fn take_of(key: &str) -> Option<Key> {
     Some(Key { call, take, camera })
 }
 
-/// The prefix of the records in a scope.
-pub fn scope(scope: &Scope) -> String {
+/// The prefix of a scope's records under [`TAKES`] or [`RETIRED`].
+pub fn scope(prefix: &str, scope: &Scope) -> String {
     match scope {
-        Scope::All => TAKES.to_owned(),
-        Scope::Call(call) => format!("{TAKES}{call},"),
-        Scope::Take(key) => take(TAKES, key),
+        Scope::All => prefix.to_owned(),
+        Scope::Call(call) => format!("{prefix}{call},"),
+        Scope::Take(key) => take(prefix, key),
     }
 }
 

@@ -8,6 +8,7 @@
 //! `docs/dev/catalog.md` describes the protocol.
 
 pub mod admin;
+mod adoption;
 mod ages;
 mod audit;
 mod catalog;

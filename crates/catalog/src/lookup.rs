@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::Key;
-use panorelay_store::{List, MAX_OPS, Op, Revision};
+use panorelay_store::{Entry, List, MAX_OPS, Op, Revision};
 
 use crate::interface::{CatalogError, Scope};
 use crate::progress::ProgressByTake;
@@ -35,17 +35,43 @@ pub struct Page {
 /// The reading of one page. It takes a second transaction if the first finds takes with writers.
 #[derive(Clone, Debug)]
 pub struct Lookup {
-    list: List,
+    lists: Vec<List>,
+    limit: usize,
     writers: BTreeSet<RelayId>,
     /// Whether it reads the progress keys of relays that are no writers too.
     pub wants_all_progress: bool,
 }
 
 impl Lookup {
+    /// Reads records of any kind.
     pub fn new(scope: &Scope, after: Option<&Key>, limit: usize) -> Self {
-        let after = after.map(|key| keys::take(keys::TAKES, key));
-        let list = List { after, ..List::under(keys::scope(scope), limit.clamp(1, MAX_PAGE)) };
-        Self { list, writers: BTreeSet::new(), wants_all_progress: false }
+        Self::under(&[keys::TAKES, keys::RETIRED], scope, after, limit)
+    }
+
+    /// Leaves out the records that are retired.
+    pub fn for_audit(after: Option<&Key>) -> Self {
+        Self::under(&[keys::TAKES], &Scope::All, after, MAX_PAGE)
+    }
+
+    fn under(prefixes: &[&str], scope: &Scope, after: Option<&Key>, limit: usize) -> Self {
+        let limit = limit.clamp(1, MAX_PAGE);
+        let list = |&prefix| List {
+            after: after.map(|key| keys::take(prefix, key)),
+            ..List::under(keys::scope(prefix, scope), limit)
+        };
+        let lists = prefixes.iter().map(list).collect();
+        Self { lists, limit, writers: BTreeSet::new(), wants_all_progress: false }
+    }
+
+    /// The first entries of all lists together, by ascending take, and whether more follow.
+    fn merged<'a>(&'a self, results: &'a Results) -> (Vec<&'a Entry>, bool) {
+        let mut entries: Vec<_> =
+            self.lists.iter().flat_map(|it| results.under(&it.prefix)).collect();
+        entries.sort_by_key(|entry| entry.key.rsplit('/').next());
+        let has_more = entries.len() > self.limit
+            || self.lists.iter().any(|list| results.has_more(&list.prefix) == Some(true));
+        entries.truncate(self.limit);
+        (entries, has_more)
     }
 
     fn reads_all_progress(&self) -> bool {
@@ -53,7 +79,7 @@ impl Lookup {
     }
 
     pub fn ops(&self) -> Vec<Op> {
-        let mut ops = vec![Op::List(self.list.clone())];
+        let mut ops = Vec::from_iter(self.lists.iter().cloned().map(Op::List));
         if self.reads_all_progress() {
             ops.extend(keys::list_relays(keys::PROGRESS, Revision::ABSENT));
         } else {
@@ -65,7 +91,8 @@ impl Lookup {
     /// The page, or none if [`Self::ops`] must be run again.
     pub fn absorb(&mut self, results: &Results) -> Result<Option<Page>, CatalogError> {
         let (mut items, mut damaged, mut last) = (Vec::new(), Vec::new(), None);
-        for entry in results.under(&self.list.prefix) {
+        let (entries, has_more) = self.merged(results);
+        for entry in entries {
             let key = keys::take_of(&entry.key);
             last = key.clone().or(last);
             match key.zip(encoding::decode(&entry.value)) {
@@ -86,7 +113,6 @@ impl Lookup {
             let entries = record.writers.iter().filter_map(|writer| progress[writer].get(key));
             entries.for_each(|entry| record.progress.merge(entry));
         }
-        let has_more = results.has_more(&self.list.prefix) == Some(true);
         Ok(Some(Page { items, damaged, next: last.filter(|_| has_more) }))
     }
 }

@@ -26,7 +26,7 @@ panorelay_proto::params! {
         patience: TimeDelta = TimeDelta::ms(3000),
         /// A take whose record has not changed for this long is ended for its camera.
         seal_after: TimeDelta = TimeDelta::ms(120_000),
-        /// An archived take whose record has not changed for this long leaves the catalog.
+        /// An archived take whose record has not changed for this long is no longer audited.
         retire_after: TimeDelta = TimeDelta::ms(3_600_000),
         /// The time from one comparison of a whole disk with the catalog to the next.
         scan_interval: TimeDelta = TimeDelta::ms(3_600_000),

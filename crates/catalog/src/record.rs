@@ -32,6 +32,9 @@ pub struct Record {
     ends: Ends,
     archive: InArchive,
     pub deleted: bool,
+    /// Whether it is kept out of the audit's way, since only the archive holds the take. Its key says so.
+    #[serde(skip)]
+    pub is_retired: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +80,7 @@ impl Record {
             ends: Ends::default(),
             archive: InArchive::default(),
             deleted: false,
+            is_retired: false,
         }
     }
 
@@ -209,8 +213,8 @@ impl Record {
         self.writers.clear();
     }
 
-    /// Whether an archive that has `manifest`, with the frames that this calls archived, makes the
-    /// record needless.
+    /// Whether an archive that has `manifest`, with the frames that this calls archived, leaves the
+    /// audit nothing to do for the take.
     pub fn is_replaced_by(&self, manifest: &Manifest) -> bool {
         if self.deleted {
             return manifest.deleted;

@@ -27,7 +27,7 @@ pub enum State {
 /// What the auditor counted in one pass over all records. Archived frames need no copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
-    /// The takes in the catalog that are not deleted.
+    /// The takes in the catalog that are neither deleted nor retired to the archive.
     pub takes: u64,
     /// Those of them that have not ended.
     pub open_takes: u64,

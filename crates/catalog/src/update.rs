@@ -5,11 +5,11 @@ use panorelay_proto::recording::{Key, Manifest};
 use panorelay_store::{Op, Revision};
 
 use crate::encoding::encode;
-use crate::interface::{Config, Stored};
+use crate::interface::{CatalogError, Config, Stored};
 use crate::keys;
 use crate::progress::{Holder, Progress};
 use crate::record::Record;
-use crate::results::put_empty;
+use crate::results::{Results, put_empty};
 
 /// The most records in one transaction. It leaves each room for [`MAX_SIDE_KEYS`] more operations.
 pub const MAX_BATCH: usize = 64;
@@ -81,8 +81,13 @@ impl Update<'_> {
         } else if self.is_recovery {
             record.doubt();
         }
-        let is_retired = self.retired.is_some_and(|manifest| record.is_replaced_by(manifest));
-        Ok((!is_retired).then_some(record))
+        if self.retired.is_some_and(|manifest| record.is_replaced_by(manifest)) {
+            (record.is_retired, record.progress.copies) = (true, Default::default());
+            return Ok((!record.deleted).then_some(record));
+        }
+        // Any change brings a retired record back under the audit.
+        record.is_retired &= old == Some(&record);
+        Ok(Some(record))
     }
 
     /// Whether a record says more than the relay's own manifest.
@@ -136,10 +141,16 @@ pub fn write(
     new: Option<&Record>,
     author: Option<RelayId>,
 ) -> Vec<Op> {
-    let name = keys::take(keys::TAKES, key);
     let [before, after] = [old, new].map(|record| record.map(Record::relays).unwrap_or_default());
     let in_index = |&relay| keys::take(&keys::index(relay), key);
-    let mut ops = vec![new.map_or(Op::Delete(name.clone()), |new| Op::Put(name, encode(new)))];
+    let replace = |prefix, record: Option<&Record>| match record {
+        Some(record) => Op::Put(keys::take(prefix, key), encode(record)),
+        None => Op::Delete(keys::take(prefix, key)),
+    };
+    let mut ops = vec![replace(keys::TAKES, new.filter(|it| !it.is_retired))];
+    if old.iter().chain(&new).any(|it| it.is_retired) {
+        ops.push(replace(keys::RETIRED, new.filter(|it| it.is_retired)));
+    }
     ops.extend(after.difference(&before).map(in_index).map(put_empty));
     ops.extend(before.difference(&after).map(in_index).map(Op::Delete));
     if old.zip(new).is_some_and(|(old, new)| concerns_holders(key, old, new)) {
@@ -163,10 +174,47 @@ pub fn notify(relay: RelayId, key: &Key) -> Op {
     put_empty(keys::take(&keys::inbox(relay), key))
 }
 
-/// Does `then` if a take's record still has a revision, and otherwise reads it.
-pub fn if_record_unchanged(key: &Key, revision: Revision, then: Vec<Op>) -> Op {
-    let name = keys::take(keys::TAKES, key);
-    Op::If { unchanged: vec![(name.clone(), revision)], then, otherwise: vec![Op::Get(name)] }
+/// Reads a take's record, wherever it is. Its key under [`keys::TAKES`] is read in any case.
+pub fn read_record(key: &Key) -> Op {
+    let [audited, retired] = [keys::TAKES, keys::RETIRED].map(|prefix| keys::take(prefix, key));
+    Op::If {
+        unchanged: vec![(audited.clone(), Revision::ABSENT)],
+        then: vec![Op::Get(audited.clone()), Op::Get(retired)],
+        otherwise: vec![Op::Get(audited)],
+    }
+}
+
+/// The record that [`read_record`] has found, if any, and its revision.
+pub fn found_record(
+    key: &Key,
+    results: &Results,
+) -> Result<(Option<Record>, Revision), CatalogError> {
+    let retired = keys::take(keys::RETIRED, key);
+    let is_retired = results.entry(&retired).is_some();
+    let name = if is_retired { retired } else { keys::take(keys::TAKES, key) };
+    let mut record = results.value::<Record>(&name)?;
+    if let Some(record) = &mut record {
+        record.is_retired = is_retired;
+    }
+    Ok((record, results.revision_of(&name)))
+}
+
+/// The comparisons that hold while a take has no record.
+pub fn no_record(key: &Key) -> Vec<(String, Revision)> {
+    [keys::TAKES, keys::RETIRED].map(|prefix| (keys::take(prefix, key), Revision::ABSENT)).into()
+}
+
+/// Does `then` if a take's record is still `old`, of this revision, and otherwise reads it.
+pub fn if_record_unchanged(
+    key: &Key,
+    old: Option<&Record>,
+    revision: Revision,
+    then: Vec<Op>,
+) -> Op {
+    let prefix = old.map(|old| if old.is_retired { keys::RETIRED } else { keys::TAKES });
+    let unchanged =
+        prefix.map_or_else(|| no_record(key), |it| vec![(keys::take(it, key), revision)]);
+    Op::If { unchanged, then, otherwise: vec![read_record(key)] }
 }
 
 /// The size of the values that operations may put.
@@ -177,4 +225,21 @@ pub fn put_bytes(ops: &[Op]) -> usize {
         Op::Get(_) | Op::List(_) | Op::Delete(_) => 0,
     };
     ops.iter().map(of_one).sum()
+}
+
+/// Divides operations into transactions within the store's limits, and gives the length of each.
+pub fn batches(ops: Vec<Op>) -> Vec<(Vec<Op>, usize)> {
+    let (mut batches, mut bytes) = (Vec::<Vec<Op>>::new(), 0);
+    for op in ops {
+        let size = put_bytes(std::slice::from_ref(&op));
+        match batches.last_mut().filter(|it| it.len() < MAX_BATCH && bytes < MAX_RECORD_BYTES) {
+            Some(batch) => batch.push(op),
+            None => {
+                batches.push(vec![op]);
+                bytes = 0;
+            }
+        }
+        bytes += size;
+    }
+    batches.into_iter().map(|batch| (batch.len(), batch)).map(|(len, batch)| (batch, len)).collect()
 }

@@ -188,7 +188,7 @@ impl Writer {
     fn step(&mut self, key: Key, turn: &Turn<'_>, out: &mut Output) -> Option<Op> {
         let (relay, job) = (turn.config.relay, self.jobs.get_mut(&key)?);
         let Some((old, revision)) = job.known.clone() else {
-            return Some(Op::Get(keys::take(keys::TAKES, &key)));
+            return Some(update::read_record(&key));
         };
         let mut demands = job.take_demands(turn.is_ready);
         let update = Update {
@@ -231,7 +231,7 @@ impl Writer {
             return None;
         }
         self.writes.push(settled);
-        Some(update::if_record_unchanged(&key, revision, ops))
+        Some(update::if_record_unchanged(&key, old.as_ref(), revision, ops))
     }
 
     /// Forgets the progress that a record now has.
@@ -341,12 +341,12 @@ impl Writer {
         for name in results.read_under(keys::TAKES) {
             let Some(key) = keys::take_of(name) else { continue };
             let job = self.job(&key);
-            match results.value::<Record>(name) {
-                Ok(record) => {
+            match update::found_record(&key, results) {
+                Ok((record, revision)) => {
                     if record.as_ref().is_none_or(|it| !it.writers.contains(&config.relay)) {
                         job.attachment = None;
                     }
-                    job.known = Some((record, results.revision_of(name)));
+                    job.known = Some((record, revision));
                 }
                 Err(error) => {
                     let failed = std::mem::take(job).demands.deletions.into_iter();

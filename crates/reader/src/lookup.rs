@@ -1,8 +1,7 @@
 //! Finding out what is saved of a page of calls, and where it is.
 //!
-//! The catalog is read first, then its holders are asked, and the archive is listed last. Takes move
-//! from the catalog to the archive and frames from disks to the archive, never back. So in this order
-//! nothing can slip between two answers.
+//! The catalog is read first, then its holders are asked, and the archive is listed last. Frames move
+//! from disks to the archive, never back. So in this order nothing can slip between two answers.
 
 use std::collections::BTreeSet;
 

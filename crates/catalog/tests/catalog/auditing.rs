@@ -4,7 +4,7 @@ use panorelay_catalog::Scope;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::units::TimeDelta;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Load, manifest};
 
 #[test]
 fn a_dead_holders_copies_are_made_anew_even_if_it_was_the_auditor() {
@@ -111,11 +111,11 @@ fn a_writer_that_stood_still_until_its_take_was_retired_confirms_nothing_unliste
     while !cluster.told[&take.key()].contains(39) {
         cluster.run(0.005);
     }
-    assert!(cluster.find(2, &take).manifest.saved.covers(&(30..40).into()));
+    assert!(cluster.find(2, &take).manifest.saved.covers(&(0..40).into()));
 }
 
 #[test]
-fn only_a_rebuild_brings_a_retired_take_back_and_none_its_tombstone() {
+fn a_retired_take_stays_listed_and_no_rebuild_brings_its_tombstone_back() {
     let mut cluster = Cluster::unstarted("aa", true);
     cluster.run(1.0);
     let [kept, deleted] = ["hall", "yard"].map(|call| cluster.record(call, [0, 1]));
@@ -125,9 +125,48 @@ fn only_a_rebuild_brings_a_retired_take_back_and_none_its_tombstone() {
     cluster.run(300.0);
     cluster.restart(0);
     cluster.run(1.0);
-    assert_eq!(cluster.page(0, Scope::All, None).unwrap().takes, []);
+    assert_eq!(cluster.count_keys("takes/"), 0);
+    assert_eq!(cluster.page(0, Scope::All, None).unwrap().takes, [cluster.find(0, &kept)]);
     cluster.rebuild();
     cluster.run(2.0);
     assert_eq!(cluster.find(0, &kept).manifest.archived.frames, (0..30).into());
-    assert_eq!(cluster.count_keys("takes/"), 1);
+    assert_eq!(cluster.count_keys("takes/") + cluster.count_keys("retired/"), 1);
+}
+
+#[test]
+fn a_hundred_thousand_archived_takes_get_records_once_and_cost_the_audit_nothing() {
+    const TAKES: u64 = 100_000;
+    let mut cluster = Cluster::unstarted("aa", true);
+    for number in 2..TAKES + 2 {
+        let mut take = manifest(&format!("call-{}", number / 4), number);
+        (take.saved, take.archived.frames) = ((0..3).into(), (0..3).into());
+        take.close(3);
+        cluster.archive.as_mut().unwrap().insert(take.key(), take);
+    }
+    for is_store_up in [true, false, true] {
+        cluster.is_store_up = is_store_up;
+        cluster.run(20.1);
+    }
+    cluster.run(300.0);
+    let bytes: usize = cluster.store.entries().map(|it| it.key.len() + it.value.len()).sum();
+    println!("{} bytes a take", bytes as u64 / TAKES);
+
+    let live = ["call-0", "call-777", "call-9999"].map(|call| cluster.record(call, [0, 1]).key());
+    (0..2).for_each(|relay| cluster.restart(relay));
+    cluster.load = Load::default();
+    cluster.run(20.0);
+    assert!(cluster.load.reads + cluster.load.writes < 1000, "{:?}", cluster.load);
+
+    cluster.load = Load::default();
+    let call = cluster.page(0, Scope::Call("call-777".parse().unwrap()), None).unwrap();
+    assert!(call.takes.len() == 5 && cluster.load.transactions == 1 && cluster.load.reads < 12);
+    let (mut listed, mut after) = (Vec::new(), None);
+    while listed.is_empty() || after.is_some() {
+        let page = cluster.page(0, Scope::All, after).unwrap();
+        listed.extend(page.takes.iter().map(|take| take.manifest.key()));
+        after = page.next;
+    }
+    let mut expected: Vec<_> = cluster.archive.unwrap().into_keys().chain(live).collect();
+    expected.sort();
+    assert!(listed == expected, "{} of {} takes", listed.len(), expected.len());
 }

@@ -1,7 +1,7 @@
 //! Relays around one store. Cameras, repairs and the archive act at once, with no network.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::ops::{Bound, Range};
 
 use panorelay_catalog::admin::{Overview, took_effect};
 use panorelay_catalog::{CatalogError, Drain, Event, Listing, MAX_PAGE, Scope, Status};
@@ -194,6 +194,14 @@ impl Cluster {
                 let archive = self.archive.as_mut().unwrap();
                 archive.entry(manifest.key()).or_insert(manifest.clone()).merge(&manifest);
                 self.relays[index].catalog.retire(self.now, manifest);
+            }
+            Event::ListArchive { after } => {
+                let start = after.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
+                let rest =
+                    self.archive.as_ref().unwrap().range::<Key, _>((start, Bound::Unbounded));
+                let page: Vec<_> = rest.map(|(_, it)| it.clone()).take(MAX_PAGE).collect();
+                let next = page.get(MAX_PAGE - 1).map(Manifest::key);
+                self.relays[index].catalog.adopt(self.now, after.as_ref(), Some((&page, next)));
             }
             Event::Remember(memory) => self.relays[index].disk.memory = memory,
             Event::TooLarge(_) | Event::Listed(..) | Event::Deleted(..) => self.answers.push(event),

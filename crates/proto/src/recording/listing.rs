@@ -12,7 +12,7 @@ use crate::member::{Member, RelayId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ListSource {
-    /// The catalog, which names every saved frame that has not been retired to the archive.
+    /// The catalog, which names every saved frame. After a rebuild it lacks archived takes for a while.
     Catalog,
     /// The archive. A reader lists it after the catalog, so that no take can move in between unseen.
     Archive,

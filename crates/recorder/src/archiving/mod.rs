@@ -17,7 +17,7 @@ use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Time, TimeDelta};
 
 use self::reliance::Reliance;
-use self::retirement::{Retirements, Step};
+use self::retirement::{CatalogPages, Retirements, Step};
 use self::segments::{droppable, next_stretch, rank, stretch_frames};
 use crate::archive::{ArchiveMode, ArchiveRequest, Upload};
 use crate::params::params;
@@ -51,6 +51,7 @@ pub(crate) struct Archiver {
     /// The takes that were copied to each folder that has been there before.
     left_behind: BTreeMap<String, BTreeMap<Key, Archived>>,
     retirements: Retirements,
+    pub catalog_pages: CatalogPages,
     /// The takes that are wholly archived, oldest first, and since when.
     finished: VecDeque<(Time, Key)>,
     /// When the catalog was last out of reach.
@@ -138,7 +139,7 @@ impl Archiver {
         self.left_behind.values().filter_map(|it| it.get(key)).any(Archived::may_have_frames)
     }
 
-    /// Begins to put a take's final manifest in the archive, so that the catalog can do without it.
+    /// Begins to put a take's final manifest in the archive, so that the catalog can retire it.
     pub fn retire(&mut self, manifest: Manifest) {
         if self.mode == ArchiveMode::Durable {
             self.requests.extend(self.retirements.begin(manifest));

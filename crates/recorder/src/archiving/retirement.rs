@@ -1,8 +1,11 @@
-//! Making sure that the archive has all of a take, before the catalog lets go of it.
+//! Making sure that the archive has all of a take, before the catalog retires it, and listing the
+//! archive for a catalog that has lost its retired records.
 
 use std::collections::BTreeMap;
 
-use panorelay_proto::recording::{Key, Manifest};
+use panorelay_catalog::MAX_PAGE;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::recording::{Key, ListRequest, ListSource, Manifest};
 
 use crate::archive::{ArchiveRequest, Upload};
 use crate::params::params;
@@ -65,5 +68,24 @@ impl Retirements {
                 frames: 0..0,
             }),
         }))
+    }
+}
+
+/// The pages of the archive that the catalog waits for, each with the take that it follows. Listings are
+/// told apart by their connections, so these count down from a number that no connection reaches.
+#[derive(Debug, Default)]
+pub(crate) struct CatalogPages(BTreeMap<ConnId, Option<Key>>);
+
+impl CatalogPages {
+    pub fn request(&mut self, after: Option<Key>) -> ArchiveRequest {
+        let id = ConnId(self.0.first_key_value().map_or(u64::MAX, |(lowest, _)| lowest.0 - 1));
+        self.0.insert(id, after.clone());
+        let all = ListRequest::new(ListSource::Archive, None);
+        ArchiveRequest::List(id, ListRequest { after, limit: Some(MAX_PAGE), ..all })
+    }
+
+    /// The take that a listing follows, if the listing is one of these.
+    pub fn finish(&mut self, id: ConnId) -> Option<Option<Key>> {
+        self.0.remove(&id)
     }
 }

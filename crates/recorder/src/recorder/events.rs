@@ -9,7 +9,7 @@ use panorelay_proto::wire::{Reason, Refusal};
 use panorelay_store::Reply;
 
 use super::Recorder;
-use crate::archive::{ArchiveEvent, ArchiveMode};
+use crate::archive::{ArchiveEvent, ArchiveMode, ArchivedTakes};
 use crate::catalog_link::DiskFacts;
 use crate::disk::{DiskEvent, DiskRequest};
 use crate::outbox::Source;
@@ -92,6 +92,9 @@ impl Recorder {
                 for key in manifests.filter(|manifest| manifest.deleted).map(Manifest::key) {
                     self.takes.edit(now, &key, |own| own.deleted = true);
                 }
+                if let Some(after) = self.archiver.catalog_pages.finish(conn) {
+                    return self.give_catalog_page(now, after, listed.ok());
+                }
                 self.inbound.listings.on_archive(conn, listed, self.archiver.report(self.me.relay));
                 self.server(now, net).advance_listings();
             }
@@ -144,6 +147,10 @@ impl Recorder {
                 self.takes.stale.insert(manifest.key());
             }
             CatalogEvent::Retire(manifest) => self.archiver.retire(manifest),
+            CatalogEvent::ListArchive { after } if self.archiver.mode == ArchiveMode::Durable => {
+                self.archiver.requests.push(self.archiver.catalog_pages.request(after));
+            }
+            CatalogEvent::ListArchive { after } => self.give_catalog_page(now, after, None),
             CatalogEvent::Remember(memory) => {
                 self.takes.requests.push(DiskRequest::Remember(memory))
             }
@@ -155,6 +162,13 @@ impl Recorder {
                 let clocks = (now, self.wall_clock_ms(now));
                 self.inbound.deletions.on_catalog(clocks, (query, outcome), &mut self.takes, net);
             }
+        }
+    }
+
+    fn give_catalog_page(&mut self, now: Time, after: Option<Key>, page: Option<ArchivedTakes>) {
+        if let Some(catalog) = self.catalog.ask() {
+            let page = page.as_ref().map(|page| (&page.manifests[..], page.next.clone()));
+            catalog.adopt(now, after.as_ref(), page);
         }
     }
 

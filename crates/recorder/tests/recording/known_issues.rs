@@ -4,14 +4,10 @@ use panorelay_proto::recording::Manifest;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 use panorelay_reader::{Finding, Task};
-use panorelay_recorder::MemoryArchive;
 
-use crate::ages::{order_of_read, store};
-use crate::checks::{honest_read, is_call_whole};
+use crate::ages::store;
+use crate::checks::honest_read;
 use crate::site::{Site, take};
-
-/// By then an archived take has left the catalog.
-const RETIRED_AFTER_S: f64 = 3900.0;
 
 #[test]
 #[should_panic(expected = "saved frames are missing in silence")]
@@ -26,18 +22,6 @@ fn known_issue_a_catalog_that_is_restored_without_a_rebuild_is_short_while_all_w
     site.start(2);
     site.run(10.0);
     honest_read(&mut site);
-}
-
-#[test]
-#[should_panic(expected = "a take is missed in silence")]
-fn known_issue_a_take_that_has_left_the_catalog_is_not_missed_if_the_archive_loses_all_of_it() {
-    let mut site = Site::with_archive(3);
-    site.record(3.0);
-    site.run(RETIRED_AFTER_S);
-    site.archive = MemoryArchive::default();
-    site.begin_take(TakeId(4_000_000), &[0, 1]);
-    site.record(3.0);
-    assert!(!is_call_whole(&mut site), "a take is missed in silence");
 }
 
 #[test]
@@ -57,17 +41,6 @@ fn known_issue_takes_that_are_imported_without_a_rebuild_are_not_listed_at_first
     };
     let listed: usize = site.operate_on_all(Task::List).unwrap().into_iter().map(count).sum();
     assert_eq!(listed, TAKES, "takes are missed in silence");
-}
-
-#[test]
-#[should_panic(expected = "out of order")]
-fn known_issue_a_clock_that_is_set_back_puts_a_take_before_one_that_has_left_the_catalog() {
-    let mut site = Site::with_archive(3);
-    site.record(3.0);
-    site.run(RETIRED_AFTER_S);
-    site.begin_take(TakeId(5), &[0, 1]);
-    site.record(3.0);
-    assert_eq!(order_of_read(&mut site), [7, 5], "out of order");
 }
 
 #[test]

@@ -1,14 +1,35 @@
 //! Stored takes cost no messages, and archived ones in time no memory.
 
+use panorelay_proto::unit::TakeId;
 use panorelay_reader::Task;
+use panorelay_recorder::MemoryArchive;
 
-use crate::checks::assert_whole;
+use crate::ages::order_of_read;
+use crate::checks::{assert_whole, is_call_whole};
 use crate::site::Site;
 
 const RETIRED_AFTER_S: f64 = 3700.0;
 
 fn is_in_catalog(site: &Site) -> bool {
     site.store.entries().any(|entry| entry.key.contains(site.key.call.as_str()))
+}
+
+fn is_audited(site: &Site) -> bool {
+    let mut keys = site.store.entries().map(|entry| &entry.key);
+    keys.any(|key| key.contains(site.key.call.as_str()) && !key.starts_with("retired/"))
+}
+
+/// A site whose one take is retired, and whose catalog has since been lost and rebuilt, if so asked.
+fn site_with_a_retired_take(loses_catalog: bool) -> Site {
+    let mut site = Site::with_archive(3);
+    site.record(3.0);
+    site.run(RETIRED_AFTER_S + 200.0);
+    assert!(!is_audited(&site));
+    if loses_catalog {
+        site.store = Default::default();
+        site.run(20.0);
+    }
+    site
 }
 
 #[test]
@@ -32,7 +53,7 @@ fn stored_takes_are_compared_once_after_a_restart_and_never_for_an_outage_of_the
 }
 
 #[test]
-fn an_archived_take_leaves_the_catalog_and_the_relays_and_is_still_read_and_deleted() {
+fn an_archived_take_leaves_the_audit_and_the_relays_and_is_still_read_and_deleted() {
     for is_ended in [true, false] {
         let mut site = Site::with_archive(3);
         site.run(10.0);
@@ -40,9 +61,9 @@ fn an_archived_take_leaves_the_catalog_and_the_relays_and_is_still_read_and_dele
             site.finish();
         }
         site.kill_camera();
-        assert!(is_in_catalog(&site));
+        assert!(is_audited(&site));
         site.run(RETIRED_AFTER_S + 200.0);
-        assert!(!is_in_catalog(&site) && (0..3).all(|relay| site.takes_on(relay).is_empty()));
+        assert!(!is_audited(&site) && (0..3).all(|relay| site.takes_on(relay).is_empty()));
         assert_whole(&mut site);
 
         site.operate(Task::Delete, "").unwrap();
@@ -53,13 +74,38 @@ fn an_archived_take_leaves_the_catalog_and_the_relays_and_is_still_read_and_dele
 }
 
 #[test]
-fn a_take_stays_in_the_catalog_if_the_archive_has_lost_a_frame() {
+fn a_retired_take_that_the_archive_loses_is_missed_aloud_until_it_is_deleted() {
+    for loses_catalog in [false, true] {
+        let mut site = site_with_a_retired_take(loses_catalog);
+        site.archive = MemoryArchive::default();
+        site.begin_take(TakeId(4_000_000), &[0, 1]);
+        site.record(3.0);
+        assert!(!is_call_whole(&mut site), "a take is missed in silence");
+
+        let error = site.operate(Task::Delete, "").unwrap_err();
+        assert!(error.to_string().contains("is deleted, but"), "{error}");
+        assert_eq!(site.listing().kept().count(), 0);
+    }
+}
+
+#[test]
+fn a_take_follows_a_retired_one_although_the_cameras_clock_was_set_back() {
+    for loses_catalog in [false, true] {
+        let mut site = site_with_a_retired_take(loses_catalog);
+        site.begin_take(TakeId(5), &[0, 1]);
+        site.record(3.0);
+        assert_eq!(order_of_read(&mut site), [7, 5], "out of order");
+    }
+}
+
+#[test]
+fn a_take_stays_under_audit_if_the_archive_has_lost_a_frame() {
     let mut site = Site::with_archive(3);
     let last = site.record(10.0).end() - 1;
     site.run(30.0);
     site.archive.damage(&site.key, last);
     site.run(RETIRED_AFTER_S);
-    assert!(is_in_catalog(&site) && !site.verify().is_whole());
+    assert!(is_audited(&site) && !site.verify().is_whole());
 }
 
 #[test]

@@ -1,0 +1,22 @@
+# The catalog keeps retired takes
+
+**Problem.** An hour after a take was wholly archived, its record was removed. Two wrong answers followed, and each had an expected-failure test.
+An archive that lost all of a take left reads of its call short without a word. A camera whose clock was set back got a rank before such a take.
+
+**Rule.** The catalog forgets no take until it is deleted.
+
+| Option | For | Against |
+|---|---|---|
+| Leave the record where it is | No new code | The audit reads 5,000 records a second at most. With a million archived takes, a dead relay's copies would wait up to 200 s for repair |
+| One summary for each call | Fewest keys | A fixed camera's call has thousands of takes, so the value has no bound, and each retirement or deletion rewrites it |
+| A stub of a new type, beside any later record | About 100 bytes | A returning camera or a deletion makes a second account of the take, and every reader must merge the two |
+| **The same record under another prefix** | No new format. A take has one record, so a returning camera keeps its rank | About 270 bytes a take, and a lookup lists two prefixes |
+
+Only the last was built; the figures of the others are calculated.
+
+**A lost catalog.** Keeping records was not enough. Relays forget a wholly archived take after half an hour, so a rebuild from their disks
+brought both wrong answers back. The auditor now lists the archive once in each epoch, and enters the finished takes that have no record.
+The first idea was to enter unfinished ones too, as doubted. That was dropped: homes that are cut off from the catalog upload a live take before it has a record, and the doubt would have stuck to it.
+
+**What cannot be told.** If the catalog is lost, and the archive loses a take before the auditor has listed it, nothing anywhere names that take.
+A take that begins in that same time, from a clock that was set back, is ranked without the takes that are not yet entered.
