@@ -37,6 +37,32 @@ Left: when a jitter of 100 ms begins at 15 frames/s, one made-up case of nine en
 Of the seventeen expected failures, thirteen now pass, two are ambiguous and are named, and two remain, both of what viewers get of very late sound.
 The price is the wait: two frames after a loss, and a still of 1.2 s at a small jump. A clock that stays slow keeps the call 1.2 s later.
 
+## Timestamps that scatter
+
+That last case was the edge of something larger. A sweep of four kinds of scatter, at four sizes and 150 seeds each, found sound out of step in silence at
+every frame rate. These are the runs of 600 at 15 frames/s that were over 40 ms out, and in brackets those in which nothing was named.
+
+| | It begins later | It is there from the start | A loss of 0.1 s within it |
+|---|---|---|---|
+| Jitter of ±10 to ±100 ms | 2 (2), now 2 (0) | 218 (170), now 13 (1) | 185 (173), now 4 (0) |
+| Late at random, by up to 20 to 200 ms | 52 (38), now 9 (0) | 261 (209), now 208 (1) | 45 (20), now 13 (0) |
+| Bursts of up to 0.05 to 0.9 s | 32 (31), now 21 (0) | 332 (66), now 113 (0) | 41 (9), now 18 (0) |
+| Ticks of 0.05 to 0.9 s | 0, now 0 | 200 (200), now 100 (50) | 397 (397), now 0 |
+
+The rule had asked only whether some timestamp comes back to the count. It now asks that of the scatter as a whole (`clock/scatter.rs`).
+
+- Any wide scatter at the start was taken for a coarse clock, which is right at its top. Only shared timestamps now mean ticks or bursts.
+- Three late timestamps in a row passed for a loss. Uneven ones must now stay away for longer.
+- A scatter whose two ends have moved alike has lost packets, although it still reaches the count.
+- A rate was believed after 1 s, however wide the jitter. The study now lasts until the jitter is 6% of it, or 2.5 s.
+- Letting the count drift by the newest timestamps alone made a loss good twice, by the drift and by the gap. Both halves of the memory must agree.
+- Measuring scatter by its width took a drifting clock for jitter, and left it 88 ms out. Scatter is what both rises and falls.
+
+What is left is mostly ambiguous. Timestamps that are 0 to 200 ms late from the start are exactly those of a track with ±100 ms of jitter that begins 100 ms
+later. So scatter of over 40 ms is always named. Long bursts from the start also hide the frame rate for longer than we are willing to wait. The two silent
+runs of jitter were 41 to 45 ms out. The 50 are one case: ticks of 50 ms at 15 frames/s give the very timestamps of a camera of 20 frames/s that loses every
+fourth picture, and end 50 ms out when the sound is coarse too.
+
 ## The backlog
 
 | Option | Outcome |

@@ -24,7 +24,7 @@ use std::io::{Cursor, Read};
 
 use arbitrary::Arbitrary;
 use demux::{Codec, Container, Kind};
-use jump::Jump;
+use jump::{Jump, Reading};
 use panorelay_fuzz::{Splice, bounded};
 use read_ahead::Queue;
 use timed::TimedPieces;

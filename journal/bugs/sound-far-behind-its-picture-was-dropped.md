@@ -23,7 +23,8 @@ Two more faults showed on the way. A decoder could be left before B-pictures, wh
 
 **What viewers get.** Until late sound comes, the stream is the same as one whose microphone has stopped, whose pictures must go on. So either viewers never hear that sound, or its pictures come again, or every call whose sound stops stands still.
 Playing it beside later pictures would only trade a loss that is told for sound that is out of step by its whole lag. A higher limit would move the line, since a stream's past takes memory and its lag is the call's delay.
-Up to 30 s and 64 MiB they come again (`known_issue_sound_that_suddenly_comes_seconds_late_has_its_pictures_shown_twice`). Beyond that the call would be too late to be live, so viewers do not hear the sound, which the call's `problem` says
+At first the pictures came again. But the call must become later by the lag in any case, so the picture now stands still for that long while the missed sound plays, and never goes back
+(`viewers_hear_sound_that_suddenly_comes_late_and_see_no_picture_twice`). A take that is exported without the one before it begins with that still. This holds up to 30 s and 64 MiB. Beyond that the call would be too late to be live, so viewers do not hear the sound, which the call's `problem` says
 (`known_issue_viewers_do_not_hear_sound_that_is_over_half_a_minute_behind`).
 
 **Sound that is over 4 s behind from its first packet** is taken to be on a clock of its own, and is out of step by its lag. A microphone that starts that much later, and counts from zero, sends the same tags with the same timestamps in the same order.

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 /// Breaks of one kind that follow each other within this are told of as one, as those of a slow clock are.
 const MERGE_WITHIN_S: f64 = 3.0;
 
@@ -12,14 +14,25 @@ pub struct Jump {
     pub is_sound: bool,
     /// How much more time the timestamps show than the packets fill. It is negative for a step back.
     pub size_s: f64,
-    /// Whether it was left as a gap, as for lost packets. Otherwise the clock was taken to be wrong.
-    pub is_gap: bool,
+    /// What was made of it.
+    pub reading: Reading,
+}
+
+/// What a [`Jump`] was taken for. A spool stores each by its place in this list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reading {
+    /// A fault of the clock.
+    Undone,
+    /// Lost packets, which leave a gap.
+    Gap,
+    /// Jitter, ticks or bursts that go on. The size is their width, and the true time may be anywhere within it.
+    Scatter,
 }
 
 impl fmt::Display for Jump {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let track = if self.is_sound { "sound's" } else { "pictures'" };
-        if self.is_gap && self.size_s < 0.0 {
+        if self.reading == Reading::Gap && self.size_s < 0.0 {
             return write!(
                 out,
                 "the {track} timestamps fall {:.2} s behind the other track's, and are believed. \
@@ -27,14 +40,18 @@ impl fmt::Display for Jump {
                 -self.size_s
             );
         }
-        let way = if self.size_s < 0.0 { "back" } else { "ahead" };
-        let reading = match self.is_gap {
-            true => "lost packets. If only their clock jumped",
-            false => "a fault of their clock, and undone. If they were right",
+        let (motion, way) = match self.reading {
+            Reading::Scatter => ("go", "to and fro"),
+            _ => ("jump", if self.size_s < 0.0 { "back" } else { "ahead" }),
+        };
+        let reading = match self.reading {
+            Reading::Gap => "lost packets. If only their clock jumped",
+            Reading::Undone => "a fault of their clock, and undone. If they were right",
+            Reading::Scatter => "jitter, and evened out. Since it hides their true time",
         };
         write!(
             out,
-            "the {track} timestamps jump {way} by {:.2} s, which is taken for {reading}, \
+            "the {track} timestamps {motion} {way} by {:.2} s, which is taken for {reading}, \
              sound may be out of step by that much",
             self.size_s.abs()
         )
@@ -53,7 +70,7 @@ impl JumpLog {
     /// Adds one, and says whether it is listed by itself and not as more of the last.
     pub fn add(&mut self, at_s: f64, jump: Jump) -> bool {
         let last_s = std::mem::replace(&mut self.latest_s[usize::from(jump.is_sound)], at_s);
-        let kind = |it: &Jump| (it.is_gap, it.size_s < 0.0);
+        let kind = |it: &Jump| (it.reading, it.size_s < 0.0);
         match self.jumps.iter_mut().rfind(|(_, it)| it.is_sound == jump.is_sound) {
             Some((_, last)) if kind(last) == kind(&jump) && at_s - last_s <= MERGE_WITHIN_S => {
                 last.size_s += jump.size_s;

@@ -35,7 +35,7 @@ pub use error::Error;
 pub use export::{Cut, Event, Export, Exported, Remark, WidthCheck};
 pub use format::Format;
 pub use input::{Backlog, Container, Fisheye, Input, InputTakes, Probe, Push, Sequel, StreamLog};
-pub use jump::{Jump, JumpLog};
+pub use jump::{Jump, JumpLog, Reading};
 pub use lineage::Lineage;
 pub use live::{LiveEncoder, Notice, Pace, Step};
 pub use origin::Origin;

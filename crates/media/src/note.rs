@@ -5,15 +5,16 @@
 
 use bytes::{Buf, BufMut};
 
-use crate::Jump;
 use crate::sound::{self, VOICE_FLAG};
+use crate::{Jump, Reading};
 
 const TIME_BYTES: usize = 6;
 
 /// One such entry.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Note {
-    /// The input's timestamps jumped just before this frame. Kinds 0 to 3: one for sound, plus two for a gap.
+    /// The input's timestamps jumped just before this frame. Its kind is 0 if that was undone, 2 for a gap and
+    /// 6 for scatter, plus one for sound.
     Jump(Jump),
     /// No frames came for so many seconds before this one, while people spoke. Kind 4.
     Pause(f64),
@@ -25,7 +26,14 @@ impl Note {
     /// Adds it to a unit of sound.
     pub fn write(self, unit: &mut Vec<u8>) {
         let (kind, seconds) = match self {
-            Self::Jump(jump) => (u8::from(jump.is_sound) + 2 * u8::from(jump.is_gap), jump.size_s),
+            Self::Jump(Jump { is_sound, size_s, reading }) => {
+                let kind = match reading {
+                    Reading::Undone => 0,
+                    Reading::Gap => 2,
+                    Reading::Scatter => 6,
+                };
+                (kind + u8::from(is_sound), size_s)
+            }
             Self::Pause(seconds) => (4, seconds),
             Self::VoicesLater(seconds) => (5, seconds),
         };
@@ -38,10 +46,13 @@ impl Note {
     pub fn parse(entry: &[u8]) -> Option<Self> {
         let (&kind, mut time) = entry.split_first().filter(|(_, time)| time.len() == TIME_BYTES)?;
         let size_s = time.get_int(TIME_BYTES) as f64 / 1e3;
+        let jump = |reading| Some(Self::Jump(Jump { is_sound: kind % 2 == 1, size_s, reading }));
         match kind {
-            0..4 => Some(Self::Jump(Jump { is_sound: kind % 2 == 1, size_s, is_gap: kind >= 2 })),
+            0 | 1 => jump(Reading::Undone),
+            2 | 3 => jump(Reading::Gap),
             4 => Some(Self::Pause(size_s)),
             5 => Some(Self::VoicesLater(size_s)),
+            6 | 7 => jump(Reading::Scatter),
             _ => None,
         }
     }

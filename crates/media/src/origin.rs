@@ -36,7 +36,7 @@ pub struct Origin {
     pub stream: Arc<Lineage>,
     /// The frame's time in that stream.
     pub time_s: f64,
-    /// Whether an earlier frame has shown its picture. Viewers then see that again, with its sound.
+    /// Whether an earlier frame had this time. Viewers then hear its sound beside a still of the last picture.
     pub is_repeat: bool,
     /// Sound that earlier frames lack, each piece after its time.
     pub late_sound: Vec<(f64, Vec<Sample>)>,

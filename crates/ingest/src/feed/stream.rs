@@ -81,7 +81,7 @@ impl Stream {
         }
         let sequel = self.input.sequel()?;
         if let repeated_s @ 1.0.. = sequel.repeated_s() {
-            tracing::warn!(%call, "sound came late: {repeated_s:.0} s are shown again");
+            tracing::warn!(%call, "sound came late: the picture stands still for {repeated_s:.0} s");
         }
         let opened = opening.decode(Push::resume(sequel), Some(self.grant.fps));
         if opened.is_err() {

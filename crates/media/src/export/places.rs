@@ -81,7 +81,8 @@ impl Places {
     }
 
     /// Where in the file a frame belongs, if it is a repeat whose first copy the file has. If that was
-    /// skipped, never saved or is in a take that is not exported, the repeat is the only copy.
+    /// skipped, never saved or is in a take that is not exported, the repeat is kept: it has the sound of that
+    /// time, and in recordings of earlier releases its picture too.
     pub fn first_copy(&self, mark: Mark) -> Option<f64> {
         let next = self.frames.partition_point(|it| it.time_s <= mark.time_s);
         let near = self.frames[next.saturating_sub(1)..].iter().take(2).filter(|_| mark.is_repeat);

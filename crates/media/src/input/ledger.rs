@@ -1,14 +1,15 @@
 //! What of one stream has been put in frames, by all the decoders that it has had.
 //!
-//! A later decoder may begin with pictures that have been shown, and sound may come after its frame has
-//! left. Each frame says so in its [`Origin`], so that a recording has each picture and sample once.
+//! A later decoder may go back for sound whose pictures have been shown, and the picture then stands still.
+//! Sound may also come after its frame has left. Each frame says so in its [`Origin`], so that an export has
+//! each picture once, with its own sound.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::soundtrack::Soundtrack;
 use crate::sound::{SAMPLE_RATE, Sample};
-use crate::{Jump, Lineage, Origin};
+use crate::{Jump, Lineage, Origin, Picture};
 
 const RATE: f64 = SAMPLE_RATE as f64;
 /// How much a time may have been rounded on its way.
@@ -26,6 +27,8 @@ pub struct Ledger {
     stream: Arc<Lineage>,
     /// Earlier pictures are those of an input that has been overtaken, and no later decoder shows them.
     pub from_s: Option<f64>,
+    /// The last picture of the previous decoder, until a frame of this one has taken it.
+    pub last_picture: Option<Picture>,
     /// The times of the last pictures that were shown, oldest first, and where their frames ended.
     pictures_s: VecDeque<f64>,
     end_s: f64,
@@ -56,8 +59,16 @@ impl Ledger {
         self.jumps.push_back((time_s, jump));
     }
 
-    /// Notes the next frame, with the time of its picture if it has its own, before it takes its sound.
-    pub fn note(&mut self, time_s: f64, end_s: f64, picture_s: Option<f64>, sound: &Soundtrack) {
+    /// Notes the next frame, with its picture if it has its own, before it takes its sound. Returns the
+    /// picture that it is to show, which is never an earlier one than the last.
+    pub fn note(
+        &mut self,
+        time_s: f64,
+        end_s: f64,
+        picture: Option<(f64, Picture)>,
+        sound: &Soundtrack,
+    ) -> Option<(f64, Picture)> {
+        let (picture_s, last_picture) = (picture.as_ref().map(|it| it.0), self.last_picture.take());
         let was_shown = |at_s: f64| {
             (self.pictures_s.len() == REORDERED && at_s < self.pictures_s[0])
                 || self.pictures_s.iter().any(|it| (it - at_s).abs() <= ROUNDING_S)
@@ -67,12 +78,13 @@ impl Ledger {
         self.heard_s.get_or_insert(time_s);
         self.collect(if self.is_repeating { end_s } else { time_s }, sound);
         if self.is_repeating {
-            return;
+            return picture_s.zip(last_picture);
         }
         let heard_s = sound.end_s().map_or(0.0, |it| it.min(end_s));
         (self.heard_s, self.end_s) = (self.heard_s.map(|it| it.max(heard_s)), end_s);
         self.pictures_s.extend(picture_s);
         self.pictures_s.drain(..self.pictures_s.len().saturating_sub(REORDERED));
+        picture
     }
 
     /// Keeps the sound before `until_s` that no frame has had, and returns how many seconds that is.

@@ -46,7 +46,7 @@ pub struct Sequel {
 }
 
 impl Sequel {
-    /// How many seconds of pictures it begins with that have been shown already.
+    /// For how many seconds its picture stands still at first, beside the sound of earlier pictures.
     pub fn repeated_s(&self) -> f64 {
         self.remainder.repeated_s()
     }
@@ -129,6 +129,7 @@ impl Input {
     pub fn sequel(&mut self) -> Option<Sequel> {
         let mut remainder = self.pump()?.take_sequel()?;
         remainder.ledger.from_s = remainder.ledger.from_s.or(self.from_s);
+        remainder.ledger.last_picture = Some(self.picture.clone());
         Some(Sequel { remainder, log: self.log.clone() })
     }
 

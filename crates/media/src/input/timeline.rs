@@ -11,7 +11,7 @@ use super::decode::{Packet, Streams};
 use super::ledger::{Ledger, ROUNDING_S};
 use super::soundtrack::Soundtrack;
 use crate::sound::{self, LOOKAHEAD_SAMPLES, SAMPLE_RATE, Sample};
-use crate::{Jump, Losses, Origin, Picture};
+use crate::{Jump, Losses, Origin, Picture, Reading};
 
 const RATE: f64 = SAMPLE_RATE as f64;
 /// How far pictures or sound may run ahead of the other: what has been needed, with a margin.
@@ -186,7 +186,7 @@ impl Timeline {
             return None;
         }
         let picture = offset_s.and_then(|_| self.pictures.pop_front());
-        self.ledger.note(time_s, end_s, picture.as_ref().map(|it| it.0), &self.sound);
+        let picture = self.ledger.note(time_s, end_s, picture, &self.sound);
         let (sound, sound_ahead) = self.sound.take(time_s, span, len);
         (self.next_s, self.frames) = (Some(end_s), self.frames + 1);
         Some(Frame { picture, sound, sound_ahead, fps, origin: self.ledger.origin(1.0 / fps) })
@@ -205,7 +205,10 @@ impl Timeline {
         if late_s > reach_s + MAX_STEP_S.max(interval_s) {
             // Its sound has gone on beside a still. That cannot be undone, but the picture can be kept.
             time_s -= late_s;
-            self.ledger.add_jump(time_s, Jump { is_sound: false, size_s: -late_s, is_gap: false });
+            self.ledger.add_jump(
+                time_s,
+                Jump { is_sound: false, size_s: -late_s, reading: Reading::Undone },
+            );
         }
         let is_spare = |(at_s, _): &mut (f64, _)| self.plan.is_thinned && *at_s < time_s - reach_s;
         while self.pictures.pop_front_if(is_spare).is_some() {}

@@ -4,12 +4,12 @@ use std::io::Cursor;
 
 use panorelay_media::sound::Sample;
 use panorelay_media::{
-    Advance, Container, Export, Exported, Format, Input, Jump, Losses, Push, Settings, Source,
-    SphereEncoder,
+    Advance, Container, Export, Exported, Format, Input, Jump, Losses, Origin, Push, Settings,
+    Source, SphereEncoder,
 };
 use panorelay_proto::sphere::{Layout, Projection};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Level, TakeId, Unit};
+use panorelay_proto::unit::{Level, TakeId, Track, Unit};
 use panorelay_proto::units::Time;
 
 use crate::{SIZE, TIMEOUT, ffmpeg, next_picture};
@@ -82,6 +82,40 @@ pub type Recording = Vec<(Take, Vec<Vec<Unit>>)>;
 
 /// Records a pushed stream as an ingest does: a take lasts while its rate and its tracks stay.
 pub fn record(container: Container, stream: Vec<u8>) -> Recording {
+    record_with(container, stream, |_, units| units)
+}
+
+/// The same as earlier releases did it, whose repeats have the pictures of their first copies.
+pub fn record_with_repeated_pictures(container: Container, stream: Vec<u8>) -> Recording {
+    let mut first_copies = Vec::new();
+    record_with(container, stream, |origin, mut units| {
+        for first in first_copy(&mut first_copies, origin, units.clone()) {
+            let is_copy = |it: &&mut Unit| it.header.track == first.header.track;
+            if let Some(copy) = units.iter_mut().find(is_copy)
+                && copy.header.track != Track::SOUND
+            {
+                *copy = Unit::seal(copy.header.take, copy.header.id(), None, Time(0), first.bytes);
+            }
+        }
+        units
+    })
+}
+
+/// What the first frame of this one's time had, given what this one has.
+fn first_copy<T: Clone>(earlier: &mut Vec<(f64, T)>, origin: &Origin, own: T) -> T {
+    if !origin.is_repeat {
+        earlier.push((origin.time_s, own.clone()));
+        return own;
+    }
+    let nearest = earlier.iter().min_by_key(|it| ((it.0 - origin.time_s).abs() * 1e3) as u64);
+    nearest.map_or(own, |it| it.1.clone())
+}
+
+fn record_with(
+    container: Container,
+    stream: Vec<u8>,
+    mut save: impl FnMut(&Origin, Vec<Unit>) -> Vec<Unit>,
+) -> Recording {
     let mut push = Push::probe(container, Cursor::new(stream)).unwrap();
     let (mut takes, mut last) = (Recording::new(), None::<SphereEncoder>);
     loop {
@@ -108,7 +142,7 @@ pub fn record(container: Container, stream: Vec<u8>) -> Recording {
             }
             let mut units = encoder.encode(&input, Time(0)).unwrap();
             units.retain(|it| it.header.track.tile().is_none_or(|(_, level)| level == Level::Top));
-            takes.last_mut().unwrap().1.push(units);
+            takes.last_mut().unwrap().1.push(save(input.origin().unwrap(), units));
         }
         let Some(sequel) = input.sequel() else { return takes };
         push = Push::resume(sequel).unwrap();
@@ -120,7 +154,8 @@ pub fn record(container: Container, stream: Vec<u8>) -> Recording {
 pub struct Played {
     /// The number of the picture in each frame.
     pub pictures: Vec<usize>,
-    /// Each beep's number, and how many milliseconds after its own picture it was heard.
+    /// Each beep's number, and how many milliseconds after its own picture it was heard. Beside the still of a
+    /// repeat, that is the picture of the repeat's time.
     pub beeps: Vec<(usize, i64)>,
     /// When each beep began, whatever its pitch, in the milliseconds of its picture's number.
     pub starts_ms: Vec<i64>,
@@ -132,6 +167,8 @@ pub struct Played {
     pub rates: Vec<f64>,
     pub losses: Losses,
     pub jumps: Vec<Jump>,
+    /// The time of each frame that was no repeat, and its picture.
+    first_copies: Vec<(f64, usize)>,
 }
 
 impl Played {
@@ -188,9 +225,9 @@ impl Played {
             let digit = |x: usize| (usize::from(picture.bytes()[x]) - 15) / 10;
             let number = digit(SIZE.width / 4) + 20 * digit(SIZE.width * 3 / 4);
             self.pictures.push(number);
-            starts.push((sound.len(), number));
-            sound.extend(input.sound());
             let origin = input.origin().unwrap();
+            starts.push((sound.len(), first_copy(&mut self.first_copies, origin, number)));
+            sound.extend(input.sound());
             self.jumps.extend(&origin.jumps);
             self.belated += usize::from(origin.is_repeat || !origin.late_sound.is_empty());
             let squares = input.sound().iter().map(|it| it[0] * it[0]);

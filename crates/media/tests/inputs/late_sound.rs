@@ -9,16 +9,27 @@ use panorelay_proto::unit::{TakeId, Unit};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::camera::{
-    AAC, PICTURE, Played, Recording, SOUND, SOUND_PID, Tag, clip, flv, packets, record, tags,
+    AAC, PICTURE, Played, Recording, SOUND, SOUND_PID, Tag, clip, flv, packets, record,
+    record_with_repeated_pictures, tags,
 };
 use crate::endings::take;
-use crate::pushed::{each, play, restamped};
+use crate::pushed::{each, restamped};
 use crate::timing::repeated;
 
 /// The recording of a stream whose sound is sent so much later, by its time.
-fn delayed(mut sent: Vec<Tag>, delay_ms: impl Fn(u32) -> u32) -> Recording {
+fn delayed(sent: Vec<Tag>, delay_ms: impl Fn(u32) -> u32) -> Recording {
+    record(Container::Flv, with_late_sound(sent, delay_ms))
+}
+
+fn with_late_sound(mut sent: Vec<Tag>, delay_ms: impl Fn(u32) -> u32) -> Vec<u8> {
     sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND { delay_ms(tag.ms) } else { 0 });
-    record(Container::Flv, flv(sent))
+    flv(sent)
+}
+
+/// What an earlier release recorded of a stream whose sound comes 3 s late from 1.3 s on.
+fn with_repeated_pictures(sent: Vec<Tag>) -> Recording {
+    let stream = with_late_sound(sent, |ms| if ms > 1300 { 3000 } else { 0 });
+    record_with_repeated_pictures(Container::Flv, stream)
 }
 
 /// Asserts that the MP4 has a clip so many times, and each of its beeps once and in step.
@@ -145,7 +156,7 @@ fn sound_that_is_far_behind_is_recorded_through_a_change_of_its_codec() {
 }
 
 #[test]
-fn a_take_that_begins_with_the_sound_repeats_nothing_in_the_export_and_is_whole_alone() {
+fn a_take_that_begins_with_the_sound_repeats_nothing_in_the_export_and_has_all_of_it_alone() {
     let mut sent = tags(30, AAC);
     sent.retain(|tag| tag.kind != SOUND || tag.is_header() || tag.ms >= 2300);
     let mut takes = delayed(sent, |ms| if ms > 0 { 1500 } else { 0 });
@@ -155,8 +166,9 @@ fn a_take_that_begins_with_the_sound_repeats_nothing_in_the_export_and_is_whole_
     played.hears(5..12);
     let (played, written) = Played::exported(&takes.split_off(1), 30);
     assert_eq!((written.repeats, written.unplaced_s), (0, 0.0));
-    played.shows(70..180);
-    played.hears(5..12);
+    played.shows(takes[0].1.len()..180);
+    played.hears(8..12);
+    assert!(played.beeps.iter().map(|it| it.0).eq(5..12), "{played:?}");
 }
 
 #[test]
@@ -169,7 +181,7 @@ fn late_sound_whose_pictures_are_not_exported_is_told_of() {
 
 #[test]
 fn a_repeat_is_exported_if_its_first_copy_was_never_saved_or_was_skipped() {
-    let mut takes = delayed(tags(30, AAC), |ms| if ms > 1300 { 3000 } else { 0 });
+    let mut takes = with_repeated_pictures(tags(30, AAC));
     let mut unsaved = takes.clone();
     unsaved[0].1.drain(50..60);
     let (played, written) = Played::exported(&unsaved, 30);
@@ -188,7 +200,7 @@ fn a_repeat_is_exported_if_its_first_copy_is_in_a_take_that_is_not() {
     let slow =
         "-vf select=gt(t\\,2.19)+not(mod(n\\,6)) -fps_mode passthrough -enc_time_base:v 1:1000";
     let sent = tags(30, &format!("{AAC} {slow}"));
-    let mut takes = delayed(sent, |ms| if ms > 1300 { 3000 } else { 0 });
+    let mut takes = with_repeated_pictures(sent);
     let (played, written) = Played::exported(&takes, 30);
     assert!(takes.len() == 2 && played.pictures.is_sorted(), "{played:?}");
     assert_eq!(written.unplaced_s, 0.0);
@@ -261,11 +273,22 @@ fn two_takes_of_one_stream_put_no_sound_in_a_take_between_them() {
 }
 
 #[test]
-#[should_panic(expected = "no picture is shown again")]
-fn known_issue_sound_that_suddenly_comes_seconds_late_has_its_pictures_shown_twice() {
+fn viewers_hear_sound_that_suddenly_comes_late_and_see_no_picture_twice() {
+    each([("", 1500), ("", 3000), ("-bf 2", 3000), ("", 9000)], |(options, lag_ms)| {
+        let sent = tags(30, format!("{AAC} {options}").trim());
+        let stream = with_late_sound(sent, |ms| if ms > 1300 { lag_ms } else { 0 });
+        let played = Played::pushed(Container::Flv, stream, 30);
+        played.shows_clip(1);
+        played.hears(1..12);
+    });
+}
+
+#[test]
+fn viewers_see_no_picture_twice_when_sound_begins_late() {
     let mut sent = tags(30, AAC);
-    sent.sort_by_key(|tag| tag.ms + if tag.kind == SOUND && tag.ms > 1300 { 3000 } else { 0 });
-    assert!(play(sent).pictures.is_sorted(), "no picture is shown again");
+    sent.retain(|tag| tag.kind != SOUND || tag.is_header() || tag.ms >= 2300);
+    let stream = with_late_sound(sent, |ms| if ms > 0 { 1500 } else { 0 });
+    Played::pushed(Container::Flv, stream, 30).shows_clip(1);
 }
 
 #[test]

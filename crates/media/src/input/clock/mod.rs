@@ -11,6 +11,7 @@
 
 mod packet;
 mod rate;
+mod scatter;
 #[cfg(test)]
 mod tests;
 mod track;
@@ -21,11 +22,12 @@ use std::collections::VecDeque;
 use self::packet::{Counted, Counter};
 pub use self::packet::{Kind, Packet};
 use self::rate::{LONG_STUDY_S, Lag, USUAL_FPS, Witness};
+use self::scatter::{EVEN_S, Span, TOLERANCE_S, first_error_s, proven, swing_s};
 pub use self::track::MAX_DRIFT;
-use self::track::{EVEN_S, PATIENCE_S, Span, TOLERANCE_S, Track, proven};
+use self::track::{PATIENCE_S, Track};
 pub use self::verdict::MAX_GAP_S;
 use self::verdict::{Case, Order};
-use crate::Jump;
+use crate::{Jump, Reading};
 
 /// The time of the first packet. Those of the other track may be a little earlier.
 const START_S: f64 = 10.0;
@@ -33,7 +35,7 @@ const START_S: f64 = 10.0;
 pub const MAX_SKEW_S: f64 = 4.0;
 /// How long even timestamps must stay away from the count, if the other track agrees with the verdict.
 const PROOF_S: f64 = 0.06;
-/// Timestamps that scatter more widely than this are coarse, and a shorter gap is not worth telling of.
+/// A shorter gap than this is not worth telling of.
 const NOTABLE_S: f64 = 0.1;
 /// More packets than any camera sends while one waits.
 const MAX_WAITING: usize = 1024;
@@ -74,6 +76,8 @@ pub struct Clock {
     slow_since: Option<Counted>,
     /// How far the pictures have been said to be behind their sound.
     named_lag_s: f64,
+    /// How widely each track's timestamps have been said to scatter.
+    named_scatter_s: [f64; 2],
 }
 
 /// More packets must come before the first can be placed.
@@ -119,10 +123,8 @@ impl Clock {
         track.is_sparse = before_s.is_some_and(|it| track.time_s - track.offset_s - it > NOTABLE_S);
         track.advance(step_s, next.packet.stamp_s, other_s);
         let time_s = track.time_s;
-        Some(Placed {
-            time_s,
-            jump: jump.or_else(|| self.rejoin(kind)).or_else(|| self.name_lag(kind)),
-        })
+        let jump = jump.or_else(|| self.rejoin(kind)).or_else(|| self.name_lag(kind));
+        Some(Placed { time_s, jump: jump.or_else(|| self.name_scatter(kind)) })
     }
 
     fn track(&self, kind: Kind) -> Option<&Track> {
@@ -195,16 +197,18 @@ impl Clock {
         if kind == Kind::Sound && can_wait && !self.has_waited(proof_s) {
             return Err(Undecided);
         }
-        let shared = stamps.windows(2).filter(|two| two[0] == two[1]).count();
-        let before_s = before_s + first_error_s(errors, kind == Kind::Picture && shared > 2);
+        let before_s = before_s + first_error_s(errors, &stamps, kind == Kind::Sound);
 
         let (mut offset_s, mut jump) = (START_S - before_s, None);
         if let Some(other) = self.track(other(kind)) {
             let size_s = before_s + other.offset_s - other.time_s;
             let is_apart = size_s.abs() > MAX_SKEW_S && !self.setting.keeps_gaps;
             offset_s = other.offset_s - if is_apart { size_s } else { 0.0 };
-            jump =
-                is_apart.then_some(Jump { is_sound: kind == Kind::Sound, size_s, is_gap: false });
+            jump = is_apart.then_some(Jump {
+                is_sound: kind == Kind::Sound,
+                size_s,
+                reading: Reading::Undone,
+            });
         }
         self.tracks[kind as usize] = Some(Track::new(before_s + offset_s, offset_s));
         Ok(jump)
@@ -222,7 +226,9 @@ impl Clock {
         let case = self.case(kind, track, stamped_s);
         // A burst goes on falling towards the count, and so does a higher rate away from it.
         let since = errors.iter().skip_while(|&&it| (it - stamped_s).abs() > EVEN_S).skip(1);
-        let proof_s = PROOF_S.max(2.0 * step_s) + 4.0 * track.jitter().width();
+        let scatter_s = track.jitter().width().max(swing_s(errors.iter().copied()));
+        let unevenness_s = if span.width() > EVEN_S { step_s + scatter_s } else { 0.0 };
+        let proof_s = PROOF_S.max(2.0 * step_s) + 4.0 * (scatter_s + unevenness_s);
         let has_stayed = since.count() as f64 * step_s >= proof_s;
         let is_plain = match stamped_s > 0.0 {
             true => has_stayed || track.is_sparse,
@@ -318,13 +324,13 @@ impl Clock {
         if undone_s.abs() <= EVEN_S {
             let is_usual = !is_sound && (track.is_sparse || self.setting.keeps_gaps);
             let is_notable = other.is_some() && gap_s.abs() >= NOTABLE_S && !is_usual;
-            return is_notable.then_some(Jump { is_sound, size_s: gap_s, is_gap: true });
+            return is_notable.then_some(Jump { is_sound, size_s: gap_s, reading: Reading::Gap });
         }
         if undone_s < 0.0 {
             track.doubted_until_s = track.time_s + LONG_STUDY_S;
         }
         self.last_set = Some(kind);
-        Some(Jump { is_sound, size_s: undone_s, is_gap: false })
+        Some(Jump { is_sound, size_s: undone_s, reading: Reading::Undone })
     }
 
     /// Names each further stretch by which pictures fall behind their sound. They may only be late, as on a
@@ -337,7 +343,18 @@ impl Clock {
         let lag_s = sound.time_s - pictures.time_s;
         let size_s = Some(self.named_lag_s - lag_s).filter(|&it| it < -MAX_SKEW_S)?;
         self.named_lag_s = lag_s;
-        Some(Jump { is_sound: false, size_s, is_gap: true })
+        Some(Jump { is_sound: false, size_s, reading: Reading::Gap })
+    }
+
+    /// Names timestamps that keep scattering widely enough to hide an error, and again if that doubles.
+    fn name_scatter(&mut self, kind: Kind) -> Option<Jump> {
+        self.track(other(kind))?;
+        let size_s = self.track(kind)?.scatter()?[1].width();
+        let named_s = &mut self.named_scatter_s[kind as usize];
+        (size_s > 2.0 * *named_s).then(|| {
+            *named_s = size_s;
+            Jump { is_sound: kind == Kind::Sound, size_s, reading: Reading::Scatter }
+        })
     }
 
     /// Puts the tracks on one clock again, if this one keeps being ahead by about what was added to it.
@@ -350,21 +367,8 @@ impl Clock {
         (least > size_s - MAX_GAP_S / 2.0 && most < size_s + MAX_GAP_S / 2.0).then(|| {
             other.delay(size_s);
             [track, other].into_iter().for_each(Track::forget_order);
-            Jump { is_sound: kind != Kind::Sound, size_s, is_gap: true }
+            Jump { is_sound: kind != Kind::Sound, size_s, reading: Reading::Gap }
         })
-    }
-}
-
-/// Which of the errors of a track's first timestamps is none in truth. Jitter is right in its middle, and a
-/// coarse clock just before the packet that follows a tick.
-fn first_error_s(mut errors: Vec<f64>, is_coarse: bool) -> f64 {
-    errors.sort_by(f64::total_cmp);
-    let [_, least, .., most, highest] = errors[..] else { return 0.0 };
-    // Either extreme may be a stray.
-    let highest = if highest - most < NOTABLE_S { highest } else { most };
-    match is_coarse || most - least > NOTABLE_S {
-        true => highest + TOLERANCE_S / 2.0,
-        false => errors[errors.len() / 2],
     }
 }
 

@@ -1,7 +1,8 @@
 //! A stream's frame rate: what its timestamps say, unless its sound or its arrival belies them.
 
 use super::packet::Counted;
-use super::track::{EVEN_S, MAX_DRIFT};
+use super::scatter::{EVEN_S, to_and_fro_s};
+use super::track::MAX_DRIFT;
 
 /// What is assumed of pictures that nothing gives a rate.
 pub const USUAL_FPS: f64 = 30.0;
@@ -52,9 +53,10 @@ pub fn first(
     let even = even_rate(recent.unwrap_or(&steps));
     let stamped = even.or_else(|| mean_rate(stamps).map(|fps| usual(fps).unwrap_or(rounded(fps))));
     let are_shared = steps.contains(&0.0);
+    let jitter_s = to_and_fro_s(steps.iter().copied());
     let is_known = match even {
         Some(_) => studied_s >= BRIEF_STUDY_S,
-        None => recent.is_some() && !are_shared,
+        None => recent.is_some() && !are_shared && jitter_s < MAX_DOUBT * studied_s,
     };
     // A slow clock gives an everyday rate only by chance, whereas a thin uplink often makes pictures late.
     let is_everyday = |fps: f64| fps <= USUAL_FPS && usual(fps) == Some(rounded(fps));

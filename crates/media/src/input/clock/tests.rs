@@ -83,8 +83,8 @@ impl Outcome {
 }
 
 /// Tries a `fault` of each size, in each of the `tracks`, at several rates and moments. Sound must be
-/// within 40 ms of its picture from `after_s` later, or within one frame at 15 frames/s. The rate must be
-/// the camera's.
+/// within 40 ms of its picture from `after_s` later, or within one frame at 15 frames/s if the fault is named.
+/// The rate must be the camera's.
 #[track_caller]
 fn is_mended(
     tracks: &[&[Kind]],
@@ -103,7 +103,8 @@ fn is_mended(
             fault(&mut sent, tracks, at_s, size);
             let outcome = Outcome::of(&sent);
             let (skew_s, found) = (outcome.skew_s(at_s + after_s), outcome.fps);
-            let limit_s = if fps == 15.0 { 1.01 / fps } else { IN_STEP_S };
+            let limit_s =
+                if fps == 15.0 && !outcome.jumps().is_empty() { 1.01 / fps } else { IN_STEP_S };
             if skew_s > limit_s || found != fps {
                 failures.push(format!(
                     "{size} in {tracks:?} at {at_s} s and {fps}: {skew_s:.3} s at {found}"
@@ -186,17 +187,22 @@ fn a_clock_may_turn_coarse_whichever_way_it_rounds() {
     }
 }
 
+/// Stamps packets as they leave, in bursts of up to `most_s`.
+fn bursts(sent: &mut [Made], tracks: &[Kind], at_s: f64, most_s: f64) {
+    let (mut random, mut end_s) = (fastrand::Rng::with_seed(at_s.to_bits()), at_s);
+    restamp(sent, tracks, at_s, |made_s| {
+        while end_s < made_s {
+            end_s += most_s * random.f64();
+        }
+        end_s.min(LENGTH_S)
+    });
+    sent.sort_by(|a, b| a.1.stamp_s.total_cmp(&b.1.stamp_s));
+}
+
 #[test]
 fn packets_may_be_stamped_as_they_leave_in_bursts() {
     is_mended(&[PICTURES, SOUND, BOTH], &[0.1, 0.4, 0.9], 0.0, |sent, tracks, at_s, most_s| {
-        let (mut random, mut end_s) = (fastrand::Rng::with_seed(at_s.to_bits()), at_s);
-        restamp(sent, tracks, at_s, |made_s| {
-            while end_s < made_s {
-                end_s += most_s * random.f64();
-            }
-            end_s.min(LENGTH_S)
-        });
-        sent.sort_by(|a, b| a.1.stamp_s.total_cmp(&b.1.stamp_s));
+        bursts(sent, tracks, at_s, most_s);
     });
 }
 
@@ -209,16 +215,73 @@ fn jitter(sent: &mut [Made], tracks: &[Kind], at_s: f64, size_s: f64) {
 fn timestamps_may_begin_to_jitter() {
     let fault =
         |sent: &mut Vec<Made>, tracks: &[Kind], at_s, size_s| jitter(sent, tracks, at_s, size_s);
-    is_mended(&[PICTURES, SOUND, BOTH], &[0.01, 0.03, 0.06], 0.0, fault);
-    is_mended(&[PICTURES, SOUND], &[0.1], 0.0, fault);
+    is_mended(&[PICTURES, SOUND, BOTH], &[0.01, 0.03, 0.06, 0.1], 0.0, fault);
+}
+
+/// Tries a `fault` on a camera of 15 frames/s, in each track and both, with 60 seeds in all. From `from_s` on,
+/// sound must be in step in nine of ten, and never out of step in silence.
+#[track_caller]
+fn is_mostly_mended(from_s: f64, fault: impl Fn(&mut Vec<Made>, &[Kind], f64)) {
+    let outcomes = (0..60).map(|seed| {
+        let mut sent = camera(15.0, AAC_S);
+        fault(&mut sent, [PICTURES, SOUND, BOTH][seed % 3], seed as f64 / 61.0);
+        Outcome::of(&sent)
+    });
+    let skews = outcomes.inspect(Outcome::is_in_step_or_named).map(|it| it.skew_s(from_s));
+    let large = Vec::from_iter(skews.filter(|&it| it > IN_STEP_S));
+    assert!(large.len() <= 6, "{large:?}");
 }
 
 #[test]
-#[should_panic(expected = "sound is out of step in silence")]
-fn known_issue_a_very_large_jitter_at_fifteen_frames_a_second_can_leave_sound_out_of_step() {
+fn a_very_large_jitter_at_fifteen_frames_a_second_leaves_sound_in_step() {
     let mut sent = camera(15.0, AAC_S);
     jitter(&mut sent, BOTH, 5.21, 0.1);
-    Outcome::of(&sent).is_in_step_or_named();
+    assert!(Outcome::of(&sent).skew_s(0.0) <= IN_STEP_S);
+    for start_s in [-1.0, 4.0] {
+        is_mostly_mended(0.0, |sent, tracks, at_s| jitter(sent, tracks, start_s + at_s, 0.1));
+    }
+}
+
+#[test]
+fn timestamps_may_begin_to_be_late_at_random() {
+    is_mostly_mended(0.0, |sent, tracks, at_s| {
+        let mut random = fastrand::Rng::with_seed(at_s.to_bits());
+        restamp(sent, tracks, 4.0 + at_s, |it| it + 0.12 * random.f64());
+    });
+}
+
+#[test]
+fn long_bursts_at_fifteen_frames_a_second_leave_sound_in_step() {
+    is_mostly_mended(0.0, |sent, tracks, at_s| bursts(sent, tracks, 4.0 + at_s, 0.5));
+}
+
+#[test]
+fn a_loss_that_is_shorter_than_the_scatter_is_found() {
+    let coarse = |sent: &mut [Made], tracks: &[Kind], at_s, _| {
+        restamp(sent, tracks, at_s, |it| (it / 0.4).floor() * 0.4);
+    };
+    for scatter in [jitter, coarse] {
+        is_mostly_mended(15.0, |sent, tracks, at_s| {
+            scatter(sent, tracks, 4.0 + at_s, 0.08);
+            sent.retain(|it| it.1.kind != tracks[0] || !(10.0..10.1).contains(&(it.0 - at_s)));
+        });
+    }
+}
+
+#[test]
+fn scatter_is_named_if_it_is_wide_enough_to_hide_an_error() {
+    let named = |size_s| {
+        let mut sent = camera(15.0, AAC_S);
+        jitter(&mut sent, PICTURES, 0.0, size_s);
+        Outcome::of(&sent).jumps()
+    };
+    assert_eq!(named(0.015), []);
+    let scatters =
+        Vec::from_iter(named(0.1).into_iter().filter(|it| it.reading == Reading::Scatter));
+    assert!(
+        matches!(scatters[..], [Jump { is_sound: false, size_s: 0.16..0.22, .. }]),
+        "{scatters:?}"
+    );
 }
 
 #[test]

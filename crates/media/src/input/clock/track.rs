@@ -2,54 +2,16 @@
 
 use std::collections::VecDeque;
 
-/// A timestamp that is this near to the count agrees with it. Nobody sees or hears the difference.
-pub const TOLERANCE_S: f64 = 0.02;
+use super::scatter::{
+    EVEN_S, Span, TOLERANCE_S, hidden_loss_s, likeliest_error_s, proven, to_and_fro_s,
+};
+
 /// How long timestamps may stay away from the count and still come back: a little over the coarsest tick.
 pub const PATIENCE_S: f64 = 1.2;
 /// How much faster or slower than its count a track may run to follow its timestamps. Nobody hears that.
 pub const MAX_DRIFT: f64 = 0.02;
-/// Timestamps are even if rounding and drift leave them within this of the count.
-pub const EVEN_S: f64 = 0.005;
-/// For how long it is remembered how the tracks were interleaved.
-const ORDER_MEMORY_S: f64 = 5.0;
-
-/// The least and the most of some values.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Span {
-    pub least: f64,
-    pub most: f64,
-}
-
-impl Span {
-    /// That of no values holds only 0.
-    pub fn of(values: impl IntoIterator<Item = f64>) -> Self {
-        let spans = values.into_iter().map(|it| Self { least: it, most: it });
-        let join =
-            |a: Self, b: Self| Self { least: a.least.min(b.least), most: a.most.max(b.most) };
-        spans.reduce(join).unwrap_or_default()
-    }
-
-    pub fn width(self) -> f64 {
-        self.most - self.least
-    }
-
-    /// Its value that is nearest to 0: as much as all the values agree on.
-    pub fn nearest(self) -> f64 {
-        0f64.clamp(self.least, self.most)
-    }
-}
-
-/// The error that all of these timestamps prove. Those that keep swinging back towards the count prove none
-/// of less than a `step_s`, since the moment at which they are right may lie between two packets.
-pub fn proven(errors: impl Iterator<Item = f64> + Clone, step_s: f64) -> f64 {
-    let mut farthest_s = 0f64;
-    let swings = errors.clone().map(|error_s| {
-        farthest_s = farthest_s.max(error_s.abs());
-        farthest_s - error_s.abs()
-    });
-    let doubt_s = if Span::of(swings).most > EVEN_S { step_s + EVEN_S } else { 0.0 };
-    Some(Span::of(errors).nearest()).filter(|it| it.abs() > doubt_s).unwrap_or(0.0)
-}
+/// For how long it is remembered how a track's timestamps lay, and how it was interleaved with the other.
+const MEMORY_S: f64 = 5.0;
 
 /// One value for each of the latest packets, oldest first.
 #[derive(Clone, Default)]
@@ -62,11 +24,30 @@ impl Recent {
     /// More packets than any camera sends in the time for which they are remembered.
     const MAX_PACKETS: usize = 2048;
 
-    fn add(&mut self, value: f64, step_s: f64, memory_s: f64) {
+    fn add(&mut self, value: f64, step_s: f64) {
         self.now_s += step_s;
         self.values.push_back((self.now_s, value));
-        let old = self.values.partition_point(|&(at_s, _)| at_s < self.now_s - memory_s);
+        let old = self.older_than(MEMORY_S);
         self.values.drain(..old.max(self.values.len().saturating_sub(Self::MAX_PACKETS)));
+    }
+
+    fn older_than(&self, age_s: f64) -> usize {
+        self.values.partition_point(|&(at_s, _)| at_s < self.now_s - age_s)
+    }
+
+    fn latest(&self, age_s: f64) -> impl DoubleEndedIterator<Item = f64> + Clone {
+        self.values.range(self.older_than(age_s)..).map(|&(_, value)| value)
+    }
+
+    fn halves(&self) -> [impl Iterator<Item = f64> + Clone; 2] {
+        let middle = self.older_than(MEMORY_S / 2.0);
+        [0..middle, middle..self.values.len()].map(|half| self.values.range(half).map(|it| it.1))
+    }
+
+    /// Lowers the values that are no older than `age_s`.
+    fn lower(&mut self, age_s: f64, by: f64) {
+        let first = self.older_than(age_s);
+        self.values.range_mut(first..).for_each(|(_, value)| *value -= by);
     }
 
     fn values(&self) -> impl DoubleEndedIterator<Item = f64> + Clone {
@@ -98,7 +79,16 @@ impl Track {
 
     /// The errors from which its timestamps have lately come back to the count.
     pub fn jitter(&self) -> Span {
-        Span::of(self.errors.values().rev().skip_while(|it| it.abs() > TOLERANCE_S))
+        let side = self.errors.values().next_back().map_or(0.0, f64::signum);
+        Span::of(self.errors.latest(PATIENCE_S).rev().skip_while(|it| it * side > TOLERANCE_S))
+    }
+
+    /// How its timestamps lay in the earlier and the later half of its memory, if they went to and fro in both
+    /// by more than agreeing ones can.
+    pub fn scatter(&self) -> Option<[Span; 2]> {
+        let halves = self.errors.halves();
+        let is_wide = halves.iter().all(|half| to_and_fro_s(half.clone()) > 2.0 * TOLERANCE_S);
+        (is_wide && !self.is_doubted()).then(|| halves.map(Span::of))
     }
 
     /// Whether a timestamp with this error is no news.
@@ -134,18 +124,24 @@ impl Track {
     pub fn advance(&mut self, step_s: f64, stamp_s: f64, other_s: Option<f64>) {
         let error_s = stamp_s + self.offset_s - self.time_s - step_s;
         let last_s = self.errors.values().next_back().unwrap_or(0.0);
-        self.errors.add(error_s, step_s, PATIENCE_S);
+        self.errors.add(error_s, step_s);
         let most_s = if self.is_doubted() { 0.0 } else { MAX_DRIFT * step_s };
-        let drift_s = match (error_s - last_s).abs() <= most_s.max(EVEN_S / 2.0) {
-            true => error_s,
-            false => proven(self.errors.values(), step_s),
+        let is_small = |it: &f64| it.abs() <= TOLERANCE_S;
+        let scatter = self.scatter();
+        let drift_s = if let Some(halves) = scatter {
+            Some(Span::of(halves.map(likeliest_error_s)).nearest())
+        } else if (error_s - last_s).abs() <= most_s.max(EVEN_S / 2.0) {
+            Some(error_s).filter(is_small)
+        } else {
+            Some(proven(self.errors.latest(PATIENCE_S), step_s)).filter(is_small)
         };
-        let drift_s =
-            if drift_s.abs() <= TOLERANCE_S { drift_s.clamp(-most_s, most_s) } else { 0.0 };
-        self.errors.values.iter_mut().for_each(|(_, error_s)| *error_s -= drift_s);
-        self.time_s += step_s + drift_s;
+        let drift_s = drift_s.unwrap_or(0.0).clamp(-most_s, most_s);
+        self.errors.lower(MEMORY_S, drift_s);
+        let lost_s = scatter.map_or(0.0, |halves| hidden_loss_s(halves, step_s));
+        self.errors.lower(MEMORY_S / 2.0, lost_s);
+        self.time_s += step_s + drift_s + lost_s;
         if let Some(other_s) = other_s.filter(|_| !self.is_doubted()) {
-            self.leads.add(self.time_s - other_s, step_s, ORDER_MEMORY_S);
+            self.leads.add(self.time_s - other_s, step_s);
         }
     }
 }

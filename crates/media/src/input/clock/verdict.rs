@@ -3,7 +3,8 @@
 //! A loss and a jump of the clock look alike in one track. They differ in the order of the stream: after a
 //! loss the track is as far ahead of the other as it was before, and after a jump it is further.
 
-use super::track::{PATIENCE_S, Span, TOLERANCE_S};
+use super::scatter::{Span, TOLERANCE_S};
+use super::track::PATIENCE_S;
 
 /// A live stream's gap in both tracks is left out if it is longer than this. Either the clock has
 /// jumped, or viewers have already waited for that long.
@@ -22,8 +23,8 @@ pub struct Order {
 impl Order {
     /// How much further ahead than usual the track would be after a gap.
     fn misfit_s(&self, gap_s: f64) -> f64 {
-        let shifts = [self.counted.least - self.usual.least, self.counted.most - self.usual.most];
-        let shift_s = Span::of(shifts.map(|it| it + gap_s)).nearest();
+        let Span { least, most } = self.counted;
+        let shift_s = Span { least: least + gap_s, most: most + gap_s }.shift_from(self.usual);
         shift_s - shift_s.clamp(-self.slack_s, self.slack_s)
     }
 }

@@ -40,7 +40,7 @@ impl Remainder {
         Self { window, from, repeated: 0, ledger, handover: None }
     }
 
-    /// How many seconds of pictures it begins with that have been shown already.
+    /// How many seconds of sound it begins with whose pictures have been shown already.
     pub fn repeated_s(&self) -> f64 {
         seconds(self.repeated)
     }

@@ -12,9 +12,9 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::checksum;
 use serde::{Deserialize, Serialize};
 
-use crate::Jump;
 use crate::input::demux::{Codec, Container, Kind, Piece};
 use crate::input::push::Timed;
+use crate::{Jump, Reading};
 
 pub const SEGMENT: &str = "pieces";
 const STRETCH: &str = "take";
@@ -37,7 +37,7 @@ struct Head<'a> {
     begins_picture: bool,
     is_key: bool,
     fps: f64,
-    jump: Option<(bool, f64, bool)>,
+    jump: Option<(bool, f64, Reading)>,
 }
 
 /// A piece, as a segment holds it.
@@ -51,7 +51,7 @@ pub fn encode(Timed { piece, fps, jump }: &Timed) -> Vec<u8> {
         begins_picture: piece.begins_picture,
         is_key: piece.is_key,
         fps: *fps,
-        jump: jump.map(|it| (it.is_sound, it.size_s, it.is_gap)),
+        jump: jump.map(|it| (it.is_sound, it.size_s, it.reading)),
     };
     let mut record = postcard::to_extend(&head, vec![0; 8]).expect("a vector has room");
     record.extend(&piece.bytes);
@@ -75,7 +75,7 @@ pub fn decode(segment: &mut &[u8]) -> Option<Timed> {
         is_key: head.is_key,
         bytes: bytes.into(),
     };
-    let jump = head.jump.map(|(is_sound, size_s, is_gap)| Jump { is_sound, size_s, is_gap });
+    let jump = head.jump.map(|(is_sound, size_s, reading)| Jump { is_sound, size_s, reading });
     Some(Timed { piece, fps: head.fps, jump })
 }
 
