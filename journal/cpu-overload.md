@@ -75,6 +75,5 @@ The admitted viewers are 55 to 75% of what two relays carry with nothing to spar
 
 - In a flash, an answer takes up to 5 s, since each refusal costs a handshake. Admitted viewers' handshakes compete with the crowd's meanwhile: a relay cannot tell them apart before it has paid for them.
 - During a flash the estimate is low. On own cores 1,550 were in 4 s after it ended, and 2,020 ten seconds later, as those refused came back.
-- In four of five runs of *calls* on the shared core, also after the last step, the driver did not read back 146 to 1,650 saved frames. `recording verify` then found every saved frame of every call intact, with two copies.
-  The driver makes 64 reads at once and counts a failed one as lost, so reads probably timed out. That was not traced.
+- Reading the recordings back failed on the shared core. [That is traced and mended](bugs/a-read-gave-up-on-slow-relays.md).
 - A relay that is stopped for nine tenths of the time still says that it is ready, and the simulator's work still takes no time.

@@ -93,7 +93,11 @@ impl AdminClient {
                 return Some(outcome.map(|listing| self.on_listing(now, listing, is_second, net)));
             }
             Stage::Reading(reading) => match reading.poll(&self.links, has_room, net)? {
-                Progress::Frame(finding) => self.findings.extend(finding.map(Ok)),
+                Progress::Frame(Some(finding)) => {
+                    self.links.on_progress();
+                    self.findings.push_back(Ok(finding));
+                }
+                Progress::Frame(None) => {}
                 Progress::Lacking => self.seek(now),
                 Progress::Done => self.end_reading(now, net),
             },
@@ -165,6 +169,9 @@ impl AdminClient {
             let Key { call, take, .. } = reading.key.clone();
             let request =
                 Request { call: Some(call), take: Some(take), after: None, ..self.request.clone() };
+            if !request.task.is_partial() {
+                self.links.retry(now, |_| true);
+            }
             let lookup = Lookup::second(now, request, &mut self.links);
             self.stage = Stage::Seeking(reading, Box::new(lookup));
         }

@@ -37,7 +37,7 @@ pub(crate) struct CatalogRead {
     error: Option<String>,
     retry_at: Time,
     patience: TimeDelta,
-    /// When it was first polled, or last made progress.
+    /// When it was first put to a relay, or last made progress.
     progressed: Option<Time>,
 }
 
@@ -96,8 +96,11 @@ impl CatalogRead {
             }
             self.lister = AnyLister::new(self.request.clone(), links);
         }
-        let waited = now - *self.progressed.get_or_insert(now);
-        let has_given_up = waited > self.patience && !links.members.is_empty();
+        // Waiting for any relay to answer is not the catalog's fault, and has its own limit.
+        if self.error.is_none() && !self.lister.has_relay() && self.progressed.is_none() {
+            return None;
+        }
+        let has_given_up = now - *self.progressed.get_or_insert(now) > self.patience;
         let why = || self.error.clone().unwrap_or_else(|| "it did not answer".into());
         has_given_up.then(|| Err(AdminError::NoCatalog(why())))
     }

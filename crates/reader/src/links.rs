@@ -15,8 +15,10 @@ use panorelay_proto::wire::{Message, Reason, Refusal};
 
 use crate::request::{AdminError, Request};
 
-/// A relay that owes an answer and says nothing for this long is taken to be down.
+/// A relay that owes an answer and says nothing for this long is passed over for others.
 pub(crate) const TIMEOUT: TimeDelta = TimeDelta::ms(3000);
+/// If no other will do, it is dialled again, until it has timed out this often without giving a frame.
+const MAX_TIMEOUTS: u32 = 5;
 /// How often a client looks for silence, and tries again what has failed.
 pub(crate) const TICK: TimeDelta = TimeDelta::ms(200);
 /// A relay that hangs up this often in the middle of an answer is taken to be down.
@@ -96,8 +98,11 @@ impl Link {
 pub(crate) struct Links {
     hello: RecorderHello,
     links: Vec<Link>,
-    /// The relays that have been given up, and are not dialled again.
+    /// The relays that have been given up. Only [`Self::retry`] has them dialled again.
     down: BTreeSet<RelayId>,
+    /// The addresses that were given up for silence and may be only slow, and who is there if known.
+    slow: BTreeMap<SocketAddr, Option<RelayId>>,
+    timeouts: BTreeMap<SocketAddr, u32>,
     /// Why a relay last said no.
     refusal: Option<Refusal>,
     last_serial: u64,
@@ -114,6 +119,8 @@ impl Links {
             hello: RecorderHello::new(request.token.clone(), Right::Read, request.call.clone()),
             links: Vec::new(),
             down: BTreeSet::new(),
+            slow: BTreeMap::new(),
+            timeouts: BTreeMap::new(),
             refusal: None,
             last_serial: 0,
             members: BTreeMap::new(),
@@ -177,7 +184,7 @@ impl Links {
     }
 
     /// Any relay that answers and `will_do`. If none has yet, all that would do are dialled at once,
-    /// so that a dead one adds no wait.
+    /// so that a dead one adds no wait. If none is left, those that timed out are tried again.
     pub fn any(
         &mut self,
         now: Time,
@@ -190,7 +197,32 @@ impl Links {
         }
         self.greet(now, &will_do, net);
         let may_answer = self.links.iter().any(|link| link.relay.is_none_or(&will_do));
-        if may_answer { Reply::Waiting } else { Reply::Down }
+        let is_waiting = may_answer || self.refusal.is_none() && self.retry(now, will_do);
+        if is_waiting { Reply::Waiting } else { Reply::Down }
+    }
+
+    /// Whether a relay that has timed out is worth another try.
+    pub fn can_retry(&self) -> bool {
+        !self.slow.is_empty()
+    }
+
+    /// Lets those relays be dialled again that have timed out and `will_do`. Returns whether there are any.
+    pub fn retry(&mut self, now: Time, will_do: impl Fn(RelayId) -> bool) -> bool {
+        let slow = Vec::from_iter(self.slow.extract_if(.., |_, relay| relay.is_none_or(&will_do)));
+        for &(address, relay) in &slow {
+            match relay {
+                Some(relay) => _ = self.down.remove(&relay),
+                None => self.links.push(Link::new(now, address, None, self.greeting())),
+            }
+        }
+        !slow.is_empty()
+    }
+
+    /// Notes that a read has advanced by a frame, so that a long one outlasts many short stalls.
+    pub fn on_progress(&mut self) {
+        for link in self.links.iter().filter(|link| link.has_answered) {
+            self.timeouts.remove(&link.address);
+        }
     }
 
     /// Dials those members that `will_do`, and have not been yet.
@@ -329,6 +361,14 @@ impl Links {
                 link.dial(&self.hello, net);
             }
         }
-        self.drop_links(net, |link| now - link.heard > TIMEOUT);
+        let is_silent = |link: &Link| now - link.heard > TIMEOUT;
+        for link in self.links.iter().filter(|link| is_silent(link)) {
+            let timeouts = self.timeouts.entry(link.address).or_default();
+            *timeouts += 1;
+            if *timeouts < MAX_TIMEOUTS {
+                self.slow.insert(link.address, link.relay);
+            }
+        }
+        self.drop_links(net, is_silent);
     }
 }

@@ -63,6 +63,8 @@ pub(crate) struct Reading {
     every_copy: bool,
     /// Whether unconfirmed frames are handed on.
     keeps_unconfirmed: bool,
+    /// Whether it goes on without a saved frame, rather than wait for a relay that may be only slow.
+    is_partial: bool,
     /// The relays through which the archive is read. The last is always tried first, so its cache stays warm.
     gateways: Vec<RelayId>,
     to_read: FrameSet,
@@ -89,6 +91,7 @@ impl Reading {
             key: copies.manifest.key(),
             every_copy,
             keeps_unconfirmed: matches!(task, Task::FetchUnconfirmed | Task::Verify),
+            is_partial: task.is_partial(),
             gateways,
             to_read: readable(&copies),
             window: BTreeMap::new(),
@@ -137,8 +140,10 @@ impl Reading {
         let lacking = self.copies.manifest.saved.next_from(self.first_open).filter(|&owed| {
             first.is_none_or(|(&frame, it)| frame > owed || frame == owed && it.found.is_none())
         });
-        // One search in vain is enough, or a take with many gaps would be looked up at each.
-        if lacking.is_some() && self.sought.is_none_or(|it| self.chains.present.contains(it)) {
+        // Unless a relay may yet answer, one search in vain is enough. Otherwise a take with many
+        // gaps would be looked up at each.
+        let is_new_gap = self.sought.is_none_or(|it| self.chains.present.contains(it));
+        if lacking.is_some() && (is_new_gap || !self.is_partial && links.can_retry()) {
             // An answer that is under way must not be taken for one to a later request.
             let is_quiet = self.window.values().all(|wanted| wanted.asked.is_empty());
             return is_quiet.then(|| {

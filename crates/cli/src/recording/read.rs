@@ -177,7 +177,11 @@ pub fn remarks(account: &Account) -> Vec<String> {
     let single = (!single.is_empty()).then(|| format!("frames {single} lack a second copy"));
     let silent =
         single.as_ref().and(silent.first()).map(|_| format!("no answer from {}", relays(silent)));
-    never.into_iter().chain(single).chain(silent).chain(presumed).collect()
+    let unattributed = "an early release archived it, which did not note who ended a take: \
+                        if relays did, its camera may have come back and saved more";
+    let is_unattributed = manifest.is_end_unattributed() && !manifest.archived.frames.is_empty();
+    let unattributed = is_unattributed.then(|| unattributed.to_owned());
+    never.into_iter().chain(single).chain(silent).chain(presumed).chain(unattributed).collect()
 }
 
 /// The levels that a take was saved at, as `top` or `low 12%, middle 88%`.
@@ -209,5 +213,33 @@ pub fn print(reading: &Reading) {
             println!("  level: {}", levels(&account.manifest));
         }
         remarks(account).iter().for_each(|remark| println!("  {remark}"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::recording::CameraId;
+    use panorelay_proto::sample;
+    use panorelay_reader::{Request, read_archive_alone};
+    use panorelay_recorder::ArchivedTakes;
+
+    use super::*;
+
+    #[test]
+    fn an_archived_take_of_a_release_that_did_not_note_who_ended_it_is_whole_with_a_remark() {
+        for camera in [None, Some(CameraId::default())] {
+            let new = Manifest::new("hall".parse().unwrap(), sample::take());
+            let mut manifest = Manifest { camera, saved: (0..9).into(), ..new };
+            manifest.close(9);
+            let manifests = vec![manifest.as_archived((0..9).into())];
+            let takes = ArchivedTakes { manifests, damaged: Vec::new(), next: None };
+            let request = Request::new(Vec::new(), String::new(), None, Task::List);
+            let listing =
+                read_archive_alone(takes, &request, |_, _| None, |_| Ok::<_, ()>(())).unwrap();
+            let account = listing.expected(listing.kept().next().unwrap());
+            assert!(gaps(&account).is_empty());
+            let says_so = remarks(&account).concat().contains("did not note who ended");
+            assert_eq!(says_so, camera.is_none());
+        }
     }
 }

@@ -67,7 +67,7 @@ pub struct History {
     /// The most by which any other driver's clock can have differed from the leader's.
     pub clock_error: TimeDelta,
     /// A line for each relay that exited without an injected fault, or did not hand over its sync
-    /// log.
+    /// log, and for each recording that could not be read back.
     pub errors: Vec<String>,
 }
 
@@ -110,13 +110,14 @@ pub fn run(
     let (cameras, faults, lateness) = (part.cameras, script.faults, part.lateness);
     let mut run = Run { cameras, faults, lateness, ..Run::new(population, "bench") };
     let began = SystemTime::now() - clock::duration(run_state.now() - Time(0));
-    read_back::read_back(
+    let failed_reads = read_back::read_back(
         population,
         (&options.relays, &cluster.members()),
         run_state.now(),
         &mut run.cameras,
     )?;
-    let errors = cluster.close(&mut run, began)?;
+    let mut errors = cluster.close(&mut run, began)?;
+    errors.extend(read_back::explain_losses(&run, failed_reads));
     let Part { viewers, load: driver_load, overdue, clock_error, .. } = part;
     Ok(Some(History { run, viewers, driver_load, overdue, clock_error, errors }))
 }

@@ -10,37 +10,65 @@ use panorelay_node::tls::Trust;
 use panorelay_proto::member::Member;
 use panorelay_proto::unit::{Track, UnitId};
 use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_reader::Finding;
 use rayon::prelude::*;
 
 use super::options::Relays;
 use crate::actor::{call_name, read_request};
-use crate::history::{CameraLog, Kept, ReadBack};
+use crate::history::{CameraLog, Kept, ReadBack, Run};
+use crate::judge::recording::saved_lost;
 use crate::population::Population;
 
-/// Reads every recorded call through the cluster. What a failed read did not bring is lost.
+/// Reads every recorded call through the cluster, and returns the calls whose reads failed, with why.
+/// What a failed read did not bring is lost.
 pub(super) fn read_back(
     population: &Population,
     (relays, members): (&Relays, &[Member]),
     now: Time,
     cameras: &mut [CameraLog],
-) -> io::Result<()> {
+) -> io::Result<Vec<(usize, String)>> {
     let (trust, token) = match relays {
         Relays::Local { .. } => (Trust::loopback(), String::new()),
         Relays::Running { trust, token, .. } => (trust.clone(), token.clone()),
     };
     let recorded =
         cameras.par_iter_mut().filter(|camera| population.spec(camera.call).record.is_on());
-    recorded.try_for_each(|camera| {
+    let failures = recorded.map(|camera| {
+        let mut failure = None;
         let mut read = ReadBack { at: now, ..ReadBack::default() };
         // A cluster that was running already may have other takes of a call of this name.
         for take in &camera.takes {
             let mut request = read_request(camera.call, members, token.clone());
             request.take = Some(take.take);
-            operate(request, trust.clone())?.flatten().for_each(|finding| read.add(&finding));
+            for finding in operate(request, trust.clone())? {
+                finding.iter().for_each(|finding| read.add(finding));
+                failure = failure.or_else(|| why_it_failed(&finding));
+            }
         }
         camera.read_back = Some(read);
-        Ok(())
-    })
+        Ok(failure.map(|why| (camera.call, why)))
+    });
+    failures.filter_map(Result::transpose).collect()
+}
+
+/// Why a read may have left out frames that are not gone.
+fn why_it_failed(finding: &io::Result<Finding>) -> Option<String> {
+    match finding {
+        Ok(Finding::Read(account)) if !account.unreachable.is_empty() => {
+            Some(format!("frames {} were out of reach", account.unreachable))
+        }
+        Ok(_) => None,
+        Err(error) => Some(error.to_string()),
+    }
+}
+
+/// A line for each failed read because of which saved frames count as lost.
+pub(super) fn explain_losses(run: &Run, failures: Vec<(usize, String)>) -> Vec<String> {
+    let has_lost = |call| run.cameras.iter().any(|it| it.call == call && saved_lost(run, it) > 0);
+    let explain = |(call, why)| {
+        format!("reading {} back failed, so its saved frames count as lost: {why}", call_name(call))
+    };
+    failures.into_iter().filter(|&(call, _)| has_lost(call)).map(explain).collect()
 }
 
 /// Fetches the sync log of a relay on another machine, and enters it in the history.

@@ -12,7 +12,7 @@ mod merge;
 mod pictures;
 mod psnr;
 mod psnr_tally;
-mod recording;
+pub(crate) mod recording;
 mod scoring;
 mod setting;
 mod sight;

@@ -199,6 +199,12 @@ impl Manifest {
             || self.ends_unsaved() && self.unsaved_end != self.ended
     }
 
+    /// Whether its end may be presumed although nothing shows that. A release whose takes name no
+    /// camera stored the same for an idle camera that vanished as for one that ended its take.
+    pub fn is_end_unattributed(&self) -> bool {
+        self.camera.is_none() && self.is_closed() && !self.is_end_presumed()
+    }
+
     /// Whether its last frames may have gone with two disks. Its camera lifts that doubt, by ending the
     /// take or saving more.
     pub fn is_end_doubted(&self) -> bool {

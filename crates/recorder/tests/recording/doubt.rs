@@ -203,15 +203,15 @@ fn an_archive_that_was_down_when_a_take_was_reopened_does_not_vouch_for_its_old_
 /// Leaves in the archive what an earlier release would have.
 fn unmark_end(site: &mut Site) {
     let mut manifest = site.archive.manifest(&site.key).unwrap();
-    manifest.presumed_end = None;
+    (manifest.presumed_end, manifest.camera) = (None, None);
     let frames = 0..manifest.settled;
     let mut disk = MemoryDisk::new(Default::default());
     for frame in frames.clone() {
         let whole = site.archive.frame(&site.key, frame).unwrap().clone();
-        disk.serve(DiskRequest::Write(site.key.clone(), whole));
+        disk.serve(DiskRequest::Write(manifest.key(), whole));
     }
     disk.serve(DiskRequest::Sync);
-    site.archive = MemoryArchive::default();
+    (site.archive, site.key) = (MemoryArchive::default(), manifest.key());
     let upload = Upload { key: site.key.clone(), manifest: Some(manifest.into()), frames };
     site.archive.serve(ArchiveRequest::Upload(upload), &disk);
 }
@@ -225,8 +225,7 @@ fn an_end_that_an_earlier_release_presumed_does_not_pass_for_the_cameras() {
 
 /// Its manifest and frames are those of a camera that ended its take there.
 #[test]
-#[should_panic(expected = "an unmarked end is believed")]
-fn known_issue_an_end_that_an_earlier_release_presumed_for_an_idle_camera_passes_for_its_own() {
+fn an_end_that_an_earlier_release_may_have_presumed_for_an_idle_camera_is_marked_as_unsure() {
     let mut site = Site::with_archive(3);
     site.run(9.0);
     site.filming = false;
@@ -236,7 +235,8 @@ fn known_issue_an_end_that_an_earlier_release_presumed_for_an_idle_camera_passes
     site.run(10.0);
     assert!(site.archive.frames(&site.key).end() < site.saved().end());
     unmark_end(&mut site);
-    assert!(!is_whole_in_archive_alone(&site), "an unmarked end is believed");
+    let Some(Finding::Read(account)) = site.read_archive_alone().pop() else { panic!() };
+    assert!(account.manifest.is_end_unattributed(), "an unmarked end is believed");
 }
 
 #[test]

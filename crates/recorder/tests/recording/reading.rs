@@ -9,7 +9,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{
     FrameSet, ListRequest, ListSource, Manifest, RecorderHello, RecorderMessage,
 };
-use panorelay_proto::units::Rate;
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::Reason;
 use panorelay_reader::{AdminError, Finding, Task};
 use panorelay_recorder::{DiskRequest, params};
@@ -46,6 +46,36 @@ fn with_both_holders_down_the_frames_are_unreachable_and_not_absent() {
     let account = site.verify();
     assert!(!account.is_whole() && account.never_saved.is_empty() && account.lost.is_empty());
     assert_eq!((account.unreachable, account.silent), (all, vec![RelayId(0), RelayId(1)]));
+}
+
+#[test]
+fn relays_that_are_slow_to_take_a_readers_connection_only_make_the_read_slow() {
+    let (mut site, all) = recorded(3);
+    let until = site.now + TimeDelta::ms(10_000);
+    site.relays.iter_mut().for_each(|relay| relay.ignores_operator_until = until);
+    assert_eq!(site.verify().present, all);
+}
+
+#[test]
+fn holders_that_stall_at_any_point_of_a_read_only_make_it_slow() {
+    for steps_before in 1..12 {
+        let (mut site, all) = recorded(2);
+        let account = site.verify_while(|site| {
+            site.run(0.01 * f64::from(steps_before));
+            let until = site.now + TimeDelta::ms(7000);
+            site.relays.iter_mut().for_each(|relay| relay.ignores_operator_until = until);
+        });
+        assert_eq!(account.present, all, "stalled after {steps_before} steps");
+    }
+}
+
+#[test]
+fn a_read_that_no_relay_ever_answers_fails_aloud_in_the_end() {
+    let (mut site, _) = recorded(2);
+    site.relays.iter_mut().for_each(|relay| relay.ignores_operator_until = Time::NEVER);
+    let began = site.now;
+    assert_eq!(site.operate(Task::Fetch, "").unwrap_err(), AdminError::NoAnswer);
+    assert!((15.0..20.0).contains(&(site.now - began).as_secs()));
 }
 
 #[test]
