@@ -29,6 +29,10 @@ pub struct Args {
     /// Threads for cameras and viewers [default: the cores that the relays leave]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
+    /// Have a program, such as a browser, play each viewer behind its link. It needs Linux, and root
+    /// or `unshare -rn`
+    #[arg(long, value_name = "COMMAND", conflicts_with = "entries")]
+    viewer: Option<String>,
     /// Start at this Unix time, to be in step with a script that injects faults into a running
     /// cluster
     #[arg(long, value_name = "SECONDS", requires = "entries", conflicts_with = "follow")]
@@ -113,6 +117,7 @@ impl Args {
             relays,
             structure: self.experiment.structure(),
             threads: self.threads.map(usize::from),
+            viewer_command: self.viewer.clone(),
             role: self.drivers.role(),
             start: self.start_at,
         })

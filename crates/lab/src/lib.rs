@@ -3,6 +3,8 @@
 pub mod actor;
 pub mod bench;
 pub mod chaos;
+#[cfg(target_os = "linux")]
+pub mod gateway;
 pub mod head;
 pub mod histogram;
 pub mod history;

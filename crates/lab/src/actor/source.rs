@@ -25,6 +25,8 @@ pub enum CameraSource {
         take: Take,
         /// The number that the next frame will have.
         next_frame: Frame,
+        /// Whether the catalog leaves out the tracks' errors.
+        by_level: bool,
     },
 }
 
@@ -34,10 +36,11 @@ impl CameraSource {
         clip: Arc<LoadedClip>,
         id: TakeId,
         payload: Payload,
+        by_level: bool,
     ) -> Result<Self, panorelay_footage::Error> {
         let payloads = (payload != Payload::Hollow).then(|| clip.footage.payloads()).transpose()?;
         let take = Take { id, ..clip.footage.manifest.take.clone() };
-        Ok(Self::Footage { clip, payloads, take, next_frame: 0 })
+        Ok(Self::Footage { clip, payloads, take, next_frame: 0, by_level })
     }
 
     /// What the camera declares.
@@ -60,8 +63,13 @@ impl CameraSource {
     pub fn catalog(&self) -> Option<Catalog> {
         match self {
             Self::Synthetic(_) => None,
-            Self::Footage { clip, take, next_frame, .. } => {
-                Some(clip.footage.catalog(take, *next_frame))
+            Self::Footage { clip, take, next_frame, by_level, .. } => {
+                let mut catalog = clip.footage.catalog(take, *next_frame);
+                if *by_level {
+                    catalog.base_mse.clear();
+                    catalog.tracks.iter_mut().for_each(|track| track.mse = None);
+                }
+                Some(catalog)
             }
         }
     }
@@ -70,7 +78,7 @@ impl CameraSource {
     pub fn capture(&mut self, captured: Time) -> Vec<Unit> {
         match self {
             Self::Synthetic(source) => source.capture(captured),
-            Self::Footage { clip, payloads, take, next_frame } => {
+            Self::Footage { clip, payloads, take, next_frame, .. } => {
                 *next_frame += 1;
                 clip.footage.replay(take.id, *next_frame - 1, captured, payloads.as_ref())
             }

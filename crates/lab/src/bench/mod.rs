@@ -8,6 +8,8 @@ mod client;
 mod cluster;
 mod distributed;
 mod event_queue;
+#[cfg(target_os = "linux")]
+mod external;
 mod options;
 mod outbox;
 mod part;
@@ -30,6 +32,8 @@ use panorelay_proto::units::{Time, TimeDelta};
 use self::cluster::ClusterUnderTest;
 use self::distributed::Drivers;
 pub use self::distributed::Role;
+#[cfg(target_os = "linux")]
+use self::external::start_programs;
 pub use self::options::{Options, Relays};
 use self::part::Part;
 use self::run_state::RunState;
@@ -81,6 +85,10 @@ pub fn run(
     let mut drivers = Drivers::meet(&options.role, &population.scenario)?;
     let mut cluster = ClusterUnderTest::open(&population.scenario, &options.relays)?;
     let groups = worker_clients::deal(population, options, &cluster.members(), drivers.slice)?;
+    let programs = match &options.viewer_command {
+        Some(command) => start_programs(population, command, &cluster.members())?,
+        None => Vec::new(),
+    };
     let run_state =
         RunState::new(population, drivers.agree_on_start(|| choose_start(options.start))?);
     if run_state.now() > Time(0) {
@@ -95,11 +103,17 @@ pub fn run(
             Worker::new(&run_state, &outboxes, place, clients, shared)
         });
         let threads: Vec<_> = workers.map(|worker| scope.spawn(move || worker.run(end))).collect();
-        let directed = direct(&run_state, &mut script, &mut cluster, watch);
+        let run_state = &run_state;
+        let programs = programs.into_iter().map(|play| scope.spawn(move || play(run_state)));
+        let programs: Vec<_> = programs.collect();
+        let directed = direct(run_state, &mut script, &mut cluster, watch);
         let directed = directed.inspect_err(|_| run_state.abandon());
         let mut whole = Part::default();
         for thread in threads {
             whole.merge(thread.join().map_err(|_| io::Error::other("a driver thread failed"))?);
+        }
+        for thread in programs {
+            whole.merge(thread.join().map_err(|_| io::Error::other("a link's thread failed"))??);
         }
         outboxes.iter().for_each(|outbox| whole.merge(outbox.hand_in()));
         directed.map(|()| whole)
@@ -120,6 +134,18 @@ pub fn run(
     errors.extend(read_back::explain_losses(&run, failed_reads));
     let Part { viewers, load: driver_load, overdue, clock_error, .. } = part;
     Ok(Some(History { run, viewers, driver_load, overdue, clock_error, errors }))
+}
+
+/// Plays a viewer that is another program, on a thread of its own.
+type Program<'a> = Box<dyn FnOnce(&RunState) -> io::Result<Part> + Send + 'a>;
+
+#[cfg(not(target_os = "linux"))]
+fn start_programs<'a>(
+    _: &Population,
+    _: &str,
+    _: &[panorelay_proto::member::Member],
+) -> io::Result<Vec<Program<'a>>> {
+    Err(io::Error::new(io::ErrorKind::Unsupported, "only on Linux can programs play viewers"))
 }
 
 fn choose_start(asked: Option<SystemTime>) -> Time {

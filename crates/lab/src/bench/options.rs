@@ -18,6 +18,8 @@ pub struct Options {
     pub structure: Structure,
     /// The driver's threads; by default, one for each core that no shard needs.
     pub threads: Option<usize>,
+    /// A shell command that plays one viewer, in place of the driver's own viewers.
+    pub viewer_command: Option<String>,
     /// Whether other drivers take part.
     pub role: Role,
     /// When to start, so that whoever injects an external cluster's faults knows when they are due.

@@ -85,7 +85,9 @@ pub(super) fn deal(
             .shared_link
             .map_or(viewer, |link| population.shared_links[link][0])
     };
-    let is_ours = |&viewer: &usize| first_on_link(viewer) % slice.of == slice.index;
+    let is_ours = |&viewer: &usize| {
+        options.viewer_command.is_none() && first_on_link(viewer) % slice.of == slice.index
+    };
     let viewers: Vec<_> = (0..population.viewers.len()).filter(is_ours).collect();
     let viewers = viewers.into_iter().map(|viewer| {
         let config = ViewerActor::config(population, viewer, members);

@@ -88,10 +88,16 @@ impl ViewerLog {
     /// Logs a unit that arrived whole. If it has a payload, its checksum is computed anew.
     pub fn received(&mut self, now: Time, Unit { header, bytes }: &Unit) {
         let checksum = if bytes.is_empty() { header.checksum } else { unit::checksum(bytes) };
-        let back = header.parent.map(|parent| header.frame.wrapping_sub(parent));
-        let (track, frame, size) = (header.track, header.frame, header.size);
-        self.enter(now, header.take);
-        self.push(now, Entry::Received(track, frame, back, size, checksum.to_le_bytes()));
+        let unit::Header { take, track, frame, parent, size, .. } = *header;
+        self.add_received(Received { at: now, take, track, frame, parent, size, checksum });
+    }
+
+    /// Logs a unit whose checksum the caller has computed from the bytes that arrived.
+    pub fn add_received(&mut self, unit: Received) {
+        let Received { at, take, track, frame, parent, size, checksum } = unit;
+        let back = parent.map(|parent| frame.wrapping_sub(parent));
+        self.enter(at, take);
+        self.push(at, Entry::Received(track, frame, back, size, checksum.to_le_bytes()));
     }
 
     /// A frame was displayed: its base, and over that each tile at its level, if it has one.

@@ -19,9 +19,9 @@ pub struct Scoring<'a> {
 }
 
 impl<'a> Scoring<'a> {
-    /// The scoring of one cohort; none if its camera is synthetic.
+    /// The scoring of one cohort; none if it is judged by level.
     pub fn new(camera: &'a Camera, cohort: &Cohort, fov_deg: [f32; 2]) -> Option<Self> {
-        let clip = camera.clip.as_ref()?;
+        let clip = camera.clip.as_ref().filter(|_| !camera.by_level)?;
         Some(Self {
             footage: &clip.footage,
             rivals: Kind::ALL.map(|kind| clip.rival(kind, &cohort.link)),

@@ -1,0 +1,166 @@
+//! Puts the kernel's own sockets, and whole programs, behind modelled links. Linux only.
+//!
+//! The clients live in a network namespace whose only way out is a pair of TUN devices. Every IP packet
+//! between the two passes its client's [`Link`], so TCP meets the same queue, delay and loss as UDP.
+//! All addresses are of loopback, since relays without keys serve no others and browsers trust these.
+
+use std::fs::File;
+use std::io;
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::process::Command;
+
+use nix::sched::{CloneFlags, setns, unshare};
+use panorelay_node::clock;
+use panorelay_proto::units::{Time, TimeDelta};
+use rustix::event::{PollFd, PollFlags, poll};
+use tun_rs::{DeviceBuilder, SyncDevice};
+
+use crate::histogram::Histogram;
+use crate::link::{Dropped, HEADER_BYTES, Link, LinkDirection, MTU_BYTES};
+
+/// Where an IPv4 header has its addresses.
+const SOURCE: Range<usize> = 12..16;
+const DESTINATION: Range<usize> = 16..20;
+/// How many packets a device holds for a gateway that is late. It drops any more, unknown to the model.
+const DEVICE_QUEUE: u32 = 100_000;
+/// At most so many packets are read before those that are due are sent.
+const READ_BATCH: usize = 64;
+/// How often an idle gateway asks whether it should go on.
+const IDLE_WAKE: TimeDelta = TimeDelta::ms(50);
+
+/// A namespace for clients, and the way between it and the relays.
+pub struct Gateway {
+    namespace: File,
+    /// The device on the relays' side, and the one on the clients'.
+    devices: [SyncDevice; 2],
+    first_address: Ipv4Addr,
+}
+
+impl Gateway {
+    /// The most that can be open at once.
+    pub const MAX: usize = 250;
+
+    /// Opens a gateway with a `number` below [`Self::MAX`] that no other open one has.
+    pub fn open(number: usize) -> io::Result<Self> {
+        assert!(number < Self::MAX, "a gateway's number is part of its addresses");
+        let (name, subnet) = (format!("panorelay{number}"), 2 + number as u8);
+        let (first_address, all) =
+            (Ipv4Addr::new(127, subnet, 0, 1), format!("127.{subnet}.0.0/16"));
+        let open_far_side = || {
+            unshare(CloneFlags::CLONE_NEWNET)?;
+            let device = open_device(&name)?;
+            ip("link set lo up")?;
+            ip("address flush dev lo")?;
+            ip(&format!("address add {first_address}/32 scope global dev {name}"))?;
+            ip(&format!("route add local {all} dev lo"))?;
+            ip(&format!("route add 127.0.0.0/16 dev {name}"))?;
+            Ok((File::open("/proc/thread-self/ns/net")?, device))
+        };
+        let (namespace, far) = on_own_thread(open_far_side).map_err(|error: io::Error| {
+            let advice = "it needs `ip`, /dev/net/tun, and root or `unshare -rn`";
+            io::Error::new(error.kind(), format!("cannot make a shaped link ({advice}): {error}"))
+        })?;
+        let near = open_device(&name)?;
+        ip(&format!("route add {all} dev {name} src 127.0.0.1 table local"))?;
+        Ok(Self { namespace, devices: [near, far], first_address })
+    }
+
+    /// The address that a client must send from. A socket that is not bound has client 0's.
+    pub fn address(&self, client: usize) -> Ipv4Addr {
+        Ipv4Addr::from_bits(self.first_address.to_bits() + client as u32)
+    }
+
+    /// Makes sockets or starts programs in the clients' namespace, where they stay.
+    pub fn inside<T: Send>(&self, make: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+        on_own_thread(|| {
+            setns(&self.namespace, CloneFlags::CLONE_NEWNET)?;
+            make()
+        })
+    }
+
+    /// Carries packets over each client's link for as long as `clock` gives the run's time, and returns
+    /// how late they were handed over. `on_shaped` is told how long each packet for a client queued.
+    pub fn run(
+        &self,
+        links: &[Link],
+        clock: impl Fn() -> Option<Time>,
+        mut on_shaped: impl FnMut(usize, Time, Result<TimeDelta, Dropped>),
+    ) -> io::Result<Histogram> {
+        let mut ways: Vec<[LinkDirection; 2]> =
+            links.iter().map(|link| [link.forward(), link.backward()]).collect();
+        // By time of arrival and then of reading: the side that a packet is for, and its bytes.
+        let mut in_flight = std::collections::BTreeMap::new();
+        let (mut lateness, mut buffer, mut count) = (Histogram::default(), [0; MTU_BYTES], 0_u64);
+        while let Some(now) = clock() {
+            for (side, field) in [DESTINATION, SOURCE].into_iter().enumerate() {
+                for _ in 0..READ_BATCH {
+                    let Some(packet) = read(&self.devices[side], &mut buffer)? else { break };
+                    let client = self.client_at(packet, field.clone());
+                    let Some(client) = client.filter(|&it| it < ways.len()) else { continue };
+                    let way = &mut ways[client][side];
+                    let wait = way.admit(now, packet.len().saturating_sub(HEADER_BYTES)).and_then(
+                        |leaves| {
+                            count += 1;
+                            in_flight
+                                .insert((way.carry(leaves)?, count), (1 - side, packet.to_vec()));
+                            Ok(leaves - now)
+                        },
+                    );
+                    if field == DESTINATION {
+                        on_shaped(client, now, wait);
+                    }
+                }
+            }
+            while let Some(first) = in_flight.first_entry().filter(|it| it.key().0 <= now) {
+                let ((due, _), (side, packet)) = first.remove_entry();
+                lateness.record(now - due);
+                self.devices[side].send(&packet)?;
+            }
+            let next = in_flight.keys().next().map(|&(due, _)| due - clock().unwrap_or(due));
+            self.wait(next.unwrap_or(IDLE_WAKE).min(IDLE_WAKE));
+        }
+        Ok(lateness)
+    }
+
+    fn client_at(&self, packet: &[u8], field: Range<usize>) -> Option<usize> {
+        let is_ipv4 = packet.first()? >> 4 == 4;
+        let address = u32::from_be_bytes(packet.get(field).filter(|_| is_ipv4)?.try_into().ok()?);
+        Some(address.checked_sub(self.first_address.to_bits())? as usize)
+    }
+
+    /// Waits for a packet from either side. A signal only ends the wait early.
+    fn wait(&self, at_most: TimeDelta) {
+        let mut devices = self.devices.each_ref().map(|it| PollFd::new(it, PollFlags::IN));
+        _ = poll(&mut devices, clock::duration(at_most).try_into().ok().as_ref());
+    }
+}
+
+/// A namespace is a property of a thread, which sockets and children inherit.
+fn on_own_thread<T: Send>(act: impl FnOnce() -> T + Send) -> T {
+    let outcome = std::thread::scope(|scope| scope.spawn(act).join());
+    outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+fn open_device(name: &str) -> io::Result<SyncDevice> {
+    let device = DeviceBuilder::new().name(name).mtu(MTU_BYTES as u16).build_sync()?;
+    device.set_nonblocking(true)?;
+    // In a user namespace the kernel keeps its usual length, which serves a few clients.
+    _ = device.set_tx_queue_len(DEVICE_QUEUE);
+    std::fs::write(format!("/proc/sys/net/ipv4/conf/{name}/route_localnet"), "1")?;
+    Ok(device)
+}
+
+fn read<'a>(device: &SyncDevice, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
+    match device.recv(buffer) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
+        received => Ok(Some(&buffer[..received?])),
+    }
+}
+
+fn ip(arguments: &str) -> io::Result<()> {
+    let output = Command::new("ip").args(arguments.split(' ')).output()?;
+    let complaint =
+        || format!("ip {arguments}: {}", String::from_utf8_lossy(&output.stderr).trim());
+    output.status.success().then_some(()).ok_or_else(|| io::Error::other(complaint()))
+}
