@@ -107,10 +107,15 @@ fn main() -> ExitCode {
         Ok(arguments) => arguments,
         Err(error) => return failure::report(&bad_input(error)),
     };
-    match program.try_get_matches_from(arguments).and_then(|given| Cli::from_arg_matches(&given)) {
+    let status = match program
+        .try_get_matches_from(arguments)
+        .and_then(|given| Cli::from_arg_matches(&given))
+    {
         Ok(cli) => params::apply(&cli.set)
             .and_then(|()| cli.command.run())
             .unwrap_or_else(|error| failure::report(&error)),
         Err(error) => failure::report_usage(&error),
-    }
+    };
+    panorelay_media::StreamLog::await_closing();
+    status
 }

@@ -2,10 +2,11 @@
 
 use std::io::{self, Read};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use panorelay_media::Container;
+use panorelay_media::{Container, Sequel, StreamLog};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
@@ -27,26 +28,29 @@ pub struct Writer {
     pieces: mpsc::UnboundedSender<Piece>,
     began: Instant,
     room: Arc<Semaphore>,
+    sent_bytes: Arc<AtomicUsize>,
     closer: Closer,
 }
 
 /// The call's end.
 pub struct Connection {
-    /// What the bytes are wrapped in.
-    pub container: Container,
     /// What admitted it.
     pub admission: Admission,
-    /// The bytes.
-    pub reader: Reader,
+    /// What the camera sends.
+    pub content: Content,
     /// Cuts the camera off.
     pub closer: Closer,
-    /// Tells how much is waiting.
-    pub gauge: Gauge,
+    arrived: Arc<Mutex<Option<Duration>>>,
+    sent_bytes: Arc<AtomicUsize>,
 }
 
-/// Watches the queue of one connection.
-#[derive(Clone)]
-pub struct Gauge(Arc<Semaphore>);
+/// What a camera sends.
+pub enum Content {
+    /// Its bytes, and what they are wrapped in.
+    Unread(Container, Reader),
+    /// A stream that is being read as it arrives.
+    Read(Box<Sequel>),
+}
 
 /// Blocks its thread until the camera sends more.
 pub struct Reader {
@@ -63,12 +67,65 @@ pub struct Closer(watch::Sender<Option<String>>);
 pub fn pair(container: Container, admission: Admission) -> (Writer, Connection) {
     let ((sender, pieces), closer) = (mpsc::unbounded_channel(), Closer(watch::Sender::new(None)));
     let room = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-    let reader = Reader { pieces, piece: Bytes::new(), arrived: Arc::default() };
-    let gauge = Gauge(room.clone());
+    let (arrived, sent_bytes) = (Arc::<Mutex<_>>::default(), Arc::<AtomicUsize>::default());
+    let reader = Reader { pieces, piece: Bytes::new(), arrived: arrived.clone() };
+    let (content, began) = (Content::Unread(container, reader), Instant::now());
     (
-        Writer { pieces: sender, began: Instant::now(), room, closer: closer.clone() },
-        Connection { container, admission, reader, closer, gauge },
+        Writer {
+            pieces: sender,
+            began,
+            room,
+            sent_bytes: sent_bytes.clone(),
+            closer: closer.clone(),
+        },
+        Connection { admission, content, closer, arrived, sent_bytes },
     )
+}
+
+impl Connection {
+    /// Has all that it brings logged from now on, however long it waits for its call.
+    pub fn with_log(self, log: Arc<StreamLog>) -> Self {
+        let arrivals = self.arrivals();
+        Self { content: Content::Read(self.content.read(arrivals, Some(log)).into()), ..self }
+    }
+
+    /// Its stream.
+    pub fn read(self) -> Sequel {
+        let arrivals = self.arrivals();
+        self.content.read(arrivals, None)
+    }
+
+    /// The room that all which the camera has sent would take.
+    pub fn sent_bytes(&self) -> usize {
+        self.sent_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Tells when the bytes that were last read had arrived, unless the camera was being held up.
+    pub fn arrivals(&self) -> impl Fn() -> Option<Duration> + use<> {
+        let arrived = self.arrived.clone();
+        move || *arrived.lock()
+    }
+
+    /// All its bytes.
+    #[cfg(test)]
+    pub fn read_to_end(self) -> Vec<u8> {
+        let Content::Unread(_, mut reader) = self.content else { panic!("it is being read") };
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes).map(|_| bytes).unwrap()
+    }
+}
+
+impl Content {
+    fn read(
+        self,
+        arrivals: impl Fn() -> Option<Duration> + Send + 'static,
+        log: Option<Arc<StreamLog>>,
+    ) -> Sequel {
+        match self {
+            Self::Unread(container, reader) => Sequel::of_stream(container, reader, arrivals, log),
+            Self::Read(stream) => *stream,
+        }
+    }
 }
 
 impl Writer {
@@ -76,7 +133,9 @@ impl Writer {
     /// dropped, so the writer must then stop soon.
     pub async fn write(&self, bytes: Bytes) {
         let size = bytes.len().clamp(MIN_PIECE_BYTES, MAX_QUEUED_BYTES) as u32;
-        let arrived = (!Gauge(self.room.clone()).is_full()).then(|| self.began.elapsed());
+        self.sent_bytes.fetch_add(size as usize, Ordering::Relaxed);
+        let is_held_up = self.room.available_permits() < MAX_QUEUED_BYTES / 16;
+        let arrived = (!is_held_up).then(|| self.began.elapsed());
         let permit = tokio::select! {
             permit = self.room.clone().acquire_many_owned(size) => permit.ok(),
             _ = self.closed() => None,
@@ -98,18 +157,6 @@ impl Writer {
     }
 }
 
-impl Gauge {
-    /// The room that is taken by what waits.
-    pub fn bytes(&self) -> usize {
-        MAX_QUEUED_BYTES - self.0.available_permits()
-    }
-
-    /// Whether the camera is being held up, or nearly.
-    pub fn is_full(&self) -> bool {
-        self.0.available_permits() < MAX_QUEUED_BYTES / 16
-    }
-}
-
 impl Closer {
     /// Closes the connection. The first reason given is the one that the camera is told.
     pub fn close(&self, reason: &str) {
@@ -119,14 +166,6 @@ impl Closer {
     /// Whether `close` has been called.
     pub fn is_closed(&self) -> bool {
         self.0.borrow().is_some()
-    }
-}
-
-impl Reader {
-    /// Tells when the bytes that were last read had arrived, unless the camera was being held up.
-    pub fn arrivals(&self) -> impl Fn() -> Option<Duration> + use<> {
-        let arrived = self.arrived.clone();
-        move || *arrived.lock()
     }
 }
 

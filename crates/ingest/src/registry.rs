@@ -6,9 +6,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use panorelay_media::{Container, Fisheye, Push, Size};
+use panorelay_media::{Container, Fisheye, Size};
 use panorelay_proto::call::CallName;
-use panorelay_publisher::Report;
+use panorelay_publisher::{Destination, Report};
 use parking_lot::{Condvar, Mutex};
 
 use crate::capacity::{self, Grant};
@@ -124,7 +124,7 @@ struct Running {
 impl Running {
     /// Takes the oldest connection that waits, if there is no room for all.
     fn take_excess(&mut self) -> Option<Connection> {
-        let bytes: usize = self.pending.iter().rev().skip(1).map(|it| it.gauge.bytes()).sum();
+        let bytes: usize = self.pending.iter().rev().skip(1).map(Connection::sent_bytes).sum();
         let is_full = self.pending.len() > MAX_PENDING || bytes > MAX_PENDING_BYTES;
         is_full.then(|| self.pending.pop_front())?
     }
@@ -199,6 +199,7 @@ impl Registry {
         connection: Connection,
     ) -> Result<CallName, Refusal> {
         let (call, closer) = (key.call, connection.closer.clone());
+        let connection = self.log(&call, connection).map_err(|_| Refusal::Busy)?;
         match state.running.get_mut(&call) {
             _ if state.is_handing_over => return Err(Refusal::Draining),
             Some(old) => {
@@ -237,15 +238,26 @@ impl Registry {
         Ok(call)
     }
 
+    /// Has a connection kept in the spool until takes have it, if it is recorded.
+    fn log(&self, call: &CallName, connection: Connection) -> io::Result<Connection> {
+        let Config { saving, entries, tiling, .. } = &self.config;
+        let Some(spool) = saving.spool.as_ref().filter(|_| connection.admission.record) else {
+            return Ok(connection);
+        };
+        let destination = Destination::new(entries, "");
+        let log = spool.log_stream(call, destination, tiling.fisheye_fov_deg, tiling.max_width)?;
+        Ok(connection.with_log(log))
+    }
+
     /// Drops a connection that has been closed and never played. Its pictures are counted a little later.
     fn discard(self: &Arc<Self>, state: &mut State, call: &CallName, connection: Connection) {
         let why =
             "the camera has connected more often than its streams could be played: one is dropped";
-        if connection.gauge.bytes() > 0 {
+        if connection.sent_bytes() > 0 {
             state.note_dropped(call, 0, why);
             let (registry, call) = (self.clone(), call.clone());
             let count = move || {
-                let pictures = Push::count_pictures(connection.container, connection.reader);
+                let pictures = connection.read().count_pictures();
                 registry.update(&call, |status| status.dropped += pictures);
             };
             // Without a thread, the loss has still been told of.
@@ -262,7 +274,7 @@ impl Registry {
         self.changed.wait_while_for(&mut state, is_quiet, wait);
         let running = state.running.get_mut(call).filter(|it| it.stop != Some(Stop::End))?;
         // One that was replaced before it had sent anything need not be opened.
-        while running.pending.len() > 1 && running.pending[0].gauge.bytes() == 0 {
+        while running.pending.len() > 1 && running.pending[0].sent_bytes() == 0 {
             running.pending.pop_front();
         }
         running.pending.pop_front()
@@ -360,7 +372,7 @@ impl Registry {
             Report::Progress(progress) => {
                 let saved_before = status.saved.unwrap_or(0);
                 let is_saving = progress.saved.is_none_or(|saved| saved > saved_before);
-                if is_saving && progress.frames > status.frames {
+                if is_saving && !progress.has_unlogged_input && progress.frames > status.frames {
                     running.troubles.warning = None;
                 }
                 (status.frames, status.saved) = (progress.frames, progress.saved);
@@ -470,7 +482,6 @@ impl Registry {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Read;
 
     use super::*;
     use crate::testing;
@@ -485,7 +496,7 @@ mod tests {
         let next = || registry.next_connection(&"site".parse().unwrap(), Duration::ZERO);
         let (connections, mut bytes) = (Vec::from_iter(std::iter::from_fn(next)), Vec::new());
         let read = move || {
-            connections.into_iter().for_each(|mut it| _ = it.reader.read_to_end(&mut bytes));
+            connections.into_iter().for_each(|it| bytes.extend(it.read_to_end()));
             bytes
         };
         std::thread::spawn(read).join().unwrap()

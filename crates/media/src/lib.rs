@@ -34,10 +34,13 @@ pub use encode::{Settings, SphereEncoder, params};
 pub use error::Error;
 pub use export::{Cut, Event, Export, Exported, Remark, WidthCheck};
 pub use format::Format;
-pub use input::{Backlog, Container, Fisheye, Input, InputTakes, Probe, Push, Sequel, StreamLog};
+pub use input::{
+    Backlog, Claim, Container, Fisheye, Input, InputTakes, LogFolder, LogSetup, Probe, Push,
+    Sequel, StreamLog,
+};
 pub use jump::{Jump, JumpLog, Reading};
 pub use lineage::Lineage;
-pub use live::{LiveEncoder, Notice, Pace, Step};
+pub use live::{Ingredients, LiveEncoder, Notice, Pace, Step};
 pub use origin::Origin;
 pub use picture::{Picture, Size};
 pub use pre_encoded::PreEncodedLoop;

@@ -10,7 +10,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use crate::adapter::ResolutionAdapter;
 use crate::input::HURRY;
 use crate::{
-    Advance, Error, Fisheye, Format, Jump, JumpLog, Losses, Settings, Source, SphereEncoder,
+    Advance, Claim, Error, Fisheye, Format, Jump, JumpLog, Losses, Settings, Source, SphereEncoder,
     VoiceInbox, VoiceQueue,
 };
 
@@ -74,6 +74,15 @@ pub enum Step {
     Overtaken,
     /// The source has ended.
     End,
+}
+
+/// What has gone into a frame, and would be lost with it.
+#[derive(Default)]
+pub struct Ingredients {
+    /// What keeps its input in a log, if it is in one.
+    pub claim: Option<Claim>,
+    /// How many packets it carries of the voices in the inbox.
+    pub voices: usize,
 }
 
 /// Something to tell the user.
@@ -153,6 +162,9 @@ pub struct LiveEncoder {
     fisheye: Option<Fisheye>,
     /// None unless voices are recorded.
     voices: Option<VoiceQueue>,
+    /// The claim of each frame that is being encoded, oldest first.
+    claims: VecDeque<Option<Claim>>,
+    ingredients: Ingredients,
     /// How the source ended, once it has. The frames that are pending still go out.
     ending: Option<Result<(), Error>>,
     /// When slipping is next judged; never again, once it has been reported.
@@ -188,6 +200,8 @@ impl LiveEncoder {
             jumps: JumpLog::default(),
             fisheye: None,
             voices: None,
+            claims: VecDeque::new(),
+            ingredients: Ingredients::default(),
             ending: None,
             slip_check: clock() + SLIP_WINDOW,
         })
@@ -202,6 +216,11 @@ impl LiveEncoder {
     /// there for the next take.
     pub fn record_voices(&mut self, inbox: VoiceInbox) {
         self.voices = Some(VoiceQueue::new(inbox, self.pace.interval));
+    }
+
+    /// Those of the frame that the last step has given.
+    pub fn take_ingredients(&mut self) -> Ingredients {
+        std::mem::take(&mut self.ingredients)
     }
 
     /// Takes no more from the source. The steps that are left give what has been taken, and then the end.
@@ -220,7 +239,8 @@ impl LiveEncoder {
             let until_due = (self.next_due - (self.pace.clock)()).as_secs().max(0.0);
             let timeout = may_submit.then(|| Duration::from_secs_f64(until_due));
             if let Some(mut units) = self.encoder.finish(timeout)? {
-                self.voices.iter_mut().for_each(|voices| voices.add_to(&mut units));
+                let voices = self.voices.as_mut().map_or(0, |voices| voices.add_to(&mut units));
+                self.ingredients = Ingredients { claim: self.claims.pop_front().flatten(), voices };
                 return Ok(Step::Frame(units));
             }
             match &mut self.ending {
@@ -277,6 +297,7 @@ impl LiveEncoder {
     }
 
     fn submit_still(&mut self) -> Result<(), Error> {
+        self.claims.push_back(None);
         self.encoder.submit(&*self.source, (self.pace.clock)(), true)
     }
 
@@ -305,7 +326,8 @@ impl LiveEncoder {
         }
         let began = clock();
         self.encoder.submit(&*self.source, captured, false)?;
-        self.source.note_encoded(self.encoder.take());
+        let logged = self.source.log().zip(self.source.origin());
+        self.claims.push_back(logged.map(|(log, origin)| log.claim(self.encoder.take(), origin)));
         // A backlog keeps its size, however long it takes.
         if !self.is_overtaken {
             self.review(clock() - began);

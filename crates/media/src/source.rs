@@ -2,10 +2,10 @@
 
 use std::fmt;
 use std::ops::AddAssign;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use panorelay_proto::sphere::Tile;
-use panorelay_proto::take::Take;
 
 use crate::{Error, Fisheye, Format, Origin, Picture};
 
@@ -114,8 +114,10 @@ pub trait Source: Send + Sync {
         None
     }
 
-    /// Is told that a take has the present frame.
-    fn note_encoded(&self, _take: &Take) {}
+    /// The log that has the present frame's input, if there is one.
+    fn log(&self) -> Option<&Arc<crate::StreamLog>> {
+        None
+    }
 
     /// If much has arrived that is in no frame yet, has the source end after that, as if it had been
     /// [overtaken](Advance::Overtaken). Says whether that is so.

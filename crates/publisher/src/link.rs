@@ -1,17 +1,20 @@
 //! A camera on its network thread, joined to its spool on another.
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 use std::{io, thread};
 
 use panorelay_client::camera::{Camera, Output, Unsaved};
-use panorelay_media::VoiceInbox;
-use panorelay_node::runner::{Runner, Running, Stopped};
+use panorelay_media::{Ingredients, VoiceInbox};
+use panorelay_node::runner::{Handle, Runner, Running, Stopped};
+use panorelay_proto::unit::Unit;
 use panorelay_proto::units::Time;
+use parking_lot::Mutex;
 
 use crate::config::Config;
 use crate::report::News;
-use crate::spool::{self, CallSpool, Job};
+use crate::spool::{self, CallSpool, Claims, Job};
 
 /// How long a publisher that is ending waits for its spool's disk to answer.
 const DISK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -20,6 +23,7 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 struct Outlets {
     voices: VoiceInbox,
+    claims: Arc<Mutex<Claims>>,
     news: Sender<News>,
     /// None without a spool. The camera limits how much waits here.
     jobs: Option<Sender<Job>>,
@@ -29,15 +33,38 @@ impl Outlets {
     fn drain(&self, now: Time, camera: &mut Camera) {
         for output in camera.outputs() {
             match output {
-                Output::Voice(at, voice) => self.voices.push(at, voice),
+                Output::Voice(at, voice) => {
+                    self.claims.lock().add_voice(at, &voice);
+                    self.voices.push(at, voice);
+                }
                 output => _ = self.news.send(News::Camera(output)),
             }
         }
+        self.claims.lock().release(|take| camera.first_in_memory(take));
         if let Some(jobs) = &self.jobs {
             for (key, request) in camera.spool_requests(now) {
                 _ = jobs.send(Job::Request(key, request));
             }
         }
+    }
+}
+
+/// Gives a camera its frames, from any thread.
+pub(crate) struct Inlet {
+    pub camera: Handle<Camera>,
+    pub news: Sender<News>,
+    claims: Arc<Mutex<Claims>>,
+}
+
+impl Inlet {
+    /// Gives it all units of one frame.
+    pub fn push(&self, units: Vec<Unit>, ingredients: Ingredients) -> Result<(), Stopped> {
+        _ = self.news.send(News::pushed(&units));
+        let claims = self.claims.clone();
+        self.camera.act(move |now, camera, _| {
+            claims.lock().add_frame(&units, ingredients);
+            camera.push(now, units.into_iter().map(Arc::new));
+        })
     }
 }
 
@@ -57,6 +84,7 @@ impl Link {
         let (sender, jobs) = mpsc::channel();
         let outlets = Outlets {
             voices: VoiceInbox::default(),
+            claims: Arc::default(),
             news: news.clone(),
             jobs: spool.is_some().then_some(sender),
         };
@@ -76,9 +104,15 @@ impl Link {
         self.outlets.voices.clone()
     }
 
-    /// Where other threads send their news.
-    pub fn news(&self) -> Sender<News> {
-        self.outlets.news.clone()
+    /// The way in for frames.
+    pub fn inlet(&self) -> Inlet {
+        let Outlets { news, claims, .. } = self.outlets.clone();
+        Inlet { camera: self.camera.clone(), news, claims }
+    }
+
+    /// Why a crash would have lost input that had arrived, if it would have since this was last asked.
+    pub fn take_log_problem(&self) -> Option<String> {
+        self.outlets.claims.lock().problem.take()
     }
 
     /// Waits until the spool has done all that it was asked, and has handed over the takes that it found.
@@ -96,6 +130,7 @@ impl Link {
             camera.unsaved()
         })?;
         self.await_spool(Job::Close);
+        *self.outlets.claims.lock() = Claims::default();
         Ok(unsaved)
     }
 

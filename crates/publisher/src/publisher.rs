@@ -1,15 +1,14 @@
 //! Gives a camera one take after another, and sees them saved.
 
-use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver};
 use std::thread::{self, JoinHandle};
 
 use anyhow::{anyhow, ensure};
 use panorelay_client::camera::{self, Camera};
-use panorelay_media::{LiveEncoder, Step};
+use panorelay_media::{Ingredients, LiveEncoder, Step};
 use panorelay_node::clock;
 use panorelay_node::keys::Keys;
-use panorelay_node::runner::{Handle, Stopped};
+use panorelay_node::runner::Stopped;
 use panorelay_proto::catalog::Catalog;
 use panorelay_proto::recording::{RecordMode, TakeSecret};
 use panorelay_proto::take::Take;
@@ -18,7 +17,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::config::Config;
 use crate::ending::Unfinished;
-use crate::link::Link;
+use crate::link::{Inlet, Link};
 use crate::report::{News, Report};
 use crate::spool::{CallSpool, Destination};
 use crate::tally::{Tally, WAIT_NOTICE};
@@ -100,7 +99,7 @@ impl Publisher {
             match live.step()? {
                 Step::Frame(units) => {
                     self.describe(live.encoder().catalog().clone())?;
-                    self.push(units)?;
+                    self.link.inlet().push(units, live.take_ingredients())?;
                     let budget = self.link.camera.ask(|_, camera, _| camera.budget())?;
                     live.encoder().set_budget(budget.bitrate, |it| budget.tracks.contains(it));
                 }
@@ -121,10 +120,10 @@ impl Publisher {
     fn record_backlog(&mut self, mut live: LiveEncoder) -> anyhow::Result<()> {
         self.is_overtaken = true;
         if self.config.record.is_on() {
-            let (camera, news) = (self.link.camera.clone(), self.link.news());
+            let inlet = self.link.inlet();
             let encode = move || {
-                let (take, outcome) = (live.encoder().take().id, encode_rest(live, &camera, &news));
-                camera.act(move |now, camera, _| camera.finish_earlier(now, take))?;
+                let (take, outcome) = (live.encoder().take().id, encode_rest(live, &inlet));
+                inlet.camera.act(move |now, camera, _| camera.finish_earlier(now, take))?;
                 outcome
             };
             self.backlogs.push(thread::Builder::new().name("backlog".into()).spawn(encode)?);
@@ -176,7 +175,7 @@ impl Publisher {
 
     /// Sends all units of one frame.
     pub fn push(&mut self, units: Vec<Unit>) -> anyhow::Result<()> {
-        Ok(push(units, &self.link.camera, &self.link.news())?)
+        Ok(self.link.inlet().push(units, Ingredients::default())?)
     }
 
     /// Ends the call, and waits for as long as frames are being saved. It fails with [`Unfinished`] if
@@ -277,6 +276,7 @@ impl Publisher {
             let (is_heard, unsaved) =
                 self.link.camera.ask(|now, it, _| (it.is_heard(now), it.unsaved()))?;
             self.take_news();
+            self.link.take_log_problem().inspect(|why| self.tally.on_unlogged(now, why));
             self.tally.review(now, is_heard, unsaved);
         }
         self.take_news();
@@ -290,21 +290,14 @@ impl Publisher {
     }
 }
 
-fn push(units: Vec<Unit>, camera: &Handle<Camera>, news: &Sender<News>) -> Result<(), Stopped> {
-    _ = news.send(News::pushed(&units));
-    camera.act(|now, camera, _| camera.push(now, units.into_iter().map(Arc::new)))
-}
-
 /// Gives the camera all that an overtaken encoder has left.
-fn encode_rest(
-    mut live: LiveEncoder,
-    camera: &Handle<Camera>,
-    news: &Sender<News>,
-) -> anyhow::Result<()> {
+fn encode_rest(mut live: LiveEncoder, inlet: &Inlet) -> anyhow::Result<()> {
     loop {
         match live.step()? {
-            Step::Frame(units) => push(units, camera, news)?,
-            Step::Notice(notice) => _ = news.send(News::Report(Report::Notice(notice.to_string()))),
+            Step::Frame(units) => inlet.push(units, live.take_ingredients())?,
+            Step::Notice(notice) => {
+                _ = inlet.news.send(News::Report(Report::Notice(notice.to_string())))
+            }
             Step::Overtaken => {}
             Step::End => return Ok(()),
         }

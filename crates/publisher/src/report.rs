@@ -29,11 +29,13 @@ pub struct Progress {
     pub saved: Option<u64>,
     /// How many frames wait in the spool, those of earlier publishers included, if saving is behind.
     pub spooled: usize,
+    /// Whether a crash would lose input that has arrived, since the spool has not taken it.
+    pub has_unlogged_input: bool,
 }
 
 impl std::fmt::Display for Progress {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { seconds, frames, bytes, saved, spooled } = *self;
+        let Self { seconds, frames, bytes, saved, spooled, .. } = *self;
         let mbps = bytes as f64 * 8e-6 / seconds;
         write!(out, "{seconds:.0} s: {frames} frames at {mbps:.1} Mbit/s")?;
         saved.map_or(Ok(()), |saved| write!(out, ", {saved} saved"))?;

@@ -63,6 +63,8 @@ pub(crate) struct Tally {
     unheard_since: Option<Time>,
     /// How many frames were in the spool at the last review.
     pub spooled: usize,
+    /// When a stream's log was last seen to lack input that had arrived.
+    unlogged_at: Option<Time>,
     progress_at: Option<Time>,
 }
 
@@ -147,6 +149,18 @@ impl Tally {
         }
     }
 
+    /// Takes in why a stream's log lacks input that has arrived.
+    pub fn on_unlogged(&mut self, now: Time, why: &str) {
+        if !self.has_unlogged_input(now) {
+            self.warn(format!("a crash would lose input that is not encoded yet: {why}"));
+        }
+        self.unlogged_at = Some(now);
+    }
+
+    fn has_unlogged_input(&self, now: Time) -> bool {
+        self.unlogged_at.is_some_and(|at| now - at < WAIT_NOTICE)
+    }
+
     /// Takes in how the camera is doing, and tells of whatever has been wrong for long enough.
     pub fn review(&mut self, now: Time, is_heard: bool, unsaved: Unsaved) {
         self.spooled = unsaved.spooled;
@@ -177,6 +191,13 @@ impl Tally {
         // Under a second's worth is only on its way.
         let is_behind = self.spooled as f64 > self.frames as f64 / seconds;
         let spooled = if is_behind { self.spooled } else { 0 };
-        Progress { seconds, frames: self.frames, bytes: self.bytes, saved, spooled }
+        Progress {
+            seconds,
+            frames: self.frames,
+            bytes: self.bytes,
+            saved,
+            spooled,
+            has_unlogged_input: self.has_unlogged_input(now),
+        }
     }
 }

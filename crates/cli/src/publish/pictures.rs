@@ -43,7 +43,9 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
     let config = args.config(Box::new(|| false))?;
     let destination = Destination::new(&config.entries, &config.token);
     let spool = config.saving.spool.filter(|_| config.record.is_on());
-    let log = spool.and_then(|it| it.log_stream(&args.call, destination, args.fisheye_fov));
+    let max_width = args.width.map_or(usize::MAX, usize::from);
+    let log = spool.map(|it| it.log_stream(&args.call, destination, args.fisheye_fov, max_width));
+    let log = log.transpose()?;
     let input = Input::open_with_lenses(name, &options, args.fps, args.fisheye_fov, timeout, log)
         .map_err(|error| match error {
         Error::Stalled(_) | Error::Io(_) => error.into(),
@@ -54,7 +56,7 @@ pub fn input(args: &Args, name: &str) -> anyhow::Result<()> {
         while let Some(input) = next {
             let (size, sound) = (input.size(), if input.has_sound() { "with" } else { "without" });
             println!("The input is {size} at {:.2} frames/s, {sound} sound", input.fps());
-            let width = args.width.map_or(size.width, |width| size.width.min(width.into()));
+            let width = size.width.min(max_width);
             let (source, successor) = InputTakes::new(input, args.fps, args.fisheye_fov, timeout);
             take(args, format(args, width, source.fps())?, Box::new(source), publisher)?;
             next = successor.try_recv().ok();

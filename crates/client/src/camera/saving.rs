@@ -3,7 +3,7 @@
 use panorelay_proto::machine::{Machine, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::Key;
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::Time;
 
 use super::interface::Unsaved;
@@ -36,6 +36,11 @@ impl Camera {
     /// The frames of all its takes that are neither saved nor given up.
     pub fn unsaved(&self) -> Unsaved {
         self.uploaders().map(Uploader::unsaved).sum()
+    }
+
+    /// A take's oldest frame that would be lost with the process, or else its next. None unless it is saving the take.
+    pub fn first_in_memory(&self, take: TakeId) -> Option<Frame> {
+        self.uploaders().find(|it| it.take() == take).map(Uploader::first_in_memory)
     }
 
     /// Says that a take which is no longer live will have no more frames.

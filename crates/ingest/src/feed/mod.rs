@@ -10,11 +10,10 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use panorelay_media::sound::Sample;
-use panorelay_media::{Advance, Error, Format, Input, Origin, Picture, Source};
+use panorelay_media::{Advance, Error, Format, Input, Origin, Picture, Source, StreamLog};
 use panorelay_node::clock;
 use panorelay_proto::call::CallName;
 use panorelay_proto::sphere::Tile;
-use panorelay_proto::take::Take;
 
 use crate::params::params;
 use crate::registry::{Refusal, Registry, Stop};
@@ -260,8 +259,8 @@ impl Source for Feed {
         self.stream.input.origin()
     }
 
-    fn note_encoded(&self, take: &Take) {
-        self.stream.input.note_encoded(take);
+    fn log(&self) -> Option<&Arc<StreamLog>> {
+        self.stream.input.log()
     }
 
     fn end_after_backlog(&mut self) -> bool {

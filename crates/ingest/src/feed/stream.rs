@@ -3,9 +3,8 @@
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use panorelay_media::{Error, Input, Push, Size, Source, StreamLog};
+use panorelay_media::{Error, Input, Push, Size, Source};
 use panorelay_proto::call::CallName;
-use panorelay_publisher::Destination;
 
 use crate::capacity::Grant;
 use crate::connection::{Closer, Connection};
@@ -53,13 +52,13 @@ impl Stream {
         connection: Connection,
         fps: Option<f64>,
     ) -> Option<Self> {
-        let Connection { container, admission, reader, closer, .. } = connection;
+        let (closer, admission) = (connection.closer.clone(), connection.admission.clone());
         let opening = Opening { registry, call, closer, admission, is_sequel: false };
-        let (arrivals, watched) = (reader.arrivals(), reader.arrivals());
+        let arrivals = connection.arrivals();
         let opened = std::thread::scope(|scope| {
             let ((_running, done), closer) = (mpsc::channel::<()>(), &opening.closer);
             scope.spawn(move || {
-                if is_too_slow(&done, watched) {
+                if is_too_slow(&done, arrivals) {
                     registry.give_up(
                         call,
                         closer,
@@ -68,7 +67,7 @@ impl Stream {
                     );
                 }
             });
-            opening.decode(Push::probe_timed(container, reader, arrivals, opening.log()), fps)
+            opening.decode(Push::resume(connection.read()), fps)
         });
         opening.finish(opened).inspect(|_| registry.update(call, |status| status.problem = None))
     }
@@ -174,14 +173,6 @@ struct Opening<'a> {
 }
 
 impl Opening<'_> {
-    /// Where it is kept until takes have it, if it is recorded.
-    fn log(&self) -> Option<Arc<StreamLog>> {
-        let config = &self.registry.config;
-        let spool = config.saving.spool.as_ref().filter(|_| self.admission.record)?;
-        let destination = Destination::new(&config.entries, "");
-        spool.log_stream(self.call, destination, config.tiling.fisheye_fov_deg)
-    }
-
     fn reserve(&self, size: Size, camera_fps: f64) -> Result<Grant, Failure> {
         self.registry
             .reserve(self.call, size, camera_fps, self.is_sequel)

@@ -53,7 +53,7 @@ impl Camera {
         let _socket = Some(self.socket).filter(|_| !hangs_up);
         let _ = self.task.await.unwrap();
         let connection = self.registry.next_connection(&"site".parse().unwrap(), Duration::ZERO);
-        let count = move || connection.unwrap().reader.read_to_end(&mut Vec::new()).unwrap();
+        let count = move || connection.unwrap().read_to_end().len();
         assert!(self.registry.losses().is_empty());
         tokio::task::spawn_blocking(count).await.unwrap() / 115
     }
@@ -77,7 +77,7 @@ async fn a_camera_that_has_finished_ends_its_stream_and_is_left_to_hang_up() {
     camera.socket.write_all(&[pictures(3), end].concat()).unwrap();
     let connection = camera.registry.next_connection(&"site".parse().unwrap(), Duration::ZERO);
     let began = Instant::now();
-    let count = move || connection.unwrap().reader.read_to_end(&mut Vec::new()).unwrap();
+    let count = move || connection.unwrap().read_to_end().len();
     assert_eq!(tokio::task::spawn_blocking(count).await.unwrap() / 115, 3);
     assert!(!camera.task.is_finished() || began.elapsed() >= LINGER);
 }

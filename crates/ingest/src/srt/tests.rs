@@ -1,6 +1,5 @@
 //! The listener on a real socket, and the receiver in virtual time.
 
-use std::io::Read;
 use std::time::Duration;
 
 use srt_protocol::packet::SeqNumber;
@@ -45,9 +44,7 @@ impl Listener {
     /// All that the newest connection passes on, until it ends.
     fn stream(&self) -> Vec<u8> {
         let connection = self.registry.next_connection(&"site".parse().unwrap(), PATIENCE);
-        let mut stream = Vec::new();
-        connection.unwrap().reader.read_to_end(&mut stream).unwrap();
-        stream
+        connection.unwrap().read_to_end()
     }
 }
 

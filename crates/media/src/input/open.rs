@@ -11,7 +11,7 @@ use super::demux::{Container, Kind};
 use super::ledger::Ledger;
 use super::playback::Playback;
 use super::pull::Pull;
-use super::push::{Pump, Queue, Remainder, Study, Timed, TimedPieces, Window, decoded_s};
+use super::push::{Pump, Queue, Remainder, Study, TimedPieces, Window, decoded_s};
 use super::reader::Timing;
 use super::retime::Retimer;
 use super::stream_log::{Backlog, StreamLog};
@@ -71,18 +71,22 @@ impl Input {
         Self::retimed(decoder, fps, is_live(name), began, timeout)
     }
 
-    /// Starts to decode what a crash has left in a `log`, at the rate of the take that it follows.
+    /// Starts to decode what a crash has left in a `log`, at the rate of any take that it follows.
     pub fn of_backlog(backlog: &Backlog, log: Arc<StreamLog>) -> Result<Self, Error> {
-        let (after, half_frame_s) = (&backlog.after, 0.5 / backlog.after.take.fps);
-        let stream = Lineage::with_seed(after.lineage_seed);
-        stream.note(after.take.id);
-        let window = Window::new(after.container, Queue::replay(backlog.pieces()));
+        let (after, pictures_s) = (backlog.after.as_ref(), backlog.pictures_s());
+        let stream = after.map_or_else(Lineage::default, |it| Lineage::with_seed(it.lineage_seed));
+        after.inspect(|it| stream.note(it.take.id));
+        let window = Window::new(backlog.container, Queue::replay(backlog.pieces()));
         let mut remainder = Remainder::new(window, 0, Ledger::of_stream(stream.into()));
-        remainder.ledger.from_s = Some(after.until_s - half_frame_s);
+        remainder.ledger.from_s = Some(pictures_s.start);
         remainder.handover =
-            backlog.until_s.map(|sound_s| Handover { picture_s: sound_s - half_frame_s, sound_s });
+            backlog.until_s.map(|sound_s| Handover { picture_s: pictures_s.end, sound_s });
         let push = Push::resume(Sequel { remainder, log: Some(log) })?;
-        Push { fisheye_fov_deg: after.fisheye_fov_deg, ..push }.decode(after.take.fps)
+        let fps = after.map_or(push.found().fps, |it| it.take.fps);
+        let mut input =
+            Push { fisheye_fov_deg: backlog.setup.fisheye_fov_deg, ..push }.decode(fps)?;
+        input.repeats_until_s = after.map(|it| it.encoded_s - 0.5 / fps);
+        Ok(input)
     }
 
     /// One whose decoder has opened it itself. It `began` to at that moment.
@@ -103,6 +107,27 @@ impl Input {
         playback.live_at = is_live.then_some(began);
         playback.waited = (!is_live && !streams.has_length).then(|| began.elapsed());
         Ok(Self::new(playback, Picture::new(streams.size), streams.has_sound))
+    }
+}
+
+impl Sequel {
+    /// Starts to read a whole stream, as [`Push::probe_timed`] does, and waits for none of it.
+    pub fn of_stream(
+        container: Container,
+        stream: impl Read + Send + 'static,
+        arrived: impl Fn() -> Option<Duration> + Send + 'static,
+        log: Option<Arc<StreamLog>>,
+    ) -> Self {
+        let mut pieces = TimedPieces::new(container, Box::new(stream), Box::new(arrived));
+        pieces.log = log.as_ref().map(|log| Box::new(log.appender(container)) as _);
+        let window = Window::new(container, Queue::start(pieces));
+        Self { remainder: Remainder::new(window, 0, Ledger::default()), log }
+    }
+
+    /// Reads it to its end without decoding it, and counts its pictures.
+    pub fn count_pictures(mut self) -> u64 {
+        let pieces = std::iter::from_fn(|| self.remainder.window.queue.next());
+        pieces.filter(|it| it.piece.kind == Kind::Picture && it.piece.begins_picture).count() as u64
     }
 }
 
@@ -135,18 +160,7 @@ impl Push {
         arrived: impl Fn() -> Option<Duration> + Send + 'static,
         log: Option<Arc<StreamLog>>,
     ) -> Result<Self, Error> {
-        let pieces = TimedPieces::new(container, Box::new(stream), Box::new(arrived));
-        let append = log.as_deref().map(StreamLog::appender);
-        let queue =
-            Queue::start(pieces, move |it: &Timed| append.iter().for_each(|append| append(it)));
-        let remainder = Remainder::new(Window::new(container, queue), 0, Ledger::default());
-        Self::resume(Sequel { remainder, log })
-    }
-
-    /// Reads a stream to its end without decoding it, and counts its pictures.
-    pub fn count_pictures(container: Container, stream: impl Read + Send + 'static) -> u64 {
-        let pieces = TimedPieces::new(container, Box::new(stream), Box::new(|| None));
-        pieces.filter(|it| it.piece.kind == Kind::Picture && it.piece.begins_picture).count() as u64
+        Self::resume(Sequel::of_stream(container, stream, arrived, log))
     }
 
     /// Probes the rest of a stream.

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use panorelay_proto::sphere::{Layout, Projection, Tile};
-use panorelay_proto::take::Take;
 use rayon::prelude::*;
 
 use super::decode::{Fisheye, Process};
@@ -37,6 +36,8 @@ pub struct Input {
     cut: Cut,
     /// None unless its stream is kept on disk until takes have it.
     pub(super) log: Option<Arc<StreamLog>>,
+    /// A take that has crashed may or may not have kept the frames before this time.
+    pub(super) repeats_until_s: Option<f64>,
 }
 
 /// The rest of an input's stream, for another decoder.
@@ -80,6 +81,7 @@ impl Input {
             is_hurried: false,
             cut: Cut::Rectangles(Layout::DEFAULT),
             log: None,
+            repeats_until_s: None,
             playback: Some(playback),
         }
     }
@@ -280,6 +282,7 @@ impl Source for Input {
         };
         let Some(frame) = playback.next.take_if(fits) else { return Ok(Advance::Ended) };
         self.frame = frame;
+        self.frame.origin.is_repeat |= Some(self.frame.origin.time_s) < self.repeats_until_s;
         if let Some((_, picture)) = self.frame.picture.take() {
             playback.recycle(std::mem::replace(&mut self.picture, picture));
         }
@@ -314,10 +317,8 @@ impl Source for Input {
         Some(&self.frame.origin)
     }
 
-    fn note_encoded(&self, take: &Take) {
-        if let Some((log, pump)) = self.log.as_ref().zip(self.pump()) {
-            log.note(take, pump.container, &self.frame.origin);
-        }
+    fn log(&self) -> Option<&Arc<StreamLog>> {
+        self.log.as_ref()
     }
 
     fn end_after_backlog(&mut self) -> bool {

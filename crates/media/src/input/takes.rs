@@ -1,12 +1,13 @@
 //! An input as the source of one take, which hands whatever needs another take on.
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use panorelay_proto::sphere::Tile;
-use panorelay_proto::take::Take;
 
 use super::open::Push;
+use super::stream_log::StreamLog;
 use super::take::{Input, Sequel};
 use crate::sound::Sample;
 use crate::{Advance, Error, Fisheye, Format, Losses, Origin, Picture, Source};
@@ -144,8 +145,8 @@ impl Source for InputTakes {
         self.input.origin()
     }
 
-    fn note_encoded(&self, take: &Take) {
-        self.input.note_encoded(take);
+    fn log(&self) -> Option<&Arc<StreamLog>> {
+        self.input.log()
     }
 
     fn end_after_backlog(&mut self) -> bool {

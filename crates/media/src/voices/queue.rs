@@ -92,9 +92,10 @@ impl VoiceQueue {
     }
 
     /// Moves voices into one frame's unit of sound. A frame without that unit is given one.
-    pub fn add_to(&mut self, units: &mut Vec<Unit>) {
+    /// Returns how many packets it has moved.
+    pub fn add_to(&mut self, units: &mut Vec<Unit>) -> usize {
         let find = |track| units.iter().position(|unit: &Unit| unit.header.track == track);
-        let Some(base) = find(Track::BASE) else { return };
+        let Some(base) = find(Track::BASE) else { return 0 };
         let (header, sound) = (units[base].header, find(Track::SOUND));
         let mut bytes = sound.map_or(sound::SILENT_UNIT.to_vec(), |at| units[at].bytes.to_vec());
         let heard = std::mem::take(&mut *self.inbox.packets());
@@ -107,13 +108,14 @@ impl VoiceQueue {
             self.placed.push_back((self.place + (at - header.captured) + self.lag, voice));
             self.last_heard = at;
         }
-        self.write(&mut bytes);
+        let count = self.write(&mut bytes);
         let id = UnitId { track: Track::SOUND, frame: header.frame };
         let unit = Unit::seal(header.take, id, None, header.captured, Bytes::from(bytes));
         match sound {
             Some(at) => units[at] = unit,
             None => units.insert(base + 1, unit),
         }
+        count
     }
 
     /// Notes the next frame, with its unit of sound, and when the first voice since the last one was heard.
@@ -145,7 +147,8 @@ impl VoiceQueue {
     }
 
     /// Writes as many packets as one frame may carry. The stills that end a take carry a second's each.
-    fn write(&mut self, unit: &mut Vec<u8>) {
+    /// Returns how many those are.
+    fn write(&mut self, unit: &mut Vec<u8>) -> usize {
         let span_s = self.interval.as_secs().max(if self.is_closed { 1.0 } else { 0.0 });
         let count = self.placed.len().min((span_s * PACKETS_A_SECOND).ceil() as usize);
         let mut later_ms = 0;
@@ -161,5 +164,6 @@ impl VoiceQueue {
             unit.put_i16((late_ms - later_ms) as i16);
             unit.put_slice(&voice.packet);
         }
+        count
     }
 }

@@ -365,15 +365,20 @@ fn a_take_that_is_cut_short_has_all_the_sound_of_its_frames() {
 
 /// Adds a tone of 0.2 s.
 pub fn speak(inbox: &VoiceInbox, arrived: Time) {
+    speech().for_each(|voice| inbox.push(arrived, voice));
+}
+
+/// The packets of a voice that lasts for 200 ms.
+pub fn speech() -> impl Iterator<Item = Voice> {
     let mut opus = opus_rs::OpusEncoder::new(48_000, 1, opus_rs::Application::Voip).unwrap();
-    for index in 0..10 {
+    (0..10).map(move |index| {
         let tone =
             Vec::from_iter((0..960).map(|at| 0.5 * ((index * 960 + at) as f32 * 0.03).sin()));
         let mut packet = [0; 80];
         let len = opus.encode(&tone, 960, &mut packet).unwrap();
         let packet = packet[..len].to_vec().into();
-        inbox.push(arrived, Voice { from: ParticipantId(1), index, packet });
-    }
+        Voice { from: ParticipantId(1), index, packet }
+    })
 }
 
 #[test]

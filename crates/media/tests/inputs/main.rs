@@ -3,6 +3,7 @@
 mod backlog;
 mod camera;
 mod changed_clock;
+mod crashes;
 mod endings;
 mod gaps;
 mod late_sound;

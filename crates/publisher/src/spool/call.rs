@@ -101,11 +101,7 @@ impl CallSpool {
                 (None, None)
             }
         };
-        let folder = self.spool.folder().display();
-        self.problems.extend(error.map(|error| match error.kind() {
-            io::ErrorKind::StorageFull => format!("the spool {folder} is full: {error}"),
-            _ => format!("the spool {folder} fails: {error}"),
-        }));
+        self.problems.extend(error.map(|error| self.spool.describe(&error)));
         answer
     }
 
@@ -137,15 +133,10 @@ impl CallSpool {
     }
 
     fn write(&mut self, key: &Key, info: FrameInfo, whole: &RecordedFrame) -> io::Result<()> {
-        let (limit, bytes) = (self.spool.limit_bytes, u64::from(info.bytes));
-        let full = |why: String| Err(io::Error::new(io::ErrorKind::StorageFull, why));
-        if self.takes.values().map(TakeFolder::bytes).sum::<u64>() + bytes > limit {
-            return full(format!("a call may have {} GB there (--spool-gb)", limit as f64 / 1e9));
-        } else if self.spool.free_bytes()? < bytes {
-            return full("its disk has no room to spare".into());
-        }
+        let bytes = self.takes.values().map(TakeFolder::bytes).sum();
+        self.spool.check_room(bytes, info.bytes.into())?;
         // Room comes back by whole segments, so even a small spool has several.
-        let segment_bytes = SEGMENT_BYTES.min(limit / 16);
+        let segment_bytes = SEGMENT_BYTES.min(self.spool.limit_bytes / 16);
         self.take(key)?.append(info.frame, &segment::encode(info, whole), segment_bytes)
     }
 }

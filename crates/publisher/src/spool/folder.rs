@@ -74,8 +74,26 @@ impl Spool {
         notice
     }
 
+    /// Fails, with the reason for people, unless `more_bytes` may be added to a call's `bytes`.
+    pub(super) fn check_room(&self, bytes: u64, more_bytes: u64) -> io::Result<()> {
+        let why = if bytes + more_bytes > self.limit_bytes {
+            format!("a call may have {} GB there (--spool-gb)", self.limit_bytes as f64 / 1e9)
+        } else if self.free_bytes()? < more_bytes {
+            "its disk has no room to spare".into()
+        } else {
+            return Ok(());
+        };
+        Err(io::Error::new(io::ErrorKind::StorageFull, why))
+    }
+
+    /// What people are told of one of its errors.
+    pub(super) fn describe(&self, error: &io::Error) -> String {
+        let state = if error.kind() == io::ErrorKind::StorageFull { "is full" } else { "fails" };
+        format!("the spool {} {state}: {error}", self.folder.display())
+    }
+
     /// How much more its disk can spare.
-    pub(super) fn free_bytes(&self) -> io::Result<u64> {
+    fn free_bytes(&self) -> io::Result<u64> {
         let disk = rustix::fs::statvfs(&self.folder)?;
         let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
         Ok((disk.f_bavail * disk.f_frsize).saturating_sub(reserve))

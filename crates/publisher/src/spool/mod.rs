@@ -5,6 +5,7 @@
 //! folder, so any number of processes can share a spool, and a take without a lock is theirs to resume.
 
 mod call;
+mod claims;
 mod folder;
 mod segment;
 mod service;
@@ -14,6 +15,7 @@ mod take;
 mod tests;
 
 pub(crate) use self::call::CallSpool;
+pub(crate) use self::claims::Claims;
 pub use self::folder::Spool;
 pub(crate) use self::service::{Job, serve};
 pub use self::streams::encode_backlogs;

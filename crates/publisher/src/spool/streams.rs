@@ -5,26 +5,29 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, ensure};
 use panorelay_client::camera::{self, Uploader};
 use panorelay_media::{
-    Backlog, Codec, Format, Input, InputTakes, LiveEncoder, Notice, Settings, Step, StreamLog,
+    Backlog, Codec, Error, Format, Input, InputTakes, LiveEncoder, LogFolder, LogSetup, Notice,
+    Settings, Source, Step, StreamLog, VoiceInbox,
 };
 use panorelay_node::clock;
 use panorelay_node::keys::Keys;
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{RecordMode, TakeSecret};
+use panorelay_proto::sphere::Layout;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 use serde::{Deserialize, Serialize};
 
 use super::call::CallSpool;
+use super::claims::Claims;
 use super::folder::{Spool, create_private, list};
 use super::take::Destination;
 use crate::config::Config;
+use crate::new_take_id;
 use crate::report::Report;
 
 const EXTENSION: &str = "stream";
@@ -39,32 +42,78 @@ enum StateFile {
 }
 
 impl Spool {
-    /// Begins the log of a stream that is to be recorded. None if the spool cannot be written, which
-    /// the stream's publisher reports.
+    /// Begins the log of a stream that is to be recorded at up to `max_width`. It does not wait for the disk.
     pub fn log_stream(
         &self,
         call: &CallName,
         destination: Destination,
         fisheye_fov_deg: Option<f32>,
-    ) -> Option<Arc<StreamLog>> {
+        max_width: usize,
+    ) -> io::Result<Arc<StreamLog>> {
         let name =
             format!("{:.16}.{EXTENSION}", blake3::hash(Keys::generate().as_bytes()).to_hex());
-        let (folder, spool) = (self.folder().join(call.as_str()).join(name), self.clone());
-        create_private(&folder).ok()?;
-        let mut lock = File::create(folder.join("new")).ok()?;
-        lock.lock().ok()?;
-        lock.write_all(&serde_json::to_vec(&StateFile::First { destination }).ok()?).ok()?;
-        fs::rename(folder.join("new"), folder.join(STATE_FILE)).ok()?;
-        let has_room =
-            move |bytes| bytes < spool.limit_bytes && spool.free_bytes().is_ok_and(|it| it > 0);
-        let own = folder.clone();
-        let on_end = move || _ = remove(&own, lock);
-        StreamLog::start(folder, fisheye_fov_deg, Box::new(has_room), on_end).ok().map(Arc::new)
+        let path = self.folder().join(call.as_str()).join(name);
+        let folder = NewLog { spool: self.clone(), path, destination, lock: OnceLock::new() };
+        StreamLog::start(folder, LogSetup { fisheye_fov_deg, first_take: new_take_id(), max_width })
     }
 }
 
-/// Encodes into the spool what had arrived of a call's streams when their processes crashed, and was in
-/// no take yet. Any publisher of the call then saves it. Says whether there was any.
+/// The folder of a stream that is arriving.
+struct NewLog {
+    spool: Spool,
+    path: PathBuf,
+    destination: Destination,
+    /// Its `stream.json`, once that has been made.
+    lock: OnceLock<File>,
+}
+
+impl NewLog {
+    fn create(&self) -> io::Result<()> {
+        if self.lock.get().is_none() {
+            create_private(&self.path)?;
+            let mut lock = File::create(self.path.join("new"))?;
+            lock.lock()?;
+            let destination = self.destination.clone();
+            lock.write_all(&serde_json::to_vec(&StateFile::First { destination })?)?;
+            fs::rename(self.path.join("new"), self.path.join(STATE_FILE))?;
+            _ = self.lock.set(lock);
+        }
+        Ok(())
+    }
+}
+
+impl LogFolder for NewLog {
+    fn path(&self) -> &Path {
+        &self.path
+    }
+
+    fn prepare(&self, bytes: u64) -> io::Result<()> {
+        let prepared = self.create().and_then(|()| self.spool.check_room(bytes, 1));
+        prepared.map_err(|error| io::Error::other(self.spool.describe(&error)))
+    }
+
+    fn close(&self) {
+        _ = remove(&self.path);
+    }
+}
+
+/// The folder of a log that a crash has left, in which takes are only noted.
+struct LeftLog(PathBuf);
+
+impl LogFolder for LeftLog {
+    fn path(&self) -> &Path {
+        &self.0
+    }
+
+    fn prepare(&self, _bytes: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn close(&self) {}
+}
+
+/// Encodes into the spool what had arrived of a call's streams when their processes crashed, and no
+/// take had kept. Any publisher of the call then saves it. Says whether there was any.
 pub fn encode_backlogs(config: &Config) -> anyhow::Result<bool> {
     let Some(spool) = &config.saving.spool else { return Ok(false) };
     let is_log = |path: &PathBuf| path.extension().is_some_and(|it| it == EXTENSION);
@@ -91,15 +140,42 @@ fn encode_log(config: &Config, spool: &Spool, folder: &Path) -> anyhow::Result<b
     }
     let backlogs = Backlog::find(folder)?;
     for backlog in &backlogs {
-        let earlier = backlog.earlier_take().id.0;
-        (config.report)(Report::Notice(format!(
-            "Encoding the backlog that take {earlier} has left"
-        )));
         let takes = CallSpool::new(spool.clone(), &config.call, destination.clone());
-        spool_take(config, encoder(backlog, folder)?, takes)?;
+        encode_backlog(config, backlog, folder, takes)?;
     }
-    remove(folder, lock)?;
+    StreamLog::await_closing();
+    remove(folder)?;
     Ok(!backlogs.is_empty())
+}
+
+fn encode_backlog(
+    config: &Config,
+    backlog: &Backlog,
+    folder: &Path,
+    spool: CallSpool,
+) -> anyhow::Result<()> {
+    let what = match backlog.earlier_take() {
+        Some(take) => format!("the backlog that take {} has left", take.id.0),
+        None => "the start of a stream that had no take yet".into(),
+    };
+    // The new take is noted in the same log, in case this process crashes too.
+    let log = StreamLog::start(LeftLog(folder.into()), backlog.setup)?;
+    let input = match Input::of_backlog(backlog, log.clone()) {
+        Err(Error::Unreadable(why)) if backlog.may_be_empty()? => {
+            (config.report)(Report::Notice(format!("Nothing can be recorded of {what}: {why}")));
+            return Ok(());
+        }
+        input => input?,
+    };
+    (config.report)(Report::Notice(format!("Encoding {what}")));
+    let (mut live, mut claims) = (encoder(backlog, input)?, Claims::default());
+    let (inbox, now) = (VoiceInbox::default(), clock::now());
+    for (after, voice) in backlog.voices.iter().cloned() {
+        inbox.push(now + after, voice);
+        claims.voices.push_back(Some(log.clone()));
+    }
+    live.record_voices(inbox);
+    spool_take(config, live, spool, claims)
 }
 
 /// Locks a log, unless another process has it, is still making it, or has removed it.
@@ -115,7 +191,7 @@ fn adopt(folder: &Path) -> io::Result<Option<File>> {
     }
 }
 
-fn remove(folder: &Path, _lock: File) -> io::Result<()> {
+fn remove(folder: &Path) -> io::Result<()> {
     // Half a log could be taken for one with a backlog.
     fs::remove_file(folder.join(STATE_FILE))?;
     fs::remove_dir_all(folder)?;
@@ -124,24 +200,30 @@ fn remove(folder: &Path, _lock: File) -> io::Result<()> {
     Ok(())
 }
 
-/// An encoder of a take like the one that a backlog follows. Its number, one higher, ranks it directly after that.
-fn encoder(backlog: &Backlog, folder: &Path) -> anyhow::Result<LiveEncoder> {
-    let (earlier, lenses) = (backlog.earlier_take(), backlog.fisheye_fov_deg());
-    // The new take is noted in the same log, in case this process crashes too.
-    let log = StreamLog::start(folder.into(), lenses, Box::new(|_| false), || ())?;
-    let source = InputTakes::of_backlog(Input::of_backlog(backlog, log.into())?, lenses);
-    let width = earlier.pictures.as_ref().context("its take has no pictures")?.width.into();
-    let top_rate = earlier.level_rates.last().copied();
-    let format = Format { layout: earlier.layout, width, fps: earlier.fps, top_rate };
-    let settings = Settings { codec: Codec::of(earlier)?, keep_size: true, ..Settings::default() };
-    let id = TakeId(earlier.id.0 + 1);
-    let mut live = LiveEncoder::new(Box::new(source), format, id, settings, clock::now)?;
+/// An encoder of a take like the one that a backlog follows, or of a usual one.
+fn encoder(backlog: &Backlog, input: Input) -> anyhow::Result<LiveEncoder> {
+    let width = input.size().width.min(backlog.setup.max_width);
+    let mut format = Format { layout: Layout::DEFAULT, width, fps: input.fps(), top_rate: None };
+    let mut settings = Settings { keep_size: true, ..Settings::default() };
+    if let Some(earlier) = backlog.earlier_take() {
+        let width = earlier.pictures.as_ref().context("its take has no pictures")?.width.into();
+        let top_rate = earlier.level_rates.last().copied();
+        format = Format { layout: earlier.layout, width, fps: earlier.fps, top_rate };
+        settings.codec = Codec::of(earlier)?;
+    }
+    let source = Box::new(InputTakes::of_backlog(input, backlog.setup.fisheye_fov_deg));
+    let mut live = LiveEncoder::new(source, format, backlog.take, settings, clock::now)?;
     live.encoder().record_origins();
     Ok(live)
 }
 
 /// Puts all that an encoder makes in the spool, as a camera without relays would.
-fn spool_take(config: &Config, mut live: LiveEncoder, mut spool: CallSpool) -> anyhow::Result<()> {
+fn spool_take(
+    config: &Config,
+    mut live: LiveEncoder,
+    mut spool: CallSpool,
+    mut claims: Claims,
+) -> anyhow::Result<()> {
     let camera = camera::Config {
         entries: Vec::new(),
         call: config.call.clone(),
@@ -154,9 +236,11 @@ fn spool_take(config: &Config, mut live: LiveEncoder, mut spool: CallSpool) -> a
     loop {
         match live.step()? {
             Step::Frame(units) => {
+                claims.add_frame(&units, live.take_ingredients());
                 units.into_iter().for_each(|unit| uploader.push(clock::now(), &Arc::new(unit)));
                 uploader.decide_all();
                 write(clock::now(), &mut uploader, &mut spool)?;
+                claims.release(|_| Some(uploader.first_in_memory()));
             }
             Step::Notice(lost @ Notice::Lost(_)) => {
                 (config.report)(Report::Warning(lost.to_string()))

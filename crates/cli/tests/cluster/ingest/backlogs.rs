@@ -13,8 +13,6 @@ use crate::cameras::{ffmpeg, recorded_shades, shaded};
 use crate::live_call::{Process, eventually};
 
 const FRAMES: usize = 200;
-/// A crash may lose the frames that were being encoded.
-const IN_FLIGHT: usize = 10;
 
 /// Twenty seconds, in which the shade rises by one with each frame.
 fn ramp() -> String {
@@ -30,12 +28,11 @@ fn send(target: &str) -> Vec<u8> {
 }
 
 #[track_caller]
-fn has_the_ramp(cluster: &Cluster, may_lack: usize) {
+fn has_the_ramp(cluster: &Cluster) {
     let shades = recorded_shades(cluster, "hall");
-    let is_in_place = |(frame, &shade): (usize, &u8)| {
-        (frame + 25..=frame + 35 + may_lack).contains(&usize::from(shade))
-    };
-    let is_whole = (FRAMES - may_lack..=FRAMES).contains(&shades.len());
+    let is_in_place =
+        |(frame, &shade): (usize, &u8)| (frame + 25..=frame + 35).contains(&usize::from(shade));
+    let is_whole = shades.len() == FRAMES;
     assert!(is_whole && shades.iter().enumerate().all(is_in_place), "{shades:?}");
 }
 
@@ -71,7 +68,32 @@ fn an_ingest_that_is_killed_with_a_backlog_records_it_after_its_restart() {
     drop(killed);
     let _restarted = ingest(&cluster, &spool, "");
     eventually("the spool is saved", || is_empty(&spool));
-    has_the_ramp(&cluster, IN_FLIGHT);
+    has_the_ramp(&cluster);
+}
+
+#[test]
+fn an_ingest_that_is_killed_in_the_last_second_of_a_stream_records_that_after_its_restart() {
+    let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
+    let killed = ingest(&cluster, &spool, "");
+    send(&killed.url("rtmp", &cluster.key("hall")));
+    let frames = || killed.status()["calls"]["hall"]["frames"].as_u64().unwrap_or(0);
+    eventually("the stream is nearly over", || frames() as usize > FRAMES - 14);
+    drop(killed);
+    let _restarted = ingest(&cluster, &spool, "");
+    eventually("the spool is saved", || is_empty(&spool));
+    has_the_ramp(&cluster);
+}
+
+#[test]
+fn a_backlog_that_does_not_fit_the_spool_is_named_as_a_problem() {
+    let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
+    let ingest = ingest(&cluster, &spool, " --spool-gb 0.005");
+    let url = ingest.url("rtmp", &cluster.key("hall"));
+    let padded = "-b:v 8M -minrate 8M -maxrate 8M -bufsize 1M -x264-params nal-hrd=cbr";
+    ffmpeg(&format!("-f lavfi -i {} -c:v libx264 {padded} -g 10 -f flv {url}", ramp()));
+    ingest.finds_problem("hall", "a crash would lose input that is not encoded yet");
+    ingest.saves_more("hall");
+    ingest.finds_problem("hall", "(--spool-gb)");
 }
 
 #[test]
@@ -79,7 +101,7 @@ fn a_publish_that_is_killed_with_a_backlog_has_it_recorded_by_the_next() {
     let (cluster, spool) = (Cluster::start(2), TempDir::new().unwrap());
     drop(publisher_with_a_backlog(&cluster, &spool));
     assert!(publish(&cluster, &spool, "--spool-only").succeeds() && is_empty(&spool));
-    has_the_ramp(&cluster, IN_FLIGHT);
+    has_the_ramp(&cluster);
 }
 
 #[test]
@@ -88,7 +110,7 @@ fn a_publish_that_is_stopped_with_a_backlog_records_it_first() {
     let mut publisher = publisher_with_a_backlog(&cluster, &spool);
     publisher.signal(Signal::TERM);
     assert!(publisher.succeeds() && is_empty(&spool));
-    has_the_ramp(&cluster, 0);
+    has_the_ramp(&cluster);
 }
 
 #[test]
@@ -105,5 +127,5 @@ fn a_camera_that_is_silent_until_its_call_has_ended_can_still_send_what_it_has_h
     eventually("the call begins again", || !has_ended());
     eventually("the camera has sent all", || !pushing.is_running());
     eventually("the call ends again", has_ended);
-    has_the_ramp(&cluster, 0);
+    has_the_ramp(&cluster);
 }

@@ -1,6 +1,7 @@
 //! An uploader's dealings with the spool.
 
 use panorelay_proto::recording::Key;
+use panorelay_proto::unit::Frame;
 use panorelay_proto::units::Time;
 
 use super::Uploader;
@@ -58,6 +59,13 @@ impl Uploader {
     pub fn unsaved(&self) -> Unsaved {
         let (spooled, unconfirmed) = (self.buffer.spooled().len(), self.receipts.frame_count());
         Unsaved { in_memory: self.buffer.unsaved_count() - spooled, spooled, unconfirmed }
+    }
+
+    /// The oldest frame that would be lost with the process, or else the next to come.
+    pub fn first_in_memory(&self) -> Frame {
+        let unspooled = self.buffer.needed().without(self.buffer.storage.spooled()).first();
+        let first = unspooled.zip(self.buffer.oldest_unsaved());
+        first.map_or(self.buffer.end(), |(unspooled, unsaved)| unspooled.max(unsaved))
     }
 
     /// Whether it keeps in memory any of the frames that it was given.

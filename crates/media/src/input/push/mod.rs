@@ -15,5 +15,5 @@ mod window;
 pub use self::pump::{Pump, Remainder, decoded_s};
 pub use self::read_ahead::Queue;
 pub use self::study::Study;
-pub use self::timed::{MAX_BYTES, Timed, TimedPieces};
+pub use self::timed::{Continuation, MAX_BYTES, PieceLog, Timed, TimedPieces};
 pub use self::window::Window;

@@ -198,12 +198,12 @@ fn is_more_of(open: &Piece, next: &Piece) -> bool {
 pub struct Queue(Tap);
 
 impl Queue {
-    /// Starts to read a stream. Each piece is given to `log` as it arrives.
-    pub fn start(mut pieces: TimedPieces, log: impl Fn(&Timed) + Send + 'static) -> Self {
+    /// Starts to read a stream.
+    pub fn start(mut pieces: TimedPieces) -> Self {
         let shared = Arc::<Shared>::default();
         let told = shared.clone();
         let next = move || {
-            let next = pieces.next().inspect(&log);
+            let next = pieces.next();
             told.lock().announces_sound = pieces.announces_sound();
             next.map(Ok).or_else(|| pieces.failure.take().map(Err))
         };

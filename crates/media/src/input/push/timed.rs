@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Read};
 use std::time::Duration;
 
 use crate::Jump;
-use crate::input::clock::{Clock, MAX_GAP_S, MAX_SKEW_S, Packet};
+use crate::input::clock::{Clock, MAX_GAP_S, MAX_SKEW_S, Packet, Setting};
 use crate::input::demux::{Container, Demuxer, Kind, Piece, SECOND};
 
 const READ_BYTES: usize = 64 << 10;
@@ -25,6 +25,15 @@ pub struct Timed {
     pub piece: Piece,
     pub fps: f64,
     pub jump: Option<Jump>,
+}
+
+/// Is given a stream's pieces, each with its place in the stream.
+pub trait PieceLog: Send {
+    /// Takes one that has to wait for later ones, with the camera's own timestamp.
+    fn add_untimed(&self, number: u64, piece: &Piece);
+
+    /// Takes each once it has its time.
+    fn add_timed(&self, number: u64, timed: &Timed);
 }
 
 /// Reads a stream.
@@ -47,6 +56,10 @@ pub struct TimedPieces {
     /// The time of the last picture that was placed.
     picture_time: Option<i64>,
     shown_after: i64,
+    pub log: Option<Box<dyn PieceLog>>,
+    /// How many pieces have been timed, and how many of those that wait the log has.
+    timed: u64,
+    logged_waiting: usize,
 }
 
 impl TimedPieces {
@@ -65,6 +78,9 @@ impl TimedPieces {
             picture: None,
             picture_time: None,
             shown_after: 0,
+            log: None,
+            timed: 0,
+            logged_waiting: 0,
         }
     }
 
@@ -96,15 +112,28 @@ impl TimedPieces {
                 piece.begins_picture =
                     earlier.is_none_or(|has_begun| has_begun && piece.begins_picture);
             }
-            let is_new = piece.kind == Kind::Sound || piece.begins_picture;
-            let stamp_s = piece.time.filter(|_| is_new).map(seconds);
-            if let Some(stamp_s) = stamp_s {
-                let (kind, length_s) = (piece.kind, piece.length.map(seconds));
-                self.clock.push(Packet { kind, stamp_s, length_s, arrived_s });
-            }
-            self.waiting_bytes += piece.weight();
-            self.waiting.push_back((piece, stamp_s.is_some()));
+            self.enqueue(piece, arrived_s);
         }
+    }
+
+    fn enqueue(&mut self, piece: Piece, arrived_s: Option<f64>) {
+        let is_new = piece.kind == Kind::Sound || piece.begins_picture;
+        let stamp_s = piece.time.filter(|_| is_new).map(seconds);
+        if let Some(stamp_s) = stamp_s {
+            let (kind, length_s) = (piece.kind, piece.length.map(seconds));
+            self.clock.push(Packet { kind, stamp_s, length_s, arrived_s });
+        }
+        self.waiting_bytes += piece.weight();
+        self.waiting.push_back((piece, stamp_s.is_some()));
+    }
+
+    fn log_waiting(&mut self) {
+        let Some(log) = &self.log else { return };
+        let first = self.timed + self.logged_waiting as u64;
+        for (number, (piece, _)) in (first..).zip(self.waiting.range(self.logged_waiting..)) {
+            log.add_untimed(number, piece);
+        }
+        self.logged_waiting = self.waiting.len();
     }
 
     fn pop(&mut self) -> Option<Timed> {
@@ -125,7 +154,10 @@ impl TimedPieces {
         }
         piece.time = time;
         self.container.restamp(&mut piece);
-        Some(Timed { piece, fps, jump: placed.and_then(|it| it.jump) })
+        let timed = Timed { piece, fps, jump: placed.and_then(|it| it.jump) };
+        self.log.iter().for_each(|log| log.add_timed(self.timed, &timed));
+        (self.timed, self.logged_waiting) = (self.timed + 1, self.logged_waiting.saturating_sub(1));
+        Some(timed)
     }
 }
 
@@ -135,10 +167,61 @@ impl Iterator for TimedPieces {
     fn next(&mut self) -> Option<Timed> {
         loop {
             match self.pop() {
-                None if !self.has_ended => self.read(),
+                None if !self.has_ended => {
+                    self.log_waiting();
+                    self.read();
+                }
                 timed => return timed,
             }
         }
+    }
+}
+
+/// Times the pieces that were waiting for the clock of a process that has crashed. They get a clock of
+/// their own, which begins where that one had got to.
+pub struct Continuation {
+    pieces: TimedPieces,
+    /// For each kind, the time of the last packet that the first clock timed, and its step from the one before.
+    last: [Option<(i64, i64)>; 2],
+    fps: Option<f64>,
+    /// What is added to the second clock's times.
+    offset: Option<i64>,
+}
+
+impl Continuation {
+    pub fn new(container: Container) -> Self {
+        let pieces = TimedPieces::new(container, Box::new(io::empty()), Box::new(|| None));
+        let pieces = TimedPieces { has_ended: true, ..pieces };
+        Self { pieces, last: [None; 2], fps: None, offset: None }
+    }
+
+    /// Notes a piece that the first clock has timed.
+    pub fn follow(&mut self, Timed { piece, fps, .. }: &Timed) {
+        if let Some(time) = piece.time.filter(|_| piece.kind == Kind::Sound || piece.begins_picture)
+        {
+            let last = &mut self.last[piece.kind as usize];
+            let usual_step = piece.length.unwrap_or(ticks(1.0 / fps));
+            *last = Some((time, last.map_or(usual_step, |(before, _)| time - before)));
+        }
+        if self.fps.replace(*fps) != Some(*fps) {
+            self.pieces.clock = Clock::new(Setting { stated_fps: self.fps, ..Setting::default() });
+        }
+    }
+
+    /// Takes the next of those that it has not.
+    pub fn push(&mut self, piece: Piece) {
+        self.pieces.enqueue(piece, None);
+    }
+
+    /// Gives those in turn, once all have been taken.
+    pub fn pop(&mut self) -> Option<Timed> {
+        let Timed { mut piece, fps, jump } = self.pieces.pop()?;
+        if let Some(time) = &mut piece.time {
+            let last = self.last[piece.kind as usize].or(self.last.into_iter().flatten().next());
+            *time += *self.offset.get_or_insert(last.map_or(0, |(last, step)| last + step - *time));
+            self.pieces.container.restamp(&mut piece);
+        }
+        Some(Timed { piece, fps: self.fps.unwrap_or(fps), jump })
     }
 }
 

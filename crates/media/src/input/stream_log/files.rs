@@ -1,23 +1,49 @@
-//! The two kinds of file in a log.
+//! The kinds of file in a log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
+use panorelay_proto::room::{ParticipantId, Voice};
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::checksum;
+use panorelay_proto::unit::{TakeId, checksum};
 use serde::{Deserialize, Serialize};
 
 use crate::input::demux::{Codec, Container, Kind, Piece};
 use crate::input::push::Timed;
 use crate::{Jump, Reading};
 
+/// How far pictures and sound of one moment may lie apart in a stream.
+pub const MARGIN_S: f64 = 1.5;
 pub const SEGMENT: &str = "pieces";
+pub const VOICES: &str = "voices";
+pub const SETUP: &str = "setup.json";
 const STRETCH: &str = "take";
+
+/// What another process must know in order to record a logged stream.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LogSetup {
+    /// The field of view with which its pictures are stitched, if they are dual fisheye.
+    pub fisheye_fov_deg: Option<f32>,
+    /// The number of its take, if it crashes before it has one.
+    pub first_take: TakeId,
+    /// The most pixels around that take's horizon.
+    pub max_width: usize,
+}
+
+/// What a log's `setup.json` holds. None if its stream had not begun.
+pub fn read_setup(folder: &Path) -> io::Result<Option<(Container, LogSetup)>> {
+    let bytes = read_or_empty(&folder.join(SETUP))?;
+    Ok((!bytes.is_empty()).then(|| serde_json::from_slice(&bytes)).transpose()?)
+}
+
+fn read_or_empty(path: &Path) -> io::Result<Vec<u8>> {
+    if path.try_exists()? { fs::read(path) } else { Ok(Vec::new()) }
+}
 
 /// The files of one kind, by the numbers that they are named after.
 pub fn list(folder: &Path, extension: &str) -> io::Result<BTreeMap<i64, PathBuf>> {
@@ -26,14 +52,38 @@ pub fn list(folder: &Path, extension: &str) -> io::Result<BTreeMap<i64, PathBuf>
     Ok(of_kind.filter_map(|path| Some((path.file_stem()?.to_str()?.parse().ok()?, path))).collect())
 }
 
-/// What a segment has before a piece's bytes. Before both are their length and their checksum.
+/// A head and some bytes, after the length and the checksum of both.
+fn encode(head: &impl Serialize, bytes: &[u8]) -> Vec<u8> {
+    let mut record = postcard::to_extend(head, vec![0; 8]).expect("a vector has room");
+    record.extend(bytes);
+    let words = [record.len() as u32 - 8, checksum(&record[8..])];
+    record[..8].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
+    record
+}
+
+/// Takes the next record of a file. None at its end, or where it is torn.
+fn decode<'a, Head: Deserialize<'a>>(file: &mut &'a [u8]) -> Option<(Head, &'a [u8])> {
+    let (len, sum) = (file.try_get_u32().ok()?, file.try_get_u32().ok()?);
+    postcard::take_from_bytes(file.split_off(..len as usize).filter(|it| checksum(it) == sum)?).ok()
+}
+
+/// Which piece of its stream a record holds. One that has to wait for the clock is logged before that too.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Label {
+    pub number: u64,
+    pub is_timed: bool,
+}
+
+/// What a segment has before a piece's bytes.
 #[derive(Serialize, Deserialize)]
-struct Head<'a> {
+struct PieceHead<'a> {
+    label: Label,
     is_sound: bool,
     codec_id: u8,
     codec_setup: &'a [u8],
     time: Option<i64>,
     shown_after: i64,
+    length: Option<i64>,
     begins_picture: bool,
     is_key: bool,
     fps: f64,
@@ -41,80 +91,116 @@ struct Head<'a> {
 }
 
 /// A piece, as a segment holds it.
-pub fn encode(Timed { piece, fps, jump }: &Timed) -> Vec<u8> {
-    let head = Head {
+pub fn encode_piece(label: Label, piece: &Piece, fps: f64, jump: Option<Jump>) -> Vec<u8> {
+    let head = PieceHead {
+        label,
         is_sound: piece.kind == Kind::Sound,
         codec_id: piece.codec.id,
         codec_setup: &piece.codec.setup,
         time: piece.time,
         shown_after: piece.shown_after,
+        length: piece.length,
         begins_picture: piece.begins_picture,
         is_key: piece.is_key,
-        fps: *fps,
+        fps,
         jump: jump.map(|it| (it.is_sound, it.size_s, it.reading)),
     };
-    let mut record = postcard::to_extend(&head, vec![0; 8]).expect("a vector has room");
-    record.extend(&piece.bytes);
-    let words = [record.len() as u32 - 8, checksum(&record[8..])];
-    record[..8].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
-    record
+    encode(&head, &piece.bytes)
 }
 
-/// Takes the next piece of a segment. None at its end, or where it is torn.
-pub fn decode(segment: &mut &[u8]) -> Option<Timed> {
-    let (len, sum) = (segment.try_get_u32().ok()?, segment.try_get_u32().ok()?);
-    let record = segment.split_off(..len as usize).filter(|it| checksum(it) == sum)?;
-    let (head, bytes) = postcard::take_from_bytes::<Head>(record).ok()?;
+/// Takes the next piece of a segment.
+pub fn decode_piece(segment: &mut &[u8]) -> Option<(Label, Timed)> {
+    let (head, bytes) = decode::<PieceHead>(segment)?;
     let piece = Piece {
         kind: if head.is_sound { Kind::Sound } else { Kind::Picture },
         codec: Arc::new(Codec { id: head.codec_id, setup: head.codec_setup.into() }),
         time: head.time,
         shown_after: head.shown_after,
-        length: None,
+        length: head.length,
         begins_picture: head.begins_picture,
         is_key: head.is_key,
         bytes: bytes.into(),
     };
     let jump = head.jump.map(|(is_sound, size_s, reading)| Jump { is_sound, size_s, reading });
-    Some(Timed { piece, fps: head.fps, jump })
+    Some((head.label, Timed { piece, fps: head.fps, jump }))
 }
 
-/// The part of a stream that one take has, and all that another take needs to go on from there.
+#[derive(Serialize, Deserialize)]
+enum VoiceHead {
+    Heard { time_s: f64, from: ParticipantId, index: u32 },
+    OldestKept,
+}
+
+/// The record of a voice that belongs at this time of the stream.
+pub fn encode_voice(time_s: f64, voice: &Voice) -> Vec<u8> {
+    encode(&VoiceHead::Heard { time_s, from: voice.from, index: voice.index }, &voice.packet)
+}
+
+/// The record which says that a kept frame carries the oldest voice that none did.
+pub fn encode_voice_kept() -> Vec<u8> {
+    encode(&VoiceHead::OldestKept, &[])
+}
+
+/// The voices of a log that no kept frame carries, each after its time.
+pub fn read_voices(folder: &Path) -> io::Result<Vec<(f64, Voice)>> {
+    let (bytes, mut voices) = (read_or_empty(&folder.join(VOICES))?, VecDeque::new());
+    let mut rest = &bytes[..];
+    while let Some((head, packet)) = decode(&mut rest) {
+        match head {
+            VoiceHead::Heard { time_s, from, index } => {
+                let packet = Bytes::copy_from_slice(packet);
+                voices.push_back((time_s, Voice { from, index, packet }));
+            }
+            VoiceHead::OldestKept => _ = voices.pop_front(),
+        }
+    }
+    Ok(voices.into())
+}
+
+/// The part of a stream that one take has, and what another take needs to go on from there.
 ///
-/// Its file begins with `until_s`, which is overwritten at each frame. The rest follows as JSON.
+/// Its file begins with `kept_s` and `encoded_s`, which are overwritten at each frame. The rest follows as JSON.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stretch {
     pub take: Take,
-    pub container: Container,
-    pub fisheye_fov_deg: Option<f32>,
     pub lineage_seed: [u8; 32],
     pub from_s: f64,
+    /// Where those of its frames end that are in the spool, or on two relays.
     #[serde(skip)]
-    pub until_s: f64,
+    pub kept_s: f64,
+    /// Where those end that it has begun to encode.
+    #[serde(skip)]
+    pub encoded_s: f64,
 }
 
 impl Stretch {
+    pub fn path(&self, folder: &Path) -> PathBuf {
+        folder.join(format!("{}.{STRETCH}", self.take.id.0))
+    }
+
     pub fn create(&self, folder: &Path) -> io::Result<File> {
-        let path = folder.join(self.take.id.0.to_string());
-        let mut file = File::create(&path)?;
-        file.write_all(&[&self.until_s.to_be_bytes()[..], &serde_json::to_vec(self)?].concat())?;
-        file.sync_data()?;
-        fs::rename(&path, path.with_extension(STRETCH)).map(|()| file)
+        let mut file = File::create(self.path(folder))?;
+        file.write_all(&[self.ends(), serde_json::to_vec(self)?].concat()).map(|()| file)
     }
 
-    pub fn extend(file: &File, until_s: f64) -> io::Result<()> {
-        file.write_all_at(&until_s.to_be_bytes(), 0)
+    pub fn update(&self, file: &File) -> io::Result<()> {
+        file.write_all_at(&self.ends(), 0)
     }
 
-    /// Those of a log, in the order of the stream.
+    fn ends(&self) -> Vec<u8> {
+        [self.kept_s, self.encoded_s].map(f64::to_be_bytes).concat()
+    }
+
+    /// Those of a log, in the order of the stream. A file that a crash has left empty is of no take.
     pub fn read_all(folder: &Path) -> io::Result<Vec<Self>> {
-        let read = |path| {
+        let mut all = Vec::new();
+        for path in list(folder, STRETCH)?.into_values() {
             let bytes = fs::read(path)?;
-            let (until_s, json) = bytes.split_first_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
-            Ok(Self { until_s: f64::from_be_bytes(*until_s), ..serde_json::from_slice(json)? })
-        };
-        let mut all =
-            list(folder, STRETCH)?.into_values().map(read).collect::<io::Result<Vec<_>>>()?;
+            if let Some((mut ends, json)) = bytes.split_at_checked(2 * size_of::<f64>()) {
+                let (kept_s, encoded_s) = (ends.get_f64(), ends.get_f64());
+                all.push(Self { kept_s, encoded_s, ..serde_json::from_slice(json)? });
+            }
+        }
         all.sort_by(|a, b| a.from_s.total_cmp(&b.from_s));
         Ok(all)
     }

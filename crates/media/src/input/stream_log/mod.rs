@@ -1,12 +1,17 @@
-//! Keeps on disk what has arrived of a recorded stream until it is encoded, so that a crash loses no backlog.
+//! Keeps on disk what has arrived of a recorded stream until its frames would outlast the process.
 //!
-//! A log is a folder. `TIME.pieces` has the timed pieces from a keyframe on (`files`), and goes once takes have
-//! all of them. `NUMBER.take` says which stretch of the stream a take has. The folder is removed
-//! at the stream's end, so only a crash leaves one, with a `backlog` wherever no take has the stream.
+//! A log is a folder (`files`). `TIME.pieces` has the stream from a keyframe on, and goes once takes have
+//! kept all of it. `NUMBER.take` says which stretch of the stream a take has, and `voices` has those that no
+//! kept frame carries. The folder is removed at the stream's end, so only a crash leaves one, with a
+//! `backlog` wherever no take has kept the stream. Only the `writer` and the `syncer` touch the disk.
 
 mod backlog;
 mod files;
+mod log;
+mod syncer;
 mod writer;
 
 pub use self::backlog::Backlog;
-pub use self::writer::StreamLog;
+pub use self::files::LogSetup;
+pub use self::log::{Claim, StreamLog};
+pub use self::writer::LogFolder;

@@ -1,102 +1,57 @@
-//! Writes a log on a thread of its own, so that no disk holds up a live stream.
+//! Writes a log's files, and removes what takes have kept.
 
-use std::collections::{BTreeMap, btree_map};
+use std::collections::{BTreeMap, VecDeque, btree_map};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::mpsc::{self, Sender};
-use std::thread::{self, JoinHandle};
 
-use panorelay_proto::take::Take;
 use panorelay_proto::unit::TakeId;
 
-use super::backlog::MARGIN_S;
-use super::files::{self, SEGMENT, Stretch};
-use crate::Origin;
-use crate::input::demux::{Container, Kind, SECOND};
-use crate::input::push::{MAX_BYTES, Timed, decoded_s};
+use super::files::{self, Label, LogSetup, MARGIN_S, SEGMENT, SETUP, Stretch, VOICES};
+use super::syncer::Syncer;
+use crate::input::demux::{Container, SECOND};
+use crate::input::push::{MAX_BYTES, decoded_s};
 
-/// Says whether a log that has so many bytes may grow.
-type HasRoom = Box<dyn Fn(u64) -> bool + Send>;
+/// Where a log is. Only the log's own threads call it, so it may wait for its disk.
+pub trait LogFolder: Send + Sync + 'static {
+    /// The folder.
+    fn path(&self) -> &Path;
 
-enum Entry {
-    /// An encoded piece. One that begins a picture has its time, and whether that is a keyframe.
-    Piece(Vec<u8>, Option<(i64, bool)>),
-    /// One more frame of a take.
-    Frame(Box<Stretch>),
-    End,
-}
+    /// Makes the folder if it is not there yet. Fails, with the reason for people, unless a log that has so
+    /// many bytes may grow.
+    fn prepare(&self, bytes: u64) -> io::Result<()>;
 
-/// The log of a stream that is being recorded. The stream ends when this is dropped.
-pub struct StreamLog {
-    entries: Sender<Entry>,
-    queued_bytes: Arc<AtomicUsize>,
-    fisheye_fov_deg: Option<f32>,
-    writer: Option<JoinHandle<()>>,
-}
-
-impl StreamLog {
-    /// Begins or continues the log in a folder, of a stream that is decoded with these lenses. `on_end` is
-    /// called once the stream has ended, and nothing more will be written.
-    pub fn start(
-        folder: PathBuf,
-        fisheye_fov_deg: Option<f32>,
-        has_room: HasRoom,
-        on_end: impl FnOnce() + Send + 'static,
-    ) -> io::Result<Self> {
-        let ((entries, queue), queued_bytes) = (mpsc::channel(), Arc::<AtomicUsize>::default());
-        let (queued, (segments, open, stretches)) = (queued_bytes.clone(), Default::default());
-        let mut writer = Writer { folder, has_room, segments, open, stretches };
-        let write = move || {
-            loop {
-                // The spool reports a disk that fails. The stream goes on without what could not be written.
-                _ = match queue.recv() {
-                    Ok(Entry::Piece(record, picture)) => {
-                        queued.fetch_sub(record.len(), Ordering::Relaxed);
-                        writer.append(&record, picture)
-                    }
-                    Ok(Entry::Frame(frame)) => writer.note(&frame),
-                    Ok(Entry::End) | Err(_) => return on_end(),
-                };
-            }
-        };
-        let writer = Some(thread::Builder::new().name("stream log".into()).spawn(write)?);
-        Ok(Self { entries, queued_bytes, fisheye_fov_deg, writer })
+    /// Makes a file or a folder outlast a power cut.
+    fn sync(&self, path: &Path) -> io::Result<()> {
+        File::open(path)?.sync_all()
     }
 
-    /// What to call with each piece that arrives.
-    pub(in crate::input) fn appender(&self) -> impl Fn(&Timed) + Send + use<> {
-        let (entries, queued_bytes) = (self.entries.clone(), self.queued_bytes.clone());
-        move |timed| {
-            if queued_bytes.load(Ordering::Relaxed) < MAX_BYTES {
-                let (record, piece) = (files::encode(timed), &timed.piece);
-                queued_bytes.fetch_add(record.len(), Ordering::Relaxed);
-                let picture = piece.time_of(Kind::Picture).map(|time| (time, piece.is_key));
-                _ = entries.send(Entry::Piece(record, picture));
-            }
+    /// Is told that nothing more will be written, and that nothing in it is needed.
+    fn close(&self);
+}
+
+/// Something to write.
+pub enum Entry {
+    Begin(Container, LogSetup),
+    /// A piece's record. A timed one that begins a picture has its time, and whether that is a keyframe.
+    Piece(Label, Vec<u8>, Option<(i64, bool)>),
+    /// A take has begun to encode one more frame.
+    Encoded(Box<Stretch>),
+    /// A take's frames up to this time would outlast the process.
+    Kept(TakeId, f64),
+    Voice(Vec<u8>),
+    VoiceKept,
+}
+
+impl Entry {
+    /// The bytes of the stream, or of a voice, that it holds.
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Piece(_, record, _) | Self::Voice(record) => record.len(),
+            _ => 0,
         }
-    }
-
-    /// Notes that a take has the frame of this origin.
-    pub(in crate::input) fn note(&self, take: &Take, container: Container, origin: &Origin) {
-        _ = self.entries.send(Entry::Frame(Box::new(Stretch {
-            take: take.clone(),
-            container,
-            fisheye_fov_deg: self.fisheye_fov_deg,
-            lineage_seed: origin.stream.seed(),
-            from_s: origin.time_s,
-            until_s: origin.time_s + 1.0 / take.fps,
-        })));
-    }
-}
-
-impl Drop for StreamLog {
-    fn drop(&mut self) {
-        _ = self.entries.send(Entry::End);
-        self.writer.take().map(JoinHandle::join);
     }
 }
 
@@ -108,30 +63,100 @@ struct Segment {
     bytes: u64,
 }
 
-struct Writer {
-    folder: PathBuf,
-    has_room: HasRoom,
+pub struct Writer {
+    folder: Arc<dyn LogFolder>,
+    syncer: Syncer,
+    /// What `setup.json` is to hold, until it does.
+    setup: Option<(Container, LogSetup)>,
     segments: Vec<Segment>,
     /// The file of the last of those, while it is being added to.
     open: Option<File>,
-    stretches: BTreeMap<TakeId, (File, Range<f64>)>,
+    /// The number of the next piece to be timed.
+    next_timed: u64,
+    /// The records of the pieces that wait for the clock. Each segment begins with them.
+    untimed: VecDeque<(u64, Vec<u8>)>,
+    stretches: BTreeMap<TakeId, (File, Stretch)>,
+    /// How many of the voices that it was given no kept frame carries.
+    voices: usize,
 }
 
 impl Writer {
-    fn append(&mut self, record: &[u8], picture: Option<(i64, bool)>) -> io::Result<()> {
-        if let Some((time, is_key)) = picture {
-            let is_over = |last: &Segment| {
-                (is_key && time - last.times.start >= SECOND) || last.bytes > MAX_BYTES as u64
-            };
-            if self.segments.last().is_none_or(is_over) {
-                self.begin_segment(time)?;
+    pub fn new(folder: Arc<dyn LogFolder>) -> io::Result<Self> {
+        let synced = folder.clone();
+        // A file may have been removed since it changed.
+        let syncer = Syncer::start(move |path| _ = synced.sync(path))?;
+        let (setup, segments, open, next_timed, untimed, stretches, voices) = Default::default();
+        Ok(Self { folder, syncer, setup, segments, open, next_timed, untimed, stretches, voices })
+    }
+
+    /// Fails if a crash would now lose what the entry holds. Pieces are then left out up to a keyframe.
+    pub fn write(&mut self, entry: Entry) -> io::Result<()> {
+        match entry {
+            Entry::Begin(container, setup) => {
+                self.setup = Some((container, setup));
+                self.begin_segment(0)
+            }
+            Entry::Piece(label, record, picture) => self.add_piece(label, record, picture),
+            Entry::Encoded(frame) => self.note_encoded(*frame),
+            Entry::Kept(take, until_s) => self.extend(take, |it| &mut it.kept_s, until_s),
+            Entry::Voice(record) => {
+                self.voices += 1;
+                self.voice_file()?.write_all(&record)
+            }
+            Entry::VoiceKept if self.voices == 1 => {
+                self.voices = 0;
+                self.voice_file()?.set_len(0)
+            }
+            Entry::VoiceKept => {
+                self.voices = self.voices.saturating_sub(1);
+                self.voice_file()?.write_all(&files::encode_voice_kept())
             }
         }
+    }
+
+    /// Whether pieces are being written.
+    pub fn is_open(&self) -> bool {
+        self.open.is_some()
+    }
+
+    /// Up to when takes have kept the stream, but for what lies between one take and the next.
+    pub fn kept_until_s(&self) -> f64 {
+        self.kept(MARGIN_S).first().map_or(f64::MIN, |part| part.end)
+    }
+
+    fn add_piece(
+        &mut self,
+        Label { number, is_timed }: Label,
+        record: Vec<u8>,
+        picture: Option<(i64, bool)>,
+    ) -> io::Result<()> {
+        if !is_timed {
+            let written = self.append(&record);
+            self.untimed.push_back((number, record));
+            return written;
+        }
+        while self.untimed.pop_front_if(|(earlier, _)| *earlier <= number).is_some() {}
+        if std::mem::replace(&mut self.next_timed, number + 1) != number {
+            self.open = None;
+        }
+        if let Some((time, is_key)) = picture {
+            let last = self.segments.last_mut();
+            let is_young = last.as_ref().is_some_and(|it| time - it.times.start < SECOND);
+            match last.filter(|it| it.bytes <= MAX_BYTES as u64 && (is_young || !is_key)) {
+                Some(last) if self.open.is_some() => last.times.end = time,
+                Some(_) => {}
+                None => self.begin_segment(time)?,
+            }
+        }
+        self.append(&record)
+    }
+
+    fn append(&mut self, record: &[u8]) -> io::Result<()> {
         // After a failure the segment stays closed, since nothing could be found behind a torn record.
         if let Some((mut file, segment)) = self.open.take().zip(self.segments.last_mut()) {
             file.write_all(record)?;
             segment.bytes += record.len() as u64;
-            segment.times.end = picture.map_or(segment.times.end, |(time, _)| time);
+            self.syncer.add(&segment.path);
             self.open = Some(file);
         }
         Ok(())
@@ -139,43 +164,67 @@ impl Writer {
 
     fn begin_segment(&mut self, time: i64) -> io::Result<()> {
         self.open = None;
-        let encoded = self.encoded();
+        let kept = self.kept(0.0);
         let is_spent = |segment: &mut Segment| {
             let [start_s, end_s] = [segment.times.start, segment.times.end].map(decoded_s);
-            encoded.iter().any(|it| it.start + MARGIN_S < start_s && end_s + MARGIN_S < it.end)
+            kept.iter().any(|it| it.start + MARGIN_S < start_s && end_s + MARGIN_S < it.end)
         };
         self.segments.extract_if(.., is_spent).for_each(|it| _ = fs::remove_file(it.path));
-        if (self.has_room)(self.segments.iter().map(|it| it.bytes).sum()) {
-            let path = self.folder.join(format!("{time}.{SEGMENT}"));
-            self.open = Some(File::create(&path)?);
-            self.segments.push(Segment { path, times: time..time, bytes: 0 });
+        self.folder.prepare(self.segments.iter().map(|it| it.bytes).sum())?;
+        let folder = self.folder.path();
+        if let Some(setup) = self.setup {
+            fs::write(folder.join(SETUP), serde_json::to_vec(&setup)?)?;
+            fs::read_dir(folder)?.flatten().for_each(|file| self.syncer.add(&file.path()));
+            folder.ancestors().take(3).for_each(|above| self.syncer.add(above));
+            self.setup = None;
         }
-        Ok(())
+        let path = folder.join(format!("{time}.{SEGMENT}"));
+        self.open = Some(File::create(&path)?);
+        self.syncer.add(folder);
+        self.segments.push(Segment { path, times: time..time, bytes: 0 });
+        self.append(&Vec::from_iter(self.untimed.iter().flat_map(|it| it.1.iter().copied())))
     }
 
-    /// The unbroken parts of the stream that takes have, in order. Nothing before the first take is needed.
-    fn encoded(&self) -> Vec<Range<f64>> {
+    /// The parts of the stream that takes have kept, in order. Two are joined if no more than half a frame and
+    /// `slack_s` lies between them. Nothing before the first take is needed.
+    fn kept(&self, slack_s: f64) -> Vec<Range<f64>> {
         let mut parts = Vec::<Range<f64>>::new();
-        for (_, stretch) in self.stretches.values() {
+        for (_, Stretch { take, from_s, kept_s, .. }) in self.stretches.values() {
             match parts.last_mut() {
-                Some(last) if stretch.start < last.end + MARGIN_S => {
-                    last.end = last.end.max(stretch.end);
+                Some(last) if *from_s < last.end + 0.5 / take.fps + slack_s => {
+                    last.end = last.end.max(*kept_s);
                 }
-                Some(_) => parts.push(stretch.clone()),
-                None => parts.push(f64::MIN..stretch.end),
+                Some(_) => parts.push(*from_s..*kept_s),
+                None => parts.push(f64::MIN..*kept_s),
             }
         }
         parts
     }
 
-    fn note(&mut self, frame: &Stretch) -> io::Result<()> {
-        let (file, stretch) = match self.stretches.entry(frame.take.id) {
-            btree_map::Entry::Occupied(known) => known.into_mut(),
-            btree_map::Entry::Vacant(new) => {
-                new.insert((frame.create(&self.folder)?, frame.from_s..frame.until_s))
-            }
-        };
-        stretch.end = stretch.end.max(frame.until_s);
-        Stretch::extend(file, stretch.end)
+    fn note_encoded(&mut self, frame: Stretch) -> io::Result<()> {
+        let (take, until_s) = (frame.take.id, frame.encoded_s);
+        if let btree_map::Entry::Vacant(new) = self.stretches.entry(take) {
+            new.insert((frame.create(self.folder.path())?, frame));
+            self.syncer.add(self.folder.path());
+        }
+        self.extend(take, |it| &mut it.encoded_s, until_s)
+    }
+
+    /// Moves one of the two ends of a take's stretch on.
+    fn extend(
+        &mut self,
+        take: TakeId,
+        end_s: fn(&mut Stretch) -> &mut f64,
+        until_s: f64,
+    ) -> io::Result<()> {
+        let Some((file, stretch)) = self.stretches.get_mut(&take) else { return Ok(()) };
+        *end_s(stretch) = until_s.max(*end_s(stretch));
+        stretch.update(file).map(|()| self.syncer.add(&stretch.path(self.folder.path())))
+    }
+
+    fn voice_file(&self) -> io::Result<File> {
+        let path = self.folder.path().join(VOICES);
+        path.ancestors().take(2).for_each(|it| self.syncer.add(it));
+        File::options().create(true).append(true).open(path)
     }
 }

@@ -1,0 +1,207 @@
+//! What a stream's log keeps through a crash, and what it does about a disk that fails.
+
+use std::io::{self, Cursor, Read};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use panorelay_media::{
+    Backlog, Claim, Container, Input, InputTakes, LogFolder, LogSetup, Push, Sequel, Step,
+    StreamLog, VoiceInbox,
+};
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::{Time, TimeDelta};
+use tempfile::TempDir;
+
+use crate::TIMEOUT;
+use crate::camera::{AAC, Played, Recording, Tag, flv, tags};
+use crate::endings::{encoder, recorded};
+use crate::late_sound::speech;
+
+const SETUP: LogSetup = LogSetup { fisheye_fov_deg: None, first_take: TakeId(7), max_width: 384 };
+
+/// A folder that stays as a crash would leave it.
+#[derive(Clone)]
+struct Folder {
+    folder: Arc<TempDir>,
+    /// Whether it is full. It hangs while this is locked.
+    is_full: Arc<Mutex<bool>>,
+    /// Each file that has been synced, with its length then.
+    synced: Arc<Mutex<Vec<(PathBuf, u64)>>>,
+    closed: Sender<()>,
+}
+
+impl LogFolder for Folder {
+    fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    fn prepare(&self, _bytes: u64) -> io::Result<()> {
+        if *self.is_full.lock().unwrap() { Err(io::Error::other("it is full")) } else { Ok(()) }
+    }
+
+    fn sync(&self, path: &Path) -> io::Result<()> {
+        self.synced.lock().unwrap().push((path.into(), path.metadata()?.len()));
+        Ok(())
+    }
+
+    fn close(&self) {
+        _ = self.closed.send(());
+    }
+}
+
+/// A camera that stays connected, and says when all that it has sent has been read.
+struct Silence(Sender<()>);
+
+impl Read for Silence {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        _ = self.0.send(());
+        loop {
+            std::thread::park();
+        }
+    }
+}
+
+struct Process {
+    folder: Folder,
+    closed: Receiver<()>,
+    log: Arc<StreamLog>,
+}
+
+impl Process {
+    fn new() -> Self {
+        let ((sender, closed), (is_full, synced)) = (mpsc::channel(), Default::default());
+        let folder =
+            Folder { folder: TempDir::new().unwrap().into(), is_full, synced, closed: sender };
+        Self { log: StreamLog::start(folder.clone(), SETUP).unwrap(), folder, closed }
+    }
+
+    fn receive(&self, tags: impl IntoIterator<Item = Tag>) -> Sequel {
+        let (sender, is_read) = mpsc::channel();
+        let bytes = Cursor::new(flv(tags)).chain(Silence(sender));
+        let stream = Sequel::of_stream(Container::Flv, bytes, || None, Some(self.log.clone()));
+        is_read.recv_timeout(TIMEOUT).map(|()| stream).unwrap()
+    }
+
+    /// The takes that the next process makes.
+    fn crash(self) -> Recording {
+        drop(self.log);
+        self.closed.recv_timeout(TIMEOUT).unwrap();
+        let record = |backlog: Backlog| {
+            let log = StreamLog::start(self.folder.clone(), SETUP).unwrap();
+            let source = InputTakes::of_backlog(Input::of_backlog(&backlog, log).unwrap(), None);
+            let (mut live, inbox) =
+                (encoder(source, backlog.take.0, || Time(0)), VoiceInbox::default());
+            backlog.voices.into_iter().for_each(|(after, it)| inbox.push(Time(0) + after, it));
+            live.record_voices(inbox);
+            recorded(live, |_, _, _| ())
+        };
+        Backlog::find(self.folder.path()).unwrap().into_iter().map(record).collect()
+    }
+}
+
+/// A take of the first frames of a stream, with the claim of each.
+fn first_take(stream: Sequel, frames: usize) -> (Recording, Vec<Claim>) {
+    let mut input = Push::resume(stream).unwrap().decode(30.0).unwrap();
+    input.hurry(240.0);
+    let mut claims = Vec::new();
+    let (take, mut units) = recorded(encoder(input, 10, || Time(0)), |live, step, count| {
+        if matches!(step, Step::Frame(_)) {
+            claims.extend(live.take_ingredients().claim);
+        }
+        if count >= frames {
+            live.stop();
+        }
+    });
+    units.truncate(frames);
+    (vec![(take, units)], claims)
+}
+
+fn eventually(is_so: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !is_so() {
+        assert!(began.elapsed() < TIMEOUT);
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn each_picture_is_exported_once_whether_or_not_the_log_had_heard_of_the_last_kept_frames() {
+    for (kept, released) in [(160, 160), (160, 155), (40, 1)] {
+        let process = Process::new();
+        let (mut takes, claims) = first_take(process.receive(tags(30, AAC)), kept);
+        claims.into_iter().take(released).for_each(Claim::release);
+        takes.extend(process.crash());
+        let (played, _) = Played::exported(&takes, 30);
+        assert_eq!(played.pictures[..180], Vec::from_iter(0..180));
+        played.hears(1..12);
+    }
+}
+
+#[test]
+fn a_stream_that_had_no_take_is_recorded_even_if_its_clock_had_timed_nothing() {
+    for count in [3, 90] {
+        let process = Process::new();
+        let is_sent = |tag: &Tag| tag.ms < count * 1000 / 30;
+        drop(process.receive(tags(30, "-an").into_iter().filter(is_sent)));
+        let takes = process.crash();
+        assert_eq!(takes[0].0.id, SETUP.first_take);
+        assert_eq!(Played::exported(&takes, 30).0.pictures, Vec::from_iter(0..count as usize));
+    }
+}
+
+#[test]
+fn pictures_that_were_waiting_for_the_clock_follow_those_that_it_had_timed() {
+    let (process, mut tags) = (Process::new(), tags(30, "-an"));
+    tags.iter_mut().filter(|tag| tag.ms > 5910).for_each(|tag| tag.ms += 100_000);
+    drop(process.receive(tags));
+    assert_eq!(Played::exported(&process.crash(), 30).0.pictures, Vec::from_iter(0..180));
+}
+
+#[test]
+fn voices_that_no_kept_frame_carried_are_recorded_in_their_place() {
+    let process = Process::new();
+    let (mut takes, claims) = first_take(process.receive(tags(30, "-an")), 150);
+    for after_s in [0.0, 4.0] {
+        speech().for_each(|voice| claims[150].log_voice(TimeDelta::secs(after_s), &voice));
+    }
+    speech().for_each(|_| process.log.release_voice());
+    claims.into_iter().take(150).for_each(Claim::release);
+    takes.extend(process.crash());
+    let (played, _) = Played::exported(&takes, 30);
+    let loud = Vec::from_iter((0..played.powers.len()).filter(|&at| played.powers[at] > 0.02));
+    assert!(loud.len() >= 5 && loud.iter().all(|at| (268..278).contains(at)), "{loud:?}");
+}
+
+#[test]
+fn all_that_is_written_is_synced_though_nothing_more_arrives() {
+    let process = Process::new();
+    let _claims = first_take(process.receive(tags(30, "-an")), 1);
+    let files = || std::fs::read_dir(process.folder.path()).unwrap().map(|it| it.unwrap().path());
+    let is_synced = |path: PathBuf| {
+        let len = path.metadata().unwrap().len();
+        process.folder.synced.lock().unwrap().contains(&(path, len))
+    };
+    let all = || files().chain([process.folder.path().into()]);
+    eventually(|| files().count() > 7 && all().all(is_synced));
+}
+
+#[test]
+fn a_disk_that_hangs_is_named_and_keeps_no_stream_from_opening_or_ending() {
+    let process = Process::new();
+    let disk = process.folder.is_full.clone();
+    let _hanging = disk.lock().unwrap();
+    let (takes, claims) = first_take(process.receive(tags(30, "-an")), 30);
+    assert_eq!(takes[0].1.len(), 30);
+    eventually(|| process.log.problem().is_some_and(|it| it.contains("does not keep up")));
+    drop((claims, process));
+}
+
+#[test]
+fn a_full_disk_is_named() {
+    let process = Process::new();
+    *process.folder.is_full.lock().unwrap() = true;
+    let _stream = process.receive(tags(30, "-an"));
+    eventually(|| process.log.problem().is_some_and(|it| it == "it is full"));
+}
