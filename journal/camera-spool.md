@@ -27,6 +27,23 @@ The default folder is shared by all of a user's clusters, and a new test cluster
 catalog's epoch. That was wrong: the epoch changes at a rebuild, just when a spool is needed. Tokens do not tell either, since a take is resumed with the new process's.
 A take now remembers the epochs and disks that it has met, and any one of them will do.
 
+## Input that is not in the spool yet
+
+A stream's log first let go of input as soon as its frame was handed to the encoder, and took any remainder of under 1.5 s for no backlog. So a kill lost that much. It
+also lost pieces that were waiting for the clock, a connection that had no take yet, and the voices of a gap. The tests allowed ten missing frames of 200.
+
+Now each frame has a claim on the log, which the camera releases once the frame is spooled or on two relays. Voices are released with the frame that carries them. The
+same tests allow no missing frame and no doubled one.
+
+| Choice | The other option, and why not |
+|---|---|
+| Frames that the dead take had begun, and had not released, are recorded again as repeats, which an export drops if it has the first copy | No order of the spool's write and the log's makes the seam exact. Asking the take's folder would race with the thread that saves and removes it |
+| A piece that must wait for the clock is logged twice, and a second clock times any that were left | A log of raw bytes could be timed again only from the stream's start, so none of it could ever be removed |
+| A second thread syncs each second | On the writer's thread, a slow sync would hold pieces in memory, where a kill takes them |
+| The log's thread makes and removes its folder, and only the process's exit waits for it, for 5 s | Waiting in the call's thread let a hung disk keep a connection from opening or ending |
+
+Only the chosen options were built. Syncing is tested with a folder that notes its syncs, and not with a real power cut.
+
 ## What failed
 
 In the simulator, a camera that was killed in an outage lost its last frame. Levels were decided at the next review, up to 20 ms after a frame came. A camera that is
