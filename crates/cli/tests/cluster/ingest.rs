@@ -291,10 +291,15 @@ fn a_call_moves_to_another_ingest_when_one_is_killed_or_drained_and_keeps_what_w
 
     let verified = cluster.command().args(["recording", "verify", "hall"]).output().unwrap();
     let said = String::from_utf8(verified.stdout).unwrap();
-    let frames = said
-        .lines()
-        .filter_map(|line| line.split_once(": ")?.1.split_once(" frames")?.0.parse().ok());
-    let frames: Vec<u64> = frames.collect();
+    let take_of = |line: &str| -> Option<(u64, u64)> {
+        let (number, rest) = line.strip_prefix("hall take ")?.split_once(": ")?;
+        Some((number.parse().ok()?, rest.split_once(" frames")?.0.parse().ok()?))
+    };
+    let mut takes = Vec::from_iter(said.lines().filter_map(take_of));
+    // What the killed ingest had read and not yet kept follows its take, with the next number.
+    let recovered = takes[0].0 + 1;
+    takes.retain(|&(number, _)| number != recovered);
+    let frames = Vec::from_iter(takes.iter().map(|&(_, frames)| frames));
     assert!(
         verified.status.success() && frames.len() == 4 && frames[0] + frames[1] >= saved,
         "{said}"
