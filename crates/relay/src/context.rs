@@ -164,16 +164,16 @@ impl ShardState {
         sum
     }
 
-    /// Whether the relay has the CPU for another camera.
-    pub fn takes_cameras(&self) -> bool {
-        self.summary.cpu.is_none_or(|cpu| cpu.cameras > 0.0)
+    /// Whether the relay has the CPU for another camera, which `records` or does not.
+    pub fn takes_cameras(&self, records: bool) -> bool {
+        self.summary.cpu.is_none_or(|cpu| cpu.cameras(records) > 0.0)
     }
 
     /// Whether the cameras that have just come may turn out to take all the CPU that is left, if
     /// each shard has had as many as this one.
-    pub fn has_too_many_new_cameras(&self) -> bool {
+    pub fn has_too_many_new_cameras(&self, records: bool) -> bool {
         let taken = self.new_cameras.iter().sum::<u32>() as usize * self.config.member.ports.len();
-        self.summary.cpu.is_some_and(|cpu| taken as f64 > cpu.cameras)
+        self.summary.cpu.is_some_and(|cpu| taken as f64 > cpu.cameras(records))
     }
 
     /// Whether the relay has the CPU for another call whose viewers wait for their camera.

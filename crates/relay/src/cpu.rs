@@ -26,7 +26,7 @@ const UNBATCHED_COST: f64 = 3.0;
 pub struct CpuLoad {
     /// The share of the time that the shard spent on anything but accepting connections.
     pub busy: f64,
-    /// The share for which the shard ran or waited for a core.
+    /// The share for which the shard ran or waited for a core, likewise without accepting.
     pub runnable: f64,
     /// The same for the recorder.
     pub recorder: f64,
@@ -136,9 +136,18 @@ impl Estimator {
 pub(super) struct CpuSummary {
     pub room: CpuRoom,
     /// How many more cameras of the usual bitrates it has room for.
-    pub cameras: f64,
+    cameras: f64,
+    /// How many of those may record.
+    recording_cameras: f64,
     /// What is committed of the shards or of the recorder, as a share of the most that may be.
     pub fullness: f64,
+}
+
+impl CpuSummary {
+    /// How many more cameras of the usual bitrates it has room for, if each `records` or none does.
+    pub fn cameras(&self, records: bool) -> f64 {
+        if records { self.recording_cameras } else { self.cameras }
+    }
 }
 
 /// The first shard's account of the relay's CPU.
@@ -182,11 +191,12 @@ impl CpuAccount {
         self.recorder.update(span, recorder_load, recordings, 0.0);
         let recordable = self.recorder.capacity(share);
         let for_calls = spare - admissible * params().viewers_only_share;
-        let for_calls = for_calls.min(recordable - recordings);
+        let for_recordings = for_calls.min(recordable - recordings);
 
-        let assured = params().assured - sum(|it| it.peers) - recordings;
+        let assured = params().assured - sum(|it| it.peers);
         let at_least = |room: f64, least: f64| if least > 0.0 { room.max(least) } else { room };
         let for_calls = at_least(for_calls, assured);
+        let for_recordings = at_least(for_recordings, assured - recordings);
         Some(CpuSummary {
             room: CpuRoom {
                 spare: at_least(spare, assured),
@@ -194,6 +204,7 @@ impl CpuAccount {
                 seeks_calls: for_calls > sum(|it| it.waiting) * params().waiting_weight,
             },
             cameras: for_calls / receiving_cost(USUAL_TAKE_RATE),
+            recording_cameras: for_recordings / receiving_cost(USUAL_TAKE_RATE),
             fullness: (committed / admissible).max(exposed / capacity).max(recordings / recordable),
         })
     }
@@ -236,7 +247,7 @@ mod tests {
         let takes = |peers: f64, recordings: f64| {
             let usage = CpuUsage { peers, recordings, ..CpuUsage::default() };
             let summary = settled(peers + 0.12, recordings + 0.12, usage);
-            (summary.cameras > 0.0, summary.room.spare > 0.0)
+            (summary.cameras(true) > 0.0, summary.room.spare > 0.0)
         };
         assert_eq!([takes(0.3, 0.3), takes(0.5, 0.3)], [(true, true), (false, false)]);
         assert_eq!([takes(0.45, 0.3), takes(0.3, 0.5)], [(false, true); 2]);

@@ -22,6 +22,7 @@ pub(super) enum Identity {
     Camera {
         credentials: Credentials,
         insist: bool,
+        records: bool,
         camera: CameraId,
     },
     /// A relay, with its token.
@@ -48,11 +49,12 @@ pub(super) fn identify(
             cx.shard.config.authority.check(&hello.token, &call, right).map_err(denial)?;
             Identity::Relay(relay, hello.token.clone())
         }
-        Message::Publish { insist, .. } => {
+        Message::Publish { insist, records, .. } => {
             let credentials = authorise(&call, &hello.token, ticket, right, cx)?;
             Identity::Camera {
                 credentials,
                 insist,
+                records,
                 camera: CameraId::of(hello.secret, &hello.token),
             }
         }

@@ -214,7 +214,7 @@ impl Shard {
             net.send(conn, RecorderMessage::Elsewhere { address }.into());
             return net.close(conn);
         }
-        let has_room = self.room() > Rate::ZERO && self.state.takes_cameras();
+        let has_room = self.room() > Rate::ZERO;
         let cx = &mut Context { now, net, shard: &mut self.state };
         let (call, identity) = match hello::identify(first, cx) {
             Ok(identified) => identified,
@@ -226,11 +226,12 @@ impl Shard {
                 self.viewers.receive((conn, call), credentials, presence, cx)
             }
             Identity::Viewer(credentials) => self.viewers.admit(conn, call, credentials, cx),
-            Identity::Camera { credentials, insist, camera } => {
+            Identity::Camera { credentials, insist, records, camera } => {
+                let has_room = has_room && cx.shard.takes_cameras(records);
                 cx.net.send(conn, router::candidates(&call, cx.shard));
                 // A call that is here already needs no more room, and its viewers are waiting.
                 let is_new = !insist && !is_known;
-                let must_wait = is_new && has_room && cx.shard.has_too_many_new_cameras();
+                let must_wait = is_new && has_room && cx.shard.has_too_many_new_cameras(records);
                 if !cx.shard.routers(&call) || cx.shard.is_draining() || must_wait {
                     cx.net.send(conn, Message::Leave);
                     self.unauthenticated.insert(conn, now);

@@ -96,6 +96,7 @@ impl Camera {
             self.send_catalog(net);
         }
         let spare = self.precedence.spare_for_dials(now, self.homes.first());
+        self.search.records = self.recording.is_some() || !self.earlier.uploaders.is_empty();
         self.search.seek(now, &self.homes, self.epoch > 0, spare, net);
     }
 

@@ -20,6 +20,8 @@ const MAX_CANDIDATES: usize = 16;
 
 pub(super) struct Search {
     pub ticket: Option<Ticket>,
+    /// Whether the camera has frames to save, of its live take or of earlier ones.
+    pub records: bool,
     /// A connection that only shows a home the other home's ticket.
     showing: Option<ConnId>,
     /// How long its first handshake took, which no media was in the way of.
@@ -74,6 +76,7 @@ impl Search {
         dialer.dial_urgently(now, Rate::UNLIMITED);
         Self {
             ticket: None,
+            records: config.record.is_on(),
             showing: None,
             first_handshake: None,
             hello: Hello { secret: Some(config.secret), ..Hello::new(&config.call, &config.token) },
@@ -340,7 +343,7 @@ impl Search {
     }
 
     fn publish_message(&self) -> Message {
-        let insist = self.is_running;
-        Message::Publish { hello: self.hello.clone(), insist, ticket: self.ticket.clone() }
+        let (insist, records) = (self.is_running, self.records);
+        Message::Publish { hello: self.hello.clone(), insist, records, ticket: self.ticket.clone() }
     }
 }

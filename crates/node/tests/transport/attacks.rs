@@ -134,7 +134,7 @@ fn a_viewer_cannot_send_a_long_message_later_either() {
 fn a_camera_cannot_send_more_than_a_catalog_needs() {
     let (mut world, up, down) = World::connected(PATH);
     let hello = Hello::new(&"hall".parse().unwrap(), "");
-    world.act(CLIENT, |net| net.send(up, Message::Publish { hello, insist: false, ticket: None }));
+    world.act(CLIENT, |net| net.send(up, Message::Publish { hello, insist: false, records: true, ticket: None }));
     world.act(CLIENT, |net| net.send(up, message_of(60_000)));
     world.run(SECOND);
     assert_eq!(world.probe(SERVER).messages.len(), 2);

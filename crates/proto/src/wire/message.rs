@@ -55,6 +55,9 @@ pub enum Message {
         /// Whether the take is running already, so that even a full relay must take it.
         #[serde(default)]
         insist: bool,
+        /// Whether the camera has frames to save, and so needs room at the recorder too.
+        #[serde(default)]
+        records: bool,
         /// From `Ticket`. It stands in for a token that has expired in mid-call.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         ticket: Option<Ticket>,

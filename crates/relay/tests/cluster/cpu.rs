@@ -196,10 +196,30 @@ fn cameras_that_bring_only_a_backlog_fill_the_recorder_too() {
         let call = format!("call-{number}").parse().unwrap();
         let hello = Hello::new(&call, TOKEN);
         let address = router(&call, &world.members[0]).address;
-        let (_, conn) =
-            world.add_puppet(address, Message::Publish { hello, insist: false, ticket: None });
+        let (_, conn) = world.add_puppet(
+            address,
+            Message::Publish { hello, insist: false, records: true, ticket: None },
+        );
         run(&mut world, contended, 300);
         welcomed += usize::from(world.is_open(conn));
     }
     assert!((10..25).contains(&welcomed), "{welcomed}");
+}
+
+#[test]
+fn a_full_recorder_keeps_out_only_the_cameras_that_record() {
+    let cores: Cores = |_| CpuLoad { recorder: 1.0, ..CpuLoad::default() };
+    let mut world = running(cores, 0);
+    for number in 0..30 {
+        world.add_camera_of(&format!("call-{number}"), number, take(1), RecordMode::Top);
+        run(&mut world, cores, 300);
+    }
+    assert!(cameras(&world).last().and_then(homes).is_none(), "the recorders are not full");
+    let call = "live-only".parse().unwrap();
+    world.add_viewer_with(0, |config| Config { call, ..config });
+    run(&mut world, cores, 1000);
+    world.add_camera_of("live-only", 0, take(1), RecordMode::Off);
+    run(&mut world, cores, 2000);
+    assert!(cameras(&world).last().and_then(homes).is_some());
+    assert_eq!((admitted(&world), refusals(&world)), (1, vec![]));
 }

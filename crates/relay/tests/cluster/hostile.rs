@@ -79,7 +79,8 @@ fn assigned(world: &mut World) -> (usize, ConnId) {
 
 /// A camera of a call of its own, which has declared this take.
 fn publish(world: &mut World, take: Take) -> (usize, ConnId) {
-    let first = Message::Publish { hello: hello("other"), insist: true, ticket: None };
+    let first =
+        Message::Publish { hello: hello("other"), insist: true, records: true, ticket: None };
     let (puppet, conn) = world.add_puppet(address(world, "other"), first);
     let homes = Homes {
         take,
@@ -139,7 +140,7 @@ fn a_bad_first_message_gets_a_clear_refusal() {
 fn another_camera_cannot_go_on_with_a_running_take() {
     withstand(1, |world| {
         let hello = Hello { secret: Some(TakeSecret::new(b"forger")), ..hello("hall") };
-        let first = Message::Publish { hello, insist: true, ticket: None };
+        let first = Message::Publish { hello, insist: true, records: true, ticket: None };
         let (puppet, conn) = world.add_puppet(address(world, "hall"), first);
         world.run(50);
         // It has declared nothing, and these frames are the true camera's next.
@@ -209,7 +210,12 @@ fn a_newcomer_cannot_pose_as_a_mover_nor_a_viewer_as_a_camera() {
         assert_refused(world, (puppet, conn), Reason::Misbehaved);
 
         world.keys.expired.store(true, std::sync::atomic::Ordering::Relaxed);
-        let first = Message::Publish { hello: hello("hall"), insist: true, ticket: Some(good) };
+        let first = Message::Publish {
+            hello: hello("hall"),
+            insist: true,
+            records: true,
+            ticket: Some(good),
+        };
         let puppet = world.add_puppet(address(world, "hall"), first);
         assert_refused(world, puppet, Reason::Denied);
     });

@@ -45,7 +45,8 @@ fn dial(world: &mut World, relay: u32, first: Message) -> (usize, ConnId) {
 
 /// A camera of the call `other`, which has declared a recorded take to a relay.
 pub fn declare(world: &mut World, relay: u32, take: &Take) -> (usize, ConnId) {
-    let first = Message::Publish { hello: hello("other"), insist: true, ticket: None };
+    let first =
+        Message::Publish { hello: hello("other"), insist: true, records: true, ticket: None };
     let camera = dial(world, relay, first);
     let homes = Homes {
         take: take.clone(),
@@ -130,7 +131,8 @@ fn bytes_in(world: &mut World) -> u64 {
 fn a_superseded_takes_backlog_is_only_recorded_and_only_a_few_senders_are_kept() {
     let mut world = cluster(100.0);
     let offer_backlog = |world: &mut World| {
-        let first = Message::Publish { hello: hello("other"), insist: true, ticket: None };
+        let first =
+            Message::Publish { hello: hello("other"), insist: true, records: true, ticket: None };
         let (_, conn) = dial(world, 0, first);
         world.wires.send(conn, Message::Backlog { take: TakeId(1), secret: Default::default() });
         world.run(50);

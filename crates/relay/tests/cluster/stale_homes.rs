@@ -105,7 +105,7 @@ impl Relay {
         self.give(
             ROUTER,
             conn,
-            Event::Message(Message::Publish { hello, insist: true, ticket: None }),
+            Event::Message(Message::Publish { hello, insist: true, records: true, ticket: None }),
         );
         self.give(ROUTER, conn, Event::Message(Message::Homes(Box::new(homes))));
     }

@@ -168,7 +168,7 @@ pub fn publish_at(
     ticket: Option<Ticket>,
     id: u64,
 ) -> Puppet {
-    let first = Message::Publish { hello: hello(token), insist: true, ticket };
+    let first = Message::Publish { hello: hello(token), insist: true, records: true, ticket };
     let camera = Puppet::dial(world, door(world, relay), first);
     let homes = Homes {
         take: take(id),
