@@ -7,7 +7,7 @@ WASM_SOURCES := Cargo.lock scripts/wasm.sh $(shell find $(addprefix crates/,prot
 
 # COMMAND:DEBIAN_PACKAGE. OpenH264 is C++. Without nasm it still builds, silently, but takes twice the CPU.
 BUILD_TOOLS := c++:g++ nasm:nasm cmake:cmake perl:perl python3:python3
-RUST_TEST_TOOLS := etcd:etcd-server ffmpeg:ffmpeg pebble:pebble curl:curl strace:strace
+RUST_TEST_TOOLS := etcd:etcd-server etcdctl:etcd-client ffmpeg:ffmpeg pebble:pebble curl:curl strace:strace
 WEB_TEST_TOOLS := chromium:chromium ffmpeg:ffmpeg ip:iproute2 firefox-esr:firefox-esr Xvfb:xvfb
 
 # Tools from crates.io go under target/, unless the machine has them.

@@ -48,7 +48,24 @@ since it is usually shorter and rests on evidence.
 
 The load test first showed 1,841 writes and 4.8 MB a second. Its cameras were at fault: they left out frames that they had yet to hear of, which filled records with gaps.
 
-A restore without a rebuild cannot be made safe. If the only relay that saw more is dead, the restored store looks just like one that was merely out.
+## Changes that nobody announces
+
+This journal first said that a restore without a rebuild cannot be told from an outage, once all who saw more are dead. That was wrong for etcd's own restore.
+
+| Sign | Verdict |
+|---|---|
+| The cluster's and members' ids | They are hashes of the flags, so the same command gives the same ids. Not built |
+| The Raft term | It starts again, but a cluster without an election since its start has that term too. Not built |
+| The Raft index against the revision | Chosen. A revision takes a log entry, and the restore keeps the revision but not the log. It needs no relay's memory, and cannot fire on a cluster that was never restored. A test does it with `etcdctl` |
+
+A copy of etcd's folder keeps its log. Take two histories: in one, etcd stops and relays 0 and 1 die; in the other they save more, die, and etcd's files go back to that
+moment. Every byte that relay 2 can reach is the same. Failing the read would fail it in the first history too, so it succeeds and names the two relays.
+Likewise, empty disks on an empty etcd are exactly a new cluster. One such relay can save nothing, so it loses nothing by saying that it cannot know.
+
+Takes that were put on a disk by hand could have been covered by making listings wait for every start's scan. That is 33 s for 100,000 takes, so the wait is only for a disk
+whose keys have another hash than the relay remembers. A crash within a second of a new take causes it too.
+
+The warning first missed one of its two relays: the auditor's rewrite of a dead writer's progress key passed for a heartbeat.
 
 ## What was checked
 

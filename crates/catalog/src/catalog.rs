@@ -22,7 +22,7 @@ use crate::progress::Progress;
 use crate::queries::{Answer, Queries};
 use crate::registration::Registration;
 use crate::results::Results;
-use crate::roster::{DiskState, RelayRecord};
+use crate::roster::{DiskState, RelayRecord, Unchecked};
 use crate::scan::Scan;
 use crate::schedule::Schedule;
 use crate::status::Status;
@@ -261,7 +261,9 @@ impl Catalog {
         let results = reply.result.map(|it| Results::new(ops, it)).map_err(CatalogError::from);
         let results = results.as_ref().map_err(Clone::clone);
         match results {
-            Ok(results) => self.queries.outage.note_answer(now, results.revision),
+            Ok(results) => {
+                self.queries.outage.note_answer(now, results.revision, &self.view.roster)
+            }
             Err(_) => self.queries.outage.note_failure(now),
         }
         let roster_version = self.view.roster.version();
@@ -280,15 +282,16 @@ impl Catalog {
                 self.absorb_query(now, id, results);
             }
         }
-        if let Some(auditor) = &mut self.auditor
-            && self.view.roster.version() != roster_version
-        {
-            auditor.hurry(now);
+        if self.view.roster.version() != roster_version {
+            self.queries.outage.note_roster(&self.view.roster);
+            self.auditor.iter_mut().for_each(|auditor| auditor.hurry(now));
         }
     }
 
     fn absorb_query(&mut self, now: Time, id: QueryId, results: Result<&Results, CatalogError>) {
-        match self.queries.absorb(now, id, results, &self.view) {
+        let importing = (self.registration.may_have_unlisted_takes().then_some(self.config.relay))
+            .or_else(|| self.view.roster.checking(Unchecked::Takes).pop_first());
+        match self.queries.absorb(now, id, results, &self.view, importing) {
             Some(Answer::Listed(listing)) => self.events.push(Event::Listed(id, listing)),
             Some(Answer::Ranked(key, rank)) => {
                 self.writer.job(&key).rank = Rank::Found(rank);

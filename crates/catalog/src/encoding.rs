@@ -1,7 +1,7 @@
 //! How values are stored: a version byte, and then their fields in postcard's format.
 //!
-//! That format has no field names. To add, remove or reorder a field of a stored type, raise
-//! [`VERSION`] and go on decoding the earlier ones.
+//! That format has no field names. A field can be added at the very end of a value, with [`or_default`].
+//! For any other change, raise [`VERSION`] and go on decoding the earlier ones.
 
 use panorelay_proto::recording::FrameSet;
 use panorelay_store::Entry;
@@ -25,6 +25,13 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 /// The value of an entry of the store.
 pub fn read<T: DeserializeOwned>(entry: &Entry) -> Result<T, CatalogError> {
     decode(&entry.value).ok_or_else(|| CatalogError::Unreadable(entry.key.clone()))
+}
+
+/// Decodes a last field that earlier releases did not store.
+pub fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    input: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(input).unwrap_or_default())
 }
 
 /// Stores a set of frames as the gap before each run and the run's length, which are small numbers.

@@ -46,6 +46,8 @@ pub trait Inventory {
     fn key_after(&self, after: Option<&Key>) -> Option<Key>;
     /// Whether the disk may have takes or frames that it cannot read at present.
     fn hides_takes(&self) -> bool;
+    /// A hash of the keys of all its takes.
+    fn fingerprint(&self) -> u64;
 }
 
 /// Which takes to list.
@@ -72,7 +74,7 @@ pub struct Listing {
     pub next: Option<Key>,
     /// The relays that have an archive.
     pub with_archive: BTreeSet<RelayId>,
-    /// Why takes from before the last rebuild may be missing, if they may.
+    /// Why takes or frames may be missing, if they may.
     pub warning: Option<String>,
 }
 
@@ -139,6 +141,9 @@ pub enum CatalogError {
     /// It is being rebuilt, and these relays have yet to report.
     #[error("the catalog is being rebuilt{}", awaiting(.0))]
     Rebuilding(Vec<RelayId>),
+    /// This relay's disk gained or lost takes while it was stopped, and it has yet to enter them.
+    #[error("relay {0} is still entering the takes on its disk in the catalog: try again shortly")]
+    Importing(RelayId),
     /// The value of this key cannot be decoded.
     #[error("the catalog's entry {0} is damaged, or was written by a later release")]
     Unreadable(String),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{Key, Manifest};
 use panorelay_proto::units::Time;
 use panorelay_store::Op;
@@ -73,31 +74,47 @@ impl Queries {
         .collect()
     }
 
+    /// Takes in a reply. Listings wait while a relay is `importing` takes.
     pub fn absorb(
         &mut self,
         now: Time,
         id: QueryId,
-        results: Result<&Results, CatalogError>,
+        mut results: Result<&Results, CatalogError>,
         view: &View,
+        importing: Option<RelayId>,
     ) -> Option<Answer> {
         let query = self.open.get_mut(&id)?;
         query.due = now;
-        if let (Ok(results), Purpose::Listing { fails_at, .. }) = (&results, &query.purpose) {
-            self.outage.note_heartbeats(results, &view.roster);
-            if view.is_ready() && self.outage.is_unchecked(now) && now < *fails_at + longest_wait()
-            {
-                query.lookup.wants_all_progress = true;
-                query.due = now + params().heartbeat * 0.2;
+        if let (Ok(read), Purpose::Listing { fails_at, .. }) = (&results, &query.purpose)
+            && view.is_ready()
+        {
+            let (had_heartbeats, roster) = (query.lookup.wants_all_progress, &view.roster);
+            if had_heartbeats {
+                self.outage.note_heartbeats(read, roster);
+            }
+            let is_first_look = !had_heartbeats && self.outage.wants_heartbeats(now, roster);
+            let must_wait = importing.is_some() || self.outage.is_unchecked(now, roster);
+            if is_first_look || must_wait && now < *fails_at + longest_wait() {
+                query.lookup.wants_all_progress |= is_first_look;
+                query.due = if is_first_look { now } else { now + params().heartbeat * 0.2 };
                 return None;
             }
+            if let Some(relay) = importing {
+                results = Err(CatalogError::Importing(relay));
+            }
         }
-        let answer =
+        let mut answer =
             results.and_then(|it| query.absorb(now, it, view)).unwrap_or_else(|error| {
                 query.due = now + params().min_interval * 2.0;
                 let is_over =
                     matches!(query.purpose, Purpose::Listing { fails_at, .. } if now >= fails_at);
                 is_over.then_some(Answer::Listed(Err(error)))
             })?;
+        if let Answer::Listed(Ok(listing)) = &mut answer {
+            let lone_disk = || view.roster.lone_disk_warning().filter(|_| listing.takes.is_empty());
+            let unheard = self.outage.warning(&view.roster).or_else(lone_disk);
+            listing.warning = listing.warning.take().or(unheard);
+        }
         self.open.remove(&id);
         Some(answer)
     }

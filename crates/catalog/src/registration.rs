@@ -10,7 +10,7 @@ use crate::interface::{Config, Inventory};
 use crate::keys;
 use crate::params::params;
 use crate::rebuild::Epoch;
-use crate::roster::{DiskState, RelayRecord, Report};
+use crate::roster::{DiskState, RelayRecord, Report, Unchecked};
 use crate::view::View;
 
 /// What a relay's record should say.
@@ -61,6 +61,9 @@ impl Registration {
         let report = Report { epoch: epoch.number, is_done, is_blank, is_partial: false, awaits };
         self.wanted.report = stored.map_or(report, |stored| stored.report.clone());
         self.joined_at = now;
+        if has_takes && inventory.fingerprint() != view.memory.fingerprint && !is_blank {
+            self.wanted.unchecked = Unchecked::Takes;
+        }
         if !inventory.hides_takes() {
             self.redo_partial_report();
         }
@@ -81,6 +84,19 @@ impl Registration {
     /// Has the relay report anew, if its disk could not read everything for its last report.
     pub fn redo_partial_report(&mut self) {
         self.wanted.report.is_done &= !self.wanted.report.is_partial;
+    }
+
+    /// Notes whether the disk has been compared with the catalog since it last may have changed unseen.
+    pub fn set_checked(&mut self, is_checked: bool) {
+        self.wanted.unchecked = match is_checked {
+            true => Unchecked::Nothing,
+            false => self.wanted.unchecked.max(Unchecked::Copies),
+        };
+    }
+
+    /// Whether the disk may have takes that the catalog has not been told of.
+    pub fn may_have_unlisted_takes(&self) -> bool {
+        self.joined_at == Time::NEVER || self.wanted.unchecked == Unchecked::Takes
     }
 
     pub fn state(&self) -> DiskState {

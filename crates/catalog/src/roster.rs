@@ -25,6 +25,17 @@ pub enum DiskState {
     Removed,
 }
 
+/// What the catalog may have wrong about a disk, until its relay has scanned it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Unchecked {
+    #[default]
+    Nothing,
+    /// It may lack copies that it is listed for, so the status is not clean.
+    Copies,
+    /// It may also have takes that have no records, so listings wait.
+    Takes,
+}
+
 /// What a relay has contributed to the rebuild of an epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
@@ -53,6 +64,8 @@ pub struct RelayRecord {
     pub region: String,
     pub has_archive: bool,
     pub report: Report,
+    #[serde(deserialize_with = "encoding::or_default")]
+    pub unchecked: Unchecked,
 }
 
 impl RelayRecord {
@@ -95,6 +108,22 @@ impl Roster {
     /// The relays whose records meet a condition.
     pub fn those(&self, condition: impl Fn(&RelayRecord) -> bool) -> BTreeSet<RelayId> {
         self.iter().filter(|(_, record)| condition(record)).map(|(relay, _)| relay).collect()
+    }
+
+    /// The relays that are up and have yet to check this much of their disks.
+    pub fn checking(&self, least: Unchecked) -> BTreeSet<RelayId> {
+        self.those(|it| it.unchecked >= least && it.may_be_needed() && !it.is_down)
+    }
+
+    /// Why an empty catalog proves nothing, if it does not. One relay with an empty disk cannot tell a
+    /// new cluster from one whose store was lost.
+    pub fn lone_disk_warning(&self) -> Option<String> {
+        let disks = self.those(|it| it.disk.is_some()).len();
+        (disks < 2 && self.iter().all(|(_, it)| it.report.is_blank)).then(|| {
+            "the catalog is new, and has heard from at most one disk, which was empty: if this \
+             cluster has recorded before, start a relay that has its old disk"
+                .into()
+        })
     }
 
     /// The record of a holder's relay, unless that disk has been replaced or given up.

@@ -4,7 +4,7 @@
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::Key;
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_store::{List, MAX_LIST, Op};
+use panorelay_store::{List, MAX_LIST, Op, Revision};
 
 use crate::interface::Inventory;
 use crate::keys;
@@ -33,6 +33,12 @@ pub struct Scan {
     due: Option<Time>,
     /// Whether the disk could not read all that it has, at some time since the scan began.
     pub is_partial: bool,
+    /// Whether it is only the hourly one, with no reason to doubt the disk.
+    is_routine: bool,
+    /// Whether another must follow at once.
+    must_repeat: bool,
+    /// The last revision of the relay's progress key that it does not remember writing.
+    foreign_write: Revision,
 }
 
 impl Scan {
@@ -41,8 +47,20 @@ impl Scan {
         self.phase == Phase::Done
     }
 
+    /// Whether the disk has been gone through since the last reason to doubt it.
+    pub fn has_checked(&self) -> bool {
+        (self.is_done() || self.is_routine) && !self.must_repeat
+    }
+
+    /// Notes a write of the relay's progress key that it does not remember. Its machine may have been
+    /// rolled back, with its memory and its disk.
+    pub fn note_foreign_write(&mut self, revision: Revision) {
+        let is_new = std::mem::replace(&mut self.foreign_write, revision) != revision;
+        self.must_repeat |= is_new && self.due.is_some();
+    }
+
     pub fn is_due(&self, now: Time) -> bool {
-        self.due.is_none_or(|due| now >= due)
+        self.is_done() && self.must_repeat || self.due.is_none_or(|due| now >= due)
     }
 
     /// Gives the writer its next batch, if it has finished the last. Returns the read of the index that
@@ -59,7 +77,8 @@ impl Scan {
             return None;
         }
         if self.is_done() {
-            *self = Self::default();
+            let (is_routine, foreign_write) = (!self.must_repeat, self.foreign_write);
+            *self = Self { is_routine, foreign_write, ..Self::default() };
         }
         let batch = self.next_batch(inventory);
         self.due = Some(now + pace * batch.len() as f64);

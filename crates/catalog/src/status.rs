@@ -8,7 +8,7 @@ use panorelay_store::Revision;
 use serde::{Deserialize, Serialize};
 
 use crate::rebuild::Epoch;
-use crate::roster::{DiskState, Roster};
+use crate::roster::{DiskState, Roster, Unchecked};
 use crate::shortfall::Shortfall;
 
 /// Whether the catalog answers reads.
@@ -82,8 +82,10 @@ pub struct Status {
     pub down: BTreeSet<RelayId>,
     /// The last audit's counts.
     pub counts: Counts,
-    /// Whether those were made since a relay last came, went or changed its disk.
+    /// Whether those were made since a relay last came or went, and since each went through its disk.
     pub is_audited: bool,
+    /// Whether it is empty, and too few disks have reported to tell a new cluster from a lost catalog.
+    pub may_be_lost: bool,
     /// Why takes from before the last rebuild may be missing, if they may.
     pub warning: Option<String>,
 }
@@ -93,6 +95,7 @@ impl Status {
         let Some(epoch) = epoch else {
             return Self { state: State::Rebuilding, ..Self::default() };
         };
+        let lone_disk = roster.lone_disk_warning().filter(|_| audit.counts.takes == 0);
         Self {
             state: if epoch.is_ready { State::Ready } else { State::Rebuilding },
             epoch: Some(epoch.number),
@@ -101,13 +104,18 @@ impl Status {
                 .those(|it| it.disk.is_some() && !it.is_down && it.state != DiskState::Removed),
             down: roster.those(|record| record.is_down && record.may_be_needed()),
             counts: audit.counts,
-            is_audited: audit.counted_for == Some((epoch.number, roster.version())),
-            warning: epoch.warning(),
+            is_audited: audit.counted_for == Some((epoch.number, roster.version()))
+                && roster.checking(Unchecked::Copies).is_empty(),
+            may_be_lost: lone_disk.is_some(),
+            warning: epoch.warning().or(lone_disk),
         }
     }
 
     /// Whether every saved frame is known to have all the copies and zones that it should have.
     pub fn is_clean(&self) -> bool {
-        self.state == State::Ready && self.is_audited && self.counts.short_takes == 0
+        self.state == State::Ready
+            && self.is_audited
+            && !self.may_be_lost
+            && self.counts.short_takes == 0
     }
 }

@@ -27,6 +27,9 @@ pub struct Memory {
     pub position: Position,
     /// The relays that a rebuild would have to hear from.
     pub relays: BTreeSet<RelayId>,
+    /// The disk's [fingerprint](crate::Inventory::fingerprint) when the catalog last knew all its takes.
+    #[serde(deserialize_with = "crate::encoding::or_default")]
+    pub fingerprint: u64,
 }
 
 /// What a reply shows of the store.

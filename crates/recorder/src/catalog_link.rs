@@ -88,4 +88,8 @@ impl Inventory for Takes {
     fn hides_takes(&self) -> bool {
         !self.unread.is_empty()
     }
+
+    fn fingerprint(&self) -> u64 {
+        self.fingerprint
+    }
 }

@@ -116,13 +116,19 @@ impl Catalog {
             self.registration.redo_partial_report();
         }
         self.scan.is_partial |= inventory.hides_takes();
-        let pace = match self.registration.owes_report() || is_closed {
+        let delays_reads =
+            self.registration.owes_report() || self.registration.may_have_unlisted_takes();
+        let pace = match delays_reads || is_closed {
             true => TimeDelta::ZERO,
             false => spacing(self.relay_count(), params().scans_per_second),
         };
         let read = self.scan.advance(now, pace, self.config.relay, inventory, &mut self.writer);
         if self.scan.is_done() {
             self.registration.finish_report(inventory);
+        }
+        self.registration.set_checked(self.scan.has_checked());
+        if !self.registration.may_have_unlisted_takes() {
+            self.view.memory.fingerprint = inventory.fingerprint();
         }
         if let Some(handover) = &mut self.handover {
             handover.lacked_disks |=
@@ -183,6 +189,10 @@ impl Catalog {
         self.ages.note(now, results.revision);
         self.lease.absorb(sent.at, results, &self.ages);
         self.scan.absorb(self.config.relay, results);
+        let own_revision = results.revision_of(&keys::progress(self.config.relay));
+        if own_revision > sent.position.own_revision {
+            self.scan.note_foreign_write(own_revision);
+        }
         self.schedule.has_written |= !output.events.is_empty() || !output.settled.is_empty();
         self.deliver(output);
         self.remember(now);
@@ -206,6 +216,7 @@ impl Catalog {
         results: &Results,
     ) -> Result<(), CatalogError> {
         self.writer.forget_store();
+        self.queries.outage.note_other_store(results.revision);
         (self.ages, self.lease, self.scan, self.handover) = Default::default();
         if self.registration.state() == DiskState::Drained {
             self.registration.set_state(DiskState::Closed);
@@ -220,7 +231,9 @@ impl Catalog {
     fn remember(&mut self, now: Time) {
         let (schedule, memory) = (&mut self.schedule, &self.view.memory);
         let is_due = schedule.remembered.as_ref().is_none_or(|(at, kept)| {
-            let has_news = schedule.has_written || kept.relays != memory.relays;
+            let has_news = schedule.has_written
+                || kept.relays != memory.relays
+                || kept.fingerprint != memory.fingerprint;
             kept.position.epoch != memory.position.epoch
                 || now - *at >= params().heartbeat * if has_news { 1.0 } else { 10.0 }
         });

@@ -57,6 +57,10 @@ impl Inventory for Disk {
     fn hides_takes(&self) -> bool {
         !self.hidden.is_empty()
     }
+
+    fn fingerprint(&self) -> u64 {
+        self.takes.len() as u64
+    }
 }
 
 #[derive(Clone)]

@@ -206,18 +206,47 @@ fn a_relay_that_was_down_does_not_undo_the_removal_of_another() {
 
 /// Nothing within its reach shows that the cluster has run before.
 #[test]
-#[should_panic(expected = "the take is not listed")]
-fn known_issue_a_lone_relay_with_an_empty_disk_and_an_empty_etcd_lists_nothing() {
-    let (mut site, _) = Site::recorded();
+fn a_lone_relay_with_an_empty_disk_and_an_empty_etcd_says_that_it_cannot_know() {
+    let (mut site, frames) = Site::recorded();
     site.cluster.kill(1).unwrap();
     site.cluster.wipe(0).unwrap();
     fs::remove_file(site.cluster.plan().folder.join("members-0.jsonl")).unwrap();
     site.etcd.process = None;
     site.etcd.start("empty");
     site.cluster.restart(0).unwrap();
-    site.becomes_safe(0);
+    site.status_comes_to_say(0, "start a relay that has its old disk");
+    eventually("the audit ends", || site.status(0).catalog.is_some_and(|it| it.is_audited));
+    assert!(!site.status(0).recordings_are_safe);
     let listed = site.run(&format!("recording list --relay {}", site.cluster.entries()[0]));
-    assert!(String::from_utf8_lossy(&listed.stdout).contains("yard"), "the take is not listed");
+    assert!(String::from_utf8_lossy(&listed.stderr).contains("the catalog is new"), "{listed:?}");
+    site.cluster.restart(1).unwrap();
+    site.comes_to_fetch(0, frames);
+}
+
+#[test]
+fn a_restored_snapshot_is_noticed_by_a_relay_that_saw_nothing_newer() {
+    let mut site = Site::new(3);
+    let first = site.record();
+    site.cluster.kill(2).unwrap();
+    let (folder, url) = (site.etcd.folder.path().to_owned(), site.etcd.url());
+    let etcdctl = |task: &str| {
+        let arguments =
+            format!("--endpoints {url} --cacert ca.pem --cert relay.pem --key relay.pem {task}");
+        let output =
+            Command::new("etcdctl").args(arguments.split(' ')).current_dir(&folder).output();
+        assert!(output.as_ref().is_ok_and(|it| it.status.success()), "{output:?}");
+    };
+    etcdctl("snapshot save snapshot.db");
+    let second = site.record();
+    site.each([0, 1], LocalCluster::kill);
+    site.etcd.process = None;
+    etcdctl("snapshot restore snapshot.db --data-dir restored");
+    site.etcd.start("restored");
+    site.cluster.restart(2).unwrap();
+    site.status_comes_to_say(2, "reads wait for relays 0, 1");
+    assert!(site.fetch(2, "").is_err());
+    site.each([0, 1], LocalCluster::restart);
+    site.comes_to_fetch(2, first + second);
 }
 
 /// A release without a catalog lists the relays of a stopped cluster as gone.

@@ -115,6 +115,11 @@ impl Client {
         self.ask("/etcdserverpb.KV/Compact", Number { value: revision }).await
     }
 
+    /// The index of the last entry of the Raft log that the member knows to be committed.
+    pub async fn raft_index(&mut self) -> Result<u64, EtcdError> {
+        Ok(self.ask::<MemberStatus>("/etcdserverpb.Maintenance/Status", ()).await?.raft_index)
+    }
+
     pub async fn ask<A: prost::Message + Default + 'static>(
         &mut self,
         path: &'static str,

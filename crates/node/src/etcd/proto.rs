@@ -126,3 +126,10 @@ pub(crate) struct Event {
     #[prost(message, required, tag = "2")]
     pub record: Record,
 }
+
+/// `StatusResponse`.
+#[derive(Message)]
+pub(crate) struct MemberStatus {
+    #[prost(uint64, tag = "5")]
+    pub raft_index: u64,
+}

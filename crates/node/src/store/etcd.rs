@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{RUNTIME, etcd_txn};
+use super::{RUNTIME, etcd_restore, etcd_txn};
 use crate::etcd::{Client, Config, EtcdError, TIMEOUT, Tls, Uri};
 
 /// A request that etcd has passed to a dead leader is never answered, and saving pauses until it is
@@ -17,12 +17,13 @@ use crate::etcd::{Client, Config, EtcdError, TIMEOUT, Tls, Uri};
 const MIN_TIMEOUT: Duration = Duration::from_millis(500);
 /// How soon a member that had no leader is asked again. The pause then doubles.
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
+/// A connection mends itself unseen. So one that has been unused for this long may reach a restored etcd.
+const RECHECK_AFTER: Duration = Duration::from_secs(2);
 /// Commits add about 1 MB of history a second, and etcd stops at 2 GiB.
 const COMPACT_EVERY: Duration = Duration::from_secs(30);
 
 pub(super) struct EtcdStore {
     session: Arc<Session>,
-    prefix: String,
     _tasks: JoinSet<()>,
 }
 
@@ -31,21 +32,26 @@ struct Session {
     member: watch::Sender<Result<Arc<Client>, String>>,
     /// How long the next request is waited for. It adapts as TCP's retransmission timeout does.
     timeout: Mutex<Duration>,
+    answered_at: Mutex<Instant>,
+    /// What the keys of the catalog begin with.
+    prefix: String,
 }
 
 impl EtcdStore {
     pub fn start(config: &Config) -> Self {
         let member = watch::Sender::new(Err("no member of etcd has answered".into()));
-        let session = Arc::new(Session { member, timeout: Mutex::new(TIMEOUT) });
         let root = format!("/{}/", config.cluster);
+        let (timeout, answered_at) = (Mutex::new(TIMEOUT), Mutex::new(Instant::now()));
+        let session =
+            Arc::new(Session { member, timeout, answered_at, prefix: format!("{root}catalog/") });
         let mut tasks = JoinSet::new();
         tasks.spawn_on(session.clone().keep_connected(config.clone()), RUNTIME.handle());
-        tasks.spawn_on(session.clone().keep_compacting(root.clone()), RUNTIME.handle());
-        Self { session, prefix: root + "catalog/", _tasks: tasks }
+        tasks.spawn_on(session.clone().keep_compacting(root), RUNTIME.handle());
+        Self { session, _tasks: tasks }
     }
 
     pub async fn transact(&self, ops: Vec<Op>) -> Result<Applied, String> {
-        self.session.transact(&self.prefix, &ops).await
+        self.session.transact(&self.session.prefix, &ops).await
     }
 }
 
@@ -56,7 +62,7 @@ impl Session {
         drop(timeout_at(began + timeout, members.wait_for(Result::is_ok)).await);
         let member = members.borrow().clone()?;
         let sent = Instant::now();
-        let result = match timeout_at(sent + timeout, etcd_txn::run(&member, prefix, ops)).await {
+        let result = match timeout_at(sent + timeout, self.run(&member, prefix, ops)).await {
             Ok(result) => result.map_err(|error| error.to_string()),
             Err(_) => Err(format!("etcd gave no answer within {timeout:.1?}")),
         };
@@ -67,6 +73,17 @@ impl Session {
             self.give_up(&member, why);
         }
         result
+    }
+
+    async fn run(&self, member: &Client, prefix: &str, ops: &[Op]) -> Result<Applied, EtcdError> {
+        let answered_at = || self.answered_at.lock().expect("no holder panics");
+        if answered_at().elapsed() > RECHECK_AFTER {
+            etcd_restore::check(member, &self.prefix).await?;
+            *answered_at() = Instant::now();
+        }
+        let applied = etcd_txn::run(member, prefix, ops).await?;
+        *answered_at() = Instant::now();
+        Ok(applied)
     }
 
     fn give_up(&self, failed: &Arc<Client>, why: &str) {
@@ -82,11 +99,10 @@ impl Session {
     /// Whenever no member is in use, takes the first that can read. That one is near, and has a leader.
     async fn keep_connected(self: Arc<Self>, config: Config) {
         let mut members = self.member.subscribe();
-        let root = format!("/{}/", config.cluster);
         while members.wait_for(Result::is_err).await.is_ok() {
             let mut urls = Vec::from_iter(&config.urls);
             fastrand::shuffle(&mut urls);
-            let reach = |url| Box::pin(self.reach(url, &config.tls, &root));
+            let reach = |url| Box::pin(self.reach(url, &config.tls));
             let (client, ..) = select_all(urls.into_iter().map(reach)).await;
             self.member.send_modify(|member| *member = Ok(Arc::new(client)));
             // An etcd that reads but refuses to write, as a full one does, is not dialled in a loop.
@@ -94,11 +110,14 @@ impl Session {
         }
     }
 
-    async fn reach(&self, url: &Uri, tls: &Tls, root: &str) -> Client {
+    async fn reach(&self, url: &Uri, tls: &Tls) -> Client {
         let mut pause = FIRST_PAUSE;
         loop {
-            match probe(url, tls, root).await {
-                Ok(client) => return client,
+            match probe(url, tls, &self.prefix).await {
+                Ok(client) => {
+                    *self.answered_at.lock().expect("no holder panics") = Instant::now();
+                    return client;
+                }
                 Err(error) => self.member.send_modify(|member| *member = Err(error.to_string())),
             }
             sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
@@ -133,9 +152,9 @@ impl Session {
     }
 }
 
-/// Connects to a member, and shows with a linearizable read that it reaches a leader.
-async fn probe(url: &Uri, tls: &Tls, root: &str) -> Result<Client, EtcdError> {
+/// Connects to a member, and checks that it reaches a leader and has not been restored.
+async fn probe(url: &Uri, tls: &Tls, prefix: &str) -> Result<Client, EtcdError> {
     let client = Client::connect(url, tls).await?;
-    etcd_txn::run(&client, root, &[Op::Get("compaction".into())]).await?;
+    etcd_restore::check(&client, prefix).await?;
     Ok(client)
 }

@@ -1,0 +1,75 @@
+//! Disks, machines and catalogs that are changed without `catalog rebuild`.
+
+use panorelay_proto::recording::Manifest;
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::TakeId;
+use panorelay_reader::{Finding, Task};
+
+use crate::ages::store;
+use crate::checks::assert_whole;
+use crate::site::{Site, take};
+
+#[test]
+fn a_read_names_the_relays_that_could_tell_whether_the_catalog_is_an_old_copy() {
+    let mut site = Site::new(3);
+    site.run(3.0);
+    site.kill(2);
+    let backup = site.store.clone();
+    site.record(10.0);
+    (0..2).for_each(|home| site.kill(home));
+    site.store = backup;
+    site.start(2);
+    site.run(10.0);
+    let warning = site.listing().catalog_warning.expect("the read is short in silence");
+    assert!(warning.starts_with("relays 0, 1 are down"), "{warning}");
+    (0..2).for_each(|home| site.start(home));
+    site.run(10.0);
+    assert_whole(&mut site);
+    assert_eq!(site.listing().catalog_warning, None);
+}
+
+#[test]
+fn takes_that_are_put_on_a_disk_by_hand_are_in_the_first_listing() {
+    const TAKES: usize = 5000;
+    let mut site = Site::new(2);
+    site.kill_camera();
+    for number in 0..TAKES {
+        let call = format!("call-{number}").parse().unwrap();
+        store(&mut site, 0, Manifest::new(call, Take { id: TakeId(1), ..take() }));
+    }
+    site.start(0);
+    let count = |page| match page {
+        Finding::Listed(page) if !page.may_hide_takes() => page.kept().count(),
+        other => panic!("{other:?}"),
+    };
+    let listed: usize = site.operate_on_all(Task::List).unwrap().into_iter().map(count).sum();
+    assert_eq!(listed, TAKES, "takes are missed in silence");
+}
+
+#[test]
+fn a_machine_that_is_rolled_back_with_its_memory_stops_counting_as_a_copy() {
+    let [mut site, mut past] = [Site::new(2), Site::new(2)];
+    site.record(3.0);
+    past.record(3.0);
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
+    let saved = site.record(3.0);
+    site.run(30.0);
+    site.kill(0);
+    site.relays[0] = past.relays.remove(0);
+    site.run(2.0);
+    for _ in 0..100 {
+        let is_refilled = site.on_disk(0) == saved;
+        assert!(is_refilled || !site.is_status_clean(), "the status is clean with one copy");
+        site.run(0.2);
+    }
+    assert!(site.on_disk(0) == saved && site.is_status_clean());
+}
+
+#[test]
+fn relays_that_die_while_the_catalog_is_in_reach_cause_no_warning() {
+    let mut site = Site::new(3);
+    site.record(5.0);
+    (0..2).for_each(|home| site.kill(home));
+    site.run(10.0);
+    assert_eq!(site.listing().catalog_warning, None);
+}
