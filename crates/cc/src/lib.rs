@@ -30,6 +30,7 @@ mod random_loss;
 mod receive_queue;
 mod receiver;
 mod sender;
+mod sent_packet;
 mod train;
 pub mod trunk;
 

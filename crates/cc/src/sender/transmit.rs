@@ -1,0 +1,125 @@
+//! Cuts runs of bytes into numbered packets, and sends them with their parity.
+
+use std::ops::Range;
+
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::units::Time;
+use panorelay_proto::wire::{Datagram, Fec, Fragment, Media, Parity};
+
+use super::{Pace, Sender};
+use crate::fec::MAX_GROUP;
+use crate::history::Run;
+use crate::{JUMBO_MTU_BYTES, PACKET_OVERHEAD_BYTES};
+
+/// The last parity that covers a packet is numbered at most this much higher.
+const PARITY_REACH: u64 = (MAX_GROUP as u64 + 1) * Parity::GROUPS as u64;
+
+impl<T: Clone> Sender<T> {
+    /// Sends an empty packet if one is due. A loss shows only when a later packet arrives.
+    pub fn probe(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
+        if now >= self.fec.deadline() {
+            self.send_parity(now, self.pace(), conn, net);
+        }
+        if now >= self.probe_at() {
+            let mut media = Media::empty(self.history.next_number());
+            media.fec = self.fec.next_place(now);
+            self.transmit(now, media.encoded_len(), media, self.pace(), conn, net);
+        }
+    }
+
+    /// Sends a train of `packets` that hold nothing, each of `bytes` with its headers. Returns their numbers.
+    pub(crate) fn pad(
+        &mut self,
+        now: Time,
+        packets: usize,
+        bytes: usize,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) -> Range<u64> {
+        let (first, pace) = (self.history.next_number(), self.pace());
+        let payload = bytes.saturating_sub(PACKET_OVERHEAD_BYTES).min(net.max_datagram(conn));
+        for _ in 0..packets {
+            let mut media = Media::empty(self.history.next_number());
+            media.padding = payload.saturating_sub(media.encoded_len()) as u16;
+            self.transmit(now, media.encoded_len(), media, pace, conn, net);
+        }
+        first..self.history.next_number()
+    }
+
+    /// Sends runs of any length as one burst, in full packets but for the last.
+    pub fn send<'a>(
+        &mut self,
+        now: Time,
+        runs: impl IntoIterator<Item = (T, Fragment<'a>)>,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) {
+        if self.history.runs.is_empty() {
+            self.last_progress = now;
+        }
+        let mut runs = runs.into_iter().filter(|(_, run)| run.len > 0).peekable();
+        if runs.peek().is_none() {
+            return;
+        }
+        let (max_bytes, pace) = (net.max_datagram(conn).clamp(256, JUMBO_MTU_BYTES), self.pace());
+        while let Some(take) = runs.peek().map(|(_, run)| run.header.take) {
+            let mut media = Media::empty(self.history.next_number());
+            media.fec = self.fec.next_place(now);
+            // Parity over this packet has a longer header, and perhaps a wider number.
+            let header_bytes = match media.fec {
+                Fec::None => Media::overhead(media.number, take),
+                _ => Media::overhead(media.number + PARITY_REACH, take) + Parity::HEADER_BYTES,
+            };
+            let mut free = max_bytes - header_bytes;
+            while let Some((unit, rest)) = runs.peek_mut().filter(|it| it.1.header.take == take) {
+                let mut overhead = rest.overhead(media.fragments.last());
+                if overhead + rest.len as usize > free {
+                    // A part of a unit has a longer header than a whole one.
+                    overhead = Fragment { len: 0, ..*rest }.overhead(media.fragments.last());
+                }
+                if free <= overhead {
+                    media.padding = std::mem::take(&mut free) as u16;
+                    break;
+                }
+                let part = rest.split_off((free - overhead) as u32);
+                free -= overhead + part.len as usize;
+                let run = Run { unit: unit.clone(), offset: part.offset, len: part.len };
+                self.history.runs.push_back(run);
+                media.fragments.push(part);
+                runs.next_if(|(_, rest)| rest.len == 0);
+            }
+            // The next packet's bytes can come from memory while this one is being written.
+            if let Some((_, run)) = runs.peek() {
+                run.prefetch(max_bytes);
+            }
+            self.transmit(now, max_bytes - free, media, pace, conn, net);
+        }
+        self.end_burst(now);
+    }
+
+    /// Sends a packet of so many bytes, and then the parity of a group that it fills.
+    fn transmit(
+        &mut self,
+        now: Time,
+        bytes: usize,
+        media: Media<'_>,
+        pace: Pace,
+        conn: ConnId,
+        net: &mut dyn Net,
+    ) {
+        self.fec.add(&media);
+        self.on_sent(now, bytes, &media, pace);
+        net.send_datagram(conn, Datagram::Media(media));
+        if self.fec.is_group_full() {
+            self.send_parity(now, pace, conn, net);
+        }
+    }
+
+    fn send_parity(&mut self, now: Time, pace: Pace, conn: ConnId, net: &mut dyn Net) {
+        if let Some(parity) = self.fec.close(self.history.next_number()) {
+            self.parity_bytes += parity.encoded_len();
+            self.on_sent(now, parity.encoded_len(), &parity, pace);
+            net.send_datagram(conn, Datagram::Media(parity));
+        }
+    }
+}
