@@ -12,7 +12,9 @@ libfuzzer_sys::fuzz_target!(|splices: Vec<Splice>| {
     let genuine = StreamKey::new("site-2".parse().unwrap(), false, Duration::MAX);
     let mut bytes = genuine.sign(&keys).into();
     splices.iter().for_each(|splice| splice.apply(&mut bytes));
-    if let Ok(key) = StreamKey::verify(&String::from_utf8_lossy(&bytes), &keys) {
+    if let Ok(key) =
+        StreamKey::verify(&String::from_utf8_lossy(&bytes), &keys, &|_| Default::default())
+    {
         assert_eq!(key, genuine);
     }
 });

@@ -41,6 +41,7 @@ pub use catalog::Catalog;
 pub use interface::{
     CatalogError, Config, Drain, Event, Inventory, Listing, QueryId, Scope, Stored,
 };
+pub use keys::EPOCH as EPOCH_KEY;
 pub use lookup::MAX_PAGE;
 pub use params::{POLICY, Params, params};
 pub use status::{Counts, State, Status};

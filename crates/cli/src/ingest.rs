@@ -125,7 +125,7 @@ pub fn run(args: Args) -> Outcome {
         ports: args.cameras.ports(Some(args.http_port)),
         identity: identity.clone(),
         keys,
-        is_revoked: Box::new(|_| false),
+        terms: Box::new(|_| Default::default()),
         entries: args.relay.clone(),
         trust: args.roots.trust_for(&args.relay, &args.pin)?,
         tiling: args.cameras.tiling(),

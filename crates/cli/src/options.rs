@@ -47,7 +47,7 @@ pub struct Roots {
     pub server_name: Option<String>,
     /// The authorities that sign them, as PEM [default: the system's]
     #[arg(long, value_name = "FILE", env = "PANORELAY_CA", requires = "server_name")]
-    ca: Option<PathBuf>,
+    pub ca: Option<PathBuf>,
 }
 
 impl Roots {

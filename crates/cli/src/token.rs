@@ -5,9 +5,8 @@ use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use panorelay_ingest::StreamKey;
-use panorelay_node::keys::{EVERY_CALL, Keys};
+use panorelay_node::keys::Keys;
 use panorelay_proto::access::Right;
-use panorelay_proto::call::CallName;
 
 use crate::failure::{Outcome, bad_input};
 use crate::options;
@@ -18,7 +17,7 @@ pub struct Args {
     /// The cluster's keys. The first signs
     #[arg(long, value_name = "FILE", env = "PANORELAY_KEYS")]
     keys: PathBuf,
-    /// The call, or '*' for every call
+    /// The call, or 'acme-*' for those whose names start so, or '*' for every call
     #[arg(long)]
     call: String,
     /// One or more, with commas: publish, watch, speak (watch, talk and point), guide (speak, and
@@ -65,9 +64,8 @@ pub fn run(args: Args) -> Outcome {
         println!("{}", key.sign(&keys));
         return Ok(ExitCode::SUCCESS);
     }
-    let call = (args.call != EVERY_CALL).then(|| args.call.parse::<CallName>());
-    let call = call.transpose().map_err(bad_input)?;
-    println!("{}", keys.issue_to(args.viewer, call.as_ref(), &args.right, args.valid));
+    let scope = args.call.parse().map_err(bad_input)?;
+    println!("{}", keys.issue_to(args.viewer, &scope, &args.right, args.valid));
     Ok(ExitCode::SUCCESS)
 }
 

@@ -5,12 +5,10 @@ use std::sync::Arc;
 
 use panorelay_node::keys::Keys;
 use panorelay_node::tls::{Identity, Trust};
-use panorelay_proto::call::CallName;
 use panorelay_publisher::Saving;
 use serde::Serialize;
 
-/// Says whether a call's stream keys have been withdrawn.
-pub type IsRevoked = Box<dyn Fn(&CallName) -> bool + Send + Sync>;
+use crate::key::TermsOf;
 
 /// What an ingest is started with.
 pub struct Config {
@@ -22,8 +20,8 @@ pub struct Config {
     pub identity: Identity,
     /// The cluster's keys, which check stream keys and sign the cameras' tokens.
     pub keys: Arc<Keys>,
-    /// Asked of every valid stream key.
-    pub is_revoked: IsRevoked,
+    /// Asked about the call of every stream key.
+    pub terms: Box<TermsOf>,
     /// Addresses of any relays of the cluster. There must be one.
     pub entries: Vec<SocketAddr>,
     /// Which relays to believe.

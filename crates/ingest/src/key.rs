@@ -3,6 +3,7 @@
 //! A key is the call's name and 80 bits in Crockford's base 32, as in `site-7k3m-9xq2-4hd8-tw5c`:
 //! the day of expiry (15 bits), whether to record (1), and a MAC of all that under the cluster's key
 //! (64). So any ingest can check one without a database, and a guess costs a connection.
+//! The MAC can also cover a salt from the call's record, so that one call's key can be replaced.
 //!
 //! SRT never encrypts its stream ID. So there the ID can be `site-7k3m`, from which an ingest works
 //! out the rest, and the rest the passphrase, which is never sent.
@@ -28,14 +29,35 @@ pub struct StreamKey {
     pub record: bool,
     /// The day, counted from 1970, at whose start it stops admitting cameras.
     expiry_day: u16,
+    /// What tells it from the call's other keys. It is not in the text. 0 is none.
+    salt: u64,
 }
+
+/// What is known of a call beyond its stream keys.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CallTerms {
+    /// The salts of the keys that are good.
+    pub salts: Vec<u64>,
+    /// Whether it takes cameras.
+    pub is_open: bool,
+}
+
+impl Default for CallTerms {
+    /// Those of a call of which nothing is known.
+    fn default() -> Self {
+        Self { salts: vec![0], is_open: true }
+    }
+}
+
+/// Looks up a call's terms, without waiting.
+pub type TermsOf = dyn Fn(&CallName) -> CallTerms + Send + Sync;
 
 /// What a connection's stream key allows, for as long as the connection lasts.
 #[derive(Clone)]
 pub struct Admission {
     text: String,
-    /// Whether it asks for a recording.
-    pub record: bool,
+    /// What the text says, once that is verified.
+    pub key: Option<StreamKey>,
     /// The newest of the cluster's keys under which it has been seen to hold.
     voucher: Option<Secret>,
 }
@@ -43,15 +65,23 @@ pub struct Admission {
 impl Admission {
     /// For a stream key that is about to be verified.
     pub fn new(text: &str, keys: &dyn Authority) -> Self {
-        Self { text: text.into(), record: false, voucher: keys.secrets().first().copied() }
+        Self { text: text.into(), key: None, voucher: keys.secrets().first().copied() }
+    }
+
+    /// Whether it asks for a recording.
+    pub fn records(&self) -> bool {
+        self.key.as_ref().is_some_and(|key| key.record)
     }
 
     /// Whether it still holds. Like a viewer's ticket it outlasts expiry, and a key that is replaced
     /// in steps, but not one that is removed as its successor comes. Ask often, to see each step.
-    pub fn holds(&mut self, keys: &dyn Authority) -> bool {
+    pub fn holds(&mut self, keys: &dyn Authority, terms: &TermsOf) -> bool {
+        if self.key.as_ref().is_some_and(|key| !terms(&key.call).salts.contains(&key.salt)) {
+            return false;
+        }
         let secrets = keys.secrets();
         let holds = self.voucher.is_some_and(|voucher| secrets.contains(&voucher))
-            || StreamKey::verify(&self.text, keys).is_ok();
+            || StreamKey::verify(&self.text, keys, terms).is_ok();
         self.voucher = secrets.first().copied().filter(|_| holds);
         holds
     }
@@ -60,7 +90,18 @@ impl Admission {
 impl StreamKey {
     /// A key that is good until `expiry`, a time since 1970, rounded up to a midnight of UTC.
     pub fn new(call: CallName, record: bool, expiry: Duration) -> Self {
-        Self { call, record, expiry_day: expiry.as_secs().div_ceil(DAY_S).min(LAST_DAY) as u16 }
+        let expiry_day = expiry.as_secs().div_ceil(DAY_S).min(LAST_DAY) as u16;
+        Self { call, record, expiry_day, salt: 0 }
+    }
+
+    /// The same key with a salt.
+    pub fn salted(&self, salt: u64) -> Self {
+        Self { salt, ..self.clone() }
+    }
+
+    /// This key with each salt that is good for its call.
+    fn candidates(self, terms: &TermsOf) -> impl Iterator<Item = Self> + use<> {
+        terms(&self.call).salts.into_iter().map(move |salt| self.salted(salt))
     }
 
     /// The text to give to a camera.
@@ -75,7 +116,11 @@ impl StreamKey {
     }
 
     /// The genuine keys that a stream ID may be, or be the start of. They are secret, and may have expired.
-    pub(crate) fn completions(stream_id: &str, keys: &dyn Authority) -> Vec<String> {
+    pub(crate) fn completions(
+        stream_id: &str,
+        keys: &dyn Authority,
+        terms: &TermsOf,
+    ) -> Vec<String> {
         // The access control syntax names the resource, among words that could pass for one.
         let resource = stream_id.split([',', ':']).find_map(|it| it.strip_prefix("r="));
         let mut claims = words(resource.unwrap_or(stream_id)).map(|word| {
@@ -83,8 +128,8 @@ impl StreamKey {
             Vec::from_iter(texts.iter().flat_map(|text| Self::readings(text)))
         });
         let (claims, secrets) = (claims.rfind(|it| !it.is_empty()), keys.secrets());
-        let claims = claims.into_iter().flatten();
-        claims.flat_map(|(key, _)| secrets.iter().map(move |it| key.spell(it))).collect()
+        let claims = claims.into_iter().flatten().flat_map(|(key, _)| key.candidates(terms));
+        claims.flat_map(|key| secrets.iter().map(move |it| key.spell(it))).collect()
     }
 
     fn spell(&self, secret: &Secret) -> String {
@@ -102,19 +147,21 @@ impl StreamKey {
 
     /// Checks what a camera sent. The key may stand among other words, as in `live/KEY?a=b` or in
     /// SRT's access control syntax, `#!::r=KEY,m=publish`. The error is for its bearer to read.
-    pub fn verify(text: &str, keys: &dyn Authority) -> Result<Self, &'static str> {
+    pub fn verify(text: &str, keys: &dyn Authority, terms: &TermsOf) -> Result<Self, &'static str> {
         let readings = Vec::from_iter(words(text).flat_map(Self::readings));
         if readings.is_empty() {
             return Err("that is not a stream key: one looks like site-7k3m-9xq2-4hd8-tw5c");
         }
-        let is_genuine =
-            |(key, mac): &(Self, u64)| keys.secrets().iter().any(|it| key.mac(it) == *mac);
-        match readings.into_iter().find(is_genuine) {
+        let secrets = keys.secrets();
+        let genuine = |(key, mac): (Self, u64)| {
+            key.candidates(terms).find(|key| secrets.iter().any(|it| key.mac(it) == mac))
+        };
+        match readings.into_iter().find_map(genuine) {
             None => Err("the stream key is wrong"),
-            Some((key, _)) if keys.calendar_s() >= u64::from(key.expiry_day) * DAY_S => {
+            Some(key) if keys.calendar_s() >= u64::from(key.expiry_day) * DAY_S => {
                 Err("the stream key has expired")
             }
-            Some((key, _)) => Ok(key),
+            Some(key) => Ok(key),
         }
     }
 
@@ -140,7 +187,7 @@ impl StreamKey {
             }
         }
         let (record, expiry_day) = (bits >> 64 & 1 == 1, (bits >> 65) as u16);
-        Some((Self { call: call.parse().ok()?, record, expiry_day }, bits as u64))
+        Some((Self { call: call.parse().ok()?, record, expiry_day, salt: 0 }, bits as u64))
     }
 
     fn claims(&self) -> u16 {
@@ -149,7 +196,9 @@ impl StreamKey {
 
     fn mac(&self, secret: &Secret) -> u64 {
         let key = blake3::derive_key("panorelay 1 stream keys", secret);
-        let hash = blake3::keyed_hash(&key, format!("{} {}", self.call, self.claims()).as_bytes());
+        let salt = if self.salt == 0 { String::new() } else { format!(" {}", self.salt) };
+        let text = format!("{} {}{salt}", self.call, self.claims());
+        let hash = blake3::keyed_hash(&key, text.as_bytes());
         u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 }
@@ -163,6 +212,8 @@ mod tests {
     use panorelay_node::keys::Keys;
 
     use super::*;
+
+    const UNKNOWN: &TermsOf = &|_| CallTerms::default();
 
     fn key(keys: &Keys, valid_s: i64) -> StreamKey {
         let expiry = Duration::from_secs(keys.calendar_s().saturating_add_signed(valid_s));
@@ -182,7 +233,7 @@ mod tests {
             &format!("live/{text}?a=b"),
             &format!("#!::m=publish,r={text}"),
         ] {
-            assert_eq!(StreamKey::verify(sent, &keys), Ok(key.clone()), "{sent}");
+            assert_eq!(StreamKey::verify(sent, &keys, UNKNOWN), Ok(key.clone()), "{sent}");
         }
     }
 
@@ -193,10 +244,10 @@ mod tests {
         let text = key(&keys, 60).sign(&keys);
         let (start, rest) = StreamKey::split(&text);
         assert_eq!((start.len(), rest.len()), ("site-2-7k3m".len(), 14));
-        assert!(StreamKey::verify(start, &keys).is_err());
+        assert!(StreamKey::verify(start, &keys, UNKNOWN).is_err());
         let both = Keys::parse(&format!("{new}\n{old}")).unwrap();
         for id in [start, &text, &format!("live/{start}"), &format!("#!::r={start},u=East-Wing")] {
-            assert!(StreamKey::completions(id, &both).contains(&text), "{id}");
+            assert!(StreamKey::completions(id, &both, UNKNOWN).contains(&text), "{id}");
         }
     }
 
@@ -207,10 +258,23 @@ mod tests {
         for at in 0..text.len() {
             let mut altered = text.clone();
             altered.replace_range(at..=at, if &text[at..=at] == "7" { "8" } else { "7" });
-            assert!(StreamKey::verify(&altered, &keys).is_err(), "{altered}");
+            assert!(StreamKey::verify(&altered, &keys, UNKNOWN).is_err(), "{altered}");
         }
-        assert_eq!(StreamKey::verify(&text, &others), Err("the stream key is wrong"));
+        assert_eq!(StreamKey::verify(&text, &others, UNKNOWN), Err("the stream key is wrong"));
         let expired = key(&keys, -86_400).sign(&keys);
-        assert_eq!(StreamKey::verify(&expired, &keys), Err("the stream key has expired"));
+        assert_eq!(StreamKey::verify(&expired, &keys, UNKNOWN), Err("the stream key has expired"));
+    }
+
+    #[test]
+    fn a_salted_key_holds_only_while_its_call_has_that_salt() {
+        let keys = Keys::parse(&Keys::generate()).unwrap();
+        let with = |salt| move |_: &CallName| CallTerms { salts: vec![salt], is_open: true };
+        let text = key(&keys, 60).salted(7).sign(&keys);
+        let key = StreamKey::verify(&text, &keys, &with(7)).ok();
+        let mut admission = Admission { key, ..Admission::new(&text, &keys) };
+        assert!(admission.records() && admission.holds(&keys, &with(7)));
+        assert!(StreamKey::completions(StreamKey::split(&text).0, &keys, &with(7)).contains(&text));
+        assert!(StreamKey::verify(&text, &keys, UNKNOWN).is_err());
+        assert!(!admission.holds(&keys, &with(8)));
     }
 }

@@ -33,8 +33,8 @@ use panorelay_proto::call::CallName;
 pub use panorelay_publisher::Saving;
 use tokio::runtime::Runtime;
 
-pub use self::config::{Config, IsRevoked, Ports, Tiling};
-pub use self::key::StreamKey;
+pub use self::config::{Config, Ports, Tiling};
+pub use self::key::{CallTerms, StreamKey, TermsOf};
 use self::registry::Registry;
 pub use self::status::{CallState, CallStatus, Incoming, Status};
 

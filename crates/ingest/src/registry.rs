@@ -157,13 +157,13 @@ impl Registry {
         let mut admission = Admission::new(key, &*self.config.keys);
         // Held while the call is checked, so that no camera slips in between a withdrawal and `end`.
         let mut state = self.state.lock();
-        let key = match StreamKey::verify(key, &*self.config.keys) {
-            Ok(key) if (self.config.is_revoked)(&key.call) => {
+        let key = match StreamKey::verify(key, &*self.config.keys, &self.config.terms) {
+            Ok(key) if !(self.config.terms)(&key.call).is_open => {
                 Err("the call has been deleted, or ended until it is opened again")
             }
             verdict => verdict,
         };
-        admission.record = key.as_ref().is_ok_and(|key| key.record);
+        admission.key = key.clone().ok();
         let (writer, connection) = connection::pair(container, admission);
         match key.map_err(Refusal::Key).and_then(|key| self.join(&mut state, key, connection)) {
             Ok(call) => {
@@ -241,7 +241,7 @@ impl Registry {
     /// Has a connection kept in the spool until takes have it, if it is recorded.
     fn log(&self, call: &CallName, connection: Connection) -> io::Result<Connection> {
         let Config { saving, entries, tiling, .. } = &self.config;
-        let Some(spool) = saving.spool.as_ref().filter(|_| connection.admission.record) else {
+        let Some(spool) = saving.spool.as_ref().filter(|_| connection.admission.records()) else {
             return Ok(connection);
         };
         let destination = Destination::new(entries, "");

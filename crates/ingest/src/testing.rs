@@ -22,7 +22,7 @@ pub fn registry() -> (Arc<Registry>, String) {
         ports: Ports { rtmp: 0, rtmps: 0, srt: 0, http: None },
         identity: Identity::self_signed(),
         keys,
-        is_revoked: Box::new(|_| false),
+        terms: Box::new(|_| Default::default()),
         entries: Vec::new(),
         trust: Trust::loopback(),
         saving: Saving { spool: None, patience: Default::default() },

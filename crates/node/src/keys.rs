@@ -3,6 +3,7 @@
 //! A token is a JWT signed with HS256. Every key verifies and the first signs, so a key can be
 //! replaced without a moment at which two relays disagree. A line `revoked TOKEN` among the keys
 //! puts that token's bearers out, and `replaced TOKEN` only stops it from admitting anyone new.
+//! Each call's [`CallRules`] can do the same.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -18,12 +19,12 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::room::Role;
 use serde::{Deserialize, Serialize};
 
+pub use crate::call_rules::CallRules;
 use crate::key_file::{self, Line, MIN_KEY_BYTES};
 pub use crate::key_file::{REPLACED, REVOKED};
+pub use crate::scope::Scope;
 use crate::typed_file;
 
-/// What a token names in place of a call, to be good for all of them.
-pub const EVERY_CALL: &str = "*";
 /// How often the file is polled. Unlike a signal, polling also works where files are swapped under
 /// a container. It leaves time to put a revoked token's bearers out within a second.
 pub const READ_EVERY: Duration = Duration::from_millis(250);
@@ -40,7 +41,9 @@ pub struct KeysError(PathBuf, String);
 /// The keys of a cluster, which can be replaced while it runs.
 pub struct Keys {
     file: RwLock<KeyFile>,
-    /// Counts the changes of the file.
+    /// Only of the calls that have any.
+    rules: RwLock<BTreeMap<String, CallRules>>,
+    /// Counts the changes of the file and of the rules.
     generation: AtomicU64,
 }
 
@@ -52,13 +55,17 @@ struct KeyFile {
 }
 
 /// A token without its signature. Unlike that, it cannot be spelt in another way that is valid.
-fn signed_part(token: &str) -> &str {
+pub fn signed_part(token: &str) -> &str {
     token.rsplit_once('.').map_or(token, |(signed, _)| signed)
 }
 
-/// The one call that a token claims to be for, if it is not for all. Nothing is verified.
-pub(crate) fn claimed_call(token: &str) -> Option<CallName> {
-    jsonwebtoken::dangerous::insecure_decode::<Claims>(token).ok()?.claims.call.parse().ok()
+/// The one call that a token claims to be for, if it is not for several. Nothing is verified.
+pub fn claimed_call(token: &str) -> Option<CallName> {
+    unverified(token)?.call.parse().ok()
+}
+
+fn unverified(token: &str) -> Option<Claims> {
+    Some(jsonwebtoken::dangerous::insecure_decode(token).ok()?.claims)
 }
 
 #[derive(PartialEq)]
@@ -103,6 +110,11 @@ impl Rights {
             Self::Several(rights) => rights.iter().any(|right| right.includes(wanted)),
         }
     }
+
+    fn require(&self, wanted: Right) -> Result<(), String> {
+        let why = || format!("the token does not give the right to {wanted}");
+        self.give(wanted).then_some(()).ok_or_else(why)
+    }
 }
 
 impl Keys {
@@ -135,9 +147,11 @@ impl Keys {
             keys.push(Key { text: line.into(), peers, tickets });
         }
         match keys.len() {
-            1..=MAX_KEYS => {
-                Ok(Self { file: RwLock::new(KeyFile { keys, withdrawn }), generation: 0.into() })
-            }
+            1..=MAX_KEYS => Ok(Self {
+                file: RwLock::new(KeyFile { keys, withdrawn }),
+                rules: RwLock::default(),
+                generation: 0.into(),
+            }),
             _ => Err(format!("expected 1 to {MAX_KEYS} keys, as `panorelay key` makes them")),
         }
     }
@@ -176,16 +190,28 @@ impl Keys {
         differs
     }
 
-    /// A token that gives rights in one call, or in [`EVERY_CALL`].
-    pub fn issue(&self, call: Option<&CallName>, rights: &[Right], life: Duration) -> String {
-        self.issue_to(None, call, rights, life)
+    /// Obeys these rules for a call from now on.
+    pub fn set_rules(&self, call: &CallName, rules: &CallRules) {
+        let mut all = self.rules.write().unwrap_or_else(PoisonError::into_inner);
+        let before = match *rules == CallRules::default() {
+            true => all.remove(call.as_str()),
+            false => all.insert(call.to_string(), rules.clone()),
+        };
+        // A new generation has every session's token checked again, which a cap does not need.
+        let before = CallRules { max_viewers: rules.max_viewers, ..before.unwrap_or_default() };
+        self.generation.fetch_add((before != *rules).into(), Ordering::SeqCst);
     }
 
-    /// Like [`Self::issue`], but the token may name the one viewer that it is for.
+    /// A token that gives rights in one call, or in every call.
+    pub fn issue(&self, call: Option<&CallName>, rights: &[Right], life: Duration) -> String {
+        self.issue_to(None, &call.cloned().map_or(Scope::Every, Scope::Call), rights, life)
+    }
+
+    /// Like [`Self::issue`], but for any scope, and the token may name the one viewer that it is for.
     pub fn issue_to(
         &self,
         viewer: Option<String>,
-        call: Option<&CallName>,
+        scope: &Scope,
         rights: &[Right],
         life: Duration,
     ) -> String {
@@ -193,7 +219,7 @@ impl Keys {
             &[right] => (Rights::One(right), right),
             _ => (Rights::Several(rights.into()), Right::Watch),
         };
-        let call = call.map_or(EVERY_CALL, CallName::as_str).into();
+        let call = scope.to_string();
         let exp = self.calendar_s().saturating_add(life.as_secs()).into();
         self.sign(&Claims { call, right, exp, viewer, jti: None }, signed_as)
     }
@@ -206,37 +232,66 @@ impl Keys {
         self.sign(&Claims { call, right: Rights::One(right), exp, viewer: None, jti }, right)
     }
 
-    /// Whether a link's token is signed by a key and not withdrawn, though it may have expired.
-    pub fn stands_by(&self, token: &str) -> bool {
-        self.withdrawal(token, Right::Watch).is_none()
+    /// The token that has this signed part, under the present key. Stored links have no signature.
+    pub fn complete(&self, signed_part: &str) -> String {
+        let key = self.signing_key(Right::Watch);
+        let signature = jsonwebtoken::crypto::sign(signed_part.as_bytes(), &key, Algorithm::HS256);
+        format!("{signed_part}.{}", signature.expect("HS256 signs anything"))
     }
 
     fn sign(&self, claims: &Claims, signed_as: Right) -> String {
-        let key = EncodingKey::from_secret(self.file().keys[0].signing(signed_as));
-        key.and_then(|key| jsonwebtoken::encode(&Header::new(Algorithm::HS256), claims, &key))
-            .expect("a key is long enough")
+        jsonwebtoken::encode(&Header::new(Algorithm::HS256), claims, &self.signing_key(signed_as))
+            .expect("claims are plain data")
+    }
+
+    fn signing_key(&self, signed_as: Right) -> EncodingKey {
+        EncodingKey::from_secret(self.file().keys[0].signing(signed_as)).expect("it is long enough")
     }
 
     /// Whether a token gives a right in one call, or in every call. If not, says why.
     pub fn verify(&self, token: &str, call: Option<&CallName>, right: Right) -> Result<(), String> {
-        let claims = self.claims(token, right)?;
-        if claims.call != EVERY_CALL && Some(&*claims.call) != call.map(CallName::as_str) {
-            return Err(format!(
-                "the token is not for {}",
-                call.map_or("every call", |_| "this call")
-            ));
+        let claims = self.claims(token, call, right)?;
+        if !claims.call.parse().is_ok_and(|scope: Scope| scope.covers(call)) {
+            let wanted = call.map_or("every call", |_| "this call");
+            return Err(format!("the token is not for {wanted}"));
         }
-        match claims.right.give(right) {
-            true => Ok(()),
-            false => Err(format!("the token does not give the right to {right}")),
-        }
+        claims.right.require(right)
     }
 
-    fn claims(&self, token: &str, right: Right) -> Result<Claims, String> {
+    /// The calls in which a token gives a right. If there are none, says why.
+    pub fn scope(&self, token: &str, right: Right) -> Result<Scope, String> {
+        let claims = self.claims(token, None, right)?;
+        claims.right.require(right)?;
+        claims.call.parse().map_err(|why| format!("the token names no call: {why}"))
+    }
+
+    /// Whether a key has signed a token, though it may have expired or been withdrawn.
+    pub fn has_signed(&self, token: &str) -> bool {
+        self.decode(token, Right::Watch, false).is_ok()
+    }
+
+    /// A good token's claims. The rules are those of `call`, or else of the call that it names.
+    fn claims(&self, token: &str, call: Option<&CallName>, right: Right) -> Result<Claims, String> {
         if let Some(withdrawal) = self.file().withdrawn.get(signed_part(token)) {
             return Err(withdrawal.to_string());
         }
-        Ok(self.decode(token, right, true)?)
+        let claims = self.decode(token, right, true)?;
+        let call = call.map_or(&*claims.call, CallName::as_str);
+        match self.withdrawal_by_rules(call, token, &claims, right) {
+            Some(withdrawal) => Err(withdrawal.to_string()),
+            None => Ok(claims),
+        }
+    }
+
+    fn withdrawal_by_rules(
+        &self,
+        call: &str,
+        token: &str,
+        claims: &Claims,
+        right: Right,
+    ) -> Option<Withdrawal> {
+        let rules = self.rules.read().unwrap_or_else(PoisonError::into_inner);
+        rules.get(call)?.withdrawal(signed_part(token), claims.viewer.as_ref(), right)
     }
 
     fn decode(
@@ -285,10 +340,17 @@ impl Authority for Keys {
     }
 
     fn withdrawal(&self, token: &str, right: Right) -> Option<Withdrawal> {
-        if let Some(&withdrawal) = self.file().withdrawn.get(signed_part(token)) {
-            return Some(withdrawal);
-        }
-        self.decode(token, right, false).err().map(|_| Withdrawal::KeyRemoved)
+        let by_file = self.file().withdrawn.get(signed_part(token)).copied();
+        let genuine = self.decode(token, right, false).ok();
+        let by_key = genuine.is_none().then_some(Withdrawal::KeyRemoved);
+        // One who has outlasted the key of its token can still be revoked.
+        let claims = genuine.or_else(|| unverified(token));
+        let by_rules = claims.and_then(|it| self.withdrawal_by_rules(&it.call, token, &it, right));
+        by_rules.filter(|&it| it == Withdrawal::Revoked).or(by_file).or(by_rules).or(by_key)
+    }
+
+    fn max_viewers(&self, call: &CallName) -> Option<u32> {
+        self.rules.read().unwrap_or_else(PoisonError::into_inner).get(call.as_str())?.max_viewers
     }
 
     fn generation(&self) -> u64 {
@@ -329,114 +391,4 @@ impl Authority for Keys {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const KEY: &str = "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
-    const HOUR: Duration = Duration::from_secs(3600);
-
-    fn hall() -> CallName {
-        "hall".parse().unwrap()
-    }
-
-    fn signed(algorithm: Algorithm, claims: serde_json::Value) -> String {
-        let key = EncodingKey::from_secret(KEY.as_bytes()).unwrap();
-        jsonwebtoken::encode(&Header::new(algorithm), &claims, &key).unwrap()
-    }
-
-    #[test]
-    fn a_token_gives_only_its_rights_in_only_its_call() {
-        let keys = Keys::parse(KEY).unwrap();
-        let token = keys.issue(Some(&hall()), &[Right::Watch, Right::Administer], HOUR);
-        let gives = |call, right| keys.verify(&token, call, right).is_ok();
-        let named = keys.issue_to(Some("eve".into()), None, &[Right::Watch], HOUR);
-        assert_eq!([keys.viewer(&token), keys.viewer(&named)], [None, Some("eve".into())]);
-        let (hall, yard) = (hall(), "yard".parse().unwrap());
-        assert!(gives(Some(&hall), Right::Watch) && gives(Some(&hall), Right::Read));
-        assert!(!gives(Some(&hall), Right::Publish) && !gives(Some(&hall), Right::Peer));
-        assert!(!gives(Some(&yard), Right::Watch) && !gives(None, Right::Monitor));
-        assert_eq!(keys.check(&keys.peer_token(), &yard, Right::Peer), Ok(()));
-        assert!(keys.check(&keys.peer_token(), &yard, Right::Watch).is_err());
-    }
-
-    #[test]
-    fn a_token_that_has_expired_still_names_its_viewer() {
-        let claims = serde_json::json!({"call": "*", "right": "watch", "exp": 9, "viewer": "eve"});
-        let token = signed(Algorithm::HS256, claims);
-        let keys = Keys::parse(KEY).unwrap();
-        assert_eq!((keys.viewer(&token), keys.expiry_s(&token)), (Some("eve".into()), Some(9)));
-    }
-
-    #[test]
-    fn forged_stale_and_incomplete_tokens_are_refused() {
-        use serde_json::json;
-        let keys = Keys::parse(KEY).unwrap();
-        let soon = keys.calendar_s() + 60;
-        let why = |token: &str, right| keys.check(token, &hall(), right).unwrap_err();
-        let watch = |claims| why(&signed(Algorithm::HS256, claims), Right::Watch);
-        assert!(watch(json!({"call": "hall", "right": "watch", "exp": 9})).contains("expired"));
-        assert!(watch(json!({"call": "hall", "right": "watch"})).contains("exp"));
-        assert!(
-            watch(json!({"call": "*", "right": "watch", "exp": soon, "nbf": soon})).contains("yet")
-        );
-
-        let good = json!({"call": "*", "right": ["watch", "peer"], "exp": soon as f64 + 0.5});
-        let token = signed(Algorithm::HS256, good.clone());
-        assert_eq!(keys.check(&token, &hall(), Right::Watch), Ok(()));
-        assert!(why(&token, Right::Peer).contains("not signed with a key"));
-        assert!(why(&signed(Algorithm::HS384, good), Right::Watch).contains("HS256"));
-        let algorithm_none = format!("eyJhbGciOiJub25lIn0.{}.", token.split('.').nth(1).unwrap());
-        assert!(why(&algorithm_none, Right::Watch).contains("HS256"));
-    }
-
-    #[test]
-    fn a_revoked_or_replaced_token_admits_nobody_and_its_replacement_does() {
-        let old = Keys::parse(KEY).unwrap().issue(Some(&hall()), &[Right::Speak], HOUR);
-        for word in [REVOKED, REPLACED] {
-            let keys = Keys::parse(&format!("{KEY}\n{word}{old}")).unwrap();
-            assert!(
-                keys.check(&old, &hall(), Right::Watch).is_err_and(|why| why.contains(word.trim()))
-            );
-            let new = keys.issue_link(&hall(), Right::Speak, keys.calendar_s() + HOUR.as_secs());
-            assert_eq!(keys.check(&new, &hall(), Right::Speak), Ok(()));
-        }
-    }
-
-    #[test]
-    fn a_revocation_outranks_a_replacement_in_either_order_and_each_change_is_counted() {
-        let keys = Keys::parse(KEY).unwrap();
-        let token = keys.issue(Some(&hall()), &[Right::Speak], HOUR);
-        let after = |words: [&str; 2]| {
-            let [first, second] = words.map(|word| format!("{word}{token}"));
-            keys.replace(Keys::parse(&format!("{KEY}\n{first}\n{second}")).unwrap());
-            (keys.withdrawal(&token, Right::Watch).unwrap(), keys.generation())
-        };
-        assert_eq!(after([REPLACED; 2]), (Withdrawal::Replaced, 1));
-        assert_eq!(after([REPLACED, REVOKED]), (Withdrawal::Revoked, 2));
-        assert_eq!(after([REVOKED, REPLACED]), (Withdrawal::Revoked, 2));
-    }
-
-    #[test]
-    fn a_revocation_and_a_removed_key_withdraw_a_token_and_its_expiry_does_not() {
-        let claims = serde_json::json!({"call": "hall", "right": "watch", "exp": 9});
-        let token = signed(Algorithm::HS256, claims);
-        let files = [KEY.into(), format!("{KEY}\n{REVOKED}{token}"), Keys::generate()];
-        assert_eq!(
-            files.map(|text| Keys::parse(&text).unwrap().withdrawal(&token, Right::Watch)),
-            [None, Some(Withdrawal::Revoked), Some(Withdrawal::KeyRemoved)]
-        );
-    }
-
-    #[test]
-    fn every_key_verifies_and_the_first_signs() {
-        let new = Keys::generate();
-        let [old, both, new] = [KEY.into(), format!("# new\n{new}\n\n{KEY}\n"), new]
-            .map(|text: String| Keys::parse(&text).unwrap());
-        let accepts = |verifier: &Keys, signer: &Keys| {
-            verifier.check(&signer.peer_token(), &hall(), Right::Peer).is_ok()
-        };
-        assert!(accepts(&both, &old) && accepts(&new, &both) && !accepts(&new, &old));
-        assert!(Keys::parse("hunter2").is_err_and(|why| !why.contains("hunter2")));
-        assert!(Keys::parse("").is_err());
-    }
-}
+mod tests;

@@ -3,6 +3,7 @@
 //! [`transport`] joins a machine to QUIC without touching a socket. [`runner`] gives the pair a
 //! thread and a [`socket`]. A [`relay`] is one runner for each shard, and an [`http`] server.
 
+mod call_rules;
 pub mod clock;
 pub mod etcd;
 pub mod http;
@@ -16,6 +17,7 @@ pub mod private;
 pub mod recording;
 pub mod relay;
 pub mod runner;
+mod scope;
 pub mod socket;
 pub mod store;
 pub mod thread_stats;

@@ -54,12 +54,13 @@ pub type Secret = [u8; 32];
 pub const EXPIRED: &str = "the token has expired";
 
 /// How a token that was once good has been taken away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
 pub enum Withdrawal {
-    /// The key file revokes it, which puts its bearers out.
+    /// It has been revoked, which puts its bearers out.
     #[error("the token has been revoked")]
     Revoked,
-    /// The key file says that another link has taken its place. Those who are in stay.
+    /// Another link has taken its place. Those who are in stay.
     #[error("the link has been replaced, and is revoked for newcomers")]
     Replaced,
     /// The key that signed it has been removed.
@@ -93,6 +94,10 @@ pub trait Authority: Send + Sync {
     /// token has expired since.
     fn role(&self, _token: &str) -> Role {
         Role::Listener
+    }
+    /// The most seats that a call may have, if its owner has set a limit.
+    fn max_viewers(&self, _call: &CallName) -> Option<u32> {
+        None
     }
     /// A token that gives this relay [`Right::Peer`] at the others.
     fn peer_token(&self) -> String;

@@ -186,12 +186,30 @@ pub enum Order {
     End,
     /// Begin a new run of a call that has been ended.
     Open,
+    /// Decide something about one participant, as a guide does.
+    Rule(ParticipantId, Ruling),
 }
 
+/// Writes it as the end of a request's path.
 impl std::fmt::Display for Order {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.serialize(out)
+        let Self::Rule(seat, ruling) = self else { return self.serialize(out) };
+        write!(out, "seats/{}/", seat.0)?;
+        ruling.serialize(out)
     }
+}
+
+/// One seat, as the owner of a call is shown it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Occupant {
+    /// Its number, its viewer's own choice of name, and how it stands.
+    pub seat: Seat,
+    /// The viewer that its token names, if any.
+    pub viewer: Option<String>,
+    /// The most that its token allows.
+    pub role: Role,
+    /// Whether it takes video at the relay that says so.
+    pub is_fed: bool,
 }
 
 /// What the owner of a call is told of it.
@@ -203,6 +221,9 @@ pub struct CallState {
     pub ended: bool,
     /// As [`RoomView::pending`].
     pub pending: bool,
+    /// Whether the order was a ruling that the run had no room for.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub saturated: bool,
 }
 
 /// What one shard, one relay or one home knows of the people in a call.

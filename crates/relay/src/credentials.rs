@@ -95,6 +95,15 @@ impl Credentials {
         self.viewer.into()
     }
 
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+
+    /// Whether its seat's number is settled.
+    pub fn has_seat(&self) -> bool {
+        self.terms.named || self.terms.has_arrived
+    }
+
     pub fn role(&self) -> Role {
         self.terms.role
     }
@@ -115,8 +124,8 @@ impl Credentials {
 
     /// The bearer, as it asks to be admitted.
     pub fn newcomer(&self) -> Newcomer {
-        let keeps_seat = self.terms.named || self.terms.has_arrived;
-        Newcomer { seat: self.seat(), keeps_seat, passes_lock: self.passes_lock() }
+        let (keeps_seat, is_guide) = (self.has_seat(), self.terms.role == Role::Guide);
+        Newcomer { seat: self.seat(), keeps_seat, passes_lock: self.passes_lock(), is_guide }
     }
 
     /// Takes out the decisions that the ticket has brought.

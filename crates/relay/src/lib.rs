@@ -79,6 +79,7 @@ use crate::admission::{surviving_share, threshold};
 pub use counters::Counters;
 pub use events::{EventKind, RelayEvent, Resource};
 pub use limits::RateLimit;
+pub use room_store::state_key as room_key;
 pub use shard_message::ShardEnvelope;
 pub use status::{CallStatus, Status};
 

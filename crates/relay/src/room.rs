@@ -184,6 +184,10 @@ impl Room {
         attendee.presence = presence;
     }
 
+    pub fn presence(&self, conn: ConnId) -> Option<&Presence> {
+        self.attendees.get(&conn).map(|it| &it.presence)
+    }
+
     pub fn is_guide(&self, conn: ConnId) -> bool {
         self.attendees.get(&conn).is_some_and(|it| it.role(&self.decided.decisions) == Role::Guide)
     }

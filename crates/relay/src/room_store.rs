@@ -18,7 +18,8 @@ use panorelay_store::{Op, Outcome, Request, RequestId, Revision};
 pub(super) const ACTIVE: &str = "rooms/active/";
 pub(super) const IDLE: &str = "rooms/idle/";
 
-pub(super) fn state_key(call: &str) -> String {
+/// The key of a call's run, lock and rulings, which are [`Decisions`] as JSON.
+pub fn state_key(call: &str) -> String {
     format!("rooms/state/{call}")
 }
 

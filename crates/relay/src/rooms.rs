@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
-use panorelay_proto::machine::Net;
-use panorelay_proto::room::{CallState, Order};
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId, Seat, SeatState};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_store::{Reply, Request};
 
@@ -16,6 +16,7 @@ use crate::params::room::params;
 use crate::room_store::{Asker, Requests};
 use crate::room_sweeper::Sweeper;
 use crate::router::Memory;
+use crate::session::ViewerSession;
 
 impl Shard {
     /// Has a new shard keep the rooms in the cluster's catalog too. Every shard should be told.
@@ -64,6 +65,41 @@ impl Shard {
         let state = self.calls.with(now, call, |router| router.order(order, cx));
         self.settle(now, net);
         state
+    }
+
+    /// Those who are in a call, wait for its camera or knock, at this shard: the `limit` lowest seats
+    /// above `after`.
+    pub fn occupants(
+        &self,
+        now: Time,
+        call: &CallName,
+        (after, limit): (ParticipantId, usize),
+    ) -> Vec<Occupant> {
+        let mut sessions = Vec::from_iter(self.viewers.sessions.iter().filter(|(_, it)| {
+            let is_here =
+                (it.is_in && it.is_present(now)) || (!it.admitted && it.credentials.has_seat());
+            it.call == *call && it.credentials.seat() > after && is_here
+        }));
+        sessions.sort_by_key(|(_, it)| (it.credentials.seat(), it.active_feed(now).is_none()));
+        sessions.dedup_by_key(|(_, it)| it.credentials.seat());
+        let room = self.viewers.by_call.get(call).map(|it| &it.room);
+        let describe = |(&conn, session): (&ConnId, &ViewerSession)| {
+            let id = session.credentials.seat();
+            let presence = room.and_then(|it| it.presence(conn)).or(session.newcomer.as_deref());
+            let knocks = session.knock_at.is_some();
+            Occupant {
+                seat: Seat {
+                    id,
+                    name: presence.map(|it| it.name.clone()).unwrap_or_default(),
+                    state: if knocks { SeatState::Knocking } else { SeatState::Here },
+                    muted: room.is_some_and(|it| it.decided.decisions.may_speak(id) == Some(false)),
+                },
+                viewer: self.state.config.authority.viewer(session.credentials.token()),
+                role: session.credentials.role(),
+                is_fed: session.active_feed(now).is_some(),
+            }
+        };
+        sessions.into_iter().take(limit).map(describe).collect()
     }
 
     /// Takes the decisions that should be saved, so that they outlast a restart: those of each call that

@@ -86,8 +86,9 @@ impl Server {
             ports: config.ingest_ports,
             identity: identity.clone(),
             keys: keys.clone(),
-            is_revoked: Box::new(move |call| {
-                known.get(call).is_none_or(|it| it.closed_by.is_some())
+            terms: Box::new(move |call| panorelay_ingest::CallTerms {
+                is_open: known.get(call).is_some_and(|it| it.closed_by.is_none()),
+                ..Default::default()
             }),
             entries: relays.entries(),
             trust: trust.clone(),

@@ -79,7 +79,7 @@ impl Links {
             for (token, right) in
                 [(call.viewer_token, Right::Speak), (call.guide_token, Right::Guide)]
             {
-                if !call.deleted && !self.keys.stands_by(&token) {
+                if !call.deleted && self.keys.withdrawal(&token, Right::Watch).is_some() {
                     self.calls.update(&name, |call| self.renew(&name, call, right))?;
                 }
             }

@@ -302,7 +302,7 @@ pub fn run(args: Args) -> Outcome {
         panorelay_node::private::folder(folder);
     }
     args.secrets.follow(&settings);
-    let relay = Relay::start(settings)?;
+    let relay = Relay::start(settings, |_| Ok(Default::default()))?;
     let member = relay.control().member();
     let leave = args.membership.join(&relay, args.recordings.as_deref())?;
     let must_flush = Arc::new(AtomicBool::new(false));

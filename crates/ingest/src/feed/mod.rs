@@ -115,7 +115,7 @@ impl Feed {
 
     /// Lets go of a connection that has lost its key, and hurries one that is to make way.
     fn review_connection(&mut self) {
-        if !self.stream.admission.holds(&*self.registry.config.keys) {
+        if !self.stream.admission.holds(&*self.registry.config.keys, &self.registry.config.terms) {
             return self.give_up("key", "the stream key has been withdrawn");
         }
         let is_leaving = self.registry.stop_of(&self.call) == Some(Stop::HandOver);

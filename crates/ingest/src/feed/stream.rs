@@ -140,7 +140,7 @@ impl Stream {
 
     /// Whether its stream key asks for a recording.
     pub fn is_recorded(&self) -> bool {
-        self.admission.record
+        self.admission.records()
     }
 
     /// Whether it can go on in the take of an `earlier` one.
@@ -192,7 +192,7 @@ impl Opening<'_> {
             |&it: &f64| (it / fps - 1.0).abs() < MAX_SLOWDOWN && push.fits(it) == push.fits(fps);
         let fps = take_fps.filter(is_near).unwrap_or(fps);
         push.set_lenses(self.registry.config.tiling.fisheye_fov_deg);
-        push.set_recorded(self.admission.record);
+        push.set_recorded(self.admission.records());
         Ok((push.decode(fps).map_err(unusable)?, camera_fps))
     }
 

@@ -124,7 +124,8 @@ impl Handshakes {
         material: &KeyingMaterialMessage,
         caller: u32,
     ) -> Result<(String, Option<Decryptor>), &'static str> {
-        let keys = StreamKey::completions(stream_id, &*self.registry.config.keys);
+        let config = &self.registry.config;
+        let keys = StreamKey::completions(stream_id, &*config.keys, &config.terms);
         if keys.is_empty() {
             return Err("the stream ID is not the start of a stream key, such as site-7k3m");
         }

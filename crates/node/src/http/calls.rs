@@ -1,9 +1,9 @@
-//! What the owner of a call asks a relay: how the call stands, and to lock, unlock, end or open it.
+//! What the owner of a call asks a relay: how the call stands, who is in it, and to carry out an order.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::header::WWW_AUTHENTICATE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -11,7 +11,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
-use panorelay_proto::room::Order;
+use panorelay_proto::room::{Order, ParticipantId, Ruling};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
@@ -30,8 +30,46 @@ struct Target {
     order: Option<Order>,
 }
 
+/// A page of seats.
+#[derive(Deserialize)]
+struct Page {
+    after: ParticipantId,
+    limit: usize,
+}
+
 pub(super) fn routes() -> Router<Arc<Control>> {
-    Router::new().route("/calls/{call}", get(obey)).route("/calls/{call}/{order}", post(obey))
+    Router::new()
+        .route("/calls/{call}", get(obey))
+        .route("/calls/{call}/seats", get(list_seats))
+        .route("/calls/{call}/seats/{seat}/{ruling}", post(rule))
+        .route("/calls/{call}/{order}", post(obey))
+}
+
+/// The answer to anyone but the call's owner.
+fn refusal(relay: &Control, call: &CallName, headers: &HeaderMap) -> Option<Response> {
+    let why = relay.keys()?.verify(bearer(headers), Some(call), Right::Administer).err()?;
+    Some((StatusCode::UNAUTHORIZED, [(WWW_AUTHENTICATE, "Bearer")], why + "\n").into_response())
+}
+
+async fn list_seats(
+    State(relay): State<Arc<Control>>,
+    Path(call): Path<CallName>,
+    Query(Page { after, limit }): Query<Page>,
+    headers: HeaderMap,
+) -> Result<Response, Stopped> {
+    match refusal(&relay, &call, &headers) {
+        Some(refusal) => Ok(refusal),
+        None => Ok(Json(relay.occupants(&call, (after, limit)).await?).into_response()),
+    }
+}
+
+async fn rule(
+    relay: State<Arc<Control>>,
+    Path((call, seat, ruling)): Path<(CallName, u64, Ruling)>,
+    headers: HeaderMap,
+) -> Result<Response, Stopped> {
+    let order = Some(Order::Rule(ParticipantId(seat), ruling));
+    obey(relay, Path(Target { call, order }), headers).await
 }
 
 async fn obey(
@@ -39,12 +77,8 @@ async fn obey(
     Path(Target { call, order }): Path<Target>,
     headers: HeaderMap,
 ) -> Result<Response, Stopped> {
-    if let Some(Err(why)) =
-        relay.keys().map(|it| it.verify(bearer(&headers), Some(&call), Right::Administer))
-    {
-        return Ok(
-            (StatusCode::UNAUTHORIZED, [(WWW_AUTHENTICATE, "Bearer")], why + "\n").into_response()
-        );
+    if let Some(refusal) = refusal(&relay, &call, &headers) {
+        return Ok(refusal);
     }
     let (deadline, mut state) = (Instant::now() + PATIENCE, relay.order(&call, order).await?);
     while state.is_none_or(|it| it.pending && order.is_some()) && Instant::now() < deadline {

@@ -53,7 +53,13 @@ impl Client {
         Ok(serde_json::from_str(&answer?)?)
     }
 
-    async fn request(&self, relay: SocketAddr, method: Method, path: &str) -> io::Result<String> {
+    /// Like [`Self::get`], with any method and no body.
+    pub async fn request(
+        &self,
+        relay: SocketAddr,
+        method: Method,
+        path: &str,
+    ) -> io::Result<String> {
         let answer = tokio::time::timeout(self.timeout, self.converse(relay, method, path)).await;
         answer.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "no answer"))?
     }

@@ -53,7 +53,7 @@ pub(crate) fn spawn(
     runtime: &tokio::runtime::Handle,
     listener: TcpListener,
     control: Arc<Control>,
-    page: Page,
+    (page, more): (Page, Router),
     sync_log: Option<PathBuf>,
 ) -> io::Result<()> {
     allow_all_files();
@@ -68,7 +68,8 @@ pub(crate) fn spawn(
         .merge(calls::routes())
         .fallback(get(move |uri: Uri| async move { page.respond(uri.path()).await }))
         .layer(middleware::map_response(add_headers))
-        .with_state(control);
+        .with_state(control)
+        .merge(more);
     if !has_keys {
         private = private.layer(middleware::map_request(require_local));
     }

@@ -57,7 +57,11 @@ impl Page {
     }
 
     pub(super) async fn respond(&self, path: &str) -> Response {
-        let name = if path == "/" { "index.html" } else { path.trim_start_matches('/') };
+        let name = match path {
+            "/" => "index.html",
+            "/owner" | "/guide" => "owner.html",
+            _ => path.trim_start_matches('/'),
+        };
         let missing = match self.get(name).await {
             Some(bytes) => {
                 let kind = mime_guess::from_path(name).first_or_octet_stream().to_string();

@@ -103,7 +103,12 @@ pub struct Relay {
 
 impl Relay {
     /// Binds the ports and starts the threads. It is not ready until [`Control::set_members`].
-    pub fn start(settings: Settings) -> Result<Self, StartError> {
+    ///
+    /// Its HTTP server also serves the routes that `extend` makes, which is called on its runtime.
+    pub fn start(
+        settings: Settings,
+        extend: impl FnOnce(&Arc<Control>) -> io::Result<axum::Router>,
+    ) -> Result<Self, StartError> {
         let Settings { mut member, listen, identity, name, trust, keys, .. } = settings;
         let (sockets, recorder_socket) = bind_udp(listen, &mut member)?;
         let listener = bind_tcp(SocketAddr::new(listen, settings.http_port))?;
@@ -167,7 +172,8 @@ impl Relay {
             event_counts: outputs.events.counts.clone(),
         });
         let runtime = http_runtime()?;
-        http::spawn(runtime.handle(), listener, control.clone(), settings.page, settings.sync_log)?;
+        let content = (settings.page, runtime.block_on(async { extend(&control) })?);
+        http::spawn(runtime.handle(), listener, control.clone(), content, settings.sync_log)?;
         Ok(Self { control, threads, recorder, runtime, _event_log })
     }
 
@@ -254,7 +260,7 @@ mod tests {
             archive: None,
             sync_log: None,
         };
-        Relay::start(settings).unwrap()
+        Relay::start(settings, |_| Ok(axum::Router::new())).unwrap()
     }
 
     #[test]

@@ -7,7 +7,7 @@ use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::Member;
 use panorelay_proto::placement::router_shard;
-use panorelay_proto::room::{CallState, Order};
+use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_recorder::Recorder;
 use panorelay_relay as relay;
@@ -101,6 +101,21 @@ impl Control {
         self.shards[router_shard(&call, &self.member())]
             .act(move |now, shard, net| _ = answer.send(shard.order(now, (&call, order), net)))?;
         answered.await.map_err(|_| Stopped)
+    }
+
+    /// Each shard's [page of a call's seats](Shard::occupants).
+    pub(crate) async fn occupants(
+        &self,
+        call: &CallName,
+        page: (ParticipantId, usize),
+    ) -> Result<Vec<Occupant>, Stopped> {
+        let mut answers = Vec::new();
+        for shard in &self.shards {
+            let ((answer, answered), call) = (oneshot::channel(), call.clone());
+            shard.act(move |now, shard, _| _ = answer.send(shard.occupants(now, &call, page)))?;
+            answers.push(answered);
+        }
+        Ok(futures_util::future::try_join_all(answers).await.map_err(|_| Stopped)?.concat())
     }
 }
 

@@ -18,6 +18,9 @@ pub struct Newcomer {
     /// Whether its token names it or is a guide's.
     #[serde(default, skip_serializing_if = "is_default")]
     pub passes_lock: bool,
+    /// Whether its token is a guide's, whom no cap on a call's viewers keeps out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_guide: bool,
 }
 
 /// How a shard has a seat. A seat with several connections there has the greatest of theirs.

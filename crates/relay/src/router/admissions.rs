@@ -136,7 +136,7 @@ impl CallRouter {
 
     /// The answer to a newcomer whom the decisions keep out.
     fn bar(&self, request: &Request) -> Option<AssignOutcome> {
-        let Newcomer { seat, keeps_seat, passes_lock } = request.newcomer?;
+        let Newcomer { seat, keeps_seat, passes_lock, .. } = request.newcomer?;
         match self.decisions.entry(seat, passes_lock) {
             Entry::Open => None,
             Entry::Named if keeps_seat => None,
@@ -181,9 +181,18 @@ impl CallRouter {
             || (request.is_local() && is_mover && age >= params().answer_timeout)
     }
 
+    /// Whether a newcomer would be one more than the call's owner allows.
+    fn is_over_cap(&self, request: &Request, cx: &Context<'_>) -> bool {
+        let Some(newcomer) = request.newcomer.filter(|it| !it.is_guide) else { return false };
+        let cap = cx.shard.config.authority.max_viewers(&self.call);
+        cap.is_some_and(|cap| self.seats.ledger.has_others(cx.now, newcomer.seat, cap as usize))
+    }
+
     /// Assignments from the load table, unless it is worth waiting for the load table to grow.
     fn choose(&mut self, request: &Request, cx: &mut Context<'_>) -> Option<Vec<Endpoint>> {
-        let Some(homes) = self.homes.clone() else { return Some(Vec::new()) };
+        let Some(homes) = self.homes.clone().filter(|_| !self.is_over_cap(request, cx)) else {
+            return Some(Vec::new());
+        };
         let may_wait = cx.now - request.since < params().dial_wait;
         if self.admissions.load_table.is_crowded(&homes.take, &request.applicant.region) {
             self.widen(params().crowded_width, cx);

@@ -36,11 +36,13 @@ impl CallRouter {
             Some(Order::Open) if known.is_ended() => {
                 known.reopening(self.homes.as_ref().map(|homes| homes.take.id), now_ms)
             }
+            Some(Order::Rule(whom, ruling)) => decide(Decision::Rule(whom, ruling)),
             _ => Decisions::default(),
         };
+        let saturated = matches!(order, Some(Order::Rule(..))) && !news.has_any();
         self.on_own_decisions(&news, cx);
         let (locked, ended) = (self.decisions.is_locked(), self.decisions.is_ended());
-        Some(CallState { locked, ended, pending: self.confirmation.is_awaited() })
+        Some(CallState { locked, ended, pending: self.confirmation.is_awaited(), saturated })
     }
 
     /// Whether a guide or the owner is at this relay.

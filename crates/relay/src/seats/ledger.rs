@@ -185,6 +185,12 @@ impl Ledger {
         }
     }
 
+    /// Whether at least so many seats other than this one have a lease.
+    pub fn has_others(&self, now: Time, seat: ParticipantId, count: usize) -> bool {
+        let others = self.records.iter().filter(|&(&id, it)| id != seat && now < it.leased_until);
+        self.records.len() >= count && others.take(count).count() == count
+    }
+
     /// The seats that a lock would have to name now.
     pub fn held(&self, now: Time) -> SeatSet {
         let held = self.records.iter().filter(|(_, it)| now < it.held_until && !it.passes_lock);

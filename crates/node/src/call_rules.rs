@@ -1,0 +1,49 @@
+//! What the owner of a call has decided about the tokens for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::access::{Right, Withdrawal};
+use serde::{Deserialize, Serialize};
+
+/// The limits on one call's tokens, beyond what they say themselves. It holds no secret.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct CallRules {
+    /// The tokens that are revoked or replaced, by the hash of their signed part.
+    pub(crate) withdrawn: BTreeMap<String, Withdrawal>,
+    /// The viewers all of whose tokens are revoked.
+    pub revoked_viewers: BTreeSet<String>,
+    /// Whether the call is deleted, which revokes every token for watching it.
+    pub deleted: bool,
+    /// The most viewers at a time.
+    pub max_viewers: Option<u32>,
+}
+
+impl CallRules {
+    /// Withdraws the token that has this signed part. A revocation is never weakened.
+    pub fn withdraw(&mut self, signed_part: &str, how: Withdrawal) {
+        let stands = self.withdrawn.entry(digest(signed_part)).or_insert(how);
+        *stands = if how == Withdrawal::Revoked { how } else { *stands };
+    }
+
+    /// How many tokens and viewers it names.
+    pub fn count(&self) -> usize {
+        self.withdrawn.len() + self.revoked_viewers.len()
+    }
+
+    /// How a token that names this `viewer`, and is shown for this `right`, has been withdrawn.
+    pub(crate) fn withdrawal(
+        &self,
+        signed_part: &str,
+        viewer: Option<&String>,
+        right: Right,
+    ) -> Option<Withdrawal> {
+        let is_barred = self.deleted || viewer.is_some_and(|it| self.revoked_viewers.contains(it));
+        let revoked = (is_barred && Right::Guide.includes(right)).then_some(Withdrawal::Revoked);
+        revoked.or_else(|| self.withdrawn.get(&digest(signed_part)).copied())
+    }
+}
+
+fn digest(signed_part: &str) -> String {
+    format!("{:.24}", blake3::hash(signed_part.as_bytes()).to_hex())
+}

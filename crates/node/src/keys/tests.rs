@@ -1,0 +1,134 @@
+use super::*;
+
+const KEY: &str = "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn hall() -> CallName {
+    "hall".parse().unwrap()
+}
+
+fn signed(algorithm: Algorithm, claims: serde_json::Value) -> String {
+    let key = EncodingKey::from_secret(KEY.as_bytes()).unwrap();
+    jsonwebtoken::encode(&Header::new(algorithm), &claims, &key).unwrap()
+}
+
+#[test]
+fn a_token_gives_only_its_rights_in_only_its_call() {
+    let keys = Keys::parse(KEY).unwrap();
+    let token = keys.issue(Some(&hall()), &[Right::Watch, Right::Administer], HOUR);
+    let gives = |call, right| keys.verify(&token, call, right).is_ok();
+    let named = keys.issue_to(Some("eve".into()), &Scope::Every, &[Right::Watch], HOUR);
+    assert_eq!([keys.viewer(&token), keys.viewer(&named)], [None, Some("eve".into())]);
+    let (hall, yard) = (hall(), "yard".parse().unwrap());
+    assert!(gives(Some(&hall), Right::Watch) && gives(Some(&hall), Right::Read));
+    assert!(!gives(Some(&hall), Right::Publish) && !gives(Some(&hall), Right::Peer));
+    assert!(!gives(Some(&yard), Right::Watch) && !gives(None, Right::Monitor));
+    assert_eq!(keys.check(&keys.peer_token(), &yard, Right::Peer), Ok(()));
+    assert!(keys.check(&keys.peer_token(), &yard, Right::Watch).is_err());
+}
+
+#[test]
+fn a_token_that_has_expired_still_names_its_viewer() {
+    let claims = serde_json::json!({"call": "*", "right": "watch", "exp": 9, "viewer": "eve"});
+    let token = signed(Algorithm::HS256, claims);
+    let keys = Keys::parse(KEY).unwrap();
+    assert_eq!((keys.viewer(&token), keys.expiry_s(&token)), (Some("eve".into()), Some(9)));
+}
+
+#[test]
+fn forged_stale_and_incomplete_tokens_are_refused() {
+    use serde_json::json;
+    let keys = Keys::parse(KEY).unwrap();
+    let soon = keys.calendar_s() + 60;
+    let why = |token: &str, right| keys.check(token, &hall(), right).unwrap_err();
+    let watch = |claims| why(&signed(Algorithm::HS256, claims), Right::Watch);
+    assert!(watch(json!({"call": "hall", "right": "watch", "exp": 9})).contains("expired"));
+    assert!(watch(json!({"call": "hall", "right": "watch"})).contains("exp"));
+    assert!(
+        watch(json!({"call": "*", "right": "watch", "exp": soon, "nbf": soon})).contains("yet")
+    );
+
+    let good = json!({"call": "*", "right": ["watch", "peer"], "exp": soon as f64 + 0.5});
+    let token = signed(Algorithm::HS256, good.clone());
+    assert_eq!(keys.check(&token, &hall(), Right::Watch), Ok(()));
+    assert!(why(&token, Right::Peer).contains("not signed with a key"));
+    assert!(why(&signed(Algorithm::HS384, good), Right::Watch).contains("HS256"));
+    let algorithm_none = format!("eyJhbGciOiJub25lIn0.{}.", token.split('.').nth(1).unwrap());
+    assert!(why(&algorithm_none, Right::Watch).contains("HS256"));
+}
+
+#[test]
+fn a_revoked_or_replaced_token_admits_nobody_and_its_replacement_does() {
+    let old = Keys::parse(KEY).unwrap().issue(Some(&hall()), &[Right::Speak], HOUR);
+    for word in [REVOKED, REPLACED] {
+        let keys = Keys::parse(&format!("{KEY}\n{word}{old}")).unwrap();
+        assert!(
+            keys.check(&old, &hall(), Right::Watch).is_err_and(|why| why.contains(word.trim()))
+        );
+        let new = keys.issue_link(&hall(), Right::Speak, keys.calendar_s() + HOUR.as_secs());
+        assert_eq!(keys.check(&new, &hall(), Right::Speak), Ok(()));
+    }
+}
+
+#[test]
+fn a_revocation_outranks_a_replacement_in_either_order_and_each_change_is_counted() {
+    let keys = Keys::parse(KEY).unwrap();
+    let token = keys.issue(Some(&hall()), &[Right::Speak], HOUR);
+    let after = |words: [&str; 2]| {
+        let [first, second] = words.map(|word| format!("{word}{token}"));
+        keys.replace(Keys::parse(&format!("{KEY}\n{first}\n{second}")).unwrap());
+        (keys.withdrawal(&token, Right::Watch).unwrap(), keys.generation())
+    };
+    assert_eq!(after([REPLACED; 2]), (Withdrawal::Replaced, 1));
+    assert_eq!(after([REPLACED, REVOKED]), (Withdrawal::Revoked, 2));
+    assert_eq!(after([REVOKED, REPLACED]), (Withdrawal::Revoked, 2));
+}
+
+#[test]
+fn a_revocation_and_a_removed_key_withdraw_a_token_and_its_expiry_does_not() {
+    let claims = serde_json::json!({"call": "hall", "right": "watch", "exp": 9});
+    let token = signed(Algorithm::HS256, claims);
+    let files = [KEY.into(), format!("{KEY}\n{REVOKED}{token}"), Keys::generate()];
+    assert_eq!(
+        files.map(|text| Keys::parse(&text).unwrap().withdrawal(&token, Right::Watch)),
+        [None, Some(Withdrawal::Revoked), Some(Withdrawal::KeyRemoved)]
+    );
+}
+
+#[test]
+fn every_key_verifies_and_the_first_signs() {
+    let new = Keys::generate();
+    let [old, both, new] = [KEY.into(), format!("# new\n{new}\n\n{KEY}\n"), new]
+        .map(|text: String| Keys::parse(&text).unwrap());
+    let accepts = |verifier: &Keys, signer: &Keys| {
+        verifier.check(&signer.peer_token(), &hall(), Right::Peer).is_ok()
+    };
+    assert!(accepts(&both, &old) && accepts(&new, &both) && !accepts(&new, &old));
+    assert!(Keys::parse("hunter2").is_err_and(|why| !why.contains("hunter2")));
+    assert!(Keys::parse("").is_err());
+}
+
+#[test]
+fn a_token_for_a_prefix_gives_nothing_outside_it() {
+    let keys = Keys::parse(KEY).unwrap();
+    let token = keys.issue_to(None, &"acme-*".parse().unwrap(), &[Right::Administer], HOUR);
+    let gives = |call: &str| keys.verify(&token, call.parse().ok().as_ref(), Right::Read).is_ok();
+    assert_eq!(["acme-1", "acme", "acme2-1", "x-acme-1"].map(gives), [true, false, false, false]);
+    assert!(keys.verify(&token, None, Right::Monitor).is_err());
+}
+
+#[test]
+fn a_calls_rules_revoke_its_viewers_and_leave_its_camera_and_other_calls_alone() {
+    let keys = Keys::parse(KEY).unwrap();
+    let rights = [Right::Watch, Right::Publish];
+    let [here, elsewhere] = ["hall", "yard"]
+        .map(|call| keys.issue_to(Some("eve".into()), &call.parse().unwrap(), &rights, HOUR));
+    let mut rules = CallRules::default();
+    rules.revoked_viewers.insert("eve".into());
+    keys.set_rules(&hall(), &rules);
+    assert_eq!(keys.withdrawal(&here, Right::Publish), None);
+    assert_eq!((keys.withdrawal(&elsewhere, Right::Watch), keys.generation()), (None, 1));
+    assert!(keys.check(&here, &hall(), Right::Watch).is_err());
+    keys.replace(Keys::parse(&Keys::generate()).unwrap());
+    assert_eq!(keys.withdrawal(&here, Right::Watch), Some(Withdrawal::Revoked));
+}

@@ -1,0 +1,54 @@
+//! The calls that a token is for.
+
+use std::fmt;
+use std::str::FromStr;
+
+use panorelay_proto::call::{BadCallName, CallName};
+
+/// A token's claim `call`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// One call.
+    Call(CallName),
+    /// The calls whose names start with this, written as in `acme-*`.
+    Prefix(CallName),
+    /// Every call, and the cluster itself, written as `*`.
+    Every,
+}
+
+impl Scope {
+    /// Whether it includes a call. None stands for the whole cluster.
+    pub fn covers(&self, call: Option<&CallName>) -> bool {
+        match self {
+            Self::Call(own) => call == Some(own),
+            Self::Prefix(start) => call.is_some_and(|it| it.as_str().starts_with(start.as_str())),
+            Self::Every => true,
+        }
+    }
+
+    /// What all its calls' names start with.
+    pub fn prefix(&self) -> &str {
+        match self {
+            Self::Call(start) | Self::Prefix(start) => start.as_str(),
+            Self::Every => "",
+        }
+    }
+}
+
+impl FromStr for Scope {
+    type Err = BadCallName;
+
+    fn from_str(text: &str) -> Result<Self, BadCallName> {
+        match text.strip_suffix('*') {
+            Some("") => Ok(Self::Every),
+            Some(start) => start.parse().map(Self::Prefix),
+            None => text.parse().map(Self::Call),
+        }
+    }
+}
+
+impl fmt::Display for Scope {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}{}", self.prefix(), if matches!(self, Self::Call(_)) { "" } else { "*" })
+    }
+}
