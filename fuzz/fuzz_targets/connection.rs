@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use arbitrary::Arbitrary;
 use panorelay_fuzz::{Splice, member, shard};
 use panorelay_node::tls::{Identity, Trust};
-use panorelay_node::transport::{Burst, Config, Host, NATIVE_PROTOCOL, Packet, Tunnel};
+use panorelay_node::transport::{Burst, Config, Host, NATIVE_PROTOCOL, Packet};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Hello, Message};
 use panorelay_relay::Shard;
@@ -155,9 +155,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| panorelay_fuzz::bounded(1
 
 fn run(input: (bool, Vec<Step>)) {
     let mut pair = Pair::new(if input.0 { b"h3" } else { NATIVE_PROTOCOL });
-    let (tunnel, _frames) = Tunnel::new();
-    let conn = tunnel.conn();
-    pair.host.open_tunnel(pair.now(), tunnel, &mut |_| {});
+    let conn = pair.host.open_tunnel(pair.now(), &mut |_| {});
     for step in &input.1 {
         let (now, client, mut forgery) = (pair.now(), &mut pair.client, None);
         match step {

@@ -81,9 +81,11 @@ impl Gateway {
 
     /// Carries packets over each client's link for as long as `clock` gives the run's time, and returns
     /// how late they were handed over. `on_shaped` is told how long each packet for a client queued.
+    /// `share` says when such a packet, of so many bytes, leaves a bottleneck that the client shares with others.
     pub fn run(
         &self,
         links: &[Link],
+        mut share: impl FnMut(usize, Time, usize) -> Option<Result<Time, Dropped>>,
         clock: impl Fn() -> Option<Time>,
         mut on_shaped: impl FnMut(usize, Time, Result<TimeDelta, Dropped>),
     ) -> io::Result<Histogram> {
@@ -99,14 +101,14 @@ impl Gateway {
                     let client = self.client_at(packet, field.clone());
                     let Some(client) = client.filter(|&it| it < ways.len()) else { continue };
                     let way = &mut ways[client][side];
-                    let wait = way.admit(now, packet.len().saturating_sub(HEADER_BYTES)).and_then(
-                        |leaves| {
-                            count += 1;
-                            in_flight
-                                .insert((way.carry(leaves)?, count), (1 - side, packet.to_vec()));
-                            Ok(leaves - now)
-                        },
-                    );
+                    let bytes = packet.len().saturating_sub(HEADER_BYTES);
+                    let shared =
+                        (field == DESTINATION).then(|| share(client, now, bytes)).flatten();
+                    let wait = shared.unwrap_or_else(|| way.admit(now, bytes)).and_then(|leaves| {
+                        count += 1;
+                        in_flight.insert((way.carry(leaves)?, count), (1 - side, packet.to_vec()));
+                        Ok(leaves - now)
+                    });
                     if field == DESTINATION {
                         on_shaped(client, now, wait);
                     }

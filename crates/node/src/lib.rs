@@ -24,3 +24,4 @@ pub mod thread_stats;
 pub mod tls;
 pub mod transport;
 pub mod typed_file;
+mod websocket;

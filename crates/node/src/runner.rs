@@ -1,4 +1,4 @@
-//! One host on one thread and one socket, and the handle by which other threads reach it.
+//! One host on one thread, with its UDP socket and its WebSockets, and the handle by which other threads reach it.
 
 use std::io;
 use std::net::SocketAddr;
@@ -17,6 +17,7 @@ use crate::socket::{RecvBuffer, Socket};
 use crate::thread_stats::{LoadMeter, ThreadStats};
 use crate::tls::Trust;
 use crate::transport::{Burst, Config, Host, Sink};
+use crate::websocket::{Pipe, WebSockets};
 
 /// Commands waiting for one thread: seconds of the messages between shards.
 const MAX_COMMANDS: usize = 1 << 16;
@@ -45,7 +46,7 @@ const MAX_BACKDATING: TimeDelta = TimeDelta::ms(5);
 /// The longest sleep, so that an observer can keep time without a deadline of its own.
 const MAX_SLEEP: TimeDelta = TimeDelta::ms(100);
 
-type Command<M> = Box<dyn FnOnce(Time, &mut Host<M>, Sink<'_>) + Send>;
+type Command<M> = Box<dyn FnOnce(Time, &mut Host<M>, &mut WebSockets, Sink<'_>) + Send>;
 
 /// The thread has ended, or is too far behind to be sent more.
 #[derive(Debug, thiserror::Error)]
@@ -126,7 +127,18 @@ impl<M: Machine> Handle<M> {
         &self,
         command: impl FnOnce(Time, &mut Host<M>, Sink<'_>) + Send + 'static,
     ) -> Result<(), Stopped> {
-        self.commands.try_send(Box::new(command)).map_err(|_| Stopped)?;
+        self.post(Box::new(|now, host, _, sink| command(now, host, sink)))
+    }
+
+    /// Hands the thread a WebSocket that has just opened. The `permit` is kept until that has gone.
+    pub(crate) fn adopt(&self, pipe: Pipe, permit: impl Send + 'static) -> Result<(), Stopped> {
+        self.post(Box::new(|now, host, websockets, sink| {
+            websockets.adopt(now, (pipe, Box::new(permit)), host, sink);
+        }))
+    }
+
+    fn post(&self, command: Command<M>) -> Result<(), Stopped> {
+        self.commands.try_send(command).map_err(|_| Stopped)?;
         self.waker.notify();
         Ok(())
     }
@@ -136,6 +148,7 @@ impl<M: Machine> Handle<M> {
 pub struct Runner<M> {
     host: Host<M>,
     socket: Socket,
+    websockets: WebSockets,
     handle: Handle<M>,
     commands: Receiver<Command<M>>,
     notified: UnixDatagram,
@@ -163,7 +176,8 @@ impl<M: Machine + Send + 'static> Runner<M> {
         let waker = Arc::new(Waker { asleep: false.into(), stop: false.into(), notify });
         let (sender, commands) = crossbeam_channel::bounded(MAX_COMMANDS);
         let handle = Handle { commands: sender, waker, stats: Arc::default() };
-        Ok(Self { host, socket, handle, commands, notified, tick, now: clock::now() })
+        let websockets = WebSockets::new()?;
+        Ok(Self { host, socket, websockets, handle, commands, notified, tick, now: clock::now() })
     }
 
     /// A handle that works once the thread has started.
@@ -188,12 +202,15 @@ impl<M: Machine + Send + 'static> Runner<M> {
             let started = clock::now();
             let flooded = (0..MAX_BATCHES).all(|batch| self.receive(&mut inbox, batch));
             self.now = clock::now();
+            self.websockets.receive(self.now, &mut self.host, &mut |it| self.socket.send(it));
+            self.now = clock::now();
             self.obey(COMMAND_BUDGET.max(self.now - started));
             self.wake(TIMER_BUDGET.max(self.now - started - READ_BUDGET));
             let has_accepted_all = self.accept();
-            self.handle.stats.sent(self.socket.sent_bytes() + self.host.tunnelled_bytes());
+            self.handle.stats.sent(self.socket.sent_bytes() + self.websockets.sent_bytes());
             let (now, sink) = (self.now, &mut |burst: Burst<'_>| self.socket.send(burst));
             self.host.act(now, sink, |machine, net| observe(now, machine, net));
+            self.websockets.send(now, self.host.tunnels());
             self.handle.stats.worked(started, clock::now());
             meter.measure(self.now, &self.handle.stats);
             if !flooded && has_accepted_all {
@@ -201,6 +218,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
             }
         }
         self.host.shut_down(clock::now(), &mut |burst| self.socket.send(burst));
+        self.websockets.send(clock::now(), self.host.tunnels());
     }
 
     fn receive(&mut self, inbox: &mut RecvBuffer, batches_read: usize) -> bool {
@@ -223,7 +241,8 @@ impl<M: Machine + Send + 'static> Runner<M> {
     /// Runs the commands that wait, or as many as fit `budget`.
     fn obey(&mut self, budget: TimeDelta) {
         for command in self.commands.try_iter().take(self.commands.len()) {
-            command(self.now, &mut self.host, &mut |burst| self.socket.send(burst));
+            let sink = &mut |burst: Burst<'_>| self.socket.send(burst);
+            command(self.now, &mut self.host, &mut self.websockets, sink);
             if clock::now() - self.now >= budget {
                 break;
             }
@@ -236,6 +255,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
         while self.host.deadline() <= due && self.now - due < budget {
             self.now = clock::now();
             self.host.wake(self.now, &mut |burst| self.socket.send(burst));
+            self.websockets.send(self.now, self.host.tunnels());
         }
     }
 
@@ -256,7 +276,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
     fn sleep(&mut self, next_tick: Time) {
         let deadline = self.host.deadline().min(self.now + MAX_SLEEP);
         clock::sleep_until(next_tick);
-        if deadline <= next_tick {
+        if deadline <= next_tick || self.websockets.has_more() {
             return;
         }
         let waker = &self.handle.waker;
@@ -266,6 +286,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
             let mut sources = [
                 PollFd::new(&self.socket, PollFlags::IN),
                 PollFd::new(&self.notified, PollFlags::IN),
+                PollFd::new(&self.websockets, PollFlags::IN),
             ];
             let timeout = clock::duration(deadline - clock::now()).try_into().ok();
             // A signal only makes for an early tick.
@@ -315,19 +336,21 @@ impl<M> Drop for Running<M> {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
     use std::sync::atomic::AtomicUsize;
 
     use panorelay_proto::machine::{ConnId, Event};
     use panorelay_proto::wire::{Datagram, Media};
 
     use super::*;
-    use crate::transport::Tunnel;
 
-    pub struct Idle;
+    /// It sends one packet on each connection that opens.
+    struct Idle;
 
     impl Machine for Idle {
-        fn handle(&mut self, _: Time, _: ConnId, _: Event<'_>, _: &mut dyn Net) {}
+        fn handle(&mut self, _: Time, conn: ConnId, _: Event<'_>, net: &mut dyn Net) {
+            net.send_datagram(conn, Datagram::Media(Media { padding: 1000, ..Media::empty(0) }));
+        }
 
         fn wake(&mut self, _: Time, _: &mut dyn Net) {}
 
@@ -336,7 +359,7 @@ pub(crate) mod tests {
         }
     }
 
-    pub fn idle_runner() -> Runner<Idle> {
+    fn idle_runner() -> Runner<Idle> {
         Runner::client("127.0.0.1:1".parse().unwrap(), Trust::loopback(), Idle).unwrap()
     }
 
@@ -372,14 +395,14 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn what_goes_through_a_tunnel_counts_as_sent() {
+    fn what_goes_through_a_websocket_counts_as_sent() {
         let running = idle_runner().spawn("test", |_, _, _| {}).unwrap();
-        let (tunnel, _frames) = Tunnel::new();
-        let (conn, media) = (tunnel.conn(), Media { padding: 1000, ..Media::empty(0) });
-        running.command(|now, host, sink| host.open_tunnel(now, tunnel, sink)).unwrap();
-        running.ask(move |_, _, net| net.send_datagram(conn, Datagram::Media(media))).unwrap();
-        running.ask(|_, _, _| ()).unwrap();
-        assert!((1000..1100).contains(&running.stats().sent_bytes()));
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let tcp = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        tcp.set_nonblocking(true).unwrap();
+        running.adopt(Pipe::new(tcp, None, &[]), ()).unwrap();
+        (0..3).for_each(|_| running.ask(|_, _, _| ()).unwrap());
+        assert!((1000..1300).contains(&running.stats().sent_bytes()));
     }
 
     #[test]

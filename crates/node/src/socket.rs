@@ -32,6 +32,11 @@ pub fn isolate(isolated: bool) {
     ISOLATED.store(isolated, Ordering::Relaxed);
 }
 
+/// Whether the process has been [isolated](isolate).
+pub(crate) fn is_isolated() -> bool {
+    ISOLATED.load(Ordering::Relaxed)
+}
+
 /// A socket that never blocks. Wait for it through its file descriptor.
 pub struct Socket {
     udp: UdpSocket,
@@ -61,7 +66,12 @@ impl Default for RecvBuffer {
 impl Socket {
     /// Binds an address; port 0 takes any that is free.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let udp = UdpSocket::bind(address)?;
+        Self::new(UdpSocket::bind(address)?)
+    }
+
+    /// Takes over one that is bound.
+    pub fn new(udp: UdpSocket) -> io::Result<Self> {
+        let address = udp.local_addr()?;
         let state = UdpSocketState::new((&udp).into())?;
         // Some systems refuse what Linux would cap, and a smaller buffer still works.
         state.set_recv_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES).ok();
@@ -101,7 +111,7 @@ impl Socket {
 
     /// Sends a burst. What the kernel will not take is lost, as on any full link.
     pub fn send(&self, mut burst: Burst<'_>) {
-        if ISOLATED.load(Ordering::Relaxed) {
+        if is_isolated() {
             return;
         }
         if let Some(gate) = &self.gate {
@@ -161,7 +171,7 @@ impl Socket {
         if let Some(fitting) = (READ_BYTES * count).checked_div(read_bytes) {
             inbox.slots = fitting.clamp(1, BATCH_SIZE);
         }
-        if ISOLATED.load(Ordering::Relaxed) {
+        if is_isolated() {
             return count == slots;
         }
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use crate::member::Endpoint;
 use crate::recording::RecorderMessage;
-use crate::units::Time;
+use crate::units::{Rate, Time, TimeDelta};
 use crate::wire::{Datagram, Message};
 
 /// Identifies one connection of one machine. An id is never reused.
@@ -36,6 +36,36 @@ pub struct Host<'a> {
     pub with_credentials: bool,
 }
 
+/// Who is to answer at a UDP port that all of a relay shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Listener {
+    /// The shard of this number.
+    Shard(u16),
+    /// The recorder.
+    Recorder,
+}
+
+/// What the socket of a connection over TCP says of itself. Such a connection loses no datagram, but holds
+/// up all that follow one which it has to send again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StreamState {
+    /// How much has been written, and has yet to leave.
+    pub unsent_bytes: usize,
+    /// The most that its congestion window allows.
+    pub max_rate: Rate,
+}
+
+impl StreamState {
+    /// That of a socket which says nothing.
+    pub const UNKNOWN: Self = Self { unsent_bytes: 0, max_rate: Rate::UNLIMITED };
+
+    /// For how long one lost packet may silence a connection: until a later burst has shown the loss, and
+    /// then a round trip and the time that TCP allows for reordering.
+    pub fn repair_time(rtt: TimeDelta) -> TimeDelta {
+        TimeDelta::ms(25) + rtt * 1.5
+    }
+}
+
 /// What a machine can do to the network.
 ///
 /// The transport neither queues nor paces datagrams: machines do both, because only they know
@@ -43,6 +73,10 @@ pub struct Host<'a> {
 pub trait Net {
     /// Starts a connection. [`Event::Opened`] or [`Event::Closed`] follows.
     fn dial(&mut self, address: SocketAddr) -> ConnId;
+    /// Like [`Self::dial`], for an address that several may share.
+    fn dial_listener(&mut self, address: SocketAddr, _listener: Listener) -> ConnId {
+        self.dial(address)
+    }
     /// Starts a connection to a relay whose name and certificate are known, which a browser needs.
     fn dial_endpoint(&mut self, endpoint: &Endpoint) -> ConnId {
         self.dial(endpoint.address)
@@ -61,6 +95,10 @@ pub trait Net {
     /// The size of the messages that wait for the peer or the link to take them.
     fn unsent_bytes(&self, _conn: ConnId) -> usize {
         0
+    }
+    /// The state of the connection's socket, if it goes over TCP.
+    fn stream(&self, _conn: ConnId) -> Option<StreamState> {
+        None
     }
     /// A hint to prefetch into the CPU cache the state that sending on `conn` needs.
     fn prefetch(&self, _conn: ConnId) {}

@@ -1,6 +1,6 @@
 //! The one HTTPS port: the owner's API, and a reverse proxy to the relays for everything else.
 //!
-//! So viewers need accept only one certificate, and the WebSocket fallback passes firewalls that
+//! So viewers need accept only one certificate, and WebSockets pass firewalls that
 //! allow only port 443.
 
 use std::io;
@@ -17,10 +17,10 @@ use axum::response::Response;
 use axum::{Extension, Router};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
-use panorelay_node::http::{self, Room, Routers};
+use panorelay_node::http::{self, Room, Routers, WebSocketRoom};
 use panorelay_node::tls::Identity;
 use serde::Deserialize;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -30,27 +30,24 @@ use crate::relays::Upstream;
 use crate::site::Site;
 
 const MAX_CLIENTS: usize = 1024;
-const MAX_WEBSOCKETS: usize = 2048;
 /// Long enough to download a long recording over a slow link.
 const MAX_STAY: Duration = Duration::from_secs(12 * 3600);
 /// A paused relay accepts a connection and never answers.
 const UPSTREAM_TIMEOUT: Duration = Duration::from_secs(5);
 /// If a relay has not answered by then, the next is asked as well.
 const ASK_NEXT_AFTER: Duration = Duration::from_millis(250);
-/// Media should wait in the relay, which drops what is late, and not in the proxy's socket.
-const UPSTREAM_BUFFER_BYTES: u32 = 64 << 10;
 
 #[derive(Clone)]
 struct Proxy {
     upstreams: Vec<Upstream>,
     /// The one to ask first: that which last answered.
     first: Arc<AtomicUsize>,
-    websockets: Room,
+    websockets: WebSocketRoom,
 }
 
 impl Proxy {
     fn new(upstreams: Vec<Upstream>) -> Self {
-        Self { upstreams, first: Arc::default(), websockets: Room::new(MAX_WEBSOCKETS) }
+        Self { upstreams, first: Arc::default(), websockets: WebSocketRoom::new(2) }
     }
 }
 
@@ -83,27 +80,18 @@ async fn forward(
         *request.uri_mut() = Uri::from_static("/owner.html");
     }
     let shard = Query::<Target>::try_from_uri(request.uri()).ok().map(|it| it.shard.port());
-    let permit = proxy.websockets.enter(peer.ip()).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
-    let from_client = hyper::upgrade::on(&mut request);
     // Relays take no request that has a body.
-    let (head, _) = request.into_parts();
+    let (head, body) = request.into_parts();
     let mut response = first_answer(&proxy, &head, shard).await.ok_or(StatusCode::BAD_GATEWAY)?;
-    if response.status() == StatusCode::SWITCHING_PROTOCOLS {
-        let from_relay = hyper::upgrade::on(&mut response);
-        tokio::spawn(async move {
-            if let Ok((client, relay)) = tokio::try_join!(from_client, from_relay) {
-                let (mut client, mut relay) =
-                    (tokio::io::split(TokioIo::new(client)), tokio::io::split(TokioIo::new(relay)));
-                // When either side ends, so does the other: a client that has gone never closes.
-                tokio::select! {
-                    _ = tokio::io::copy(&mut client.0, &mut relay.1) => {}
-                    _ = tokio::io::copy(&mut relay.0, &mut client.1) => {}
-                }
-            }
-            drop(permit);
-        });
+    if response.status() != StatusCode::SWITCHING_PROTOCOLS {
+        return Ok(response);
     }
-    Ok(response)
+    let relay = hyper::upgrade::on(&mut response).await.map_err(|_| StatusCode::BAD_GATEWAY)?;
+    let request = Request::from_parts(head, body);
+    proxy.websockets.accept(peer, request, async move |viewer, unread, permit| {
+        _ = http::splice((viewer, &unread), TokioIo::new(relay)).await;
+        drop(permit);
+    })
 }
 
 async fn first_answer(proxy: &Proxy, head: &Parts, shard: Option<u16>) -> Option<Response> {
@@ -128,11 +116,10 @@ async fn first_answer(proxy: &Proxy, head: &Parts, shard: Option<u16>) -> Option
 }
 
 async fn ask(relay: SocketAddr, request: Request) -> io::Result<Response> {
-    let socket = if relay.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-    socket.set_recv_buffer_size(UPSTREAM_BUFFER_BYTES)?;
-    socket.set_nodelay(true)?;
-    let stream = TokioIo::new(socket.connect(relay).await?);
-    let (mut sender, connection) = http1::handshake(stream).await.map_err(io::Error::other)?;
+    let stream = TcpStream::connect(relay).await?;
+    stream.set_nodelay(true)?;
+    let (mut sender, connection) =
+        http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
     tokio::spawn(connection.with_upgrades());
     Ok(sender.send_request(request).await.map_err(io::Error::other)?.map(Body::new))
 }

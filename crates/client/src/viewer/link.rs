@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use panorelay_cc::Meter;
+use panorelay_proto::machine::StreamState;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -46,6 +47,8 @@ pub(super) struct Link {
     pub meter: Meter,
     /// When media last came, from any relay.
     pub last_media_at: Time,
+    /// Whether any connection goes over TCP.
+    pub has_tcp: bool,
     rtt: WindowedMin<TimeDelta>,
     /// The longest recent gap between two packets from the edge.
     gap: WindowedMin<Reverse<TimeDelta>>,
@@ -66,6 +69,7 @@ impl Link {
         Self {
             meter: Meter::default(),
             last_media_at: now,
+            has_tcp: false,
             rtt: WindowedMin::new(params().window),
             gap: WindowedMin::new(params().window),
             upstream_late_at: now,
@@ -151,8 +155,12 @@ impl Link {
         let take = playout.take();
         let is_busy =
             take.is_some_and(|it| self.meter.flow(now) >= it.base_rate * params.busy_rate);
+        // On a far link a false alarm costs less than waiting for a repair would.
+        let repair = StreamState::repair_time(self.rtt()).min(params.max_silence);
+        let repair = if self.has_tcp { repair } else { TimeDelta::ZERO };
+        let silence = (gap + params.silence_margin).clamp(params.min_silence, params.max_silence);
         Timeouts {
-            silence: (gap + params.silence_margin).clamp(params.min_silence, params.max_silence),
+            silence: silence.max(params.min_silence + repair),
             answer: self.rtt() + params.answer_margin,
             handshake: if self.is_browser {
                 handshake * 2.0 + params.failure_timeout

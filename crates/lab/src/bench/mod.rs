@@ -16,7 +16,11 @@ mod part;
 mod read_back;
 mod run_state;
 mod script;
+#[cfg(target_os = "linux")]
+mod tcp_viewers;
 mod usage;
+#[cfg(target_os = "linux")]
+mod websocket;
 mod wheel;
 mod worker;
 mod worker_clients;
@@ -38,6 +42,8 @@ pub use self::options::{Options, Relays};
 use self::part::Part;
 use self::run_state::RunState;
 use self::script::Script;
+#[cfg(target_os = "linux")]
+use self::tcp_viewers::start_tcp_viewers;
 use self::worker::Worker;
 use crate::history::{Run, Struck, ViewerLog};
 use crate::population::Population;
@@ -87,6 +93,10 @@ pub fn run(
     let groups = worker_clients::deal(population, options, &cluster.members(), drivers.slice)?;
     let programs = match &options.viewer_command {
         Some(command) => start_programs(population, command, &cluster.members())?,
+        #[cfg(target_os = "linux")]
+        None if drivers.slice.index == 0 => {
+            start_tcp_viewers(population, options, &cluster.members())?
+        }
         None => Vec::new(),
     };
     let run_state =
@@ -136,7 +146,7 @@ pub fn run(
     Ok(Some(History { run, viewers, driver_load, overdue, clock_error, errors }))
 }
 
-/// Plays a viewer that is another program, on a thread of its own.
+/// Plays viewers that are behind a gateway, on a thread of its own.
 type Program<'a> = Box<dyn FnOnce(&RunState) -> io::Result<Part> + Send + 'a>;
 
 #[cfg(not(target_os = "linux"))]

@@ -51,11 +51,14 @@ impl RunState {
 
     /// A camera has new homes, or a viewer a new edge.
     pub fn note_move(&self, actor: &Actor, relays: [Option<usize>; 2]) {
-        let mut whereabouts = self.whereabouts();
         match actor {
-            Actor::Camera(camera) => whereabouts.homes[camera.log.call] = relays,
-            Actor::Viewer(viewer) => whereabouts.edges[viewer.log.viewer()] = relays[0],
+            Actor::Camera(camera) => self.whereabouts().homes[camera.log.call] = relays,
+            Actor::Viewer(viewer) => self.note_edge(viewer.log.viewer(), relays[0]),
         }
+    }
+
+    pub fn note_edge(&self, viewer: usize, edge: Option<usize>) {
+        self.whereabouts().edges[viewer] = edge;
     }
 
     /// How many of this driver's viewers have an edge.

@@ -86,7 +86,9 @@ pub(super) fn deal(
             .map_or(viewer, |link| population.shared_links[link][0])
     };
     let is_ours = |&viewer: &usize| {
-        options.viewer_command.is_none() && first_on_link(viewer) % slice.of == slice.index
+        options.viewer_command.is_none()
+            && !population.cohort(viewer).transport.is_tcp()
+            && first_on_link(viewer) % slice.of == slice.index
     };
     let viewers: Vec<_> = (0..population.viewers.len()).filter(is_ours).collect();
     let viewers = viewers.into_iter().map(|viewer| {

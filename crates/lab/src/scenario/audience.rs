@@ -19,6 +19,8 @@ pub struct Cohort {
     pub decoders: Option<usize>,
     /// The playout delay that the page asks for.
     pub delay: Delay,
+    /// What carries its connections.
+    pub transport: Transport,
     /// How its heads move.
     pub head: Head,
     /// The link that all of a viewer's connections share.
@@ -33,9 +35,28 @@ impl Default for Cohort {
             gaze_hz: 60.0,
             decoders: None,
             delay: Delay::Auto,
+            transport: Transport::Quic,
             head: Head::default(),
             link: Link::default(),
         }
+    }
+}
+
+/// What carries a viewer's connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Transport {
+    /// QUIC's datagrams.
+    Quic,
+    /// WebSockets over TLS and real TCP, which only `bench` can play.
+    #[cfg(target_os = "linux")]
+    WebSocket,
+}
+
+impl Transport {
+    /// Whether it needs the kernel's TCP.
+    pub fn is_tcp(self) -> bool {
+        self != Self::Quic
     }
 }
 

@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 const TURN_BYTES: usize = 1024;
 
 /// A stream that yields to the runtime after each [`TURN_BYTES`] that it has read.
-pub(super) struct Fair<S> {
+pub struct Fair<S> {
     stream: S,
     left: usize,
 }
@@ -19,6 +19,14 @@ pub(super) struct Fair<S> {
 impl<S> Fair<S> {
     pub fn new(stream: S) -> Self {
         Self { stream, left: TURN_BYTES }
+    }
+
+    pub fn get_ref(&self) -> &S {
+        &self.stream
+    }
+
+    pub fn into_inner(self) -> S {
+        self.stream
     }
 }
 

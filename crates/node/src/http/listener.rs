@@ -10,14 +10,17 @@ use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use axum::{Extension, Router, middleware};
+use bytes::Bytes;
 use hyper::server::conn::http1;
+use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use tokio_util::either::Either;
 
 use super::fair::Fair;
 use super::room::{Permit, Room};
@@ -27,9 +30,6 @@ use crate::tls::Identity;
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds a request's headers.
 const BUFFER_BYTES: usize = 32 << 10;
-/// What the kernel may hold unsent. Any more waits in the tunnel, which drops what is late.
-#[cfg(target_os = "linux")]
-const UNSENT_BYTES: u32 = 16 << 10;
 /// The first byte of a TLS handshake. No HTTP method starts with it.
 const TLS_HANDSHAKE: u8 = 0x16;
 /// The pause after running out of file descriptors.
@@ -42,6 +42,9 @@ const FILES_FOR_EACH_WAITING: u64 = 16;
 /// How long they wait, and how often they look, on average.
 const MAX_WAIT: Duration = Duration::from_secs(20);
 const WAIT_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A client's connection, without TLS or with it.
+pub type Stream = Either<Fair<TcpStream>, Box<TlsStream<Fair<TcpStream>>>>;
 
 /// What is served to whom.
 #[derive(Clone)]
@@ -115,8 +118,6 @@ async fn make_way(State(room): State<Room>, mut response: Response) -> Response 
 
 async fn greet(stream: TcpStream, tls: TlsAcceptor, routers: Routers) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     let mut first = [0];
     timeout(TIMEOUT, stream.peek(&mut first)).await??;
     let peer = stream.peer_addr()?;
@@ -124,18 +125,15 @@ async fn greet(stream: TcpStream, tls: TlsAcceptor, routers: Routers) -> io::Res
     let stream = Fair::new(stream);
     match first {
         [TLS_HANDSHAKE] => {
-            converse(timeout(TIMEOUT, tls.accept(stream)).await??, peer, routers.private).await
+            let secure = timeout(TIMEOUT, tls.accept(stream)).await??;
+            converse(Either::Right(secure.into()), peer, routers.private).await
         }
-        _ if is_local => converse(stream, peer, routers.private).await,
-        _ => converse(stream, peer, routers.exposed).await,
+        _ if is_local => converse(Either::Left(stream), peer, routers.private).await,
+        _ => converse(Either::Left(stream), peer, routers.exposed).await,
     }
 }
 
-async fn converse(
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    peer: SocketAddr,
-    router: Router,
-) -> io::Result<()> {
+async fn converse(stream: Stream, peer: SocketAddr, router: Router) -> io::Result<()> {
     let service = TowerToHyperService::new(router.layer(Extension(peer)));
     http1::Builder::new()
         .timer(TokioTimer::new())
@@ -145,6 +143,12 @@ async fn converse(
         .with_upgrades()
         .await
         .map_err(io::Error::other)
+}
+
+/// A connection once its request has been upgraded, with what has been read beyond that.
+pub(super) async fn upgraded(opening: OnUpgrade) -> Option<(Stream, Bytes)> {
+    let parts = opening.await.ok()?.downcast::<TokioIo<Stream>>().ok()?;
+    Some((parts.io.into_inner(), parts.read_buf))
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! A relay's HTTP server: health, status, the viewer's page, and the WebSocket fallback.
+//! A relay's HTTP server: health, status, the viewer's page, and the opening of WebSockets.
 
 mod calls;
 mod client;
@@ -7,6 +7,7 @@ mod listener;
 mod operator;
 mod page;
 mod room;
+mod splice;
 mod websocket;
 
 use std::io;
@@ -30,8 +31,11 @@ use serde::{Deserialize, Serialize};
 pub use self::listener::{Routers, serve};
 pub use self::operator::{OPEN_METRICS, bearer};
 pub use self::room::{Permit, Room};
+pub use self::splice::splice;
+pub use self::websocket::WebSocketRoom;
 use crate::origin::require_local;
 use crate::relay::Control;
+use crate::tls::Trust;
 
 /// Enough that a browser can still get in when some relays are dead.
 const MAX_ENTRIES: usize = 4;
@@ -39,8 +43,6 @@ const MAX_ENTRIES: usize = 4;
 const MAX_CLIENTS: usize = 1024;
 /// How long each of those may last.
 const MAX_STAY: Duration = Duration::from_secs(60);
-/// Each has a queue of under 1 MiB.
-const MAX_WEBSOCKETS: usize = 4096;
 
 /// The answer to `GET /entry`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -60,7 +62,7 @@ pub(crate) fn spawn(
     let identity = control.identity();
     let probes = Router::new().route("/health", get("ok\n")).route("/ready", get(ready));
     let exposed = probes.clone().fallback(to_https).with_state(control.clone());
-    let (has_keys, websockets) = (control.keys().is_some(), Room::new(MAX_WEBSOCKETS));
+    let (has_keys, websockets) = (control.keys().is_some(), WebSocketRoom::new(1));
     let mut private = probes
         .route("/entry", get(entry))
         .route("/ws", get(websocket::upgrade).layer(Extension(websockets)))
@@ -78,6 +80,11 @@ pub(crate) fn spawn(
     let routers = Routers { private, exposed };
     runtime.spawn(serve(listener.try_into()?, identity, routers, Room::new(MAX_CLIENTS), MAX_STAY));
     Ok(())
+}
+
+/// What a client needs in order to reach relays by TLS over TCP.
+pub fn client_tls(trust: Trust) -> rustls::ClientConfig {
+    trust.client_config()
 }
 
 /// Under the usual limit of 1,024, strangers' sockets could leave the recorder no file to open.

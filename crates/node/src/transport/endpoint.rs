@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use panorelay_proto::machine::{ConnId, Event};
+use panorelay_proto::machine::{ConnId, Event, Listener};
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::units::Time;
 use quinn_proto::{
@@ -23,7 +23,7 @@ use super::ids::{self, ID_BYTES, Ids};
 use super::pace::Budgets;
 use super::path::Path;
 use super::stream::{Stream, StreamLimits};
-use super::tunnel::Tunnel;
+use super::tunnel::Tunnels;
 use crate::clock;
 use crate::packet::Packet;
 use crate::tls::Trust;
@@ -41,8 +41,7 @@ struct Timer {
 
 pub(super) struct Endpoint {
     pub quic: Box<quinn_proto::Endpoint>,
-    pub tunnels: FxHashMap<ConnId, Tunnel>,
-    pub tunnelled_bytes: u64,
+    pub tunnels: Tunnels,
     /// Connections that ended in the middle of a call from the machine, which hears after it.
     pub failed: Vec<ConnId>,
     client: ClientConfig,
@@ -85,8 +84,7 @@ impl Endpoint {
         ));
         Self {
             quic,
-            tunnels: FxHashMap::default(),
-            tunnelled_bytes: 0,
+            tunnels: Tunnels::default(),
             failed: Vec::new(),
             client: config.client.clone(),
             learning: config.learning.clone().map(Box::new),
@@ -108,13 +106,21 @@ impl Endpoint {
     }
 
     pub fn connections(&self) -> usize {
-        self.quic.open_connections() + self.tunnels.len()
+        self.quic.open_connections() + self.tunnels.count()
     }
 
     /// Starts a connection, and gives its slot.
-    pub fn dial(&mut self, now: Time, address: SocketAddr) -> Result<usize, ConnectError> {
+    pub fn dial(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        listener: Option<Listener>,
+    ) -> Result<usize, ConnectError> {
         self.reserve_slot().ok_or(ConnectError::CidsExhausted)?;
-        let (config, name) = (self.client.clone(), address.ip().to_string());
+        let (mut config, name) = (self.client.clone(), address.ip().to_string());
+        if let Some(listener) = listener {
+            config.initial_dst_cid_provider(Arc::new(move || ids::first_id(listener)));
+        }
         let made = self.quic.connect(clock::instant(now), config, address, &name)?;
         Ok(self.insert(now, made))
     }
@@ -261,7 +267,7 @@ impl Endpoint {
     pub fn max_datagram(&self, conn: ConnId) -> usize {
         self.peek(slot_of(conn))
             .filter(|found| found.id == conn)
-            .map_or(Tunnel::MAX_DATAGRAM, Connection::max_datagram)
+            .map_or(Tunnels::FRAME_BYTES - 1, Connection::max_datagram)
     }
 
     /// Lets a connection have identifiers from quinn's endpoint, or leave it.

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use panorelay_proto::machine::Listener;
 use quinn_proto::{ConnectionId, ConnectionIdGenerator};
 
 /// Four bytes of tag, two of slot, and four at random.
@@ -16,6 +17,22 @@ pub fn tag_of(packet: &[u8]) -> Option<u32> {
     // A long header has the version and a length between its first byte and the identifier.
     let start = if packet.first()? & 0x80 == 0 { 1 } else { 6 };
     Some(u32::from_be_bytes(*packet.get(start..)?.first_chunk()?))
+}
+
+/// The tag of one of a relay's hosts.
+pub const fn tag_for(listener: Listener) -> u32 {
+    match listener {
+        Listener::Shard(shard) => shard as u32,
+        Listener::Recorder => u32::MAX,
+    }
+}
+
+/// What a client sends its first packet to. Like any other client's, it has eight bytes or more at random.
+pub(super) fn first_id(listener: Listener) -> ConnectionId {
+    let mut id = [0; 20];
+    id[..4].copy_from_slice(&tag_for(listener).to_be_bytes());
+    aws_lc_rs::rand::fill(&mut id[4..]).expect("the system has randomness");
+    ConnectionId::new(&id)
 }
 
 /// The connection ID of a packet with a short header.

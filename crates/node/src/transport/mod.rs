@@ -33,12 +33,12 @@ pub use config::{Config, MAX_PACKET_BYTES, NATIVE_PROTOCOL, PacketPath};
 use connection::Connection;
 use endpoint::Endpoint;
 pub(crate) use handshake_limiter::network;
-pub use ids::tag_of;
+pub use ids::{tag_for, tag_of};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::units::Time;
 use tick::Tick;
-pub use tunnel::Tunnel;
+pub use tunnel::Tunnels;
 
 use crate::packet::Batch;
 pub use crate::packet::{Burst, Packet, Sink};
@@ -56,7 +56,7 @@ impl<M: Machine> Host<M> {
         Self::tagged(config, fastrand::u32(..), machine)
     }
 
-    /// A client that shares its socket: [`tag_of`] gives `tag` for every packet meant for it.
+    /// A host that shares its socket or its port: [`tag_of`] gives `tag` for every packet meant for it.
     pub fn tagged(config: &Config, tag: u32, machine: M) -> Self {
         Self { machine, endpoint: Endpoint::new(config, tag), unaccepted: AcceptQueue::default() }
     }
@@ -176,16 +176,15 @@ impl<M: Machine> Host<M> {
     }
 
     /// Gives the machine a connection that something other than QUIC carries.
-    pub fn open_tunnel(&mut self, now: Time, tunnel: Tunnel, sink: Sink<'_>) {
-        let conn = tunnel.conn();
-        self.endpoint.tunnels.insert(conn, tunnel);
+    pub fn open_tunnel(&mut self, now: Time, sink: Sink<'_>) -> ConnId {
+        let conn = self.endpoint.tunnels.open();
         self.act(now, sink, |machine, net| machine.handle(now, conn, Event::Opened, net));
+        conn
     }
 
     /// Takes in one frame from a tunnel. One that is malformed, or empty, ends the tunnel.
     pub fn receive_frame(&mut self, now: Time, conn: ConnId, frame: &[u8], sink: Sink<'_>) {
-        let Some(tunnel) = self.endpoint.tunnels.get_mut(&conn) else { return };
-        let decoded = tunnel.decode(frame);
+        let decoded = self.endpoint.tunnels.decode(conn, frame);
         self.tick(now, sink, |machine, net| match decoded {
             Ok(None) => {}
             Ok(Some(event)) => machine.handle(now, conn, event, net),
@@ -193,9 +192,9 @@ impl<M: Machine> Host<M> {
         });
     }
 
-    /// All that it has sent through tunnels, with what their carriers add.
-    pub fn tunnelled_bytes(&self) -> u64 {
-        self.endpoint.tunnelled_bytes
+    /// Its ends of its tunnels.
+    pub fn tunnels(&mut self) -> &mut Tunnels {
+        &mut self.endpoint.tunnels
     }
 
     fn tick<T>(

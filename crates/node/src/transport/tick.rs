@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::net::SocketAddr;
 
 use bytes::BytesMut;
-use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::machine::{ConnId, Event, Listener, Machine, Net, StreamState};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Datagram, Malformed, Message};
 use quinn_proto::{DatagramEvent, Transmit};
@@ -277,12 +277,12 @@ impl<'a> Tick<'a> {
     /// Ends a tunnel, and has the machine told.
     pub fn fail(&mut self, conn: ConnId, malformed: Malformed) {
         tracing::debug!(%malformed, "ending a tunnel");
-        self.endpoint.tunnels.remove(&conn);
+        self.endpoint.tunnels.close(conn);
         self.endpoint.failed.push(conn);
     }
 
     pub fn abort_all(&mut self) {
-        self.endpoint.tunnels.clear();
+        self.endpoint.tunnels.close_all();
         for slot in 0..self.endpoint.slot_count() {
             if let Some(connection) = self.endpoint.get(slot) {
                 connection.abort(self.now, "");
@@ -318,11 +318,9 @@ impl<'a> Tick<'a> {
             touched.push(slot);
         }
     }
-}
 
-impl Net for Tick<'_> {
-    fn dial(&mut self, address: SocketAddr) -> ConnId {
-        match self.endpoint.dial(self.now, address) {
+    fn connect(&mut self, address: SocketAddr, listener: Option<Listener>) -> ConnId {
+        match self.endpoint.dial(self.now, address, listener) {
             Ok(slot) => {
                 self.touch(slot);
                 self.endpoint.get(slot).expect("the slot is in use").id
@@ -335,10 +333,20 @@ impl Net for Tick<'_> {
             }
         }
     }
+}
+
+impl Net for Tick<'_> {
+    fn dial(&mut self, address: SocketAddr) -> ConnId {
+        self.connect(address, None)
+    }
+
+    fn dial_listener(&mut self, address: SocketAddr, listener: Listener) -> ConnId {
+        self.connect(address, Some(listener))
+    }
 
     fn close(&mut self, conn: ConnId) {
         self.endpoint.failed.retain(|&failed| failed != conn);
-        self.endpoint.tunnels.remove(&conn);
+        self.endpoint.tunnels.close(conn);
         if let Some((slot, connection)) = self.endpoint.find(conn) {
             connection.close(self.now);
             self.touch(slot);
@@ -350,19 +358,14 @@ impl Net for Tick<'_> {
         if let Some((slot, connection)) = self.endpoint.find(conn) {
             connection.send(&message).unwrap_or_else(|malformed| self.reject(slot, malformed));
             self.touch(slot);
-        } else if let Some(tunnel) = self.endpoint.tunnels.get(&conn) {
-            match tunnel.send(&message) {
-                Ok(bytes) => self.endpoint.tunnelled_bytes += bytes,
-                Err(malformed) => self.fail(conn, malformed),
-            }
+        } else {
+            self.endpoint.tunnels.send(conn, &message);
         }
     }
 
     fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>) {
         let Some((slot, connection)) = self.endpoint.find(conn) else {
-            let tunnel = self.endpoint.tunnels.get(&conn);
-            self.endpoint.tunnelled_bytes += tunnel.map_or(0, |to| to.send_datagram(&datagram));
-            return;
+            return self.endpoint.tunnels.send_datagram(conn, &datagram);
         };
         let starts_burst =
             self.drafting != Some(slot) || self.scratch.draft.is_full(connection.path.mtu);
@@ -386,6 +389,10 @@ impl Net for Tick<'_> {
 
     fn unsent_bytes(&self, conn: ConnId) -> usize {
         self.endpoint.unsent_bytes(conn)
+    }
+
+    fn stream(&self, conn: ConnId) -> Option<StreamState> {
+        self.endpoint.tunnels.stream(conn)
     }
 
     fn prefetch(&self, conn: ConnId) {

@@ -1,84 +1,107 @@
-//! A connection that something other than QUIC carries, as a sequence of frames.
+//! Connections that something other than QUIC carries, as sequences of frames.
+//!
+//! Each frame is a byte for its kind, then a datagram, or a message without its length.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-
-use panorelay_proto::machine::{ConnId, Event};
+use bytes::Bytes;
+use panorelay_proto::machine::{ConnId, Event, StreamState};
 use panorelay_proto::wire::{Datagram, Malformed, Message};
-use tokio::sync::mpsc;
+use rustc_hash::FxHashMap;
 
 use super::standing::Standing;
 
 const MESSAGE: u8 = 0;
 const DATAGRAM: u8 = 1;
 
-/// A fifth of a second at 25 Mbit/s. Datagrams beyond it are lost, as on any full link.
-const QUEUED_DATAGRAMS: usize = 448;
-/// Room that only messages may use.
-const QUEUED_MESSAGES: usize = 64;
-/// About what WebSocket, TLS, TCP and IP add to a frame.
-const OVERHEAD_BYTES: u64 = 60;
-
 /// Sets tunnels apart from QUIC connections.
 const FIRST_CONN: u64 = 1 << 62;
-static NEXT_CONN: AtomicU64 = AtomicU64::new(FIRST_CONN);
 
-/// A host's end of a tunnel. Each frame is a byte for its kind, then a datagram, or a message
-/// without its length.
-pub struct Tunnel {
-    conn: ConnId,
-    frames: mpsc::Sender<Vec<u8>>,
+struct Tunnel {
     peer: Standing,
+    stream: StreamState,
 }
 
-impl Tunnel {
-    /// As large as on QUIC, so that `hop` sees the same kind of link.
-    pub(super) const MAX_DATAGRAM: usize = 1400;
+/// A host's ends of its tunnels.
+#[derive(Default)]
+pub struct Tunnels {
+    open: FxHashMap<ConnId, Tunnel>,
+    opened: u64,
+    output: Vec<(ConnId, Option<Bytes>)>,
+}
 
-    /// A tunnel, and the frames that its host sends. They end when the host closes it.
-    pub fn new() -> (Self, mpsc::Receiver<Vec<u8>>) {
-        let (frames, receiver) = mpsc::channel(QUEUED_DATAGRAMS + QUEUED_MESSAGES);
-        let conn = ConnId(NEXT_CONN.fetch_add(1, Ordering::Relaxed));
-        (Self { conn, frames, peer: Standing::Stranger }, receiver)
+impl Tunnels {
+    /// A frame of this size, with the headers of WebSocket and TLS, fills one usual segment of TCP. So a
+    /// datagram can be used, and its arrival be timed, as soon as that has come.
+    pub const FRAME_BYTES: usize = 1422;
+
+    /// The frames that the host has sent since this was last asked, in order. None ends a tunnel.
+    pub fn output(&mut self) -> impl Iterator<Item = (ConnId, Option<Bytes>)> + '_ {
+        self.output.drain(..)
     }
 
-    /// What the machine knows it as.
-    pub fn conn(&self) -> ConnId {
-        self.conn
+    /// Notes what the socket that carries a tunnel says of itself.
+    pub fn set_stream(&mut self, conn: ConnId, stream: StreamState) {
+        self.open.entry(conn).and_modify(|tunnel| tunnel.stream = stream);
     }
 
-    /// Returns how many bytes that puts on the wire.
-    pub(super) fn send(&self, message: &Message) -> Result<u64, Malformed> {
+    /// The frame that holds a message.
+    pub fn frame_of(message: &Message) -> Bytes {
         let mut frame = Vec::new();
         message.encode(&mut frame);
         frame.splice(..size_of::<u32>(), [MESSAGE]);
-        self.queue(frame).ok_or(Malformed("reading: messages are piling up"))
+        frame.into()
     }
 
-    /// Returns how many bytes that puts on the wire.
-    pub(super) fn send_datagram(&self, datagram: &Datagram<'_>) -> u64 {
-        if self.frames.capacity() <= QUEUED_MESSAGES {
-            return 0;
+    pub(super) fn stream(&self, conn: ConnId) -> Option<StreamState> {
+        (conn.0 >= FIRST_CONN).then(|| Some(self.open.get(&conn)?.stream))?
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.open.len()
+    }
+
+    pub(super) fn open(&mut self) -> ConnId {
+        self.opened += 1;
+        let conn = ConnId(FIRST_CONN + self.opened);
+        self.open.insert(conn, Tunnel { peer: Standing::Stranger, stream: StreamState::UNKNOWN });
+        conn
+    }
+
+    pub(super) fn close(&mut self, conn: ConnId) {
+        self.output.extend(self.open.remove(&conn).map(|_| (conn, None)));
+    }
+
+    pub(super) fn close_all(&mut self) {
+        self.output.extend(self.open.drain().map(|(conn, _)| (conn, None)));
+    }
+
+    pub(super) fn send(&mut self, conn: ConnId, message: &Message) {
+        if self.open.contains_key(&conn) {
+            self.output.push((conn, Some(Self::frame_of(message))));
         }
-        let mut frame = Vec::with_capacity(1 + Self::MAX_DATAGRAM);
-        frame.push(DATAGRAM);
-        datagram.encode(&mut frame);
-        self.queue(frame).unwrap_or(0)
     }
 
-    fn queue(&self, frame: Vec<u8>) -> Option<u64> {
-        let bytes = frame.len() as u64 + OVERHEAD_BYTES;
-        self.frames.try_send(frame).ok().map(|()| bytes)
+    pub(super) fn send_datagram(&mut self, conn: ConnId, datagram: &Datagram<'_>) {
+        if self.open.contains_key(&conn) {
+            let mut frame = Vec::with_capacity(Self::FRAME_BYTES);
+            frame.push(DATAGRAM);
+            datagram.encode(&mut frame);
+            self.output.push((conn, Some(frame.into())));
+        }
     }
 
     /// What a frame means to the machine. A stranger's datagram means nothing, and is not read.
-    pub(super) fn decode<'a>(&mut self, frame: &'a [u8]) -> Result<Option<Event<'a>>, Malformed> {
+    pub(super) fn decode<'a>(
+        &mut self,
+        conn: ConnId,
+        frame: &'a [u8],
+    ) -> Result<Option<Event<'a>>, Malformed> {
+        let Some(Tunnel { peer, .. }) = self.open.get_mut(&conn) else { return Ok(None) };
         match frame {
             [MESSAGE, json @ ..] => {
-                let whole =
-                    self.peer.decode(&[&(json.len() as u32).to_be_bytes(), json].concat())?;
+                let whole = peer.decode(&[&(json.len() as u32).to_be_bytes(), json].concat())?;
                 whole.map(|(message, _)| Some(Event::Message(message))).ok_or(Malformed("message"))
             }
-            [DATAGRAM, _, ..] if self.peer == Standing::Stranger => Ok(None),
+            [DATAGRAM, _, ..] if *peer == Standing::Stranger => Ok(None),
             [DATAGRAM, bytes @ ..] => Datagram::decode(bytes).map(Event::Datagram).map(Some),
             _ => Err(Malformed("kind of frame")),
         }

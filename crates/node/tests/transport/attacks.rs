@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use panorelay_node::tls::{Identity, Trust};
-use panorelay_node::transport::{Host, Packet, Tunnel};
+use panorelay_node::transport::{Host, Packet};
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
@@ -154,9 +154,7 @@ fn a_stranger_cannot_start_with_a_message_that_is_dear_to_parse() {
 /// A host that has been given these frames through a new tunnel.
 fn through_tunnel(frames: &[&[u8]]) -> (Host<Probe>, ConnId) {
     let mut host = Host::new(&PATH.client(Trust::loopback()), Probe::default());
-    let (tunnel, _sent) = Tunnel::new();
-    let conn = tunnel.conn();
-    host.open_tunnel(Time(0), tunnel, &mut |_| {});
+    let conn = host.open_tunnel(Time(0), &mut |_| {});
     frames.iter().for_each(|frame| host.receive_frame(Time(0), conn, frame, &mut |_| {}));
     (host, conn)
 }

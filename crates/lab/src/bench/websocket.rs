@@ -1,0 +1,202 @@
+//! One viewer's WebSockets, over TLS and the kernel's own TCP. They share no code with a relay's.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use panorelay_proto::machine::{ConnId, Event, Machine, Net, StreamState};
+use panorelay_proto::member::Member;
+use panorelay_proto::units::Time;
+use panorelay_proto::wire::{Datagram, Message};
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use socket2::{Domain, Socket, Type};
+use tungstenite::handshake::MidHandshake;
+use tungstenite::protocol::WebSocketConfig;
+use tungstenite::{ClientHandshake, HandshakeError, WebSocket};
+
+/// What a frame begins with.
+const MESSAGE: u8 = 0;
+const DATAGRAM: u8 = 1;
+const MAX_DATAGRAM_BYTES: usize = 1400;
+/// The library clears this much for each read.
+const READ_BYTES: usize = 4096;
+
+type Stream = StreamOwned<ClientConnection, TcpStream>;
+
+enum State {
+    Opening(Box<MidHandshake<ClientHandshake<Stream>>>),
+    Open(Box<WebSocket<Stream>>),
+    /// TCP has failed. The viewer is not told, since a relay that a scenario kills must be silent.
+    Silent,
+}
+
+struct Connection {
+    id: ConnId,
+    state: State,
+    /// The frames that have yet to be written.
+    unsent: Vec<Vec<u8>>,
+}
+
+impl Connection {
+    /// Goes on with its handshake, and says whether that has just finished.
+    fn finishes_opening(&mut self) -> bool {
+        let state = std::mem::replace(&mut self.state, State::Silent);
+        let State::Opening(handshake) = state else {
+            self.state = state;
+            return false;
+        };
+        self.state = State::after(handshake.handshake());
+        matches!(self.state, State::Open(_))
+    }
+
+    fn read(&mut self) -> Option<tungstenite::Message> {
+        let State::Open(socket) = &mut self.state else { return None };
+        socket.read().ok()
+    }
+
+    fn flush(&mut self) {
+        if let State::Open(socket) = &mut self.state {
+            // What the kernel has no room for waits in the library.
+            self.unsent.drain(..).for_each(|frame| _ = socket.write(frame.into()));
+            _ = socket.flush();
+        }
+    }
+}
+
+impl State {
+    fn after<T>(
+        step: Result<(WebSocket<Stream>, T), HandshakeError<ClientHandshake<Stream>>>,
+    ) -> Self {
+        match step {
+            Ok((socket, _)) => Self::Open(socket.into()),
+            Err(HandshakeError::Interrupted(handshake)) => Self::Opening(handshake.into()),
+            Err(HandshakeError::Failure(_)) => Self::Silent,
+        }
+    }
+}
+
+/// What all the viewers of a thread dial with.
+pub(super) struct Dialer<'a> {
+    pub members: &'a [Member],
+    pub tls: Arc<ClientConfig>,
+    pub registry: Registry,
+}
+
+/// The network of one viewer.
+pub(super) struct WebSockets<'a> {
+    dialer: &'a Dialer<'a>,
+    address: Ipv4Addr,
+    /// What its sockets are registered under.
+    token: Token,
+    connections: Vec<Connection>,
+    dialled: u64,
+}
+
+impl<'a> WebSockets<'a> {
+    pub fn new(dialer: &'a Dialer<'a>, address: Ipv4Addr, token: Token) -> Self {
+        Self { dialer, address, token, connections: Vec::new(), dialled: 0 }
+    }
+
+    /// Gives the viewer all that has arrived.
+    pub fn receive(&mut self, now: Time, viewer: &mut impl Machine) {
+        for id in Vec::from_iter(self.connections.iter().map(|it| it.id)) {
+            if self.find(id).is_some_and(Connection::finishes_opening) {
+                viewer.handle(now, id, Event::Opened, self);
+            }
+            while let Some(message) = self.find(id).and_then(Connection::read) {
+                let event = match &message {
+                    tungstenite::Message::Binary(frame) => decode(frame).unwrap_or(Event::Closed),
+                    tungstenite::Message::Close(_) => Event::Closed,
+                    _ => continue,
+                };
+                if matches!(event, Event::Closed) {
+                    self.close(id);
+                }
+                viewer.handle(now, id, event, self);
+            }
+        }
+    }
+
+    /// Writes what the viewer has sent.
+    pub fn flush(&mut self) {
+        self.connections.iter_mut().for_each(Connection::flush);
+    }
+
+    fn find(&mut self, id: ConnId) -> Option<&mut Connection> {
+        self.connections.iter_mut().find(|it| it.id == id)
+    }
+
+    fn connect(&self, shard: SocketAddr) -> io::Result<State> {
+        let has_shard = |it: &&Member| it.host == shard.ip() && it.ports.contains(&shard.port());
+        let web = self.dialer.members.iter().find(has_shard).and_then(|it| it.endpoint(0).web);
+        let relay = SocketAddr::new(shard.ip(), web.ok_or(io::ErrorKind::NotFound)?.http_port);
+        let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
+        socket.set_tcp_nodelay(true)?;
+        // Viewers' own systems use CUBIC or something like it.
+        socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"))?;
+        socket.bind(&SocketAddr::from((self.address, 0)).into())?;
+        // It is in progress, and any failure shows in the handshake.
+        _ = socket.connect(&relay.into());
+        let mut tcp = TcpStream::from_std(socket.into());
+        self.dialer.registry.register(
+            &mut tcp,
+            self.token,
+            Interest::READABLE | Interest::WRITABLE,
+        )?;
+        let tls = ClientConnection::new(self.dialer.tls.clone(), relay.ip().into());
+        let stream = StreamOwned::new(tls.map_err(io::Error::other)?, tcp);
+        let config = Some(WebSocketConfig::default().read_buffer_size(READ_BYTES));
+        let url = format!("wss://{relay}/ws?shard={shard}");
+        Ok(State::after(tungstenite::client::client_with_config(url, stream, config)))
+    }
+}
+
+fn decode(frame: &[u8]) -> Option<Event<'_>> {
+    match frame {
+        [MESSAGE, json @ ..] => serde_json::from_slice(json).ok().map(Event::Message),
+        [DATAGRAM, bytes @ ..] => Datagram::decode(bytes).ok().map(Event::Datagram),
+        _ => None,
+    }
+}
+
+impl Net for WebSockets<'_> {
+    fn dial(&mut self, address: SocketAddr) -> ConnId {
+        let state = self.connect(address).unwrap_or_else(|error| {
+            tracing::warn!(%address, %error, "cannot dial");
+            State::Silent
+        });
+        self.dialled += 1;
+        self.connections.push(Connection { id: ConnId(self.dialled), state, unsent: Vec::new() });
+        ConnId(self.dialled)
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        self.connections.extract_if(.., |it| it.id == conn).for_each(|mut it| it.flush());
+    }
+
+    fn send(&mut self, conn: ConnId, message: Message) {
+        let mut frame = vec![MESSAGE];
+        serde_json::to_writer(&mut frame, &message).expect("a message is JSON");
+        if let Some(connection) = self.find(conn) {
+            connection.unsent.push(frame);
+        }
+    }
+
+    fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>) {
+        if let Some(Connection { state: State::Open(_), unsent, .. }) = self.find(conn) {
+            let mut frame = vec![DATAGRAM];
+            datagram.encode(&mut frame);
+            unsent.push(frame);
+        }
+    }
+
+    fn max_datagram(&self, _: ConnId) -> usize {
+        MAX_DATAGRAM_BYTES
+    }
+
+    fn stream(&self, _: ConnId) -> Option<StreamState> {
+        Some(StreamState::UNKNOWN)
+    }
+}

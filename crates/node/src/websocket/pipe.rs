@@ -1,0 +1,102 @@
+//! A TCP socket with or without TLS, which makes a system call only when it is told to.
+
+use std::io::{self, Read, Write};
+
+use bytes::{Buf, BufMut, BytesMut};
+use mio::net::TcpStream;
+use rustls::ServerConnection;
+
+/// The most that one system call reads.
+pub const READ_BYTES: usize = 2048;
+/// Room for a usual burst.
+const WRITE_BYTES: usize = 32 << 10;
+
+/// Reading gives what has been [fetched](Self::fetch), and what is written waits to be [sent](Self::send).
+pub struct Pipe {
+    pub(super) tcp: TcpStream,
+    tls: Option<Box<ServerConnection>>,
+    unread: BytesMut,
+    unsent: BytesMut,
+}
+
+impl Pipe {
+    /// One for a socket that does not block, of which some plain text has been read already.
+    pub fn new(tcp: std::net::TcpStream, tls: Option<ServerConnection>, unread: &[u8]) -> Self {
+        let mut tls = tls.map(Box::new);
+        tls.iter_mut().for_each(|tls| tls.set_buffer_limit(None));
+        Self { tcp: TcpStream::from_std(tcp), tls, unread: unread.into(), unsent: BytesMut::new() }
+    }
+
+    /// Reads from the socket once, and returns how much. It fails at the stream's end.
+    pub(super) fn fetch(&mut self) -> io::Result<usize> {
+        let mut buffer = [0; READ_BYTES];
+        let len = match self.tcp.read(&mut buffer) {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            read => or_none_yet(read)?,
+        };
+        let Some(tls) = &mut self.tls else {
+            self.unread.extend_from_slice(&buffer[..len]);
+            return Ok(len);
+        };
+        let mut sealed = &buffer[..len];
+        while !sealed.is_empty() && tls.read_tls(&mut sealed)? > 0 {
+            let state = tls.process_new_packets().map_err(io::Error::other)?;
+            let start = self.unread.len();
+            self.unread.resize(start + state.plaintext_bytes_to_read(), 0);
+            tls.reader().read_exact(&mut self.unread[start..])?;
+        }
+        Ok(len)
+    }
+
+    /// Writes to the socket once, and returns how much.
+    pub(super) fn send(&mut self) -> io::Result<usize> {
+        if self.unsent.is_empty() {
+            return Ok(0);
+        }
+        let len = or_none_yet(self.tcp.write(&self.unsent))?;
+        self.unsent.advance(len);
+        if self.unsent.is_empty() {
+            // The next socket gets this memory, while it is in the processor's cache.
+            self.unsent = BytesMut::new();
+        }
+        Ok(len)
+    }
+
+    pub(super) fn unsent_bytes(&self) -> usize {
+        self.unsent.len()
+    }
+}
+
+fn or_none_yet(moved: io::Result<usize>) -> io::Result<usize> {
+    moved
+        .or_else(|error| if error.kind() == io::ErrorKind::WouldBlock { Ok(0) } else { Err(error) })
+}
+
+impl Read for Pipe {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.unread.is_empty() {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        (&mut self.unread).reader().read(buffer)
+    }
+}
+
+/// Each write is a record of its own, since a record cannot be read until all of it has come.
+impl Write for Pipe {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.unsent.is_empty() {
+            self.unsent.reserve(WRITE_BYTES);
+        }
+        let mut unsent = (&mut self.unsent).writer();
+        let Some(tls) = &mut self.tls else { return unsent.write(bytes) };
+        tls.writer().write_all(bytes)?;
+        while tls.wants_write() {
+            tls.write_tls(&mut unsent)?;
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

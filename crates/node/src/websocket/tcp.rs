@@ -1,0 +1,106 @@
+//! Has TCP pass media on as it is written, and reads what TCP has held back.
+//!
+//! A feed's own congestion control decides what is sent, as on QUIC. A second controller below it would only
+//! keep a queue that cannot be reordered or dropped. So the socket gets BBR, which takes random loss for no
+//! sign of congestion, and that is kept in its first phase. There it allows about three times the measured rate,
+//! and never pauses to measure the round trip. See journal/websocket-path.md.
+#![allow(unsafe_code, reason = "no library that is kept up reads TCP_INFO")]
+
+use std::os::fd::AsFd;
+
+use panorelay_proto::machine::StreamState;
+use panorelay_proto::units::{Time, TimeDelta};
+use socket2::SockRef;
+
+/// BBR pauses for 200 ms once its least round trip is 10 s old.
+const RESTART_AFTER: TimeDelta = TimeDelta::ms(5000);
+
+/// What is remembered of the congestion controller of one socket.
+pub struct Congestion {
+    has_bbr: bool,
+    started: Time,
+    /// In bytes a second. It falls only once BBR has left its first phase.
+    pacing_rate: u64,
+}
+
+/// What the kernel says of a socket.
+struct Info {
+    stream: StreamState,
+    pacing_rate: u64,
+    is_recovering: bool,
+}
+
+impl Congestion {
+    /// Prepares a socket for media.
+    pub fn new(now: Time, socket: &impl AsFd) -> Self {
+        Self { has_bbr: system::prepare(&socket.into()), started: now, pacing_rate: 0 }
+    }
+
+    /// To be called about once a round trip, and at least every few seconds.
+    pub fn review(&mut self, now: Time, socket: &impl AsFd) -> StreamState {
+        let socket = SockRef::from(socket);
+        let Some(info) = system::info(&socket) else { return StreamState::UNKNOWN };
+        let is_due = info.pacing_rate < self.pacing_rate || now - self.started > RESTART_AFTER;
+        self.pacing_rate = self.pacing_rate.max(info.pacing_rate);
+        // A new controller would not restore the window that a loss has closed for the moment.
+        if self.has_bbr && is_due && !info.is_recovering {
+            *self = Self::new(now, &*socket);
+        }
+        info.stream
+    }
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod system {
+    use std::os::fd::AsRawFd;
+    use std::sync::Once;
+
+    use panorelay_proto::units::Rate;
+
+    use super::{Info, SockRef, StreamState, TimeDelta};
+
+    /// What the kernel may hold unsent: the largest burst.
+    const UNSENT_BYTES: u32 = 256 << 10;
+
+    /// Gives a socket a new BBR, and says whether the system allows that.
+    pub fn prepare(socket: &SockRef<'_>) -> bool {
+        static WARNED: Once = Once::new();
+        _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);
+        // Choosing the controller that a socket has already changes nothing. Reno is always allowed.
+        let names = [&b"bbr"[..], b"reno", b"bbr"];
+        let chosen = names.into_iter().try_for_each(|name| socket.set_tcp_congestion(name));
+        let advice = "TCP's BBR is not allowed, so viewers by WebSocket are less sharp on lossy links: \
+            run `modprobe tcp_bbr`, and add it to net.ipv4.tcp_allowed_congestion_control";
+        chosen.inspect_err(|error| WARNED.call_once(|| tracing::warn!(%error, "{advice}"))).is_ok()
+    }
+
+    pub fn info(socket: &SockRef<'_>) -> Option<Info> {
+        // SAFETY: `tcp_info` has only integers, for which any bytes are valid, and the kernel writes at most
+        // `len` of them. The socket is borrowed, and so open.
+        let (status, info) = unsafe {
+            let mut info = std::mem::zeroed::<libc::tcp_info>();
+            let mut len = size_of_val(&info) as libc::socklen_t;
+            let (fd, out) = (socket.as_raw_fd(), (&raw mut info).cast());
+            (libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, out, &mut len), info)
+        };
+        let is_recovering = info.tcpi_ca_state != 0;
+        let window_bytes = info.tcpi_snd_cwnd as usize * info.tcpi_snd_mss as usize;
+        let max_rate = Rate::of(window_bytes, TimeDelta(info.tcpi_rtt.max(1).into()));
+        let stream = StreamState { unsent_bytes: info.tcpi_notsent_bytes as usize, max_rate };
+        (status == 0).then_some(Info { stream, pacing_rate: info.tcpi_pacing_rate, is_recovering })
+    }
+}
+
+/// Other systems keep their own controller, and a feed goes by its viewer's reports alone.
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+mod system {
+    use super::{Info, SockRef};
+
+    pub fn prepare(_: &SockRef<'_>) -> bool {
+        false
+    }
+
+    pub fn info(_: &SockRef<'_>) -> Option<Info> {
+        None
+    }
+}
