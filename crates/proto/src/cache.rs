@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::catalog::Catalog;
@@ -9,7 +10,8 @@ use crate::inflow::Inflow;
 use crate::prefetch::prefetch;
 use crate::take::Take;
 use crate::unit::{
-    Frame, Header, Level, MAX_CHAIN_FRAMES, Track, USUAL_CHAIN_FRAMES, Unit, UnitId,
+    Frame, Header, Level, MAX_CHAIN_FRAMES, REFRESH_FRAMES, Track, USUAL_CHAIN_FRAMES, Unit,
+    UnitId, is_refresh,
 };
 use crate::units::{Rate, Time, TimeDelta};
 
@@ -80,6 +82,10 @@ struct TrackBuffer {
     keyframes: [Frame; 2],
     /// The size of the last keyframe.
     keyframe_bytes: u32,
+    /// The last refresh frame; 0 if there has been none.
+    refresh: Frame,
+    /// The frames between a keyframe and a refresh frame, until no viewer can show them any more.
+    bypassed: Option<Range<Frame>>,
 }
 
 /// A GOP cache: each track of a take, back to the keyframe before the oldest frame that any viewer
@@ -289,10 +295,31 @@ impl Cache {
         buffer.flat_map(|buffer| buffer.units.iter().flatten()).map(|held| &held.unit)
     }
 
-    /// A track's last keyframe, and the predicted next one if the keyframe interval stays the same.
+    /// A track's last keyframe, and the predicted next one: after the same interval, or after the longest if
+    /// it has refresh frames.
     pub fn keyframes(&self, track: Track) -> [Frame; 2] {
-        let [last, before] = self.buffers.get(track.index()).map_or([0; 2], |it| it.keyframes);
-        [last, last.saturating_add(last - before)]
+        let Some(&TrackBuffer { keyframes: [last, before], refresh, .. }) =
+            self.buffers.get(track.index())
+        else {
+            return [0; 2];
+        };
+        let was_long_lived =
+            refresh > before && refresh.saturating_add(3 * REFRESH_FRAMES) > self.end_of(track);
+        [
+            last,
+            last.saturating_add(if was_long_lived {
+                self.take.chain_frames()
+            } else {
+                last - before
+            }),
+        ]
+    }
+
+    /// The last frame at which a track's chain began anew, by a keyframe or a refresh frame, and the next.
+    pub fn entry_points(&self, track: Track) -> [Frame; 2] {
+        let [last, next] = self.keyframes(track);
+        let refresh = self.buffers.get(track.index()).map(|it| it.refresh).filter(|&it| it > last);
+        refresh.map_or([last, next], |it| [it, next.min(it.saturating_add(REFRESH_FRAMES))])
     }
 
     /// The size of a track's last keyframe; 0 if there has been none.
@@ -348,6 +375,10 @@ impl TrackBuffer {
         if parent.is_none() && frame == self.keyframes[0] {
             self.keyframe_bytes = size;
         }
+        if parent == Some(self.keyframes[0]) && is_refresh(back) {
+            self.refresh = self.refresh.max(frame);
+            self.bypassed.get_or_insert(frame - back + 1..frame);
+        }
         self.counted = (self.counted + 1).min(USUAL_CHAIN_FRAMES);
         self.mean_bytes += (size as f32 - self.mean_bytes) / self.counted as f32;
         true
@@ -368,7 +399,12 @@ impl TrackBuffer {
         let keep_from = keyframe.max(incoming.saturating_sub(MAX_FRAMES - 1));
         let surplus = (keep_from.saturating_sub(self.first) as usize).min(self.units.len());
         self.first += surplus as Frame;
-        self.units.drain(..surplus).flatten().map(|held| held.size as usize).sum()
+        let freed: usize = self.units.drain(..surplus).flatten().map(|it| it.size as usize).sum();
+        let Some(bypassed) = self.bypassed.take_if(|it| it.end <= oldest_shown) else {
+            return freed;
+        };
+        let places = self.units.iter_mut().zip(self.first..).filter(|it| bypassed.contains(&it.1));
+        freed + places.filter_map(|it| it.0.take()).map(|it| it.size as usize).sum::<usize>()
     }
 }
 
@@ -376,6 +412,7 @@ impl TrackBuffer {
 mod tests {
     use super::*;
     use crate::sample;
+    use crate::take::Pictures;
 
     fn chain(cache: &Cache, frame: Frame) -> Vec<Frame> {
         cache.chain(UnitId { track: Track(5), frame }).map(|unit| unit.header.frame).collect()
@@ -387,6 +424,27 @@ mod tests {
         assert_eq!(chain(&cache, 99), [99, 98, 96]);
         assert_eq!(chain(&cache, 100 - cache.reach()), [83, 82, 80, 76, 72, 68, 64]);
         assert_eq!(chain(&cache, 63), [0; 0]);
+    }
+
+    #[test]
+    fn a_long_lived_keyframe_stays_without_the_frames_that_a_refresh_frame_has_bypassed() {
+        let pictures = Pictures { codec: String::new(), width: 0, chain_frames: Some(450) };
+        let mut cache = Cache::new(Take { pictures: Some(pictures), ..sample::take() });
+        for frame in 0..=400 {
+            cache.insert(Arc::new(sample::unit(Track::BASE, frame)));
+            cache.insert(Arc::new(sample::still_unit(Track(5), frame)));
+        }
+        assert_eq!(
+            chain(&cache, 400 - cache.reach()),
+            [383, 382, 380, 376, 372, 368, 364, 360, 356, 0]
+        );
+        assert_eq!(cache.units(Track(5)).count(), 1 + (356..=400).count());
+        let held = [Track::BASE, Track(5)].into_iter().flat_map(|track| cache.units(track));
+        assert_eq!(cache.bytes(), held.map(|it| it.header.size as usize).sum::<usize>());
+        assert_eq!(
+            [cache.keyframes(Track(5)), cache.entry_points(Track(5))],
+            [[0, 450], [388, 420]]
+        );
     }
 
     #[test]

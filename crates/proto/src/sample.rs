@@ -7,7 +7,7 @@ use crate::cache::Cache;
 use crate::machine::{ConnId, Net};
 use crate::sphere::{Layout, Projection};
 use crate::take::Take;
-use crate::unit::{Frame, Header, TakeId, Track, Unit};
+use crate::unit::{Frame, Header, TakeId, Track, Unit, is_refresh};
 use crate::units::{Rate, Time};
 use crate::wire::{Datagram, Message};
 
@@ -35,6 +35,13 @@ pub fn unit(track: Track, frame: Frame) -> Unit {
     };
     let captured = Time(i64::from(frame) * 40_000);
     Unit::hollow(Header { take: TakeId(1), track, frame, parent, captured, size, checksum: 0 })
+}
+
+/// The same of a still tile, whose only keyframe is the first frame.
+pub fn still_unit(track: Track, frame: Frame) -> Unit {
+    let header = unit(track, frame).header;
+    let parent = if is_refresh(frame) { Some(0) } else { header.parent.or(frame.checked_sub(4)) };
+    Unit::hollow(Header { parent, ..header })
 }
 
 /// A cache that has been given every unit up to this frame.

@@ -18,6 +18,22 @@ pub const MAX_CHAIN_FRAMES: Frame = 512;
 /// The farthest that a unit lies from its keyframe, unless its take declares otherwise.
 pub const USUAL_CHAIN_FRAMES: Frame = 128;
 
+/// On still footage a tile's keyframe lives long, and every so many frames a *refresh frame* is predicted
+/// straight from it. A viewer that has the keyframe can thus enter the tile with a few small units.
+pub const REFRESH_FRAMES: Frame = 32;
+
+/// Whether the `nth` frame after a long-lived keyframe is a refresh frame. Each has the place in its round
+/// that the first frame of the lowest temporal layer has in the keyframe's.
+pub fn is_refresh(nth: Frame) -> bool {
+    nth > REFRESH_FRAMES && nth % REFRESH_FRAMES == 4
+}
+
+/// The longest that a keyframe lives at a frame rate. A recording that loses one lacks all that follows it,
+/// so it is 18 s at most.
+pub fn longest_keyframe_interval(fps: f64) -> Frame {
+    ((18.0 * fps) as Frame).clamp(1, MAX_CHAIN_FRAMES)
+}
+
 /// One unbroken run of a camera in a call. A later take has a larger number, below 2^53.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -165,6 +181,11 @@ impl Header {
     #[inline]
     pub fn id(&self) -> UnitId {
         UnitId { track: self.track, frame: self.frame }
+    }
+
+    /// Whether it is a [refresh frame](REFRESH_FRAMES).
+    pub fn is_refresh(&self) -> bool {
+        self.parent.is_some_and(|parent| is_refresh(self.frame.saturating_sub(parent)))
     }
 }
 

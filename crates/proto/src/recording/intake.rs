@@ -134,13 +134,15 @@ impl Intake {
         self.ancestor_bytes = [0; 3];
         for (track, units) in (0..).map(Track).zip(&mut self.ancestors) {
             let recent = chain_before(self.levels.end());
-            let keyframe = units.range(recent.clone()).rfind(|it| it.1.header.parent.is_none());
-            let needed_from = keyframe.map_or(recent.start, |(&frame, _)| frame);
+            let mut headers = units.range(recent.clone()).map(|(_, unit)| unit.header);
+            let entry = headers.rfind(|it| it.parent.is_none() || it.is_refresh());
+            let (needed_from, keyframe) =
+                entry.map_or((recent.start, None), |it| (it.frame, it.parent));
             let level = track.tile().map(|(_, level)| level);
             units.retain(|frame, _| {
                 let needs =
                     |run: &&LevelRun| run.level == level && chain_before(run.start).contains(frame);
-                *frame >= needed_from || open_runs.iter().any(needs)
+                *frame >= needed_from || Some(*frame) == keyframe || open_runs.iter().any(needs)
             });
             if let Some(level) = level {
                 let weights = units.values().map(|unit| Self::weight(unit));
@@ -249,6 +251,23 @@ mod tests {
         assert_eq!(frames[..4].iter().map(carried).collect::<Vec<_>>(), expected);
         assert!(frames.iter().all(|it| it.is_whole(&sample::take())));
         assert!(frames.iter().all(|it| it.level() == Some(Level::Low)));
+    }
+
+    #[test]
+    fn a_still_tile_keeps_its_keyframe_and_little_else_for_a_change_of_level() {
+        let (take, mut levels) = (sample::take(), Levels::new(RecordMode::Fit));
+        let mut intake = Intake::new(&take, levels.clone());
+        for (frame, track) in (0..=110).flat_map(|frame| take.tracks().map(move |it| (frame, it))) {
+            intake.insert(Arc::new(sample::still_unit(track, frame)));
+        }
+        levels.decide(109, Some(Level::Top));
+        intake.set_levels(levels.clone());
+        intake.prune_ancestors(|_| false);
+        assert_eq!(intake.ancestors[5].len(), 1 + (100..=110).count());
+        levels.decide(110, Some(Level::Low));
+        let fallen = intake.set_levels(levels).remove(0);
+        let carried = fallen.split().0.iter().take(4).map(|unit| unit.header.frame);
+        assert_eq!(Vec::from_iter(carried), [0, 100, 104, 108]);
     }
 
     #[test]
