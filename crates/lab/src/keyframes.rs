@@ -100,7 +100,9 @@ impl KeyframeIntervals {
         }
 
         let ratio = class.keyframe_bytes.value / class.other_bytes.value;
-        let best = SCALES[index] * (ratio * self.fps / 30.0).sqrt();
+        // At a low frame rate, closer keyframes would raise a level's bitrate beyond the links that it is for.
+        let fps = if header.track == Track::BASE { self.fps } else { self.fps.max(30.0) };
+        let best = SCALES[index] * (ratio * fps / 30.0).sqrt();
         if !(1.0 / WORTHWHILE..WORTHWHILE).contains(&(best / class.frames as f32)) {
             class.frames = ((best / 4.0).round() as Frame * 4).clamp(SHORTEST, USUAL_CHAIN_FRAMES);
         }
@@ -110,7 +112,7 @@ impl KeyframeIntervals {
 /// Whether a track's frame is a keyframe. `phase`, from 0 to 1, staggers the tracks.
 pub fn is_keyframe(frame: Frame, last_keyframe: Frame, interval: Frame, phase: f64) -> bool {
     frame % interval == (phase * f64::from(interval)) as Frame
-        || frame - last_keyframe >= USUAL_CHAIN_FRAMES
+        || frame - last_keyframe >= USUAL_CHAIN_FRAMES.max(interval)
 }
 
 /// How many bytes a keyframe may have that has `whole_bytes` at its track's usual quality.

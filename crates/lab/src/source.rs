@@ -4,8 +4,11 @@ use crate::keyframes::{KeyframeIntervals, is_keyframe, keyframe_budget, sharpeni
 use bytes::Bytes;
 use fastrand::Rng;
 use panorelay_proto::sphere::Layout;
-use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Header, Level, MAX_UNIT_BYTES, TakeId, Track, Unit, UnitId};
+use panorelay_proto::take::{Pictures, Take};
+use panorelay_proto::unit::{
+    Frame, Header, Level, MAX_UNIT_BYTES, TakeId, Track, USUAL_CHAIN_FRAMES, Unit, UnitId,
+    is_refresh, longest_keyframe_interval,
+};
 use panorelay_proto::units::{Rate, Time};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +25,19 @@ const CUT_COST: f64 = 1.02;
 /// ...and this much more for each step beyond the first in which the keyframe is sent. One that is
 /// halved has two. `journal/base-keyframes.md` has the measurements.
 const STEP_COST: f64 = 0.18;
+
+/// The sizes of a track's units in three temporal layers, against those without layers at equal PSNR.
+struct Sizes {
+    /// As a multiple of that track's keyframe. The others are multiples of its predicted frames.
+    keyframe: f64,
+    /// From the lowest layer up.
+    layers: [f64; 3],
+    refresh: Option<f64>,
+}
+
+const SHORT_TERM: Sizes = Sizes { keyframe: 1.2, layers: [2.0, 0.9, 0.45], refresh: None };
+/// With long-lived keyframes, as measured on the camera's encoder in `journal/refresh-frames.md`.
+const LONG_TERM: Sizes = Sizes { keyframe: 1.35, layers: [2.45, 1.0, 0.52], refresh: Some(6.2) };
 
 /// How much the footage moves, which decides how large a keyframe is beside other frames.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,13 +80,15 @@ pub struct Footage {
 impl Footage {
     /// What a camera declares when it begins a take of this footage.
     pub fn take(&self, id: TakeId) -> Take {
+        let longest = longest_keyframe_interval(self.fps);
         Take {
             id,
             layout: self.layout,
             fps: self.fps,
             base_rate: self.top_rate * BASE_SHARE,
             level_rates: LEVEL_SHARES.map(|share| self.top_rate * share),
-            pictures: None,
+            pictures: (self.motion == Motion::Still && longest > USUAL_CHAIN_FRAMES)
+                .then(|| Pictures { codec: String::new(), width: 0, chain_frames: Some(longest) }),
             sound: false,
         }
     }
@@ -146,6 +164,8 @@ struct Encoder {
     phase: f64,
     /// The last keyframe; none before the first frame.
     keyframe: Option<Frame>,
+    /// For how many frames its keyframes live, if they are long-term references.
+    long_interval: Option<Frame>,
     /// None if keyframes stay whole.
     refinement: Option<Refinement>,
 }
@@ -153,17 +173,22 @@ struct Encoder {
 impl Encoder {
     /// The frame's parent and its mean size.
     fn encode(&mut self, frame: Frame, layers: bool, interval: Frame) -> (Option<Frame>, f64) {
+        let (sizes, interval) =
+            self.long_interval.map_or((SHORT_TERM, interval), |it| (LONG_TERM, it));
         let Some(keyframe) =
             self.keyframe.filter(|&last| !is_keyframe(frame, last, interval, self.phase))
         else {
             self.keyframe = Some(frame);
-            return (None, self.plain_bytes * self.keyframe_ratio * if layers { 1.2 } else { 1.0 });
+            let size = if layers { sizes.keyframe } else { 1.0 };
+            return (None, self.plain_bytes * self.keyframe_ratio * size);
         };
-        let (back, size) = match (frame - keyframe) % 4 {
+        let nth = frame - keyframe;
+        let (back, size) = match (nth % 4, sizes.refresh) {
             _ if !layers => (1, 1.0),
-            0 => (4, 2.0),
-            2 => (2, 0.9),
-            _ => (1, 0.45),
+            (_, Some(size)) if is_refresh(nth) => (nth, size),
+            (0, _) => (4, sizes.layers[0]),
+            (2, _) => (2, sizes.layers[1]),
+            _ => (1, sizes.layers[2]),
         };
         (Some(frame - back), self.plain_bytes * size)
     }
@@ -209,7 +234,19 @@ impl Source {
             let plain_bytes = run_bytes / (keyframe_ratio + frames - 1.0);
 
             let refinement = (cuts && track == Track::BASE).then(Refinement::default);
-            Encoder { track, plain_bytes, keyframe_ratio, phase, keyframe: None, refinement }
+            let is_free =
+                track.tile().is_some_and(|it| structure.intervals[1 + it.1.index()].is_none());
+            let long_interval = (footage.motion == Motion::Still && structure.layers && is_free)
+                .then(|| longest_keyframe_interval(footage.fps));
+            Encoder {
+                track,
+                plain_bytes,
+                keyframe_ratio,
+                phase,
+                keyframe: None,
+                long_interval,
+                refinement,
+            }
         };
         let encoders = take.tracks().map(encoder).collect();
         let intervals = KeyframeIntervals::new(&take, structure.intervals);
@@ -343,6 +380,17 @@ mod tests {
         let parents =
             [(); 11].map(|()| source.capture(Time(0))[0].header.parent.map_or(-1, i64::from));
         assert_eq!(parents, [-1, 0, 0, 2, 0, 4, -1, 6, 6, 8, 6]);
+    }
+
+    #[test]
+    fn a_still_tile_is_entered_with_a_few_units_and_a_keyframe_that_the_take_declares() {
+        let footage = Footage { motion: Motion::Still, ..WALK };
+        let mut source = Source::new(TakeId(1), footage, Structure::default(), Payload::Hollow, 7);
+        let parents = [(); 1200].map(|()| source.capture(Time(0))[20].header.parent);
+        let chain = |frame| std::iter::successors(Some(frame), |&it: &Frame| parents[it as usize]);
+        let reach = (0..1200).map(|frame| frame - chain(frame).last().unwrap()).max();
+        assert_eq!(reach, Some(source.take().chain_frames() - 1));
+        assert_eq!((0..1200).map(|frame| chain(frame).count()).max(), Some(11));
     }
 
     #[test]
