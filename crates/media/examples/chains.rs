@@ -2,7 +2,7 @@
 //!
 //! `cargo run -p panorelay-media --example chains -- CODEC`
 //!
-//! The camera stands and then walks, so the track has both hierarchies and more than one size.
+//! The camera stands and then walks, so the track has refresh frames, both hierarchies and more than one size.
 
 use panorelay_media::{Codec, Decoder, Format, Scene, Settings, Source, SphereEncoder};
 use panorelay_proto::sphere::{Layout, Projection, Tile};
@@ -19,8 +19,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut encoder = SphereEncoder::new(TakeId(1), &format, &mut scene, settings)?;
     encoder.set_budget(Rate::UNLIMITED, |other| other == track);
     let (mut decoder, mut units) = (Decoder::new(codec)?, Vec::new());
-    for frame in 0..160 {
-        if frame >= 60 {
+    for frame in 0..200 {
+        if frame >= 100 {
             scene.advance()?;
         }
         let unit = encoder.encode(&scene, Time(0))?.pop().ok_or("a frame has units")?;

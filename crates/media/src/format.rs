@@ -2,7 +2,7 @@
 
 use panorelay_proto::sphere::{Layout, Projection, Tile};
 use panorelay_proto::take::{Pictures, Take};
-use panorelay_proto::unit::{TakeId, USUAL_CHAIN_FRAMES};
+use panorelay_proto::unit::{TakeId, USUAL_CHAIN_FRAMES, longest_keyframe_interval};
 use panorelay_proto::units::Rate;
 
 use crate::encode::params::params;
@@ -77,7 +77,8 @@ impl Format {
         let pictures = Pictures {
             codec: codec.webcodecs_name().into(),
             width: self.width as u16,
-            chain_frames: Some(codec.chain_frames()).filter(|&it| it > USUAL_CHAIN_FRAMES),
+            chain_frames: Some(longest_keyframe_interval(self.fps))
+                .filter(|&it| it > USUAL_CHAIN_FRAMES),
         };
         Take {
             id,

@@ -133,7 +133,7 @@ fn a_track_entered_by_chain_at_any_frame_shows_the_same_pixels_as_one_watched_th
                 }
             }
         }
-        assert!(farthest >= if codec == Codec::Av1 { 16 } else { 4 }, "{codec}: {farthest}");
+        assert!(farthest >= 16, "{codec}: {farthest}");
     }
 }
 
@@ -160,7 +160,8 @@ fn keyframes_sizes_and_quality_follow_a_camera_that_walks_stops_and_walks_on() {
     assert!(starting < 3.0, "{starting} times the bitrate in the second in which it walks on");
     for units in take.tracks().map(|name| run.track(name)) {
         let reach = |frame: usize| frame as Frame - chain(&units, frame)[0].header.frame;
-        assert!((0..900).all(|frame| reach(frame) < 128));
+        assert!((0..900).all(|frame| reach(frame) < take.chain_frames()));
+        assert!((800..900).all(|frame| reach(frame) < 128));
     }
     let base = run.track(Track::BASE);
     let seconds = |units: &[&Unit]| {
@@ -173,7 +174,7 @@ fn keyframes_sizes_and_quality_follow_a_camera_that_walks_stops_and_walks_on() {
 
 #[test]
 fn chains_of_still_footage_reach_as_far_as_the_take_declares_and_no_farther() {
-    for (codec, declared) in [(Codec::H264, 128), (Codec::Av1, 512)] {
+    for (codec, declared) in CODECS.map(|codec| (codec, 512)) {
         let mut run = Run::new(&format("2x1", 256), Settings { codec, ..Settings::default() });
         let take = run.go(false, 1100).encoder.take().clone();
         let farthest = |name| {
@@ -183,6 +184,31 @@ fn chains_of_still_footage_reach_as_far_as_the_take_declares_and_no_farther() {
         assert_eq!(take.chain_frames(), declared);
         assert_eq!(take.tracks().filter_map(farthest).max(), Some(declared - 1), "{codec}");
         assert!(farthest(Track::BASE) < Some(128), "{codec}");
+        let tile = run.track(Track::of(Tile(0), Level::Top));
+        assert!((0..1100).all(|frame| chain(&tile, frame).len() <= 14), "{codec}");
+    }
+}
+
+#[test]
+fn a_lasting_change_of_a_still_picture_soon_brings_a_new_keyframe() {
+    let mut run = Run::new(&format("2x1", 512), Settings::default());
+    let name = Track::of(Tile(1), Level::Top);
+    let root = |run: &Run| chain(&run.track(name), run.frames.len() - 1)[0].header.frame;
+    let before = root(run.go(false, 130));
+    assert_eq!(root(run.go(false, 100)), before);
+    // The camera is moved by one step of the walk, which leaves most of the picture in place.
+    assert!(root(run.go(true, 1).go(false, 200)) > 230);
+}
+
+#[test]
+fn a_decoder_that_left_a_still_tile_at_any_frame_can_go_on_at_a_later_refresh_frame() {
+    let mut run = Run::new(&format("2x1", 256), Settings { stamped: true, ..Settings::default() });
+    let units = run.go(false, 200).track(Track::of(Tile(0), Level::Top));
+    let (watched, last) = (watch(Codec::H264, &units), chain(&units, 199));
+    assert!(last[1].header.is_refresh());
+    for left in last[0].header.frame..last[1].header.frame {
+        let fed = [&chain(&units, left as usize), &last[1..]].concat();
+        assert_eq!(watch(Codec::H264, &fed).last(), watched.last(), "left at {left}");
     }
 }
 

@@ -33,6 +33,9 @@ const OPTIONS: [(&CStr, &CStr); 9] = [
     (c"matrix-coefficients", c"bt709"),
 ];
 
+/// A keyframe fills every slot, and no layer writes to this one.
+const KEYFRAME_SLOT: u8 = 7;
+
 /// An instance of libaom's encoder or decoder.
 struct Context(Box<sys::aom_codec_ctx_t>);
 
@@ -72,6 +75,7 @@ pub(super) struct Aom {
     size: Size,
     layers: Layers,
     timestamp: i64,
+    is_refreshing: bool,
 }
 
 impl Aom {
@@ -95,12 +99,13 @@ impl Aom {
                 checked(sys::aom_codec_set_option(context.raw(), name.as_ptr(), value.as_ptr()))?;
             }
         }
-        Ok(Self { context, size, layers, timestamp: 0 })
+        Ok(Self { context, size, layers, timestamp: 0, is_refreshing: false })
     }
 
     /// Which slot the `nth` frame after a keyframe reads, and which it writes.
-    fn references(&self, nth: Frame) -> sys::aom_svc_ref_frame_config_t {
+    fn references(&mut self, nth: Frame) -> sys::aom_svc_ref_frame_config_t {
         let parent = self.layers.of(nth.saturating_sub(self.layers.distance(nth)));
+        let parent = if std::mem::take(&mut self.is_refreshing) { KEYFRAME_SLOT } else { parent };
         let own = self.layers.of(nth);
         let (mut ref_idx, mut refresh) = ([parent.into(); 7], [0; 8]);
         // libaom writes only to slots that a reference names, even if that one is not used.
@@ -147,6 +152,12 @@ impl Encoder for Aom {
             return Err(Error::Codec("the encoder left its reference structure".into()));
         }
         Ok(coded)
+    }
+
+    fn refresh(&mut self) -> Result<(), Error> {
+        assert!(self.layers.0 <= KEYFRAME_SLOT);
+        self.is_refreshing = true;
+        Ok(())
     }
 }
 

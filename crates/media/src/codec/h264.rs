@@ -13,6 +13,7 @@ use openh264_sys2::{self as sys, API, DynamicAPI, ISVCEncoder, ISVCEncoderVtbl, 
 
 use panorelay_proto::unit::Frame;
 
+use super::frame_numbers;
 use super::interface::{Coded, Encoder, Layers, MAX_QP, gather, mse_of};
 use crate::{Error, Picture, Size};
 
@@ -32,6 +33,10 @@ pub(super) struct OpenH264 {
     output: Box<sys::SFrameBSInfo>,
     size: Size,
     layers: Layers,
+    /// How many keyframes it has made, which is how OpenH264 names the last.
+    keyframes: u16,
+    /// Whether its keyframes are long-term references.
+    is_long_term: bool,
 }
 
 // SAFETY: an instance has no threads of its own and keeps nothing in thread-local storage.
@@ -56,17 +61,24 @@ fn checked(method: &str, status: c_int) -> Result<(), Error> {
 }
 
 impl OpenH264 {
-    pub fn new(size: Size, fps: f64, layers: Layers) -> Result<Self, Error> {
+    pub fn new(size: Size, fps: f64, layers: Layers, is_long_term: bool) -> Result<Self, Error> {
         let mut instance = null_mut();
         // SAFETY: it only writes the pointer.
         let status = unsafe { DynamicAPI::from_source().WelsCreateSVCEncoder(&raw mut instance) };
         checked("WelsCreateSVCEncoder", status)?;
-        let mut encoder =
-            Self { instance, params: Box::default(), output: Box::default(), size, layers };
+        let mut encoder = Self {
+            instance,
+            params: Box::default(),
+            output: Box::default(),
+            size,
+            layers,
+            keyframes: 0,
+            is_long_term,
+        };
         let mut quiet = sys::WELS_LOG_QUIET;
         call!(encoder, SetOption, sys::ENCODER_OPTION_TRACE_LEVEL, (&raw mut quiet).cast())?;
         call!(encoder, GetDefaultParams, &raw mut *encoder.params)?;
-        configure(&mut encoder.params, size, fps as f32, layers);
+        configure(&mut encoder.params, size, fps as f32, layers, is_long_term);
         call!(encoder, InitializeExt, &raw const *encoder.params)?;
         Ok(encoder)
     }
@@ -87,6 +99,7 @@ impl Encoder for OpenH264 {
         }
         if nth == 0 {
             call!(self, ForceIntraFrame, true)?;
+            self.keyframes = self.keyframes.wrapping_add(1);
         }
         let [y, u, v] = picture.planes().map(|plane| plane.as_ptr().cast_mut());
         let (width, height) = (self.size.width as c_int, self.size.height as c_int);
@@ -107,14 +120,27 @@ impl Encoder for OpenH264 {
         {
             return Err(Error::Codec("the encoder left its reference structure".into()));
         }
-        // SAFETY: each part lists the lengths of its NAL units, which lie together in its buffer.
-        let bytes = parts.iter().map(|part| unsafe {
-            let lengths =
-                std::slice::from_raw_parts(part.pNalLengthInByte, part.iNalCount as usize);
-            std::slice::from_raw_parts(part.pBsBuf, lengths.iter().sum::<c_int>() as usize)
-        });
-        let mse = mse_of(parts[parts.len() - 1].rPsnr[0].into());
-        Ok(Coded { bytes: bytes.collect::<Vec<_>>().concat(), mse })
+        let mut bytes = Vec::with_capacity(self.output.iFrameSizeInBytes as usize);
+        for unit in parts.iter().flat_map(nal_units) {
+            match self.is_long_term {
+                true => {
+                    frame_numbers::shorten(unit, &mut bytes).map_err(|why| Error::Codec(why.0))?
+                }
+                false => bytes.extend(unit),
+            }
+        }
+        Ok(Coded { bytes, mse: mse_of(parts[parts.len() - 1].rPsnr[0].into()) })
+    }
+
+    fn refresh(&mut self) -> Result<(), Error> {
+        // OpenH264 does this for a decoder that says that it has lost all since the keyframe.
+        let mut request = sys::SLTRRecoverRequest {
+            uiFeedbackType: sys::LTR_RECOVERY_REQUEST as _,
+            uiIDRPicId: self.keyframes.into(),
+            iCurrentFrameNum: -1,
+            ..Default::default()
+        };
+        call!(self, SetOption, sys::ENCODER_LTR_RECOVERY_REQUEST, (&raw mut request).cast())
     }
 }
 
@@ -125,7 +151,17 @@ impl Drop for OpenH264 {
     }
 }
 
-fn configure(params: &mut SEncParamExt, size: Size, fps: f32, layers: Layers) {
+/// The NAL units in a part of the encoder's latest output.
+fn nal_units(part: &sys::SLayerBSInfo) -> impl Iterator<Item = &[u8]> {
+    // SAFETY: a part lists the lengths of its NAL units, which lie together in its buffer.
+    let (lengths, mut bytes) = unsafe {
+        let lengths = std::slice::from_raw_parts(part.pNalLengthInByte, part.iNalCount as usize);
+        (lengths, std::slice::from_raw_parts(part.pBsBuf, lengths.iter().sum::<c_int>() as usize))
+    };
+    lengths.iter().map_while(move |&len| bytes.split_off(..len as usize))
+}
+
+fn configure(params: &mut SEncParamExt, size: Size, fps: f32, layers: Layers, is_long_term: bool) {
     (params.iPicWidth, params.iPicHeight) = (size.width as c_int, size.height as c_int);
     params.fMaxFrameRate = fps;
     params.iTemporalLayerNum = layers.0.into();
@@ -139,6 +175,9 @@ fn configure(params: &mut SEncParamExt, size: Size, fps: f32, layers: Layers) {
     params.bEnableSceneChangeDetect = false;
     params.bEnableAdaptiveQuant = false;
     params.bEnableBackgroundDetection = false;
+    params.bEnableLongTermReference = is_long_term;
+    // No later frame is to take the keyframe's place.
+    params.iLtrMarkPeriod = u32::MAX;
     let layer = &mut params.sSpatialLayers[0];
     (layer.iVideoWidth, layer.iVideoHeight) = (params.iPicWidth, params.iPicHeight);
     layer.fFrameRate = fps;

@@ -42,6 +42,10 @@ pub trait Encoder: Send {
     /// Encodes the picture that comes `nth` after the last keyframe; with 0, a keyframe, which may
     /// be asked for at any time. The unit depends on its chain under [`Layers`] and on nothing else.
     fn encode(&mut self, picture: &Picture, nth: Frame, qp: f64) -> Result<Coded, Error>;
+
+    /// Has the next picture, which must be of layer 0, predicted straight from the keyframe. The encoder
+    /// must keep that as a long-term reference, and have made one frame of layer 0 since.
+    fn refresh(&mut self) -> Result<(), Error>;
 }
 
 /// A picture from three planes whose rows lie so many bytes apart.

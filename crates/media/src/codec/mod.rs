@@ -2,6 +2,7 @@
 //! among the temporal layers and its quantiser, and makes exactly one unit of it.
 
 mod av1;
+mod frame_numbers;
 mod h264;
 mod interface;
 
@@ -9,7 +10,6 @@ use std::fmt;
 use std::str::FromStr;
 
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES, USUAL_CHAIN_FRAMES};
 
 pub use self::interface::{Coded, Encoder, Layers, MAX_QP};
 use crate::{Error, Picture, Size};
@@ -53,18 +53,21 @@ impl Codec {
         }
     }
 
-    /// The farthest that a unit may lie from its keyframe. More layers reach farther with few units.
-    pub fn chain_frames(self) -> Frame {
-        match self {
-            Self::H264 => USUAL_CHAIN_FRAMES,
-            Self::Av1 => MAX_CHAIN_FRAMES,
-        }
-    }
-
     /// An encoder for pictures of one size.
     pub fn encoder(self, size: Size, fps: f64, layers: Layers) -> Result<Box<dyn Encoder>, Error> {
+        self.encoder_with(size, fps, layers, false)
+    }
+
+    /// The same. If it `keeps_keyframe` as a long-term reference, it can [refresh](Encoder::refresh).
+    pub fn encoder_with(
+        self,
+        size: Size,
+        fps: f64,
+        layers: Layers,
+        keeps_keyframe: bool,
+    ) -> Result<Box<dyn Encoder>, Error> {
         Ok(match self {
-            Self::H264 => Box::new(h264::OpenH264::new(size, fps, layers)?),
+            Self::H264 => Box::new(h264::OpenH264::new(size, fps, layers, keeps_keyframe)?),
             Self::Av1 => Box::new(av1::Aom::new(size, fps, layers)?),
         })
     }

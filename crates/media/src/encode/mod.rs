@@ -7,6 +7,7 @@
 mod ladder;
 pub mod params;
 mod rate;
+mod refreshes;
 mod resolution;
 mod stillness;
 mod track;
