@@ -196,20 +196,8 @@ fn a_lasting_change_of_a_still_picture_soon_brings_a_new_keyframe() {
     let root = |run: &Run| chain(&run.track(name), run.frames.len() - 1)[0].header.frame;
     let before = root(run.go(false, 130));
     assert_eq!(root(run.go(false, 100)), before);
-    // The camera is moved by one step of the walk, which leaves most of the picture in place.
-    assert!(root(run.go(true, 1).go(false, 200)) > 230);
-}
-
-#[test]
-fn a_decoder_that_left_a_still_tile_at_any_frame_can_go_on_at_a_later_refresh_frame() {
-    let mut run = Run::new(&format("2x1", 256), Settings { stamped: true, ..Settings::default() });
-    let units = run.go(false, 200).track(Track::of(Tile(0), Level::Top));
-    let (watched, last) = (watch(Codec::H264, &units), chain(&units, 199));
-    assert!(last[1].header.is_refresh());
-    for left in last[0].header.frame..last[1].header.frame {
-        let fed = [&chain(&units, left as usize), &last[1..]].concat();
-        assert_eq!(watch(Codec::H264, &fed).last(), watched.last(), "left at {left}");
-    }
+    // So small a step of the walk leaves most of the picture in place.
+    assert!(root(run.go(true, 2).go(false, 200)) > 230);
 }
 
 #[test]

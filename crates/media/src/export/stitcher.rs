@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use panorelay_proto::sphere::Projection;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Level, MAX_CHAIN_FRAMES, Track, Unit};
@@ -21,6 +22,7 @@ struct TrackDecoder {
     max_area: usize,
     /// The frames decoded since the last keyframe, as far back as a parent can lie.
     decoded: VecDeque<Frame>,
+    keyframe: Bytes,
 }
 
 struct TileDecoder {
@@ -111,7 +113,14 @@ impl TrackDecoder {
     /// For a track that is shown at `size`. Its pictures may be well larger, but not at will.
     fn new(track: Track, codec: Codec, size: Size) -> Result<Self, Error> {
         let max_area = 4 * (size.width + 64) * (size.height + 64);
-        Ok(Self { track, codec, decoder: Decoder::new(codec)?, max_area, decoded: VecDeque::new() })
+        Ok(Self {
+            track,
+            codec,
+            decoder: Decoder::new(codec)?,
+            max_area,
+            decoded: VecDeque::new(),
+            keyframe: Bytes::new(),
+        })
     }
 
     /// Decodes those of a frame's units that are its own, any ancestors that the frame carries
@@ -126,6 +135,13 @@ impl TrackDecoder {
             picture = None;
             let is_new = self.decoded.front().is_none_or(|&newest| header.frame > newest);
             if is_new && header.parent.is_none_or(|parent| self.decoded.contains(&parent)) {
+                let has_skipped = self.decoded.front().is_some_and(|&it| it + 1 < header.frame);
+                if header.parent.is_none() {
+                    self.keyframe = bytes.clone();
+                } else if header.is_refresh() && has_skipped {
+                    // A refresh frame may follow only its keyframe, or the frames just before it.
+                    self.decoder.decode_within(&self.keyframe, self.max_area).ok();
+                }
                 let kept = if header.parent.is_some() { MAX_CHAIN_FRAMES as usize } else { 0 };
                 self.decoded.truncate(kept);
                 self.decoded.push_front(header.frame);
@@ -146,5 +162,37 @@ impl TileDecoder {
         let Some(picture) = self.decoder.decode(units)? else { return Ok(false) };
         self.cell.scale_from(&picture);
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::sample;
+    use panorelay_proto::unit::is_refresh;
+
+    use super::*;
+    use crate::codec::Layers;
+    use crate::codec::tests::noise;
+
+    #[test]
+    fn a_still_tile_goes_on_at_the_next_refresh_frame_after_a_gap_of_any_length() {
+        let (size, track, codec) = (Size { width: 32, height: 32 }, Track(5), Codec::H264);
+        let mut encoder = codec.encoder_with(size, 30.0, Layers(3), true).unwrap();
+        let units = Vec::from_iter((0..=100).map(|frame| {
+            if is_refresh(frame) {
+                encoder.refresh().unwrap();
+            }
+            let mut picture = noise(size, 1);
+            picture.bytes_mut()[frame as usize..][..99].fill(128);
+            let bytes = encoder.encode(&picture, frame, 30.0).unwrap().bytes.into();
+            Unit { bytes, ..sample::still_unit(track, frame) }
+        }));
+        let last_after = |seen: usize| {
+            let mut decoder = TrackDecoder::new(track, codec, size).unwrap();
+            let fed = units[..seen].iter().chain(units.last());
+            Vec::from_iter(fed.map(|unit| decoder.decode(&[unit]).unwrap().unwrap())).pop()
+        };
+        let watched = last_after(100);
+        assert!((1..100).all(|seen| last_after(seen) == watched));
     }
 }
