@@ -27,7 +27,7 @@ const FROZEN_MS = 150;
 const MAX_TICK_MS = 500;
 
 /** The longest that a decoded picture waits, so that pictures are drawn evenly. */
-const MAX_HOLD_MS = 20;
+const MAX_HOLD_MS = 10;
 
 /** A relay that has only just taken over has no tiles, so a snapshot without any is asked for again. */
 const SNAPSHOT_RETRY = { tries: 4, afterMs: 500 };

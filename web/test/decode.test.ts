@@ -1,6 +1,7 @@
 /** The decoders, against a stand-in for WebCodecs that is slow, broken or scarce as a test says. */
 
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { Decoder } from "../src/decode/decoder";
 import { type Device, NO_DECODER_LIMIT, NO_PIXEL_LIMIT } from "../src/decode/limits";
 import { imagesOf, Pipeline } from "../src/decode/pipeline";
 import { UnitBuffer } from "../src/decode/units";
@@ -91,8 +92,8 @@ beforeEach(() => {
 afterEach(() => vi.useRealTimers());
 
 /** Adds one frame. Every track has three temporal layers, and a keyframe every 16 frames. */
-function stock(units: UnitBuffer, frame: number): void {
-  for (const track of [BASE, ...TILES.flatMap((tile) => [trackOf(tile, 0), trackOf(tile, 2)])]) {
+function stock(units: UnitBuffer, frame: number, best: Level = 2): void {
+  for (const track of [BASE, ...TILES.flatMap((tile) => [trackOf(tile, 0), trackOf(tile, best)])]) {
     const parent = frame % 16 ? frame - ([4, 1, 2, 1][frame % 4] as number) : null;
     units.add({ track, frame, parent, bytes: Uint16Array.of(track, frame) as never });
   }
@@ -105,13 +106,16 @@ class Player {
   readonly shown: string[][] = [];
   level: Level = 2;
   near: number[] = [];
+  far: number[] = [];
+  /** How many frames arrive before they are due. */
+  lead = 0;
   private wanted: number[] = [];
   private frame = 0;
   private readonly pipeline = new Pipeline(
     TAKE,
     "avc1",
     this.device,
-    () => ({ inView: this.wanted, slivers: [], near: this.near }),
+    () => ({ inView: this.wanted, near: this.near, far: this.far }),
     (decoded) => {
       this.shown.push(imagesOf(decoded).map((image) => (image as { name?: string }).name ?? ""));
       queueMicrotask(() => this.pipeline.onTaken());
@@ -129,7 +133,7 @@ class Player {
 
   /** Lets so many frames go by unseen. */
   skip(frames: number): void {
-    for (let i = 0; i < frames; i++) stock(this.pipeline.units, this.frame++);
+    for (let i = 0; i < frames; i++) stock(this.pipeline.units, this.frame++, this.level);
   }
 
   /** Offers so many frames, and returns the pictures delivered meanwhile. */
@@ -138,7 +142,7 @@ class Player {
     this.wanted = wanted;
     for (let i = 0; i < frames; i++) {
       this.skip(1);
-      this.pipeline.offer({ frame: this.frame - 1, dueMs: 0, levels: TILES.map(() => this.level) });
+      this.pipeline.offer({ frame: this.frame - 1 - this.lead, dueMs: 0 });
       await vi.advanceTimersByTimeAsync(FRAME_MS);
     }
     for (const names of this.shown.slice(before)) {
@@ -163,14 +167,14 @@ test("a tile is entered by its chain, and then costs only the units that its dec
   expect(fedOf(trackOf(2, 2))).toEqual([]);
 });
 
-test("a tile beside the view is decoded only while its every frame comes", async () => {
+test("a tile beside the view is shown only at a level whose every frame comes", async () => {
   const player = new Player();
   player.near = [1];
-  for (let frame = 0; frame < 12; frame++) {
+  for (let frame = 0; frame <= 12; frame++) {
     player.level = frame % 4 ? 0 : 2;
     await player.play(1, []);
   }
-  expect([fedOf(TOP_OF_1), player.tiles]).toEqual([[], [1]]);
+  expect(player.shown.at(-1)).toEqual(["0/12", `${trackOf(1, 0)}/12`]);
 });
 
 test("tiles that enter at once take turns, the most needed first, and show the low level meanwhile", async () => {
@@ -184,29 +188,47 @@ test("tiles that enter at once take turns, the most needed first, and show the l
   );
 });
 
-test("on one core, chains are decoded one straight after another, and none out of view meanwhile", async () => {
+test("on one core, chains are decoded one straight after another, and those out of view last", async () => {
   vi.stubGlobal("navigator", { hardwareConcurrency: 1 });
   const player = new Player();
   player.level = 0;
-  player.near = [4];
   await player.play(7, []);
-  platform.fed = [];
+  Object.assign(platform, { fed: [], frameMs: 0.25 });
+  player.near = [4];
   await player.play(1, [3, 1, 2]);
   const chainOf = (tile: number) => [0, 4, 6, 7].map((frame) => `${trackOf(tile, 0)}/${frame}`);
-  expect(platform.fed).toEqual(["0/7", ...[3, 1, 2].flatMap(chainOf)]);
-  expect(player.tiles).toEqual([1, 2, 3]);
-  await player.play(1, [3, 1, 2]);
+  expect(platform.fed).toEqual(["0/7", ...[3, 1, 2, 4].flatMap(chainOf)]);
   expect(player.tiles).toEqual([1, 2, 3, 4]);
 });
 
-test("a decoder error costs one tile until its next keyframe, which is decoded in software", async () => {
+test("a picture whose units came early is ready when it is due", async () => {
+  const player = new Player();
+  player.lead = 2;
+  player.skip(2);
+  await player.play(3, [1, 2]);
+  const playing = player.play(1, [1, 2]);
+  expect(player.shown.at(-1)).toEqual(["0/3", `${TOP_OF_1}/3`, `${trackOf(2, 2)}/3`]);
+  await playing;
+});
+
+test("a tile that is sent out of view has its reference frames decoded, and is entered by what is left", async () => {
+  const player = new Player();
+  player.far = [1];
+  await player.play(13, []);
+  expect([fedOf(TOP_OF_1).filter((frame) => frame % 2), fedOf(trackOf(1, 0))]).toEqual([[], []]);
+  platform.fed = [];
+  await player.play(1, [1]);
+  expect([fedOf(TOP_OF_1), player.tiles]).toEqual([[12, 13], [1]]);
+});
+
+test("a decoder error costs one track until its next keyframe, which is decoded in software", async () => {
   platform.software = "works";
   platform.broken.add(`${TOP_OF_1}/12`);
   const player = new Player();
   await player.play(14, [1, 2]);
-  expect(player.tiles).toEqual([2]);
+  expect(player.shown.at(-1)).toContain(`${trackOf(1, 0)}/13`);
   await player.play(3, [1, 2]);
-  expect(player.tiles).toEqual([1, 2]);
+  expect(player.shown.at(-1)).toContain(`${TOP_OF_1}/16`);
   expect([...platform.open].at(-1)?.config?.hardwareAcceleration).toBe("prefer-software");
   expect(player.device.decoders).toEqual(NO_DECODER_LIMIT);
 });
@@ -307,6 +329,21 @@ test("a device that is too slow even for the lowest level leaves out the tiles l
   await player.play(300, TILES);
   expect((await player.play(300, TILES)).length).toBeGreaterThanOrEqual(298);
   expect(player.tiles).toEqual(TILES.slice(0, 4));
+});
+
+test("a decoder goes on to a frame that refers to its keyframe only from just before it", async () => {
+  const unit = (frame: number, parent: number | null) => ({
+    track: BASE,
+    frame,
+    parent,
+    bytes: Uint16Array.of(BASE, frame) as never,
+  });
+  const [keyframe, decoder] = [
+    unit(0, null),
+    new Decoder({ codec: "avc1" }, { decoded() {}, failed() {} }),
+  ];
+  for (const frame of [32, 36, 100]) void decoder.decode([keyframe, unit(frame, 0)]);
+  expect(fedOf(BASE)).toEqual([0, 32, 36, 0, 100]);
 });
 
 test("the buffer keeps a chain for as long as it can be needed, and no longer", () => {

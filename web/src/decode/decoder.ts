@@ -6,14 +6,19 @@ import { type Image, imageOf } from "./image";
 /** A keyframe states its size within so many bytes, in H.264's SPS as in AV1's sequence header. */
 const HEADER_BYTES = 16;
 
+/** H.264's frame numbers wrap, so a decoder that skips more frames may no longer find an old reference. */
+const MAX_SKIP_FRAMES = 4;
+
 /** The units of `chain` that a decoder still has to be fed, after those it has had. */
 function missing(chain: readonly Unit[], fed: readonly Unit[]): readonly Unit[] {
   const shared = chain.findLastIndex((unit) => fed.includes(unit));
   const next = chain[shared + 1];
   const last = fed.at(-1);
   // References are overwritten as a decoder goes on, so it can only go back by starting again.
-  const goesOn = next && last && next.frame > last.frame;
-  return goesOn ? chain.slice(shared + 1) : chain;
+  if (!next || !last || next.frame <= last.frame) return chain;
+  const follows =
+    shared > 0 || next.parent === last.frame || next.frame - last.frame <= MAX_SKIP_FRAMES;
+  return follows ? chain.slice(shared + 1) : chain;
 }
 
 /** Browsers take back a decoder that has long been idle with this error, which is nobody's fault. */
@@ -23,12 +28,14 @@ const isQuota = (error: unknown) =>
 interface Job {
   /** The timestamp of the chunk whose frame is wanted. */
   readonly stamp: number;
+  /** False for an ancestor that is decoded in time to spare. */
+  readonly isForPicture: boolean;
   readonly finish: (image: Image | undefined) => void;
 }
 
 /** What a decoder tells its owner. */
 export interface DecoderEvents {
-  /** It has decoded a frame of so many pixels, wanted or only an ancestor. */
+  /** It has decoded so many pixels for a picture: of its frame, or of an ancestor. */
   decoded(pixels: number): void;
   /** It has failed, and is closed. */
   failed(decoder: Decoder): void;
@@ -73,16 +80,19 @@ export class Decoder {
 
   /** The image of a chain's last unit, or nothing if it could not be decoded. */
   decode(chain: readonly Unit[]): Promise<Image | undefined> {
-    const units = missing(chain, this.fed);
-    this.activeMs = performance.now();
-    return new Promise((finish) => {
-      this.jobs.push({ stamp: this.stamp + units.length, finish });
-      try {
-        for (const unit of units) this.feed(unit);
-      } catch (error) {
-        this.fail(error);
-      }
-    });
+    return new Promise((finish) => this.begin(missing(chain, this.fed), true, finish));
+  }
+
+  /** How many units it must be fed to have had all of a chain. */
+  lacking(chain: readonly Unit[]): number {
+    return chain.at(-1) === this.fed.at(-1) ? 0 : missing(chain, this.fed).length;
+  }
+
+  /** Feeds it the next unit that it lacks of some ancestors, and returns whether there was one. */
+  stepAlong(ancestors: readonly Unit[], onDone: () => void): boolean {
+    if (this.isClosed || this.fed.includes(ancestors.at(-1) as Unit)) return false;
+    this.begin(missing(ancestors, this.fed).slice(0, 1), false, () => queueMicrotask(onDone));
+    return true;
   }
 
   /** Closes it, and tells its owner why. */
@@ -98,6 +108,16 @@ export class Decoder {
     this.isClosed = true;
     if (this.decoder?.state !== "closed") this.decoder?.close();
     for (const job of this.jobs.splice(0)) job.finish(undefined);
+  }
+
+  private begin(units: readonly Unit[], isForPicture: boolean, finish: Job["finish"]): void {
+    this.activeMs = performance.now();
+    this.jobs.push({ stamp: this.stamp + units.length, isForPicture, finish });
+    try {
+      for (const unit of units) this.feed(unit);
+    } catch (error) {
+      this.fail(error);
+    }
   }
 
   private feed(unit: Unit): void {
@@ -120,13 +140,14 @@ export class Decoder {
   private onFrame(frame: VideoFrame): void {
     this.isWorking = true;
     this.activeMs = performance.now();
-    this.events.decoded(frame.displayWidth * frame.displayHeight);
+    if (this.jobs[0]?.isForPicture) this.events.decoded(frame.displayWidth * frame.displayHeight);
     // Frames come out in the order fed, so one that has been passed over never will.
     while (this.jobs[0] && this.jobs[0].stamp < frame.timestamp)
       this.jobs.shift()?.finish(undefined);
     const job = this.jobs[0]?.stamp === frame.timestamp ? this.jobs.shift() : undefined;
-    if (!job) {
+    if (!job?.isForPicture) {
       frame.close();
+      job?.finish(undefined);
       return;
     }
     imageOf(frame).then(job.finish, (error) => {

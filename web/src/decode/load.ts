@@ -26,16 +26,16 @@ export class LoadMeter {
     this.changedMs = sinceMs;
   }
 
-  /** Notes that the pipeline now holds so many pictures. */
+  /** Notes that the pipeline now holds so many pictures that are not finished. */
   onHeld(nowMs: number, held: number): void {
     this.heldMs[this.held] = (this.heldMs[this.held] ?? 0) + nowMs - this.changedMs;
-    if (held < this.held) this.pictures += this.held - held;
     this.held = held;
     this.changedMs = nowMs;
   }
 
   /** Notes that the base's decoder has given a frame after so long, and still has so many to give. */
   onBase(tookMs: number, pending: number): void {
+    this.pictures++;
     this.latencyMs = Math.min(this.latencyMs, tookMs);
     this.keptBack = Math.min(this.keptBack, pending);
   }

@@ -1,23 +1,29 @@
-/** Decodes whole pictures: the base and the tiles in sight, all of one frame. */
+/**
+ * Decodes whole pictures: the base and the tiles in sight, all of one frame.
+ *
+ * A picture is begun as soon as the one before it has left, and takes in each tile that arrives or comes
+ * into view until it is due. So it is mostly ready by then. Time to spare goes to the chains of tiles
+ * that may be needed next.
+ */
 
-import { BASE, LEVELS, type Level, type Picture, type Take, trackOf, type Unit } from "../media";
+import { BASE, type Level, type Picture, type Take, type Unit } from "../media";
 import type { Decoder } from "./decoder";
 import { type Image, pixelsOf, release } from "./image";
 import { afterLoad, type Device, imagesThatFit } from "./limits";
 import { LoadMeter } from "./load";
 import { Pool } from "./pool";
+import { type Choice, chainsToPrepare, chooseTracks, type Situation } from "./tracks";
 import { UnitBuffer } from "./units";
 import type { Wanted } from "./wanted";
 
-/** How long after its base a picture waits for a tile that is showing, which would else flicker. */
+/** How long after it is due a picture waits for a tile that is showing, which would else flicker. */
 const TILE_TIMEOUT_MS = 150;
-/** A tile's first chain is long, and a picture waits for it only this share of a frame interval. */
-const ENTRY_TIMEOUT_FRAMES = 0.5;
-/**
- * How many tiles' chains are decoded at once. More would take the cores from the tiles that are showing,
- * and make the most needed chain as slow as the last.
- */
+/** For any other tile it waits only this share of a frame interval. */
+const ENTRY_TIMEOUT_FRAMES = 0.25;
+/** How many chains are decoded at once. More would take the cores from the tiles that are showing. */
 const maxEntering = () => Math.ceil(navigator.hardwareConcurrency / 2);
+/** For so many tiles, about those of a view, a decoder is kept ready. */
+const MAX_PREPARED = 6;
 /**
  * How many pictures are decoded at once. The least serves a decoder that gives each frame only when
  * it has been fed the next. Some keep back more.
@@ -37,8 +43,11 @@ export interface Decoded {
   readonly tiles: ReadonlyMap<number, { readonly level: Level; readonly image: Image }>;
 }
 
-/** A decoded picture of the live call, and when it was due. */
-export type LivePicture = Decoded & Pick<Picture, "dueMs">;
+/** A frame, and when it came due. */
+type Due = Pick<Picture, "frame" | "dueMs">;
+
+/** A decoded picture of the live call. */
+export type LivePicture = Decoded & Due;
 
 /** All of a picture's images. */
 export const imagesOf = ({ base, tiles }: Decoded) => [
@@ -49,15 +58,17 @@ export const imagesOf = ({ base, tiles }: Decoded) => [
 /** A picture that is being decoded. */
 interface Job {
   readonly frame: number;
-  readonly dueMs: number;
   readonly beganMs: number;
+  /** Absent until it is due. */
+  dueMs?: number;
   /** Null if it could not be decoded. */
   base?: Image | null;
   readonly tiles: Map<number, { level: Level; image: Image }>;
-  /** The tiles that it still waits for. */
-  readonly awaited: Set<number>;
-  /** Whether it has stopped waiting for tiles that are being entered. */
-  isHurried: boolean;
+  /** The tracks that have been given to decoders, and those of them that have not come back. */
+  readonly begun: Set<number>;
+  readonly awaited: Set<Choice>;
+  /** Which of those it still waits for. */
+  patience: "all" | "showing" | "none";
 }
 
 /** Takes the newest picture whenever it has room, so a slow device skips frames. */
@@ -65,28 +76,29 @@ export class Pipeline {
   readonly units: UnitBuffer;
   readonly pool: Pool;
   private meter: LoadMeter;
-  private waiting: Picture | undefined;
-  /** The levels of the last two pictures that were offered, the newer first. */
-  private offered: Picture["levels"][] = [];
+  /** The newest picture that is due, and the newest frame that has been begun. */
+  private due: Due | undefined;
+  private begunFrame = -1;
+  private wanted: Wanted = { inView: [], near: [], far: [] };
   private jobs: Job[] = [];
   private depth = DEPTH.least;
   private undrawn = 0;
-  /** The tiles of the newest picture whose decoders have finished a chain of theirs. */
-  private readonly entered = new Set<number>();
-  /** The decoders that are at work on their first chain of a track. */
+  /** The tiles of the last picture, and those that have been decoded since. */
+  private showing = new Set<number>();
+  /** The decoders that are at work on an entry. */
   private readonly entering = new Set<Decoder>();
-  /** Begins each tile of the newest picture that waits for one of those to finish. */
-  private deferred: (() => void)[] = [];
+  /** What each decoder that is kept ready is to be fed, the most needed first. */
+  private preparing: [Decoder, Unit[]][] = [];
   /** For each track, the size of its last image. */
   private readonly pixels = new Map<number, number>();
-  /** For each track, the keyframe of the last chain that would not decode. */
-  private readonly spoiled = new Map<number, Unit>();
+  /** The keyframes of chains that would not decode. */
+  private readonly spoiled = new WeakSet<Unit>();
 
   constructor(
     readonly take: Take,
     codec: string,
     private readonly device: Device,
-    private readonly wanted: () => Wanted,
+    private readonly look: () => Wanted,
     private readonly deliver: (decoded: LivePicture) => void,
   ) {
     this.units = new UnitBuffer(take.maxChainFrames);
@@ -95,12 +107,26 @@ export class Pipeline {
   }
 
   /** Takes in a picture that is due. Its units are in the buffer. */
-  offer(picture: Picture): void {
-    this.waiting = picture;
-    this.offered = [picture.levels, ...this.offered.slice(0, 1)];
+  offer(due: Due): void {
+    this.due = due;
+    this.wanted = this.look();
     const sample = this.meter.sample(performance.now(), this.pool.pixels);
     if (sample) this.device.pixels = afterLoad(this.device.pixels, sample);
     this.watchForSilence();
+    const early = this.jobs.find((job) => job.dueMs === undefined);
+    if (early?.frame === due.frame) {
+      this.fill(early);
+      this.setDue(early, due);
+    } else if (early) {
+      this.drop(early);
+    }
+    this.advance();
+  }
+
+  /** Notes that units have come which the next picture may need. */
+  reconsider(): void {
+    const newest = this.jobs.at(-1);
+    if (newest?.patience === "all") this.fill(newest);
     this.advance();
   }
 
@@ -112,15 +138,18 @@ export class Pipeline {
 
   /** Drops the pictures under way and closes the decoders, until the next offer. */
   rest(): void {
-    for (const { base, tiles } of this.jobs.splice(0)) {
-      release(base ?? undefined);
-      for (const { image } of tiles.values()) release(image);
-    }
-    this.waiting = undefined;
-    this.deferred = [];
-    this.entered.clear();
+    for (const job of this.jobs) this.drop(job);
+    this.due = undefined;
+    this.preparing = [];
+    this.showing.clear();
     this.pool.close();
     this.meter = new LoadMeter(1000 / this.take.fps, performance.now(), this.pool.pixels);
+  }
+
+  private drop(job: Job): void {
+    this.jobs = this.jobs.filter((other) => other !== job);
+    release(job.base ?? undefined);
+    for (const { image } of job.tiles.values()) release(image);
   }
 
   /** Feeds a silent decoder of the base further ahead, and in the end gives any silent one up. */
@@ -133,124 +162,136 @@ export class Pipeline {
     }
   }
 
-  /** Delivers the pictures that are done, in order, and begins the next if there is room. */
+  /** Delivers the pictures that are done, in order, and begins what there is room for. */
   private advance(): void {
-    for (let job = this.jobs[0]; job && this.isDone(job); job = this.jobs[0]) {
+    for (let job = this.jobs[0]; job?.dueMs !== undefined && this.isDone(job); job = this.jobs[0]) {
       const { frame, dueMs, base, tiles } = job;
-      this.jobs.shift();
       if (base) {
+        this.jobs.shift();
         this.undrawn++;
+        this.showing = new Set(tiles.keys());
         this.deliver({ frame, dueMs, base, tiles });
       } else {
-        for (const { image } of tiles.values()) release(image);
+        this.drop(job);
       }
     }
-    this.meter.onHeld(performance.now(), this.jobs.length);
-    if (this.waiting && this.jobs.length < this.depth && this.undrawn < MAX_UNDRAWN) {
-      this.begin(this.waiting);
-      this.waiting = undefined;
-      this.meter.onHeld(performance.now(), this.jobs.length);
+    const { due } = this;
+    if (due && this.jobs.length < this.depth && this.undrawn < MAX_UNDRAWN) {
+      if (due.frame > this.begunFrame) this.begin(due.frame, due);
+      else if (due.frame === this.begunFrame && this.jobs.length === 0) this.begin(due.frame + 1);
     }
+    const unfinished = this.jobs.filter((job) => job.base === undefined || job.awaited.size > 0);
+    this.meter.onHeld(performance.now(), unfinished.length);
+    this.prepare();
   }
 
-  private isDone({ base, awaited, isHurried }: Job): boolean {
+  private isDone({ base, tiles, awaited, patience }: Job): boolean {
     if (!base) return base === null;
-    return [...awaited].every((tile) => isHurried && !this.entered.has(tile));
+    const wouldFlicker = ({ tile }: Choice) => this.showing.has(tile) && !tiles.has(tile);
+    return patience === "all"
+      ? awaited.size === 0
+      : patience === "none" || ![...awaited].some(wouldFlicker);
   }
 
-  private begin({ frame, dueMs, levels }: Picture): void {
+  private begin(frame: number, due?: Due): void {
     const chain = this.units.chain(BASE, frame);
     if (!chain) return;
-    const job: Job = {
-      frame,
-      dueMs,
-      beganMs: performance.now(),
-      tiles: new Map(),
-      awaited: new Set(),
-      isHurried: false,
-    };
+    const [tiles, begun, awaited] = [new Map(), new Set<number>(), new Set<Choice>()];
+    const job: Job = { frame, beganMs: performance.now(), tiles, begun, awaited, patience: "all" };
+    this.begunFrame = frame;
     this.jobs.push(job);
     const { base } = this.pool;
     void base.decode(chain).then((image) => this.onBase(job, base, image));
-    const wanted = this.wanted();
-    const assigned = this.pool.assign(this.choose(wanted, levels));
-    for (const tile of this.entered) if (!assigned.has(tile)) this.entered.delete(tile);
-    this.deferred = [];
-    for (const [tile, decoder] of assigned) {
-      const [best, isNear] = [levels[tile] ?? 0, wanted.near.includes(tile)];
-      // While chains are being decoded, what is out of view leaves the cores to them.
-      const mayGoOn = wanted.inView.includes(tile) || (!isNear && this.entered.has(tile));
-      const attempt = () => {
-        let level: Level | undefined = best;
-        if (this.isBusy) level = mayGoOn ? this.cheapLevel(frame, tile, best, decoder) : undefined;
-        if (level !== undefined) this.beginTile(job, tile, level, decoder);
-        else if (!isNear) this.deferred.push(attempt);
-      };
-      attempt();
+    this.fill(job);
+    if (due) this.setDue(job, due);
+  }
+
+  private setDue(job: Job, { dueMs }: Due): void {
+    job.dueMs = dueMs;
+    this.startWaiting(job);
+  }
+
+  /** A picture's patience with its tiles runs from when it is due and has its base. */
+  private startWaiting(job: Job): void {
+    if (job.dueMs === undefined || !job.base || job.awaited.size === 0) return;
+    const lessen = (patience: Job["patience"]) => () => {
+      job.patience = patience;
+      this.advance();
+    };
+    const entryMs = Math.min((1000 / this.take.fps) * ENTRY_TIMEOUT_FRAMES, TILE_TIMEOUT_MS);
+    setTimeout(lessen("showing"), entryMs);
+    setTimeout(lessen("none"), TILE_TIMEOUT_MS);
+  }
+
+  /** Begins each track that a picture should have by now, and has not begun. */
+  private fill(job: Job): void {
+    const situation: Situation = {
+      frame: job.frame,
+      units: this.units,
+      wanted: this.wanted,
+      showing: this.showing,
+      freeEntries: maxEntering() - [...this.entering].filter(isAtWork).length,
+      lacking: (chain) => this.pool.lacking(chain),
+      isSpoiled: ([keyframe]) => keyframe !== undefined && this.spoiled.has(keyframe),
+    };
+    const chosen = this.affordable(chooseTracks(situation));
+    const chains = chainsToPrepare(situation, chosen, MAX_PREPARED);
+    const trackOf = ([keyframe]: readonly Unit[]) => keyframe?.track ?? BASE;
+    const decoders = this.pool.assign([...chosen.map((it) => it.track), ...chains.map(trackOf)]);
+    for (const choice of chosen) {
+      const decoder = decoders.get(choice.track);
+      if (decoder && !job.begun.has(choice.track)) this.beginTile(job, choice, decoder);
+    }
+    this.preparing = chains.flatMap((chain) => {
+      const decoder = decoders.get(trackOf(chain));
+      return decoder ? [[decoder, chain]] : [];
+    });
+  }
+
+  /** A relay lowers levels to keep to the device's limit. Below the lowest, tiles are left out here. */
+  private affordable(chosen: Choice[]): Choice[] {
+    if (chosen.some((it) => it.level > 0)) return chosen;
+    const tracks = [BASE, ...chosen.map((it) => it.track)];
+    const pixels = tracks.map((track) => this.pixels.get(track) ?? 0);
+    const images = imagesThatFit(this.device.pixels, this.take.fps, pixels);
+    return chosen.slice(0, Math.max(images - 1, 0));
+  }
+
+  /** Feeds the decoders that are kept ready while a core is free: a unit at a time, so that no picture waits. */
+  private prepare(): void {
+    let free = maxEntering() - this.pool.all.filter(isAtWork).length;
+    for (const [decoder, chain] of this.preparing) {
+      if (free <= 0) return;
+      if (decoder.pending === 0 && decoder.stepAlong(chain, () => this.onStep(decoder, chain)))
+        free--;
     }
   }
 
-  /** Whether as many chains are being decoded as may be. */
-  private get isBusy(): boolean {
-    return [...this.entering].filter((it) => it.silentMs < TILE_TIMEOUT_MS).length >= maxEntering();
+  private onStep(decoder: Decoder, [keyframe]: readonly Unit[]): void {
+    if (decoder.isBroken && keyframe) this.spoiled.add(keyframe);
+    this.advance();
   }
 
-  /**
-   * The level of a tile that may not begin a long chain now, given the `best` that has arrived. It stays
-   * at its level, takes the low one in place of a higher, or if it is not showing, waits.
-   */
-  private cheapLevel(
-    frame: number,
-    tile: number,
-    best: Level,
-    decoder: Decoder,
-  ): Level | undefined {
-    const cheap = LEVELS.findLast((level) => {
-      const track = trackOf(tile, level);
-      const isCheap = (level === 0 && best > 0) || track === decoder.track;
-      return level <= best && isCheap && this.units.chain(track, frame);
-    });
-    return cheap ?? (this.entered.has(tile) ? best : undefined);
-  }
-
-  /** The tiles to decode, the most needed first. */
-  private choose({ inView, slivers, near }: Wanted, levels: Picture["levels"]): number[] {
-    // Beside the view a relay sends only reference frames, which are decoded if a chain needs them.
-    const flowing = [...slivers, ...near].filter(
-      (tile) => this.offered[1]?.[tile] === levels[tile],
-    );
-    const tiles = [...inView, ...flowing].filter((tile) => levels[tile] != null);
-    if (tiles.some((tile) => levels[tile] !== 0)) return tiles;
-    const tracks = [BASE, ...tiles.map((tile) => trackOf(tile, 0))];
-    const pixels = tracks.map((track) => this.pixels.get(track) ?? 0);
-    return tiles.slice(
-      0,
-      Math.max(imagesThatFit(this.device.pixels, this.take.fps, pixels) - 1, 0),
-    );
-  }
-
-  /** A tile that is slow or broken is left out, so that the base shows there. */
-  private beginTile(job: Job, tile: number, level: Level, decoder: Decoder): void {
-    const track = trackOf(tile, level);
-    const chain = this.units.chain(track, job.frame);
-    const keyframe = chain?.[0];
-    if (!keyframe || this.spoiled.get(track) === keyframe) return;
+  /** A tile that is slow or broken is left out, so that a lower level or the base shows there. */
+  private beginTile(job: Job, choice: Choice, decoder: Decoder): void {
+    const { tile, level, track, chain, isEntry } = choice;
     if (decoder.pending >= this.depth) return;
-    job.awaited.add(tile);
-    // A spare decoder that is still on this track may be a whole chain behind.
-    const isSpare = !this.entered.has(tile) && !this.entering.has(decoder);
-    const isEntry = isSpare || track !== decoder.track;
+    job.begun.add(track);
+    job.awaited.add(choice);
     if (isEntry) this.entering.add(decoder);
     void decoder.decode(chain).then((image) => {
-      if (isEntry) this.entering.delete(decoder);
       if (image) this.pixels.set(track, pixelsOf(image));
-      if (image) this.entered.add(tile);
-      else if (decoder.isBroken) this.spoiled.set(track, keyframe);
-      if (image && this.jobs.includes(job)) job.tiles.set(tile, { level, image });
-      else release(image);
-      job.awaited.delete(tile);
-      if (isEntry) for (const attempt of this.deferred.splice(0)) attempt();
-      this.advance();
+      if (image) this.showing.add(tile);
+      const other = job.tiles.get(tile);
+      if (image && this.jobs.includes(job) && level > (other?.level ?? -1)) {
+        release(other?.image);
+        job.tiles.set(tile, { level, image });
+      } else {
+        release(image);
+      }
+      job.awaited.delete(choice);
+      if (isEntry && this.entering.delete(decoder)) this.reconsider();
+      this.onStep(decoder, chain);
     });
   }
 
@@ -263,17 +304,10 @@ export class Pipeline {
     if (image) this.pixels.set(BASE, pixelsOf(image));
     if (image) this.meter.onBase(performance.now() - job.beganMs, decoder.pending);
     if (decoder.pending === 0) this.depth = DEPTH.least;
+    this.startWaiting(job);
     this.advance();
-    if (!this.jobs.includes(job)) return;
-    const hurry = () => {
-      job.isHurried = true;
-      this.advance();
-    };
-    const giveUp = () => {
-      job.awaited.clear();
-      this.advance();
-    };
-    setTimeout(hurry, (1000 / this.take.fps) * ENTRY_TIMEOUT_FRAMES);
-    setTimeout(giveUp, TILE_TIMEOUT_MS);
   }
 }
+
+/** A decoder that has long been silent keeps a frame back, or has failed. It takes no core. */
+const isAtWork = (decoder: Decoder) => decoder.pending > 0 && decoder.silentMs < TILE_TIMEOUT_MS;

@@ -1,20 +1,18 @@
 /** Shares the device's video decoders between the base and the tiles. */
 
+import type { Unit } from "../media";
 import { Decoder } from "./decoder";
 import { afterRefusal, type Device, withWorking } from "./limits";
 
-/** How many decoders stay on tiles just out of sight, in case the head turns back. */
-const SPARE_DECODERS = 4;
-
-/** One take's decoders: one for the base, and one for each tile that was lately in sight. */
+/** One take's decoders: one for the base, and one for each track that was lately needed. */
 export class Pool {
   /** How many pixels have been decoded. */
   pixels = 0;
   private forBase: Decoder | undefined;
-  /** By tile, the least needed first. */
-  private readonly forTiles = new Map<number, Decoder>();
-  /** The most tiles that any picture has had. */
-  private mostTiles = 0;
+  /** By track, the least needed first. */
+  private readonly forTracks = new Map<number, Decoder>();
+  /** The most tracks that any picture has had. */
+  private mostTracks = 0;
   /** Whether software decoders can be had, and whether new decoders are to be such. */
   private software: "absent" | "available" | "preferred" = "absent";
   private readonly ready: Promise<void>;
@@ -31,34 +29,39 @@ export class Pool {
     );
   }
 
-  /** The base's decoder. Without it there is no picture, so it takes a tile's if it has none. */
+  /** The base's decoder. Without it there is no picture, so it takes a track's if it has none. */
   get base(): Decoder {
     if (!this.forBase) {
-      const [tile] = [...this.forTiles].find(([, decoder]) => decoder.isWorking) ?? [];
-      this.forBase = (tile === undefined ? undefined : this.take(tile)) ?? this.open();
+      const [track] = [...this.forTracks].find(([, decoder]) => decoder.isWorking) ?? [];
+      this.forBase = (track === undefined ? undefined : this.take(track)) ?? this.open();
     }
     return this.forBase;
   }
 
   /**
-   * Finds decoders for the tiles of one picture, as far down the list as the device's limit goes.
-   * Tiles that are not on it give theirs up first.
+   * Finds decoders for the tracks of one picture, as far down the list as the device's limit goes.
+   * Tracks that are not on it give theirs up first.
    */
   assign(wanted: readonly number[]): Map<number, Decoder> {
-    const { device, forTiles } = this;
+    const { device, forTracks } = this;
     const working = this.all.filter((decoder) => decoder.isWorking).length;
     device.decoders = withWorking(device.decoders, working, performance.now());
     const room = device.decoders.most - 1;
-    const tiles = wanted.slice(0, room);
-    this.mostTiles = Math.max(this.mostTiles, tiles.length);
-    const idle = [...forTiles.keys()].filter((tile) => !tiles.includes(tile));
-    const over = idle.length + tiles.length - Math.min(room, this.mostTiles + SPARE_DECODERS);
-    const spare = idle.slice(0, Math.max(over, 0)).map((tile) => this.take(tile));
+    const tracks = wanted.slice(0, room);
+    this.mostTracks = Math.max(this.mostTracks, tracks.length);
+    const idle = [...forTracks.keys()].filter((track) => !tracks.includes(track));
+    const over = idle.length + tracks.length - Math.min(room, this.mostTracks);
+    const spare = idle.slice(0, Math.max(over, 0)).map((track) => this.take(track));
     const assigned = new Map<number, Decoder>();
-    for (const tile of tiles) assigned.set(tile, this.take(tile) ?? spare.pop() ?? this.open());
-    for (const [tile, decoder] of [...assigned].reverse()) forTiles.set(tile, decoder);
+    for (const track of tracks) assigned.set(track, this.take(track) ?? spare.pop() ?? this.open());
+    for (const [track, decoder] of [...assigned].reverse()) forTracks.set(track, decoder);
     for (const decoder of spare) decoder?.close();
     return assigned;
+  }
+
+  /** How many units of a chain its track's decoder has yet to be fed. */
+  lacking(chain: readonly Unit[]): number {
+    return this.forTracks.get(chain[0]?.track ?? -1)?.lacking(chain) ?? chain.length;
   }
 
   /** Replaces every decoder by one in software, if the browser has those. */
@@ -73,17 +76,17 @@ export class Pool {
   close(): void {
     for (const decoder of this.all) decoder.close();
     this.forBase = undefined;
-    this.forTiles.clear();
+    this.forTracks.clear();
   }
 
   /** The decoders that are open. */
   get all(): Decoder[] {
-    return [...(this.forBase ? [this.forBase] : []), ...this.forTiles.values()];
+    return [...(this.forBase ? [this.forBase] : []), ...this.forTracks.values()];
   }
 
-  private take(tile: number): Decoder | undefined {
-    const decoder = this.forTiles.get(tile);
-    this.forTiles.delete(tile);
+  private take(track: number): Decoder | undefined {
+    const decoder = this.forTracks.get(track);
+    this.forTracks.delete(track);
     return decoder;
   }
 
@@ -107,7 +110,8 @@ export class Pool {
    */
   private onFailure(decoder: Decoder): void {
     if (decoder === this.forBase) this.forBase = undefined;
-    for (const [tile, other] of this.forTiles) if (other === decoder) this.forTiles.delete(tile);
+    for (const [track, other] of this.forTracks)
+      if (other === decoder) this.forTracks.delete(track);
     if (decoder.isWorking && !decoder.isBroken) return;
     const wasSoftware = decoder.config.hardwareAcceleration === "prefer-software";
     if (!wasSoftware && this.software !== "absent") {
@@ -118,7 +122,8 @@ export class Pool {
         (it) => it.config.hardwareAcceleration === "prefer-software",
       );
       if (!inSoftware.some((it) => it.isWorking)) this.software = "absent";
-      this.device.decoders = afterRefusal(this.device.decoders, this.all.length, performance.now());
+      const open = this.all.filter((it) => it.track !== undefined).length;
+      this.device.decoders = afterRefusal(this.device.decoders, open, performance.now());
     }
   }
 }

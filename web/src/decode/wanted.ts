@@ -2,7 +2,10 @@
 
 import {
   angleDeg,
+  axesOf,
   cachedCoverage,
+  directionOf,
+  dot,
   type Fov,
   gaze,
   type Layout,
@@ -24,10 +27,10 @@ const SLIVER = 0.02;
 /** The tiles worth decoding, each list with the most needed first. */
 export interface Wanted {
   readonly inView: readonly number[];
-  /** The tiles that are barely in view. */
-  readonly slivers: readonly number[];
-  /** The tiles that are about to come into view. */
+  /** The tiles that are barely in view, or about to come into it. */
   readonly near: readonly number[];
+  /** All others, by their distance from where the head is turning. */
+  readonly far: readonly number[];
 }
 
 /** Makes a function that is called for each picture. */
@@ -38,6 +41,9 @@ export function tileChooser(layout: Layout): (now: Viewport) => Wanted {
     cachedCoverage(layout),
     cachedCoverage(layout, FOCUS_RADIUS_DEG),
   ];
+  const middles = layout.tiles.map(([left, top, width, height]) =>
+    directionOf(layout.projection, [left + width / 2, top + height / 2]),
+  );
   let before = { gaze: gaze(0, 0), atMs: Number.NEGATIVE_INFINITY };
   return (now) => {
     const atMs = performance.now();
@@ -60,10 +66,13 @@ export function tileChooser(layout: Layout): (now: Viewport) => Wanted {
       around(now.gaze, wider),
     ];
     const tiles = [...new Set(lists.flatMap((list) => [...list.keys()]))];
+    const [, , forward] = axesOf(expected);
+    const nearness = (tile: number) => dot(middles[tile] ?? forward, forward);
+    const far = [...middles.keys()].filter((tile) => !tiles.includes(tile));
     return {
       inView: tiles.filter((tile) => shareOf(tile) > SLIVER),
-      slivers: tiles.filter((tile) => shareOf(tile) > 0 && shareOf(tile) <= SLIVER),
-      near: tiles.filter((tile) => shareOf(tile) === 0),
+      near: tiles.filter((tile) => shareOf(tile) <= SLIVER),
+      far: far.sort((a, b) => nearness(b) - nearness(a)),
     };
   };
 }

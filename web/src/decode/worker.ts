@@ -61,9 +61,9 @@ function onCommand({ data: command }: MessageEvent<DecodeCommand>): void {
       break;
     case "media":
       for (const unit of command.units) pipeline?.units.add(unit);
-      if (!command.picture) break;
-      pipeline?.units.advance(command.picture.frame);
-      if (!isHidden) pipeline?.offer(command.picture);
+      if (command.picture) pipeline?.units.advance(command.picture.frame);
+      if (command.picture && !isHidden) pipeline?.offer(command.picture);
+      else pipeline?.reconsider();
       break;
     case "taken":
       for (const buffer of command.buffers) recycle(buffer);

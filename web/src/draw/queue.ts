@@ -8,6 +8,9 @@
 /** By how much the render delay shortens with each picture that was decoded sooner. */
 const SLEW_MS = 0.1;
 
+/** About how much timers and redraws waver. */
+const CADENCE_MS = 4;
+
 /** A moment in milliseconds, on a clock that all threads share. */
 export const sharedNowMs = () => performance.timeOrigin + performance.now();
 
@@ -17,6 +20,9 @@ export class RenderQueue<Picture extends { readonly dueMs: number }> {
   /** The least and the most time that recent pictures took from being due to being decoded. */
   private leastMs = Number.POSITIVE_INFINITY;
   private delayMs = Number.NEGATIVE_INFINITY;
+
+  /** How long after it was due the last picture was drawn. */
+  private lastLagMs = 0;
 
   /** No picture is held for longer than `maxHoldMs`. */
   constructor(private readonly maxHoldMs: number) {}
@@ -31,7 +37,19 @@ export class RenderQueue<Picture extends { readonly dueMs: number }> {
 
   /** Takes out the pictures whose time has come by `nowMs`, the oldest first. */
   take(nowMs: number): Picture[] {
-    const last = this.pictures.findLastIndex(({ dueMs }) => dueMs + this.delayMs <= nowMs);
-    return this.pictures.splice(0, last + 1);
+    const last = this.pictures.findLastIndex(({ dueMs }) => this.isTime(nowMs - dueMs));
+    const taken = this.pictures.splice(0, last + 1);
+    for (const { dueMs } of taken) this.lastLagMs = nowMs - dueMs;
+    return taken;
+  }
+
+  /**
+   * Pictures whose time falls near a redraw would by turns catch it and miss it, and so stand for one
+   * redraw and for three. So one is drawn as late as the last, unless that is clearly wrong.
+   */
+  private isTime(lagMs: number): boolean {
+    const marginMs = Math.min(CADENCE_MS, this.maxHoldMs);
+    const keepsCadence = lagMs > this.lastLagMs - 2 * marginMs;
+    return lagMs >= this.delayMs + (keepsCadence ? -marginMs : marginMs);
   }
 }

@@ -18,7 +18,7 @@ import { Throttle } from "./throttle";
 
 /** The two threads' clocks may part when the device sleeps, and are matched again after this. */
 const LAG_MEMORY: Micros = 4e6;
-/** Units go to the decoders with the next picture, or alone when this many have gathered. */
+/** Units for later frames go to the decoders with the next picture, or alone when this many have gathered. */
 const MAX_UNSENT = 256;
 /** A viewer that has panicked is replaced after this long. */
 const RESTART_MS = 1000;
@@ -41,6 +41,8 @@ export class Driver {
   /** This thread's clock less the page's, by the quickest of its recent messages. */
   private pageLag = { span: 0, until: 0 };
   private units: Unit[] = [];
+  /** The frame that the decoders are at work on. They get its units, and its ancestors, at once. */
+  private nextFrame = 0;
   private status: NetStatus = "connecting";
   /** The token in use, and the latest that the page has given. */
   private token = "";
@@ -221,6 +223,7 @@ export class Driver {
       case "take": {
         const { type, bytes, ...take } = output;
         this.units = [];
+        this.nextFrame = 0;
         this.decoders.postMessage({ type, take });
         break;
       }
@@ -238,9 +241,11 @@ export class Driver {
         break;
       case "unit":
         if (output.track === SOUND) this.post({ type: "sound", unit: output });
-        else if (this.units.push(output) >= MAX_UNSENT) this.postMedia();
+        else if (this.units.push(output) >= MAX_UNSENT || output.frame <= this.nextFrame)
+          this.postMedia();
         break;
       case "picture":
+        this.nextFrame = output.frame + 1;
         this.postMedia({ frame: output.frame, dueMs: sharedNowMs(), levels: output.levels });
         this.post({ type: "due", frame: output.frame });
     }
