@@ -37,7 +37,11 @@ export default defineConfig(({ mode }) => ({
           : { panorelay: "src/index.ts", page: "index.html", check: "check.html" },
       // The page imports the very file that other sites embed, under a name that never changes.
       preserveEntrySignatures: "allow-extension",
-      output: { entryFileNames: "[name].js", assetFileNames: "[name][extname]" },
+      output: {
+        entryFileNames: "[name].js",
+        chunkFileNames: "[name].js",
+        assetFileNames: "[name][extname]",
+      },
     },
   },
   test: {

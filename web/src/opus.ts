@@ -4,6 +4,8 @@
  * one (RFC 6716, section 3.2.5), and the oldest are dropped if even that is too slow.
  */
 
+import type { LibOpus } from "./libopus";
+
 const RATE_HZ = 48_000;
 const PACKET_S = 0.02;
 /** One packet holds at most 120 ms, and one frame 1,275 bytes. */
@@ -39,7 +41,54 @@ function join(packets: readonly Packet[]): Uint8Array {
 }
 
 /** The decoder of one stream. */
-export class OpusDecoder {
+export interface OpusDecoder {
+  /** False once it has been closed, as it is by an error. */
+  readonly isOpen: boolean;
+  push(packet: Packet): void;
+  close(): void;
+}
+
+type Play = (number: number, channels: Channels) => void;
+
+/** The browser's decoder, or where it has none, as in Safari before 26, our own. */
+export function openOpusDecoder(channels: number, maxWaiting: number, play: Play): OpusDecoder {
+  return "AudioDecoder" in globalThis
+    ? new BrowserDecoder(channels, maxWaiting, play)
+    : new OwnDecoder(channels, play);
+}
+
+/** Decodes each packet at once. Those that come while libopus is being loaded are dropped. */
+class OwnDecoder implements OpusDecoder {
+  isOpen = true;
+  private decoder: LibOpus | undefined;
+
+  constructor(
+    channels: number,
+    private readonly play: Play,
+  ) {
+    this.load(channels).catch((error) => console.warn("panorelay: cannot load libopus.js", error));
+  }
+
+  push({ number, bytes }: Packet): void {
+    const decoded = this.decoder?.decodeFrame(bytes);
+    if (decoded?.samplesDecoded) this.play(number, decoded.channelData as Channels);
+  }
+
+  close(): void {
+    this.decoder?.free();
+    [this.isOpen, this.decoder] = [false, undefined];
+  }
+
+  private async load(channels: number): Promise<void> {
+    const { LibOpus } = await import("./libopus");
+    const decoder = new LibOpus({ channels });
+    await decoder.ready;
+    this.decoder = decoder;
+    if (!this.isOpen) this.close();
+  }
+}
+
+class BrowserDecoder implements OpusDecoder {
   private readonly decoder: AudioDecoder;
   private readonly waiting: Packet[] = [];
   /** For each chunk that is in the decoder, the numbers of its packets. */
@@ -48,14 +97,13 @@ export class OpusDecoder {
   constructor(
     numberOfChannels: number,
     private readonly maxWaiting: number,
-    private readonly play: (number: number, channels: Channels) => void,
+    private readonly play: Play,
   ) {
     this.decoder = new AudioDecoder({ output: (data) => this.onOutput(data), error: () => {} });
     this.decoder.configure({ codec: "opus", sampleRate: RATE_HZ, numberOfChannels });
     this.decoder.ondequeue = () => this.feed();
   }
 
-  /** False once it has been closed, as it is by an error. */
   get isOpen(): boolean {
     return this.decoder.state === "configured";
   }

@@ -1,7 +1,7 @@
 /** Plays a take's sound by the playout clock, which may run a little slow or fast. */
 
 import type { Take, Unit } from "./media";
-import { type Channels, OpusDecoder, type Packet } from "./opus";
+import { type Channels, type OpusDecoder, openOpusDecoder, type Packet } from "./opus";
 import { stretch } from "./stretch";
 
 const RATE_HZ = 48_000;
@@ -40,9 +40,6 @@ export function packetsOf(unit: Uint8Array): Packet[] {
   }
   return packets;
 }
-
-/** Whether this browser can decode sound. */
-export const canPlaySound = () => "AudioDecoder" in globalThis;
 
 /** A loudspeaker. Make it in a click or a tap, or the browser keeps it silent. */
 export class Speaker {
@@ -101,7 +98,7 @@ export class Speaker {
     if (!this.decoder?.isOpen) {
       const most = (MAX_UNDECODED_S + 2 / (this.take?.fps ?? 1)) / PACKET_S;
       // An error closes a decoder. It costs what was queued, and the next unit opens another.
-      this.decoder = new OpusDecoder(CHANNELS, most, (...it) => this.play(...it));
+      this.decoder = openOpusDecoder(CHANNELS, most, (...it) => this.play(...it));
     }
     for (const packet of packetsOf(unit)) this.decoder.push(packet);
   }

@@ -28,7 +28,13 @@ pub enum Input {
     /// Watch a call.
     Join(Invitation),
     /// A connection's handshake has finished.
-    Opened(u64),
+    Opened {
+        /// Which.
+        conn: u64,
+        /// The size of the largest datagram that the browser sends on it, if it has a limit.
+        #[serde(rename = "maxDatagram")]
+        max_datagram: Option<usize>,
+    },
     /// A connection has ended, or never opened.
     Closed(u64),
     /// An [`Output::Probe`] has ended.
@@ -363,6 +369,7 @@ pub struct Outbox {
 #[derive(Debug)]
 pub(crate) struct Connection {
     pub address: SocketAddr,
+    pub max_datagram: Option<usize>,
     /// What has come on its stream of a message that is not yet whole.
     pub unread: Vec<u8>,
 }
@@ -400,7 +407,8 @@ impl Net for Outbox {
 
     fn dial_endpoint(&mut self, endpoint: &Endpoint) -> ConnId {
         self.dialled += 1;
-        let connection = Connection { address: endpoint.address, unread: Vec::new() };
+        let connection =
+            Connection { address: endpoint.address, max_datagram: None, unread: Vec::new() };
         self.connections.insert(ConnId(self.dialled), connection);
         self.push(&Output::Dial { conn: self.dialled, endpoint }, &[]);
         ConnId(self.dialled)
@@ -422,13 +430,25 @@ impl Net for Outbox {
         self.push(&Output::Send { conn: conn.0 }, &bytes);
     }
 
-    fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>) {
+    fn send_datagram(&mut self, conn: ConnId, mut datagram: Datagram<'_>) {
         let mut bytes = Vec::new();
         datagram.encode(&mut bytes);
+        // A browser drops a larger one in silence. Each arrival takes a byte or more, and the first
+        // up to five. The oldest have mostly been reported before.
+        let excess = bytes.len().saturating_sub(self.max_datagram(conn));
+        if let (Datagram::Report(report), 1..) = (&mut datagram, excess) {
+            let arrivals = &mut report.arrivals;
+            let dropped = (excess + 5).min(arrivals.times.len().saturating_sub(1));
+            arrivals.times.drain(..dropped);
+            arrivals.first += dropped as u64;
+            bytes.clear();
+            datagram.encode(&mut bytes);
+        }
         self.push(&Output::Datagram { conn: conn.0 }, &bytes);
     }
 
-    fn max_datagram(&self, _: ConnId) -> usize {
-        MAX_DATAGRAM_BYTES
+    fn max_datagram(&self, conn: ConnId) -> usize {
+        let stated = self.connections.get(&conn).and_then(|it| it.max_datagram);
+        stated.unwrap_or(MAX_DATAGRAM_BYTES).min(MAX_DATAGRAM_BYTES)
     }
 }

@@ -69,7 +69,11 @@ impl Session {
         let now = self.advance(now);
         match (input, &mut self.viewer) {
             (Input::Join(invitation), _) => self.join(&invitation),
-            (Input::Opened(conn), _) => self.handle(ConnId(conn), Event::Opened),
+            (Input::Opened { conn, max_datagram }, _) => {
+                let connection = self.outbox.connections.entry(ConnId(conn));
+                connection.and_modify(|it| it.max_datagram = max_datagram);
+                self.handle(ConnId(conn), Event::Opened)
+            }
             (Input::Closed(conn), _) => self.handle(ConnId(conn), Event::Closed),
             (Input::Look(look), _) => self.look(&look),
             (Input::Snapshot(request), _) => self.snapshot = Some(SnapshotReceiver::new(request)),
@@ -287,6 +291,7 @@ impl Session {
 
 #[cfg(test)]
 mod tests {
+    use panorelay_proto::wire::{Report, TransportFeedback};
     use serde_json::{Value, json};
 
     use super::*;
@@ -325,7 +330,7 @@ mod tests {
         tell(&mut session, json!({ "probed": { "probe": 0, "body": body } }));
         assert_eq!(tell(&mut session, json!("wake"))[0]["endpoint"]["relay"], 7);
         assert_eq!(
-            tell(&mut session, json!({ "opened": 1 })),
+            tell(&mut session, json!({ "opened": { "conn": 1, "maxDatagram": 600 } })),
             [json!({ "type": "send", "conn": 1 })]
         );
         session
@@ -357,6 +362,22 @@ mod tests {
         assert!((0..=60).all(|second| status_at(second, true) == Status::Waiting));
         assert_eq!([69, 70].map(|at| status_at(at, false)), [Status::Waiting, Status::Lost]);
         assert_eq!(status_at(71, true), Status::Waiting);
+    }
+
+    #[test]
+    fn a_report_leaves_out_its_oldest_arrivals_to_fit_the_browsers_datagrams() {
+        let count = TransportFeedback::MAX_PACKETS as i64;
+        let times = (0..count).map(|packet| Some(Time(packet * 10_000))).collect();
+        let arrivals = TransportFeedback { sent: Time(count * 10_000), first: 0, times };
+        let report =
+            Report { arrivals, active: true, view: Default::default(), due: None, start: None };
+        let mut session = connected();
+        session.outbox.send_datagram(ConnId(1), Datagram::Report(report.clone()));
+        let (json_len, rest) = session.outbox.bytes().split_first_chunk().unwrap();
+        let bytes = &rest[u32::from_le_bytes(*json_len) as usize + 4..];
+        let Ok(Datagram::Report(sent)) = Datagram::decode(bytes) else { panic!("it is no report") };
+        assert!((400..=600).contains(&bytes.len()), "{} bytes", bytes.len());
+        assert_eq!(sent.arrivals.times[..], report.arrivals.times[sent.arrivals.first as usize..]);
     }
 
     #[test]

@@ -43,7 +43,7 @@ export type Input =
         memory: Memory;
       };
     }
-  | { opened: number }
+  | { opened: { conn: number; maxDatagram: number | undefined } }
   | { closed: number }
   /** What `/entry` answered: nothing, if the request failed. */
   | { probed: { probe: number; body: string } }

@@ -4,6 +4,7 @@ import type { Invitation, Transport } from "../messages";
 import type { Endpoint } from "./client";
 import { Diagnosis } from "./diagnosis";
 import { type Channel, type Listener, openWebSocket, openWebTransport } from "./transport";
+import { Trial } from "./trial";
 
 /**
  * A network that blocks UDP does so in silence. So a WebSocket is tried too once WebTransport has
@@ -21,6 +22,7 @@ export class Dialer {
   /** What the latest connection uses. */
   transport: Transport | undefined;
   private readonly diagnosis: Diagnosis;
+  private readonly trial = new Trial();
   /** The relay that answers at the address that the page named, which may be a proxy's. */
   private entryRelay: number | undefined;
 
@@ -33,17 +35,18 @@ export class Dialer {
 
   /** Starts a connection. `opened` or `closed` follows. */
   dial(endpoint: Endpoint, owner: Listener): Connection {
-    const only = "WebTransport" in globalThis ? this.invitation.transport : "websocket";
+    const hasChoice = "WebTransport" in globalThis && !this.trial.hasFailed;
+    const only = hasChoice ? this.invitation.transport : "websocket";
     const routes = this.routesTo(endpoint).filter(([transport]) => !only || transport === only);
     const openers = routes.map(([transport, url]) => (listener: Listener) => {
-      const opened = () => {
+      const opened = (maxDatagramBytes?: number) => {
         this.transport = transport;
         this.diagnosis.onOpened();
-        listener.opened();
+        listener.opened(maxDatagramBytes);
       };
-      return transport === "websocket"
-        ? openWebSocket(url, { ...listener, opened })
-        : openWebTransport(url, endpoint.web?.public_key, { ...listener, opened });
+      if (transport === "websocket") return openWebSocket(url, { ...listener, opened });
+      const open = (it: Listener) => openWebTransport(url, endpoint.web?.public_key, it);
+      return only ? open({ ...listener, opened }) : this.trial.watch(open, { ...listener, opened });
     });
     return new Race(openers, HEAD_START_MS[this.transport ?? "webtransport"], owner);
   }
@@ -134,7 +137,7 @@ class Race implements Connection {
     const open = this.untried.shift();
     if (!open) return;
     const channel: Channel = open({
-      opened: () => this.running.has(channel) && this.onOpened(channel),
+      opened: (bytes) => this.running.has(channel) && this.onOpened(channel, bytes),
       stream: (bytes) => channel === this.winner && this.owner.stream(bytes),
       datagram: (bytes) => channel === this.winner && this.owner.datagram(bytes),
       closed: () => this.running.delete(channel) && this.onClosed(),
@@ -143,10 +146,10 @@ class Race implements Connection {
     this.timer = setTimeout(() => this.tryNext(), this.headStartMs);
   }
 
-  private onOpened(channel: Channel): void {
+  private onOpened(channel: Channel, maxDatagramBytes?: number): void {
     this.keepOnly(channel);
     for (const message of this.unsent.splice(0)) this.send(message);
-    this.owner.opened();
+    this.owner.opened(maxDatagramBytes);
   }
 
   private onClosed(): void {

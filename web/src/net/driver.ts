@@ -256,7 +256,8 @@ export class Driver {
     // A packet that the throttle holds may outlive its viewer, and the next numbers afresh.
     const tell = (act: (client: Client) => Output[]) => client === this.client && this.call(act);
     const connection = this.dialer.dial(endpoint, {
-      opened: () => this.step((now) => this.input(now, { opened: conn })),
+      opened: (maxDatagram) =>
+        this.step((now) => this.input(now, { opened: { conn, maxDatagram } })),
       closed: () => this.step((now) => this.input(now, { closed: conn })),
       stream: (bytes) => this.step((now) => tell((it) => it.stream(now, conn, bytes))),
       datagram: (bytes) =>

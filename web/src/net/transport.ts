@@ -13,7 +13,8 @@ const LENGTH_BYTES = 4;
 
 /** What a channel tells its owner. If one of these throws, the channel closes. */
 export interface Listener {
-  opened(): void;
+  /** It has opened, and sends no larger datagram than this. */
+  opened(maxDatagramBytes?: number): void;
   /** The next bytes of the reliable stream. */
   stream(bytes: Uint8Array): void;
   datagram(bytes: Uint8Array): void;
@@ -53,7 +54,7 @@ export function openWebTransport(
     datagrams = (duplex.createWritable?.() ?? duplex.writable).getWriter();
     const { readable, writable } = await transport.createBidirectionalStream();
     stream = writable.getWriter();
-    listener.opened();
+    listener.opened(duplex.maxDatagramSize);
     await Promise.race([
       pump(duplex.readable, (bytes) => listener.datagram(bytes)),
       pump(readable, (bytes) => listener.stream(bytes)),
@@ -88,7 +89,7 @@ export function openWebSocket(url: string, listener: Listener): Channel {
     return { send: ignore, sendDatagram: ignore, close: ignore };
   }
   socket.binaryType = "arraybuffer";
-  socket.onopen = listener.opened;
+  socket.onopen = () => listener.opened();
   socket.onclose = socket.onerror = listener.closed;
   socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) => {
     try {

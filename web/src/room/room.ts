@@ -223,8 +223,7 @@ export class Room {
     } else if (output.type === "voice") {
       if (this.isOut) return;
       this.heardMs.set(output.from, performance.now());
-      if ("AudioDecoder" in globalThis)
-        this.speakers().play(output.from, output.index, output.bytes);
+      this.speakers().play(output.from, output.index, output.bytes);
     } else {
       const { type, from, spot } = output;
       this.spots.set(from, { spot, atMs: performance.now() });

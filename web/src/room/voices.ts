@@ -4,7 +4,7 @@
  * appendix I. WebCodecs gives no access to the concealment of Opus itself.
  */
 
-import { type Channels, OpusDecoder } from "../opus";
+import { type Channels, type OpusDecoder, openOpusDecoder } from "../opus";
 import { periodOf } from "../stretch";
 import { CONTEXT_OPTIONS, PACKET_S, RATE_HZ } from "./microphone";
 
@@ -83,7 +83,7 @@ export class Voices {
 
   private open(from: number): Voice {
     // An error closes a decoder, and the next packet opens another.
-    const decoder = new OpusDecoder(1, MAX_UNDECODED, (index, it) => this.start(voice, index, it));
+    const decoder = openOpusDecoder(1, MAX_UNDECODED, (index, it) => this.start(voice, index, it));
     const voice: Voice = { decoder, clock: new VoiceClock(), heardS: 0 };
     this.voices.set(from, voice);
     return voice;

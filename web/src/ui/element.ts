@@ -4,7 +4,6 @@ import { complain } from "../clean";
 import { find, setText } from "../dom";
 import { bindMotion, hasMotion } from "../input/motion";
 import { trusted, UNTRUSTED } from "../policy";
-import { canPlaySound } from "../sound";
 import { gaze } from "../sphere";
 import { Viewer } from "../viewer";
 import { hasHeadset } from "../xr/headset";
@@ -213,7 +212,7 @@ export class ViewerElement extends HTMLElement {
   }
 
   private showStatus({ status, reason, cause, hasSound }: Viewer): void {
-    this.find("#sound").hidden = !hasSound || !canPlaySound();
+    this.find("#sound").hidden = !hasSound;
     const player = this.find(".player");
     if (status !== "live") {
       const notice = noticeOf(reason ?? status, !player.classList.contains("no-video"));

@@ -1,11 +1,10 @@
 /** The promises and sharpness, judged by the pixels that Firefox draws. */
 
-import { type ChildProcess, spawn, spawnSync } from "node:child_process";
-import { once } from "node:events";
-import type { Readable } from "node:stream";
+import { spawnSync } from "node:child_process";
 import puppeteer, { type Browser, type Page } from "puppeteer-core";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import type { Layout } from "../../src/sphere";
+import { startDisplay } from "../bench/browsers";
 import { Cluster, PATIENCE_MS } from "./harness";
 import { judgeShots } from "./judge-shots";
 import { marksOf, record } from "./probe";
@@ -15,20 +14,19 @@ const STAMPED = ["--stamp", "--width", "1536", "--keep-size", "--fps", "5", "--t
 /** So many screens in a row must be sharp. With bursts that overrun that queue, hardly two are. */
 const SHARP_SCREENS = 15;
 
-let display: ChildProcess;
+let display: Awaited<ReturnType<typeof startDisplay>>;
 let browser: Browser;
 let cluster: Cluster;
 
 // Playwright cannot drive a stock Firefox, and a headless one has no WebGL without a GPU.
 beforeAll(async () => {
-  display = spawn("Xvfb", ["-displayfd", "1"]);
-  const [number] = await once(display.stdout as Readable, "data");
+  display = await startDisplay();
   const found = spawnSync("sh", ["-c", "command -v firefox-esr"], { encoding: "utf8" });
   browser = await puppeteer.launch({
     browser: "firefox",
     executablePath: process.env.FIREFOX ?? found.stdout.trim(),
     headless: false,
-    env: { ...process.env, DISPLAY: `:${Number(number)}` },
+    env: display.env,
     defaultViewport: { width: 560, height: 420 },
     timeout: PATIENCE_MS,
   });
@@ -38,7 +36,7 @@ beforeAll(async () => {
 
 afterAll(async () => {
   await Promise.all([browser?.close(), cluster?.stop()]);
-  display.kill();
+  display.stop();
 });
 
 async function watch(link: string): Promise<Page> {

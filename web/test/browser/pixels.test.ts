@@ -17,7 +17,7 @@ beforeAll(async () => {
 });
 afterAll(() => browser.close());
 
-async function watch(link: string, prepareWorkers?: () => void): Promise<Page> {
+async function watch(link: string, prepareWorkers?: string | (() => void)): Promise<Page> {
   const page = await openPage(browser, link, { prepareWorkers });
   onTestFinished(() => page.close());
   await startProbe(page);
@@ -170,6 +170,22 @@ test("where UDP is swallowed, the viewer falls back to a WebSocket by itself", a
   expect(await page.evaluate(() => viewer.link.transport)).toBe("websocket");
   await judge(page);
 });
+
+test.each(["stream", "datagrams"])(
+  "where WebTransport opens and its %s cannot be sent on, the viewer falls back too",
+  async (way) => {
+    const swallow = (way: string) => {
+      const lost = () => ({ readable: new ReadableStream(), writable: new WritableStream() });
+      const [name, property] =
+        way === "stream" ? ["createBidirectionalStream", { value: lost }] : [way, { get: lost }];
+      Object.defineProperty(WebTransport.prototype, name, property);
+    };
+    const cluster = await startCall();
+    const page = await watch(cluster.link("hall"), `() => (${swallow})("${way}")`);
+    await sharp(page);
+    expect(await page.evaluate(() => viewer.link.transport)).toBe("websocket");
+  },
+);
 
 test("frames that a GPU would hold are drawn alike, and so is a context that was lost", async () => {
   const cluster = await startCall();

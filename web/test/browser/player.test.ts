@@ -127,9 +127,13 @@ declare global {
   var played: { peak: number; startS: number; spanS: number }[];
 }
 
-test.each(["auto", "shortest"])(
-  "with the delay %s it plays sound, each packet joined to the last",
-  async (delay) => {
+test.each([
+  ["auto", "the browser's"],
+  ["shortest", "the browser's"],
+  ["auto", "its own"],
+])(
+  "with the delay %s and %s decoder it plays sound, each packet joined to the last",
+  async (delay, decoder) => {
     const prepare = () => {
       globalThis.played = [];
       const { start } = AudioBufferSourceNode.prototype;
@@ -143,6 +147,7 @@ test.each(["auto", "shortest"])(
       };
     };
     const page = await openPage(browser, cluster.link("hall", `delay=${delay}`), { prepare });
+    if (decoder === "its own") await page.evaluate("delete globalThis.AudioDecoder");
     await page.getByTitle("Sound").click();
     await page.waitForFunction(() => {
       const joined = played.filter(

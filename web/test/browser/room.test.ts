@@ -107,6 +107,14 @@ test("a voice is heard in the other window and not in its own, across the death 
   expect(silence).toBe(0);
 });
 
+test("a voice is heard in a browser that has no decoder for it", async () => {
+  const { guide, other } = await startCall("Ann");
+  await other.evaluate("delete globalThis.AudioDecoder");
+  await other.locator("canvas").click();
+  await guide.getByTitle("Microphone").click();
+  expect(Math.abs((await heardHz(other)) - TONE_HZ)).toBeLessThan(30);
+});
+
 test("a microphone is closed when its owner is removed, and cannot be opened after leaving", async () => {
   const { guide, other } = await startCall("Ann");
   const spy = async (page: Page) => {
