@@ -55,8 +55,8 @@ export interface Picture {
 export interface Limits {
   /** Video decoders, the base's included. */
   readonly decoders: number;
-  /** Decoded pixels a second. */
-  readonly pixelRate: number;
+  /** Levels, from the lowest up: with 2 it gets no tile at the top level. */
+  readonly levels: number;
   /** The most detail that the canvas can show. */
   readonly pixelsPerDeg: number;
 }

@@ -72,7 +72,7 @@ export class Viewer {
   /** What listeners were last told. */
   private toldStatus: Status | undefined;
   private readonly decoded: RenderQueue<LivePicture>;
-  private learned = { decoders: 0, pixelRate: 0 };
+  private learned = { decoders: 0, levels: 0 };
   private meter: TurnMeter | undefined;
   private speaker: Speaker | undefined;
   private headset: Headset | undefined;

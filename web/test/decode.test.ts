@@ -2,7 +2,7 @@
 
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { Decoder } from "../src/decode/decoder";
-import { type Device, NO_DECODER_LIMIT, NO_PIXEL_LIMIT } from "../src/decode/limits";
+import { type Device, limitsOf, NO_DECODER_LIMIT, NO_SPEED_LIMIT } from "../src/decode/limits";
 import { imagesOf, Pipeline } from "../src/decode/pipeline";
 import { UnitBuffer } from "../src/decode/units";
 import { BASE, type Level, trackOf } from "../src/media";
@@ -101,7 +101,7 @@ function stock(units: UnitBuffer, frame: number, best: Level = 2): void {
 
 /** Plays a call through a pipeline. */
 class Player {
-  readonly device: Device = { decoders: NO_DECODER_LIMIT, pixels: NO_PIXEL_LIMIT };
+  readonly device: Device = { decoders: NO_DECODER_LIMIT, speed: NO_SPEED_LIMIT };
   /** For each picture delivered, the unit behind each image, the base first. */
   readonly shown: string[][] = [];
   level: Level = 2;
@@ -197,7 +197,8 @@ test("on one core, chains are decoded one straight after another, and those out 
   player.near = [4];
   await player.play(1, [3, 1, 2]);
   const chainOf = (tile: number) => [0, 4, 6, 7].map((frame) => `${trackOf(tile, 0)}/${frame}`);
-  expect(platform.fed).toEqual(["0/7", ...[3, 1, 2, 4].flatMap(chainOf)]);
+  expect(platform.fed).toEqual(["0/7", ...[3, 1, 2, 4].flatMap(chainOf).slice(0, -1)]);
+  await player.play(1, [3, 1, 2]);
   expect(player.tiles).toEqual([1, 2, 3, 4]);
 });
 
@@ -300,7 +301,7 @@ test.each([1, 3])(
     expect((await player.play(90, [1, 2])).map((names) => names.length)).toEqual(Array(90).fill(3));
     // The last frame of a tile that leaves the view never comes out.
     expect((await player.play(30, [2, 3])).length).toBeGreaterThanOrEqual(25);
-    expect([player.tiles, player.device.pixels.rate]).toEqual([[2, 3], 0]);
+    expect([player.tiles, player.device.speed.step]).toEqual([[2, 3], 0]);
   },
 );
 
@@ -308,18 +309,16 @@ test("decoders that are fast, but give each frame late, are not limited", async 
   platform.latencyMs = 25;
   const player = new Player();
   await player.play(300, [0, 1, 2, 3]);
-  expect([player.tiles, player.device.pixels.rate]).toEqual([[0, 1, 2, 3], 0]);
+  expect([player.tiles, player.device.speed.step]).toEqual([[0, 1, 2, 3], 0]);
 });
 
-test("a device that takes too long over its pictures is held to what it decodes in less time", async () => {
+test("a device that takes too long over its pictures gives up the top level", async () => {
   platform.frameMs = 5;
   const player = new Player();
   await player.play(150, [0, 1, 2]);
-  expect(player.device.pixels.rate).toBe(0);
+  expect(player.device.speed.step).toBe(0);
   await player.play(45, TILES);
-  // It decodes 200 frames of a megapixel in a second.
-  expect(player.device.pixels.rate).toBeGreaterThan(100e6);
-  expect(player.device.pixels.rate).toBeLessThan(200e6);
+  expect(limitsOf(player.device).levels).toBe(2);
 });
 
 test("a device that is too slow even for the lowest level leaves out the tiles least needed", async () => {
@@ -338,10 +337,7 @@ test("a decoder goes on to a frame that refers to its keyframe only from just be
     parent,
     bytes: Uint16Array.of(BASE, frame) as never,
   });
-  const [keyframe, decoder] = [
-    unit(0, null),
-    new Decoder({ codec: "avc1" }, { decoded() {}, failed() {} }),
-  ];
+  const [keyframe, decoder] = [unit(0, null), new Decoder({ codec: "avc1" }, () => {})];
   for (const frame of [32, 36, 100]) void decoder.decode([keyframe, unit(frame, 0)]);
   expect(fedOf(BASE)).toEqual([0, 32, 36, 0, 100]);
 });

@@ -4,8 +4,9 @@ import { expect, test } from "vitest";
 import {
   afterLoad,
   afterRefusal,
+  limitsOf,
   NO_DECODER_LIMIT,
-  NO_PIXEL_LIMIT,
+  NO_SPEED_LIMIT,
   withWorking,
 } from "../src/decode/limits";
 
@@ -14,14 +15,11 @@ const LEVELS = [60e6, 140e6, 220e6];
 
 /** The level in each half second, on a device whose throughput depends on the time and the level. */
 function levelsOver(spanS: number, throughputAt: (atS: number, level: number) => number): number[] {
-  let limit = NO_PIXEL_LIMIT;
+  let limit = NO_SPEED_LIMIT;
   return Array.from({ length: 2 * spanS }, (_, step) => {
-    const level = Math.max(
-      0,
-      LEVELS.findLastIndex((rate) => !limit.rate || rate <= limit.rate),
-    );
+    const level = (limitsOf({ decoders: NO_DECODER_LIMIT, speed: limit }).levels || 3) - 1;
     const throughput = throughputAt(step / 2, level);
-    limit = afterLoad(limit, { spanMs: 500, load: Number(LEVELS[level]) / throughput, throughput });
+    limit = afterLoad(limit, { spanMs: 500, load: Number(LEVELS[level]) / throughput });
     return level;
   });
 }

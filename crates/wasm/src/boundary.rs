@@ -169,8 +169,8 @@ pub struct Stop {
 pub struct Limits {
     /// Video decoders, the base's included.
     pub decoders: f32,
-    /// Decoded pixels a second.
-    pub pixel_rate: f32,
+    /// Levels that it can decode, from the lowest up.
+    pub levels: f32,
     /// The most detail that the window can show.
     pub pixels_per_deg: f32,
 }

@@ -21,6 +21,8 @@ const LINK_INTERVAL: TimeDelta = TimeDelta::ms(250);
 const GAUGE_INTERVAL: TimeDelta = TimeDelta::ms(400);
 /// A page that is hidden, or busy, sends no gaze. After this long its head counts as at rest.
 const LOOK_TIMEOUT: TimeDelta = TimeDelta::ms(100);
+/// A picture that is due waits for its last tiles, and then for a redraw.
+const RENDER_DELAY: TimeDelta = TimeDelta::ms(20);
 
 /// One viewer in one browser. It does nothing until [`Input::Join`].
 #[derive(Default)]
@@ -148,6 +150,7 @@ impl Session {
         config.video = invitation.video;
         self.wants_video = invitation.video;
         config.delay = invitation.delay;
+        config.render_delay = RENDER_DELAY;
         let Memory { ticket, endpoints } = &invitation.memory;
         self.viewer.insert(Viewer::new(self.now, config)).recall(ticket.clone(), endpoints);
         self.tracker = StatusTracker::new(self.now);
@@ -157,8 +160,9 @@ impl Session {
         let Some(viewer) = &mut self.viewer else { return };
         let limits = Limits {
             decoders: look.limits.decoders as u8,
-            pixel_rate: look.limits.pixel_rate as u32,
+            levels: look.limits.levels as u8,
             pixels_per_deg: look.limits.pixels_per_deg,
+            ..Limits::default()
         };
         viewer.set_view(look.fov.map(|fov| fov.ceil().clamp(1.0, 179.0) as u8), limits);
         self.gaze = look.gaze.into();

@@ -33,14 +33,6 @@ interface Job {
   readonly finish: (image: Image | undefined) => void;
 }
 
-/** What a decoder tells its owner. */
-export interface DecoderEvents {
-  /** It has decoded so many pixels for a picture: of its frame, or of an ancestor. */
-  decoded(pixels: number): void;
-  /** It has failed, and is closed. */
-  failed(decoder: Decoder): void;
-}
-
 /** Decodes chains in the order given. Each keyframe states its own size, so any track will do. */
 export class Decoder {
   /** Whether it has ever given a frame. */
@@ -60,7 +52,8 @@ export class Decoder {
 
   constructor(
     readonly config: VideoDecoderConfig,
-    private readonly events: DecoderEvents,
+    /** Called when it has failed, and is closed. */
+    private readonly onFailure: (decoder: Decoder) => void,
   ) {}
 
   /** How many chains it has yet to finish. Some decoders give a frame only when fed the next. */
@@ -100,7 +93,7 @@ export class Decoder {
     if (this.isClosed) return;
     this.isBroken = this.isWorking && !isQuota(error);
     this.close();
-    this.events.failed(this);
+    this.onFailure(this);
   }
 
   /** Frees what the browser holds for it, for good. */
@@ -140,7 +133,6 @@ export class Decoder {
   private onFrame(frame: VideoFrame): void {
     this.isWorking = true;
     this.activeMs = performance.now();
-    if (this.jobs[0]?.isForPicture) this.events.decoded(frame.displayWidth * frame.displayHeight);
     // Frames come out in the order fed, so one that has been passed over never will.
     while (this.jobs[0] && this.jobs[0].stamp < frame.timestamp)
       this.jobs.shift()?.finish(undefined);

@@ -57,12 +57,6 @@ export async function imageOf(frame: VideoFrame): Promise<Image> {
   }
 }
 
-export function pixelsOf(image: Image): number {
-  if (!("planes" in image)) return image.displayWidth * image.displayHeight;
-  const [{ width = 0, height = 0 } = {}] = image.planes;
-  return width * height;
-}
-
 /** What moves to another thread with an image. */
 export const transferable = (image: Image) => ("planes" in image ? image.buffer : image);
 

@@ -1,10 +1,11 @@
 /**
- * Learns what this device can decode: how many decoders it has, and how many pixels a second.
+ * Learns what this device can decode: how many decoders it has, and how much they keep up with.
  *
  * A limit falls at once and is raised again after a wait, which grows each time that raising it
  * has failed. WebRTC's overuse detector backs off in the same way.
  */
 
+import type { Limits } from "../media";
 import { clamp } from "../sphere";
 
 /** How many video decoders may be open at once, the base's included. */
@@ -45,99 +46,80 @@ export interface LoadSample {
   readonly spanMs: number;
   /** The time to decode a picture, over the time between two frames. Above 1, frames are skipped. */
   readonly load: number;
-  /** Pixels decoded for each second that was spent decoding. */
-  readonly throughput: number;
 }
 
-/** How many pixels may be decoded in a second. */
-export interface PixelLimit {
-  /** 0 for no limit. */
-  readonly rate: number;
-  /** The load and the throughput, smoothed, since the rate last changed. */
+/** What a slow device gives up, step by step: the higher levels, and then the tiles least in view. */
+const STEPS = [
+  ...[0, 2, 1].map((levels) => ({ levels, decoders: MAX_DECODERS })),
+  ...[7, 5, 3, 1].map((decoders) => ({ levels: 1, decoders })),
+];
+
+/** How much the device is fast enough for. */
+export interface SpeedLimit {
+  /** Its place in {@link STEPS}. */
+  readonly step: number;
+  /** The load, smoothed, since the step last changed. */
   readonly load: number;
-  readonly throughput: number;
   /** For how long the load has been below {@link UNDERUSE}. */
   readonly underusedMs: number;
-  /** How long underuse must last before the rate is raised. */
+  /** How long underuse must last before the limit is raised. */
   readonly waitMs: number;
-  /** How long ago the rate was raised, unless it has been cut since. */
+  /** How long ago the limit was raised, unless it has been cut since. */
   readonly raisedMs: number | undefined;
 }
 
-/** The load that the rate is raised for. A turn about doubles it for half a second. */
-const TARGET_LOAD = 0.5;
-/** Above this load the rate is cut to what would make it. */
+/** Above this load the limit is cut. */
 const OVERUSE = 0.8;
-/** Below this load the rate may be raised. */
+/** Below this load it may be raised. */
 const UNDERUSE = 0.4;
 /**
  * The time constant of the smoothing, and the most that one sample counts for. The first picture,
  * or one turn, overloads any device for a moment.
  */
 const SMOOTHING = { spanMs: 1200, mostLoad: 1.2 };
-/** A cut leaves at most this share of the rate, so that overuse that goes on is cut further. */
-const CUT = 0.8;
-/** A rise smaller than this factor is not worth the risk of a change of level. */
-const LEAST_RISE = 1.15;
 /**
  * The wait before a first rise, the least after one has failed, and the longest. A rise that lasts
  * the longest has succeeded.
  */
-const PIXEL_WAIT_MS = { first: 1000, failed: 10_000, longest: 60_000 };
+const SPEED_WAIT_MS = { first: 1000, failed: 10_000, longest: 60_000 };
 
-export const NO_PIXEL_LIMIT: PixelLimit = {
-  rate: 0,
+export const NO_SPEED_LIMIT: SpeedLimit = {
+  step: 0,
   load: 0,
-  throughput: 0,
   underusedMs: 0,
-  waitMs: PIXEL_WAIT_MS.first,
+  waitMs: SPEED_WAIT_MS.first,
   raisedMs: undefined,
 };
 
 /** The limit after one more sample. */
-export function afterLoad(limit: PixelLimit, sample: LoadSample): PixelLimit {
-  const { spanMs } = sample;
-  const { first, failed, longest } = PIXEL_WAIT_MS;
+export function afterLoad(limit: SpeedLimit, sample: LoadSample): SpeedLimit {
+  const [{ spanMs }, { step }] = [sample, limit];
+  const { first, failed, longest } = SPEED_WAIT_MS;
   const weight = 1 - Math.exp(-spanMs / SMOOTHING.spanMs);
-  const smooth = (before: number, now: number) => before + (now - before) * weight;
-  const load = smooth(limit.load, Math.min(sample.load, SMOOTHING.mostLoad));
-  const throughput = smooth(limit.throughput || sample.throughput, sample.throughput);
+  const load = limit.load + (Math.min(sample.load, SMOOTHING.mostLoad) - limit.load) * weight;
   const underusedMs = Math.max(load, sample.load) < UNDERUSE ? limit.underusedMs + spanMs : 0;
   const raisedMs = limit.raisedMs === undefined ? undefined : limit.raisedMs + spanMs;
   const waitMs = raisedMs !== undefined && raisedMs > longest ? first : limit.waitMs;
   if (load > OVERUSE) {
-    const rate = Math.min(throughput * OVERUSE, (limit.rate || Number.POSITIVE_INFINITY) * CUT);
     return {
-      ...NO_PIXEL_LIMIT,
-      rate: Math.ceil(rate),
+      ...NO_SPEED_LIMIT,
+      step: Math.min(step + 1, STEPS.length - 1),
       waitMs: raisedMs === undefined ? waitMs : clamp(waitMs * BACKOFF, failed, longest),
     };
   }
-  const fitting = Math.ceil(throughput * TARGET_LOAD);
-  if (underusedMs >= waitMs && limit.rate > 0 && fitting > limit.rate * LEAST_RISE) {
-    return { ...NO_PIXEL_LIMIT, rate: fitting, waitMs, raisedMs: 0 };
-  }
-  return { rate: limit.rate, load, throughput, underusedMs, waitMs, raisedMs };
-}
-
-/**
- * How many of these images, each of so many pixels, can be decoded for every frame at the very most.
- * A relay lowers levels to keep to the limit, and only below the lowest is anything left out.
- */
-export function imagesThatFit(
-  { rate }: PixelLimit,
-  fps: number,
-  pixels: readonly number[],
-): number {
-  let spare = rate > 0 ? rate / TARGET_LOAD / fps : Number.POSITIVE_INFINITY;
-  return pixels.filter((it) => {
-    spare -= it;
-    return spare >= 0;
-  }).length;
+  if (underusedMs >= waitMs && step > 0)
+    return { ...NO_SPEED_LIMIT, step: step - 1, waitMs, raisedMs: 0 };
+  return { step, load, underusedMs, waitMs, raisedMs };
 }
 
 /** What has been learned of this device. It outlasts takes. */
 export interface Device {
   decoders: DecoderLimit;
-  pixels: PixelLimit;
+  speed: SpeedLimit;
+}
+
+/** What a relay is told of it. */
+export function limitsOf({ decoders, speed }: Device): Omit<Limits, "pixelsPerDeg"> {
+  const step = STEPS[speed.step];
+  return { levels: step?.levels ?? 0, decoders: Math.min(decoders.most, step?.decoders ?? 1) };
 }

@@ -17,11 +17,9 @@ export class LoadMeter {
   /** The least time that the base has taken. It is so small that this is the decoders' fixed latency. */
   private latencyMs = Number.POSITIVE_INFINITY;
 
-  /** `pixels` counts those decoded so far. */
   constructor(
     private readonly frameMs: number,
     private sinceMs: number,
-    private pixels: number,
   ) {
     this.changedMs = sinceMs;
   }
@@ -41,7 +39,7 @@ export class LoadMeter {
   }
 
   /** The next sample, if it is time for one and anything has been decoded. */
-  sample(nowMs: number, pixels: number): LoadSample | undefined {
+  sample(nowMs: number): LoadSample | undefined {
     const spanMs = nowMs - this.sinceMs;
     if (spanMs < SAMPLE_MS) return undefined;
     this.onHeld(nowMs, this.held);
@@ -50,12 +48,10 @@ export class LoadMeter {
     // Latency that no lower level would shorten is not load: hardware has much of it.
     const busyMs = heldMs - (this.keptBack === 0 ? this.pictures * this.latencyMs : 0);
     const load = busyMs / (this.pictures * this.frameMs);
-    const throughput = ((pixels - this.pixels) * 1000) / busyMs;
     this.heldMs = [];
     this.pictures = 0;
     this.keptBack = Number.POSITIVE_INFINITY;
     this.sinceMs = nowMs;
-    this.pixels = pixels;
-    return Number.isFinite(load) && load > 0 ? { spanMs, load, throughput } : undefined;
+    return Number.isFinite(load) ? { spanMs, load } : undefined;
   }
 }

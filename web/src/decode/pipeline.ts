@@ -8,8 +8,8 @@
 
 import { BASE, type Level, type Picture, type Take, type Unit } from "../media";
 import type { Decoder } from "./decoder";
-import { type Image, pixelsOf, release } from "./image";
-import { afterLoad, type Device, imagesThatFit } from "./limits";
+import { type Image, release } from "./image";
+import { afterLoad, type Device } from "./limits";
 import { LoadMeter } from "./load";
 import { Pool } from "./pool";
 import { type Choice, chainsToPrepare, chooseTracks, type Situation } from "./tracks";
@@ -89,8 +89,6 @@ export class Pipeline {
   private readonly entering = new Set<Decoder>();
   /** What each decoder that is kept ready is to be fed, the most needed first. */
   private preparing: [Decoder, Unit[]][] = [];
-  /** For each track, the size of its last image. */
-  private readonly pixels = new Map<number, number>();
   /** The keyframes of chains that would not decode. */
   private readonly spoiled = new WeakSet<Unit>();
 
@@ -103,15 +101,15 @@ export class Pipeline {
   ) {
     this.units = new UnitBuffer(take.maxChainFrames);
     this.pool = new Pool(codec, device);
-    this.meter = new LoadMeter(1000 / take.fps, performance.now(), 0);
+    this.meter = new LoadMeter(1000 / take.fps, performance.now());
   }
 
   /** Takes in a picture that is due. Its units are in the buffer. */
   offer(due: Due): void {
     this.due = due;
     this.wanted = this.look();
-    const sample = this.meter.sample(performance.now(), this.pool.pixels);
-    if (sample) this.device.pixels = afterLoad(this.device.pixels, sample);
+    const sample = this.meter.sample(performance.now());
+    if (sample) this.device.speed = afterLoad(this.device.speed, sample);
     this.watchForSilence();
     const early = this.jobs.find((job) => job.dueMs === undefined);
     if (early?.frame === due.frame) {
@@ -143,7 +141,7 @@ export class Pipeline {
     this.preparing = [];
     this.showing.clear();
     this.pool.close();
-    this.meter = new LoadMeter(1000 / this.take.fps, performance.now(), this.pool.pixels);
+    this.meter = new LoadMeter(1000 / this.take.fps, performance.now());
   }
 
   private drop(job: Job): void {
@@ -234,7 +232,7 @@ export class Pipeline {
       lacking: (chain) => this.pool.lacking(chain),
       isSpoiled: ([keyframe]) => keyframe !== undefined && this.spoiled.has(keyframe),
     };
-    const chosen = this.affordable(chooseTracks(situation));
+    const chosen = chooseTracks(situation);
     const chains = chainsToPrepare(situation, chosen, MAX_PREPARED);
     const trackOf = ([keyframe]: readonly Unit[]) => keyframe?.track ?? BASE;
     const decoders = this.pool.assign([...chosen.map((it) => it.track), ...chains.map(trackOf)]);
@@ -246,15 +244,6 @@ export class Pipeline {
       const decoder = decoders.get(trackOf(chain));
       return decoder ? [[decoder, chain]] : [];
     });
-  }
-
-  /** A relay lowers levels to keep to the device's limit. Below the lowest, tiles are left out here. */
-  private affordable(chosen: Choice[]): Choice[] {
-    if (chosen.some((it) => it.level > 0)) return chosen;
-    const tracks = [BASE, ...chosen.map((it) => it.track)];
-    const pixels = tracks.map((track) => this.pixels.get(track) ?? 0);
-    const images = imagesThatFit(this.device.pixels, this.take.fps, pixels);
-    return chosen.slice(0, Math.max(images - 1, 0));
   }
 
   /** Feeds the decoders that are kept ready while a core is free: a unit at a time, so that no picture waits. */
@@ -280,7 +269,6 @@ export class Pipeline {
     job.awaited.add(choice);
     if (isEntry) this.entering.add(decoder);
     void decoder.decode(chain).then((image) => {
-      if (image) this.pixels.set(track, pixelsOf(image));
       if (image) this.showing.add(tile);
       const other = job.tiles.get(tile);
       if (image && this.jobs.includes(job) && level > (other?.level ?? -1)) {
@@ -301,7 +289,6 @@ export class Pipeline {
       return;
     }
     job.base = image ?? null;
-    if (image) this.pixels.set(BASE, pixelsOf(image));
     if (image) this.meter.onBase(performance.now() - job.beganMs, decoder.pending);
     if (decoder.pending === 0) this.depth = DEPTH.least;
     this.startWaiting(job);

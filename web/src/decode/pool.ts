@@ -2,12 +2,10 @@
 
 import type { Unit } from "../media";
 import { Decoder } from "./decoder";
-import { afterRefusal, type Device, withWorking } from "./limits";
+import { afterRefusal, type Device, limitsOf, withWorking } from "./limits";
 
 /** One take's decoders: one for the base, and one for each track that was lately needed. */
 export class Pool {
-  /** How many pixels have been decoded. */
-  pixels = 0;
   private forBase: Decoder | undefined;
   /** By track, the least needed first. */
   private readonly forTracks = new Map<number, Decoder>();
@@ -46,7 +44,7 @@ export class Pool {
     const { device, forTracks } = this;
     const working = this.all.filter((decoder) => decoder.isWorking).length;
     device.decoders = withWorking(device.decoders, working, performance.now());
-    const room = device.decoders.most - 1;
+    const room = limitsOf(device).decoders - 1;
     const tracks = wanted.slice(0, room);
     this.mostTracks = Math.max(this.mostTracks, tracks.length);
     const idle = [...forTracks.keys()].filter((track) => !tracks.includes(track));
@@ -96,12 +94,9 @@ export class Pool {
   }
 
   private open(): Decoder {
-    return new Decoder(this.config(this.software === "preferred"), {
-      decoded: (pixels) => {
-        this.pixels += pixels;
-      },
-      failed: (decoder) => this.onFailure(decoder),
-    });
+    return new Decoder(this.config(this.software === "preferred"), (decoder) =>
+      this.onFailure(decoder),
+    );
   }
 
   /**

@@ -8,11 +8,11 @@ import type { Take } from "../media";
 import type { DecodeCommand, DecodeEvent } from "../messages";
 import { gaze, type Viewport } from "../sphere";
 import { recycle, transferable } from "./image";
-import { type Device, NO_DECODER_LIMIT, NO_PIXEL_LIMIT } from "./limits";
+import { type Device, limitsOf, NO_DECODER_LIMIT, NO_SPEED_LIMIT } from "./limits";
 import { imagesOf, type LivePicture, Pipeline } from "./pipeline";
 import { tileChooser } from "./wanted";
 
-const device: Device = { decoders: NO_DECODER_LIMIT, pixels: NO_PIXEL_LIMIT };
+const device: Device = { decoders: NO_DECODER_LIMIT, speed: NO_SPEED_LIMIT };
 let viewport: Viewport = { gaze: gaze(0, 0), fov: [90, 90] };
 let relay = "";
 /** By codec: whether the hardware has been found to decode a chain wrongly. */
@@ -21,7 +21,7 @@ let isHidden = false;
 let pipeline: Pipeline | undefined;
 
 function deliver(decoded: LivePicture): void {
-  const limits = { decoders: device.decoders.most, pixelRate: device.pixels.rate };
+  const limits = limitsOf(device);
   const event: DecodeEvent = { type: "decoded", decoded, limits };
   postMessage(event, { transfer: imagesOf(decoded).map(transferable) });
 }

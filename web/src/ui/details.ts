@@ -34,8 +34,8 @@ export function bindDetails(panel: HTMLElement, viewer: Viewer): void {
     write("transport", link.transport && TRANSPORT_NAMES[link.transport]);
     write("picture", `${levels.size} tiles, ${Math.round(shownAtMs.length / 2)} frames/s`);
     write("uplink", link.uplink ? describeUplink(link.uplink) : "–");
-    const pixelRate = limits.pixelRate ? `, ${Math.round(limits.pixelRate / 1e6)} Mpx/s` : "";
-    write("device", `up to ${limits.decoders} decoders${pixelRate}`);
+    const speed = limits.levels ? `, ${limits.levels} of 3 levels` : "";
+    write("device", `up to ${limits.decoders} decoders${speed}`);
     const top = Math.max(1, ...rates);
     const bars = rates.map((rate, bar) => `M${bar + 0.5} 1V${0.97 - (0.97 * rate) / top}`);
     panel.querySelector("path")?.setAttribute("d", bars.join(""));

@@ -20,6 +20,8 @@ export interface Settings {
   readonly transport: Transport | undefined;
   /** The window's longer side. */
   readonly pixels: number;
+  /** How many levels to ask for, in place of those that the player finds it can decode. */
+  readonly levels: number | undefined;
   /** Whether to judge pictures as they are composed, before any decoding. */
   readonly composed: boolean;
 }
@@ -109,7 +111,7 @@ export async function play(Player: typeof Viewer, part: Assignment, settings: Se
   const { relay, call, delay, decoders } = part;
   const viewer = new Player(canvas, { relay, call, delay, transport: settings.transport });
   viewer.eye.fixedFov = part.fov_deg;
-  if (decoders) viewer.fixedLimits = { decoders };
+  viewer.fixedLimits = { decoders: decoders ?? undefined, levels: settings.levels };
 
   const [notes, estimates, drawn] = [[] as unknown[], [] as unknown[], [] as Shown[]];
   let edge: number | undefined;

@@ -29,6 +29,7 @@ const { values: options } = parseArgs({
     browser: { type: "string", default: "chromium" },
     transport: { type: "string" },
     pixels: { type: "string", default: "1920" },
+    levels: { type: "string" },
     cores: { type: "string" },
     composed: { type: "boolean", default: false },
     player: { type: "string", default: new URL("../../dist", import.meta.url).pathname },
@@ -52,6 +53,7 @@ function pageOf(part: Assignment): string {
   const settings: Settings = {
     transport: options.transport as Transport | undefined,
     pixels: Number(options.pixels),
+    levels: options.levels ? Number(options.levels) : undefined,
     composed: options.composed,
   };
   return `<!doctype html><body><script type="module">

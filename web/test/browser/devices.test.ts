@@ -125,7 +125,7 @@ test("a window of 320x180 takes under a third of what a laptop's does", async ()
     openPage(browser, cluster.link("wide"), { prepare: keepUnits, viewport });
   const [small, laptop] = await Promise.all([open({ width: 320, height: 180 }), open(LAPTOP)]);
   // A busy machine is no slow device.
-  await laptop.evaluate(() => void Object.assign(viewer.fixedLimits, { pixelRate: 0 }));
+  await laptop.evaluate(() => void Object.assign(viewer.fixedLimits, { levels: 0 }));
   await laptop.waitForFunction(() => [...viewer.levels.values()].includes(2));
   await turnUntilSharp(small, 0, 0);
   const bytesOf = async (page: Page) => {

@@ -142,7 +142,7 @@ test("bad values from the page are named in the console, and the viewer goes on"
   other.on("console", (message) => message.type() === "error" && errors.push(message.text()));
   await other.evaluate(() => {
     const { room, eye } = viewer;
-    viewer.fixedLimits = { pixelRate: Number.POSITIVE_INFINITY, decoders: Number.NaN };
+    viewer.fixedLimits = { levels: Number.POSITIVE_INFINITY, decoders: Number.NaN };
     eye.gaze = { yawDeg: Number.NaN, pitchDeg: 0 };
     room.rule(-1.5, "muted");
     viewer.throttle(5, Number.NaN);

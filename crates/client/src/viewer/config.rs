@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use panorelay_proto::call::CallName;
+use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::Limits;
 
 use crate::playout::Delay;
@@ -24,6 +25,8 @@ pub struct Config {
     pub limits: Limits,
     /// The playout delay that its page asks for.
     pub delay: Delay,
+    /// How long after it is due a picture reaches the screen. The longest playout delay is so much shorter.
+    pub render_delay: TimeDelta,
     /// Whether it takes the picture. A guide's phone, which shares the camera's uplink, does not.
     pub video: bool,
     /// Whether it keeps a standby. Only tests of the judge go without.
@@ -55,6 +58,7 @@ impl Config {
             fov_deg: [90, 90],
             limits: Limits::default(),
             delay: Delay::Auto,
+            render_delay: TimeDelta::ZERO,
             video: true,
             standby: true,
             seed,

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::bytes::{Malformed, Reader, put, unzigzag, zigzag};
 use crate::sphere::Gaze;
-use crate::unit::{Frame, TakeId, Track, UnitId};
+use crate::unit::{Frame, Level, TakeId, Track, UnitId};
 use crate::units::{Rate, Time, TimeDelta};
 
 /// When each of a run of media packets arrived, as in WebRTC's transport-wide congestion control
@@ -131,6 +131,8 @@ pub struct Limits {
     /// The most pixels that it can decode in a second, counting the base, and the chains by which
     /// it enters tiles.
     pub pixel_rate: u32,
+    /// How many levels it is fast enough to decode, from the lowest up.
+    pub levels: u8,
     /// The most detail that its window can show, in pixels for each degree, averaged across the
     /// view. Sent to a hundredth.
     pub pixels_per_deg: f32,
@@ -142,16 +144,22 @@ impl Limits {
         usize::from(self.decoders).checked_sub(1).unwrap_or(usize::MAX)
     }
 
+    /// The highest level that it can decode.
+    pub fn highest_level(self) -> Level {
+        let index = usize::from(self.levels).checked_sub(1);
+        index.and_then(|it| Level::ALL.get(it).copied()).unwrap_or(Level::Top)
+    }
+
     fn encode(self, out: &mut Vec<u8>) {
         out.push(self.decoders);
-        put(out, self.pixel_rate.into());
+        out.push(self.levels);
         put(out, ((self.pixels_per_deg * 100.0).round() as u16).into());
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let (decoders, pixel_rate) = (reader.byte()?, reader.unsigned()?);
+        let (decoders, levels) = (reader.byte()?, reader.byte()?);
         let pixels_per_deg = f32::from(reader.unsigned::<u16>()?) / 100.0;
-        Ok(Self { decoders, pixel_rate, pixels_per_deg })
+        Ok(Self { decoders, pixel_rate: 0, levels, pixels_per_deg })
     }
 }
 
