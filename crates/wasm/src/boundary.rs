@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use panorelay_client::playout::Delay;
 use panorelay_proto::access::Ticket;
 use panorelay_proto::catalog::UplinkSummary;
-use panorelay_proto::machine::{ConnId, Host, Net};
+use panorelay_proto::machine::{ConnId, Host, Net, StreamState};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::room::{CallMarks, ParticipantId, Presence, RoomView, Ruling};
 use panorelay_proto::sphere::{self, Projection};
@@ -28,13 +28,7 @@ pub enum Input {
     /// Watch a call.
     Join(Invitation),
     /// A connection's handshake has finished.
-    Opened {
-        /// Which.
-        conn: u64,
-        /// The size of the largest datagram that the browser sends on it, if it has a limit.
-        #[serde(rename = "maxDatagram")]
-        max_datagram: Option<usize>,
-    },
+    Opened(u64, Traits),
     /// A connection has ended, or never opened.
     Closed(u64),
     /// An [`Output::Probe`] has ended.
@@ -54,6 +48,16 @@ pub enum Input {
     Snapshot(SnapshotRequest),
     /// The deadline has come.
     Wake,
+}
+
+/// How an open connection carries datagrams.
+#[derive(Debug, Default, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Traits {
+    /// Whether they come in order and are never lost, as on TCP.
+    pub is_stream: bool,
+    /// The size of the largest that the browser sends, if it has a limit.
+    pub max_datagram: Option<usize>,
 }
 
 /// What the user says or does in the call.
@@ -369,7 +373,7 @@ pub struct Outbox {
 #[derive(Debug)]
 pub(crate) struct Connection {
     pub address: SocketAddr,
-    pub max_datagram: Option<usize>,
+    pub traits: Traits,
     /// What has come on its stream of a message that is not yet whole.
     pub unread: Vec<u8>,
 }
@@ -408,7 +412,7 @@ impl Net for Outbox {
     fn dial_endpoint(&mut self, endpoint: &Endpoint) -> ConnId {
         self.dialled += 1;
         let connection =
-            Connection { address: endpoint.address, max_datagram: None, unread: Vec::new() };
+            Connection { address: endpoint.address, traits: Traits::default(), unread: Vec::new() };
         self.connections.insert(ConnId(self.dialled), connection);
         self.push(&Output::Dial { conn: self.dialled, endpoint }, &[]);
         ConnId(self.dialled)
@@ -447,8 +451,12 @@ impl Net for Outbox {
         self.push(&Output::Datagram { conn: conn.0 }, &bytes);
     }
 
+    fn stream(&self, conn: ConnId) -> Option<StreamState> {
+        self.connections.get(&conn)?.traits.is_stream.then_some(StreamState::UNKNOWN)
+    }
+
     fn max_datagram(&self, conn: ConnId) -> usize {
-        let stated = self.connections.get(&conn).and_then(|it| it.max_datagram);
+        let stated = self.connections.get(&conn).and_then(|it| it.traits.max_datagram);
         stated.unwrap_or(MAX_DATAGRAM_BYTES).min(MAX_DATAGRAM_BYTES)
     }
 }

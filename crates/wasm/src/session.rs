@@ -71,9 +71,9 @@ impl Session {
         let now = self.advance(now);
         match (input, &mut self.viewer) {
             (Input::Join(invitation), _) => self.join(&invitation),
-            (Input::Opened { conn, max_datagram }, _) => {
+            (Input::Opened(conn, traits), _) => {
                 let connection = self.outbox.connections.entry(ConnId(conn));
-                connection.and_modify(|it| it.max_datagram = max_datagram);
+                connection.and_modify(|it| it.traits = traits);
                 self.handle(ConnId(conn), Event::Opened)
             }
             (Input::Closed(conn), _) => self.handle(ConnId(conn), Event::Closed),
@@ -334,7 +334,7 @@ mod tests {
         tell(&mut session, json!({ "probed": { "probe": 0, "body": body } }));
         assert_eq!(tell(&mut session, json!("wake"))[0]["endpoint"]["relay"], 7);
         assert_eq!(
-            tell(&mut session, json!({ "opened": { "conn": 1, "maxDatagram": 600 } })),
+            tell(&mut session, json!({ "opened": [1, { "isStream": false, "maxDatagram": 600 }] })),
             [json!({ "type": "send", "conn": 1 })]
         );
         session

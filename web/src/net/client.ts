@@ -5,6 +5,7 @@ import type { Delay, Link, SnapshotOutput, SnapshotRequest, Stop } from "../mess
 import type { RoomInput, RoomOutput } from "../room/types";
 import type { Fov, Gaze } from "../sphere";
 import type { NetStatus, Reason } from "../status";
+import type { Traits } from "./transport";
 
 /** A moment on this thread's monotonic clock, or a span of time, in microseconds. */
 export type Micros = number;
@@ -14,6 +15,8 @@ export interface Endpoint {
   readonly relay: number;
   /** Its UDP address, as `host:port`. */
   readonly address: string;
+  /** Which of the shards on that address, if they share it. */
+  readonly shard?: number;
   readonly web?: {
     /** The name on its certificate, to dial in place of its address. */
     readonly name?: string;
@@ -43,7 +46,7 @@ export type Input =
         memory: Memory;
       };
     }
-  | { opened: { conn: number; maxDatagram: number | undefined } }
+  | { opened: [conn: number, Traits] }
   | { closed: number }
   /** What `/entry` answered: nothing, if the request failed. */
   | { probed: { probe: number; body: string } }

@@ -3,7 +3,13 @@
 import type { Invitation, Transport } from "../messages";
 import type { Endpoint } from "./client";
 import { Diagnosis } from "./diagnosis";
-import { type Channel, type Listener, openWebSocket, openWebTransport } from "./transport";
+import {
+  type Channel,
+  type Listener,
+  openWebSocket,
+  openWebTransport,
+  type Traits,
+} from "./transport";
 import { Trial } from "./trial";
 
 /**
@@ -39,10 +45,10 @@ export class Dialer {
     const only = hasChoice ? this.invitation.transport : "websocket";
     const routes = this.routesTo(endpoint).filter(([transport]) => !only || transport === only);
     const openers = routes.map(([transport, url]) => (listener: Listener) => {
-      const opened = (maxDatagramBytes?: number) => {
+      const opened = (traits: Traits) => {
         this.transport = transport;
         this.diagnosis.onOpened();
-        listener.opened(maxDatagramBytes);
+        listener.opened(traits);
       };
       if (transport === "websocket") return openWebSocket(url, { ...listener, opened });
       const open = (it: Listener) => openWebTransport(url, endpoint.web?.public_key, it);
@@ -83,9 +89,10 @@ export class Dialer {
 
   /** The ways to a shard, the best first. The last goes through the proxy that the page named, if any. */
   private routesTo(endpoint: Endpoint): [Transport, url: string][] {
-    const { address, relay } = endpoint;
+    const { address, relay, shard } = endpoint;
     const port = address.slice(address.lastIndexOf(":") + 1);
-    const path = `ws?${new URLSearchParams({ shard: address })}`;
+    const index = shard === undefined ? "" : `&index=${shard}`;
+    const path = `ws?${new URLSearchParams({ shard: address })}${index}`;
     const direct = endpoint.web && new URL(path, this.origin("ws", endpoint)).href;
     const proxied = this.invitation.relay.replace("http", "ws") + path;
     const routes: [Transport, string][] = [
@@ -137,7 +144,7 @@ class Race implements Connection {
     const open = this.untried.shift();
     if (!open) return;
     const channel: Channel = open({
-      opened: (bytes) => this.running.has(channel) && this.onOpened(channel, bytes),
+      opened: (traits) => this.running.has(channel) && this.onOpened(channel, traits),
       stream: (bytes) => channel === this.winner && this.owner.stream(bytes),
       datagram: (bytes) => channel === this.winner && this.owner.datagram(bytes),
       closed: () => this.running.delete(channel) && this.onClosed(),
@@ -146,10 +153,10 @@ class Race implements Connection {
     this.timer = setTimeout(() => this.tryNext(), this.headStartMs);
   }
 
-  private onOpened(channel: Channel, maxDatagramBytes?: number): void {
+  private onOpened(channel: Channel, traits: Traits): void {
     this.keepOnly(channel);
     for (const message of this.unsent.splice(0)) this.send(message);
-    this.owner.opened(maxDatagramBytes);
+    this.owner.opened(traits);
   }
 
   private onClosed(): void {

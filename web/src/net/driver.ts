@@ -256,8 +256,7 @@ export class Driver {
     // A packet that the throttle holds may outlive its viewer, and the next numbers afresh.
     const tell = (act: (client: Client) => Output[]) => client === this.client && this.call(act);
     const connection = this.dialer.dial(endpoint, {
-      opened: (maxDatagram) =>
-        this.step((now) => this.input(now, { opened: { conn, maxDatagram } })),
+      opened: (traits) => this.step((now) => this.input(now, { opened: [conn, traits] })),
       closed: () => this.step((now) => this.input(now, { closed: conn })),
       stream: (bytes) => this.step((now) => tell((it) => it.stream(now, conn, bytes))),
       datagram: (bytes) =>

@@ -11,10 +11,17 @@ const [MESSAGE, DATAGRAM] = [0, 1];
 /** On a stream each message follows its length. A WebSocket frame has its own. */
 const LENGTH_BYTES = 4;
 
+/** How an open channel carries datagrams. */
+export interface Traits {
+  /** Whether they come in order and are never lost, as on TCP. */
+  readonly isStream: boolean;
+  /** The size of the largest that it sends, if it has a limit. */
+  readonly maxDatagram?: number;
+}
+
 /** What a channel tells its owner. If one of these throws, the channel closes. */
 export interface Listener {
-  /** It has opened, and sends no larger datagram than this. */
-  opened(maxDatagramBytes?: number): void;
+  opened(traits: Traits): void;
   /** The next bytes of the reliable stream. */
   stream(bytes: Uint8Array): void;
   datagram(bytes: Uint8Array): void;
@@ -54,7 +61,7 @@ export function openWebTransport(
     datagrams = (duplex.createWritable?.() ?? duplex.writable).getWriter();
     const { readable, writable } = await transport.createBidirectionalStream();
     stream = writable.getWriter();
-    listener.opened(duplex.maxDatagramSize);
+    listener.opened({ isStream: false, maxDatagram: duplex.maxDatagramSize });
     await Promise.race([
       pump(duplex.readable, (bytes) => listener.datagram(bytes)),
       pump(readable, (bytes) => listener.stream(bytes)),
@@ -89,7 +96,7 @@ export function openWebSocket(url: string, listener: Listener): Channel {
     return { send: ignore, sendDatagram: ignore, close: ignore };
   }
   socket.binaryType = "arraybuffer";
-  socket.onopen = () => listener.opened();
+  socket.onopen = () => listener.opened({ isStream: true });
   socket.onclose = socket.onerror = listener.closed;
   socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) => {
     try {
