@@ -79,7 +79,10 @@ pub trait Net {
     }
     /// Starts a connection to a relay whose name and certificate are known, which a browser needs.
     fn dial_endpoint(&mut self, endpoint: &Endpoint) -> ConnId {
-        self.dial(endpoint.address)
+        match endpoint.shard {
+            Some(shard) => self.dial_listener(endpoint.address, Listener::Shard(shard)),
+            None => self.dial(endpoint.address),
+        }
     }
     /// Requests `GET /entry`, which lists relays to dial. Only a browser's driver does so, and it
     /// hands the answer to the viewer with the same probe number.

@@ -26,7 +26,7 @@ pub struct Member {
     pub id: RelayId,
     /// Where cameras, viewers and other relays reach it.
     pub host: IpAddr,
-    /// The UDP port of each of its shards.
+    /// The UDP port of each of its shards. Either all differ, or all are its recorder's too.
     pub ports: Vec<u16>,
     /// The UDP port of its recorder.
     #[serde(default)]
@@ -87,6 +87,11 @@ impl Member {
         self.draining && self.capacity == Rate::ZERO
     }
 
+    /// Whether its shards and its recorder share one UDP port.
+    pub fn has_one_port(&self) -> bool {
+        self.ports.iter().all(|&port| port == self.recorder_port)
+    }
+
     /// Where its recorder listens.
     pub fn recorder(&self) -> SocketAddr {
         SocketAddr::new(self.host, self.recorder_port)
@@ -94,12 +99,21 @@ impl Member {
 
     /// The endpoint of shard `shard`, modulo the number of shards. Panics if there are none.
     pub fn endpoint(&self, shard: usize) -> Endpoint {
-        let address = SocketAddr::new(self.host, self.ports[shard % self.ports.len()]);
+        let shard = shard % self.ports.len();
+        let address = SocketAddr::new(self.host, self.ports[shard]);
+        let shard = self.has_one_port().then_some(shard as u16);
         let mut web = self.web.clone();
         if let (Some(web), Some(port)) = (&mut web, self.proxy_port) {
             web.http_port = port;
         }
-        Endpoint { relay: self.id, address, recorder_port: self.recorder_port, web, unheard: false }
+        Endpoint {
+            relay: self.id,
+            address,
+            shard,
+            recorder_port: self.recorder_port,
+            web,
+            unheard: false,
+        }
     }
 }
 
@@ -127,6 +141,9 @@ pub struct Endpoint {
     pub relay: RelayId,
     /// The shard's UDP address.
     pub address: SocketAddr,
+    /// The shard's number, if others share that address.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard: Option<u16>,
     /// The UDP port of the relay's recorder.
     #[serde(default)]
     pub recorder_port: u16,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use panorelay_proto::access::Right;
-use panorelay_proto::machine::{ConnId, Event, Net};
+use panorelay_proto::machine::{ConnId, Event, Listener, Net};
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::recording::{
     Deleted, Found, ListRequest, ListSource, Listed, RecorderHello, RecorderMessage,
@@ -82,7 +82,7 @@ impl Link {
     }
 
     fn dial(&mut self, hello: &RecorderHello, net: &mut dyn Net) {
-        let conn = *self.conn.insert(net.dial(self.address));
+        let conn = *self.conn.insert(net.dial_listener(self.address, Listener::Recorder));
         RecorderMessage::Hello(hello.clone()).send(conn, net);
         self.question.iter().for_each(|question| question.message.clone().send(conn, net));
     }

@@ -7,7 +7,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::access::{Authority, Right};
-use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::machine::{ConnId, Listener, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{Incarnation, Key, RecorderHello, RecorderMessage};
 use panorelay_proto::unit::Frame;
@@ -333,7 +333,7 @@ impl Peers {
             ) {
                 (None, _) | (_, Need::HangUp) => ended.extend(peer.conn),
                 (Some(member), Need::Dial) => {
-                    let conn = net.dial(member.recorder());
+                    let conn = net.dial_listener(member.recorder(), Listener::Recorder);
                     let hello = RecorderHello::new(keys.peer_token(), Right::Peer, None);
                     RecorderMessage::Hello(hello).send(conn, net);
                     (peer.conn, peer.dialled) = (Some(conn), now);

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Query, Request, State};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
-use axum::http::{StatusCode, Uri};
 use axum::response::Response;
 use axum::{Extension, Router};
 use hyper::client::conn::http1;
@@ -74,11 +74,8 @@ pub async fn serve(
 async fn forward(
     State(proxy): State<Proxy>,
     Extension(peer): Extension<SocketAddr>,
-    mut request: Request,
+    request: Request,
 ) -> Result<Response, StatusCode> {
-    if matches!(request.uri().path(), "/owner" | "/guide") {
-        *request.uri_mut() = Uri::from_static("/owner.html");
-    }
     let shard = Query::<Target>::try_from_uri(request.uri()).ok().map(|it| it.shard.port());
     // Relays take no request that has a body.
     let (head, body) = request.into_parts();

@@ -403,6 +403,7 @@ impl Net for Outbox {
         self.dial_endpoint(&Endpoint {
             relay: RelayId(0),
             address,
+            shard: None,
             recorder_port: 0,
             web: None,
             unheard: false,

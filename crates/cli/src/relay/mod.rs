@@ -60,6 +60,13 @@ pub struct Args {
     /// The first shard's UDP port; the other shards' follow, then the recorder's. 0: as in the member list, or any
     #[arg(long, default_value_t = 4433)]
     port: u16,
+    // Gains a relay that is reached through firewalls which allow only UDP 443. Off because browsers
+    // then land on any shard, so that a small call is kept by several, and because the kernel can no
+    // longer join the packets of other relays. Turn it on where viewers are behind such firewalls. See
+    // journal/one-udp-port.md.
+    /// Have all shards and the recorder share --port, such as 443. It needs Linux
+    #[arg(long)]
+    one_port: bool,
     /// The TCP port for the page, status and WebSockets. 0: as in the member list, or any
     #[arg(long, value_name = "PORT", default_value_t = 8080)]
     http_port: u16,
@@ -68,7 +75,7 @@ pub struct Args {
     /// The TCP port that browsers dial instead, if a reverse proxy stands before --http-port
     #[arg(long, value_name = "PORT")]
     proxy_port: Option<u16>,
-    /// Shards, each with a thread and a port [default: one for each core]
+    /// Shards, each with a thread [default: one for each core]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
     /// The most that it sends, traffic to other relays included
@@ -274,6 +281,8 @@ impl Args {
         let shards = self.threads.unwrap_or(cores.min(Member::MAX_SHARDS) as u16);
         let ports = match (self.port, listed) {
             (0, Some(listed)) => Some((listed.ports.clone(), listed.recorder_port)),
+            (0, None) if self.one_port => return Err(bad_input("--one-port needs a --port")),
+            (port, _) if self.one_port => Some((vec![port; shards.into()], port)),
             (0, None) => Some((vec![0; shards.into()], 0)),
             (first, _) => first.checked_add(shards).map(|last| ((first..last).collect(), last)),
         };

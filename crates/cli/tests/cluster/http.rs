@@ -2,23 +2,26 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::process::Command;
 
 use panorelay_node::clock;
 use panorelay_node::http::Entry;
+use panorelay_node::tls::Trust;
 use panorelay_proto::member::{Endpoint, Member};
-use panorelay_proto::wire::{Datagram, Hello, Message, Report, Start};
+use panorelay_proto::wire::{Datagram, Hello, Message, Reason, Report, Start};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 use tungstenite::WebSocket;
 
-use crate::live_call::{CALL, LiveCall, Process, TIMEOUT, eventually};
+use crate::live_call::{CALL, LiveCall, PROGRAM, Process, TIMEOUT, ask, eventually};
 
 pub struct Fallback(WebSocket<TcpStream>);
 
 impl Fallback {
     pub fn open(place: &Endpoint) -> Self {
         let http = format!("{}:{}", place.address.ip(), place.web.as_ref().unwrap().http_port);
-        let url = format!("ws://{http}/ws?shard={}", place.address);
+        let index = place.shard.map(|index| format!("&index={index}")).unwrap_or_default();
+        let url = format!("ws://{http}/ws?shard={}{index}", place.address);
         let stream = TcpStream::connect(http).unwrap();
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         Self(tungstenite::client(url, stream).unwrap().0)
@@ -60,13 +63,12 @@ fn a_relay_tells_browsers_where_to_go_and_serves_no_files() {
     assert!(live.cluster.get(0, "/../../../../etc/passwd").is_err());
 }
 
-#[test]
-fn a_websocket_carries_a_viewer_until_it_sends_nonsense() {
-    let live = LiveCall::new(2);
+/// A viewer that has been admitted, and has been sent media.
+fn watch(live: &LiveCall) -> Fallback {
     let hello = Hello::new(&CALL.parse().unwrap(), "");
     let join = Message::Join { hello: hello.clone(), ticket: None };
     let (endpoints, ticket) =
-        Fallback::open(&entry(&live).endpoints[0]).join(&join, |message| match message {
+        Fallback::open(&entry(live).endpoints[0]).join(&join, |message| match message {
             Message::Assignment { endpoints, ticket, .. } => Some((endpoints, ticket)),
             _ => None,
         });
@@ -84,6 +86,13 @@ fn a_websocket_carries_a_viewer_until_it_sends_nonsense() {
         let frame = edge.next(1).unwrap();
         matches!(Datagram::decode(&frame), Ok(Datagram::Media(media)) if !media.fragments.is_empty())
     });
+    edge
+}
+
+#[test]
+fn a_websocket_carries_a_viewer_until_it_sends_nonsense() {
+    let live = LiveCall::new(2);
+    let mut edge = watch(&live);
     assert_eq!(live.viewers(), 1);
 
     edge.send(7, b"nonsense");
@@ -124,4 +133,27 @@ fn a_flood_of_websockets_from_one_address_leaves_room_for_others() {
     let from = |host| upgrade(&member, [127, 0, 0, host], "Host: localhost");
     let _flood: Vec<_> = (0..4200).map(|_| from(2)).collect();
     assert_eq!(from(3).0, "101");
+}
+
+#[test]
+fn an_office_of_two_hundred_behind_one_address_gets_in() {
+    let live = LiveCall::new(2);
+    let _office = Vec::from_iter((0..200).map(|_| watch(&live)));
+    let shards = (0..2).flat_map(|relay| live.cluster.status(relay).unwrap().shards);
+    assert!(shards.map(|it| it.shard.counters.admitted).sum::<u64>() >= 200);
+}
+
+#[test]
+fn a_relay_without_files_to_spare_tells_a_viewer_so_and_still_answers_requests() {
+    let mut limited = Command::new("sh");
+    limited.args(["-c", "ulimit -n 256 && exec \"$@\"", "sh", PROGRAM]);
+    let mut relay = Process::spawn(&mut limited, "relay --port 0 --http-port 0 --threads 1");
+    let member: Member = serde_json::from_str(&relay.line()).unwrap();
+    let others = (0..192).map(|nth| upgrade(&member, [127, 0, 0, 2 + nth], "Host: localhost"));
+    let others = Vec::from_iter(others);
+    assert!(others.iter().all(|(status, _)| status == "101"));
+    let answer = serde_json::from_slice(&Fallback::open(&member.endpoint(0)).next(0).unwrap());
+    let Ok(Message::Refused(refusal)) = answer else { panic!("{answer:?}") };
+    assert!(refusal.reason == Reason::Full && refusal.retry_ms.is_some(), "{refusal:?}");
+    assert_eq!(ask(&member, "/health", Trust::loopback()).unwrap(), "ok\n");
 }

@@ -14,6 +14,8 @@ mod http;
 mod ingest;
 mod live_call;
 mod membership;
+#[cfg(target_os = "linux")]
+mod one_port;
 mod operation;
 mod pictures;
 mod pki;

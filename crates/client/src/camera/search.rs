@@ -107,9 +107,9 @@ impl Search {
         self.blamed.retain(|relay, _| self.tried.contains_key(relay));
         self.zones = Zones::new(endpoints.iter().map(|endpoint| endpoint.relay).zip(zones));
         let address = self.dialer.address(conn);
-        if let Some(endpoint) =
-            endpoints.iter().take(2).find(|endpoint| Some(endpoint.address) == address)
-        {
+        // At an address that shards share, any of them may have answered.
+        let has_answered = |it: &&Endpoint| Some(it.address) == address && it.shard.is_none();
+        if let Some(endpoint) = endpoints.iter().take(2).find(has_answered) {
             self.dialer.pass(conn, net);
             self.tried.insert(endpoint.relay, now);
             self.attempts
@@ -191,7 +191,7 @@ impl Search {
             self.spread_at =
                 now + (spare * share).time_for(DIAL_BYTES).max(params().retry_interval);
             self.tried.insert(endpoint.relay, now);
-            self.attempts.push(Attempt::new(now, net.dial(endpoint.address), endpoint));
+            self.attempts.push(Attempt::new(now, net.dial_endpoint(&endpoint), endpoint));
         }
     }
 
@@ -239,7 +239,7 @@ impl Search {
         {
             self.dial_at = now + spare.time_for(DIAL_BYTES);
             self.tried.insert(endpoint.relay, now);
-            self.attempts.push(Attempt::new(now, net.dial(endpoint.address), endpoint));
+            self.attempts.push(Attempt::new(now, net.dial_endpoint(&endpoint), endpoint));
         }
         if is_cut_off && self.full.is_empty() {
             // Candidates that it knows come first, so most of what is spare is theirs.
@@ -295,7 +295,7 @@ impl Search {
 
     /// Shows a home the latest ticket. It takes a connection, since a ticket is read only in a first message.
     pub fn show_ticket(&mut self, home: &Endpoint, net: &mut dyn Net) {
-        let conn = net.dial(home.address);
+        let conn = net.dial_endpoint(home);
         net.send(conn, self.publish_message());
         self.showing.replace(conn).into_iter().for_each(|conn| net.close(conn));
     }

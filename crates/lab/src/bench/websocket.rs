@@ -7,7 +7,7 @@ use std::sync::Arc;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net, StreamState};
-use panorelay_proto::member::Member;
+use panorelay_proto::member::{Endpoint, Member};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Datagram, Message};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
@@ -128,7 +128,17 @@ impl<'a> WebSockets<'a> {
         self.connections.iter_mut().find(|it| it.id == id)
     }
 
-    fn connect(&self, shard: SocketAddr) -> io::Result<State> {
+    fn open(&mut self, address: SocketAddr, query: &str) -> ConnId {
+        let state = self.connect(address, query).unwrap_or_else(|error| {
+            tracing::warn!(%address, %error, "cannot dial");
+            State::Silent
+        });
+        self.dialled += 1;
+        self.connections.push(Connection { id: ConnId(self.dialled), state, unsent: Vec::new() });
+        ConnId(self.dialled)
+    }
+
+    fn connect(&self, shard: SocketAddr, query: &str) -> io::Result<State> {
         let has_shard = |it: &&Member| it.host == shard.ip() && it.ports.contains(&shard.port());
         let web = self.dialer.members.iter().find(has_shard).and_then(|it| it.endpoint(0).web);
         let relay = SocketAddr::new(shard.ip(), web.ok_or(io::ErrorKind::NotFound)?.http_port);
@@ -148,7 +158,7 @@ impl<'a> WebSockets<'a> {
         let tls = ClientConnection::new(self.dialer.tls.clone(), relay.ip().into());
         let stream = StreamOwned::new(tls.map_err(io::Error::other)?, tcp);
         let config = Some(WebSocketConfig::default().read_buffer_size(READ_BYTES));
-        let url = format!("wss://{relay}/ws?shard={shard}");
+        let url = format!("wss://{relay}/ws?shard={shard}{query}");
         Ok(State::after(tungstenite::client::client_with_config(url, stream, config)))
     }
 }
@@ -163,13 +173,12 @@ fn decode(frame: &[u8]) -> Option<Event<'_>> {
 
 impl Net for WebSockets<'_> {
     fn dial(&mut self, address: SocketAddr) -> ConnId {
-        let state = self.connect(address).unwrap_or_else(|error| {
-            tracing::warn!(%address, %error, "cannot dial");
-            State::Silent
-        });
-        self.dialled += 1;
-        self.connections.push(Connection { id: ConnId(self.dialled), state, unsent: Vec::new() });
-        ConnId(self.dialled)
+        self.open(address, "")
+    }
+
+    fn dial_endpoint(&mut self, endpoint: &Endpoint) -> ConnId {
+        let query = endpoint.shard.map(|index| format!("&index={index}"));
+        self.open(endpoint.address, &query.unwrap_or_default())
     }
 
     fn close(&mut self, conn: ConnId) {

@@ -2,6 +2,8 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -14,11 +16,18 @@ const TURN_BYTES: usize = 1024;
 pub struct Fair<S> {
     stream: S,
     left: usize,
+    /// How much has been written since this was last reset.
+    pub(super) written_bytes: Arc<AtomicUsize>,
 }
 
 impl<S> Fair<S> {
     pub fn new(stream: S) -> Self {
-        Self { stream, left: TURN_BYTES }
+        Self { stream, left: TURN_BYTES, written_bytes: Arc::default() }
+    }
+
+    fn count(&self, written: usize) -> usize {
+        self.written_bytes.fetch_add(written, Ordering::Relaxed);
+        written
     }
 
     pub fn get_ref(&self) -> &S {
@@ -56,7 +65,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Fair<S> {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(cx, bytes)
+        Pin::new(&mut self.stream).poll_write(cx, bytes).map_ok(|len| self.count(len))
     }
 
     fn poll_write_vectored(
@@ -64,7 +73,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Fair<S> {
         cx: &mut Context<'_>,
         parts: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(cx, parts)
+        Pin::new(&mut self.stream).poll_write_vectored(cx, parts).map_ok(|len| self.count(len))
     }
 
     fn is_write_vectored(&self) -> bool {

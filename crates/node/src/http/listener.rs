@@ -2,7 +2,9 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -30,6 +32,8 @@ use crate::tls::Identity;
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds a request's headers.
 const BUFFER_BYTES: usize = 32 << 10;
+/// A connection that is sent less than this in a whole stay is not a download.
+const LEAST_PROGRESS_BYTES: usize = 256 << 10;
 /// The first byte of a TLS handshake. No HTTP method starts with it.
 const TLS_HANDSHAKE: u8 = 0x16;
 /// The pause after running out of file descriptors.
@@ -55,8 +59,8 @@ pub struct Routers {
     pub exposed: Router,
 }
 
-/// Serves for ever. No connection but a WebSocket lasts beyond `max_stay`, so that one that never
-/// reads is let go.
+/// Serves for ever. But for a WebSocket or a download that makes progress, a connection takes no new request
+/// after `max_stay`, and ends after twice that. So one that never reads is let go.
 pub async fn serve(
     listener: TcpListener,
     identity: Identity,
@@ -84,7 +88,7 @@ pub async fn serve(
         tokio::spawn(async move {
             let Ok(permit) = timeout(MAX_WAIT, wait_for(permit, &room, peer)).await else { return };
             drop(place);
-            if let Ok(Err(error)) = timeout(max_stay, Box::pin(greet(stream, tls, routers))).await {
+            if let Err(error) = Box::pin(greet(stream, tls, routers, max_stay)).await {
                 tracing::debug!(%peer, %error, "HTTP connection failed");
             }
             drop(permit);
@@ -116,33 +120,51 @@ async fn make_way(State(room): State<Room>, mut response: Response) -> Response 
     response
 }
 
-async fn greet(stream: TcpStream, tls: TlsAcceptor, routers: Routers) -> io::Result<()> {
+async fn greet(
+    stream: TcpStream,
+    tls: TlsAcceptor,
+    routers: Routers,
+    max_stay: Duration,
+) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let mut first = [0];
     timeout(TIMEOUT, stream.peek(&mut first)).await??;
     let peer = stream.peer_addr()?;
     let is_local = peer.ip().to_canonical().is_loopback();
     let stream = Fair::new(stream);
-    match first {
+    let written_bytes = stream.written_bytes.clone();
+    let (stream, router) = match first {
         [TLS_HANDSHAKE] => {
             let secure = timeout(TIMEOUT, tls.accept(stream)).await??;
-            converse(Either::Right(secure.into()), peer, routers.private).await
+            (Either::Right(secure.into()), routers.private)
         }
-        _ if is_local => converse(Either::Left(stream), peer, routers.private).await,
-        _ => converse(Either::Left(stream), peer, routers.exposed).await,
-    }
+        _ => (Either::Left(stream), if is_local { routers.private } else { routers.exposed }),
+    };
+    let has_progressed = || written_bytes.swap(0, Ordering::Relaxed) >= LEAST_PROGRESS_BYTES;
+    converse(stream, router.layer(Extension(peer)), max_stay, has_progressed).await
 }
 
-async fn converse(stream: Stream, peer: SocketAddr, router: Router) -> io::Result<()> {
-    let service = TowerToHyperService::new(router.layer(Extension(peer)));
-    http1::Builder::new()
+async fn converse(
+    stream: Stream,
+    router: Router,
+    max_stay: Duration,
+    has_progressed: impl Fn() -> bool,
+) -> io::Result<()> {
+    let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(TIMEOUT)
         .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), service)
-        .with_upgrades()
-        .await
-        .map_err(io::Error::other)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .with_upgrades();
+    let (mut connection, mut is_ending) = (pin!(connection), false);
+    loop {
+        match timeout(max_stay, connection.as_mut()).await {
+            Ok(outcome) => return outcome.map_err(io::Error::other),
+            Err(_) if has_progressed() => {}
+            Err(elapsed) if std::mem::replace(&mut is_ending, true) => return Err(elapsed.into()),
+            Err(_) => connection.as_mut().graceful_shutdown(),
+        }
+    }
 }
 
 /// A connection once its request has been upgraded, with what has been read beyond that.
@@ -183,6 +205,21 @@ mod tests {
         assert_eq!(other.read_u8().await.unwrap(), b'H');
         let first = dawdlers[0].try_read(&mut [0]).map_err(|error| error.kind());
         assert_eq!(first, Err(io::ErrorKind::WouldBlock), "it had to wait for a dawdler to go");
+    }
+
+    #[tokio::test]
+    async fn a_download_stays_for_as_long_as_it_makes_progress() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        let stream = listener.accept().await.unwrap().0;
+        stream.readable().await.unwrap();
+        let (endless, stays) =
+            (Router::new().fallback(std::future::pending::<()>), std::cell::Cell::new(0));
+        let has_progressed = || stays.replace(stays.get() + 1) < 5;
+        let stream = Either::Left(Fair::new(stream));
+        let outcome = converse(stream, endless, Duration::from_millis(5), has_progressed).await;
+        assert_eq!((outcome.unwrap_err().kind(), stays.get()), (io::ErrorKind::TimedOut, 7));
     }
 
     #[test]

@@ -31,8 +31,9 @@ const RETRY_MS: u32 = 5000;
 
 #[derive(Deserialize)]
 pub(super) struct Target {
-    /// The address of a place on this relay.
+    /// The address of one of this relay's shards, and its number if they share that.
     shard: SocketAddr,
+    index: Option<usize>,
 }
 
 /// The limits on a process's WebSockets. Clones are the same.
@@ -109,7 +110,7 @@ pub(super) async fn upgrade(
     Query(target): Query<Target>,
     request: Request,
 ) -> Result<Response, StatusCode> {
-    let shard = control.shard_at(target.shard.port()).ok_or(StatusCode::NOT_FOUND)?;
+    let shard = control.shard_at(target.shard.port(), target.index).ok_or(StatusCode::NOT_FOUND)?;
     room.accept(peer, request, async move |stream, unread, permit| {
         let (tcp, tls) = match stream {
             Either::Left(plain) => (plain, None),

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use crossbeam_channel::{Receiver, Sender};
 use panorelay_proto::call::CallName;
+use panorelay_proto::machine::Listener;
 use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Time, TimeDelta};
@@ -20,7 +21,7 @@ use crate::clock;
 use crate::runner::{Runner, Running};
 use crate::socket::Socket;
 use crate::store::StoreClient;
-use crate::transport::{Config, Host};
+use crate::transport::{Config, Host, tag_for};
 
 /// Units waiting for the recorder: a second of 60 calls. More are dropped, and sent again later.
 const MAX_TAPPED: usize = 1 << 16;
@@ -67,7 +68,8 @@ pub(crate) fn start(
         recorder.set_diskless(NO_FOLDER);
     }
     let socket = socket.behind(egress.socket_gate());
-    let runner = Runner::new(socket, Host::new(&transport.clone().bulk(), recorder), TICK)?;
+    let host = Host::tagged(&transport.clone().bulk(), tag_for(Listener::Recorder), recorder);
+    let runner = Runner::new(socket, host, TICK)?;
     let (units, tapped) = crossbeam_channel::bounded(MAX_TAPPED);
     let has_lost_disk = Arc::new(AtomicBool::new(false));
     let tap = Tap { units, has_lost_disk: has_lost_disk.clone() };

@@ -110,10 +110,10 @@ impl Control {
         self.identity.clone()
     }
 
-    /// The shard that has a UDP port.
-    pub(crate) fn shard_at(&self, port: u16) -> Option<Handle<Shard>> {
-        let index = self.member.borrow().ports.iter().position(|&own| own == port)?;
-        self.shards.get(index).cloned()
+    /// The shard that has a UDP port, or the one with this `index` among those that share it.
+    pub(crate) fn shard_at(&self, port: u16, index: Option<usize>) -> Option<Handle<Shard>> {
+        let first = self.member.borrow().ports.iter().position(|&own| own == port)?;
+        self.shards.get(index.unwrap_or(first)).cloned()
     }
 
     /// Follows a member list for ever. While the file is broken, the last good list stands.

@@ -1,4 +1,4 @@
-//! A running relay: a thread and a UDP port for each shard, and an HTTP server beside them.
+//! A running relay: a thread and a UDP socket for each shard, and an HTTP server beside them.
 
 mod cluster;
 mod control;
@@ -6,6 +6,7 @@ mod decisions;
 mod event_log;
 mod members;
 mod metrics;
+mod one_port;
 mod shard;
 mod status;
 
@@ -40,9 +41,6 @@ use crate::socket::Socket;
 use crate::store::StoreClient;
 use crate::tls::{Identity, Trust};
 use crate::transport::Config;
-
-/// HTTP is off the media path. Two threads keep one slow request from holding up the fallback.
-const HTTP_THREADS: usize = 2;
 
 /// What a relay is started with.
 pub struct Settings {
@@ -171,7 +169,7 @@ impl Relay {
             turns,
             event_counts: outputs.events.counts.clone(),
         });
-        let runtime = http_runtime()?;
+        let runtime = http_runtime(threads.len())?;
         let content = (settings.page, runtime.block_on(async { extend(&control) })?);
         http::spawn(runtime.handle(), listener, control.clone(), content, settings.sync_log)?;
         Ok(Self { control, threads, recorder, runtime, _event_log })
@@ -211,6 +209,12 @@ impl Relay {
 
 /// The shards' sockets, and the recorder's. Each of the member's ports that was 0 is filled in.
 fn bind_udp(listen: IpAddr, member: &mut Member) -> Result<(Vec<Socket>, Socket), StartError> {
+    if member.has_one_port() && member.recorder_port != 0 {
+        let address = SocketAddr::new(listen, member.recorder_port);
+        let all = one_port::bind(address, member.ports.len());
+        let mut all = all.map_err(|error| StartError::Listen("UDP", address, error))?;
+        return Ok(all.pop().map(|recorder| (all, recorder)).expect("the recorder has a socket"));
+    }
     let bind = |port: &mut u16| {
         let address = SocketAddr::new(listen, *port);
         let socket = Socket::bind(address).map_err(|e| StartError::Listen("UDP", address, e))?;
@@ -225,9 +229,11 @@ fn bind_tcp(address: SocketAddr) -> Result<TcpListener, StartError> {
     TcpListener::bind(address).map_err(|e| StartError::Listen("TCP", address, e))
 }
 
-fn http_runtime() -> io::Result<Runtime> {
+/// HTTP is off the media path, but for the handshakes of WebSockets, which come in proportion to the shards.
+/// With two threads or more, one slow request does not hold those up.
+fn http_runtime(shards: usize) -> io::Result<Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(HTTP_THREADS).thread_name("http").enable_all().build()
+    builder.worker_threads(shards.div_ceil(2).max(2)).thread_name("http").enable_all().build()
 }
 
 #[cfg(test)]

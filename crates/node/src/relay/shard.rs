@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
+use panorelay_proto::machine::Listener;
 use panorelay_proto::member::Member;
 use panorelay_proto::placement::router_shard;
 use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId};
@@ -26,7 +27,7 @@ use crate::runner::{Handle, Runner, Running, Stopped};
 use crate::socket::Socket;
 use crate::store::StoreClient;
 use crate::thread_stats::{LOAD_WINDOW, ThreadLoad};
-use crate::transport::{Config, Host};
+use crate::transport::{Config, Host, tag_for};
 
 /// Waking a thread costs as much as sealing a burst, so a shard wakes at most this often.
 const TICK: TimeDelta = TimeDelta::ms(2);
@@ -63,7 +64,8 @@ pub(super) fn spawn_all(
     (strategy, floor): (Strategy, Floor),
     outputs: &Outputs,
 ) -> io::Result<Vec<Running<Shard>>> {
-    let prepare = |(shard, socket)| {
+    let prepare = |(shard, socket): (usize, Socket)| {
+        let tag = tag_for(Listener::Shard(shard as u16));
         let (member, authority) = (member.clone(), authority.clone());
         let config =
             relay::Config { member, shard, authority, strategy, floor, seed: fastrand::u64(..) };
@@ -72,7 +74,7 @@ pub(super) fn spawn_all(
         if outputs.catalog.is_some() {
             shard.use_catalog();
         }
-        Runner::new(socket, Host::new(transport, shard), TICK)
+        Runner::new(socket, Host::tagged(transport, tag, shard), TICK)
     };
     let runners = sockets.into_iter().enumerate().map(prepare).collect::<io::Result<Vec<_>>>()?;
     let shards: Vec<_> = runners.iter().map(Runner::handle).collect();

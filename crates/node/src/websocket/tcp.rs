@@ -104,3 +104,25 @@ mod system {
         None
     }
 }
+
+#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn a_socket_tells_what_it_holds_back_and_has_bbr_anew_before_that_would_pause() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut tcp = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        tcp.set_nonblocking(true).unwrap();
+        SockRef::from(&tcp).set_tcp_congestion(b"reno").unwrap();
+        let (mut congestion, later) = (Congestion::new(Time(0), &tcp), Time(9_000_000));
+        assert_eq!(congestion.review(later, &tcp).unsent_bytes, 0);
+        let has_bbr = SockRef::from(&tcp).tcp_congestion().unwrap().starts_with(b"bbr");
+        assert_eq!((congestion.has_bbr, congestion.started == later), (has_bbr, has_bbr));
+        while tcp.write(&[0; 10_000]).is_ok() {}
+        assert!(congestion.review(later, &tcp).unsent_bytes > 0);
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::machine::{ConnId, Listener, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::recording::{FrameSet, RecorderHello, RecorderMessage, ReplicaStatus};
 use panorelay_proto::units::Time;
@@ -80,7 +80,7 @@ impl Replica {
             self.disconnect(net);
         }
         if self.conn.is_none() && now - self.heard >= params().recorder_redial_delay {
-            let conn = net.dial(self.address);
+            let conn = net.dial_listener(self.address, Listener::Recorder);
             (self.conn, self.heard) = (Some(conn), now);
             RecorderMessage::Hello(hello.clone()).send(conn, net);
         }
