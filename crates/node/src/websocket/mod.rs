@@ -29,6 +29,8 @@ use crate::transport::{Host, Sink, Tunnels};
 const PING_INTERVAL: TimeDelta = TimeDelta::ms(2500);
 /// The most sockets that are found to be ready in one tick.
 const MAX_EVENTS: usize = 1024;
+/// The state of so many is asked of the processor at once.
+const BATCH_PEERS: usize = 16;
 /// What IPv4 and TCP add to each segment.
 const HEADER_BYTES: usize = 52;
 
@@ -89,21 +91,36 @@ impl WebSockets {
             self.ready.sort_unstable();
             self.ready.dedup();
         }
-        for conn in std::mem::take(&mut self.ready) {
-            let Some(peer) = self.peers.get_mut(&conn) else { continue };
-            let fetched = if is_isolated() { Ok(true) } else { peer.fetch(now) };
-            host.tunnels().set_stream(conn, peer.stream(now));
-            while let Some(frame) = peer.next_frame(now) {
-                host.receive_frame(now, conn, &frame, sink);
+        if !is_isolated() {
+            for batch in std::mem::take(&mut self.ready).chunks(BATCH_PEERS) {
+                batch.iter().filter_map(|conn| self.peers.get(conn)).for_each(|it| it.prefetch());
+                batch.iter().for_each(|&conn| self.fetch(now, conn));
+                host.machine().prefetch_for(batch);
+                batch.iter().for_each(|&conn| self.deliver(now, conn, host, sink));
             }
-            match fetched {
-                Ok(has_more) => self.ready.extend(has_more.then_some(conn)),
-                Err(_) => self.remove(conn),
-            }
-            self.flush(conn);
         }
         self.ping(now);
-        self.gone.drain(..).for_each(|conn| host.receive_frame(now, conn, &[], sink));
+        for conn in self.gone.drain(..) {
+            self.peers.remove(&conn);
+            host.receive_frame(now, conn, &[], sink);
+        }
+    }
+
+    fn fetch(&mut self, now: Time, conn: ConnId) {
+        match self.peers.get_mut(&conn).map(|peer| peer.fetch(now)) {
+            Some(Ok(true)) => self.ready.push(conn),
+            Some(Err(_)) => self.gone.push(conn),
+            Some(Ok(false)) | None => {}
+        }
+    }
+
+    fn deliver<M: Machine>(&mut self, now: Time, conn: ConnId, host: &mut Host<M>, sink: Sink<'_>) {
+        let Some(peer) = self.peers.get_mut(&conn) else { return };
+        peer.review(now).into_iter().for_each(|stream| host.tunnels().set_stream(conn, stream));
+        while let Some(frame) = peer.next_frame(now) {
+            host.receive_frame(now, conn, &frame, sink);
+        }
+        self.flush(conn);
     }
 
     /// Sends what a host has for its tunnels, each burst by one system call.
@@ -124,7 +141,7 @@ impl WebSockets {
     fn ping(&mut self, now: Time) {
         while let Some((_, conn)) = self.pings.pop_front_if(|(at, _)| *at <= now) {
             match self.peers.get_mut(&conn) {
-                Some(peer) if peer.has_expired(now) => self.remove(conn),
+                Some(peer) if peer.has_expired(now) => self.gone.push(conn),
                 Some(peer) => {
                     peer.write(Message::Ping(Bytes::new()));
                     self.pings.push_back((now + PING_INTERVAL, conn));
@@ -141,13 +158,9 @@ impl WebSockets {
                 let headers = bytes.div_ceil(Tunnels::FRAME_BYTES) * HEADER_BYTES;
                 self.sent_bytes += (bytes + headers) as u64;
             }
-            Some(Err(_)) => self.remove(conn),
+            Some(Err(_)) => self.gone.push(conn),
             None => {}
         }
-    }
-
-    fn remove(&mut self, conn: ConnId) {
-        self.gone.extend(self.peers.remove(&conn).map(|_| conn));
     }
 }
 

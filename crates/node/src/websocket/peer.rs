@@ -4,6 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use panorelay_proto::machine::StreamState;
+use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_relay::RateLimit;
 use tungstenite::protocol::frame::coding::CloseCode;
@@ -96,11 +97,16 @@ impl Peer {
         None
     }
 
-    /// What its socket says of itself.
-    pub fn stream(&mut self, now: Time) -> StreamState {
+    /// What its socket says of itself, if it is time to ask that again.
+    pub fn review(&mut self, now: Time) -> Option<StreamState> {
         let pipe = self.socket.get_ref();
-        let stream = self.congestion.review(now, &pipe.tcp);
-        StreamState { unsent_bytes: stream.unsent_bytes + pipe.unsent_bytes(), ..stream }
+        let stream = self.congestion.review(now, &pipe.tcp)?;
+        Some(StreamState { unsent_bytes: stream.unsent_bytes + pipe.unsent_bytes(), ..stream })
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(self);
+        self.socket.get_ref().tls.as_deref().into_iter().for_each(prefetch);
     }
 
     pub fn write(&mut self, message: Message) {

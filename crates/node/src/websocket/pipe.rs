@@ -1,22 +1,26 @@
 //! A TCP socket with or without TLS, which makes a system call only when it is told to.
 
+use std::cell::Cell;
 use std::io::{self, Read, Write};
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
 use rustls::ServerConnection;
 
 /// The most that one system call reads.
 pub const READ_BYTES: usize = 2048;
-/// Room for a usual burst.
-const WRITE_BYTES: usize = 32 << 10;
+
+thread_local! {
+    /// An empty buffer that a thread's sockets take turns with, so that it stays in the processor's cache.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Reading gives what has been [fetched](Self::fetch), and what is written waits to be [sent](Self::send).
 pub struct Pipe {
     pub(super) tcp: TcpStream,
-    tls: Option<Box<ServerConnection>>,
+    pub(super) tls: Option<Box<ServerConnection>>,
     unread: BytesMut,
-    unsent: BytesMut,
+    unsent: Vec<u8>,
 }
 
 impl Pipe {
@@ -24,7 +28,7 @@ impl Pipe {
     pub fn new(tcp: std::net::TcpStream, tls: Option<ServerConnection>, unread: &[u8]) -> Self {
         let mut tls = tls.map(Box::new);
         tls.iter_mut().for_each(|tls| tls.set_buffer_limit(None));
-        Self { tcp: TcpStream::from_std(tcp), tls, unread: unread.into(), unsent: BytesMut::new() }
+        Self { tcp: TcpStream::from_std(tcp), tls, unread: unread.into(), unsent: Vec::new() }
     }
 
     /// Reads from the socket once, and returns how much. It fails at the stream's end.
@@ -54,10 +58,9 @@ impl Pipe {
             return Ok(0);
         }
         let len = or_none_yet(self.tcp.write(&self.unsent))?;
-        self.unsent.advance(len);
+        self.unsent.drain(..len);
         if self.unsent.is_empty() {
-            // The next socket gets this memory, while it is in the processor's cache.
-            self.unsent = BytesMut::new();
+            SPARE.set(std::mem::take(&mut self.unsent));
         }
         Ok(len)
     }
@@ -84,14 +87,13 @@ impl Read for Pipe {
 /// Each write is a record of its own, since a record cannot be read until all of it has come.
 impl Write for Pipe {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.unsent.is_empty() {
-            self.unsent.reserve(WRITE_BYTES);
+        if self.unsent.capacity() == 0 {
+            self.unsent = SPARE.take();
         }
-        let mut unsent = (&mut self.unsent).writer();
-        let Some(tls) = &mut self.tls else { return unsent.write(bytes) };
+        let Some(tls) = &mut self.tls else { return self.unsent.write(bytes) };
         tls.writer().write_all(bytes)?;
         while tls.wants_write() {
-            tls.write_tls(&mut unsent)?;
+            tls.write_tls(&mut self.unsent)?;
         }
         Ok(bytes.len())
     }

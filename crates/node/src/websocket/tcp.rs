@@ -14,11 +14,14 @@ use socket2::SockRef;
 
 /// BBR pauses for 200 ms once its least round trip is 10 s old.
 const RESTART_AFTER: TimeDelta = TimeDelta::ms(5000);
+/// How often the kernel is asked.
+const REVIEW_INTERVAL: TimeDelta = TimeDelta::ms(45);
 
 /// What is remembered of the congestion controller of one socket.
 pub struct Congestion {
     has_bbr: bool,
     started: Time,
+    review_at: Time,
     /// In bytes a second. It falls only once BBR has left its first phase.
     pacing_rate: u64,
 }
@@ -33,20 +36,29 @@ struct Info {
 impl Congestion {
     /// Prepares a socket for media.
     pub fn new(now: Time, socket: &impl AsFd) -> Self {
-        Self { has_bbr: system::prepare(&socket.into()), started: now, pacing_rate: 0 }
+        Self {
+            has_bbr: system::prepare(&socket.into()),
+            started: now,
+            review_at: now,
+            pacing_rate: 0,
+        }
     }
 
-    /// To be called about once a round trip, and at least every few seconds.
-    pub fn review(&mut self, now: Time, socket: &impl AsFd) -> StreamState {
+    /// Returns the socket's state, if it is time to read that. To be called whenever its peer is heard.
+    pub fn review(&mut self, now: Time, socket: &impl AsFd) -> Option<StreamState> {
+        if now < self.review_at {
+            return None;
+        }
         let socket = SockRef::from(socket);
-        let Some(info) = system::info(&socket) else { return StreamState::UNKNOWN };
+        let info = system::info(&socket)?;
         let is_due = info.pacing_rate < self.pacing_rate || now - self.started > RESTART_AFTER;
         self.pacing_rate = self.pacing_rate.max(info.pacing_rate);
         // A new controller would not restore the window that a loss has closed for the moment.
         if self.has_bbr && is_due && !info.is_recovering {
             *self = Self::new(now, &*socket);
         }
-        info.stream
+        self.review_at = now + REVIEW_INTERVAL;
+        Some(info.stream)
     }
 }
 
@@ -119,10 +131,10 @@ mod tests {
         tcp.set_nonblocking(true).unwrap();
         SockRef::from(&tcp).set_tcp_congestion(b"reno").unwrap();
         let (mut congestion, later) = (Congestion::new(Time(0), &tcp), Time(9_000_000));
-        assert_eq!(congestion.review(later, &tcp).unsent_bytes, 0);
+        assert_eq!(congestion.review(later, &tcp).unwrap().unsent_bytes, 0);
         let has_bbr = SockRef::from(&tcp).tcp_congestion().unwrap().starts_with(b"bbr");
         assert_eq!((congestion.has_bbr, congestion.started == later), (has_bbr, has_bbr));
         while tcp.write(&[0; 10_000]).is_ok() {}
-        assert!(congestion.review(later, &tcp).unsent_bytes > 0);
+        assert!(congestion.review(later + REVIEW_INTERVAL, &tcp).unwrap().unsent_bytes > 0);
     }
 }
