@@ -96,10 +96,9 @@ impl Args {
             Relays::Local { program: std::env::current_exe()?, folder: folder.into(), strategy }
         } else if strategy != Default::default() {
             return Err(bad_input("--baseline cannot change a running cluster"));
-        } else if scenario
-            .faults()
-            .any(|(_, fault)| !matches!(fault.relay, Target::Index(_) | Target::Zone(_)))
-        {
+        } else if scenario.faults().any(|(_, fault)| {
+            !matches!(fault.relay, Target::Index(_) | Target::Zone(_) | Target::Region(_))
+        }) {
             return Err(bad_input("you strike a running cluster's faults: name relays by number"));
         } else if lacks_witness && scenario.calls.iter().any(|calls| calls.record.is_on()) {
             return Err(bad_input("to judge a running cluster's recordings, give --witness"));

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use panorelay_proto::units::{Time, TimeDelta};
 
@@ -21,8 +21,11 @@ pub(crate) const LOAD_WINDOW: TimeDelta = TimeDelta::ms(200);
 pub(crate) struct ThreadLoad {
     /// At work on anything but accepting connections.
     pub busy: f64,
-    /// Running, or waiting for a core.
+    /// Running or waiting for a core, likewise. Accepting takes whatever time is left, so it says
+    /// nothing of how full the thread is.
     pub runnable: f64,
+    /// How long packets waited for it on average. None if it had none.
+    pub lag: Option<TimeDelta>,
 }
 
 /// Totals that one thread writes and any may read.
@@ -31,6 +34,11 @@ pub struct ThreadStats {
     accepting_us: AtomicU64,
     /// The bits of the two shares of a [`ThreadLoad`].
     load: [AtomicU64; 2],
+    /// Its lag, or less than zero for none.
+    lag_us: AtomicI64,
+    /// The packets since its load was last measured, and the sum of their waits.
+    packets: AtomicU64,
+    waited_us: AtomicU64,
     worked_until_us: AtomicU64,
     sent_bytes: AtomicU64,
     waits: [AtomicU64; STEPS],
@@ -42,6 +50,9 @@ impl Default for ThreadStats {
             busy_us: 0.into(),
             accepting_us: 0.into(),
             load: Default::default(),
+            lag_us: (-1).into(),
+            packets: 0.into(),
+            waited_us: 0.into(),
             worked_until_us: (clock::now().0 as u64).into(),
             sent_bytes: 0.into(),
             waits: std::array::from_fn(|_| 0.into()),
@@ -69,7 +80,8 @@ impl ThreadStats {
 
     pub(crate) fn load(&self) -> ThreadLoad {
         let [busy, runnable] = self.load.each_ref().map(|it| f64::from_bits(it.load(Relaxed)));
-        ThreadLoad { busy, runnable }
+        let lag = Some(TimeDelta(self.lag_us.load(Relaxed))).filter(|&it| it >= TimeDelta::ZERO);
+        ThreadLoad { busy, runnable, lag }
     }
 
     pub(crate) fn accepted(&self, span: TimeDelta) {
@@ -92,6 +104,8 @@ impl ThreadStats {
 
     pub(crate) fn waited(&self, span: TimeDelta, packets: usize) {
         add(&self.waits[((span.0 / STEP.0) as usize).min(STEPS - 1)], packets as u64);
+        add(&self.packets, packets as u64);
+        add(&self.waited_us, span.0.max(0) as u64 * packets as u64);
     }
 }
 
@@ -119,9 +133,11 @@ impl LoadMeter {
         let accepting = TimeDelta(stats.accepting_us.load(Relaxed) as i64);
         let totals = [stats.busy(), accepting, self.runnable().unwrap_or_default()];
         let [busy, accepting, runnable] = [0, 1, 2].map(|it| (totals[it] - self.totals[it]) / span);
-        for (kept, share) in stats.load.iter().zip([busy - accepting, runnable.max(busy)]) {
-            kept.store(share.clamp(0.0, 1.0).to_bits(), Relaxed);
+        for (kept, share) in stats.load.iter().zip([busy, runnable.max(busy)]) {
+            kept.store((share - accepting).clamp(0.0, 1.0).to_bits(), Relaxed);
         }
+        let [waited_us, packets] = [&stats.waited_us, &stats.packets].map(|it| it.swap(0, Relaxed));
+        stats.lag_us.store(waited_us.checked_div(packets).map_or(-1, |us| us as i64), Relaxed);
         (self.window_start, self.totals) = (now, totals);
     }
 
@@ -137,4 +153,20 @@ impl LoadMeter {
 /// With one writer, the bus need not be locked.
 fn add(total: &AtomicU64, more: u64) {
     total.store(total.load(Relaxed) + more, Relaxed);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_that_gives_its_idle_time_to_a_crowds_dials_does_not_seem_full() {
+        let stats = ThreadStats::default();
+        let mut meter =
+            LoadMeter { schedstat: None, window_start: Time(0), totals: Default::default() };
+        stats.worked(Time(0), Time(0) + LOAD_WINDOW);
+        stats.accepted(LOAD_WINDOW * 0.75);
+        meter.measure(Time(0) + LOAD_WINDOW, &stats);
+        assert_eq!((stats.load().busy, stats.load().runnable), (0.25, 0.25));
+    }
 }

@@ -21,7 +21,7 @@ pub(super) const USUAL_TAKE_RATE: Rate = Rate::mbps(100.0);
 /// A thread with little to do is woken for each packet, which then costs so many times as much.
 const UNBATCHED_COST: f64 = 3.0;
 
-/// How hard a shard's thread and the recorder's have lately worked, each from 0 to 1.
+/// How hard a shard's thread and the recorder's have lately worked. Shares are from 0 to 1.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CpuLoad {
     /// The share of the time that the shard spent on anything but accepting connections.
@@ -30,6 +30,8 @@ pub struct CpuLoad {
     pub runnable: f64,
     /// The same for the recorder.
     pub recorder: f64,
+    /// How long packets waited for the shard on average. None if it had none.
+    pub lag: Option<TimeDelta>,
 }
 
 /// The nominal cost of a viewer that is sent this bitrate, and of the standby that comes with it.
@@ -216,7 +218,10 @@ mod tests {
 
     /// What one of three relays makes of a shard that has worked like this for ten seconds.
     fn settled(runnable: f64, recorder: f64, usage: CpuUsage) -> CpuSummary {
-        let shards = [CpuUsage { load: Some(CpuLoad { busy: 0.0, runnable, recorder }), ..usage }];
+        let shards = [CpuUsage {
+            load: Some(CpuLoad { busy: 0.0, runnable, recorder, lag: None }),
+            ..usage
+        }];
         let mut account = CpuAccount::new(Time(0));
         let settle = |tick| account.settle(Time(tick * TICK.0), shards.iter(), 2.0 / 3.0);
         (1..100).filter_map(settle).reduce(|_, later| later).unwrap()

@@ -69,11 +69,7 @@ impl RunState {
     /// The relay that a target names at this moment.
     pub fn aim(&self, target: Target, cluster: &Cluster) -> Vec<usize> {
         let Whereabouts { homes, edges } = &*self.whereabouts();
-        target.aim(
-            |zone| cluster.relays_in(zone),
-            |call, rank| homes[call][rank],
-            edges.iter().flatten().copied(),
-        )
+        target.aim(cluster, |call, rank| homes[call][rank], edges.iter().flatten().copied())
     }
 
     fn whereabouts(&self) -> MutexGuard<'_, Whereabouts> {

@@ -6,6 +6,7 @@ mod ailments;
 mod archives;
 mod catalogs;
 mod crowds;
+mod disasters;
 mod draw;
 mod losses;
 mod networks;
@@ -41,6 +42,8 @@ pub const FIRST_ARCHIVE_SEED: u64 = 9_000_000_000;
 pub const FIRST_AILING_SEED: u64 = 10_000_000_000;
 /// Seeds from this one on have zones that fail, and a catalog whose store fails too.
 pub const FIRST_CATALOG_SEED: u64 = 11_000_000_000;
+/// Seeds from this one on lose a zone, a region or both homes of a call, or have a slow relay.
+pub const FIRST_DISASTER_SEED: u64 = 14_000_000_000;
 
 /// One seed's scenario, with all its faults.
 pub struct Trial {
@@ -60,7 +63,8 @@ impl Trial {
             FIRST_LOSSLESS_SEED..FIRST_ARCHIVE_SEED => networks::lossless(seed),
             FIRST_ARCHIVE_SEED..FIRST_AILING_SEED => archives::draw(seed),
             FIRST_AILING_SEED..FIRST_CATALOG_SEED => ailments::draw(seed),
-            FIRST_CATALOG_SEED.. => catalogs::draw(seed),
+            FIRST_CATALOG_SEED..FIRST_DISASTER_SEED => catalogs::draw(seed),
+            FIRST_DISASTER_SEED.. => disasters::draw(seed),
         };
         Self { population, options: Options { sabotage, ..options } }
     }
@@ -86,19 +90,24 @@ impl Trial {
     pub fn run(&self, folder: Option<&Path>) -> io::Result<TrialResult> {
         let history = sim::run(&self.population, &self.options, |_| {});
         let stalls = stalls::counts(&self.population, &history);
-        let is_crowd =
-            (FIRST_CROWD_SEED..FIRST_ROUGH_SEED).contains(&self.population.scenario.seed);
+        let seed = self.population.scenario.seed;
+        let is_crowd = (FIRST_CROWD_SEED..FIRST_ROUGH_SEED).contains(&seed);
         let limit = is_crowd.then_some(crowds::LONGEST_PAUSE);
         let pauses =
             limit.map(|limit| ("paused", stalls::pauses(&self.population, &history, limit)));
         let short_reads = ailments::short_reads(&history);
-        let is_of_catalog = self.population.scenario.seed >= FIRST_CATALOG_SEED;
+        let is_of_catalog = (FIRST_CATALOG_SEED..FIRST_DISASTER_SEED).contains(&seed);
         let of_catalog = is_of_catalog.then(|| catalogs::counts(&self.population, &history));
         let sure_reads = history.early_reads.iter().filter(|read| read.is_sure).count();
         let reads = [sure_reads, history.early_reads.len() - sure_reads];
         let ArchiveAudit { dropped, dropped_early, unarchived } = history.archive;
         let report = crate::judge::judge(&self.population, history.run, &history.viewers, folder)?;
-        let counts = report.violations.counts().into_iter().chain(stalls).chain(pauses);
+        let mut violations = report.violations.clone();
+        let allowed_gap = (seed >= FIRST_DISASTER_SEED).then(|| disasters::allowed_gap(seed));
+        if allowed_gap.flatten().is_some_and(|it| report.longest_freeze_ms as f64 <= it.as_ms()) {
+            violations.freeze = 0;
+        }
+        let counts = violations.counts().into_iter().chain(stalls).chain(pauses);
         let counts = counts.chain([("dropped_early", dropped_early), ("unarchived", unarchived)]);
         let counts =
             counts.chain([("short_read", short_reads)]).chain(of_catalog.into_iter().flatten());

@@ -24,6 +24,7 @@ impl Scenario {
         let relays_per_region = self.cluster.relays / self.cluster.regions;
         within("cluster.zones", self.cluster.zones as f64, 1.0..=relays_per_region as f64)?;
         within("cluster.region_rtt_ms", self.cluster.region_rtt_ms, 0.0..=1000.0)?;
+        within("cluster.core_speed", self.cluster.core_speed.unwrap_or(1.0), 0.01..=100.0)?;
         require(!self.calls.is_empty(), "there must be at least one [[calls]]")?;
         for (index, calls) in self.calls.iter().enumerate() {
             under(&format!("calls[{index}]"), self.check_calls(calls))?;
@@ -90,10 +91,16 @@ impl Scenario {
                 let zones = self.cluster.regions * self.cluster.zones;
                 within("fault.relay's zone", zone as f64, 0.0..=(zones - 1) as f64)
             }
+            Target::Region(region) => {
+                let last = self.cluster.regions - 1;
+                within("fault.relay's region", region as f64, 0.0..=last as f64)
+            }
             Target::Index(relay) => {
                 within("fault.relay", relay as f64, 0.0..=(self.cluster.relays - 1) as f64)
             }
-            Target::Ingest(call) | Target::Recorder(call) => is_call("fault.relay's call", call),
+            Target::Ingest(call) | Target::Recorder(call) | Target::Homes(call) => {
+                is_call("fault.relay's call", call)
+            }
         }
     }
 }

@@ -130,17 +130,16 @@ pub struct Cluster {
     pub region_rtt_ms: f64,
     /// The relays of each region are dealt out in turn to so many zones.
     pub zones: usize,
+    /// In a simulation, how fast each thread's core is, where 1 is an AMD EPYC's. Without it, work
+    /// takes no time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub core_speed: Option<f64>,
 }
 
 impl Cluster {
     /// The number of a relay's zone. No two regions share one.
     pub fn zone_of(&self, relay: usize) -> usize {
         relay % (self.regions * self.zones)
-    }
-
-    /// The relays of a zone.
-    pub fn relays_in(&self, zone: usize) -> Vec<usize> {
-        (0..self.relays).filter(|&relay| self.zone_of(relay) == zone).collect()
     }
 }
 
@@ -154,6 +153,7 @@ impl Default for Cluster {
             regions: 1,
             region_rtt_ms: 80.0,
             zones: 1,
+            core_speed: None,
         }
     }
 }

@@ -111,25 +111,31 @@ pub enum Target {
     Recorder(usize),
     /// Every relay of the zone with this number.
     Zone(usize),
+    /// Every relay of the region with this number.
+    Region(usize),
+    /// Both homes of this call.
+    Homes(usize),
 }
 
 impl Target {
-    /// The relays that it names, given a zone's relays, a call's homes by their rank, and each viewer's
-    /// edge.
+    /// The relays that it names, given a call's homes by their rank, and each viewer's edge.
     ///
     /// A home that its call does not have yet is taken to be the busiest relay.
     pub fn aim(
         self,
-        zone: impl Fn(usize) -> Vec<usize>,
+        cluster: &super::Cluster,
         home: impl Fn(usize, usize) -> Option<usize>,
         edges: impl Iterator<Item = usize>,
     ) -> Vec<usize> {
+        let relays = 0..cluster.relays;
         let named = match self {
             Self::Index(index) => Some(index),
             Self::Ingest(call) => home(call, 0),
             Self::Recorder(call) => home(call, 1),
             Self::Busiest => None,
-            Self::Zone(number) => return zone(number),
+            Self::Zone(zone) => return relays.filter(|&it| cluster.zone_of(it) == zone).collect(),
+            Self::Region(region) => return relays.skip(region).step_by(cluster.regions).collect(),
+            Self::Homes(call) => return (0..2).filter_map(|rank| home(call, rank)).collect(),
         };
         let relay = named.unwrap_or_else(|| {
             let mut viewers = std::collections::BTreeMap::<usize, usize>::new();
@@ -160,8 +166,10 @@ impl TryFrom<WrittenTarget> for Target {
             Some(("ingest", Ok(call))) => Ok(Self::Ingest(call)),
             Some(("recorder", Ok(call))) => Ok(Self::Recorder(call)),
             Some(("zone", Ok(zone))) => Ok(Self::Zone(zone)),
+            Some(("region", Ok(region))) => Ok(Self::Region(region)),
+            Some(("homes", Ok(call))) => Ok(Self::Homes(call)),
             _ => Err(
-                r#"expected a relay's number, "busiest", "ingest:CALL", "recorder:CALL" or "zone:ZONE""#,
+                r#"expected a relay's number, "busiest", "ingest:CALL", "recorder:CALL", "homes:CALL", "zone:ZONE" or "region:REGION""#,
             ),
         }
     }
@@ -175,6 +183,8 @@ impl From<Target> for WrittenTarget {
             Target::Ingest(call) => Self::Name(format!("ingest:{call}")),
             Target::Recorder(call) => Self::Name(format!("recorder:{call}")),
             Target::Zone(zone) => Self::Name(format!("zone:{zone}")),
+            Target::Region(region) => Self::Name(format!("region:{region}")),
+            Target::Homes(call) => Self::Name(format!("homes:{call}")),
         }
     }
 }

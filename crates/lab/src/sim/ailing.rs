@@ -4,11 +4,14 @@ use std::collections::VecDeque;
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
-use super::faults::Ailment;
+use super::faults::{Ailment, Peers};
+use super::mailboxes::Mailboxes;
 use super::packet::Packet;
 
 /// The burst that a throttle lets through.
 const BURST: TimeDelta = TimeDelta::ms(50);
+/// The period of a CPU quota, as Linux sets it.
+const QUOTA_PERIOD: TimeDelta = TimeDelta::ms(100);
 
 /// One thread's share of an ailment.
 #[derive(Default)]
@@ -26,14 +29,23 @@ pub(super) struct Ailing {
 }
 
 impl Ailing {
-    /// Whether a packet is lost, given whether the relay is cut off from hosts of its peer's kind.
-    pub fn loses(&mut self, now: Time, packet: &Packet, is_inbound: bool, is_cut: bool) -> bool {
+    /// Whether a packet is lost, given the peers from which the relay is `cut` off in that direction.
+    pub fn loses(
+        &mut self,
+        now: Time,
+        packet: &Packet,
+        is_inbound: bool,
+        cut: Peers,
+        post: &Mailboxes,
+    ) -> bool {
         let peer = if is_inbound { packet.from.host } else { packet.to.host };
         if let Some(&(_, is_beside)) = self.readers.iter().find(|(host, _)| *host == peer) {
             return !is_beside;
         }
+        let is_cut = if post.is_relay(peer) { cut.relays } else { cut.clients };
         match self.ailment {
             _ if is_cut => true,
+            Some(Ailment::CutFromOtherRegions) => post.joins_regions(packet),
             Some(Ailment::RecorderDeaf) => self.is_recorder && is_inbound,
             Some(Ailment::RecorderCut) => self.is_recorder,
             Some(Ailment::ThrottledIn(rate)) if is_inbound => self.exceeds(now, packet, rate),
@@ -45,6 +57,11 @@ impl Ailing {
             Some(Ailment::Flapping { down, up }) => now.0 % (down + up).0 < down.0,
             _ => false,
         }
+    }
+
+    /// Whether the relay has used up its CPU quota.
+    pub fn is_stopped(&self, now: Time) -> bool {
+        matches!(self.ailment, Some(Ailment::Slow(quota)) if now.0 % QUOTA_PERIOD.0 >= quota.0)
     }
 
     /// The packets that reach the relay before `end`, given those that reach its shaper by then.

@@ -100,6 +100,10 @@ pub enum Ailment {
         /// For how long it is then up.
         up: TimeDelta,
     },
+    /// Packets to and from the relays of other regions are lost.
+    CutFromOtherRegions,
+    /// Its process runs only for so long in every 100 ms, as under a CPU quota.
+    Slow(TimeDelta),
     /// Its disk refuses frames.
     DiskFull,
     /// Its disk answers nothing.

@@ -57,6 +57,11 @@ impl Mailboxes {
         (host as usize) < self.relays.len()
     }
 
+    /// Whether a packet goes from a relay to a relay of another region.
+    pub fn joins_regions(&self, &Packet { from, to, .. }: &Packet) -> bool {
+        self.is_relay(from.host) && self.is_relay(to.host) && self.regions.are_apart(from, to)
+    }
+
     /// Puts packets in their receivers' boxes. Those for nobody are lost.
     pub fn send(&self, packets: impl Iterator<Item = Packet>) {
         let cross = |packet: Packet| Packet {

@@ -6,6 +6,7 @@
 mod ailing;
 mod archive;
 mod client;
+mod core;
 mod endpoint;
 #[cfg(test)]
 mod endpoint_tests;
@@ -23,6 +24,7 @@ mod relay;
 mod script;
 mod store;
 mod stream;
+mod thread;
 mod world;
 
 use panorelay_proto::units::Time;

@@ -9,7 +9,7 @@ use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_recorder::ArchiveEvent;
-use panorelay_relay::{EgressBucket, Shard, ShardEnvelope};
+use panorelay_relay::{CpuLoad, EgressBucket, Shard, ShardEnvelope};
 use panorelay_store::{Reply, Request};
 
 use super::packet::Packet;
@@ -129,6 +129,13 @@ impl Program {
             Role::Shard(shard) => shard.sync_egress(now, sent_bytes, &mut self.egress),
             Role::Recorder(it) => self.egress.sync_recorder(now, sent_bytes, &mut it.recorder),
         }
+    }
+
+    /// Tells a shard how hard the threads work, and returns how many calls it has a part in.
+    pub fn set_cpu_load(&mut self, load: CpuLoad) -> usize {
+        let Role::Shard(shard) = &mut self.role else { return 0 };
+        shard.set_cpu_load(load);
+        shard.status().calls.len()
     }
 
     /// Whether nobody depends on it any longer.

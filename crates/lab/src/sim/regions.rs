@@ -31,7 +31,12 @@ impl Regions {
 
     /// What a packet's journey takes, beyond the links at its ends.
     pub fn delay(self, from: Address, to: Address) -> TimeDelta {
-        if from.host % self.count == to.host % self.count { TimeDelta::ZERO } else { self.one_way }
+        if self.are_apart(from, to) { self.one_way } else { TimeDelta::ZERO }
+    }
+
+    /// Whether two hosts are in different regions.
+    pub fn are_apart(self, one: Address, other: Address) -> bool {
+        one.host % self.count != other.host % self.count
     }
 
     /// What a journey between a host and the first region takes.

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use panorelay_proto::access::Open;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::recording::DiskId;
-use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time};
 use panorelay_recorder::{ArchiveEvent, ArchiveMode, MemoryDisk, Recorder};
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
@@ -16,106 +16,20 @@ use panorelay_store::{Reply, Request};
 use rayon::prelude::*;
 
 use super::ailing::Ailing;
-use super::faults::{Ailment, Cut, Peers};
+use super::core::Core;
+use super::faults::{Ailment, Cut};
 use super::host::Host;
 use super::mailboxes::Mailboxes;
 use super::options::{Options, STEP, Sabotage};
-use super::packet::{Address, Packet};
+use super::packet::Address;
 use super::program::{Input, Program, Role};
 use super::recorder::{Drive, Recording};
 use super::regions::Regions;
+use super::thread::{Conditions, State, Thread};
 use crate::actor::Clock;
 use crate::history::ByteSeries;
-use crate::link::HEADER_BYTES;
 use crate::population::stream;
 use crate::scenario::Scenario;
-
-/// What is sent beyond the egress limit queues for up to this long, and is then dropped.
-const EGRESS_BUFFER: TimeDelta = TimeDelta::ms(50);
-/// How many packets the kernel keeps for a thread that is not reading: about 8 MiB of them.
-const SOCKET_BUFFER_PACKETS: usize = 4000;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum State {
-    Running,
-    Draining,
-    Paused,
-    Dead,
-}
-
-/// What is the same for all of a relay's threads in one step.
-#[derive(Clone, Copy)]
-struct Conditions {
-    now: Time,
-    state: State,
-    cut: Cut,
-    /// The queue before the network card.
-    wait: TimeDelta,
-    recorder_port: usize,
-}
-
-struct Thread {
-    address: Address,
-    host: Host<Program>,
-    inputs: Vec<Input>,
-    outputs: Vec<(usize, Input)>,
-    unread: Vec<Packet>,
-    ailing: Ailing,
-    last_departure: Time,
-    /// All that it sent in this step, and the part of that which was for other relays.
-    sent_bytes: usize,
-    relayed_bytes: usize,
-}
-
-impl Thread {
-    fn step(&mut self, conditions: Conditions, post: &Mailboxes) {
-        let Conditions { now, state, cut, .. } = conditions;
-        let arrivals = self.ailing.shape(post.arrivals(self.address), now + STEP).into_iter();
-        let arrivals = arrivals.filter(|packet| {
-            !self.ailing.loses(now, packet, true, cut.inbound.include(packet.from.host, post))
-        });
-        (self.sent_bytes, self.relayed_bytes) = (0, 0);
-        match state {
-            State::Dead => {}
-            State::Paused => {
-                self.unread.extend(arrivals.take(SOCKET_BUFFER_PACKETS - self.unread.len()));
-            }
-            State::Running | State::Draining => {
-                self.host.endpoint.advance(now);
-                for input in self.inputs.drain(..) {
-                    self.host.act(now, |now, program, net| program.input(now, input, net));
-                }
-                self.unread.drain(..).chain(arrivals).for_each(|packet| self.host.receive(packet));
-                self.host.run_until(now + STEP);
-                self.host.machine.outputs(conditions.recorder_port, &mut self.outputs);
-                self.host.machine.pass_gate(&mut self.host.endpoint.sent);
-                let sent =
-                    self.host.endpoint.sent.iter().map(|it| it.bytes as usize + HEADER_BYTES);
-                self.host.machine.count_sent(sent.sum());
-                self.send(conditions, post);
-            }
-        }
-    }
-
-    fn send(&mut self, Conditions { now, cut, wait, .. }: Conditions, post: &Mailboxes) {
-        for burst in self.host.endpoint.sent.chunk_by_mut(|a, b| a.conn == b.conn) {
-            burst[0].estimate = self.host.machine.estimate(burst[0].senders_conn());
-        }
-        post.send(self.host.endpoint.sent.drain(..).filter_map(|packet| {
-            let is_cut = cut.outbound.include(packet.to.host, post);
-            if wait >= EGRESS_BUFFER || self.ailing.loses(now, &packet, false, is_cut) {
-                return None;
-            }
-            let to_relay = post.is_relay(packet.to.host);
-            let bytes = packet.bytes as usize + HEADER_BYTES;
-            self.sent_bytes += bytes;
-            self.relayed_bytes += if to_relay { bytes } else { 0 };
-            self.last_departure = self.last_departure.max(packet.at + wait);
-            let at = self.last_departure + if to_relay { STEP } else { TimeDelta::ZERO };
-            Some(Packet { at, ..packet })
-        }));
-    }
-}
 
 /// One relay.
 pub struct Relay {
@@ -179,6 +93,7 @@ impl Relay {
             outputs: Vec::new(),
             unread: Vec::new(),
             ailing: Ailing::default(),
+            core: scenario.cluster.core_speed.map(Core::new),
             last_departure: Time(0),
             sent_bytes: 0,
             relayed_bytes: 0,
@@ -285,6 +200,9 @@ impl Relay {
         }
         let drained = |thread: &Thread| thread.host.machine.is_drained();
         let (recorder, shards) = self.threads.split_last_mut().expect("a relay has a recorder");
+        if let Some(of_recorder) = recorder.core.as_mut().and_then(|core| core.measure(now)) {
+            shards.iter_mut().for_each(|shard| shard.report_load(now, of_recorder.runnable));
+        }
         if self.state == State::Draining && shards.iter().all(drained) {
             match drained(recorder) {
                 true => self.kill(),
@@ -362,11 +280,5 @@ impl Relay {
             thread.inputs.clear();
             thread.unread.clear();
         }
-    }
-}
-
-impl Peers {
-    fn include(self, host: u32, post: &Mailboxes) -> bool {
-        if post.is_relay(host) { self.relays } else { self.clients }
     }
 }

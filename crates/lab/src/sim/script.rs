@@ -90,8 +90,7 @@ impl Script {
     ) -> Vec<usize> {
         let home = |call: usize, rank| world.cameras[call].host.machine.homes().get(rank).copied();
         let edges = world.viewers.iter().filter_map(|viewer| viewer.host.machine.edge());
-        let struck =
-            target.aim(|zone| world.population.scenario.cluster.relays_in(zone), home, edges);
+        let struck = target.aim(&world.population.scenario.cluster, home, edges);
         struck.iter().for_each(|&index| self.strike_relay(kind, index, span, world));
         struck
     }

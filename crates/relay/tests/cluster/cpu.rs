@@ -21,12 +21,12 @@ type Cores = fn(&Status) -> CpuLoad;
 fn slow(status: &Status) -> CpuLoad {
     let work: f64 = status.calls.iter().map(|it| 0.008 + 0.0026 * it.viewers as f64).sum();
     let runnable = work + (2.0 * work).min(0.48);
-    CpuLoad { busy: runnable, runnable, recorder: 0.0 }
+    CpuLoad { busy: runnable, runnable, recorder: 0.0, lag: None }
 }
 
 /// Cores that are always taken by something else.
 fn contended(_: &Status) -> CpuLoad {
-    CpuLoad { busy: 0.5, runnable: 1.0, recorder: 1.0 }
+    CpuLoad { busy: 0.5, runnable: 1.0, recorder: 1.0, lag: None }
 }
 
 /// Runs the world on these cores, and returns the highest load that any was left with.

@@ -38,7 +38,7 @@ fn counted(world: &mut World, counter: fn(&Counters) -> u64) -> u64 {
 
 /// Makes the shard of the call `other` short of CPU, and gives it a viewer of another call.
 fn contend(world: &mut World) {
-    let load = panorelay_relay::CpuLoad { busy: 0.85, runnable: 0.85, recorder: 0.0 };
+    let load = panorelay_relay::CpuLoad { busy: 0.85, runnable: 0.85, recorder: 0.0, lag: None };
     world.each_shard(RelayId(0), |_, shard, _| shard.set_cpu_load(load));
     let pass = Pass::new(&*world.keys, ViewerId(1), Default::default());
     let ticket = Some(Ticket::issue(&*world.keys, &"hall".parse().unwrap(), TOKEN, &pass));

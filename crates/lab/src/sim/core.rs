@@ -1,0 +1,123 @@
+//! The time that a relay's work takes on one thread's core.
+//!
+//! The costs are those of real relays on an AMD EPYC, as `journal/cpu-overload.md` measured them. They
+//! are kept apart from the relay's own nominal costs, so that admission is tested against a core that
+//! it has to learn.
+
+use std::collections::VecDeque;
+
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_relay::CpuLoad;
+
+use super::options::STEP;
+use super::packet::{Body, Packet, Segment};
+
+/// Nanoseconds for a report or a message that comes in, for a burst that goes out, and for each byte.
+const REPORT_NS: f64 = 5000.0;
+const BURST_NS: f64 = 8000.0;
+const RECEIVED_BYTE_NS: f64 = 2.4;
+const SENT_BYTE_NS: f64 = 1.2;
+/// Either side's first flight of a handshake, with its key exchange and its signature.
+const HANDSHAKE_NS: f64 = 350_000.0;
+/// A call's timers, in each step.
+const CALL_NS: f64 = 2000.0;
+/// Waking a thread that was idle.
+const WAKEUP_NS: f64 = 100_000.0;
+/// As in a real relay: how long new clients are accepted in one turn, how long their first packets
+/// wait for that, and over how long the load is measured.
+const ACCEPT_BUDGET: TimeDelta = TimeDelta::ms(1);
+const ACCEPT_WAIT: TimeDelta = TimeDelta::ms(500);
+const LOAD_WINDOW: TimeDelta = TimeDelta::ms(200);
+
+/// One thread's core. The thread takes no turn until the work of its last is done.
+pub(super) struct Core {
+    speed: f64,
+    /// How many calls the thread has a part in.
+    pub calls: usize,
+    free_at: Time,
+    /// The first packets of new clients, oldest first.
+    unaccepted: VecDeque<Packet>,
+    window: Window,
+}
+
+/// What a thread has done since its load was last measured.
+#[derive(Default)]
+struct Window {
+    start: Time,
+    busy: TimeDelta,
+    waited: TimeDelta,
+    packets: u32,
+}
+
+impl Core {
+    pub fn new(speed: f64) -> Self {
+        let (unaccepted, window) = Default::default();
+        Self { speed, calls: 0, free_at: Time(0), unaccepted, window }
+    }
+
+    /// Whether earlier work takes all of the step that begins now.
+    pub fn is_busy(&self, now: Time) -> bool {
+        self.free_at >= now + STEP
+    }
+
+    /// Begins a turn, and pays for reading its `packets`. Those that begin a client's connection are
+    /// held back, and the newest of them are added as far as there is time.
+    pub fn read(&mut self, now: Time, packets: &mut Vec<Packet>, is_relay: impl Fn(u32) -> bool) {
+        let is_woken = self.free_at < now && !packets.is_empty();
+        self.free_at = self.free_at.max(now);
+        self.window.waited += TimeDelta(packets.iter().map(|it| (now - it.at).0.max(0)).sum());
+        self.window.packets += packets.len() as u32;
+        let is_new_client = |it: &mut Packet| is_first_flight(it) && !is_relay(it.from.host);
+        self.unaccepted.extend(packets.extract_if(.., is_new_client));
+        let overhead_ns = CALL_NS * self.calls as f64 + if is_woken { WAKEUP_NS } else { 0.0 };
+        self.work(overhead_ns + packets.iter().map(reading_ns).sum::<f64>());
+
+        let until = self.free_at + ACCEPT_BUDGET;
+        while self.unaccepted.pop_front_if(|it| now - it.at > ACCEPT_WAIT).is_some() {}
+        while self.free_at < until
+            && let Some(packet) = self.unaccepted.pop_back()
+        {
+            self.free_at += self.time_for(HANDSHAKE_NS);
+            packets.push(packet);
+        }
+    }
+
+    /// Pays for what the thread has sent in its turn.
+    pub fn send(&mut self, packets: &[Packet]) {
+        let bursts = packets.chunk_by(|a, b| a.conn == b.conn).count();
+        let bytes: f64 = packets.iter().map(|it| f64::from(it.bytes)).sum();
+        self.work(BURST_NS * bursts as f64 + SENT_BYTE_NS * bytes);
+    }
+
+    /// The thread's load, whenever a window has ended.
+    pub fn measure(&mut self, now: Time) -> Option<CpuLoad> {
+        let span = Some(now - self.window.start).filter(|&span| span >= LOAD_WINDOW)?;
+        let window =
+            std::mem::replace(&mut self.window, Window { start: now, ..Window::default() });
+        let busy = (window.busy / span).min(1.0);
+        let lag = (window.packets > 0).then(|| window.waited * f64::from(window.packets).recip());
+        Some(CpuLoad { busy, runnable: busy, recorder: 0.0, lag })
+    }
+
+    fn work(&mut self, ns: f64) {
+        let time = self.time_for(ns);
+        self.free_at += time;
+        self.window.busy += time;
+    }
+
+    fn time_for(&self, ns: f64) -> TimeDelta {
+        TimeDelta((ns / self.speed / 1000.0).round() as i64)
+    }
+}
+
+fn is_first_flight(packet: &Packet) -> bool {
+    matches!(packet.body, Body::Segment(Segment { number: 0, .. }))
+}
+
+fn reading_ns(packet: &Packet) -> f64 {
+    match packet.body {
+        Body::Media(_) => RECEIVED_BYTE_NS * f64::from(packet.bytes),
+        _ if is_first_flight(packet) => HANDSHAKE_NS,
+        _ => REPORT_NS,
+    }
+}
