@@ -4,7 +4,6 @@
 use panorelay_fuzz::{Splice, member};
 use panorelay_node::relay::parse_member;
 use panorelay_proto::placement;
-use panorelay_proto::units::Rate;
 use panorelay_relay::admission;
 
 const RECORD: &str = r#"{"id":1,"host":"10.0.0.1","ports":[4433,4434],"recorder_port":4435,
@@ -17,5 +16,5 @@ libfuzzer_sys::fuzz_target!(|splices: Vec<Splice>| {
     assert_eq!(parse_member(&serde_json::to_vec(&parsed).unwrap()).as_ref(), Ok(&parsed));
     let (call, members) = ("hall".parse().unwrap(), [member(0), parsed.clone(), parsed]);
     placement::rank(&call, &members, 3).iter().for_each(|it| drop(placement::router(&call, it)));
-    assert!((0.0..=1.0).contains(&admission::threshold(&members, Rate::ZERO)));
+    assert!((0.0..=1.0).contains(&admission::threshold(&members, "", &[])));
 });

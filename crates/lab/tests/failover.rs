@@ -126,8 +126,7 @@ fn nobody_freezes_when_a_zone_dies() {
 }
 
 #[test]
-#[should_panic(expected = "viewers froze")]
-fn known_issue_a_standby_chosen_during_another_zones_outage_stays_in_its_edges_zone() {
+fn a_standby_chosen_during_another_zones_outage_leaves_its_edges_zone() {
     let outage = "{ at_s = 4, fault = { kind = 'kill', relay = 'zone:0', for_s = 3 } }";
     assert_eq!(freezes_at_a_zones_death(&[outage]), 0, "viewers froze");
 }

@@ -36,9 +36,12 @@ pub enum MigrationCause {
     Imbalance,
     /// Its standby could not carry all the viewers that one failure would send there.
     StandbyOverload,
+    /// Its standby is in its edge's zone, or one of the two is in another region, as after an outage.
+    Placement,
 }
 
 impl MigrationCause {
     /// Every cause, so that a metric can show each before it first occurs.
-    pub const ALL: [Self; 3] = [Self::Overload, Self::Imbalance, Self::StandbyOverload];
+    pub const ALL: [Self; 4] =
+        [Self::Overload, Self::Imbalance, Self::StandbyOverload, Self::Placement];
 }

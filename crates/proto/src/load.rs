@@ -47,6 +47,8 @@ pub struct CpuRoom {
     pub unused: f64,
     /// Whether it has room to look for another call, and to wait for its camera.
     pub seeks_calls: bool,
+    /// Whether packets hardly wait for its threads.
+    pub is_prompt: bool,
 }
 
 impl Load {

@@ -53,6 +53,22 @@ pub struct Member {
 }
 
 impl Member {
+    /// Whether both are in one zone of one region.
+    pub fn shares_zone_with(&self, other: &Self) -> bool {
+        // Bytewise, since the library's comparison is slow for the empty names of most clusters.
+        self.zone.bytes().eq(other.zone.bytes()) && self.shares_region_with(other)
+    }
+
+    /// Whether any of the `members` is in another zone of its region.
+    pub fn has_other_zones(&self, members: &[Self]) -> bool {
+        members.iter().any(|it| it.shares_region_with(self) && !it.shares_zone_with(self))
+    }
+
+    /// Whether both are in one region.
+    pub fn shares_region_with(&self, other: &Self) -> bool {
+        self.region.bytes().eq(other.region.bytes())
+    }
+
     /// The most shards in one relay.
     pub const MAX_SHARDS: usize = 256;
 

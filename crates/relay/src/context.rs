@@ -49,6 +49,8 @@ pub(super) struct ShardState {
     pub refused_cameras: BTreeMap<CallName, Time>,
     /// When another relay last said that it has the CPU to look for a call.
     pub room_elsewhere_at: Option<Time>,
+    /// The relays that have lately been heard and were not slow: when, and whether each had CPU to spare.
+    pub prompt_peers: BTreeMap<RelayId, (Time, bool)>,
     /// Limits the calls that it looks for while it is full.
     searches: RateLimit,
     /// Spaces the returns of those that it refuses for lack of room.
@@ -104,6 +106,7 @@ impl ShardState {
             new_cameras: [0; 2],
             refused_cameras: BTreeMap::new(),
             room_elsewhere_at: None,
+            prompt_peers: BTreeMap::new(),
             gap: TimeDelta::ZERO,
             is_shared: false,
             random: fastrand::Rng::with_seed(config.seed),
@@ -122,6 +125,16 @@ impl ShardState {
 
     pub fn id(&self) -> RelayId {
         self.config.member.id
+    }
+
+    /// A relay's entry in the member list.
+    pub fn member(&self, relay: RelayId) -> Option<&Member> {
+        self.members.iter().find(|it| it.id == relay && !it.ports.is_empty())
+    }
+
+    /// The share of its egress that this relay may commit, if all listed members live.
+    pub fn threshold(&self) -> f64 {
+        threshold(&self.members, &self.config.member.region, &[])
     }
 
     pub fn is_draining(&self) -> bool {
@@ -157,7 +170,7 @@ impl ShardState {
     pub fn excess_beside(&self, call: Option<&CallName>) -> [Rate; 2] {
         let (greedy, mut sum) = (&self.summary.greedy, [Rate::ZERO; 2]);
         for (_, other) in greedy.iter().filter(|(other, _)| Some(*other) != call) {
-            let most = self.config.member.capacity * threshold(&self.members, Rate::ZERO);
+            let most = self.config.member.capacity * self.threshold();
             let [committed, firm] = other.excess(most, greedy.len());
             sum = [sum[0] + committed, sum[1] + firm];
         }

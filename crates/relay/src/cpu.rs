@@ -13,6 +13,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::config::TICK;
 use super::counters::Counters;
+use super::lag::LagWatch;
 use crate::params::cpu::params;
 
 /// What a new take is counted for until it has declared its bitrates, and the most that it is
@@ -66,6 +67,8 @@ pub(super) struct CpuUsage {
     pub handovers: BTreeMap<RelayId, f64>,
     /// The recorder's work for its cameras.
     pub recordings: f64,
+    /// The relays that it hears and that are not slow, and whether each has CPU to spare.
+    pub prompt_peers: Vec<(RelayId, bool)>,
 }
 
 /// Follows what one shard's thread does, and how hard that makes it work.
@@ -143,6 +146,8 @@ pub(super) struct CpuSummary {
     recording_cameras: f64,
     /// What is committed of the shards or of the recorder, as a share of the most that may be.
     pub fullness: f64,
+    /// Whether it should leave its work to other relays.
+    pub is_too_slow: bool,
 }
 
 impl CpuSummary {
@@ -157,21 +162,28 @@ impl CpuSummary {
 pub(super) struct CpuAccount {
     shards: Estimator,
     recorder: Estimator,
+    lag: LagWatch,
     settled_at: Time,
 }
 
 impl CpuAccount {
     pub fn new(now: Time) -> Self {
-        Self { shards: Estimator::NEW, recorder: Estimator::NEW, settled_at: now }
+        Self {
+            shards: Estimator::NEW,
+            recorder: Estimator::NEW,
+            lag: LagWatch::default(),
+            settled_at: now,
+        }
     }
 
     /// Takes what the shards have last said. The relay may commit this `share` of its
-    /// capacity.
+    /// capacity, and the worst failure would bring it this `handover` of work.
     pub fn settle<'a>(
         &mut self,
         now: Time,
         shards: impl ExactSizeIterator<Item = &'a CpuUsage> + Clone,
         share: f64,
+        handover: f64,
     ) -> Option<CpuSummary> {
         let span = now - std::mem::replace(&mut self.settled_at, now);
         let recorder_load = shards.clone().find_map(|it| it.load)?.recorder;
@@ -182,11 +194,7 @@ impl CpuAccount {
         self.shards.update(span, runnable / count, done / count, sum(|it| it.handshakes) / count);
         let [capacity, admissible] = [1.0, share].map(|it| count * self.shards.capacity(it));
         let committed = sum(|it| it.peers + it.firm_bytes);
-        let mut handovers = BTreeMap::<RelayId, f64>::new();
-        for (&edge, &cost) in shards.clone().flat_map(|it| &it.handovers) {
-            *handovers.entry(edge).or_default() += cost;
-        }
-        let exposed = committed + handovers.into_values().fold(0.0, f64::max);
+        let exposed = committed + handover;
         let spare = (admissible - committed).min(capacity - exposed);
 
         let recordings = sum(|it| it.recordings);
@@ -194,6 +202,11 @@ impl CpuAccount {
         let recordable = self.recorder.capacity(share);
         let for_calls = spare - admissible * params().viewers_only_share;
         let for_recordings = for_calls.min(recordable - recordings);
+
+        if let Some(lag) = shards.clone().filter_map(|it| it.load?.lag).max() {
+            self.lag.update(lag);
+        }
+        let prompt_peers = shards.clone().flat_map(|it| it.prompt_peers.iter().copied());
 
         let assured = params().assured - sum(|it| it.peers);
         let at_least = |room: f64, least: f64| if least > 0.0 { room.max(least) } else { room };
@@ -204,7 +217,9 @@ impl CpuAccount {
                 spare: at_least(spare, assured),
                 unused: at_least(capacity - committed, assured),
                 seeks_calls: for_calls > sum(|it| it.waiting) * params().waiting_weight,
+                is_prompt: self.lag.is_prompt(),
             },
+            is_too_slow: self.lag.should_make_way(prompt_peers),
             cameras: for_calls / receiving_cost(USUAL_TAKE_RATE),
             recording_cameras: for_recordings / receiving_cost(USUAL_TAKE_RATE),
             fullness: (committed / admissible).max(exposed / capacity).max(recordings / recordable),
@@ -218,12 +233,13 @@ mod tests {
 
     /// What one of three relays makes of a shard that has worked like this for ten seconds.
     fn settled(runnable: f64, recorder: f64, usage: CpuUsage) -> CpuSummary {
+        let handover = usage.handovers.values().copied().fold(0.0, f64::max);
         let shards = [CpuUsage {
             load: Some(CpuLoad { busy: 0.0, runnable, recorder, lag: None }),
             ..usage
         }];
         let mut account = CpuAccount::new(Time(0));
-        let settle = |tick| account.settle(Time(tick * TICK.0), shards.iter(), 2.0 / 3.0);
+        let settle = |tick| account.settle(Time(tick * TICK.0), shards.iter(), 2.0 / 3.0, handover);
         (1..100).filter_map(settle).reduce(|_, later| later).unwrap()
     }
 

@@ -189,16 +189,11 @@ impl Accounts {
 
         let reservations = self.sum(|shard| shard.reservations);
         let firm = reservations + firm_trunks + self.need.steady;
-        let handover = self.worst_handover(true);
         Summary {
             committed: firm.max(reservations + trunks) + self.sum(|shard| shard.dormant),
             firm,
-            reserved: handover.map_or(Rate::ZERO, |(_, rate)| rate),
-            reserved_for: handover.map(|(edge, _)| edge),
-            ordinary_handover: self.worst_handover(false),
             greedy: self.greedy.clone(),
             demand: demand * params().spent_share + all_trunks,
-            cpu: None,
             partitioned: self.partitioned,
             work: self.shards.iter().map(|shard| shard.work).collect(),
             feeds: self.shards.iter().map(Usage::feeds).collect(),
@@ -210,6 +205,7 @@ impl Accounts {
             signal_cap,
             bundle_cap,
             late_bundle_cap,
+            ..Summary::default()
         }
     }
 
@@ -233,19 +229,6 @@ impl Accounts {
         let calls = || self.shards.iter().flat_map(|shard| shard.signals.iter().copied());
         let demand: Rate = calls().map(|(rate, _)| rate).sum();
         (demand.min(room), (demand > room).then(|| water_level(calls(), room)))
-    }
-
-    /// The edge whose death would hand this relay the most, and the reservations of those viewers.
-    fn worst_handover(&self, with_all: bool) -> Option<(RelayId, Rate)> {
-        let mut handovers = BTreeMap::<RelayId, Rate>::new();
-        for (&edge, &rate) in self.shards.iter().flat_map(|shard| &shard.handovers) {
-            *handovers.entry(edge).or_default() += rate;
-        }
-        let calls = self.shards.iter().flat_map(|shard| shard.calls.values());
-        for (&edge, &rate) in calls.filter(|_| !with_all).flat_map(|call| &call.handovers) {
-            *handovers.entry(edge).or_default() -= rate;
-        }
-        handovers.into_iter().max_by_key(|&(_, rate)| rate)
     }
 
     /// Lowers the level cap at once if it must, and raises it once that has long been possible.

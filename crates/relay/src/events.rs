@@ -37,6 +37,10 @@ pub enum EventKind {
     ShortageOver,
     /// A call takes more than its share of the egress, and gives way to other calls.
     OverShare,
+    /// The relay runs so slowly that it sends its cameras and viewers to others.
+    Slow,
+    /// It takes work again.
+    SlowOver,
 }
 
 /// What a relay can be short of.
@@ -58,7 +62,7 @@ impl EventKind {
         all.extend(MigrationCause::ALL.map(Self::Migration));
         all.extend([Reason::Full, Reason::Denied, Reason::Version].map(Self::Refusal));
         all.extend([Resource::Egress, Resource::Cpu].map(Self::Shortage));
-        all.extend([Self::ShortageOver, Self::OverShare]);
+        all.extend([Self::ShortageOver, Self::OverShare, Self::Slow, Self::SlowOver]);
         all
     }
 }

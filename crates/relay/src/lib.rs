@@ -20,14 +20,18 @@ mod egress;
 mod events;
 mod excess;
 mod fair_share;
+mod fallbacks;
 pub mod feed;
 mod frames;
 mod freshness;
+mod handovers;
 mod hello;
+mod lag;
 mod limits;
 mod newcomers;
 mod pacer;
 pub mod params;
+mod relocation;
 mod room;
 mod room_decisions;
 mod room_store;
@@ -75,7 +79,7 @@ use self::room_sweeper::Sweeper;
 use self::router::{CallRouter, Origin};
 use self::shard_message::ShardMessage;
 use self::viewers::Viewers;
-use crate::admission::{surviving_share, threshold};
+use crate::admission::surviving_share;
 pub use counters::Counters;
 pub use events::{EventKind, RelayEvent, Resource};
 pub use limits::RateLimit;
@@ -101,6 +105,8 @@ pub struct Shard {
     /// Likewise, and only with a catalog.
     sweepers: Vec<Sweeper>,
     tick_at: Time,
+    /// Whether the operator has asked for a drain. A slow relay also drains by itself, until it is well.
+    is_told_to_drain: bool,
 }
 
 impl Shard {
@@ -115,6 +121,7 @@ impl Shard {
                 .then(|| (Accounts::new(now, config.member.ports.len()), CpuAccount::new(now))),
             sweepers: Vec::new(),
             tick_at: now,
+            is_told_to_drain: false,
             state: ShardState::new(now, config),
         }
     }
@@ -164,14 +171,25 @@ impl Shard {
 
     /// Starts sending its cameras and viewers to other relays. Every shard should be told.
     pub fn drain(&mut self, now: Time, net: &mut dyn Net) {
-        if std::mem::replace(&mut self.state.config.member.draining, true) {
+        self.is_told_to_drain = true;
+        self.review_draining(now, net);
+        self.settle(now, net);
+    }
+
+    /// Whether the relay runs so slowly that it leaves its work to others.
+    pub fn is_too_slow(&self) -> bool {
+        self.state.summary.cpu.is_some_and(|cpu| cpu.is_too_slow)
+    }
+
+    fn review_draining(&mut self, now: Time, net: &mut dyn Net) {
+        let drains = self.is_told_to_drain || self.is_too_slow();
+        if std::mem::replace(&mut self.state.config.member.draining, drains) || !drains {
             return;
         }
         let admitted = self.viewers.sessions.iter().filter(|(_, session)| session.admitted);
         admitted.for_each(|(&conn, _)| net.send(conn, Message::Leave));
         let cx = &mut Context { now, net, shard: &mut self.state };
         self.calls.with_all(|router| router.drain(cx));
-        self.settle(now, net);
     }
 
     /// Whether no camera or viewer depends on the shard any longer.
@@ -201,10 +219,9 @@ impl Shard {
 
     /// How much more in bases the relay would admit of a new call.
     fn room(&self) -> Rate {
-        let ShardState { config, members, summary, .. } = &self.state;
+        let ShardState { config, summary, .. } = &self.state;
         let [excess, _] = self.state.excess_beside(None);
-        let room =
-            config.member.capacity * threshold(members, Rate::ZERO) - (summary.committed - excess);
+        let room = config.member.capacity * self.state.threshold() - (summary.committed - excess);
         let is_out_of_cpu = summary.cpu.is_some_and(|cpu| cpu.room.spare <= 0.0);
         if is_out_of_cpu || config.member.draining { Rate::ZERO } else { room.max(Rate::ZERO) }
     }
@@ -285,19 +302,29 @@ impl Shard {
         self.calls.drop_idle(now);
         usage.cpu.firm_bytes += cpu::sending_cost(usage.trunks_under(MaxLevel::Recording));
         self.cpu.read(now, &self.state.counters, &mut usage.cpu);
+        usage.cpu.prompt_peers = lag::prompt_peers(now, &mut self.state.prompt_peers);
         self.account_for(now, usage);
     }
 
     /// Passes a tick's usage to the first shard, which tells all how the relay stands.
     fn account_for(&mut self, now: Time, usage: Usage) {
-        let state = &mut self.state;
+        let (was_too_slow, state) = (self.is_too_slow(), &mut self.state);
         let Some((accounts, cpu)) = &mut self.accounts else {
             return state.post(0, ShardMessage::Usage(state.config.shard, usage));
         };
         accounts.shards[0] = usage;
         let mut summary = accounts.settle(now, state.config.member.capacity);
-        let share = surviving_share(&state.members, Rate::ZERO);
-        summary.cpu = cpu.settle(now, accounts.shards.iter().map(|it| &it.cpu), share);
+        let handover = handovers::settle(&accounts.shards, state, &mut summary);
+        let (shards, share) = (
+            accounts.shards.iter().map(|it| &it.cpu),
+            surviving_share(&state.members, &state.config.member.region, &[]),
+        );
+        summary.cpu = cpu.settle(now, shards, share, handover);
+        let is_too_slow = summary.cpu.is_some_and(|cpu| cpu.is_too_slow);
+        if is_too_slow != was_too_slow {
+            let kind = if is_too_slow { EventKind::Slow } else { EventKind::SlowOver };
+            state.events.push(RelayEvent::new(kind));
+        }
         let summary = Arc::new(summary);
         for shard in 0..accounts.shards.len() {
             state.post(shard, ShardMessage::Summary(summary.clone()));
@@ -331,7 +358,10 @@ impl Shard {
                     accounts.shards[shard] = usage;
                 }
             }
-            ShardMessage::Summary(summary) => cx.shard.summary = summary,
+            ShardMessage::Summary(summary) => {
+                cx.shard.summary = summary;
+                self.review_draining(now, net);
+            }
             ShardMessage::Calendar(relay, calendar_s) => {
                 _ = cx.shard.calendars.note(now, relay, calendar_s)
             }
@@ -368,6 +398,9 @@ impl Shard {
                 by_call
                     .entry(call)
                     .and_modify(|subscribers| subscribers.on_partitioned(is_cut_off, cx));
+            }
+            ShardMessage::MissesHomes(call, misses_homes) => {
+                by_call.entry(call).and_modify(|it| it.misses_homes = misses_homes);
             }
             ShardMessage::Decided(call, decisions) => {
                 self.calls.with(now, &call, |router| router.on_own_decisions(&decisions, cx));

@@ -114,7 +114,14 @@ impl ViewerSession {
     }
 
     fn on_move_answered(&mut self, conn: ConnId, answer: AssignResponse, cx: &mut Context<'_>) {
+        let relocation = self.relocation.take();
         let AssignOutcome::Assigned(endpoints, _) = answer.outcome else { return };
+        if let Some(constraints) = relocation {
+            if let Some(endpoint) = endpoints.into_iter().next() {
+                self.relocate(conn, &constraints, endpoint, cx);
+            }
+            return;
+        }
         // The new ticket is of the present run, so the old one must not be of an earlier.
         if let Err(refusal) = self.credentials.check_run(&self.call, answer.decisions.run(), cx) {
             return cx.refuse(conn, refusal);

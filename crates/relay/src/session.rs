@@ -48,6 +48,12 @@ pub(super) struct ViewerSession {
     pub started: Option<Time>,
     /// The viewer's edge, if this relay is its standby.
     pub beside: Option<RelayId>,
+    /// The viewer's first edge, if it has come here from another.
+    pub first_edge: Option<RelayId>,
+    /// When it is next checked that this relay is well placed for the viewer.
+    pub review_placement_at: Time,
+    /// What has been asked for in place of this relay, while the answer is pending.
+    pub relocation: Option<Box<Constraints>>,
     pub alarm: Alarm,
     /// The session's key in the pacer's queue, while it waits there.
     pub turn: Option<Time>,
@@ -93,6 +99,9 @@ impl ViewerSession {
             feed: None,
             started: None,
             beside: None,
+            first_edge: None,
+            review_placement_at: Time::NEVER,
+            relocation: None,
             alarm: Alarm::OFF,
             turn: None,
             since: now,
@@ -253,7 +262,7 @@ impl ViewerSession {
         subscribers: &Subscribers,
         cx: &mut Context<'_>,
     ) {
-        let partitioned = subscribers.is_partitioned(cx);
+        let partitioned = subscribers.is_partitioned(cx) || subscribers.misses_homes;
         let timeout = params().heartbeat_interval.max(cx.shard.gap * 1.5);
         let is_news = std::mem::replace(&mut self.told_partitioned, partitioned) != partitioned;
         let crowded = self.active_feed(cx.now).is_some_and(|feed| feed.is_crowded(cx.now));

@@ -88,11 +88,20 @@ impl ViewerSession {
                 let limit = subscribers.moves.entry(self.credentials.viewer);
                 let limit = limit.or_insert_with(|| RateLimit::new(cx.now, reserved * 2.0));
                 if limit.allows(cx.now, own_cost) && cx.shard.moves.allows(cx.now, cost) {
-                    self.ask(conn, constraints, cx);
+                    self.ask(conn, Constraints { only_near: None, ..constraints }, cx);
                 }
             }
-            Message::Standby { beside } => self.beside = Some(beside),
-            Message::Switched { from, cause } => {
+            Message::Standby { beside } => {
+                (self.beside, self.review_placement_at) = (Some(beside), cx.now);
+                let Subscribers { fallbacks, homes, conns, .. } = subscribers;
+                let call = (&self.call, homes.as_deref());
+                if let Some(message) = fallbacks.choose(call, conns.len(), beside, cx.shard) {
+                    cx.net.send(conn, message);
+                }
+            }
+            Message::Switched { from, cause, first } => {
+                self.first_edge = first.or(Some(from));
+                self.review_placement_at = cx.now + params().migration_rest;
                 let kind = EventKind::Failover(cause);
                 cx.shard.events.push(RelayEvent::of_call(kind, &self.call, Some(from)));
             }

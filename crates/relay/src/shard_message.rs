@@ -47,6 +47,8 @@ pub(super) enum ShardMessage {
     InterRegionDelay(CallName, u16),
     /// From a router to each shard with subscribers: whether no other relay answers the router.
     Partitioned(CallName, bool),
+    /// From a call's router: whether neither home answers it.
+    MissesHomes(CallName, bool),
     /// To a call's router: what has changed of a shard's seats.
     Seats(CallName, Vec<SeatChange>),
     /// From a router to a shard: what the homes say of its seats.

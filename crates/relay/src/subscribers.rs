@@ -16,6 +16,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::Message;
 
 use super::context::Context;
+use super::fallbacks::Fallbacks;
 use super::limits::RateLimit;
 use super::room::Room;
 use super::seats::leases::Leases;
@@ -51,6 +52,7 @@ pub(super) struct Subscribers {
     /// Limits each viewer's requests to move, however many connections it makes.
     pub moves: BTreeMap<ViewerId, RateLimit>,
     pub leases: Leases,
+    pub fallbacks: Fallbacks,
     pub snapshots: SnapshotQueue,
     pub work: CallWork,
     /// What the router was last told, and what is being counted for it now.
@@ -62,6 +64,8 @@ pub(super) struct Subscribers {
     pub feeds: u32,
     /// Whether no other relay answers the router.
     pub is_cut_off: bool,
+    /// Whether neither home answers it.
+    pub misses_homes: bool,
     /// When the last new frame of the base arrived.
     advanced: Time,
     /// Whether all the cached frames were already old when the router handed them over.
@@ -87,6 +91,7 @@ impl Subscribers {
             early: BTreeSet::new(),
             moves: BTreeMap::new(),
             leases: Leases::default(),
+            fallbacks: Fallbacks::default(),
             snapshots: SnapshotQueue::new(now),
             work: CallWork::new(now),
             told,
@@ -94,6 +99,7 @@ impl Subscribers {
             bases: Rate::ZERO,
             feeds: 0,
             is_cut_off: false,
+            misses_homes: false,
             advanced: now,
             has_only_old: false,
             notice: Notice::Live,

@@ -155,6 +155,7 @@ impl ViewerSession {
             self.credentials.renew_viewer((&self.call, conn), take, decisions, cx);
         }
         self.expire_snapshot(conn, cx);
+        self.review_placement(conn, cx);
         if self.active_feed(cx.now).is_some() {
             if subscribers.counted.viewers >= cx.shard.most_viewers(&self.call) {
                 self.started = None;

@@ -11,7 +11,7 @@ use super::home::Home;
 use super::interface::Output;
 use super::params::params;
 use super::recording::Recording;
-use super::search::Found;
+use super::search::{Found, have_all_failed};
 use super::{Camera, Stage, sharing};
 
 /// What a take's sound needs of the uplink, with its headers.
@@ -25,7 +25,9 @@ impl Camera {
         let same = self.homes.iter().position(|home| home.endpoint.relay == endpoint.relay);
         let is_kept =
             |home: &Home| if partitioned { home.is_reachable(now) } else { home.is_healthy(now) };
-        let is_vacant = |&index: &usize| !self.homes.get(index).is_some_and(is_kept);
+        let spare = self.precedence.spare_for_dials(now, self.homes.first());
+        let have_failed = !partitioned && have_all_failed(now, &self.homes, spare);
+        let is_vacant = |&index: &usize| have_failed || !self.homes.get(index).is_some_and(is_kept);
         let free = (self.homes.len() < 2).then_some(self.homes.len());
         let index = same.or(free).or([1, 0].into_iter().find(is_vacant));
         let spreads = || {

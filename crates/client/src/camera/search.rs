@@ -207,7 +207,12 @@ impl Search {
     ) {
         self.is_running = running || !homes.is_empty();
         self.full.retain(|_, &mut until| now < until && !self.is_running);
-        let healthy = homes.iter().filter(|home| home.is_healthy(now)).count();
+        for home in homes.iter().filter(|home| !home.is_silent(now)) {
+            // If both homes fall silent, they are then the last to be dialled.
+            self.pass_over(now, home.endpoint.relay);
+        }
+        let have_failed = have_all_failed(now, homes, spare);
+        let healthy = homes.iter().filter(|home| home.is_healthy(now) && !have_failed).count();
         for attempt in std::mem::take(&mut self.attempts) {
             let is_of_use = healthy < 2 || self.would_spread(homes, attempt.endpoint.relay);
             if is_of_use && now - attempt.since <= params().attempt_timeout {
@@ -219,7 +224,7 @@ impl Search {
         if healthy == 2 && spare > Rate::ZERO {
             self.seek_other_zone(now, homes, spare, net);
         }
-        let is_cut_off = !homes.iter().any(|home| home.is_reachable(now));
+        let is_cut_off = have_failed || !homes.iter().any(|home| home.is_reachable(now));
         // A home that has fallen silent alone is most likely dead, so another is tried beside it.
         let is_doubtful = |endpoint: &Endpoint| {
             !is_cut_off && homes.iter().any(|home| home.endpoint.relay == endpoint.relay)
@@ -346,4 +351,10 @@ impl Search {
         let (insist, records) = (self.is_running, self.records);
         Message::Publish { hello: self.hello.clone(), insist, records, ticket: self.ticket.clone() }
     }
+}
+
+/// Whether the homes are all silent, on an uplink with this much `spare` for handshakes. Viewers then
+/// have no picture, so others are sought at once, unless that would fill a thin uplink.
+pub(super) fn have_all_failed(now: Time, homes: &[Home], spare: Rate) -> bool {
+    spare == Rate::UNLIMITED && homes.iter().all(|home| home.is_silent(now))
 }

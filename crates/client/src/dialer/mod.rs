@@ -1,5 +1,6 @@
 //! How a camera or a viewer gets a first answer from a cluster in which some relays may be dead.
 
+mod fallbacks;
 pub mod params;
 mod probe;
 mod redial;
@@ -10,8 +11,9 @@ use std::net::SocketAddr;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::{Endpoint, RelayId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::Refusal;
+use panorelay_proto::wire::{Message, Refusal};
 
+use self::fallbacks::Fallbacks;
 use self::params::params;
 use self::probe::Prober;
 use self::redial::Redials;
@@ -30,6 +32,7 @@ const MAX_LEARNED: usize = 2;
 pub(crate) struct Dialer {
     entries: Vec<SocketAddr>,
     learned: Vec<SocketAddr>,
+    fallbacks: Fallbacks,
     /// The hosts that are passed over, and until which turn.
     useless: Vec<SocketAddr>,
     useless_until: usize,
@@ -62,6 +65,7 @@ impl Dialer {
         Self {
             entries,
             learned: Vec::new(),
+            fallbacks: Fallbacks::default(),
             useless: Vec::new(),
             useless_until: 0,
             turn: 0,
@@ -155,6 +159,20 @@ impl Dialer {
         self.learned.retain(|&other| other != address);
         self.learned.insert(0, address);
         self.learned.truncate(MAX_LEARNED);
+    }
+
+    /// Replaces the relays that it tries in turn with its entries.
+    pub fn set_fallbacks(&mut self, endpoints: &[Endpoint], has_near: bool) {
+        let endpoints = endpoints.iter().take(Message::MAX_FALLBACKS);
+        match &mut self.prober {
+            Some(prober) => endpoints.for_each(|it| prober.learn(it)),
+            None => self.fallbacks = Fallbacks::new(endpoints.map(|it| it.address), has_near),
+        }
+    }
+
+    /// Notes whether the relays of its region answer, and cannot get the call.
+    pub fn set_region_cut_off(&mut self, is_cut_off: bool) {
+        self.fallbacks.prefers_far = is_cut_off;
     }
 
     /// The endpoints that a browser has learned.
@@ -291,22 +309,32 @@ impl Dialer {
     fn dial_next(&mut self, now: Time, net: &mut dyn Net) {
         self.make_room(net);
         self.next_at = now + self.wait();
-        // What was learned is mostly where the client is no longer being answered, so it is tried less.
-        let given = self.entries.len() * (self.entries.len() + 1);
-        let addresses = self.entries.iter().cycle().take(given).chain(&self.learned);
-        let count = given + self.learned.len();
-        let turns = addresses.cycle().skip(self.dials % count.max(1)).take(count).enumerate();
-        let allowed = turns.filter(|&(_, &address)| !self.refusals.shuns(now, address.into()));
-        let is_useless = |to| self.useless.iter().any(|&other| is_same_host(to, other));
-        let next = allowed
-            .min_by_key(|&(_, &address)| self.turn < self.useless_until && is_useless(address));
-        if let Some((skipped, &address)) = next {
+        let is_allowed = |address: SocketAddr| !self.refusals.shuns(now, address.into());
+        let is_useless = |to| {
+            self.turn < self.useless_until && self.useless.iter().any(|&it| is_same_host(to, it))
+        };
+        let next =
+            self.fallbacks.next(self.turn, |it| is_allowed(it) && !is_useless(it)).or_else(|| {
+                // What was learned is mostly where the client is no longer being answered, so it is tried less.
+                let given = self.entries.len() * (self.entries.len() + 1);
+                let addresses =
+                    self.entries.iter().cycle().take(given).chain(&self.learned).copied();
+                let count = given + self.learned.len();
+                let turns =
+                    addresses.cycle().skip(self.dials % count.max(1)).take(count).enumerate();
+                let (skipped, address) = turns
+                    .filter(|&(_, it)| is_allowed(it))
+                    .min_by_key(|&(_, it)| is_useless(it))?;
+                self.dials += skipped + 1;
+                Some(address)
+            });
+        if let Some(address) = next {
             self.attempts.push(Attempt {
                 conn: net.dial(address),
                 peer: address.into(),
                 dialled: now,
             });
-            (self.turn, self.dials) = (self.turn + 1, self.dials + skipped + 1);
+            self.turn += 1;
         }
     }
 

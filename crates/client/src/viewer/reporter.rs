@@ -65,6 +65,11 @@ impl Reporter {
         matches!(self.request, Request::Offered | Request::Starting(_))
     }
 
+    /// The least recent RTT to its relay.
+    pub fn rtt(&self) -> Option<TimeDelta> {
+        self.rtt.get()
+    }
+
     pub fn unanswered_for(&self, now: Time) -> TimeDelta {
         self.unanswered_since.map_or(TimeDelta::ZERO, |since| now - since)
     }

@@ -93,14 +93,14 @@ impl Signaling {
         if self.ticket.is_none() {
             return self.dialer.opened(now, conn, net);
         }
-        let peer = self.dialer.peer(conn);
+        let (peer, dialled_at) = (self.dialer.peer(conn), self.dialer.dialled_at(conn));
         self.dialer.take(conn, net);
         if now >= self.dial_at {
             self.dial_at = now + self.backoff;
             self.backoff = (self.backoff * 2.0).min(params().max_backoff);
         }
         let mut found = Candidate::new(now, conn, None, Role::Found);
-        found.peer = peer;
+        (found.peer, found.handshake) = (peer, now - dialled_at.unwrap_or(now));
         found.reporter.on_opened(now);
         pool.add(found, net);
     }
@@ -204,6 +204,9 @@ impl Signaling {
             // If any relay answers, the link is not to blame for the others.
             let is_up = pool.candidates.iter().any(|it| it.state.is_answering());
             let tried = pool.candidates.iter().filter(|_| is_up).filter_map(|it| it.peer);
+            let cut_off = pool.candidates.iter().filter(|it| it.heartbeat.partitioned);
+            self.dialer
+                .set_region_cut_off(cut_off.filter(|it| it.state.is_answering()).count() > 1);
             self.dialer.pass_over(tried.map(|peer| peer.address).collect());
         }
         self.dialer.wake(now, net);
@@ -242,7 +245,10 @@ impl Signaling {
             }
             None => !self.has_had_standby,
         };
-        let is_waiting = is_outage && !edge.state.is_answering() && edge.state != State::Failed;
+        // Handshakes would be in the picture's way when a thin link comes back.
+        let is_patient = pool.is_thin || unanswered < params().stall_timeout;
+        let is_waiting =
+            is_outage && is_patient && !edge.state.is_answering() && edge.state != State::Failed;
         !is_on_its_way && !is_waiting
     }
 
@@ -279,7 +285,7 @@ impl Signaling {
             self.ask_at = Some(now + params().failure_timeout * (1.0 + self.random.f64()));
             let recent = self.avoided.iter().filter(|&&(_, at)| now - at < params().avoid_time);
             let avoid = recent.map(|&(relay, _)| relay).collect();
-            net.send(conn, Message::Move(Constraints { edge, avoid }));
+            net.send(conn, Message::Move(Constraints { edge, avoid, only_near: None }));
         }
     }
 

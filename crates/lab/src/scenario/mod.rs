@@ -320,6 +320,8 @@ pub struct Storm {
     pub within_ms: f64,
     /// They stay for so long.
     pub hold_s: f64,
+    /// For how long before the event the guide points at the place.
+    pub pointer_ms: u16,
     // Gives relays a warning of the turn; that gain was not measured apart. Off because a storm
     // without warning is the harder case. Turn it on to measure a guide's turns. See
     // journal/room.md.
@@ -336,6 +338,7 @@ impl Default for Storm {
             pitch_deg: 0.0,
             within_ms: 200.0,
             hold_s: 3.0,
+            pointer_ms: 0,
             look_here: false,
         }
     }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use panorelay_proto::access::{Authority, Open};
@@ -36,6 +37,7 @@ pub struct Control {
     pub(super) shards: Vec<Handle<Shard>>,
     pub(super) recorder: Handle<Recorder>,
     pub(super) tap: Tap,
+    pub(super) is_too_slow: Arc<AtomicBool>,
     pub(super) catalog: Option<StoreClient>,
     pub(super) identity: Identity,
     pub(super) trust: Trust,
@@ -88,11 +90,12 @@ impl Control {
         }
     }
 
-    /// Whether newcomers should be sent here: it has heard who the members are, is staying, and
-    /// has all its threads.
+    /// Whether newcomers should be sent here: it has heard who the members are, is staying, is
+    /// not too slow, and has all its threads.
     pub fn is_ready(&self) -> bool {
         !self.members.borrow().is_empty()
             && !self.member.borrow().draining
+            && !self.is_too_slow.load(Ordering::Relaxed)
             && !self.has_stopped_thread(clock::now())
     }
 

@@ -89,6 +89,8 @@ fn describe(kind: EventKind) -> &'static str {
         EventKind::PeerBack => "a peer is heard again",
         EventKind::Partitioned => "no other relay answers",
         EventKind::Rejoined => "other relays answer again",
+        EventKind::Slow => "this relay runs too slowly, so its cameras and viewers go to others",
+        EventKind::SlowOver => "this relay takes work again",
         EventKind::Shortage(_) => "holding viewers' tiles back",
         EventKind::ShortageOver => "no longer holding tiles back",
         EventKind::OverShare => "a call takes more than its share, and gives way to other calls",

@@ -141,6 +141,7 @@ impl Relay {
         let outputs = shard::Outputs {
             tap,
             recorder: Handle::clone(&recorder),
+            is_too_slow: Arc::default(),
             egress,
             turns: turns.clone(),
             events,
@@ -162,6 +163,7 @@ impl Relay {
             shards: threads.iter().map(|thread| Handle::clone(thread)).collect(),
             recorder: Handle::clone(&recorder),
             tap: outputs.tap.clone(),
+            is_too_slow: outputs.is_too_slow.clone(),
             catalog: settings.catalog.clone(),
             identity,
             trust,

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
@@ -43,6 +44,8 @@ pub(super) struct Outputs {
     pub tap: Tap,
     /// The thread that takes them, whose load limits new cameras.
     pub recorder: Handle<Recorder>,
+    /// Whether the relay runs so slowly that it leaves its work to others.
+    pub is_too_slow: Arc<AtomicBool>,
     /// The count of all that the relay sends.
     pub egress: EgressBucket,
     /// The turn-to-sharp times that viewers report.
@@ -201,6 +204,7 @@ impl AfterPoll {
         shard.set_cpu_load(CpuLoad { busy, runnable, recorder, lag });
         if now - self.window_start >= LOAD_WINDOW {
             self.window_start = now;
+            self.outputs.is_too_slow.store(shard.is_too_slow(), Ordering::Relaxed);
             if span < LEAST_SUSPENSION {
                 self.outputs.decisions.iter().for_each(|file| file.save(now, shard));
             }
@@ -261,8 +265,16 @@ mod tests {
         std::mem::forget(log);
         let turns = metrics::turns();
         let recorder = Handle::clone(&recorder);
-        let outputs =
-            Outputs { tap, recorder, egress, turns, events, decisions: file, catalog: None };
+        let outputs = Outputs {
+            tap,
+            recorder,
+            is_too_slow: Arc::default(),
+            egress,
+            turns,
+            events,
+            decisions: file,
+            catalog: None,
+        };
         let runner = Runner::new(socket(), Host::new(&transport, new_shard(now)), TICK).unwrap();
         let after_poll = AfterPoll::new(0, vec![runner.handle()], outputs, BEFORE);
         let now = after_poll.window_start;

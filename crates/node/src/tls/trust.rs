@@ -62,9 +62,9 @@ impl Trust {
     /// it. So a relay that comes back with a new one is reached, and a stranger is not.
     pub(crate) fn learn(&self, message: &Message) {
         let endpoints = match message {
-            Message::Assignment { endpoints, .. } | Message::Candidates { endpoints, .. } => {
-                endpoints
-            }
+            Message::Assignment { endpoints, .. }
+            | Message::Candidates { endpoints, .. }
+            | Message::Fallbacks { endpoints, .. } => endpoints,
             Message::Migrate(migration) => std::slice::from_ref(&migration.endpoint),
             Message::Recording(message) => {
                 if let RecorderMessage::Listed(listed) = &**message {

@@ -161,6 +161,17 @@ pub enum Message {
         from: RelayId,
         /// Why it left that.
         cause: SwitchCause,
+        /// Its first edge, if that was yet another. It is led back to the region of the first.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        first: Option<RelayId>,
+    },
+    /// The answer to `Standby`: where to dial if the edge and the standby both fail.
+    #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
+    Fallbacks {
+        /// A third relay of the region, and one each of other regions: at most [`Message::MAX_FALLBACKS`].
+        endpoints: Vec<Endpoint>,
+        /// Whether the first is in the region.
+        has_near: bool,
     },
     /// From a viewer: how long its latest turns took to become sharp, for the relay's metrics.
     #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
@@ -448,6 +459,10 @@ pub struct Constraints {
     /// Relays that have failed it lately, to be used only for want of others: at most [`Self::MAX_AVOIDED`].
     #[serde(default)]
     pub avoid: Vec<RelayId>,
+    /// Set if the viewer is served already, and should move only to a well-placed relay: one with room
+    /// in this relay's region, and outside the zone of its `edge`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub only_near: Option<RelayId>,
 }
 
 impl Constraints {
@@ -471,6 +486,8 @@ pub enum Want {
 }
 
 impl Message {
+    /// The most endpoints in [`Self::Fallbacks`].
+    pub const MAX_FALLBACKS: usize = 3;
     /// The most turns that one [`Self::Turns`] holds.
     pub const MAX_TURNS: usize = 64;
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use fastrand::Rng;
 use panorelay_proto::call::Homes;
 use panorelay_proto::load::Load;
-use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::member::{Endpoint, Member, RelayId};
 use panorelay_proto::take::Take;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::Constraints;
@@ -99,11 +99,41 @@ impl LoadTable {
                 .extend(self.relays.get_mut(&edge).map(|edge| edge.promise(now, context.call)));
         }
         let edge = applicant.constraints.edge.or(endpoints.first().map(|endpoint| endpoint.relay));
-        let per_edge = edge.and_then(|edge| self.relays.get(&edge)).map_or(0, |edge| edge.viewers);
+        let per_edge = self.viewers_at(edge);
         let standby = self.standby(context, applicant, edge, random);
         let standby = standby.and_then(|standby| self.relays.get_mut(&standby));
         endpoints.extend(standby.map(|it| it.name_as_standby(now, context.call, per_edge, random)));
         endpoints
+    }
+
+    /// One assignment with room in the applicant's region, or none: an edge unless it has one, and
+    /// else a standby, outside the zone of the member that it should be `apart` from.
+    pub fn assign_better(
+        &mut self,
+        now: Time,
+        context: AdmissionContext<'_>,
+        (applicant, apart): (&Applicant, Option<&Member>),
+        random: &mut Rng,
+    ) -> Option<Endpoint> {
+        let edge = applicant.constraints.edge;
+        let best = match edge {
+            Some(_) => self.standby(context, applicant, edge, random)?,
+            None => {
+                self.edge(context, &Applicant { newcomer: true, ..applicant.clone() }, random)?
+            }
+        };
+        let per_edge = self.viewers_at(edge);
+        let best = self.relays.get_mut(&best).filter(|it| it.is_in(&applicant.region))?;
+        if edge.is_none() {
+            return Some(best.promise(now, context.call));
+        }
+        let is_apart = apart.is_none_or(|it| !it.shares_zone_with(&best.load.member));
+        (is_apart && best.strain_as_standby(context.reservation) <= 1)
+            .then(|| best.name_as_standby(now, context.call, per_edge, random))
+    }
+
+    fn viewers_at(&self, edge: Option<RelayId>) -> u32 {
+        edge.and_then(|edge| self.relays.get(&edge)).map_or(0, |edge| edge.viewers)
     }
 
     /// Whether its relays together have promised all that they may, as when one has come back empty
@@ -147,7 +177,7 @@ impl LoadTable {
         let region = allowed.clone().min_by_key(remoteness)?.region();
         let (old, mut new): (Vec<_>, Vec<_>) =
             allowed.filter(|it| it.is_in(region)).partition(|it| it.is_edge(context));
-        if let Some(old) = old.into_iter().min_by(by_usage(take)) {
+        if let Some(old) = old.iter().copied().min_by(by_usage(take)) {
             if !self.is_outgrown(context, region) {
                 self.keep_relievers(context, old, &mut new);
             }
@@ -155,6 +185,12 @@ impl LoadTable {
                 return Some(old.id());
             }
         }
+        // The loss of a zone should move as few of a tour's viewers as it can.
+        let edges_beside = |it: &Candidate| {
+            old.iter().filter(|edge| edge.load.member.shares_zone_with(&it.load.member)).count()
+        };
+        let fewest = new.iter().map(|it| edges_beside(it)).min();
+        new.retain(|it| Some(edges_beside(it)) == fewest);
         // Other calls see the same loads, and would all take the lightest at the same moment.
         new.sort_by(by_usage(take));
         draw(&new[..new.len().div_ceil(2)], take, random)

@@ -7,6 +7,7 @@ mod candidate;
 mod load_table;
 mod migration;
 pub mod params;
+mod reserve;
 #[cfg(test)]
 mod tests;
 
@@ -14,10 +15,11 @@ pub use candidate::AdmissionContext;
 pub use load_table::{Applicant, LoadTable};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::Catalog;
-use panorelay_proto::member::Member;
 use panorelay_proto::room::RoomState;
 use panorelay_proto::unit::Level;
 use panorelay_proto::units::Rate;
+pub(crate) use reserve::worst_failure;
+pub use reserve::{surviving_share, threshold};
 use serde::{Deserialize, Serialize};
 
 use crate::admission::params::params;
@@ -28,7 +30,7 @@ const FRAME_OVERHEAD_BYTES: usize = 90;
 /// A catalog's low level is believed up to this, twice that of 8K, before any of it has come.
 const USUAL_LOW_RATE: Rate = Rate::mbps(20.0);
 
-/// The least quality that admission keeps room for, with any one relay lost.
+/// The least quality that admission keeps room for, with any one relay or zone lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Floor {
@@ -81,19 +83,4 @@ pub fn voice_reservation(room: &RoomState) -> Rate {
 /// What is reserved for a flow that has no bursts like the base's keyframes, and so may fill a relay further.
 pub fn steady_reservation(bitrate: Rate) -> Rate {
     bitrate * (params().committed_share / params().takeover_share)
-}
-
-/// The share of each living relay's egress that may be committed, given the capacity of the
-/// members that are known to be `dead`.
-pub fn threshold(members: &[Member], dead: Rate) -> f64 {
-    params().committed_share * surviving_share(members, dead)
-}
-
-/// The share of the living relays' capacity that the loss of the largest would leave.
-pub fn surviving_share(members: &[Member], dead: Rate) -> f64 {
-    let capacities = members.iter().filter(|member| !member.draining).map(|member| member.capacity);
-    let living = capacities.clone().sum::<Rate>() - dead;
-    let all_but_one = living - capacities.max().unwrap_or_default();
-    // A relay that is alone has no failure to prepare for.
-    if all_but_one > Rate::ZERO { all_but_one / living } else { 1.0 }
 }

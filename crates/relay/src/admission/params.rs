@@ -5,7 +5,7 @@ use panorelay_proto::units::TimeDelta;
 panorelay_proto::params! {
     /// Whom a call's home admits, and to which relays it assigns and migrates viewers.
     "admission" {
-        /// The share of the egress, with the largest relay lost, that admission may commit. All
+        /// The share of the egress, with the largest relay or zone lost, that admission may commit. All
         /// viewers of a call get the base's keyframe at once, and much above this share that burst
         /// outlasts their playout delay.
         committed_share: f64 = 0.63,

@@ -2,12 +2,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use panorelay_proto::call::Homes;
 use panorelay_proto::load::{CpuRoom, Load};
-use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::member::{Endpoint, Member, RelayId};
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::Constraints;
 
 use super::*;
-use crate::admission::params::params;
 
 /// A home, with relays 0 and 1 as the call's homes.
 struct Home {
@@ -56,7 +55,7 @@ impl Home {
             camera: None,
         };
         let members: Vec<_> = self.loads.iter().map(|load| load.member.clone()).collect();
-        let (call, threshold) = (&"hall".parse().unwrap(), threshold(&members, Rate::ZERO));
+        let (call, threshold) = (&"hall".parse().unwrap(), threshold(&members, "", &[]));
         let context = AdmissionContext {
             call,
             homes,
@@ -110,7 +109,8 @@ fn tally<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
     })
 }
 
-const OUT_OF_CPU: CpuRoom = CpuRoom { spare: -0.2, unused: 0.1, seeks_calls: false };
+const OUT_OF_CPU: CpuRoom =
+    CpuRoom { spare: -0.2, unused: 0.1, seeks_calls: false, is_prompt: true };
 
 #[test]
 fn a_small_call_stays_on_one_shard_of_each_home() {
@@ -136,7 +136,7 @@ fn a_relay_that_has_just_restarted_gets_most_new_standbys_of_a_tour() {
         (load.demand, load.viewers) = (Rate::mbps(3600.0), vec![100; 3]);
     }
     let assignments =
-        home.assign(300, &Constraints { edge: Some(RelayId(0)), avoid: Vec::new() }, false);
+        home.assign(300, &Constraints { edge: Some(RelayId(0)), ..Constraints::default() }, false);
     assert!(tally(assignments.iter().map(|endpoints| endpoints[0].relay))[&RelayId(3)] > 240);
 }
 
@@ -183,7 +183,8 @@ fn relays_that_are_draining_out_of_cpu_or_spoken_for_get_no_newcomers() {
 
 #[test]
 fn a_new_standby_is_neither_the_edge_nor_a_relay_to_avoid() {
-    let constraints = Constraints { edge: Some(RelayId(1)), avoid: vec![RelayId(0)] };
+    let constraints =
+        Constraints { edge: Some(RelayId(1)), avoid: vec![RelayId(0)], only_near: None };
     let assignments = Home::new(3, 1000.0).assign(20, &constraints, false);
     assert!(
         assignments
@@ -198,16 +199,8 @@ fn a_new_standby_is_neither_the_edge_nor_a_relay_to_avoid() {
 fn a_standby_is_in_another_zone_than_the_edge() {
     let mut home = Home::new(4, 1000.0);
     home.loads.iter_mut().for_each(|load| load.member.zone = (load.member.id.0 % 2).to_string());
-    let constraints = Constraints { edge: Some(RelayId(2)), avoid: Vec::new() };
+    let constraints = Constraints { edge: Some(RelayId(2)), ..Constraints::default() };
     assert!(home.assign(20, &constraints, false).iter().all(|it| it[0].relay.0 % 2 == 1));
-}
-
-#[test]
-fn room_is_kept_for_the_next_failure_too() {
-    let members: Vec<_> = Home::new(3, 450.0).loads.into_iter().map(|load| load.member).collect();
-    assert!((threshold(&members, Rate::ZERO) - params().committed_share * 2.0 / 3.0).abs() < 1e-9);
-    assert_eq!(threshold(&members, Rate::mbps(450.0)), params().committed_share / 2.0);
-    assert_eq!(threshold(&members, Rate::mbps(900.0)), params().committed_share);
 }
 
 #[test]

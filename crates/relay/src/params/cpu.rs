@@ -44,5 +44,9 @@ panorelay_proto::params! {
         max_retry_delay: TimeDelta = TimeDelta::ms(50_000),
         /// The time constant with which a relay forgets how fast its cores were.
         memory: TimeDelta = TimeDelta::ms(700),
+        /// A relay for which packets wait this long on average is slow, and leaves its work to others.
+        slow_lag: TimeDelta = TimeDelta::ms(20),
+        /// The time constant of that average, and how long other relays' loads count in that decision.
+        lag_memory: TimeDelta = TimeDelta::ms(3000),
     }
 }

@@ -24,6 +24,8 @@ pub(super) struct AdmissionQueue {
     pub review_at: Option<Time>,
     /// A width that was needed to find room, and when.
     pub widened: Option<(usize, Time)>,
+    /// The regions that viewers wait to return to, and when one last asked.
+    pub awaited_regions: BTreeMap<String, Time>,
 }
 
 pub(super) struct Request {
@@ -74,12 +76,16 @@ impl AdmissionQueue {
             .is_some_and(|oldest| now - oldest.since > params().home_timeout)
     }
 
-    /// How many members a home should be linked with in each region that has viewers. Twice the
+    /// How many members a home should be linked with in each region that has viewers or should. Twice the
     /// edges that it needs lets it choose from the lighter half.
     pub fn widths(&self, now: Time) -> impl Iterator<Item = (&str, usize)> {
         let widened = self.widened(now);
         let width = move |region| (2 * self.load_table.spread(region) + 1).max(widened);
-        self.load_table.regions().into_iter().map(move |region| (region, width(region)))
+        let mut regions = self.load_table.regions();
+        let awaited =
+            self.awaited_regions.iter().filter(|&(_, &at)| now - at < params().widened_time);
+        regions.extend(awaited.map(|(region, _)| region.as_str()));
+        regions.into_iter().map(move |region| (region, width(region)))
     }
 
     /// How many it has lately needed to find room.

@@ -90,7 +90,13 @@ impl CallRouter {
             self.admissions.review_at.map(|at| at.min(now + TimeDelta::ms(1)));
     }
 
-    fn enqueue(&mut self, request: Request, cx: &mut Context<'_>) {
+    fn enqueue(&mut self, mut request: Request, cx: &mut Context<'_>) {
+        if let Some(near) =
+            request.applicant.constraints.only_near.and_then(|it| cx.shard.member(it))
+        {
+            request.applicant.region.clone_from(&near.region);
+            self.admissions.awaited_regions.insert(near.region.clone(), cx.now);
+        }
         let was_busy = self.admissions.is_busy(cx.now);
         self.admissions.asked_at = Some(cx.now);
         if !was_busy {
@@ -113,6 +119,10 @@ impl CallRouter {
                 return self.answer(&request, outcome, cx);
             }
         } else if self.decides(&request, cx) {
+            if request.applicant.constraints.only_near.is_some() {
+                let endpoints = Vec::from_iter(self.choose_better(&request, cx));
+                return self.answer(&request, AssignOutcome::Assigned(endpoints, None), cx);
+            }
             if let Some(mut endpoints) = self.choose(&request, cx) {
                 let constraints = &request.applicant.constraints;
                 let edge = edge_without_standby(constraints, &endpoints);
@@ -154,7 +164,7 @@ impl CallRouter {
             request.newcomer.filter(|_| request.presence.as_ref().is_some_and(|it| it.guide))?;
         let is_heard =
             |&relay: &RelayId| relay == cx.shard.id() || self.links.is_alive(cx.now, relay);
-        let member = |id| cx.shard.members.iter().find(|it| it.id == id && !it.ports.is_empty());
+        let member = |id| cx.shard.member(id);
         let best = self.links.listed().filter(is_heard).filter_map(member).take(2);
         let endpoints: Vec<_> = best.map(|member| placement::router(&self.call, member)).collect();
         (!endpoints.is_empty()).then(|| AssignOutcome::Early(endpoints, self.give_seat(guide, cx)))
@@ -206,7 +216,7 @@ impl CallRouter {
             return None;
         }
         let call = self.call.clone();
-        let mut context = self.context(&call, &homes, cx);
+        let mut context = self.context(&call, &homes, &request.applicant.region, cx);
         let is_secondary = request.applicant.newcomer && self.links.is_alive(cx.now, homes.ingest);
         context.weight = if is_secondary { params().secondary_weight } else { 1.0 };
         context.reservation = context.reservation * context.weight;
@@ -226,13 +236,32 @@ impl CallRouter {
         Some(endpoints)
     }
 
+    /// A well-placed relay for a viewer that has a badly placed one. Only a home knows enough loads.
+    fn choose_better(&mut self, request: &Request, cx: &mut Context<'_>) -> Option<Endpoint> {
+        let (call, homes) = (self.call.clone(), self.homes.clone().filter(|_| self.is_home(cx))?);
+        let applicant = &request.applicant;
+        let context = self.context(&call, &homes, &applicant.region, cx);
+        let edge = applicant
+            .constraints
+            .edge
+            .and_then(|it| cx.shard.members.iter().find(|member| member.id == it));
+        let apart = edge.filter(|it| it.has_other_zones(&cx.shard.members));
+        let (table, random) = (&mut self.admissions.load_table, &mut cx.shard.random);
+        let better = table.assign_better(cx.now, context, (applicant, apart), random);
+        if better.is_none() && applicant.constraints.edge.is_some() {
+            self.widen(params().crowded_width, cx);
+        }
+        better
+    }
+
     pub(super) fn context<'a>(
         &self,
         call: &'a CallName,
         homes: &'a Homes,
+        region: &str,
         cx: &Context<'_>,
     ) -> AdmissionContext<'a> {
-        let threshold = threshold(&cx.shard.members, self.links.lost_capacity(cx.now));
+        let threshold = threshold(&cx.shard.members, region, &self.links.lost(cx.now));
         let reservation = self.known_reservation(cx).unwrap_or_else(|| {
             let tiles = cx.shard.config.floor.tile_reservation(&Catalog::nominal(&homes.take));
             homes.take.base_rate * params().unknown_bases + tiles
@@ -257,7 +286,7 @@ impl CallRouter {
     ) -> Option<Endpoint> {
         let others = self.links.listed().filter(|&relay| relay != edge && relay != cx.shard.id());
         let relay = others.min_by_key(|relay| constraints.avoid.contains(relay))?;
-        let member = cx.shard.members.iter().find(|it| it.id == relay && !it.ports.is_empty())?;
+        let member = cx.shard.member(relay)?;
         let unheard = !self.links.is_alive(cx.now, relay);
         Some(Endpoint { unheard, ..placement::router(&self.call, member) })
     }

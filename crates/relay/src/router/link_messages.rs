@@ -85,6 +85,10 @@ impl CallRouter {
         if load.cpu.is_none_or(|cpu| cpu.seeks_calls) {
             cx.shard.room_elsewhere_at = Some(cx.now);
         }
+        match load.cpu.filter(|cpu| cpu.is_prompt && !load.member.draining) {
+            Some(cpu) => cx.shard.prompt_peers.insert(load.member.id, (cx.now, cpu.spare > 0.0)),
+            None => cx.shard.prompt_peers.remove(&load.member.id),
+        };
         self.links.meet(&load.member);
         if self.links.is_sought(load.member.id) || self.admissions.load_table.has_use_for(&load) {
             self.admissions.load_table.update(cx.now, load);

@@ -8,7 +8,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement;
-use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_proto::units::{Time, TimeDelta};
 
 use super::link::Link;
 use crate::context::Context;
@@ -45,7 +45,7 @@ struct Sought {
 #[derive(Default)]
 struct Ranking {
     members: Arc<[Member]>,
-    best: Vec<(RelayId, Rate)>,
+    best: Vec<RelayId>,
     /// The call's ranking of relays within each region that has been asked about.
     regional: BTreeMap<String, Vec<RelayId>>,
 }
@@ -152,7 +152,7 @@ impl Links {
 
     /// The call's best members, whether or not they answer here, but for those that are draining.
     pub fn listed(&self) -> impl Iterator<Item = RelayId> {
-        self.ranking.best.iter().map(|&(relay, _)| relay).filter(|&relay| !self.is_draining(relay))
+        self.ranking.best.iter().copied().filter(|&relay| !self.is_draining(relay))
     }
 
     pub fn is_draining(&self, relay: RelayId) -> bool {
@@ -173,11 +173,10 @@ impl Links {
         })
     }
 
-    /// The capacity of the listed members that are missing or draining.
-    pub fn lost_capacity(&self, now: Time) -> Rate {
-        let lost = |relay| self.is_missing(now, relay) || self.is_draining(relay);
-        let lost = self.ranking.best.iter().filter(|&&(relay, _)| lost(relay));
-        lost.map(|&(_, capacity)| capacity).sum()
+    /// The listed members that are missing or draining.
+    pub fn lost(&self, now: Time) -> Vec<RelayId> {
+        let is_lost = |&relay: &RelayId| self.is_missing(now, relay) || self.is_draining(relay);
+        self.ranking.best.iter().copied().filter(is_lost).collect()
     }
 
     /// The link that was dialled to a relay.
@@ -196,10 +195,10 @@ impl Links {
         if !Arc::ptr_eq(&self.ranking.members, &cx.shard.members) {
             let members = cx.shard.members.clone();
             let best = placement::rank(call, &members, MAX_WIDTH);
-            let best = best.into_iter().map(|member| (member.id, member.capacity)).collect();
+            let best = best.into_iter().map(|member| member.id).collect();
             self.ranking = Ranking { members, best, regional: BTreeMap::new() };
         }
-        self.enough(cx.now, self.ranking.best.iter().map(|&(relay, _)| relay), width)
+        self.enough(cx.now, self.ranking.best.iter().copied(), width)
     }
 
     /// The best relays within one region, from the list that [`Self::best`] last used.

@@ -18,7 +18,7 @@ impl CallRouter {
         };
 
         let call = self.call.clone();
-        let context = self.context(&call, &homes, cx);
+        let context = self.context(&call, &homes, &cx.shard.config.member.region, cx);
         let migrations =
             self.admissions.load_table.migrations(cx.now, context, &mut cx.shard.random);
         let pause = if migrations.is_empty() {

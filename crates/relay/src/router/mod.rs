@@ -19,6 +19,7 @@ mod links;
 mod media;
 mod migration;
 mod partition;
+mod reach;
 mod room;
 mod room_state;
 mod runs;
@@ -109,6 +110,8 @@ pub(super) struct CallRouter {
     partition: PartitionDetector,
     /// Whether it last reported itself as partitioned.
     was_partitioned: bool,
+    /// Whether neither home answered, at the last tick.
+    misses_homes: bool,
     /// Whether it last reported that the call gives way to others.
     was_curbed: bool,
     admissions: AdmissionQueue,
@@ -157,6 +160,7 @@ impl CallRouter {
             runs: Runs { finished, seen_finishing, ..Runs::default() },
             partition: PartitionDetector::default(),
             was_partitioned: false,
+            misses_homes: false,
             was_curbed: false,
             admissions: AdmissionQueue::default(),
             shards: BTreeMap::new(),

@@ -21,6 +21,8 @@ use crate::watched::Watched;
 
 /// How many endpoints a camera is offered. It needs two that are alive.
 const CANDIDATES: usize = 8;
+/// How many of them are in other regions at least, if there are any.
+const FAR_CANDIDATES: usize = 2;
 /// More than 20 messages a second, for 2 seconds, end the connection.
 const MESSAGE_COST: TimeDelta = TimeDelta::ms(50);
 const MESSAGE_BURST: TimeDelta = TimeDelta::ms(2000);
@@ -101,7 +103,12 @@ impl Source {
 
 /// Where a call's camera should look for homes: first in the region where it has dialled.
 pub(crate) fn candidates(call: &CallName, shard: &ShardState) -> Message {
-    let best = placement::rank_from(&shard.config.member.region, call, &shard.members, CANDIDATES);
+    let (this, members) = (&shard.config.member, &shard.members);
+    let mut best = placement::rank_from(&this.region, call, members, members.len());
+    let near = best.partition_point(|it| it.shares_region_with(this));
+    let far = FAR_CANDIDATES.min(best.len() - near);
+    best.drain(near.min(CANDIDATES - far)..near);
+    best.truncate(CANDIDATES);
     let near = best.iter().take_while(|it| it.region == shard.config.member.region);
     let zones = near.filter_map(|it| best.iter().position(|first| first.zone == it.zone));
     Message::Candidates {

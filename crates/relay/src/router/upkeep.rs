@@ -13,7 +13,6 @@ use panorelay_proto::wire::{Message, Want};
 
 use super::CallRouter;
 use super::admissions::DIRECTORY_WIDTH;
-use super::partition::PartitionDetector;
 use crate::admission::params::params as admission_params;
 use crate::admission::{base_reservation, voice_reservation};
 use crate::context::Context;
@@ -54,6 +53,7 @@ impl CallRouter {
             link.review_token(&self.call, conn, cx);
         }
         self.report_partition(cx);
+        self.report_missing_homes(cx);
         self.tap.tick(cx.now);
         self.fanout.tick(cx.now, cx.shard.is_contended());
         self.admit_overdue_cameras(cx);
@@ -325,44 +325,5 @@ impl CallRouter {
                 cx.net.send(conn, watched.to_message());
             }
         }
-    }
-
-    /// Whether it reaches no other relay, as far as this call or any other has shown.
-    pub(super) fn is_partitioned(&self, cx: &Context<'_>) -> bool {
-        self.partition.is_lost() || cx.shard.summary.partitioned
-    }
-
-    /// Pings every link, if that is due.
-    pub(super) fn check_partition(&mut self, cx: &mut Context<'_>) {
-        if cx.now >= self.partition.deadline() {
-            let filters = self.links.open.values().filter_map(|link| link.filter.as_ref());
-            let rtt = filters.filter_map(|filter| filter.trunk.rtt()).min();
-            let pinged = self.partition.pinged(cx.now, rtt.unwrap_or(params().initial_rtt));
-            self.links.open.keys().for_each(|&conn| cx.net.send(conn, Message::Ping));
-            self.set_reachable(pinged, cx);
-        }
-    }
-
-    /// Tells the camera and the shards at once if a partition has begun or ended.
-    pub(super) fn set_reachable(&mut self, partition: PartitionDetector, cx: &mut Context<'_>) {
-        if std::mem::replace(&mut self.partition, partition).is_lost() != partition.is_lost() {
-            self.report_partition(cx);
-            for &shard in self.shards.keys() {
-                cx.shard
-                    .post(shard, ShardMessage::Partitioned(self.call.clone(), partition.is_lost()));
-            }
-        }
-    }
-
-    /// Tells the cameras and the operator whether it is partitioned, if that has changed.
-    pub(super) fn report_partition(&mut self, cx: &mut Context<'_>) {
-        let partitioned = self.is_partitioned(cx);
-        if std::mem::replace(&mut self.was_partitioned, partitioned) != partitioned {
-            let kind = if partitioned { EventKind::Partitioned } else { EventKind::Rejoined };
-            cx.shard.events.push(RelayEvent::of_call(kind, &self.call, None));
-        }
-        self.sources
-            .iter_mut()
-            .for_each(|(&conn, source)| source.send_partitioned(conn, partitioned, cx));
     }
 }

@@ -9,7 +9,6 @@ use panorelay_proto::machine::ConnId;
 use panorelay_proto::units::{Rate, Time};
 
 use crate::admission::params::params;
-use crate::admission::threshold;
 use crate::context::ShardState;
 use crate::egress::Feeds;
 use crate::params::egress::params as egress_params;
@@ -66,7 +65,7 @@ pub(crate) fn start(
 
 /// This shard's part of the room that admission would still give away.
 pub(crate) fn unleased(shard: &ShardState) -> Rate {
-    let room = share(shard, threshold(&shard.members, Rate::ZERO)) - of_relay(shard).leases;
+    let room = share(shard, shard.threshold()) - of_relay(shard).leases;
     room * (shard.config.member.ports.len() as f64).recip()
 }
 
