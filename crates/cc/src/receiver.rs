@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use panorelay_proto::prefetch::prefetch_queue;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Media, TransportFeedback};
+use smallvec::SmallVec;
 
 /// Each packet is described this many times, so that losing feedback seldom costs a resend.
 const REPEATS: usize = 3;
@@ -23,6 +24,9 @@ pub struct Receiver {
 impl Receiver {
     /// Notes a packet's arrival.
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
+        if media.number == self.end() && self.times.len() < TransportFeedback::MAX_PACKETS {
+            return self.times.push_back(Some(now));
+        }
         self.forget_before(
             (media.number + 1).saturating_sub(TransportFeedback::MAX_PACKETS as u64),
         );
@@ -53,7 +57,7 @@ impl Receiver {
         TransportFeedback {
             sent: now,
             first: self.first,
-            times: self.times.iter().copied().collect(),
+            times: SmallVec::from_slice(self.times.make_contiguous()),
         }
     }
 

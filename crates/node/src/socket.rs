@@ -76,6 +76,7 @@ impl Socket {
         // Some systems refuse what Linux would cap, and a smaller buffer still works.
         state.set_recv_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES).ok();
         state.set_send_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES).ok();
+        trim_metadata(&udp, address)?;
         let (wildcard, segments) = (address.ip().is_unspecified(), state.max_gso_segments().into());
         Ok(Self { udp, state, wildcard, sent_bytes: 0.into(), segments, gate: None })
     }
@@ -188,6 +189,30 @@ impl Socket {
         take(&batch);
         count == slots
     }
+}
+
+/// Has the kernel stop telling what is never read, which costs a copy for each packet.
+#[cfg(target_os = "linux")]
+fn trim_metadata(udp: &UdpSocket, address: SocketAddr) -> io::Result<()> {
+    use nix::sys::socket::{setsockopt, sockopt};
+
+    let is_wildcard = address.ip().is_unspecified();
+    setsockopt(udp, sockopt::IpRecvTos, &false).ok();
+    if address.is_ipv4() {
+        setsockopt(udp, sockopt::Ipv4PacketInfo, &is_wildcard).ok();
+    } else {
+        setsockopt(udp, sockopt::Ipv6RecvTClass, &false).ok();
+        setsockopt(udp, sockopt::Ipv6RecvPacketInfo, &is_wildcard).ok();
+    }
+    if !crate::transport::params::params().receive_offload {
+        setsockopt(udp, sockopt::UdpGroSegment, &false)?;
+    }
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn trim_metadata(_: &UdpSocket, _: SocketAddr) -> io::Result<()> {
+    Ok(())
 }
 
 impl AsFd for Socket {

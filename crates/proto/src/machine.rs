@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use crate::member::Endpoint;
 use crate::recording::RecorderMessage;
 use crate::units::{Rate, Time, TimeDelta};
-use crate::wire::{Datagram, Message};
+use crate::wire::{Datagram, Media, Message};
 
 /// Identifies one connection of one machine. An id is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -93,6 +93,10 @@ pub trait Net {
     fn send(&mut self, conn: ConnId, message: Message);
     /// Sends a datagram now. Those sent one after another on a connection leave as one burst.
     fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>);
+    /// As [`Self::send_datagram`], for a sender that reuses one packet for a whole burst.
+    fn send_media(&mut self, conn: ConnId, media: &Media<'_>) {
+        self.send_datagram(conn, Datagram::Media(media.clone()));
+    }
     /// The largest encoded datagram that fits one packet of this connection.
     fn max_datagram(&self, conn: ConnId) -> usize;
     /// The size of the messages that wait for the peer or the link to take them.

@@ -23,7 +23,7 @@ impl<T: Clone> Sender<T> {
         if now >= self.probe_at() {
             let mut media = Media::empty(self.history.next_number());
             media.fec = self.fec.next_place(now);
-            self.transmit(now, media.encoded_len(), media, self.pace(), conn, net);
+            self.transmit(now, media.encoded_len(), &media, self.pace(), conn, net);
         }
     }
 
@@ -41,7 +41,7 @@ impl<T: Clone> Sender<T> {
         for _ in 0..packets {
             let mut media = Media::empty(self.history.next_number());
             media.padding = payload.saturating_sub(media.encoded_len()) as u16;
-            self.transmit(now, media.encoded_len(), media, pace, conn, net);
+            self.transmit(now, media.encoded_len(), &media, pace, conn, net);
         }
         first..self.history.next_number()
     }
@@ -57,13 +57,14 @@ impl<T: Clone> Sender<T> {
         if self.history.runs.is_empty() {
             self.last_progress = now;
         }
-        let mut runs = runs.into_iter().filter(|(_, run)| run.len > 0).peekable();
-        if runs.peek().is_none() {
-            return;
-        }
+        let mut runs = runs.into_iter().filter(|(_, run)| run.len > 0);
+        let Some((mut unit, mut rest)) = runs.next() else { return };
         let (max_bytes, pace) = (net.max_datagram(conn).clamp(256, JUMBO_MTU_BYTES), self.pace());
-        while let Some(take) = runs.peek().map(|(_, run)| run.header.take) {
-            let mut media = Media::empty(self.history.next_number());
+        let mut media = Media::empty(0);
+        while rest.len > 0 {
+            let take = rest.header.take;
+            media.fragments.clear();
+            (media.number, media.padding) = (self.history.next_number(), 0);
             media.fec = self.fec.next_place(now);
             // Parity over this packet has a longer header, and perhaps a wider number.
             let header_bytes = match media.fec {
@@ -71,12 +72,8 @@ impl<T: Clone> Sender<T> {
                 _ => Media::overhead(media.number + PARITY_REACH, take) + Parity::HEADER_BYTES,
             };
             let mut free = max_bytes - header_bytes;
-            while let Some((unit, rest)) = runs.peek_mut().filter(|it| it.1.header.take == take) {
-                let mut overhead = rest.overhead(media.fragments.last());
-                if overhead + rest.len as usize > free {
-                    // A part of a unit has a longer header than a whole one.
-                    overhead = Fragment { len: 0, ..*rest }.overhead(media.fragments.last());
-                }
+            while free > 0 && rest.len > 0 && rest.header.take == take {
+                let overhead = rest.overhead_within(free, media.fragments.last());
                 if free <= overhead {
                     media.padding = std::mem::take(&mut free) as u16;
                     break;
@@ -86,13 +83,15 @@ impl<T: Clone> Sender<T> {
                 let run = Run { unit: unit.clone(), offset: part.offset, len: part.len };
                 self.history.runs.push_back(run);
                 media.fragments.push(part);
-                runs.next_if(|(_, rest)| rest.len == 0);
+                if rest.len == 0
+                    && let Some(next) = runs.next()
+                {
+                    (unit, rest) = next;
+                }
             }
             // The next packet's bytes can come from memory while this one is being written.
-            if let Some((_, run)) = runs.peek() {
-                run.prefetch(max_bytes);
-            }
-            self.transmit(now, max_bytes - free, media, pace, conn, net);
+            rest.prefetch(max_bytes);
+            self.transmit(now, max_bytes - free, &media, pace, conn, net);
         }
         self.end_burst(now);
     }
@@ -102,14 +101,14 @@ impl<T: Clone> Sender<T> {
         &mut self,
         now: Time,
         bytes: usize,
-        media: Media<'_>,
+        media: &Media<'_>,
         pace: Pace,
         conn: ConnId,
         net: &mut dyn Net,
     ) {
-        self.fec.add(&media);
-        self.on_sent(now, bytes, &media, pace);
-        net.send_datagram(conn, Datagram::Media(media));
+        self.fec.add(media);
+        self.on_sent(now, bytes, media, pace);
+        net.send_media(conn, media);
         if self.fec.is_group_full() {
             self.send_parity(now, pace, conn, net);
         }

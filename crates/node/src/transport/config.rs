@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use panorelay_proto::units::TimeDelta;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
     AckFrequencyConfig, ClientConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig,
@@ -15,6 +16,7 @@ use super::params::params;
 use super::standing::MAX_HELLO_BYTES;
 use super::stream::StreamLimits;
 use super::webtransport;
+use crate::clock;
 use crate::tls::{BROWSER_PROTOCOL, Identity, Trust};
 
 /// What cameras, native viewers and relays offer in ALPN.
@@ -31,9 +33,9 @@ const MAX_JUMBO_BYTES: u16 = 9168;
 const INITIAL_RTT: Duration = Duration::from_millis(50);
 /// QUIC's idle timeout. Machines notice silence far sooner, so this only frees connections that they
 /// have forgotten, and lets a phone that has been in a lift go on without a new handshake.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// The interval between keep-alive packets: well below the shortest timeouts of NATs.
-const KEEP_ALIVE: Duration = Duration::from_millis(2500);
+pub(super) const IDLE_TIMEOUT: TimeDelta = TimeDelta::ms(30_000);
+/// The silence after which a keep-alive is sent: well below the shortest timeouts of NATs.
+pub(super) const KEEP_ALIVE: TimeDelta = TimeDelta::ms(2500);
 /// How long a path that lost large packets stays at a small MTU before it is probed again.
 const MTU_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// The interval between MTU probes without the fast path, where quinn takes any heavy loss for a smaller MTU.
@@ -125,6 +127,7 @@ impl PacketPath {
             max_packet_bytes: MAX_PACKET_BYTES,
             limits: ORDINARY,
             packet_path: self,
+            padded_bytes: 0,
         }
     }
 
@@ -157,7 +160,7 @@ impl PacketPath {
 
     /// Transport settings under which quinn's congestion control never holds a datagram back.
     fn for_media(self, peer: Peer) -> TransportConfig {
-        let mut config = for_streams(ORDINARY, peer);
+        let mut config = for_streams(self, ORDINARY, peer);
         if self == Self::Quinn {
             let mut acks = AckFrequencyConfig::default();
             acks.ack_eliciting_threshold(ACK_EVERY_PACKETS.into())
@@ -188,6 +191,7 @@ pub struct Config {
     pub(super) max_packet_bytes: u16,
     pub(super) limits: StreamLimits,
     pub(super) packet_path: PacketPath,
+    pub(super) padded_bytes: usize,
 }
 
 impl Config {
@@ -207,12 +211,18 @@ impl Config {
         self
     }
 
+    /// Pads small packets of the fast path to one size, so that those of many hosts that share a
+    /// socket can leave in one system call.
+    pub fn padded_to(self, padded_bytes: usize) -> Self {
+        Self { padded_bytes, ..self }
+    }
+
     /// Suits machines that send bulk data as messages, under QUIC's own congestion control.
     pub fn bulk(mut self) -> Self {
         self.limits = StreamLimits { local_pages_only: self.limits.local_pages_only, ..BULK };
-        self.client.transport_config(Arc::new(for_streams(BULK, Peer::Relay)));
+        self.client.transport_config(Arc::new(for_streams(self.packet_path, BULK, Peer::Relay)));
         if let Some(server) = &mut self.server {
-            let transport = accepting(for_streams(BULK, Peer::Client), 1, 0);
+            let transport = accepting(for_streams(self.packet_path, BULK, Peer::Client), 1, 0);
             Arc::make_mut(server).transport_config(Arc::new(transport));
         }
         // A recorder sends replicas only on the connections that it dials.
@@ -230,7 +240,11 @@ fn accepting(mut config: TransportConfig, two_way: u8, one_way: u8) -> Transport
     config
 }
 
-fn for_streams(StreamLimits { window_bytes, .. }: StreamLimits, peer: Peer) -> TransportConfig {
+fn for_streams(
+    path: PacketPath,
+    StreamLimits { window_bytes, .. }: StreamLimits,
+    peer: Peer,
+) -> TransportConfig {
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(0u8.into())
@@ -239,8 +253,9 @@ fn for_streams(StreamLimits { window_bytes, .. }: StreamLimits, peer: Peer) -> T
         .receive_window(window_bytes.into())
         .send_window(window_bytes.into())
         .initial_rtt(INITIAL_RTT)
-        .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
-        .keep_alive_interval(Some(KEEP_ALIVE))
+        .max_idle_timeout(clock::duration(IDLE_TIMEOUT).try_into().ok())
+        // The fast path times its own, since only it knows when the peer was last heard.
+        .keep_alive_interval((path == PacketPath::Quinn).then(|| clock::duration(KEEP_ALIVE)))
         .mtu_discovery_config(Some(peer.mtu_discovery(MTU_PROBE_INTERVAL)));
     config
 }

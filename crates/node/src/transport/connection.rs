@@ -128,6 +128,10 @@ impl Connection {
         {
             self.expires = now;
         }
+        if self.path.fast.as_mut().is_some_and(|fast| fast.take_keep_alive(now)) {
+            self.quic.ping();
+            self.needs_poll = true;
+        }
         if self.timeout.min(self.expires) <= now {
             // A closed connection has one timer left, which drains it.
             let is_done = self.phase == Phase::Over && self.expires <= now;
@@ -294,8 +298,28 @@ impl Connection {
     }
 
     /// What precedes each datagram.
-    pub fn datagram_prefix(&self) -> &'static [u8] {
+    fn datagram_prefix(&self) -> &'static [u8] {
         if self.is_browser { webtransport::DATAGRAM_PREFIX } else { &[] }
+    }
+
+    /// A datagram without its prefix, if it has the right one.
+    pub fn strip_prefix<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
+        // An empty slice points at no memory, which makes `memcmp` and `memcpy` very slow with AVX-512.
+        if self.is_browser {
+            bytes.strip_prefix(webtransport::DATAGRAM_PREFIX)
+        } else {
+            Some(bytes)
+        }
+    }
+
+    /// Adds a datagram to a burst.
+    pub fn draft(&mut self, draft: &mut Draft, encode: impl FnOnce(&mut Vec<u8>)) {
+        self.path.draft(draft, |out| {
+            if self.is_browser {
+                out.extend_from_slice(webtransport::DATAGRAM_PREFIX);
+            }
+            encode(out);
+        });
     }
 
     pub fn max_datagram(&self) -> usize {
@@ -306,7 +330,8 @@ impl Connection {
     }
 
     pub fn deadline(&self, now: Time) -> Time {
-        let fast = self.path.fast.as_ref().map_or(Time::NEVER, |fast| fast.deadline(now));
+        let fast = self.path.fast.as_ref();
+        let fast = fast.map_or(Time::NEVER, |fast| fast.deadline(now).min(fast.keep_alive_at()));
         self.timeout.min(self.expires).min(fast).min(self.stream.resumes.unwrap_or(Time::NEVER))
     }
 

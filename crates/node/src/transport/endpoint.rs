@@ -64,6 +64,7 @@ pub(super) struct Endpoint {
     serial: u64,
     limits: StreamLimits,
     pub packet_path: PacketPath,
+    padded_bytes: usize,
 }
 
 impl Endpoint {
@@ -102,6 +103,7 @@ impl Endpoint {
             serial: 0,
             limits: config.limits,
             packet_path: config.packet_path,
+            padded_bytes: config.padded_bytes,
         }
     }
 
@@ -146,7 +148,7 @@ impl Endpoint {
     ) -> Result<usize, Option<Transmit>> {
         let (from, validated) =
             (incoming.remote_address().ip(), incoming.remote_address_validated());
-        let load = Load { handshakes: self.handshakes, connections: self.connections() };
+        let load = Load { handshakes: self.handshakes, connections: self.quic.open_connections() };
         let is_relay = self.is_relay(incoming.remote_address());
         // Running calls need new links whenever a relay fails, so no flood may keep those out.
         let decide = |limiter: &mut HandshakeLimiter| {
@@ -196,7 +198,7 @@ impl Endpoint {
     ) -> usize {
         let slot = self.vacant.pop().expect("a slot was reserved");
         let stream = Stream::new(self.limits, quic.side());
-        let (id, path) = (self.new_id(slot), Path::new(&quic, self.packet_path));
+        let (id, path) = (self.new_id(slot), Path::new(&quic, self.packet_path, self.padded_bytes));
         let connection = Box::new(Connection::new(now, id, handle, quic, path, stream));
         self.handshakes += usize::from(connection.unfinished);
         self.slot_by_handle.insert(handle, slot);

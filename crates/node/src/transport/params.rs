@@ -9,5 +9,8 @@ panorelay_proto::params! {
         /// The largest UDP payload that relays probe for between each other. It fills a jumbo frame
         /// of 9,000 bytes, which most data centres carry. Other paths settle on what they can take.
         relay_packet_bytes: u16 = 8952,
+        /// Whether the kernel may hand over several packets of one sender in one piece (UDP GRO). `bench`
+        /// turns it off in the relays of a crowd, whose viewers share the load driver's sockets.
+        receive_offload: bool = true,
     }
 }

@@ -4,7 +4,6 @@ use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::Datagram;
 use quinn_proto::crypto::rustls::HandshakeData;
 
 use super::config::{MAX_PACKET_BYTES, PacketPath};
@@ -57,10 +56,12 @@ pub(super) struct Path {
     pub capacity: usize,
     /// The largest UDP payload that the path is known to take.
     pub mtu: usize,
+    /// The size to which the fast path pads the last packet of a burst.
+    padded_bytes: usize,
 }
 
 impl Path {
-    pub fn new(quic: &quinn_proto::Connection, kind: PacketPath) -> Self {
+    pub fn new(quic: &quinn_proto::Connection, kind: PacketPath, padded_bytes: usize) -> Self {
         let (peer, local_ip) = (quic.remote_address(), quic.local_ip());
         Self {
             kind,
@@ -71,6 +72,7 @@ impl Path {
             may_move: quic.side().is_server(),
             capacity: 0,
             mtu: MIN_PACKET_BYTES,
+            padded_bytes,
         }
     }
 
@@ -149,13 +151,12 @@ impl Path {
     }
 
     /// Adds a packet to a burst. One that the path cannot take now is lost like any other.
-    pub fn draft(&mut self, prefix: &[u8], datagram: &Datagram<'_>, draft: &mut Draft) {
+    pub fn draft(&mut self, draft: &mut Draft, encode: impl FnOnce(&mut Vec<u8>)) {
         let (capacity, start) = (self.capacity, draft.bytes.len());
         if self.kind == PacketPath::Quinn {
-            draft.bytes.extend_from_slice(prefix);
-            datagram.encode(&mut draft.bytes);
+            encode(&mut draft.bytes);
         } else if let Some(fast) = self.usable_fast_path() {
-            fast.write(prefix, datagram, capacity, &mut draft.bytes);
+            fast.write(capacity, &mut draft.bytes, encode);
         }
         if draft.bytes.len() > start {
             draft.sizes.push(draft.bytes.len() - start);
@@ -184,6 +185,7 @@ impl Path {
         let last_start = draft.bytes.len() - *last;
         let largest = earlier.last().copied().unwrap_or(MIN_PACKET_BYTES);
         fast.add_ack(now, &mut draft.bytes, last_start + largest);
+        FastPath::pad(&mut draft.bytes, last_start + self.padded_bytes);
         *last = draft.bytes.len() - last_start;
 
         let (mut bytes, mut sizes) = (&mut draft.bytes[..], &draft.sizes[..]);

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use bytes::BytesMut;
 use panorelay_proto::machine::{ConnId, Event, Listener, Machine, Net, StreamState};
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::{Datagram, Malformed, Message};
+use panorelay_proto::wire::{Datagram, Malformed, Media, Message};
 use quinn_proto::{DatagramEvent, Transmit};
 
 use super::config::PacketPath;
@@ -175,7 +175,7 @@ impl<'a> Tick<'a> {
         let Some(connection) = self.endpoint.peek(slot).filter(|it| it.phase == Phase::Open) else {
             return;
         };
-        let bytes = bytes.strip_prefix(connection.datagram_prefix()).ok_or(Malformed("session"));
+        let bytes = connection.strip_prefix(bytes).ok_or(Malformed("session"));
         match bytes.and_then(Datagram::decode) {
             Ok(Datagram::Report(report)) if self.drops_reports && report.start.is_none() => {}
             Ok(datagram) => {
@@ -309,6 +309,25 @@ impl<'a> Tick<'a> {
         SCRATCH.set(Some(self.scratch));
     }
 
+    /// Adds a datagram to a slot's burst.
+    fn draft(&mut self, slot: usize, encode: impl FnOnce(&mut Vec<u8>)) {
+        let Some(connection) = self.endpoint.peek(slot) else { return };
+        let starts_burst =
+            self.drafting != Some(slot) || self.scratch.draft.is_full(connection.path.mtu);
+        if starts_burst {
+            self.send_draft();
+        }
+        let Some(connection) = self.endpoint.get(slot).filter(|it| it.phase == Phase::Open) else {
+            return;
+        };
+        if starts_burst && connection.needs_poll {
+            // A message must not be overtaken by the media that it announces.
+            connection.transmit(self.now, &mut self.scratch.buffer, self.sink);
+        }
+        self.drafting = Some(slot);
+        connection.draft(&mut self.scratch.draft, encode);
+    }
+
     fn send_draft(&mut self) {
         let Some(slot) = self.drafting.take() else { return };
         let Some(connection) = self.endpoint.get(slot) else { return };
@@ -364,23 +383,17 @@ impl Net for Tick<'_> {
     }
 
     fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>) {
-        let Some((slot, connection)) = self.endpoint.find(conn) else {
-            return self.endpoint.tunnels.send_datagram(conn, &datagram);
-        };
-        let starts_burst =
-            self.drafting != Some(slot) || self.scratch.draft.is_full(connection.path.mtu);
-        if starts_burst {
-            self.send_draft();
+        match self.endpoint.find(conn) {
+            Some((slot, _)) => self.draft(slot, |out| datagram.encode(out)),
+            None => self.endpoint.tunnels.send_datagram(conn, &datagram),
         }
-        let Some(connection) = self.endpoint.get(slot).filter(|it| it.phase == Phase::Open) else {
-            return;
-        };
-        if starts_burst && connection.needs_poll {
-            // A message must not be overtaken by the media that it announces.
-            connection.transmit(self.now, &mut self.scratch.buffer, self.sink);
+    }
+
+    fn send_media(&mut self, conn: ConnId, media: &Media<'_>) {
+        match self.endpoint.find(conn) {
+            Some((slot, _)) => self.draft(slot, |out| media.encode(out)),
+            None => self.send_datagram(conn, Datagram::Media(media.clone())),
         }
-        self.drafting = Some(slot);
-        connection.path.draft(connection.datagram_prefix(), &datagram, &mut self.scratch.draft);
     }
 
     fn max_datagram(&self, conn: ConnId) -> usize {

@@ -165,6 +165,16 @@ fn an_idle_connection_lasts_and_a_dead_one_does_not() {
 }
 
 #[test]
+fn a_connection_with_only_datagrams_lasts_and_on_the_fast_path_needs_no_keep_alives() {
+    let (mut world, up, down) = World::connected(PATH);
+    stream(&mut world, up, down, 59);
+    let (before, rounds) = (world.peers[CLIENT].packets, 70 * 59);
+    stream(&mut world, up, down, rounds);
+    assert_eq!([SERVER, CLIENT].map(|peer| world.probe(peer).closed.len()), [0, 0]);
+    assert!(PATH == PacketPath::Quinn || world.peers[CLIENT].packets - before == rounds);
+}
+
+#[test]
 fn a_connection_outlasts_an_outage_of_twenty_five_seconds() {
     let (mut world, up, down) = World::connected(PATH);
     lose_share(&mut world, 1.0);

@@ -6,8 +6,8 @@ use crate::unit::{Frame, MAX_CHAIN_FRAMES};
 /// No integer on the wire reaches this, so that sums of them cannot overflow, and JavaScript's
 /// numbers hold them.
 const LIMIT: u64 = 1 << 53;
-/// The most bytes that any `u64` takes.
-const MAX_WIDTH: usize = 10;
+/// More than the longest header of a fragment.
+const MAX_FIELDS_BYTES: usize = 48;
 
 /// Appends an unsigned LEB128.
 pub(super) fn put(out: &mut Vec<u8>, mut value: u64) {
@@ -18,18 +18,42 @@ pub(super) fn put(out: &mut Vec<u8>, mut value: u64) {
     out.push(value as u8);
 }
 
-/// Appends several unsigned LEB128s, growing the vector only once.
-pub(super) fn put_all<const N: usize>(out: &mut Vec<u8>, values: [u64; N]) {
-    let (start, mut len) = (out.len(), 0);
-    out.extend_from_slice([[0; MAX_WIDTH]; N].as_flattened());
-    let room = &mut out[start..];
-    for mut value in values {
-        while value >= 0x80 {
-            (room[len], len, value) = (value as u8 | 0x80, len + 1, value >> 7);
+/// Appends the fields of a header, growing the vector only once.
+#[inline]
+pub(super) fn put_fields(out: &mut Vec<u8>, write: impl FnOnce(&mut Fields<'_>)) {
+    let start = out.len();
+    out.extend_from_slice(&[0; MAX_FIELDS_BYTES]);
+    let mut fields = Fields { room: out.last_chunk_mut().expect("it was just added"), len: 0 };
+    write(&mut fields);
+    let end = start + fields.len;
+    out.truncate(end);
+}
+
+/// Room for the fields of a header.
+pub(super) struct Fields<'a> {
+    room: &'a mut [u8; MAX_FIELDS_BYTES],
+    len: usize,
+}
+
+impl Fields<'_> {
+    /// Appends an unsigned LEB128.
+    #[inline]
+    pub fn unsigned(&mut self, mut value: u64) {
+        while value >= 1 << 14 {
+            self.fixed([value as u8 | 0x80, (value >> 7) as u8 | 0x80]);
+            value >>= 14;
         }
-        (room[len], len) = (value as u8, len + 1);
+        // One byte or two, without a branch: which it is cannot be predicted.
+        let is_long = value >= 0x80;
+        self.fixed([value as u8 | u8::from(is_long) << 7, (value >> 7) as u8]);
+        self.len -= usize::from(!is_long);
     }
-    out.truncate(start + len);
+
+    #[inline]
+    pub fn fixed<const N: usize>(&mut self, bytes: [u8; N]) {
+        self.room[self.len..self.len + N].copy_from_slice(&bytes);
+        self.len += N;
+    }
 }
 
 /// How many bytes [`put`] appends.
@@ -65,6 +89,10 @@ impl<'a> Reader<'a> {
 
     #[inline]
     pub fn unsigned<T: TryFrom<u64>>(&mut self) -> Result<T, Malformed> {
+        if let [byte @ ..0x80, rest @ ..] = self.0 {
+            self.0 = rest;
+            return T::try_from(u64::from(*byte)).map_err(|_| Malformed("integer"));
+        }
         let mut value = 0;
         for shift in (0..56).step_by(7) {
             let byte = self.byte()?;

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::bytes::{Malformed, Reader, parent_of, put, put_all, width};
+use super::bytes::{Malformed, Reader, parent_of, put, put_fields, width};
 use super::{RelayHeartbeat, Report, Signal, TransportFeedback, signal};
 use crate::prefetch::prefetch;
 use crate::room::Voice;
@@ -138,9 +138,23 @@ impl<'a> Fragment<'a> {
             bytes += width(frame.into()) + width(captured.0 as u64);
         }
         if form & PARTIAL != 0 {
-            bytes += width(self.offset.into()) + 2;
+            bytes += self.range_bytes();
         }
         bytes
+    }
+
+    /// The size of the header of as much of the fragment as fits `room`. A part of a unit has a longer
+    /// header than a whole one.
+    #[inline]
+    pub fn overhead_within(&self, room: usize, previous: Option<&Self>) -> usize {
+        let overhead = self.overhead(previous);
+        let is_cut = self.len == self.header.size && overhead + self.len as usize > room;
+        overhead + if is_cut { self.range_bytes() } else { 0 }
+    }
+
+    /// What it takes to say which part of its unit the fragment is.
+    fn range_bytes(&self) -> usize {
+        width(self.offset.into()) + size_of::<u16>()
     }
 
     /// The distance to the unit's parent, with flags for the fields that follow. On a thin link most
@@ -156,15 +170,20 @@ impl<'a> Fragment<'a> {
     fn encode(&self, previous: Option<&Self>, out: &mut Vec<u8>) {
         let Header { track, frame, captured, size, checksum, .. } = self.header;
         let form = self.form(previous);
-        put_all(out, [size.into(), track.0.into(), form]);
-        if form & NEW_FRAME != 0 {
-            put_all(out, [frame.into(), captured.0 as u64]);
-        }
-        if form & PARTIAL != 0 {
-            put(out, self.offset.into());
-            out.extend_from_slice(&(self.len as u16).to_be_bytes());
-        }
-        out.extend_from_slice(&checksum.to_be_bytes());
+        put_fields(out, |fields| {
+            fields.unsigned(size.into());
+            fields.unsigned(track.0.into());
+            fields.unsigned(form);
+            if form & NEW_FRAME != 0 {
+                fields.unsigned(frame.into());
+                fields.unsigned(captured.0 as u64);
+            }
+            if form & PARTIAL != 0 {
+                fields.unsigned(self.offset.into());
+                fields.fixed((self.len as u16).to_be_bytes());
+            }
+            fields.fixed(checksum.to_be_bytes());
+        });
         out.extend_from_slice(self.bytes);
     }
 
@@ -243,8 +262,9 @@ impl<'a> Media<'a> {
     /// Appends its *payload*, which is what parity protects: the take and the fragments.
     pub fn encode_payload(&self, out: &mut Vec<u8>) {
         put(out, self.take().0);
-        for (previous, fragment) in self.pairs() {
-            fragment.encode(previous, out);
+        let mut previous = None;
+        for fragment in &self.fragments {
+            fragment.encode(previous.replace(fragment), out);
         }
     }
 
@@ -280,7 +300,8 @@ impl<'a> Media<'a> {
         self.fragments.first().map_or(TakeId(0), |fragment| fragment.header.take)
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
+    /// Appends its bytes, as those of a [`Datagram`].
+    pub fn encode(&self, out: &mut Vec<u8>) {
         out.push(match self.fec {
             Fec::None => MEDIA,
             Fec::Source => FEC_SOURCE,

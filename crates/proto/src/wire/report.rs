@@ -47,11 +47,12 @@ impl TransportFeedback {
             return Err(Malformed("count of arrivals"));
         }
         let mut tick = sent.0.div_euclid(Self::TICK.0);
-        let mut times = SmallVec::with_capacity(count);
-        for _ in 0..count {
-            let step = reader.unsigned::<u32>()?.checked_sub(1).map(|step| unzigzag(step.into()));
-            tick += step.unwrap_or(0);
-            times.push(step.map(|_| Time(tick * Self::TICK.0)));
+        let mut times = SmallVec::from_elem(None, count);
+        for time in times.as_mut_slice() {
+            if let Some(step) = reader.unsigned::<u32>()?.checked_sub(1) {
+                tick += unzigzag(step.into());
+                *time = Some(Time(tick * Self::TICK.0));
+            }
         }
         Ok(Self { sent, first, times })
     }

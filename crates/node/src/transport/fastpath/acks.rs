@@ -42,6 +42,11 @@ impl Received {
         self.expected
     }
 
+    /// When the packet with the highest number came, if any has.
+    pub fn newest_at(&self) -> Option<Time> {
+        (self.expected > 0).then_some(self.newest_at)
+    }
+
     /// Notes a number, and says whether it is new.
     pub fn insert(&mut self, now: Time, number: u64) -> bool {
         let shifted = |bits: u128, by: u64| bits.unbounded_shl(by.min(u128::BITS.into()) as u32);

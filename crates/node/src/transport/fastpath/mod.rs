@@ -26,16 +26,18 @@ pub(super) use frames::short_packet_start;
 use frames::{Frame, Frames, StreamFrame};
 use keys::{KEY_PHASE, Keys, SHORT_HEADER};
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Malformed};
-use quinn_proto::ConnectionId;
+use panorelay_proto::wire::Malformed;
 use session::{Handover, INNER_TRAILER, Trailer};
 pub(super) use session::{HandshakeResult, KeyExporting, SecretLog};
 pub(super) use stream_run::StreamRun;
 
+use super::config::{IDLE_TIMEOUT, KEEP_ALIVE};
 use super::ids::ID_BYTES;
 
 /// A DATAGRAM frame's kind, and room for its length.
 const DATAGRAM_HEADER: [u8; 3] = [frames::DATAGRAM, 0, 0];
+/// More than a short header with the longest identifier.
+const MAX_HEADER_BYTES: usize = 32;
 
 /// Room for opening a packet, and what it turned out to hold.
 #[derive(Default)]
@@ -57,8 +59,9 @@ pub(super) struct Opened {
 /// One connection's packet protection and numbering, in both directions.
 pub(super) struct FastPath {
     pub keys: Keys,
-    /// The peer's identifier, as in quinn's last packet to it.
-    peer_id: Option<ConnectionId>,
+    /// The start of quinn's last packet to the peer, which has the peer's identifier, and where that ends.
+    header: [u8; MAX_HEADER_BYTES],
+    number_at: Option<usize>,
     /// The last address at which the peer has shown that it receives. Datagrams go nowhere else.
     pub validated: SocketAddr,
     /// quinn's latest challenge of another address.
@@ -73,13 +76,17 @@ pub(super) struct FastPath {
     /// The number and key phase that quinn expects next.
     inner_number: u32,
     inner_phase: u8,
+    /// When quinn is next shown that the peer is alive, and when the peer was last asked to show it.
+    remind_quinn_at: Time,
+    pinged_at: Time,
 }
 
 impl FastPath {
     pub fn new(keys: Keys, handover: Handover, peer: SocketAddr) -> Self {
         Self {
             keys,
-            peer_id: None,
+            header: [0; MAX_HEADER_BYTES],
+            number_at: None,
             validated: peer,
             challenge: None,
             received: Received::default(),
@@ -89,6 +96,8 @@ impl FastPath {
             handover,
             inner_number: 0,
             inner_phase: 0,
+            remind_quinn_at: Time(0),
+            pinged_at: Time(0),
         }
     }
 
@@ -140,6 +149,13 @@ impl FastPath {
                 }
             }
         }
+        // quinn sees no datagrams, and would take a busy connection for an idle one.
+        if now >= self.remind_quinn_at && is_settled {
+            self.remind_quinn_at = now + IDLE_TIMEOUT * 0.3;
+            if out.inner.is_empty() && out.stream.is_none() {
+                out.inner.push(frames::PING);
+            }
+        }
         Ok(true)
     }
 
@@ -184,7 +200,8 @@ impl FastPath {
         let number_at = header_bytes - 1 - usize::from(packet[0] & 0x03);
         self.inner_phase = packet[0] & KEY_PHASE;
         if is_peer {
-            self.peer_id = Some(ConnectionId::new(&packet[1..number_at]));
+            self.header[..number_at].copy_from_slice(&packet[..number_at]);
+            self.number_at = Some(number_at);
         }
         let (frames_at, end) = (header_bytes + NUMBER_BYTES - 1, packet.len() - TAG_BYTES);
         packet.copy_within(header_bytes..end - (NUMBER_BYTES - 1), frames_at);
@@ -211,7 +228,7 @@ impl FastPath {
 
     /// Whether packets of its own can be made: quinn has named the peer, and the keys are good.
     pub fn can_send(&self) -> bool {
-        self.peer_id.is_some() && !self.keys.are_exhausted()
+        self.number_at.is_some() && !self.keys.are_exhausted()
     }
 
     /// Whether it must end: the peer has long ignored a change of keys, or forgeries abound.
@@ -226,19 +243,12 @@ impl FastPath {
     }
 
     /// Appends a packet with one datagram, to be sealed, unless that is over `max_bytes`.
-    pub fn write(
-        &self,
-        prefix: &[u8],
-        datagram: &Datagram<'_>,
-        max_bytes: usize,
-        out: &mut Vec<u8>,
-    ) {
+    pub fn write(&self, max_bytes: usize, out: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) {
         let start = out.len();
         self.write_header(out);
         out.extend_from_slice(&DATAGRAM_HEADER);
         let body = out.len();
-        out.extend_from_slice(prefix);
-        datagram.encode(out);
+        encode(out);
         let len = out.len() - body;
         if len > max_bytes {
             out.truncate(start);
@@ -256,9 +266,10 @@ impl FastPath {
     }
 
     fn write_header(&self, out: &mut Vec<u8>) {
-        out.push(SHORT_HEADER);
-        out.extend_from_slice(self.peer_id.as_deref().unwrap_or_default());
-        out.extend_from_slice(&[0; NUMBER_BYTES]);
+        // A copy of a fixed length needs no call.
+        let end = out.len() + self.number_at.unwrap_or(1) + NUMBER_BYTES;
+        out.extend_from_slice(&self.header);
+        out.truncate(end);
     }
 
     /// When an acknowledgement must leave, if none has ridden along by then.
@@ -269,6 +280,20 @@ impl FastPath {
     /// When to look at [`Self::ack_due`] again.
     pub fn deadline(&self, now: Time) -> Time {
         self.received.deadline(now)
+    }
+
+    /// When the peer will have been silent for so long that it is sent a keep-alive.
+    pub fn keep_alive_at(&self) -> Time {
+        self.received.newest_at().map_or(Time::NEVER, |at| at.max(self.pinged_at) + KEEP_ALIVE)
+    }
+
+    /// Whether a keep-alive is due. If so, it counts as sent.
+    pub fn take_keep_alive(&mut self, now: Time) -> bool {
+        let is_due = self.keep_alive_at() <= now;
+        if is_due {
+            self.pinged_at = now;
+        }
+        is_due
     }
 
     /// Whether an acknowledgement must leave before any more packets are opened.
@@ -297,9 +322,15 @@ impl FastPath {
         out.extend_from_slice(&[0; TAG_BYTES]);
     }
 
+    /// Pads the last packet, so that `out` ends at `end`.
+    pub fn pad(out: &mut Vec<u8>, end: usize) {
+        // The room for its tag is all zeros, as PADDING frames are.
+        out.resize(end.max(out.len()), 0);
+    }
+
     /// Numbers and seals a packet that was written here.
     pub fn seal(&mut self, packet: &mut [u8]) {
-        self.keys.seal(packet, 1 + self.peer_id.map_or(0, |id| id.len()));
+        self.keys.seal(packet, self.number_at.unwrap_or(1));
     }
 
     /// Notes that the next `count` packets to be sealed are larger than some paths take.

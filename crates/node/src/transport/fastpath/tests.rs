@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
-use panorelay_proto::wire::Media;
+use panorelay_proto::wire::{Datagram, Media};
 
 use super::cipher::{SUITES, Secret};
 use super::frames::{Ack, PING};
@@ -129,9 +129,7 @@ fn an_authentic_packet_with_a_connection_id_that_was_never_issued_is_dropped() {
     assert_eq!(hosts[1].machine().0, 1);
 
     let client = hosts[0].endpoint.get(0).unwrap().path.fast.as_mut().unwrap();
-    let mut id = client.peer_id.unwrap();
-    id[ID_BYTES - 1] ^= 1;
-    client.peer_id = Some(id);
+    client.header[ID_BYTES] ^= 1;
     exchange(&mut hosts, send);
     assert_eq!(hosts[1].machine().0, 1);
 }
