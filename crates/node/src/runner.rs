@@ -43,6 +43,11 @@ const STALE_AFTER: (usize, TimeDelta) = (32, TimeDelta::ms(50));
 const MAX_STALL: TimeDelta = TimeDelta::ms(3000);
 /// A packet counts as having arrived when the kernel got it, but at most this long ago.
 const MAX_BACKDATING: TimeDelta = TimeDelta::ms(5);
+/// A thread that is busy for over this share of its time wakes half as often. A wake-up finds the
+/// processor's caches cold, and so costs as much as several bursts.
+const LOADED_SHARE: f64 = 0.15;
+/// Even so, ticks are no further apart than this: a report waits for half of it on average.
+const MAX_TICK: TimeDelta = TimeDelta::ms(4);
 /// The longest sleep, so that an observer can keep time without a deadline of its own.
 const MAX_SLEEP: TimeDelta = TimeDelta::ms(100);
 
@@ -214,7 +219,10 @@ impl<M: Machine + Send + 'static> Runner<M> {
             self.handle.stats.worked(started, clock::now());
             meter.measure(self.now, &self.handle.stats);
             if !flooded && has_accepted_all {
-                self.sleep(started + self.tick);
+                let is_loaded = self.handle.stats.load().busy > LOADED_SHARE;
+                self.sleep(
+                    started + if is_loaded { (self.tick * 2.0).min(MAX_TICK) } else { self.tick },
+                );
             }
         }
         self.host.shut_down(clock::now(), &mut |burst| self.socket.send(burst));
