@@ -1,14 +1,18 @@
 //! Puts fragments back together. They may come in any order, twice, and from several senders.
 
+mod payload;
+
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::unit::{Header, TakeId, Unit, UnitId, checksum};
+use panorelay_proto::unit::{Header, TakeId, Unit, UnitId};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Fragment;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+
+use self::payload::{ExtendChecksum, Payload};
 
 /// A sender may leave a unit half sent and finish it for as long as a chain can need it.
 const TIMEOUT: TimeDelta = TimeDelta::ms(12_000);
@@ -17,9 +21,6 @@ const MAX_UNITS: usize = 4096;
 const MAX_BYTES: usize = 32 << 20;
 /// The most separate pieces of one unit: half the packets of a large one.
 const MAX_PIECES: usize = 1024;
-/// Room is made for a whole unit only once one part in so many of it has come. Its size is only
-/// the sender's word, and making room takes time.
-const ROOM_PER_BYTE: usize = 32;
 /// A viewer seldom has more unfinished units than this.
 const PREFETCHED_UNITS: usize = 8;
 
@@ -40,9 +41,7 @@ struct Unfinished {
     touched: Time,
     /// Sorted, and with gaps between them.
     pieces: SmallVec<[Range<u32>; 2]>,
-    /// Until there is room for the unit: the fragments' bytes as they came, and the place of each.
-    bytes: Vec<u8>,
-    early: Option<SmallVec<[Range<u32>; 2]>>,
+    payload: Payload,
 }
 
 /// The units that have partly arrived.
@@ -51,9 +50,17 @@ pub struct Assembler {
     unfinished: FxHashMap<(TakeId, UnitId), Unfinished>,
     bytes: usize,
     swept: Time,
+    /// Present if payloads are only checked, and not kept.
+    extend_checksum: Option<ExtendChecksum>,
 }
 
 impl Assembler {
+    /// Has it check payloads as they come, and return hollow units, for a program that decodes nothing.
+    /// `extend` takes the checksum of some bytes and those that follow, and gives the checksum of both.
+    pub fn discard_payloads(&mut self, extend: fn(u32, &[u8]) -> u32) {
+        self.extend_checksum = Some(extend);
+    }
+
     /// Adds a fragment, and returns its unit if that is now whole and has a good checksum.
     pub fn push(&mut self, now: Time, fragment: &Fragment<'_>) -> Result<Option<Unit>, BadUnit> {
         self.sweep(now);
@@ -61,12 +68,14 @@ impl Assembler {
         let mut entry = match self.unfinished.entry((header.take, header.id())) {
             Entry::Occupied(entry) => entry,
             Entry::Vacant(_) if fragment.len == header.size => {
-                return checked(header, fragment.bytes.to_vec()).map(Some);
+                let mut payload = Payload::new(self.extend_checksum);
+                payload.add(fragment);
+                return payload.finish(header).map(Some);
             }
             Entry::Vacant(entry) => {
                 self.bytes += header.size as usize;
-                let (pieces, bytes, early) = (SmallVec::new(), Vec::new(), Some(SmallVec::new()));
-                entry.insert_entry(Unfinished { header, touched: now, pieces, bytes, early })
+                let (pieces, payload) = (SmallVec::new(), Payload::new(self.extend_checksum));
+                entry.insert_entry(Unfinished { header, touched: now, pieces, payload })
             }
         };
         let added = entry.get_mut().add(now, fragment);
@@ -75,7 +84,7 @@ impl Assembler {
         }
         let part = entry.remove();
         self.bytes -= part.header.size as usize;
-        added.and_then(|_| checked(header, part.bytes)).map(Some)
+        added.and_then(|_| part.payload.finish(header)).map(Some)
     }
 
     /// The runs that a unit lacks, if some of it has come.
@@ -116,8 +125,11 @@ impl Unfinished {
         }
         self.touched = now;
         let (start, end) = (fragment.offset, fragment.offset + fragment.len);
-        if !fragment.bytes.is_empty() {
-            self.keep(start..end, fragment.bytes);
+        self.payload.add(fragment);
+        // Nearly every fragment continues the one before it.
+        if let Some(last) = self.pieces.last_mut().filter(|last| last.end == start) {
+            last.end = end;
+            return Ok(*last == (0..self.header.size));
         }
         let first = self.pieces.partition_point(|piece| piece.end < start);
         let after = self.pieces.partition_point(|piece| piece.start <= end);
@@ -127,45 +139,6 @@ impl Unfinished {
         self.pieces.insert(first, merged);
         Ok(whole)
     }
-
-    fn keep(&mut self, place: Range<u32>, bytes: &[u8]) {
-        let size = self.header.size as usize;
-        if let Some(early) = &mut self.early
-            && (self.bytes.len() + bytes.len()) * ROOM_PER_BYTE < size
-        {
-            early.push(place);
-            return self.bytes.extend_from_slice(bytes);
-        }
-        if let Some(early) = self.early.take() {
-            let (came, mut from) =
-                (std::mem::replace(&mut self.bytes, Vec::with_capacity(size)), 0);
-            for place in early {
-                self.write(place.start as usize, &came[from..][..place.len()]);
-                from += place.len();
-            }
-        }
-        self.write(place.start as usize, bytes);
-    }
-
-    fn write(&mut self, start: usize, bytes: &[u8]) {
-        if self.bytes.len() == start {
-            self.bytes.extend_from_slice(bytes);
-            // The next fragment will most likely be as long, and its place is cold.
-            let room = self.bytes.spare_capacity_mut();
-            prefetch(&room[..room.len().min(bytes.len())]);
-        } else {
-            self.bytes.resize(self.bytes.len().max(start + bytes.len()), 0);
-            self.bytes[start..][..bytes.len()].copy_from_slice(bytes);
-        }
-    }
-}
-
-/// Only the simulator makes fragments without bytes: none can be decoded from the wire.
-fn checked(header: Header, bytes: Vec<u8>) -> Result<Unit, BadUnit> {
-    if !bytes.is_empty() && checksum(&bytes) != header.checksum {
-        return Err(BadUnit::Checksum);
-    }
-    Ok(Unit { header, bytes: bytes.into() })
 }
 
 #[cfg(test)]
@@ -203,6 +176,29 @@ mod tests {
         unit.header.checksum ^= 1;
         assert_eq!(assembler.push(Time(0), &Fragment::of(&unit, 9, 9)), Err(BadUnit::Fragments));
         assert_eq!(assembler.push(Time(0), &Fragment::of(&unit, 0, 256)), Err(BadUnit::Checksum));
+    }
+
+    #[test]
+    fn discarded_payloads_are_checked_in_any_order_and_with_any_overlap() {
+        let extend = |sum: u32, bytes: &[u8]| {
+            bytes.iter().fold(sum, |sum, &byte| sum.wrapping_mul(31).wrapping_add(byte.into()))
+        };
+        let mut good = unit(0);
+        good.header.checksum = extend(0, &good.bytes);
+        let ranges = [(200, 56), (0, 50), (0, 50), (100, 120), (40, 60)];
+        for (ranges, altered) in [&ranges[..], &[(0, 256)]]
+            .into_iter()
+            .flat_map(|ranges| [None, Some(0), Some(99), Some(255)].map(|at| (ranges, at)))
+        {
+            let (mut assembler, mut bytes) = (Assembler::default(), good.bytes.to_vec());
+            assembler.discard_payloads(extend);
+            altered.into_iter().for_each(|at: usize| bytes[at] ^= 1);
+            let sent = Unit { header: good.header, bytes: bytes.into() };
+            let push = |&(offset, len)| assembler.push(Time(0), &Fragment::of(&sent, offset, len));
+            let results: Vec<_> = ranges.iter().map(push).collect();
+            let whole = Ok(Some(Unit::hollow(good.header)));
+            assert_eq!(results.last(), Some(&altered.map_or(whole, |_| Err(BadUnit::Checksum))));
+        }
     }
 
     #[test]

@@ -347,6 +347,18 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Has every relay exit by itself, as when its supervisor is gone, and waits a moment for that.
+    /// Profilers write their results only on such an exit.
+    pub fn dismiss(&mut self) {
+        self.processes.iter_mut().for_each(|process| drop(process.0.stdin.take()));
+        let began = Instant::now();
+        while (0..self.processes.len()).any(|relay| self.is_running(relay))
+            && began.elapsed() < Duration::from_secs(2)
+        {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
     fn order(&mut self, relay: usize, order: &str) -> io::Result<()> {
         let input = self.processes[relay].0.stdin.as_mut().ok_or(io::ErrorKind::BrokenPipe)?;
         writeln!(input, "{order}")

@@ -1,5 +1,7 @@
 //! A scenario's viewer: it joins, looks where its head points, logs what it sees, and leaves.
 
+use crc_fast::CrcAlgorithm::Crc32Iscsi;
+use crc_fast::Digest;
 use panorelay_client::viewer::{Config, Output, RoomEvent, Viewer};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Member;
@@ -78,6 +80,15 @@ impl ViewerActor {
             deadline: join,
             edge: None,
         }
+    }
+
+    /// Has it check each payload as it comes, and neither assemble it nor check it again for the log.
+    pub fn discard_payloads(&mut self) {
+        self.viewer.discard_payloads(|checksum, bytes| {
+            let mut digest = Digest::new_with_init_state(Crc32Iscsi, (!checksum).into());
+            digest.update(bytes);
+            digest.finalize() as u32
+        });
     }
 
     /// The relay that it takes its media from.

@@ -18,7 +18,8 @@ use super::read_back::{enter_sync_log, hear};
 use super::usage::Usage;
 use crate::histogram::Histogram;
 use crate::history::{Cost, Run};
-use crate::scenario::{FaultKind, Scenario};
+use crate::population::Population;
+use crate::scenario::FaultKind;
 
 /// How long a relay on another machine gets to answer.
 const WITNESS_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
@@ -52,17 +53,21 @@ struct Account {
 
 impl ClusterUnderTest {
     /// Starts the cluster, unless it is running already.
-    pub fn open(scenario: &Scenario, relays: &Relays) -> io::Result<Self> {
+    pub fn open(population: &Population, relays: &Relays) -> io::Result<Self> {
         match relays {
             Relays::Local { program, folder, strategy } => {
-                let spec = &scenario.cluster;
+                let spec = &population.scenario.cluster;
                 let strategy = format!("--strategy={strategy:?}").to_lowercase();
                 let floor = format!("--floor={:?}", spec.floor).to_lowercase();
+                let mut arguments = vec![strategy.into(), floor.into()];
+                if relays.take_joined_packets(population) {
+                    arguments.push("--set=transport.receive_offload=false".into());
+                }
                 let local = LocalCluster::start(Plan {
                     threads: spec.threads,
                     zones: spec.zones,
                     egress: Rate::mbps(spec.egress_mbps),
-                    arguments: vec![strategy.into(), floor.into()],
+                    arguments,
                     ..Plan::new(program.clone(), folder.clone(), spec.relays)
                 })?;
                 let (members, accounts) =
@@ -188,7 +193,8 @@ impl ClusterUnderTest {
     /// Stops the cluster, enters what it used in the history, and returns a line for each thing
     /// that went wrong.
     pub fn close(mut self, run: &mut Run, began: SystemTime) -> io::Result<Vec<String>> {
-        if let Some(local) = &self.local {
+        if let Some(local) = &mut self.local {
+            local.dismiss();
             for relay in 0..self.accounts.len() {
                 let log = read_sync_log(&local.plan().sync_log(relay))?;
                 enter_sync_log(relay, &log, began, &mut run.cameras);

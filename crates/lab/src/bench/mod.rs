@@ -89,7 +89,7 @@ pub fn run(
     watch: impl FnMut(Progress<'_>) -> ControlFlow<()>,
 ) -> io::Result<Option<History>> {
     let mut drivers = Drivers::meet(&options.role, &population.scenario)?;
-    let mut cluster = ClusterUnderTest::open(&population.scenario, &options.relays)?;
+    let mut cluster = ClusterUnderTest::open(population, &options.relays)?;
     let groups = worker_clients::deal(population, options, &cluster.members(), drivers.slice)?;
     let programs = match &options.viewer_command {
         Some(command) => start_programs(population, command, &cluster.members())?,
@@ -112,7 +112,9 @@ pub fn run(
         let workers = (0..).zip(groups).map(|(place, (clients, shared))| {
             Worker::new(&run_state, &outboxes, place, clients, shared)
         });
-        let threads: Vec<_> = workers.map(|worker| scope.spawn(move || worker.run(end))).collect();
+        let threads: Vec<_> = workers
+            .map(|worker| scope.spawn(move || worker.run(end, population.viewers.len())))
+            .collect();
         let run_state = &run_state;
         let programs = programs.into_iter().map(|play| scope.spawn(move || play(run_state)));
         let programs: Vec<_> = programs.collect();

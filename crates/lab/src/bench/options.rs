@@ -8,7 +8,11 @@ use panorelay_node::tls::Trust;
 use panorelay_relay::feed::Strategy;
 
 use super::distributed::Role;
+use crate::population::Population;
 use crate::source::Structure;
+
+/// With this many viewers for each call, reports are nearly all that the relays receive.
+const CROWD_VIEWERS: usize = 1000;
 
 /// The load driver's settings.
 pub struct Options {
@@ -16,7 +20,7 @@ pub struct Options {
     pub relays: Relays,
     /// How cameras encode.
     pub structure: Structure,
-    /// The driver's threads; by default, one for each core that no shard needs.
+    /// The driver's threads; by default, as many as it needs of the cores that shards leave.
     pub threads: Option<usize>,
     /// A shell command that plays one viewer, in place of the driver's own viewers.
     pub viewer_command: Option<String>,
@@ -49,4 +53,13 @@ pub enum Relays {
         /// The HTTP address of every relay, to ask how long packets waited and what it synced when.
         witnesses: Vec<SocketAddr>,
     },
+}
+
+impl Relays {
+    /// Whether the driver sends with segmentation offload, and the relays do without receive offload.
+    /// That saves the driver much in a crowd, and costs the relays a little on their trunks.
+    pub(super) fn take_joined_packets(&self, population: &Population) -> bool {
+        matches!(self, Self::Local { .. })
+            && population.viewers.len() >= CROWD_VIEWERS * population.calls.len()
+    }
 }

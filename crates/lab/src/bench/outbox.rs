@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use panorelay_node::socket::Socket;
+use panorelay_node::transport::Burst;
 use panorelay_proto::units::{Time, TimeDelta};
 use rustix::io::Errno;
 use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmmsg};
@@ -20,11 +21,10 @@ use super::wheel::Wheel;
 use crate::histogram::Histogram;
 use crate::judge::VOID_LATENESS;
 
-/// Packets for one system call. More would save little, and blur the moment that each left.
-const BATCH_PACKETS: usize = 64;
-/// An outbox that is this far behind has a stalled thread, since a running one never sleeps so
-/// long.
-const STALLED_AFTER: TimeDelta = TimeDelta(1500);
+/// The most that one system call takes for segmentation offload.
+const MAX_JOINED_BYTES: usize = 65_000;
+/// An outbox whose flush is this late has a stalled thread.
+const STALLED_AFTER: TimeDelta = TimeDelta(1250);
 
 /// A batch of packets, stored back to back.
 #[derive(Default)]
@@ -39,6 +39,26 @@ impl Bucket {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(packet);
         self.packets.push(Waiting { due, to, bytes: start..self.bytes.len() });
+    }
+
+    /// Sends each run of equal packets for one address in one piece, by segmentation offload.
+    fn send_joined(&self, socket: &Socket, joined: &mut Vec<u8>) {
+        for run in self.packets.chunk_by(|a, b| (a.to, a.bytes.len()) == (b.to, b.bytes.len())) {
+            let (to, packet_bytes) = (run[0].to, run[0].bytes.len());
+            for run in run.chunks(MAX_JOINED_BYTES / packet_bytes) {
+                joined.clear();
+                run.iter().for_each(|it| joined.extend_from_slice(&self.bytes[it.bytes.clone()]));
+                socket.send(Burst { to, local_ip: None, bytes: joined, packet_bytes });
+            }
+        }
+    }
+
+    /// Moves all packets to the end of another bucket.
+    fn move_to(&mut self, other: &mut Self) {
+        for Waiting { due, to, bytes } in &self.packets {
+            other.push(*due, *to, &self.bytes[bytes.clone()]);
+        }
+        self.clear();
     }
 
     fn clear(&mut self) {
@@ -56,7 +76,10 @@ struct Waiting {
 /// One thread's socket, and all that its clients have sent. Their links' buffers and delays bound it.
 pub(super) struct Outbox {
     pub socket: Socket,
-    /// The wheel's next tick, for other threads to read without the lock.
+    /// Whether packets may leave joined. The relays must then have no receive offload, so that the
+    /// kernel parts them again: no real network hands a relay many viewers' reports in one piece.
+    joins: bool,
+    /// When the next flush is due, for other threads to read without the lock.
     deadline: AtomicI64,
     /// Held while sending, which keeps packets in order.
     contents: Mutex<Contents>,
@@ -65,6 +88,9 @@ pub(super) struct Outbox {
 #[derive(Default)]
 struct Contents {
     wheel: Wheel<Bucket>,
+    /// Room for the packets of one flush, and for those of one system call.
+    due: Bucket,
+    joined: Vec<u8>,
     /// How long after its link delivered it each packet was in the kernel's hands.
     lateness: Histogram,
     /// How many were late enough to count toward a void run, by the second in which they were due.
@@ -72,8 +98,8 @@ struct Contents {
 }
 
 impl Outbox {
-    pub fn new(socket: Socket) -> Self {
-        Self { socket, deadline: 0.into(), contents: Mutex::default() }
+    pub fn new(socket: Socket, joins: bool) -> Self {
+        Self { socket, joins, deadline: 0.into(), contents: Mutex::default() }
     }
 
     /// Takes all of a bucket's packets, and holds each until it is due.
@@ -86,13 +112,14 @@ impl Outbox {
     }
 
     /// When [`Self::flush`] is next needed.
-    pub fn deadline(&self) -> Time {
+    fn deadline(&self) -> Time {
         Time(self.deadline.load(Ordering::Relaxed))
     }
 
-    /// Sends what is due.
-    pub fn flush(&self, clock: impl Fn() -> Time) {
-        self.send_due(&mut self.contents(), clock);
+    /// Sends what is due. Returns when to flush again: `rest` after the wheel's next tick.
+    pub fn flush(&self, clock: impl Fn() -> Time, rest: TimeDelta) -> Time {
+        self.send_due(&mut self.contents(), clock, rest);
+        self.deadline()
     }
 
     /// Sends what is due on behalf of a stalled thread. It never waits for the lock.
@@ -100,7 +127,7 @@ impl Outbox {
         if clock() - self.deadline() > STALLED_AFTER
             && let Ok(mut contents) = self.contents.try_lock()
         {
-            self.send_due(&mut contents, clock);
+            self.send_due(&mut contents, clock, TimeDelta::ZERO);
         }
     }
 
@@ -110,22 +137,25 @@ impl Outbox {
         Part { lateness, overdue, ..Part::default() }
     }
 
-    fn send_due(&self, contents: &mut Contents, clock: impl Fn() -> Time) {
-        let Contents { wheel, lateness, overdue } = contents;
-        wheel.advance(clock(), |bucket| {
-            for batch in bucket.packets.chunks(BATCH_PACKETS) {
-                send(&self.socket, &bucket.bytes, batch);
-                let now = clock();
-                for &Waiting { due, .. } in batch {
-                    lateness.record(now - due);
-                    if now - due > VOID_LATENESS {
-                        *overdue.entry(due.0 / 1_000_000).or_default() += 1;
-                    }
-                }
+    fn send_due(&self, contents: &mut Contents, clock: impl Fn() -> Time, rest: TimeDelta) {
+        let Contents { wheel, due, joined, lateness, overdue } = contents;
+        wheel.advance(clock(), |bucket| bucket.move_to(due));
+        if self.joins {
+            // The sort is stable, so each connection's packets stay in order.
+            due.packets.sort_by_key(|packet| packet.to.port());
+            due.send_joined(&self.socket, joined);
+        } else {
+            send_singly(&self.socket, due);
+        }
+        let now = clock();
+        for &Waiting { due, .. } in &due.packets {
+            lateness.record(now - due);
+            if now - due > VOID_LATENESS {
+                *overdue.entry(due.0 / 1_000_000).or_default() += 1;
             }
-            bucket.clear();
-        });
-        self.deadline.store(wheel.next().0, Ordering::Relaxed);
+        }
+        due.clear();
+        self.deadline.store((wheel.next() + rest).0, Ordering::Relaxed);
     }
 
     fn contents(&self) -> MutexGuard<'_, Contents> {
@@ -134,11 +164,8 @@ impl Outbox {
 }
 
 /// Sends each packet by itself, in one system call.
-///
-/// Segmentation offload would be cheaper, but the relay would then be handed many viewers'
-/// reports in one piece, as no real network does, and would look cheaper than it is.
-fn send(socket: &Socket, bytes: &[u8], batch: &[Waiting]) {
-    let mut parts: Vec<_> = batch
+fn send_singly(socket: &Socket, Bucket { bytes, packets }: &Bucket) {
+    let mut parts: Vec<_> = packets
         .iter()
         .map(|packet| {
             let payload = [IoSlice::new(&bytes[packet.bytes.clone()])];
@@ -167,10 +194,29 @@ mod tests {
     use super::*;
 
     #[test]
+    fn joined_packets_reach_each_relay_singly_and_in_order() {
+        let relays = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let addresses = relays.each_ref().map(|relay| relay.local_addr().unwrap());
+        let outbox = Outbox::new(Socket::towards(addresses[0]).unwrap(), true);
+        let packets = [&[1, 1][..], &[2, 2], &[3, 3, 3], &[4, 4], &[5, 5], &[6]];
+        let mut bucket = Bucket::default();
+        for packet in packets {
+            addresses.iter().for_each(|&to| bucket.push(Time(0), to, packet));
+        }
+        outbox.take(&mut bucket);
+        outbox.flush(|| Time(0), TimeDelta::ZERO);
+        for (relay, packet) in relays.iter().flat_map(|relay| packets.map(|it| (relay, it))) {
+            let mut room = [0; 16];
+            let len = relay.recv(&mut room).unwrap();
+            assert_eq!(&room[..len], packet);
+        }
+    }
+
+    #[test]
     fn a_flush_if_stalled_sends_only_what_has_been_neglected_and_counts_it_as_late() {
         let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
         let to = relay.local_addr().unwrap();
-        let outbox = Outbox::new(Socket::towards(to).unwrap());
+        let outbox = Outbox::new(Socket::towards(to).unwrap(), false);
         let mut bucket = Bucket::default();
         [1, 9].into_iter().for_each(|ms| bucket.push(Time(ms * 1000), to, &[ms as u8]));
         outbox.take(&mut bucket);

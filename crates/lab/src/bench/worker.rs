@@ -26,11 +26,12 @@ const LONGEST_REST: TimeDelta = TimeDelta::ms(250);
 /// The driver's priority. When cores are short it goes first: a starved relay sheds tiles, and the
 /// figures show it, but a starved driver leaves no figures at all.
 const NICENESS: i32 = -5;
-/// Waking for every tick takes a twentieth of a core. A thread that has been busy for this share of
-/// the run sleeps this much longer, and its packets count as late by as much. One with a camera
-/// never does, because a relay learns an uplink's rate from the spacing of its packets.
-const BUSY_SHARE: f64 = 0.3;
-const BUSY_REST: TimeDelta = TimeDelta(500);
+/// Waking a thread costs as much as sending several packets. So a thread of viewers sends what is due
+/// only this often, and its packets count as late by as much. One with a camera wakes at every tick,
+/// because a relay learns an uplink's rate from the spacing of its packets.
+const REST: TimeDelta = TimeDelta::ms(1);
+/// In a run with this many viewers, where CPU counts for more than half a millisecond, it is twice that.
+const MANY_VIEWERS: usize = 500;
 
 pub(super) struct Worker<'a> {
     run_state: &'a RunState,
@@ -74,8 +75,8 @@ impl<'a> Worker<'a> {
         }
     }
 
-    /// Runs the thread's clients from the start of the run until they have finished.
-    pub fn run(mut self, end: Time) -> Part {
+    /// Runs the thread's clients from the start of a run of so many `viewers` until they have finished.
+    pub fn run(mut self, end: Time, viewers: usize) -> Part {
         let (run_state, mut inbox) = (self.run_state, RecvBuffer::default());
         // Raising the priority takes a privilege, and a run can do without.
         rustix::process::nice(NICENESS).ok();
@@ -84,14 +85,16 @@ impl<'a> Worker<'a> {
         }
         let has_camera =
             self.clients.iter().any(|client| matches!(client.actor(), Actor::Camera(_)));
-        let mut busy = TimeDelta::ZERO;
+        let rest = if viewers >= MANY_VIEWERS { REST * 2.0 } else { REST };
+        let rest = if has_camera { TimeDelta::ZERO } else { rest - TICK };
+        let (mut busy, mut next_flush) = (TimeDelta::ZERO, Time(0));
         while !run_state.is_abandoned() && !self.is_finished(end) {
             let started = run_state.now();
-            self.outbox.flush(|| run_state.now());
-            self.others
-                .next()
-                .into_iter()
-                .for_each(|other| other.flush_if_stalled(|| run_state.now()));
+            if started >= next_flush {
+                next_flush = self.outbox.flush(|| run_state.now(), rest);
+                let other = self.others.next().expect("the cycle is endless");
+                other.flush_if_stalled(|| run_state.now());
+            }
             // Sending is all that the relays can see, so neither step keeps it waiting for long.
             let more_packets = self.listen(&mut inbox, run_state.now() + TICK);
             let more_polls = self.poll_clients(run_state.now() + TICK);
@@ -99,10 +102,7 @@ impl<'a> Worker<'a> {
             busy += run_state.now() - started;
             if !more_packets && !more_polls {
                 // Packets bear the kernel's time of arrival, so none needs to wake the thread.
-                let is_busy = !has_camera && busy > (started - Time(0)) * BUSY_SHARE;
-                run_state.sleep_until(
-                    self.outbox.deadline() + if is_busy { BUSY_REST } else { TimeDelta::ZERO },
-                );
+                run_state.sleep_until(next_flush);
             }
         }
         Part { load: busy / (run_state.now() - Time(0)), ..self.hand_in() }
@@ -122,6 +122,7 @@ impl<'a> Worker<'a> {
                     let (sent, from) = (answered - *waited, packet.from);
                     let mut bytes =
                         self.spare.pop().unwrap_or_else(|| Vec::with_capacity(MTU_BYTES));
+                    self.spare.last().into_iter().for_each(|next| prefetch(&next[..]));
                     packet.bytes.clone_into(&mut bytes);
                     let leaves = self.shared.admit(tag(packet), sent, bytes.len());
                     self.event_queue.post(tag(packet), PendingPacket { sent, from, bytes, leaves });

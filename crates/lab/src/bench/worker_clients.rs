@@ -24,6 +24,13 @@ use crate::source::Payload;
 
 /// One thread keeps up with this many viewers on thin links, their handshakes included.
 const THREAD_VIEWERS: usize = 1000;
+/// One thread keeps up with this many viewers on the fastest links. Waking more threads only costs CPU.
+const THREAD_FAST_VIEWERS: usize = 75;
+/// Every viewer checks each unit's checksum as its bytes come. One in so many assembles the unit too,
+/// as a player does, and the history then gets a checksum of its own.
+const ASSEMBLE_ONE_IN: usize = 20;
+/// The packet of a report from a thin link is seldom larger.
+const REPORT_BYTES: usize = 127;
 
 /// One thread's clients, and the socket that they share. A client's tag is its index.
 pub(super) struct WorkerClients {
@@ -94,24 +101,33 @@ pub(super) fn deal(
     let viewers = viewers.into_iter().map(|viewer| {
         let config = ViewerActor::config(population, viewer, members);
         let config = viewer::Config { token: token.clone(), ..config };
-        let actor = ViewerActor::new(population, viewer, config, Clock::CRYSTAL_DRIFT);
+        let mut actor = ViewerActor::new(population, viewer, config, Clock::CRYSTAL_DRIFT);
+        if viewer % ASSEMBLE_ONE_IN != 0 {
+            actor.discard_payloads();
+        }
         (Actor::Viewer(actor), population.link(viewer), population.viewers[viewer].shared_link)
     });
 
-    let threads = options.threads.unwrap_or_else(|| usual_threads(shards, viewers.len()));
+    let camera_count = cameras.len();
+    let threads =
+        options.threads.unwrap_or_else(|| usual_threads(shards, camera_count, viewers.len()));
+    // A thread with a camera wakes far more often, so a few cameras get threads of their own.
+    let reserved = if camera_count * 4 <= threads { camera_count } else { 0 };
     let relay = members[0].endpoint(0).address;
+    let joins = options.relays.take_joined_packets(population);
     let group = |thread| {
         Ok(WorkerClients {
-            outbox: Outbox::new(socket(thread, relay)?),
+            outbox: Outbox::new(socket(thread, relay)?, joins),
             clients: Vec::new(),
             shared: SharedLinks::default(),
         })
     };
     let mut groups = (0..threads).map(group).collect::<io::Result<Vec<_>>>()?;
-    let quic = Config::client(trust);
+    let quic = Config::client(trust).padded_to(if joins { REPORT_BYTES } else { 0 });
     let mut bottlenecks = BTreeMap::new();
     for (dealt, (actor, link, shared_link)) in cameras.chain(viewers).enumerate() {
-        let thread = shared_link.map_or(dealt, |link| link / slice.of) % threads;
+        let first = if dealt < camera_count { 0 } else { reserved };
+        let thread = first + shared_link.map_or(dealt, |link| link / slice.of) % (threads - first);
         let WorkerClients { clients, shared, .. } = &mut groups[thread];
         shared.of_client.push(shared_link.map(|link| {
             *bottlenecks.entry(link).or_insert_with(|| {
@@ -125,13 +141,14 @@ pub(super) fn deal(
     Ok(groups)
 }
 
-/// The default number of threads: the cores that the shards leave. Shards are seldom all busy, so
-/// it is at least half of the cores, and up to two thirds for a crowd. More threads than needed
+/// The default number of threads: as many as are needed, up to the cores that the shards leave. Shards
+/// are seldom all busy, so that is at least half of the cores, and up to two thirds for a crowd. More threads than needed
 /// only get in the shards' way.
-fn usual_threads(shards: usize, viewers: usize) -> usize {
+fn usual_threads(shards: usize, cameras: usize, viewers: usize) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let for_crowd = viewers.div_ceil(THREAD_VIEWERS).min(cores * 2 / 3);
-    cores.saturating_sub(shards).max(cores.div_ceil(2)).max(for_crowd)
+    let needed = cameras + viewers.div_ceil(THREAD_FAST_VIEWERS);
+    cores.saturating_sub(shards).max(cores.div_ceil(2)).max(for_crowd).min(needed.max(1))
 }
 
 /// On loopback each thread has an address of its own, because a relay limits the handshakes that
