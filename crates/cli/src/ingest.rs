@@ -7,12 +7,15 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Instant;
 
-use panorelay_ingest::{Config, Ingest, Ports, Tiling};
+use panorelay_ingest::{Config, Ingest, Ports, Saving, Tiling};
 use panorelay_node::clock;
 use panorelay_node::keys::{Keys, READ_EVERY};
 use panorelay_node::tls::{Fingerprint, Identity};
 use panorelay_proto::units::TimeDelta;
+use panorelay_server::{Directory, IngestAddress, IngestLink, StatusAddress, host};
+use tokio::runtime::{Builder, Runtime};
 
+use crate::catalog::Location;
 use crate::failure::{Outcome, bad_input};
 use crate::logging;
 use crate::options::{self, Roots};
@@ -25,6 +28,12 @@ pub struct Args {
     /// The address to listen on
     #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
     listen: IpAddr,
+    /// The address at which relays reach it, to ask for its status [default: the one it listens on]
+    #[arg(long, value_name = "IP")]
+    advertise: Option<IpAddr>,
+    /// The name in DNS that the API gives to cameras. Give all ingests the same [default: its address]
+    #[arg(long, value_parser = options::host_name)]
+    name: Option<String>,
     /// The TCP port for health, status and metrics. 0: any
     #[arg(long, value_name = "PORT", default_value_t = 8081)]
     http_port: u16,
@@ -50,6 +59,8 @@ pub struct Args {
     pin: Vec<Fingerprint>,
     #[command(flatten)]
     roots: Roots,
+    #[command(flatten)]
+    store: Location,
     #[command(flatten)]
     cameras: Cameras,
     #[command(flatten)]
@@ -112,6 +123,44 @@ impl Args {
         let load = |chain| Identity::load(chain, self.certificate_key.as_deref().unwrap_or(chain));
         self.certificate.as_deref().map(load).transpose().map_err(bad_input)
     }
+
+    /// The cluster's calls, if a catalog is named.
+    fn directory(
+        &self,
+        keys: &Arc<Keys>,
+        saving: &Saving,
+    ) -> anyhow::Result<Option<Arc<Directory>>> {
+        let Some(store) = self.store.open(false)? else { return Ok(None) };
+        if self.address().is_unspecified() {
+            return Err(bad_input(format!("relays cannot dial {}: give --advertise", self.listen)));
+        }
+        let name = format!("calls-{}.jsonl", options::cluster_tag(&self.keys)?);
+        let file = saving.spool.as_ref().map(|spool| spool.folder().join(name));
+        Ok(Some(Arc::new(Directory::open(store, keys.clone(), file)?)))
+    }
+
+    fn address(&self) -> IpAddr {
+        self.advertise.unwrap_or(self.listen)
+    }
+
+    /// Has the ingest take part in the API, for as long as the runtime lasts.
+    fn join_api(
+        &self,
+        directory: Arc<Directory>,
+        ingest: &Arc<Ingest>,
+        identity: Identity,
+    ) -> std::io::Result<Runtime> {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let name = self.name.clone().unwrap_or_else(|| host(self.address()));
+        let link = IngestLink::new(directory.clone(), ingest, IngestAddress::new(name, ingest));
+        let address = ingest.ports().http.map(|port| SocketAddr::new(self.address(), port));
+        let status = move || {
+            Some(StatusAddress { address: address?, pin: identity.fingerprint().to_string() })
+        };
+        runtime.spawn(directory.follow());
+        runtime.spawn(link.run(status));
+        Ok(runtime)
+    }
 }
 
 pub fn run(args: Args) -> Outcome {
@@ -120,17 +169,23 @@ pub fn run(args: Args) -> Outcome {
     let keys = Arc::new(Keys::load(&args.keys).map_err(bad_input)?);
     keys.follow(args.keys.clone());
     let identity = args.identity()?.unwrap_or_else(Identity::self_signed);
-    let ingest = Ingest::start(Config {
+    let saving = args.spool.saving(None)?;
+    let directory = args.directory(&keys, &saving)?;
+    let known = directory.clone();
+    let ingest = Arc::new(Ingest::start(Config {
         listen: args.listen,
         ports: args.cameras.ports(Some(args.http_port)),
         identity: identity.clone(),
         keys,
-        terms: Box::new(|_| Default::default()),
+        terms: Box::new(move |call| {
+            known.as_ref().and_then(|it| it.terms(call)).unwrap_or_default()
+        }),
         entries: args.relay.clone(),
         trust: args.roots.trust_for(&args.relay, &args.pin)?,
         tiling: args.cameras.tiling(),
-        saving: args.spool.saving(None)?,
-    })?;
+        saving,
+    })?);
+    let _api = directory.map(|it| args.join_api(it, &ingest, identity.clone())).transpose()?;
     println!("{}", serde_json::to_string(&ingest.ports())?);
 
     let mut read = Instant::now();

@@ -111,3 +111,20 @@ pub fn pair<T: std::str::FromStr>(text: &str) -> Result<[T; 2], &'static str> {
 pub fn word<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, serde_json::Error> {
     serde_json::from_value(text.into())
 }
+
+/// A name in DNS.
+pub fn host_name(text: &str) -> Result<String, &'static str> {
+    let is_label =
+        |it: &str| !it.is_empty() && it.bytes().all(|c| c.is_ascii_alphanumeric() || c == b'-');
+    if text.split('.').all(is_label) && text.parse::<IpAddr>().is_err() {
+        Ok(text.to_ascii_lowercase())
+    } else {
+        Err("expected a name such as calls.example.com")
+    }
+}
+
+/// What tells a cluster's files from another's in a folder that they share: where its keys are.
+pub fn cluster_tag(keys: &std::path::Path) -> std::io::Result<String> {
+    let hash = blake3::hash(std::path::absolute(keys)?.as_os_str().as_encoded_bytes());
+    Ok(format!("{:.8}", hash.to_hex()))
+}

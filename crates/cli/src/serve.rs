@@ -24,7 +24,7 @@ pub struct Args {
     // local network. See journal/ingest.md.
     /// This machine's name in DNS. It gets a certificate by ACME, and you accept the authority's
     /// terms [default: serve the local network, with a self-signed certificate]
-    #[arg(long, value_parser = host_name)]
+    #[arg(long, value_parser = crate::options::host_name)]
     name: Option<String>,
     /// Where keys, certificates, calls and recordings are kept [default: ~/.local/share/panorelay]
     #[arg(long, value_name = "DIR")]
@@ -62,16 +62,6 @@ pub struct Args {
     spool: SpoolArgs,
     #[command(flatten)]
     pub logs: logging::Args,
-}
-
-fn host_name(text: &str) -> Result<String, &'static str> {
-    let is_label =
-        |it: &str| !it.is_empty() && it.bytes().all(|c| c.is_ascii_alphanumeric() || c == b'-');
-    if text.split('.').all(is_label) && text.parse::<IpAddr>().is_err() {
-        Ok(text.to_ascii_lowercase())
-    } else {
-        Err("expected a name such as calls.example.com")
-    }
 }
 
 impl Args {

@@ -8,16 +8,17 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use panorelay_node::keys::Keys;
-use panorelay_node::tls::Fingerprint;
 use panorelay_proto::call::CallName;
 use panorelay_reader::TakeName;
 use parking_lot::Mutex;
 use rustix::process::{Pid, setpriority_process};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::task::AbortHandle;
+use utoipa::ToSchema;
 
+use crate::cluster::Cluster;
 use crate::recordings::Recording;
-use crate::relays::{self, Cluster};
+use crate::relays;
 
 /// How long an MP4 is kept, and so how long its link works.
 const KEEP: Duration = Duration::from_secs(86_400);
@@ -25,7 +26,7 @@ const KEEP: Duration = Duration::from_secs(86_400);
 const NICENESS: i32 = 10;
 
 /// How an export stands.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "state", rename_all = "lowercase")]
 pub enum Export {
     Working,
@@ -39,6 +40,23 @@ pub enum Export {
     Failed {
         error: String,
     },
+}
+
+/// What a node says of one of its exports.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    key: (CallName, u64),
+    takes: Vec<String>,
+    settled: u64,
+    pub state: Export,
+}
+
+impl Report {
+    /// Whether it is of all that a recording now has.
+    pub fn is_of(&self, recording: &Recording) -> bool {
+        (&self.key, self.settled) == (&key(recording), recording.settled)
+            && recording.names().map(|it| it.to_string()).eq(self.takes.iter().cloned())
+    }
 }
 
 struct Job {
@@ -61,51 +79,47 @@ impl Drop for Job {
 
 pub struct Exports {
     program: PathBuf,
-    folder: PathBuf,
+    folder: Option<PathBuf>,
     cluster: Cluster,
-    pin: Option<Fingerprint>,
     jobs: Mutex<BTreeMap<(CallName, u64), Job>>,
     turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Exports {
     /// Empties `folder`.
-    pub fn new(
-        program: PathBuf,
-        folder: PathBuf,
-        cluster: Cluster,
-        pin: Option<Fingerprint>,
-    ) -> io::Result<Self> {
-        let _ = fs::remove_dir_all(&folder);
-        fs::create_dir(&folder)?;
-        Ok(Self { program, folder, cluster, pin, jobs: Mutex::default(), turn: Arc::default() })
+    pub fn new(program: PathBuf, folder: Option<PathBuf>, cluster: Cluster) -> Self {
+        folder.iter().for_each(|folder| _ = fs::remove_dir_all(folder));
+        Self { program, folder, cluster, jobs: Mutex::default(), turn: Arc::default() }
     }
 
     /// What `/download/` serves.
-    pub fn folder(&self) -> &Path {
-        &self.folder
+    pub fn folder(&self) -> Option<&Path> {
+        self.folder.as_deref()
     }
 
-    pub fn state(&self, recording: &Recording) -> Option<Export> {
-        let jobs = self.jobs.lock();
-        let job = jobs.get(&key(recording))?;
-        if recording.names().ne(job.takes.iter().copied()) || job.settled != recording.settled {
-            return None;
-        }
-        Some(job.state.lock().clone())
+    pub fn reports(&self) -> Vec<Report> {
+        let report = |(key, job): (&(CallName, u64), &Job)| Report {
+            key: key.clone(),
+            takes: job.takes.iter().map(TakeName::to_string).collect(),
+            settled: job.settled,
+            state: job.state.lock().clone(),
+        };
+        self.jobs.lock().iter().map(report).collect()
     }
 
     /// Starts an export, unless one is under way or done.
     pub fn start(&self, recording: &Recording, origin: &str) -> io::Result<Export> {
-        if let Some(export @ (Export::Working | Export::Ready { .. })) = self.state(recording) {
+        let state = self.reports().into_iter().find(|it| it.is_of(recording)).map(|it| it.state);
+        if let Some(export @ (Export::Working | Export::Ready { .. })) = state {
             return Ok(export);
         }
+        let no_folder = "this relay has no folder for MP4s: set STATE_DIRECTORY or --recordings";
+        let exports = self.folder().ok_or(io::Error::other(no_folder))?;
         let began = std::time::UNIX_EPOCH + Duration::from_millis(recording.began_ms);
         let began = humantime::format_rfc3339_seconds(began).to_string().replace(':', "");
         let (secret, name) = (Keys::generate(), format!("{}-{began}.mp4", recording.call));
-        let (folder, url) =
-            (self.folder.join(&secret), format!("{origin}/download/{secret}/{name}"));
-        fs::create_dir(&folder)?;
+        let (folder, url) = (exports.join(&secret), format!("{origin}/download/{secret}/{name}"));
+        fs::create_dir_all(&folder)?;
         let (file, state) = (folder.join(name), Arc::new(Mutex::new(Export::Working)));
         let (mut command, turn, outcome) =
             (self.command(recording, &file), self.turn.clone(), state.clone());
@@ -156,8 +170,7 @@ impl Exports {
         let mut command = relays::command(&self.program);
         command.args(["recording", "export", recording.call.as_str(), "--out"]).arg(file);
         command.args(recording.names().map(|name| format!("--take={name}")));
-        command.args(self.cluster.entries.iter().map(|entry| format!("--relay={entry}")));
-        command.args(self.pin.map(|pin| format!("--pin={pin}")));
+        command.args(self.cluster.flags());
         command.into()
     }
 }

@@ -1,8 +1,15 @@
 //! The server's HTTPS origin (RFC 6454), and the way there from plain HTTP.
 
+use std::net::IpAddr;
+
 use axum::Router;
 use axum::http::Uri;
 use axum::response::Redirect;
+
+/// An address as a URL has it.
+pub fn host(address: IpAddr) -> String {
+    if address.is_ipv6() { format!("[{address}]") } else { address.to_string() }
+}
 
 /// The scheme, host and port of the pages.
 pub fn origin(host: &str, https_port: u16) -> String {

@@ -1,8 +1,8 @@
 //! Recordings as people think of them: one visit, however many takes it had.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use panorelay_node::clock;
@@ -12,18 +12,24 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
 use panorelay_reader::{Age, Copies, Finding, Listing, Request, TakeName, Task};
 use serde::Serialize;
+use utoipa::ToSchema;
 
 /// Takes of one call that are no further apart than this are one recording.
 const MAX_PAUSE_MS: u64 = 5 * 60_000;
 
+/// When the owner has ended a call, in milliseconds since 1970.
+type EndsOf = dyn Fn(&CallName) -> Vec<u64> + Send + Sync;
+
 /// A run of a call's takes.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 pub struct Recording {
     /// The call.
+    #[schema(value_type = String)]
     pub call: CallName,
     /// The lowest of its takes' numbers, which is its camera's date in milliseconds since 1970.
     pub id: u64,
     /// All its takes, oldest first.
+    #[schema(value_type = Vec<u64>)]
     pub takes: Vec<TakeId>,
     /// The same by their full names, each with its rank.
     #[serde(skip)]
@@ -54,6 +60,17 @@ pub struct Recording {
     stuck: Vec<TakeId>,
 }
 
+/// The recordings of some whole calls.
+#[derive(Default)]
+pub struct Page {
+    /// By call, and then by time.
+    pub recordings: Vec<Recording>,
+    /// Whether those calls may have more, as when the archive is down.
+    pub may_be_short: bool,
+    /// The last of those calls, if others follow.
+    pub next: Option<CallName>,
+}
+
 /// The recordings of a cluster. Every method blocks until the relays have answered.
 #[derive(Clone)]
 pub struct Recordings {
@@ -63,31 +80,31 @@ pub struct Recordings {
     pub trust: Trust,
     /// What gives the right to read them, or to delete them.
     pub token: String,
-    /// When the owner has ended each call, in milliseconds since 1970.
-    ends_ms: BTreeMap<CallName, Vec<u64>>,
+    ends_ms: Arc<EndsOf>,
 }
 
 impl Recordings {
     /// The recordings that `token` gives access to, through any of these relays.
     pub fn new(entries: Vec<SocketAddr>, trust: Trust, token: String) -> Self {
-        Self { entries, trust, token, ends_ms: BTreeMap::new() }
+        Self { entries, trust, token, ends_ms: Arc::new(|_| Vec::new()) }
     }
 
     /// Has no recording go on past a time at which its call was ended, in milliseconds since 1970.
-    pub fn split_at(self, ends_ms: BTreeMap<CallName, Vec<u64>>) -> Self {
-        Self { ends_ms, ..self }
+    pub fn split_at(self, ends_ms: impl Fn(&CallName) -> Vec<u64> + Send + Sync + 'static) -> Self {
+        Self { ends_ms: Arc::new(ends_ms), ..self }
     }
 
-    /// All of them, newest first, and whether there may be more, as when the archive is down.
-    pub fn list_with_doubt(&self) -> io::Result<(Vec<Recording>, bool)> {
-        let (mut recordings, mut may_be_short) = (Vec::new(), false);
-        for listing in self.pages(None)? {
-            let listing = listing?;
-            recordings.extend(self.group(&listing));
-            may_be_short |= listing.may_hide_takes();
-        }
-        recordings.sort_by_key(|recording| std::cmp::Reverse(recording.began_ms));
-        Ok((recordings, may_be_short))
+    /// A page of about so many takes: of one `call`, or of the calls that come `after` one.
+    pub fn page(
+        &self,
+        call: Option<&CallName>,
+        after: Option<CallName>,
+        takes: usize,
+    ) -> io::Result<Page> {
+        let request = Request { after, page_takes: takes, ..self.request(call, Task::List) };
+        let listing = self.first_page(request)?;
+        let (recordings, may_be_short) = (self.group(&listing), listing.may_hide_takes());
+        Ok(Page { recordings, may_be_short, next: listing.next })
     }
 
     /// Those of one call.
@@ -117,15 +134,15 @@ impl Recordings {
         operate(request, self.trust.clone())?.try_for_each(|finding| finding.map(drop))
     }
 
-    /// Erases those that ended longer than `keep` ago, and tells `on_deleted` of each take. It fails
+    /// Erases those that ended longer ago than their call is to `keep` them, and tells `on_deleted` of each take. It fails
     /// afterwards if any that is so old may be left.
     pub fn expire(
         &self,
-        keep: Duration,
+        keep: impl Fn(&CallName) -> Option<Duration>,
         mut on_deleted: impl FnMut(&Recording, TakeId),
     ) -> io::Result<()> {
         let (mut problems, mut doubt) = (Vec::new(), None);
-        for listing in self.pages(None)? {
+        for listing in self.pages(self.request(None, Task::List))? {
             let mut listing = listing?;
             doubt = doubt.or(listing.doubt(None));
             // A take that is not listed may be the latest of its visit. No take is retired to an
@@ -134,7 +151,7 @@ impl Recordings {
             let mut recordings = self.group(&listing);
             recordings.retain(|recording| recording.doubt.is_none());
             let delete = |call: &CallName, take| self.delete_take(call, take);
-            problems.extend(expire(&recordings, keep, delete, &mut on_deleted));
+            problems.extend(expire(&recordings, &keep, delete, &mut on_deleted));
         }
         problems.extend(doubt.map(|why| format!("old recordings may be left: {why}")));
         if problems.is_empty() { Ok(()) } else { Err(io::Error::other(problems.join("; "))) }
@@ -145,11 +162,8 @@ impl Recordings {
     }
 
     /// The pages of a listing. No call is split between two.
-    fn pages(
-        &self,
-        call: Option<&CallName>,
-    ) -> io::Result<impl Iterator<Item = io::Result<Listing>>> {
-        let findings = operate(self.request(call, Task::List), self.trust.clone())?;
+    fn pages(&self, request: Request) -> io::Result<impl Iterator<Item = io::Result<Listing>>> {
+        let findings = operate(request, self.trust.clone())?;
         Ok(findings.filter_map(|finding| match finding {
             Ok(Finding::Listed(listing)) => Some(Ok(listing)),
             other => other.err().map(Err),
@@ -157,24 +171,30 @@ impl Recordings {
     }
 
     fn listing_of(&self, call: &CallName) -> io::Result<Listing> {
-        self.pages(Some(call))?.next().ok_or(io::Error::other("the relays listed nothing"))?
+        self.first_page(self.request(Some(call), Task::List))
+    }
+
+    fn first_page(&self, request: Request) -> io::Result<Listing> {
+        self.pages(request)?.next().ok_or(io::Error::other("the relays listed nothing"))?
     }
 
     fn group(&self, listing: &Listing) -> Vec<Recording> {
         let own_ms = clock::calendar_ms();
-        group(listing.kept().map(|it| Recording::of(listing, it, own_ms)).collect(), &self.ends_ms)
+        group(listing.kept().map(|it| Recording::of(listing, it, own_ms)).collect(), &*self.ends_ms)
     }
 }
 
 /// Erases each take of the recordings that have expired. Returns why any that are so old are left.
 fn expire(
     recordings: &[Recording],
-    keep: Duration,
+    keep: impl Fn(&CallName) -> Option<Duration>,
     mut delete: impl FnMut(&CallName, TakeName) -> io::Result<()>,
     mut on_deleted: impl FnMut(&Recording, TakeId),
 ) -> Vec<String> {
     let mut problems = Vec::new();
-    for recording in recordings.iter().filter(|recording| recording.quiet > keep) {
+    for recording in
+        recordings.iter().filter(|it| keep(&it.call).is_some_and(|keep| it.quiet > keep))
+    {
         let call = &recording.call;
         problems.extend(recording.stuck.iter().map(|TakeId(take)| {
             format!(
@@ -193,15 +213,15 @@ fn expire(
 }
 
 /// Joins single takes into recordings.
-fn group(mut takes: Vec<Recording>, ends_ms: &BTreeMap<CallName, Vec<u64>>) -> Vec<Recording> {
+fn group(mut takes: Vec<Recording>, ends_ms: &EndsOf) -> Vec<Recording> {
     takes.sort_by_key(|take| (take.call.clone(), take.began_ms));
     let mut recordings = Vec::<Recording>::new();
     for next in takes {
         let follows = |last: &&mut Recording| {
-            let mut ends_ms = ends_ms.get(&next.call).into_iter().flatten();
+            let mut ends_ms = ends_ms(&next.call).into_iter();
             last.call == next.call
                 && next.began_ms <= last.end_ms.saturating_add(MAX_PAUSE_MS)
-                && !ends_ms.any(|end_ms| (last.began_ms..next.began_ms).contains(end_ms))
+                && !ends_ms.any(|end_ms| (last.began_ms..next.began_ms).contains(&end_ms))
         };
         match recordings.last_mut().filter(follows) {
             Some(last) => last.add(next),
@@ -292,7 +312,7 @@ mod tests {
             _ => Ok(()),
         };
         let keep = Duration::from_secs(keep_s);
-        let problems = expire(recordings, keep, delete, |_, take| deleted.push(take.0));
+        let problems = expire(recordings, |_| Some(keep), delete, |_, take| deleted.push(take.0));
         (deleted, problems)
     }
 
@@ -313,9 +333,9 @@ mod tests {
     #[test]
     fn a_visit_that_its_owner_has_ended_is_not_joined_to_the_next() {
         let takes = || Vec::from([1, 2, 3].map(|id| Recording { began_ms: 1000 * id, ..take(id) }));
-        let ids = |ends_ms| Vec::from_iter(group(takes(), &ends_ms).iter().map(|it| it.id));
-        assert_eq!(ids([("yard".parse().unwrap(), vec![2500])].into()), [1]);
-        assert_eq!(ids([("hall".parse().unwrap(), vec![500, 2500])].into()), [1, 3]);
+        let ids = |ends_ms: &EndsOf| Vec::from_iter(group(takes(), ends_ms).iter().map(|it| it.id));
+        assert_eq!(ids(&|_| Vec::new()), [1]);
+        assert_eq!(ids(&|_| vec![500, 2500]), [1, 3]);
     }
 
     #[test]

@@ -7,23 +7,18 @@ use std::ops::RangeInclusive;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use panorelay_node::keys::Keys;
 use panorelay_node::local::{FLUSH, Process, VARIABLE_PREFIX};
 use panorelay_node::ports;
 use panorelay_node::recording::{Archive, ArchiveUser};
 use panorelay_node::relay::write_members;
 use panorelay_node::store::StoreServer;
-use panorelay_node::tls::Trust;
-use panorelay_proto::access::Right;
 use panorelay_proto::member::{Member, RelayId};
 
 use crate::config::Config;
 use crate::data::Folder;
-use crate::recordings::Recordings;
 
 /// A frame is saved once two relays hold it. On one disk a third would add nothing.
 const RELAYS: u16 = 2;
@@ -32,8 +27,6 @@ const SHARDS: u16 = 2;
 const PORTS_EACH: u16 = SHARDS + 1;
 /// The least time from one start of a relay to the next.
 const RESTART_PAUSE: Duration = Duration::from_secs(2);
-/// Longer than any export takes.
-const OWN_TOKEN_LIFE: Duration = Duration::from_secs(30 * 86_400);
 /// A relay gives up on its archive sooner than this, unless it hangs.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -57,22 +50,6 @@ struct Relay {
 pub struct Upstream {
     pub http: SocketAddr,
     pub shards: Vec<u16>,
-}
-
-/// How the server itself reaches its relays.
-#[derive(Clone)]
-pub struct Cluster {
-    pub entries: Vec<SocketAddr>,
-    pub trust: Trust,
-    pub keys: Arc<Keys>,
-}
-
-impl Cluster {
-    /// The recordings, by a token of the present key.
-    pub fn recordings(&self) -> Recordings {
-        let token = self.keys.issue(None, &[Right::Administer], OWN_TOKEN_LIFE);
-        Recordings::new(self.entries.clone(), self.trust.clone(), token)
-    }
 }
 
 impl Relays {
@@ -159,6 +136,10 @@ impl Relays {
         let has_flushed =
             |it: &mut Relay| matches!(it.process.0.try_wait(), Ok(Some(it)) if it.success());
         self.relays.iter_mut().all(has_flushed)
+    }
+
+    pub fn members(&self) -> Vec<Member> {
+        self.relays.iter().map(|relay| relay.member.clone()).collect()
     }
 
     /// A UDP address of each relay.

@@ -1,50 +1,96 @@
-//! The state behind the owner's API.
+//! The state behind the API.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{env, io};
 
 use panorelay_ingest::Ingest;
 use panorelay_node::keys::Keys;
 use panorelay_proto::access::Right;
+use panorelay_proto::call::CallName;
+use panorelay_proto::member::{Member, RelayId};
+use serde_json::{Value, json};
 
-use crate::calls::Calls;
-use crate::data::Folder;
-use crate::ending::Ending;
+use crate::cameras::{self, IngestAddress};
+use crate::cluster::Cluster;
+use crate::directory::Directory;
 use crate::exports::Exports;
-use crate::links::Links;
-use crate::origin::origin;
+use crate::origin::{host, origin};
 use crate::recordings::Recordings;
-use crate::relays::Cluster;
 
-/// The owner's page hands out the rights to publish and to take part, so its token must have them.
+/// The API hands out the rights to publish and to take part, so its token must have them.
 pub const OWNER_RIGHTS: [Right; 3] = [Right::Administer, Right::Publish, Right::Guide];
 
 /// What the API's handlers share.
 pub struct Site {
-    /// The name or address in links.
-    pub host: String,
-    pub https_port: u16,
-    pub is_self_signed: bool,
-    pub keys: Arc<Keys>,
-    pub links: Links,
-    pub calls: Arc<Calls>,
-    pub ingest: Arc<Ingest>,
-    pub ending: Ending,
-    pub cluster: Cluster,
-    pub keep_recordings: Option<Duration>,
-    pub exports: Exports,
-    pub _folder: Folder,
+    /// The start of links to the pages, and of links to this very node.
+    pub(crate) origin: String,
+    pub(crate) own_origin: String,
+    pub(crate) is_self_signed: bool,
+    pub(crate) keys: Arc<Keys>,
+    pub(crate) directory: Arc<Directory>,
+    pub(crate) cluster: Cluster,
+    /// The relay that this process is, or else the only ingest, which this process has.
+    pub(crate) relay: Option<RelayId>,
+    pub(crate) ingest: Option<(Arc<Ingest>, IngestAddress)>,
+    /// For the calls that set no time of their own.
+    pub(crate) keep_recordings: Option<Duration>,
+    pub(crate) exports: Exports,
 }
 
 impl Site {
-    /// The recordings, by a token of the present key.
-    pub fn recordings(&self) -> Recordings {
-        let ends_ms = self.calls.all().into_iter().map(|(name, call)| (name, call.ends_ms));
-        self.cluster.recordings().split_at(ends_ms.collect())
+    /// A relay's. Links lead to `links_origin`, or else to the relay. It empties the folder `exports`.
+    pub fn of_relay(
+        member: &Member,
+        (directory, cluster): (Arc<Directory>, Cluster),
+        links_origin: Option<String>,
+        exports: Option<PathBuf>,
+    ) -> io::Result<Self> {
+        let (name, port) =
+            member.web.clone().map(|web| (web.name, web.http_port)).unwrap_or_default();
+        let is_self_signed = name.is_none();
+        let own_origin =
+            origin(&name.unwrap_or_else(|| host(member.host)), member.proxy_port.unwrap_or(port));
+        Ok(Self {
+            origin: links_origin.unwrap_or_else(|| own_origin.clone()),
+            own_origin,
+            is_self_signed,
+            keys: cluster.keys.clone(),
+            directory,
+            exports: Exports::new(env::current_exe()?, exports, cluster.clone()),
+            cluster,
+            relay: Some(member.id),
+            ingest: None,
+            keep_recordings: None,
+        })
     }
 
-    /// The start of every link.
-    pub fn origin(&self) -> String {
-        origin(&self.host, self.https_port)
+    /// The recordings, by a token of the present key.
+    pub(crate) fn recordings(&self) -> Recordings {
+        let directory = self.directory.clone();
+        let ends_ms = move |name: &CallName| Some(directory.cached(name)?.ends_ms.clone());
+        self.cluster.recordings().split_at(move |name| ends_ms(name).unwrap_or_default())
+    }
+
+    /// The status of each call's camera.
+    pub(crate) async fn cameras(&self, names: &[CallName]) -> io::Result<Vec<Option<Value>>> {
+        let Some((ingest, _)) = &self.ingest else {
+            return cameras::statuses(&self.directory, &self.cluster, names).await;
+        };
+        let calls = ingest.status().calls;
+        Ok(names.iter().map(|name| calls.get(name).map(|it| json!(it))).collect())
+    }
+
+    /// Where cameras dial, if any ingest has said.
+    pub(crate) async fn ingest_address(&self) -> io::Result<Option<IngestAddress>> {
+        match &self.ingest {
+            Some((_, address)) => Ok(Some(address.clone())),
+            None => IngestAddress::read(&self.directory).await,
+        }
+    }
+
+    pub(crate) fn origin(&self) -> String {
+        self.origin.clone()
     }
 }

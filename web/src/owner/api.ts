@@ -1,4 +1,4 @@
-/** The server's HTTP API, which `docs/guide/serving.md` describes. */
+/** The server's HTTP API, which `docs/guide/api.md` describes. */
 
 export interface Camera {
   readonly state: "starting" | "live" | "reconnecting" | "ended";
@@ -18,13 +18,13 @@ export interface Call extends CallSummary {
   readonly name: string;
   /** Who has ended it, if it refuses cameras until it is opened again. */
   readonly closed_by: "owner" | "guide" | null;
-  /** Null if the server cannot tell. */
-  readonly locked: boolean | null;
+  readonly locked: boolean;
   readonly expires_s: number;
   readonly stream_key: string;
-  readonly rtmp_url: string;
-  readonly rtmps_url: string;
-  readonly srt_url: string;
+  /** The URLs are null while the cluster has no ingest. */
+  readonly rtmp_url: string | null;
+  readonly rtmps_url: string | null;
+  readonly srt_url: string | null;
   readonly viewer_link: string;
   readonly guide_link: string;
   readonly talk_link: string;

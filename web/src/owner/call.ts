@@ -86,7 +86,7 @@ export class CallCard implements View<Call> {
     find(element, ".locked").hidden = !locked;
     setText(element, ".problem", camera?.problem && !closed_by ? sentence(camera.problem) : "");
     const closed = `The ${closed_by} has ended this call. No camera is let in until ${mayOpen ? "you open" : "the owner opens"} it again.`;
-    const lock = "The guide has locked this call. Newcomers must be let in by the guide.";
+    const lock = "This call is locked. Newcomers must be let in by the guide.";
     setText(element, ".note", closed_by ? closed : locked ? lock : "");
     setText(element, ".terms", terms(call, state === "live"));
     setText(element, ".end", closed_by ? "Open again" : "End now");
@@ -102,8 +102,8 @@ export class CallCard implements View<Call> {
   private showKeyAndLinks(): void {
     const { element, protocol, call } = this;
     if (call.viewer_qr) this.coded = linksOf(call);
-    setText(element, ".url code", call[`${protocol}_url`]);
-    const srt = new URLSearchParams(protocol === "srt" ? call.srt_url.split("?")[1] : "");
+    setText(element, ".url code", call[`${protocol}_url`] ?? "No ingest has joined the cluster");
+    const srt = new URLSearchParams(protocol === "srt" ? call.srt_url?.split("?")[1] : "");
     setText(element, ".key span", srt.has("streamid") ? "Stream ID" : "Stream key");
     setText(element, ".key code", srt.get("streamid") ?? call.stream_key);
     setText(element, ".passphrase code", srt.get("passphrase") ?? "");

@@ -1,5 +1,5 @@
 /**
- * The pages of `panorelay serve`: the owner's, `/owner#token=TOKEN`, and the guide's, which shows
+ * The pages of the API: the owner's, `/owner#token=TOKEN`, and the guide's, which shows
  * one call to whoever has its guide's token, `/guide#token=TOKEN`.
  */
 
@@ -7,6 +7,7 @@ import { find, List, setText } from "../dom";
 import { keep, kept } from "../storage";
 import { Api, type Call, type Recording, STATE_TIMEOUT_MS, Unauthorized } from "./api";
 import { type Actions, CallCard } from "./call";
+import { Pager } from "./pager";
 import { RecordingRow } from "./recording";
 import { keepFresh, refreshAll } from "./refresh";
 
@@ -57,34 +58,36 @@ function showOwner(): void {
     (call) => call.name,
     (call, index) => cardOf(api, call, index === 0),
   );
+  const pager = new Pager("calls", find(document, "#more-calls"));
   let listed: Call[] | undefined;
   keepFresh("#error", async () => {
-    listed = await listCalls(api).catch((error) => {
+    listed = await listCalls(api, pager).catch((error) => {
       if (error instanceof Unauthorized) form.hidden = true;
       return withdraw(cards, error);
     });
     cards.show(listed);
     form.hidden = false;
   });
-  const isRunning = ({ camera }: Call) => camera && camera.state !== "ended";
-  showRecordings(api, (name) => listed?.some((it) => it.name === name && isRunning(it)) ?? true);
+  showRecordings(api, (name) => {
+    const call = listed?.find((it) => it.name === name);
+    if (!call) return !listed || pager.hasMore;
+    return Boolean(call.camera && call.camera.state !== "ended");
+  });
 }
 
 /** Lists the calls. A link's token replaces the stored one only once the server has accepted it. */
-async function listCalls(api: Api): Promise<Call[]> {
+async function listCalls(api: Api, pager: Pager): Promise<Call[]> {
   const stored = kept("localStorage", STORAGE_KEY);
   try {
-    const answer = await api.request<{ calls: Call[] }>("GET", "calls", {
-      timeoutMs: STATE_TIMEOUT_MS,
-    });
+    const pages = await pager.load<{ calls: Call[] }>(api, STATE_TIMEOUT_MS);
     if (location.hash && keep("localStorage", STORAGE_KEY, api.token)) {
       history.replaceState(null, "", location.pathname);
     }
-    return answer.calls;
+    return pages.flatMap((page) => page.calls);
   } catch (error) {
     if (!(error instanceof Unauthorized) || !stored || stored === api.token) throw error;
     api.token = stored;
-    const calls = await listCalls(api);
+    const calls = await listCalls(api, pager);
     setText(
       document,
       "#fallback",
@@ -117,17 +120,19 @@ function bindNewCall(api: Api, form: HTMLFormElement): void {
 function showRecordings(api: Api, mayHaveCamera: (call: string) => boolean): void {
   const section = find(document, "#recordings");
   const rows = new List<Recording>(find(section, "ul"), pathOf, (it) => rowOf(api, it));
+  const pager = new Pager("recordings", find(section, "button"));
   keepFresh("#unlisted", async () => {
     type Listing = { recordings: Recording[]; may_be_short: boolean; keep_s: number | null };
-    const { recordings, may_be_short, keep_s } = await api
-      .request<Listing>("GET", "recordings")
-      .catch((error) => {
-        section.hidden = error instanceof Unauthorized;
-        return withdraw(rows, error);
-      });
+    const pages = await pager.load<Listing>(api).catch((error) => {
+      section.hidden = error instanceof Unauthorized;
+      return withdraw(rows, error);
+    });
+    const recordings = pages.flatMap((page) => page.recordings);
+    recordings.sort((one, other) => other.began_ms - one.began_ms);
+    const [may_be_short, keep_s] = [pages.some((page) => page.may_be_short), pages[0]?.keep_s];
     // A recording that a crash cut short has no end, and yet no camera adds to it.
     rows.show(recordings.map((it) => ({ ...it, ended: it.ended || !mayHaveCamera(it.call) })));
-    section.hidden = recordings.length === 0 && !may_be_short;
+    section.hidden = recordings.length === 0 && !may_be_short && !pager.hasMore;
     const warning = "Recordings, or parts of them, may be missing: the archive is down or damaged.";
     setText(section, "#short", may_be_short ? warning : "");
     setText(section, ".hint", keep_s ? `Each is deleted ${period(keep_s)} after its end.` : "");

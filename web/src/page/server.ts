@@ -1,5 +1,5 @@
 /**
- * What only `panorelay serve` knows of a call, such as its title. On any other relay the requests
+ * What only the API knows of a call, such as its title. For a call that it did not make the requests
  * fail, and the page does without.
  */
 

@@ -102,6 +102,6 @@ test("a camera that drops out and returns by each protocol stays one call and on
 test("the owner is told when recordings may be missing, even if none is listed", async () => {
   const owner = await site.makeCall("Block C");
   const json = { recordings: [], may_be_short: true, keep_s: null };
-  await owner.route("**/api/recordings", (route) => route.fulfill({ json }));
+  await owner.route("**/api/recordings?*", (route) => route.fulfill({ json }));
   await owner.getByText("may be missing: the archive is down or damaged").waitFor();
 });

@@ -21,10 +21,13 @@ pub struct Args {
 pub fn run(Args { keep, cluster }: Args) -> Outcome {
     let recordings = Recordings::new(cluster.entries.clone(), cluster.trust()?, cluster.token);
     let mut has_deleted = false;
-    recordings.expire(keep, |recording, take| {
-        has_deleted = true;
-        println!("Deleted {} take {}", recording.call, take.0);
-    })?;
+    recordings.expire(
+        |_| Some(keep),
+        |recording, take| {
+            has_deleted = true;
+            println!("Deleted {} take {}", recording.call, take.0);
+        },
+    )?;
     if !has_deleted {
         eprintln!("No recording has expired.");
     }

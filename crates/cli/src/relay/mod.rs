@@ -1,12 +1,13 @@
 //! `panorelay relay`: one node of a cluster.
 
+mod api;
 pub mod config;
 mod membership;
 mod secrets;
 
 use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
-use std::path::{self, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -132,6 +133,10 @@ pub struct Args {
     /// List each frame in this file as it is synced, and serve that to anyone: evidence for `bench`
     #[arg(long, value_name = "FILE", hide = true)]
     sync_log: Option<PathBuf>,
+    /// Where the links that the API hands out lead. Give all relays the same, such as a name that
+    /// stands for several of them [default: this relay]
+    #[arg(long, value_name = "URL", value_parser = api::links_url)]
+    links_url: Option<String>,
     /// Serve the page from this folder, in place of the built-in one
     #[arg(long, value_name = "DIR")]
     web: Option<PathBuf>,
@@ -233,19 +238,27 @@ impl Args {
     }
 
     /// Where the guides' decisions are kept, if not among recordings. Without keys they keep nobody out.
-    /// A user's clusters share the state folder, and are told apart by where their keys are.
     fn decisions_file(&self) -> io::Result<Option<PathBuf>> {
-        let keys = self.secrets.keys.as_ref().filter(|_| self.recordings.is_none());
-        let Some(keys) = keys else { return Ok(None) };
-        let cluster = blake3::hash(path::absolute(keys)?.as_os_str().as_encoded_bytes());
-        let name = format!("decisions-{}-{:.8}.json", self.id, cluster.to_hex());
-        let file = state_folder().map(|folder| folder.join(name));
+        if self.secrets.keys.is_none() || self.recordings.is_some() {
+            return Ok(None);
+        }
+        let file = self.lasting_path("decisions", ".json")?;
         if file.is_none() {
             tracing::warn!(
                 "locks and removals cannot be saved: set STATE_DIRECTORY or --recordings"
             );
         }
         Ok(file)
+    }
+
+    /// A path among the recordings, or else in the state folder.
+    fn lasting_path(&self, stem: &str, extension: &str) -> io::Result<Option<PathBuf>> {
+        if let Some(folder) = &self.recordings {
+            return Ok(Some(folder.join(format!("{stem}{extension}"))));
+        }
+        let Some(keys) = &self.secrets.keys else { return Ok(None) };
+        let name = format!("{stem}-{}-{}{extension}", self.id, options::cluster_tag(keys)?);
+        Ok(state_folder().map(|folder| folder.join(name)))
     }
 
     /// Opens the archive. One that is down must not keep a relay from serving calls, but one that
@@ -311,7 +324,11 @@ pub fn run(args: Args) -> Outcome {
         panorelay_node::private::folder(folder);
     }
     args.secrets.follow(&settings);
-    let relay = Relay::start(settings, |_| Ok(Default::default()))?;
+    let (calls, exports) =
+        (args.lasting_path("calls", ".jsonl")?, args.lasting_path("mp4-exports", "")?);
+    let (files, roots) = (api::Files { calls, exports }, &args.secrets.roots);
+    let api = api::prepare(&settings, files, roots, args.links_url.clone())?;
+    let relay = Relay::start(settings, api)?;
     let member = relay.control().member();
     let leave = args.membership.join(&relay, args.recordings.as_deref())?;
     let must_flush = Arc::new(AtomicBool::new(false));

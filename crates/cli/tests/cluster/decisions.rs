@@ -30,11 +30,22 @@ fn camera(keys: &Path, entries: &str) -> Process {
     Process::start(&format!("{CAMERA} --relay {entries} --token={}", token(keys, "publish")))
 }
 
-fn knock(relay: &Member, hello: &Hello) -> Result<Ticket, Reason> {
+pub fn knock(relay: &Member, hello: &Hello) -> Result<Ticket, Reason> {
     let join = Message::Join { hello: hello.clone(), ticket: None };
     Fallback::open(&relay.endpoint(0)).join(&join, |message| match message {
         Message::Assignment { ticket, .. } => Some(Ok(ticket)),
         Message::Refused(refusal) => Some(Err(refusal.reason)),
+        _ => None,
+    })
+}
+
+/// Whether a newcomer is turned away for its token, in a call that need have no camera.
+pub fn is_denied(relay: &Member, hello: &Hello) -> bool {
+    let join = Message::Join { hello: hello.clone(), ticket: None };
+    let relay = Member { proxy_port: None, ..relay.clone() };
+    Fallback::open(&relay.endpoint(0)).join(&join, |message| match message {
+        Message::Assignment { .. } | Message::Waiting => Some(false),
+        Message::Refused(refusal) => Some(refusal.reason == Reason::Denied),
         _ => None,
     })
 }

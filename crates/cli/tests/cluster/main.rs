@@ -1,6 +1,7 @@
 //! The `panorelay` command, as real processes on loopback.
 
 mod access;
+mod api;
 mod archive;
 mod cameras;
 mod catalog;

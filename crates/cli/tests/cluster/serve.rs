@@ -16,6 +16,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+pub use self::links::token_of;
 use crate::ingest::{PATTERN, camera, complaint};
 use crate::live_call::{PROGRAM, Process, eventually};
 

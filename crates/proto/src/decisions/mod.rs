@@ -118,6 +118,11 @@ impl Decisions {
         self.standing(Subject::End).is_some()
     }
 
+    /// Whether it is the owner who has [ended](Self::is_ended) it.
+    pub fn is_ended_by_owner(&self) -> bool {
+        self.standing(Subject::End).is_some_and(|act| act.by.guide == ParticipantId::OWNER)
+    }
+
     /// Whether there are [`MAX_RULED`] rulings.
     pub fn is_saturated(&self) -> bool {
         let others = self.acts.keys().take_while(|subject| !subject.is_participant()).count();

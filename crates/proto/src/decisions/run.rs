@@ -51,6 +51,11 @@ pub struct Run {
 }
 
 impl Run {
+    /// When the owner last opened the call after an end, or 0.
+    pub fn opened_ms(self) -> u64 {
+        self.opened_ms
+    }
+
     /// The later of two.
     pub(super) fn merge(self, other: Self) -> Self {
         let rank = self.void.rank.max(other.void.rank);

@@ -1,63 +1,77 @@
-//! The HTTP API behind the pages. `docs/guide/serving.md` describes it.
+//! The HTTP API. `docs/guide/api.md` describes it, and so does `/api/openapi.json`.
 
 mod answer;
 mod calls;
+mod description;
+mod links;
+mod owner;
+mod participants;
 mod recordings;
+mod visits;
 
 use std::sync::Arc;
 
-use axum::Router;
-use axum::extract::Request;
-use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use axum::http::{HeaderMap, HeaderValue};
-use axum::middleware::{self, Next};
-use axum::response::{IntoResponse, Response};
-use axum::routing::{delete, get, post};
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::{any, get};
+use axum::{Json, Router, middleware};
 use panorelay_node::http::{OPEN_METRICS, bearer};
 use panorelay_proto::access::Right;
 use tower_http::services::ServeDir;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa_axum::router::OpenApiRouter;
 
-use self::answer::{Answer, Shared, unauthorized};
-use crate::site::{OWNER_RIGHTS, Site};
+use self::answer::{Answer, Shared, not_found, unauthorized};
+use crate::export_jobs::REPORTS_PATH;
+use crate::exports::Report;
+use crate::retention;
+use crate::site::Site;
 
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "panorelay", description = "Calls, their participants and their recordings."),
+    security(("token" = []))
+)]
+struct Document;
+
+/// Starts a site's background tasks on the current runtime, and returns what it serves.
 pub fn routes(site: Arc<Site>) -> Router {
-    let downloads = ServeDir::new(site.exports.folder()).append_index_html_on_directories(false);
-    let downloads = Router::new()
-        .fallback_service(downloads)
-        .layer(middleware::from_fn_with_state(site.clone(), recordings::refuse_deleted));
-    Router::new()
-        .route("/api/calls", get(calls::list_calls).post(calls::create_call))
-        .route("/api/calls/{name}", get(calls::show_call).delete(calls::delete_call))
-        .route("/api/calls/{name}/end", post(calls::end_call))
-        .route("/api/calls/{name}/close", post(calls::close_call))
-        .route("/api/calls/{name}/open", post(calls::open_call))
-        .route("/api/calls/{name}/replace-link", post(calls::replace_link))
-        .route("/api/recordings", get(recordings::list_recordings))
-        .route("/api/recordings/{name}/{id}", delete(recordings::delete_recording))
-        .route("/api/recordings/{name}/{id}/export", post(recordings::export_recording))
-        .route_layer(middleware::from_fn_with_state(site.clone(), require_owner))
-        .route("/api/guide", get(calls::show_to_guide))
-        .route("/api/guide/replace-link", post(calls::replace_link_for_guide))
-        .route("/api/guide/close", post(calls::close_for_guide))
-        .route("/api/guide/open", post(calls::open_for_guide))
-        .route("/api/viewer/{name}", get(calls::show_to_viewer))
-        .route("/api/metrics", get(metrics))
-        .nest_service("/download", downloads)
-        .layer(middleware::map_response(async |mut response: Response| {
-            response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
-            response
-        }))
-        .with_state(site)
-}
-
-async fn require_owner(site: Shared, request: Request, next: Next) -> Answer<Response> {
-    for right in OWNER_RIGHTS {
-        site.keys.verify(bearer(request.headers()), None, right).map_err(unauthorized)?;
+    tokio::spawn(site.directory.clone().follow());
+    tokio::spawn(retention::run(site.clone()));
+    let (mut router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
+        .merge(calls::routes())
+        .merge(visits::routes())
+        .merge(links::routes())
+        .merge(participants::routes())
+        .merge(recordings::routes())
+        .split_for_parts();
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    if let Some(folder) = site.exports.folder() {
+        let downloads = Router::new()
+            .fallback_service(ServeDir::new(folder).append_index_html_on_directories(false))
+            .layer(middleware::from_fn_with_state(site.clone(), recordings::refuse_deleted));
+        router = router.nest_service("/download", downloads);
     }
-    Ok(next.run(request).await)
+    router
+        .route("/api/openapi.json", get(Json(document)))
+        .route("/api/metrics", get(metrics))
+        .route("/api/{*unknown}", any(async || not_found("the API has no such path")))
+        .route(REPORTS_PATH, get(reports))
+        .layer(middleware::from_fn(owner::identify_request))
+        .layer(middleware::map_response(answer::finish))
+        .with_state(site)
 }
 
 async fn metrics(site: Shared, headers: HeaderMap) -> Answer<impl IntoResponse> {
     site.keys.verify(bearer(&headers), None, Right::Monitor).map_err(unauthorized)?;
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], site.ingest.status().metrics()))
+    let (ingest, _) = site.ingest.as_ref().ok_or(not_found("a relay's metrics are at /metrics"))?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], ingest.status().metrics()))
+}
+
+async fn reports(site: Shared, headers: HeaderMap) -> Answer<Json<Vec<Report>>> {
+    site.keys.verify(bearer(&headers), None, Right::Administer).map_err(unauthorized)?;
+    Ok(Json(site.exports.reports()))
 }

@@ -1,21 +1,29 @@
 //! The requests about recordings and their MP4s.
 
+use std::cmp::Reverse;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::{Path, Request};
+use axum::extract::{Path, Query, Request};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
-use panorelay_ingest::CallState;
+use panorelay_node::keys::Scope;
 use panorelay_proto::call::CallName;
-use serde_json::json;
+use panorelay_store::MAX_LIST;
+use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
 
-use super::answer::{Answer, Failure, Shared};
+use super::answer::{Answer, Failure, Shared, check_limit, conflict, not_found};
+use super::owner::Owner;
+use crate::export_jobs;
 use crate::exports::Export;
-use crate::recordings::Recording;
+use crate::recordings::{Page, Recording};
 use crate::site::Site;
 
 /// Relays stamp a take each second while its camera is there. An early MP4 can be made again.
@@ -23,70 +31,174 @@ const QUIET_TO_EXPORT: Duration = Duration::from_secs(5);
 /// A camera may come back to its take for as long as relays keep that open for it.
 const QUIET_TO_DELETE: Duration = Duration::from_secs(120);
 
+pub fn routes() -> OpenApiRouter<Arc<Site>> {
+    OpenApiRouter::new()
+        .routes(routes!(list_recordings))
+        .routes(routes!(export_recording))
+        .routes(routes!(delete_recording))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct RecordingQuery {
+    /// Only this call's.
+    #[param(value_type = Option<String>)]
+    call: Option<CallName>,
+    /// Only those that went on until this time or later, in milliseconds since 1970.
+    from_ms: Option<u64>,
+    /// Only those that began before this time.
+    to_ms: Option<u64>,
+    /// About how many takes a page looks at, up to 1,000. Without it, all are listed.
+    limit: Option<usize>,
+    /// The `next` of the page before.
+    #[param(value_type = Option<String>)]
+    after: Option<CallName>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct RecordingPath {
+    /// The call's name.
+    #[param(value_type = String)]
+    name: CallName,
+    /// The recording's `id`.
+    id: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+struct ListedRecording {
+    #[serde(flatten)]
+    recording: Recording,
+    /// Its call's title.
+    title: String,
+    export: Option<Export>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct RecordingPage {
+    /// Newest first.
+    recordings: Vec<ListedRecording>,
+    /// Whether some may be missing, because the archive is down or damaged.
+    may_be_short: bool,
+    /// How long recordings are kept if their call sets no time.
+    keep_s: Option<u64>,
+    /// Null on the last page. Others may be empty, if no recording of theirs is in the time asked for.
+    #[schema(value_type = Option<String>)]
+    next: Option<CallName>,
+}
+
 /// `recording delete` does not tell the server, so each download asks the relays first.
 pub async fn refuse_deleted(site: Shared, request: Request, next: Next) -> Answer<Response> {
     let secret = request.uri().path().split('/').nth(1).unwrap_or_default();
     if secret.is_empty() || !secret.bytes().all(|byte| byte.is_ascii_hexdigit()) {
-        return Err(Failure(StatusCode::NOT_FOUND, "there is no such file".into()));
+        return Err(not_found("there is no such file"));
     }
     block_in_place(|| site.exports.remove_deleted(Some(secret)))?;
     Ok(next.run(request).await)
 }
 
-pub async fn list_recordings(site: Shared) -> Answer {
-    let describe = |recording: &Recording| {
-        let mut described = json!(recording);
-        described["title"] = site.calls.title(&recording.call).into();
-        described["export"] = json!(site.exports.state(recording));
-        described
+/// Lists recordings. Pages go by the calls' names, and no call is split between two.
+#[utoipa::path(get, path = "/api/recordings", params(RecordingQuery),
+    responses((status = OK, body = RecordingPage), Failure))]
+async fn list_recordings(
+    site: Shared,
+    owner: Owner,
+    Query(query): Query<RecordingQuery>,
+) -> Answer<Json<RecordingPage>> {
+    check_limit(query.limit)?;
+    query.call.iter().chain(&query.after).try_for_each(|name| owner.check(name))?;
+    site.directory.sync().await?;
+    let scope = query.call.clone().map_or(owner.scope, Scope::Call);
+    let Page { mut recordings, may_be_short, next } =
+        block_in_place(|| find(&site, &scope, &query))?;
+    recordings.retain(|it| {
+        scope.covers(Some(&it.call))
+            && Some(it.end_ms) >= query.from_ms
+            && query.to_ms.is_none_or(|to_ms| it.began_ms < to_ms)
+    });
+    recordings.sort_by_key(|recording| Reverse(recording.began_ms));
+    let exports = export_jobs::states(&site, &recordings).await?;
+    let describe = |(recording, export): (Recording, _)| {
+        let call = site.directory.cached(&recording.call);
+        let title = call.map_or(recording.call.to_string(), |it| it.title.clone());
+        ListedRecording { recording, title, export }
     };
-    let (recordings, may_be_short) = block_in_place(|| site.recordings().list_with_doubt())?;
-    let recordings: Vec<_> = recordings.iter().map(describe).collect();
+    let recordings = recordings.into_iter().zip(exports).map(describe).collect();
     let keep_s = site.keep_recordings.map(|it| it.as_secs());
-    Ok(Json(json!({ "recordings": recordings, "may_be_short": may_be_short, "keep_s": keep_s })))
+    Ok(Json(RecordingPage { recordings, may_be_short, keep_s, next }))
 }
 
-pub async fn export_recording(
+/// One page of a scope, or all of them. It may end with recordings of the calls that follow.
+fn find(site: &Site, scope: &Scope, query: &RecordingQuery) -> io::Result<Page> {
+    let (recordings, takes) = (site.recordings(), query.limit.unwrap_or(MAX_LIST));
+    let mut found = match (scope, &query.after) {
+        (Scope::Call(name), _) => return recordings.page(Some(name), None, takes),
+        // The prefix is itself the first name that has it.
+        (Scope::Prefix(first), None) => {
+            Page { next: Some(first.clone()), ..recordings.page(Some(first), None, takes)? }
+        }
+        (_, after) => Page { next: after.clone(), ..Page::default() },
+    };
+    loop {
+        let page = recordings.page(None, found.next, takes)?;
+        found.recordings.extend(page.recordings);
+        found.may_be_short |= page.may_be_short;
+        found.next = page.next.filter(|name| scope.covers(Some(name)));
+        if found.next.is_none() || query.limit.is_some() {
+            return Ok(found);
+        }
+    }
+}
+
+/// Starts making a recording's MP4, unless that is under way or done, and says how it stands.
+#[utoipa::path(post, path = "/api/recordings/{name}/{id}/export", params(RecordingPath),
+    responses((status = OK, body = Export), Failure))]
+async fn export_recording(
     site: Shared,
-    Path((name, id)): Path<(CallName, u64)>,
+    owner: Owner,
+    Path(path): Path<RecordingPath>,
 ) -> Answer<Json<Export>> {
-    let recording = find_ended(&site, &name, id, QUIET_TO_EXPORT)?;
+    owner.check(&path.name)?;
+    let recording = find_ended(&site, &path, QUIET_TO_EXPORT).await?;
     // The export is told its takes, and so looks for no others.
     if let Some(why) = &recording.doubt {
         return Err(io::Error::other(format!("a part of it may be missing: {why}")).into());
     }
-    Ok(Json(site.exports.start(&recording, &site.origin())?))
+    Ok(Json(export_jobs::start(&site, &recording).await?))
 }
 
-pub async fn delete_recording(
-    site: Shared,
-    Path((name, id)): Path<(CallName, u64)>,
-) -> Answer<StatusCode> {
-    let recording = find_ended(&site, &name, id, QUIET_TO_DELETE)?;
+/// Erases a recording for good, with its MP4.
+#[utoipa::path(delete, path = "/api/recordings/{name}/{id}", params(RecordingPath),
+    responses((status = NO_CONTENT), Failure))]
+async fn delete_recording(site: Shared, owner: Owner, Path(path): Path<RecordingPath>) -> Answer {
+    owner.check(&path.name)?;
+    let recording = find_ended(&site, &path, QUIET_TO_DELETE).await?;
     // A deletion that fails part way goes on by itself, and the recording is then no longer listed.
-    site.exports.remove(&recording);
+    export_jobs::forget(&site, &recording).await?;
     block_in_place(|| site.recordings().delete(&recording))?;
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// A recording that no camera is adding to, whether through this server's ingest or not. A take
-/// that has not ended must have been `quiet` for so long.
-fn find_ended(site: &Site, name: &CallName, id: u64, quiet: Duration) -> Answer<Recording> {
+/// A recording that no camera is adding to, whether through an ingest or not. A take that has not
+/// ended must have been `quiet` for so long.
+async fn find_ended(
+    site: &Site,
+    RecordingPath { name, id }: &RecordingPath,
+    quiet: Duration,
+) -> Answer<Recording> {
+    // Its record says where one recording ends and the next begins.
+    site.directory.read(name).await?;
     let all = block_in_place(|| site.recordings().of_call(name))?;
-    let recording = all.into_iter().find(|it| (&it.call, it.id) == (name, id));
-    let recording =
-        recording.ok_or(Failure(StatusCode::NOT_FOUND, "there is no such recording".into()))?;
-    let is_running =
-        site.ingest.status().calls.get(name).is_some_and(|it| it.state != CallState::Ended);
-    if is_running && !recording.ended {
-        return Err(Failure(
-            StatusCode::CONFLICT,
-            "it is still being recorded: end the call first".into(),
-        ));
+    let recording = all.into_iter().find(|it| it.id == *id);
+    let recording = recording.ok_or(not_found("there is no such recording"))?;
+    let camera = site.cameras(std::slice::from_ref(name)).await?.remove(0);
+    if camera.is_some_and(|it| it["state"] != "ended") && !recording.ended {
+        return Err(conflict("it is still being recorded: end the call first"));
     }
     if recording.is_being_made(quiet) {
         let why = "it is still being recorded, or its camera has only just gone and may come back";
-        return Err(Failure(StatusCode::CONFLICT, why.into()));
+        return Err(conflict(why));
     }
     Ok(recording)
 }

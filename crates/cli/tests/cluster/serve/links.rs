@@ -7,6 +7,7 @@ use panorelay_node::keys::Keys;
 use panorelay_node::recording::{FetchedWriter, Record, read_fetched};
 use panorelay_proto::access::Right;
 use panorelay_proto::unit::{Unit, UnitId, checksum};
+use panorelay_proto::wire::Hello;
 
 use super::*;
 use crate::live_call::PROGRAM;
@@ -19,10 +20,11 @@ pub fn token_of<'a>(call: &'a Value, link: &str) -> &'a str {
     text(&call[link]).split_once("#token=").expect("a link bears a token").1
 }
 
-/// Whether a relay that has read the key file would let the token in.
+/// Whether the server's relays let a token in.
 fn admits(folder: &Path, token: &str) -> bool {
-    let keys = Keys::load(&folder.join("data/keys")).unwrap();
-    keys.verify(token, Some(&"site".parse().unwrap()), Right::Speak).is_ok()
+    let members = panorelay_node::relay::read_members(&folder.join("data/members.jsonl")).unwrap();
+    let hello = Hello::new(&panorelay_node::keys::claimed_call(token).unwrap(), token);
+    members.iter().any(|member| !crate::decisions::is_denied(member, &hello))
 }
 
 fn write_keys(folder: &Path, text: &str) {
@@ -91,13 +93,23 @@ fn the_server_follows_its_key_file_and_shows_only_links_that_work() {
         server.status(&server.token, "GET", "/api/recordings") == 200
     });
 
-    // The links of before do not come back with their key.
+    // A link that has been replaced does not come back with an earlier key.
+    let (old_link, old_guide) = (token_of(&first, "viewer_link"), token_of(&first, "talk_link"));
+    let second = server.ask("POST", "/api/calls/site/replace-link");
     write_keys(folder, &format!("{new_key}\n{old_key}"));
-    eventually("they are revoked", || !admits(folder, token_of(&first, "talk_link")));
+    eventually("the old key is back", || admits(folder, old_guide));
+    eventually("the old link is not", || !admits(folder, old_link));
 
-    // Relays would not read a revocation in a file that is invalid.
+    write_keys(folder, &format!("{new_key}\nrevoked {old_guide}"));
+    eventually("a revoked link is renewed", || {
+        let call = server.ask("GET", "/api/calls/site");
+        call["talk_link"] != second["talk_link"] && admits(folder, token_of(&call, "talk_link"))
+    });
+
+    // A replacement does not depend on the key file.
     write_keys(folder, &format!("{new_key}\nRevoked"));
-    assert_eq!(server.status(&server.token, "POST", "/api/calls/site/replace-link"), 503);
+    server.ask("POST", "/api/calls/site/replace-link");
+    eventually("it takes effect", || !admits(folder, token_of(&second, "viewer_link")));
 }
 
 #[test]
@@ -114,7 +126,7 @@ fn after_the_key_file_is_deleted_a_call_has_links_that_work_and_can_be_replaced(
             && admits(folder, token_of(&call, "talk_link"))
     );
     let replaced = server.ask("POST", "/api/calls/site/replace-link");
-    assert!(!admits(folder, token_of(&call, "viewer_link")));
+    eventually("the old link is refused", || !admits(folder, token_of(&call, "viewer_link")));
     assert!(admits(folder, token_of(&replaced, "viewer_link")));
 }
 
@@ -132,7 +144,7 @@ fn a_stream_key_only_publishes_and_a_deleted_call_has_no_links() {
     let call = server.ask("GET", "/api/calls/site");
     server.ask("DELETE", "/api/calls/site");
     for link in ["viewer_link", "guide_link", "talk_link"] {
-        assert!(!admits(folder, token_of(&call, link)), "{link}");
+        eventually(link, || !admits(folder, token_of(&call, link)));
     }
 }
 
@@ -140,20 +152,26 @@ fn a_stream_key_only_publishes_and_a_deleted_call_has_no_links() {
 fn calls_from_before_keep_their_links_unless_they_were_deleted() {
     let folder = TempDir::new().unwrap();
     let (folder, key) = (folder.path(), Keys::generate());
-    let link =
-        |right| Keys::parse(&key).unwrap().issue(None, &[right], crate::live_call::TIMEOUT * 9);
-    let call = |viewer: &str, guide: &str, deleted| {
-        json!({ "title": "Site", "record": true, "created_s": 1, "expires_s": 4_000_000_000_u64,
-            "viewer_token": viewer, "guide_token": guide, "deleted": deleted })
+    let link = |name: &str| {
+        Keys::parse(&key).unwrap().issue_link(&name.parse().unwrap(), Right::Guide, 4_000_000_000)
     };
-    let (kept, gone) = (link(Right::Speak), link(Right::Guide));
-    let calls = json!({ "site": call(&kept, &kept, false), "yard": call(&gone, &gone, true) });
+    let [kept, former, gone] = ["site", "site", "yard"].map(link);
+    let call = |token: &str, deleted| {
+        json!({ "title": "Site", "record": true, "created_s": 1, "expires_s": 4_000_000_000_u64,
+            "viewer_token": token, "guide_token": token, "former_tokens": [former], "deleted": deleted })
+    };
+    let calls = json!({ "site": call(&kept, false), "yard": call(&gone, true) });
     fs::create_dir(folder.join("data")).unwrap();
     fs::write(folder.join("data/calls.json"), calls.to_string()).unwrap();
     write_keys(folder, &key);
     let server = start(folder);
     assert_eq!(token_of(&server.ask("GET", "/api/calls/site"), "viewer_link"), kept);
-    assert_eq!([admits(folder, &kept), admits(folder, &gone)], [true, false]);
+    eventually("the others are refused", || !admits(folder, &former) && !admits(folder, &gone));
+    assert!(admits(folder, &kept));
+
+    server.ask("DELETE", "/api/calls/site");
+    server.stop();
+    assert_eq!(start(folder).ask("GET", "/api/calls")["calls"], json!([]));
 }
 
 #[test]

@@ -1,0 +1,58 @@
+//! A relay's part in the cluster's API.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use axum::Router;
+use panorelay_node::etcd::Uri;
+use panorelay_node::relay::{Control, Settings};
+use panorelay_proto::member::Member;
+use panorelay_server::{Cluster, Directory, Site, routes};
+
+use crate::options::Roots;
+
+/// Where a relay keeps its copy of the calls, and its MP4s.
+pub struct Files {
+    pub calls: Option<PathBuf>,
+    pub exports: Option<PathBuf>,
+}
+
+/// Reads `--links-url`.
+pub fn links_url(text: &str) -> Result<String, &'static str> {
+    let is_usable = |url: Uri| url.scheme_str() == Some("https") && !text.contains(['?', '#']);
+    let url = text.parse().is_ok_and(is_usable).then(|| text.trim_end_matches('/').into());
+    url.ok_or("expected a URL such as https://calls.example.com")
+}
+
+/// Has the keys obey the calls that are on disk, before any viewer can come. Returns what makes the
+/// API's routes, of which a relay without keys or a catalog has none.
+pub fn prepare(
+    settings: &Settings,
+    Files { calls, exports }: Files,
+    roots: &Roots,
+    links_url: Option<String>,
+) -> io::Result<impl FnOnce(&Arc<Control>) -> io::Result<Router> + use<>> {
+    let open = |(store, keys)| Directory::open(store, keys, calls).map(Arc::new);
+    let directory = settings.catalog.clone().zip(settings.keys.clone()).map(open).transpose()?;
+    let (keys, trust, mut trust_flags) =
+        (settings.keys.clone(), settings.trust.clone(), Vec::new());
+    trust_flags.extend(roots.server_name.iter().flat_map(|it| ["--server-name".into(), it.into()]));
+    trust_flags.extend(roots.ca.iter().flat_map(|it| ["--ca".into(), it.into()]));
+    Ok(move |relay: &Arc<Control>| {
+        let Some((directory, keys)) = directory.zip(keys) else { return Ok(Router::new()) };
+        let (member, relay) = (relay.member(), relay.clone());
+        let cluster =
+            Cluster { members: Arc::new(move || members(&relay)), trust, trust_flags, keys };
+        Ok(routes(Arc::new(Site::of_relay(&member, (directory, cluster), links_url, exports)?)))
+    })
+}
+
+/// This relay, and then the others.
+fn members(relay: &Control) -> Vec<Member> {
+    let mut members = relay.members().to_vec();
+    let own = relay.member();
+    members.retain(|it| it.id != own.id && !it.ports.is_empty());
+    members.insert(0, own);
+    members
+}

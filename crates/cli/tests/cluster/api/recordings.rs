@@ -1,0 +1,79 @@
+//! Recordings, from whichever relay is asked.
+
+use super::*;
+
+impl Service {
+    fn record(&self, calls: &[&str]) {
+        let cameras =
+            Vec::from_iter(calls.iter().map(|it| self.publish(it, "--record --duration-s 1")));
+        assert!(cameras.into_iter().all(|mut camera| camera.succeeds()));
+    }
+
+    fn recorded_calls(&self, query: &str) -> Vec<Value> {
+        let mut calls =
+            each(&self.ask(1, &format!("GET recordings?{query}"), NONE)["recordings"], "call");
+        calls.sort_by_key(Value::to_string);
+        calls
+    }
+}
+
+#[test]
+fn recordings_are_listed_by_call_date_and_customer_in_pages() {
+    let mut service = Service::new();
+    service.record(&["abc", "acme-", "acme-a", "acme-b", "zed"]);
+    let between_ms = panorelay_node::clock::calendar_ms();
+    service.record(&["acme-c"]);
+    assert_eq!(service.recorded_calls("call=zed"), ["zed"]);
+    assert_eq!(service.recorded_calls(&format!("from_ms={}", between_ms + 3_600_000)), [""; 0]);
+    service.act_for("acme-*");
+    assert_eq!(
+        service.recorded_calls(&format!("to_ms={between_ms}")),
+        ["acme-", "acme-a", "acme-b"]
+    );
+    let (mut pages, mut query) = (Vec::new(), Some(String::new()));
+    while let Some(after) = query {
+        let page = service.ask(pages.len() % 3, &format!("GET recordings?limit=2{after}"), NONE);
+        pages.push(each(&page["recordings"], "call"));
+        query = page["next"].as_str().map(|next| format!("&after={next}"));
+    }
+    let mut listed = pages.concat();
+    listed.sort_by_key(Value::to_string);
+    assert!(pages.len() > 1 && listed == ["acme-", "acme-a", "acme-b", "acme-c"], "{pages:?}");
+}
+
+#[test]
+fn only_a_call_with_a_time_to_keep_loses_its_recordings() {
+    let service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "brief" }));
+    service.ask(0, "POST calls", json!({ "name": "lasting", "keep_s": 3600 }));
+    service.record(&["brief", "lasting", "unknown"]);
+    assert_eq!(service.recorded_calls("").len(), 3);
+    service.ask(2, "PATCH calls/brief", json!({ "keep_s": 1 }));
+    eventually("it expires", || service.recorded_calls("").len() < 3);
+    assert_eq!(service.recorded_calls(""), ["lasting", "unknown"]);
+}
+
+#[test]
+fn an_export_is_one_job_for_all_relays_and_is_made_again_if_its_relay_dies() {
+    let mut service = Service::new();
+    let arguments = "publish --call site --width 768 --record --duration-s 1";
+    assert!(service.start(arguments, &service.token).succeeds());
+    let id = service.ask(0, "GET recordings", NONE)["recordings"][0]["id"].clone();
+    let url_of = |service: &Service, relay| {
+        let export = || service.ask(relay, &format!("POST recordings/site/{id}/export"), NONE);
+        eventually("it is exported", || export()["state"] == "ready");
+        text(&export()["url"]).to_owned()
+    };
+    let download = |url: &str| {
+        Command::new("curl").args(["-fsk", "--noproxy", "*", url]).output().unwrap().stdout
+    };
+    let first = url_of(&service, 0);
+    assert_eq!(url_of(&service, 1), first);
+    assert_eq!(service.ask(2, "GET recordings", NONE)["recordings"][0]["export"]["url"], first);
+
+    service.cluster.kill(0).unwrap();
+    let second = url_of(&service, 1);
+    assert_eq!(&download(&second)[4..8], b"ftyp");
+    service.ask(2, &format!("DELETE recordings/site/{id}"), NONE);
+    assert!(download(&second).is_empty());
+}

@@ -1,0 +1,147 @@
+//! A call as its owner and its guide are shown it.
+
+use std::io;
+use std::time::Duration;
+
+use axum::Json;
+use panorelay_ingest::StreamKey;
+use panorelay_proto::call::CallName;
+use qrcode::render::svg;
+use qrcode::{EcLevel, QrCode};
+use serde::Serialize;
+use serde_json::Value;
+use utoipa::ToSchema;
+
+use super::answer::{Answer, not_found};
+use crate::call::{Call, ClosedBy};
+use crate::cameras::IngestAddress;
+use crate::rooms;
+use crate::site::Site;
+
+/// A call, with its key and its links. Times are in seconds since 1970.
+#[derive(Serialize, ToSchema)]
+#[schema(as = Call)]
+pub struct Description {
+    #[schema(value_type = String)]
+    name: CallName,
+    title: String,
+    record: bool,
+    /// Whether newcomers must knock.
+    locked: bool,
+    closed_by: Option<ClosedBy>,
+    created_s: u64,
+    /// When the stream key and the links stop working.
+    expires_s: u64,
+    max_viewers: Option<u32>,
+    /// How long after its end a recording is deleted.
+    keep_s: Option<u64>,
+    stream_key: String,
+    /// The three URLs are null until an ingest has been started with the cluster's catalog.
+    rtmp_url: Option<String>,
+    rtmps_url: Option<String>,
+    srt_url: Option<String>,
+    viewer_link: String,
+    guide_link: String,
+    /// The guide's view of the call.
+    talk_link: String,
+    /// Whether browsers will warn of the certificate.
+    self_signed: bool,
+    /// Its camera as in its ingest's status, if it has had one.
+    #[schema(value_type = Option<Object>)]
+    camera: Option<Value>,
+    /// The viewers' link as a QR code, in SVG. Lists leave it out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    viewer_qr: Option<String>,
+    /// The same for the guide's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    guide_qr: Option<String>,
+}
+
+/// Describes one call, with the QR codes of its links.
+pub async fn describe_one(site: &Site, name: &CallName) -> Answer<Json<Description>> {
+    let call = describe(site, std::slice::from_ref(name)).await?.pop();
+    let call = call.ok_or(not_found("there is no such call"))?;
+    // Drawing takes milliseconds, which the few threads that serve HTTP cannot spare.
+    let draw = move || Description {
+        viewer_qr: qr(&call.viewer_link),
+        guide_qr: qr(&call.guide_link),
+        ..call
+    };
+    Ok(Json(tokio::task::spawn_blocking(draw).await.map_err(io::Error::other)?))
+}
+
+fn qr(link: &str) -> Option<String> {
+    // A screen is never dirty or torn, so the least redundancy gives the largest modules.
+    let code = QrCode::with_error_correction_level(link, EcLevel::L).ok()?;
+    Some(code.render::<svg::Color>().build())
+}
+
+pub async fn describe(site: &Site, names: &[CallName]) -> io::Result<Vec<Description>> {
+    let (rooms, cameras, ingest) = tokio::try_join!(
+        rooms::read(&site.directory, names),
+        site.cameras(names),
+        site.ingest_address()
+    )?;
+    let mut described = Vec::new();
+    for ((name, room), camera) in names.iter().zip(rooms).zip(cameras) {
+        renew_dead_links(site, name).await?;
+        let Some(call) = site.directory.cached(name) else { continue };
+        let locked = room.is_locked() && !room.is_ended();
+        described.push(Description {
+            locked,
+            camera,
+            ..of_record(site, name, &call, ingest.as_ref())
+        });
+    }
+    Ok(described)
+}
+
+/// Sees to it that each link that is shown works.
+async fn renew_dead_links(site: &Site, name: &CallName) -> io::Result<()> {
+    if site.directory.cached(name).is_none_or(|call| call.dead_links(&site.keys).is_empty()) {
+        return Ok(());
+    }
+    let renew = |call: &mut Call| {
+        call.dead_links(&site.keys)
+            .into_iter()
+            .for_each(|it| call.replace_link(name, it, &site.keys));
+        Ok(())
+    };
+    site.directory.update(name, renew).await
+}
+
+fn of_record(
+    site: &Site,
+    name: &CallName,
+    call: &Call,
+    ingest: Option<&IngestAddress>,
+) -> Description {
+    let key = StreamKey::new(name.clone(), call.record, Duration::from_secs(call.expires_s));
+    let stream_key = key.salted(call.salts.first().copied().unwrap_or_default()).sign(&*site.keys);
+    let [rtmp_url, rtmps_url, srt_url] =
+        ingest.map(|it| it.urls(&stream_key).map(Some)).unwrap_or_default();
+    let [viewer, guide] = [&call.viewer_token, &call.guide_token].map(|it| site.keys.complete(it));
+    let origin = &site.origin;
+    Description {
+        name: name.clone(),
+        title: call.title.clone(),
+        record: call.record,
+        locked: false,
+        closed_by: call.closed_by(),
+        created_s: call.created_s,
+        expires_s: call.expires_s,
+        max_viewers: call.rules.max_viewers,
+        keep_s: call.keep_s,
+        stream_key,
+        rtmp_url,
+        rtmps_url,
+        srt_url,
+        viewer_link: format!("{origin}/?call={name}#token={viewer}"),
+        guide_link: format!("{origin}/guide#token={guide}"),
+        talk_link: format!("{origin}/?call={name}&guide&video=off#token={guide}"),
+        self_signed: site.is_self_signed,
+        camera: None,
+        viewer_qr: None,
+        guide_qr: None,
+    }
+}

@@ -1,0 +1,122 @@
+//! A call's links, tokens and stream key, and what the bearers of links may ask.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::Path;
+use axum::http::HeaderMap;
+use panorelay_node::http::bearer;
+use panorelay_node::keys::{Scope, claimed_call};
+use panorelay_proto::access::Right;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::answer::{Answer, Failure, Shared, check_range, not_found, unauthorized};
+use super::calls::MAX_LIFE_S;
+use super::description::{Description, describe_one};
+use super::owner::{DELETED, Guided, IdempotencyKey, Named, Target};
+use super::participants::{ViewerRight, check_viewer};
+use crate::site::Site;
+
+pub fn routes() -> OpenApiRouter<Arc<Site>> {
+    OpenApiRouter::new()
+        .routes(routes!(replace_link))
+        .routes(routes!(replace_key))
+        .routes(routes!(create_token))
+        .routes(routes!(show_to_guide))
+        .routes(routes!(replace_link_for_guide))
+        .routes(routes!(show_to_viewer))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewToken {
+    /// Your own name for its one viewer.
+    viewer: String,
+    #[serde(default)]
+    right: ViewerRight,
+    /// For how long it admits its bearer, by default an hour. Whoever is in by then may stay.
+    valid_s: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Token {
+    token: String,
+    /// The viewer's page, with the token.
+    link: String,
+}
+
+/// What the viewer's page shows of a call.
+#[derive(Serialize, ToSchema)]
+struct Summary {
+    title: String,
+    record: bool,
+}
+
+/// Makes a new link for viewers. The old one admits nobody new, and those who are watching stay.
+#[utoipa::path(post, path = "/api/calls/{name}/replace-link", params(Named, IdempotencyKey),
+    responses((status = OK, body = Description), Failure))]
+async fn replace_link(target: Target) -> Answer<Json<Description>> {
+    target.commit(|call| call.replace_link(&target.name, Right::Speak, &target.site.keys)).await?;
+    describe_one(&target.site, &target.name).await
+}
+
+/// Makes a new stream key. A camera that has an earlier one is cut off.
+#[utoipa::path(post, path = "/api/calls/{name}/replace-key", params(Named, IdempotencyKey),
+    responses((status = OK, body = Description), Failure))]
+async fn replace_key(target: Target) -> Answer<Json<Description>> {
+    target.commit(|call| call.salts = vec![fastrand::u64(1..)]).await?;
+    describe_one(&target.site, &target.name).await
+}
+
+/// Signs a token for one viewer.
+#[utoipa::path(post, path = "/api/calls/{name}/tokens", params(Named),
+    request_body = NewToken, responses((status = OK, body = Token), Failure))]
+async fn create_token(
+    Target { site, name, .. }: Target,
+    Json(NewToken { viewer, right, valid_s }): Json<NewToken>,
+) -> Answer<Json<Token>> {
+    check_viewer(&viewer)?;
+    check_range("valid_s", valid_s, 1..=MAX_LIFE_S)?;
+    let life = Duration::from_secs(valid_s.unwrap_or(3600));
+    let token = site.keys.issue_to(Some(viewer), &Scope::Call(name.clone()), &[right.into()], life);
+    let view = if right == ViewerRight::Guide { "&guide" } else { "" };
+    Ok(Json(Token { link: format!("{}/?call={name}{view}#token={token}", site.origin), token }))
+}
+
+/// Describes the call of a guide's link.
+#[utoipa::path(get, path = "/api/guide",
+    responses((status = OK, body = Description), Failure))]
+async fn show_to_guide(Guided(target): Guided) -> Answer<Json<Description>> {
+    describe_one(&target.site, &target.name).await
+}
+
+/// Makes a new link for the viewers of the call of a guide's link.
+#[utoipa::path(post, path = "/api/guide/replace-link", params(IdempotencyKey),
+    responses((status = OK, body = Description), Failure))]
+async fn replace_link_for_guide(Guided(target): Guided) -> Answer<Json<Description>> {
+    replace_link(target).await
+}
+
+/// Gives a call's title to anyone who may watch it, or once could. It does not ask the catalog.
+#[utoipa::path(get, path = "/api/viewer/{name}", params(Named),
+    responses((status = OK, body = Summary), Failure))]
+async fn show_to_viewer(
+    site: Shared,
+    Path(Named { name }): Path<Named>,
+    headers: HeaderMap,
+) -> Answer<Json<Summary>> {
+    let token = bearer(&headers);
+    // Someone who stays on a token that has expired or been replaced may still reload.
+    if claimed_call(token).as_ref() != Some(&name) || !site.keys.has_signed(token) {
+        site.keys.verify(token, Some(&name), Right::Watch).map_err(unauthorized)?;
+    }
+    let call = site.directory.cached(&name).ok_or(not_found("there is no such call"))?;
+    if call.rules.deleted {
+        return Err(unauthorized(DELETED));
+    }
+    Ok(Json(Summary { title: call.title.clone(), record: call.record }))
+}

@@ -1,0 +1,193 @@
+//! Who asks, about which call, and whether the same has been asked before.
+
+use std::sync::Arc;
+
+use axum::extract::{FromRequestParts, Path, Request};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::middleware::Next;
+use axum::response::Response;
+use panorelay_node::http::bearer;
+use panorelay_node::keys::{Scope, claimed_call, signed_part};
+use panorelay_proto::access::Right;
+use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::MAX_RULED;
+use panorelay_proto::room::Order;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::answer::{Answer, Failure, MAX_BODY_BYTES, conflict, not_found, unauthorized};
+use crate::call::{Call, ClosedBy};
+use crate::site::{OWNER_RIGHTS, Site};
+
+/// The pages know this error by its words.
+pub const DELETED: &str = "the call has been deleted";
+/// How many of the last requests about a call are recognised when they are sent again.
+const REMEMBERED_REQUESTS: usize = 32;
+
+/// The header by which a retry is recognised.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header, names("Idempotency-Key"))]
+pub struct IdempotencyKey(
+    /// Any text that is new for each action. The same request with the same key acts only once.
+    #[allow(dead_code, reason = "it only describes the header")]
+    Option<String>,
+);
+
+/// The call that a path names.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct Named {
+    /// The call's name.
+    #[param(value_type = String)]
+    pub name: CallName,
+}
+
+/// The hash of a request that has an [`IdempotencyKey`].
+#[derive(Clone)]
+struct Digest(String);
+
+/// Gives such a request its [`Digest`], and refuses any whose body is too large.
+pub async fn identify_request(request: Request, next: Next) -> Answer<Response> {
+    let (mut head, body) = request.into_parts();
+    let why = || format!("the body is cut short, or has over {MAX_BODY_BYTES} bytes");
+    let body = axum::body::to_bytes(body, MAX_BODY_BYTES).await;
+    let body = body.map_err(|_| Failure(StatusCode::PAYLOAD_TOO_LARGE, why()))?;
+    if let Some(key) = head.headers.get("idempotency-key") {
+        let line = format!("\n{} {}\n", head.method, head.uri.path());
+        let hash = blake3::hash(&[key.as_bytes(), line.as_bytes(), &body].concat());
+        head.extensions.insert(Digest(format!("{:.20}", hash.to_hex())));
+    }
+    Ok(next.run(Request::from_parts(head, body.into())).await)
+}
+
+/// The bearer of a token that may do everything to some calls.
+pub struct Owner {
+    pub scope: Scope,
+    /// What recognises a retry of its request.
+    pub request: Option<String>,
+}
+
+impl Owner {
+    pub fn check(&self, name: &CallName) -> Answer<()> {
+        let is_covered = self.scope.covers(Some(name));
+        is_covered.then_some(()).ok_or(unauthorized("the token is not for this call"))
+    }
+}
+
+impl FromRequestParts<Arc<Site>> for Owner {
+    type Rejection = Failure;
+
+    async fn from_request_parts(head: &mut Parts, site: &Arc<Site>) -> Answer<Self> {
+        let [scope, others @ ..] = OWNER_RIGHTS
+            .map(|right| site.keys.scope(bearer(&head.headers), right).map_err(unauthorized));
+        let scope = others.into_iter().fold(scope, Result::and)?;
+        Ok(Self { scope, request: digest(head) })
+    }
+}
+
+fn digest(head: &Parts) -> Option<String> {
+    head.extensions.get().map(|Digest(it)| it.clone())
+}
+
+/// A request about one call that exists. As an extractor, it is the owner's, with the name in its path.
+pub struct Target {
+    pub site: Arc<Site>,
+    pub name: CallName,
+    /// The record when the request came.
+    call: Arc<Call>,
+    pub asker: ClosedBy,
+    request: Option<String>,
+}
+
+/// A request by the token of a guide's link, which names the call. A stream key will not do: RTMP
+/// sends it in the clear.
+pub struct Guided(pub Target);
+
+impl FromRequestParts<Arc<Site>> for Target {
+    type Rejection = Failure;
+
+    async fn from_request_parts(head: &mut Parts, site: &Arc<Site>) -> Answer<Self> {
+        let owner = Owner::from_request_parts(head, site).await?;
+        let named = Path::<Named>::from_request_parts(head, site).await;
+        let name = named.map_err(|it| Failure(it.status(), it.body_text()))?.0.name;
+        owner.check(&name)?;
+        let missing = || not_found("there is no such call");
+        let call = site.directory.read(&name).await?.ok_or_else(missing)?;
+        let target =
+            Self { site: site.clone(), name, call, asker: ClosedBy::Owner, request: owner.request };
+        (!target.call.rules.deleted || target.is_retry()).then_some(target).ok_or_else(missing)
+    }
+}
+
+impl FromRequestParts<Arc<Site>> for Guided {
+    type Rejection = Failure;
+
+    async fn from_request_parts(head: &mut Parts, site: &Arc<Site>) -> Answer<Self> {
+        let stranger = || unauthorized("that is not the token of a guide's link");
+        let token = bearer(&head.headers);
+        let name =
+            claimed_call(token).filter(|_| site.keys.has_signed(token)).ok_or_else(stranger)?;
+        let call = site.directory.read(&name).await?;
+        let call = call.filter(|it| it.guide_token == signed_part(token)).ok_or_else(stranger)?;
+        if call.rules.deleted {
+            return Err(unauthorized(DELETED));
+        }
+        site.keys.verify(token, Some(&name), Right::Guide).map_err(unauthorized)?;
+        Ok(Self(Target {
+            site: site.clone(),
+            name,
+            call,
+            asker: ClosedBy::Guide,
+            request: digest(head),
+        }))
+    }
+}
+
+impl Target {
+    /// Whether the request has been carried out before.
+    pub fn is_retry(&self) -> bool {
+        self.has_changed(&self.call)
+    }
+
+    fn has_changed(&self, call: &Call) -> bool {
+        self.request.as_ref().is_some_and(|it| call.changed_by.contains(it))
+    }
+
+    /// Changes the record and notes the request as done, in one step, unless it is done already.
+    pub async fn commit(&self, change: impl Fn(&mut Call)) -> Answer {
+        let change = |call: &mut Call| {
+            if self.has_changed(call) {
+                return Ok(());
+            }
+            let withdrawn = call.rules.count();
+            change(call);
+            if call.rules.count() > withdrawn.max(MAX_RULED) {
+                let why = format!(
+                    "a call can have {MAX_RULED} revoked tokens and viewers: make a new call"
+                );
+                return Err(conflict(why));
+            }
+            self.request.iter().for_each(|it| call.changed_by.push_front(it.clone()));
+            call.changed_by.truncate(REMEMBERED_REQUESTS);
+            Ok(())
+        };
+        self.site.directory.update(&self.name, change).await?;
+        Ok(StatusCode::NO_CONTENT)
+    }
+
+    /// Has the relays carry out an order, unless the request is done already.
+    pub async fn order(&self, order: Order) -> Answer<()> {
+        if self.is_retry() {
+            return Ok(());
+        }
+        let state = self.site.cluster.order(&self.name, order).await?;
+        if state.saturated {
+            return Err(conflict(format!(
+                "a run of a call can have rulings on {MAX_RULED} people"
+            )));
+        }
+        let why = "the camera's relays or the catalog have yet to confirm that";
+        if state.pending { Err(std::io::Error::other(why).into()) } else { Ok(()) }
+    }
+}

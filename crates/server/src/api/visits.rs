@@ -1,0 +1,103 @@
+//! Ending a visit, and closing, opening and locking a call.
+
+use std::io;
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use panorelay_proto::access::Authority;
+use panorelay_proto::room::Order;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::answer::{Answer, Failure};
+use super::owner::{Guided, IdempotencyKey, Named, Target};
+use crate::call::{Call, Closure};
+use crate::rooms;
+use crate::site::Site;
+
+pub fn routes() -> OpenApiRouter<Arc<Site>> {
+    OpenApiRouter::new()
+        .routes(routes!(end_visit))
+        .routes(routes!(close_call))
+        .routes(routes!(open_call))
+        .routes(routes!(lock_call))
+        .routes(routes!(unlock_call))
+        .routes(routes!(close_for_guide))
+        .routes(routes!(open_for_guide))
+}
+
+/// Cuts the camera off and ends its recording. A camera that dials again begins another.
+#[utoipa::path(post, path = "/api/calls/{name}/end", params(Named, IdempotencyKey),
+    responses((status = NO_CONTENT), Failure))]
+async fn end_visit(target: Target) -> Answer {
+    target.commit(|call| call.ends_ms.push(target.site.keys.calendar_ms())).await
+}
+
+/// Puts the camera and the viewers out, until the call is opened again.
+#[utoipa::path(post, path = "/api/calls/{name}/close", params(Named, IdempotencyKey),
+    responses((status = NO_CONTENT), Failure))]
+async fn close_call(target: Target) -> Answer {
+    if target.is_retry() {
+        return Ok(StatusCode::NO_CONTENT);
+    }
+    let refused = refuse_cameras(&target).await;
+    // Also if the record could not be changed, since the picture must stop.
+    target.order(Order::End).await?;
+    refused?;
+    target.commit(|_| ()).await
+}
+
+async fn refuse_cameras(Target { site, name, asker, .. }: &Target) -> io::Result<()> {
+    let opened_ms = rooms::reconcile(&site.directory, name).await?;
+    let close = |call: &mut Call| {
+        let by = call.closed_by().map_or(*asker, |it| it.max(*asker));
+        call.closure = Some(Closure { by, opened_ms: opened_ms.max(call.opened_ms) });
+        Ok(())
+    };
+    site.directory.update(name, close).await
+}
+
+/// Opens a closed call again, with no lock, mute or removal left.
+#[utoipa::path(post, path = "/api/calls/{name}/open", params(Named, IdempotencyKey),
+    responses((status = NO_CONTENT), Failure))]
+async fn open_call(target: Target) -> Answer {
+    let Target { site, name, asker, .. } = &target;
+    rooms::reconcile(&site.directory, name).await?;
+    if site.directory.cached(name).and_then(|call| call.closed_by()) > Some(*asker) {
+        let why = "the owner has ended the call, and only the owner can open it again";
+        return Err(Failure(StatusCode::FORBIDDEN, why.into()));
+    }
+    target.order(Order::Open).await?;
+    let opened_ms = rooms::reconcile(&site.directory, name).await?;
+    target.commit(|call| rooms::open(call, opened_ms, site.keys.calendar_ms())).await
+}
+
+/// Has newcomers knock, unless their token names them or is a guide's.
+#[utoipa::path(post, path = "/api/calls/{name}/lock", params(Named, IdempotencyKey),
+    responses((status = NO_CONTENT), Failure))]
+async fn lock_call(target: Target) -> Answer {
+    target.order(Order::Lock).await?;
+    target.commit(|_| ()).await
+}
+
+/// Lets in anyone with a token.
+#[utoipa::path(post, path = "/api/calls/{name}/unlock", params(Named, IdempotencyKey),
+    responses((status = NO_CONTENT), Failure))]
+async fn unlock_call(target: Target) -> Answer {
+    target.order(Order::Unlock).await?;
+    target.commit(|_| ()).await
+}
+
+/// Closes the call of a guide's link.
+#[utoipa::path(post, path = "/api/guide/close", params(IdempotencyKey),
+    responses((status = NO_CONTENT), Failure))]
+async fn close_for_guide(Guided(target): Guided) -> Answer {
+    close_call(target).await
+}
+
+/// Opens the call of a guide's link, unless the owner has closed it.
+#[utoipa::path(post, path = "/api/guide/open", params(IdempotencyKey),
+    responses((status = NO_CONTENT), Failure))]
+async fn open_for_guide(Guided(target): Guided) -> Answer {
+    open_call(target).await
+}

@@ -1,0 +1,115 @@
+//! The record of one call, and how it is named.
+
+use std::collections::VecDeque;
+
+use panorelay_node::keys::{CallRules, Keys, signed_part};
+use panorelay_proto::access::{Authority, Right, Withdrawal};
+use panorelay_proto::call::CallName;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The most of a title that goes into a name, and so into the stream key that someone must type.
+const MAX_STEM_LEN: usize = 12;
+
+/// One call. It holds no secret, and is never removed, so that its name is never given out again.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Call {
+    /// Of two copies, that with the higher stands. It follows the wall clock, and always grows.
+    pub version: u64,
+    pub title: String,
+    pub record: bool,
+    /// Seconds since 1970.
+    pub created_s: u64,
+    /// When its stream key and its links stop working.
+    pub expires_s: u64,
+    /// What its links bear, without the signatures.
+    pub viewer_token: String,
+    pub guide_token: String,
+    /// The salts of its good stream keys. That of the key which is shown is first.
+    pub salts: Vec<u64>,
+    pub rules: CallRules,
+    /// No camera is admitted while it is closed.
+    pub closure: Option<Closure>,
+    /// When its room is last known to have been opened.
+    pub opened_ms: u64,
+    /// A moment after each visit that was ended by hand and before the next, in milliseconds since
+    /// 1970. No recording spans one.
+    pub ends_ms: Vec<u64>,
+    /// How long after its end a recording is deleted.
+    pub keep_s: Option<u64>,
+    /// The digest of the request that made it, and of the last few that changed it.
+    pub made_by: String,
+    pub changed_by: VecDeque<String>,
+}
+
+/// That a call has been closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closure {
+    pub by: ClosedBy,
+    /// When its room had last been opened. A later opening lifts the closure.
+    pub opened_ms: u64,
+}
+
+/// Who has closed a call. The owner can open what the guide has closed, and not the reverse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum ClosedBy {
+    Guide,
+    Owner,
+}
+
+impl Call {
+    pub fn closed_by(&self) -> Option<ClosedBy> {
+        self.closure.map(|it| it.by)
+    }
+
+    /// Gives the guide's or the viewers' link a new token. Those who came by the old one stay.
+    pub fn replace_link(&mut self, name: &CallName, right: Right, keys: &Keys) {
+        let new = signed_part(&keys.issue_link(name, right, self.expires_s)).to_owned();
+        let token =
+            if right == Right::Guide { &mut self.guide_token } else { &mut self.viewer_token };
+        self.rules.withdraw(&std::mem::replace(token, new), Withdrawal::Replaced);
+    }
+
+    /// The rights of its links that have been withdrawn, as by the key file.
+    pub fn dead_links(&self, keys: &Keys) -> Vec<Right> {
+        let links = [(&self.viewer_token, Right::Speak), (&self.guide_token, Right::Guide)];
+        let is_dead = |token: &str| keys.withdrawal(&keys.complete(token), Right::Watch).is_some();
+        let dead = links.into_iter().filter(|(token, _)| !self.rules.deleted && is_dead(token));
+        dead.map(|(_, right)| right).collect()
+    }
+}
+
+/// The names to try for a new call, in order. They depend only on the request, so a retry of it
+/// comes upon the call that it has made.
+pub fn names(prefix: &str, title: &str, request: &str) -> Vec<CallName> {
+    let numbers = (2..10).map(|number| number.to_string());
+    let unique = [6, 16].map(|digits| format!("-{request:.digits$}"));
+    let (stem, ends) = (stem(title), [String::new()].into_iter().chain(numbers).chain(unique));
+    ends.flat_map(|end| format!("{prefix}{stem}{end}").parse()).collect()
+}
+
+/// The first words of a title, in lower-case ASCII with hyphens.
+fn stem(title: &str) -> String {
+    let (title, mut stem) = (deunicode::deunicode(title), String::new());
+    for word in title.split(|c: char| !c.is_ascii_alphanumeric()).filter(|word| !word.is_empty()) {
+        if stem.is_empty() {
+            stem = word[..word.len().min(MAX_STEM_LEN)].into();
+        } else if stem.len() + word.len() < MAX_STEM_LEN {
+            stem = format!("{stem}-{word}");
+        } else {
+            break;
+        }
+    }
+    if stem.is_empty() { "call".into() } else { stem.to_ascii_lowercase() }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_name_is_short_and_plain_whatever_the_title() {
+        let titles = ["Block B, third floor", "../../etc", "?!", "Reinforcements", "Büro Süd"];
+        assert_eq!(titles.map(super::stem), ["block-b", "etc", "call", "reinforcemen", "buro-sud"]);
+    }
+}

@@ -1,0 +1,193 @@
+//! What joins ingests to the API.
+//!
+//! An ingest obeys the calls' records. It says in the catalog where cameras should dial (`ingest`),
+//! and which cameras it has (`cameras/NAME`). A running camera's status changes all the time, so that
+//! is asked of its ingest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+
+use futures_util::{StreamExt, stream};
+use panorelay_ingest::{CallState, CallStatus, Ingest};
+use panorelay_node::keys::READ_EVERY;
+use panorelay_node::tls::Trust;
+use panorelay_proto::call::CallName;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+use crate::directory::Directory;
+use crate::stored::AT_ONCE;
+use crate::{rooms, stored};
+
+const INGEST: &str = "ingest";
+
+/// Where cameras dial.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IngestAddress {
+    host: String,
+    rtmp: u16,
+    rtmps: u16,
+    srt: u16,
+}
+
+/// Where an ingest tells its status.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StatusAddress {
+    /// Its HTTP server.
+    pub address: SocketAddr,
+    /// The hash of that server's certificate.
+    pub pin: String,
+}
+
+/// The ingest that last had a call's camera.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Holder {
+    ingest: StatusAddress,
+    /// Tells one connection from the next.
+    reconnects: u64,
+    /// The camera's last status, once it has gone.
+    ended: Option<Value>,
+}
+
+impl IngestAddress {
+    /// An ingest's ports at a name, or at an address as a URL has it.
+    pub fn new(host: String, ingest: &Ingest) -> Self {
+        let ports = ingest.ports();
+        Self { host, rtmp: ports.rtmp, rtmps: ports.rtmps, srt: ports.srt }
+    }
+
+    /// That of the ingest which started last.
+    pub(crate) async fn read(directory: &Directory) -> io::Result<Option<Self>> {
+        stored::value(stored::get(&directory.store, INGEST).await?.as_ref())
+    }
+
+    /// The URLs for RTMP, RTMPS and SRT.
+    pub(crate) fn urls(&self, stream_key: &str) -> [String; 3] {
+        let Self { host, rtmp, rtmps, srt } = self;
+        let (stream_id, passphrase) = panorelay_ingest::StreamKey::split(stream_key);
+        let rtmp_port = if *rtmp == 1935 { String::new() } else { format!(":{rtmp}") };
+        [
+            format!("rtmp://{host}{rtmp_port}/live"),
+            format!("rtmps://{host}:{rtmps}/live"),
+            format!("srt://{host}:{srt}?streamid={stream_id}&passphrase={passphrase}"),
+        ]
+    }
+}
+
+/// One ingest's part in the API.
+pub struct IngestLink {
+    directory: Arc<Directory>,
+    ingest: Weak<Ingest>,
+    address: IngestAddress,
+    has_announced: bool,
+    /// What it has last said of each camera.
+    told: BTreeMap<CallName, Holder>,
+}
+
+impl IngestLink {
+    /// Has the ingest cut off the camera of any call that is ended, closed or deleted from now on.
+    pub fn new(directory: Arc<Directory>, ingest: &Arc<Ingest>, address: IngestAddress) -> Self {
+        let weak = Arc::downgrade(ingest);
+        directory.listen(Box::new(move |name, before, call| {
+            if call.closure.is_some() || call.rules.deleted || call.ends_ms != before.ends_ms {
+                weak.upgrade().inspect(|ingest| ingest.end(name));
+            }
+        }));
+        let (ingest, told) = (Arc::downgrade(ingest), BTreeMap::new());
+        Self { directory, ingest, address, has_announced: false, told }
+    }
+
+    /// Runs for ever. Without a `status_address`, only this process knows of its cameras.
+    pub async fn run(mut self, status_address: impl Fn() -> Option<StatusAddress>) -> Infallible {
+        loop {
+            // The next turn tries again, and the store's client logs its outages.
+            self.tend(status_address()).await.ok();
+            tokio::time::sleep(2 * READ_EVERY).await;
+        }
+    }
+
+    async fn tend(&mut self, own: Option<StatusAddress>) -> io::Result<()> {
+        let cameras = self.ingest.upgrade().map(|it| it.status().calls).unwrap_or_default();
+        let running = cameras.iter().filter(|(_, it)| it.state != CallState::Ended);
+        let running: Vec<_> = running.map(|(name, _)| name.clone()).collect();
+        rooms::read(&self.directory, &running).await?;
+        let store = &self.directory.store;
+        if !self.has_announced || stored::get(store, INGEST).await?.is_none() {
+            stored::transact(store, vec![stored::put(INGEST, &self.address)]).await?;
+            self.has_announced = true;
+        }
+        self.told.retain(|name, _| cameras.contains_key(name));
+        let Some(own) = own else { return Ok(()) };
+        for (name, status) in cameras {
+            self.tell(name, &status, &own).await?;
+        }
+        Ok(())
+    }
+
+    /// Claims a camera that has connected or that nobody claims, and reports the end of its own.
+    async fn tell(
+        &mut self,
+        name: CallName,
+        status: &CallStatus,
+        own: &StatusAddress,
+    ) -> io::Result<()> {
+        let ended = (status.state == CallState::Ended).then(|| json!(status));
+        let holder = Holder { ingest: own.clone(), reconnects: status.reconnects, ended };
+        let (is_news, is_running) = (self.told.get(&name) != Some(&holder), holder.ended.is_none());
+        if !(is_news || is_running) || self.directory.cached(&name).is_none() {
+            return Ok(());
+        }
+        let (store, key) = (&self.directory.store, key(&name));
+        let entry = stored::get(store, &key).await?;
+        let may_replace =
+            |it: Holder| is_news && (is_running || it.ingest == *own || it.ended.is_some());
+        if stored::value(entry.as_ref())?.is_none_or(may_replace) {
+            let (put, revision) = (stored::put(&key, &holder), stored::revision(entry.as_ref()));
+            if stored::swap(store, (key, revision), vec![put]).await?.is_none() {
+                return Ok(());
+            }
+        }
+        self.told.insert(name, holder);
+        Ok(())
+    }
+}
+
+fn key(name: &CallName) -> String {
+    format!("cameras/{name}")
+}
+
+/// The status of each call's camera, from whichever ingest has it.
+pub(crate) async fn statuses(
+    directory: &Directory,
+    cluster: &Cluster,
+    names: &[CallName],
+) -> io::Result<Vec<Option<Value>>> {
+    let entries = stored::get_all(&directory.store, names.iter().map(key).collect()).await?;
+    let holders = entries.iter().map(|entry| stored::value::<Holder>(entry.as_ref()));
+    let holders = holders.collect::<io::Result<Vec<_>>>()?;
+    let running = holders.iter().flatten().filter(|it| it.ended.is_none());
+    let ingests: BTreeSet<_> = running.map(|it| it.ingest.clone()).collect();
+    let ask = |ingest: StatusAddress| async move {
+        let trust = Trust::loopback();
+        trust.pin(ingest.pin.parse());
+        let answer = cluster.monitor(trust).get(ingest.address, "/status").await;
+        (ingest, answer.ok().and_then(|json| serde_json::from_str::<Value>(&json).ok()))
+    };
+    let answers: BTreeMap<_, _> =
+        stream::iter(ingests).map(ask).buffer_unordered(AT_ONCE).collect().await;
+    let lost = || {
+        let problem =
+            Some("the ingest that had the camera has restarted or does not answer".into());
+        json!(CallStatus { problem, ..CallStatus::default() })
+    };
+    let status = |(name, holder): (&CallName, Option<Holder>)| {
+        let Holder { ingest, ended, .. } = holder?;
+        let asked = || answers.get(&ingest)?.as_ref()?["calls"].get(name.as_str()).cloned();
+        Some(ended.or_else(asked).unwrap_or_else(lost))
+    };
+    Ok(names.iter().zip(holders).map(status).collect())
+}

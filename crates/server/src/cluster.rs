@@ -1,0 +1,123 @@
+//! How the API reaches the relays.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use panorelay_node::http::Client;
+use panorelay_node::keys::Keys;
+use panorelay_node::tls::Trust;
+use panorelay_proto::access::Right;
+use panorelay_proto::call::CallName;
+use panorelay_proto::member::Member;
+use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId};
+
+use crate::recordings::Recordings;
+use crate::stored::AT_ONCE;
+
+/// Longer than any export takes.
+const EXPORT_TOKEN_LIFE: Duration = Duration::from_secs(30 * 86_400);
+/// A request's token is used at once, but wall clocks may differ by minutes.
+const REQUEST_TOKEN_LIFE: Duration = Duration::from_secs(600);
+/// A relay answers an order within two seconds, unless it hangs.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long another node has to say what it knows.
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// How many relays are tried for what any one can do.
+const ENTRIES: usize = 3;
+
+/// The relays of a cluster, as one node knows them.
+#[derive(Clone)]
+pub struct Cluster {
+    /// The present members, with the best to ask first.
+    pub members: Arc<dyn Fn() -> Vec<Member> + Send + Sync>,
+    /// Which relays to believe.
+    pub trust: Trust,
+    /// The flags that have a command believe the same authorities.
+    pub trust_flags: Vec<OsString>,
+    /// The cluster's keys.
+    pub keys: Arc<Keys>,
+}
+
+impl Cluster {
+    /// The recordings, by a token of the present key.
+    pub(crate) fn recordings(&self) -> Recordings {
+        let token = self.keys.issue(None, &[Right::Administer], EXPORT_TOKEN_LIFE);
+        let entries = self.entries().iter().map(|it| it.endpoint(0).address).collect();
+        Recordings::new(entries, self.trust.clone(), token)
+    }
+
+    /// The flags by which a command reaches the cluster.
+    pub(crate) fn flags(&self) -> Vec<OsString> {
+        let mut flags = self.trust_flags.clone();
+        for member in self.entries() {
+            flags.push(format!("--relay={}", member.endpoint(0).address).into());
+            let pin = member.web.and_then(|web| web.certificate_hash);
+            flags.extend(pin.map(|pin| format!("--pin={pin}").into()));
+        }
+        flags
+    }
+
+    /// Has the first relay that answers carry out an order.
+    pub(crate) async fn order(&self, name: &CallName, order: Order) -> io::Result<CallState> {
+        let (client, mut errors) = (self.client(ORDER_TIMEOUT), Vec::new());
+        for member in self.entries() {
+            match client.order(http_address(&member), name, Some(order)).await {
+                Ok(state) => return Ok(state),
+                Err(error) => errors.push(error.to_string()),
+            }
+        }
+        Err(io::Error::other(format!("no relay could carry that out: {}", errors.join("; "))))
+    }
+
+    /// The `limit` lowest seats above `after`, and how many relays did not answer.
+    pub(crate) async fn occupants(
+        &self,
+        name: &CallName,
+        (after, limit): (ParticipantId, usize),
+    ) -> (Vec<Occupant>, usize) {
+        let path = &format!("/calls/{name}/seats?after={}&limit={limit}", after.0);
+        let ask = |member| async move { self.get::<Vec<Occupant>>(&member, path).await };
+        let answers: Vec<_> =
+            stream::iter((self.members)()).map(ask).buffer_unordered(AT_ONCE).collect().await;
+        let silent = answers.iter().filter(|it| it.is_err()).count();
+        let mut all: Vec<_> = answers.into_iter().flatten().flatten().collect();
+        // A viewer is at two relays, and the later entry stands.
+        all.sort_by_key(|it| (it.is_fed, !it.seat.name.is_empty()));
+        let seats: BTreeMap<_, _> = all.into_iter().map(|it| (it.seat.id, it)).collect();
+        (seats.into_values().take(limit).collect(), silent)
+    }
+
+    /// A relay's answer to a request.
+    pub(crate) async fn get<T: serde::de::DeserializeOwned>(
+        &self,
+        member: &Member,
+        path: &str,
+    ) -> io::Result<T> {
+        let answer = self.client(READ_TIMEOUT).get(http_address(member), path).await?;
+        Ok(serde_json::from_str(&answer)?)
+    }
+
+    /// A client that may only monitor, for a node that is not a member.
+    pub(crate) fn monitor(&self, trust: Trust) -> Client {
+        let token = self.keys.issue(None, &[Right::Monitor], REQUEST_TOKEN_LIFE);
+        Client { trust, token, timeout: READ_TIMEOUT }
+    }
+
+    fn entries(&self) -> Vec<Member> {
+        (self.members)().into_iter().take(ENTRIES).collect()
+    }
+
+    fn client(&self, timeout: Duration) -> Client {
+        let token = self.keys.issue(None, &[Right::Administer], REQUEST_TOKEN_LIFE);
+        Client { trust: self.trust.clone(), token, timeout }
+    }
+}
+
+fn http_address(member: &Member) -> SocketAddr {
+    SocketAddr::new(member.host, member.web.as_ref().map_or(0, |web| web.http_port))
+}

@@ -1,0 +1,139 @@
+//! Keeps a directory in step with the catalog, and gives a catalog back what it has lost.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use panorelay_catalog::EPOCH_KEY;
+use panorelay_node::keys::READ_EVERY;
+use panorelay_proto::call::CallName;
+use panorelay_store::{Applied, Entry, List, MAX_LIST, MAX_OPS, Op, Outcome, Revision};
+use tokio::time::{Instant, sleep};
+
+use super::{CALLS, Directory, HEAD, LOG, Position};
+use crate::call::Call;
+use crate::stored::{self, AT_ONCE};
+
+const TRIMMED: &str = "call-log/trimmed";
+/// How long a change stays in the log, at least. A node that is away for longer reads all calls again.
+const LOG_TIME: Duration = Duration::from_secs(30);
+
+impl Directory {
+    /// Follows the catalog for ever. While that is out of reach, the last known calls stand.
+    pub async fn follow(self: Arc<Self>) -> Infallible {
+        let (mut marked_at, mut marked) = (Instant::now(), Revision::ABSENT);
+        loop {
+            // The store's client logs its outages.
+            if let Ok(head) = self.sync().await
+                && marked_at.elapsed() > LOG_TIME
+            {
+                self.trim(marked.min(head)).await.ok();
+                (marked_at, marked) = (Instant::now(), head);
+            }
+            sleep(READ_EVERY).await;
+        }
+    }
+
+    /// Takes in every change that has been made so far, and returns the revision of the last.
+    pub(crate) async fn sync(&self) -> io::Result<Revision> {
+        let now = self.read_position().await?;
+        let mut position = self.position.lock().await;
+        if position.as_ref() == Some(&now) {
+            return Ok(now.head);
+        }
+        // Another task may have read further while this one waited.
+        let now = self.read_position().await?;
+        let last = position.as_ref().filter(|it| it.epoch == now.epoch && it.head <= now.head);
+        let mut is_level = match last {
+            Some(last) => self.read_log(last.head).await?,
+            None => false,
+        };
+        while !is_level {
+            is_level = self.reload().await?;
+        }
+        Ok(position.insert(now).head)
+    }
+
+    async fn read_position(&self) -> io::Result<Position> {
+        let mut entries = stored::get_all(&self.store, vec![EPOCH_KEY.into(), HEAD.into()]).await?;
+        let head = stored::revision(entries.pop().flatten().as_ref());
+        Ok(Position { epoch: entries.pop().flatten().map(|it| it.value), head })
+    }
+
+    /// Returns whether the log still had every change after that revision.
+    async fn read_log(&self, after: Revision) -> io::Result<bool> {
+        self.absorb_all(&self.list(LOG, after).await?);
+        let trimmed = stored::value(stored::get(&self.store, TRIMMED).await?.as_ref())?;
+        Ok(trimmed <= Some(after))
+    }
+
+    /// Reads every call, and stores those of which this node has the later record. Returns false if
+    /// another node stored one first, which may be older still.
+    async fn reload(&self) -> io::Result<bool> {
+        let stored = self.absorb_all(&self.list(CALLS, Revision::ABSENT).await?);
+        let (own, mut writes) = (self.calls.read().clone(), Vec::new());
+        for (name, call) in own {
+            let (version, revision) = stored.get(&name).copied().unzip();
+            if version.flatten() < Some(call.version) {
+                let (call, replaces) = (Call::clone(&call), revision.unwrap_or(Revision::ABSENT));
+                writes.push(async move { self.write(&name, call, replaces).await });
+            }
+        }
+        let written: Vec<bool> =
+            stream::iter(writes).buffer_unordered(AT_ONCE).try_collect().await?;
+        Ok(!written.contains(&false))
+    }
+
+    /// Returns the version and the revision of each record. A damaged one has no version.
+    fn absorb_all(&self, entries: &[Entry]) -> BTreeMap<CallName, (Option<u64>, Revision)> {
+        let absorb = |entry: &Entry| {
+            let name = entry.key.rsplit('/').next()?.parse().ok()?;
+            let call = stored::value(Some(entry)).inspect_err(|error| tracing::error!("{error}"));
+            let call: Option<Call> = call.unwrap_or_default();
+            let version = call.as_ref().map(|it| it.version);
+            call.into_iter().for_each(|call| self.absorb(&name, call));
+            Some((name, (version, entry.revision)))
+        };
+        entries.iter().filter_map(absorb).collect()
+    }
+
+    async fn list(&self, prefix: &str, changed_after: Revision) -> io::Result<Vec<Entry>> {
+        let mut entries = Vec::<Entry>::new();
+        loop {
+            let after = entries.last().map(|it| it.key.clone());
+            let list = Op::List(List { after, changed_after, ..List::under(prefix, MAX_LIST) });
+            let Applied { mut outcomes, .. } = stored::transact(&self.store, vec![list]).await?;
+            let Some(Outcome::Listed(page)) = outcomes.pop() else { return Ok(entries) };
+            entries.extend(page.entries);
+            if !page.has_more {
+                return Ok(entries);
+            }
+        }
+    }
+
+    /// Removes the log's entries up to a revision, unless another node has begun to.
+    pub(super) async fn trim(&self, through: Revision) -> io::Result<()> {
+        let mark = stored::get(&self.store, TRIMMED).await?;
+        let (unchanged, put) =
+            ((TRIMMED.into(), stored::revision(mark.as_ref())), stored::put(TRIMMED, &through));
+        if stored::value(mark.as_ref())?.unwrap_or(Revision::ABSENT) >= through
+            || stored::swap(&self.store, unchanged, vec![put]).await?.is_none()
+        {
+            return Ok(());
+        }
+        let mut old = self.list(LOG, Revision::ABSENT).await?;
+        old.retain(|entry| entry.revision <= through);
+        let remove = |Entry { key, revision, .. }: &Entry| Op::If {
+            unchanged: vec![(key.clone(), *revision)],
+            then: vec![Op::Delete(key.clone())],
+            otherwise: Vec::new(),
+        };
+        for entries in old.chunks(MAX_OPS - 1) {
+            stored::transact(&self.store, entries.iter().map(remove).collect()).await?;
+        }
+        Ok(())
+    }
+}

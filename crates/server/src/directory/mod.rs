@@ -1,0 +1,192 @@
+//! One node's copy of all the calls. It is what relays and ingests go by, so no admission waits for
+//! the catalog.
+//!
+//! | Key in the catalog | Value |
+//! |---|---|
+//! | `calls/NAME` | The [`Call`] |
+//! | `call-log/entries/NAME` | The same, if it has changed lately. Nodes follow these |
+//! | `call-log/head` | Nothing. It is written with each change |
+//! | `call-log/trimmed` | The revision up to which entries may have been removed |
+
+mod file;
+mod follow;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+
+use panorelay_ingest::CallTerms;
+use panorelay_node::keys::{Keys, Scope};
+use panorelay_node::store::StoreClient;
+use panorelay_proto::access::Authority;
+use panorelay_proto::call::CallName;
+use panorelay_store::{Op, Revision};
+use parking_lot::{Mutex, RwLock};
+
+use self::file::CallFile;
+use crate::call::Call;
+use crate::stored;
+
+const CALLS: &str = "calls/";
+const LOG: &str = "call-log/entries/";
+const HEAD: &str = "call-log/head";
+
+/// Is told a call's name, and its record before and after a change.
+type Listener = Box<dyn Fn(&CallName, &Call, &Call) + Send + Sync>;
+
+/// How far a directory has read.
+#[derive(Clone, PartialEq)]
+struct Position {
+    /// The catalog's epoch, which changes when it is lost or restored.
+    epoch: Option<Vec<u8>>,
+    /// The revision of the latest change.
+    head: Revision,
+}
+
+/// The calls of a cluster.
+pub struct Directory {
+    pub(crate) store: StoreClient,
+    pub(crate) keys: Arc<Keys>,
+    calls: RwLock<BTreeMap<CallName, Arc<Call>>>,
+    file: Option<CallFile>,
+    position: tokio::sync::Mutex<Option<Position>>,
+    listener: OnceLock<Listener>,
+    shortest_keep_s: Mutex<Option<u64>>,
+}
+
+impl Directory {
+    /// Reads the calls that an earlier run has left in `file`, and has `keys` obey their rules.
+    pub fn open(store: StoreClient, keys: Arc<Keys>, file: Option<PathBuf>) -> io::Result<Self> {
+        let (file, kept) = file.map(CallFile::open).transpose()?.unzip();
+        let (calls, position, listener, shortest_keep_s) = Default::default();
+        let directory =
+            Self { store, keys, calls, file: None, position, listener, shortest_keep_s };
+        kept.into_iter().flatten().for_each(|(name, call)| directory.absorb(&name, call));
+        Ok(Self { file, ..directory })
+    }
+
+    /// Takes in the `calls.json` of an earlier release, if there is one.
+    pub(crate) fn import(&self, path: &Path) -> io::Result<()> {
+        file::read_earlier(path)?.for_each(|(name, call)| self.absorb(&name, call));
+        Ok(())
+    }
+
+    /// What an ingest must know of a call, if it has a record.
+    pub fn terms(&self, name: &CallName) -> Option<CallTerms> {
+        let call = self.cached(name)?;
+        let is_open = call.closure.is_none() && !call.rules.deleted;
+        Some(CallTerms { salts: call.salts.clone(), is_open })
+    }
+
+    /// A call as it was last heard of, even if it is deleted.
+    pub(crate) fn cached(&self, name: &CallName) -> Option<Arc<Call>> {
+        self.calls.read().get(name).cloned()
+    }
+
+    /// The calls in a scope that are not deleted, and when each was made.
+    pub(crate) fn within(&self, scope: &Scope) -> Vec<(CallName, u64)> {
+        let calls = self.calls.read();
+        let calls = calls.iter().filter(|(name, it)| scope.covers(Some(name)) && !it.rules.deleted);
+        calls.map(|(name, call)| (name.clone(), call.created_s)).collect()
+    }
+
+    /// The shortest time for which any call has been set to keep its recordings.
+    pub(crate) fn shortest_keep_s(&self) -> Option<u64> {
+        *self.shortest_keep_s.lock()
+    }
+
+    /// A call as it is now.
+    pub(crate) async fn read(&self, name: &CallName) -> io::Result<Option<Arc<Call>>> {
+        self.fetch(name).await?;
+        Ok(self.cached(name))
+    }
+
+    /// Adds the call that `make` returns under the first of these names that is free, unless one of
+    /// those before it was made by the same request.
+    pub(crate) async fn create(
+        &self,
+        names: Vec<CallName>,
+        make: impl Fn(&CallName) -> Call,
+        request: &str,
+    ) -> io::Result<Option<CallName>> {
+        for name in names {
+            if self.cached(&name).is_none() {
+                let (version, made_by) = (self.keys.calendar_ms(), request.into());
+                let call = Call { version, made_by, ..make(&name) };
+                if !self.write(&name, call, Revision::ABSENT).await? {
+                    self.fetch(&name).await?;
+                }
+            }
+            if self.cached(&name).is_some_and(|it| it.made_by == request) {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Changes a call by compare-and-swap, so `change` may be called more than once.
+    pub(crate) async fn update<E: From<io::Error>>(
+        &self,
+        name: &CallName,
+        change: impl Fn(&mut Call) -> Result<(), E>,
+    ) -> Result<(), E> {
+        loop {
+            let revision = self.fetch(name).await?;
+            let old = self.cached(name).ok_or(io::Error::other("there is no such call"))?;
+            let mut new = Call::clone(&old);
+            change(&mut new)?;
+            if new == *old {
+                return Ok(());
+            }
+            new.version = self.keys.calendar_ms().max(old.version + 1);
+            if self.write(name, new, revision).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Takes in the catalog's record of a call, and returns its revision.
+    async fn fetch(&self, name: &CallName) -> io::Result<Revision> {
+        let entry = stored::get(&self.store, &format!("{CALLS}{name}")).await?;
+        if let Some(call) = stored::value(entry.as_ref())? {
+            self.absorb(name, call);
+        }
+        Ok(stored::revision(entry.as_ref()))
+    }
+
+    /// Stores a record in place of the one with this revision. Returns whether that was still there.
+    async fn write(&self, name: &CallName, call: Call, replaces: Revision) -> io::Result<bool> {
+        let key = format!("{CALLS}{name}");
+        let puts = vec![
+            stored::put(&key, &call),
+            stored::put(format!("{LOG}{name}"), &call),
+            Op::Put(HEAD.into(), Vec::new()),
+        ];
+        let revision = stored::swap(&self.store, (key, replaces), puts).await?;
+        Ok(revision.map(|_| self.absorb(name, call)).is_some())
+    }
+
+    /// Goes by a record from now on, unless one as late is known.
+    fn absorb(&self, name: &CallName, call: Call) {
+        let (call, mut calls) = (Arc::new(call), self.calls.write());
+        if calls.get(name).is_some_and(|known| known.version >= call.version) {
+            return;
+        }
+        self.keys.set_rules(name, &call.rules);
+        self.file.iter().for_each(|file| file.append(name, &call));
+        let before = calls.insert(name.clone(), call.clone()).unwrap_or_default();
+        drop(calls);
+        let mut shortest = self.shortest_keep_s.lock();
+        *shortest = shortest.iter().chain(&call.keep_s).copied().min();
+        drop(shortest);
+        self.listener.get().inspect(|tell| tell(name, &before, &call));
+    }
+
+    /// Has the one `listener` told of every change from now on.
+    pub(crate) fn listen(&self, listener: Listener) {
+        self.listener.get_or_init(|| listener);
+    }
+}

@@ -1,0 +1,57 @@
+//! Values that are kept in the catalog as JSON.
+
+use std::io;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use panorelay_node::store::StoreClient;
+use panorelay_store::{Applied, Entry, MAX_OPS, Op, Outcome, Revision};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// How many requests one task has under way, to the catalog or to other nodes.
+pub const AT_ONCE: usize = 64;
+
+pub async fn transact(store: &StoreClient, ops: Vec<Op>) -> io::Result<Applied> {
+    store.transact(ops).await.map_err(io::Error::other)
+}
+
+/// The entries of any number of keys.
+pub async fn get_all(store: &StoreClient, keys: Vec<String>) -> io::Result<Vec<Option<Entry>>> {
+    let read = |keys: &[String]| transact(store, keys.iter().cloned().map(Op::Get).collect());
+    let reads: Vec<_> = keys.chunks(MAX_OPS).map(read).collect();
+    let answers: Vec<Applied> = stream::iter(reads).buffered(AT_ONCE).try_collect().await?;
+    Ok(answers.into_iter().flat_map(|it| it.outcomes).map(entry).collect())
+}
+
+pub async fn get(store: &StoreClient, key: &str) -> io::Result<Option<Entry>> {
+    Ok(get_all(store, vec![key.into()]).await?.pop().flatten())
+}
+
+/// Runs `then` if the key still has this revision. Returns the store's new revision if it had.
+pub async fn swap(
+    store: &StoreClient,
+    unchanged: (String, Revision),
+    then: Vec<Op>,
+) -> io::Result<Option<Revision>> {
+    let op = Op::If { unchanged: vec![unchanged], then, otherwise: Vec::new() };
+    let Applied { revision, outcomes } = transact(store, vec![op]).await?;
+    Ok(matches!(outcomes[..], [Outcome::Then(_)]).then_some(revision))
+}
+
+pub fn put(key: impl Into<String>, value: &impl Serialize) -> Op {
+    Op::Put(key.into(), serde_json::to_vec(value).expect("it is plain data"))
+}
+
+fn entry(outcome: Outcome) -> Option<Entry> {
+    if let Outcome::Got(entry) = outcome { entry } else { None }
+}
+
+pub fn value<T: DeserializeOwned>(entry: Option<&Entry>) -> io::Result<Option<T>> {
+    let Some(Entry { key, value, .. }) = entry else { return Ok(None) };
+    serde_json::from_slice(value)
+        .map_err(|why| io::Error::other(format!("the catalog's {key} is damaged: {why}")))
+}
+
+pub fn revision(entry: Option<&Entry>) -> Revision {
+    entry.map_or(Revision::ABSENT, |it| it.revision)
+}
