@@ -116,7 +116,7 @@ pub fn word<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, serde_json:
 pub fn host_name(text: &str) -> Result<String, &'static str> {
     let is_label =
         |it: &str| !it.is_empty() && it.bytes().all(|c| c.is_ascii_alphanumeric() || c == b'-');
-    if text.split('.').all(is_label) && text.parse::<IpAddr>().is_err() {
+    if text.split('.').all(is_label) && text.parse::<std::net::IpAddr>().is_err() {
         Ok(text.to_ascii_lowercase())
     } else {
         Err("expected a name such as calls.example.com")
