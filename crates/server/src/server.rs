@@ -49,8 +49,7 @@ impl Server {
         let listener = bind_tcp(SocketAddr::new(config.listen, config.https_port))?;
         let https_port = listener.local_addr()?.port();
 
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let runtime = Runtime::new()?;
         let (certificate, identity) = match &config.acme {
             Some(acme) => runtime.block_on(acme.start(&folder, config.listen, https_port))?,
             None => {

@@ -27,7 +27,9 @@ export class Pager {
     const pages: (Page & { next: string | null })[] = [];
     do {
       const after = pages.length > 0 ? `&after=${pages.at(-1)?.next}` : "";
-      pages.push(await api.request("GET", `${this.path}?limit=${PAGE_SIZE}${after}`, { timeoutMs }));
+      pages.push(
+        await api.request("GET", `${this.path}?limit=${PAGE_SIZE}${after}`, { timeoutMs }),
+      );
     } while (pages.at(-1)?.next && pages.length < this.wanted);
     this.button.hidden = !pages.at(-1)?.next;
     return pages;
