@@ -8,7 +8,8 @@ WASM_SOURCES := Cargo.lock scripts/wasm.sh $(shell find $(addprefix crates/,prot
 # COMMAND:DEBIAN_PACKAGE. OpenH264 is C++. Without nasm it still builds, silently, but takes twice the CPU.
 BUILD_TOOLS := c++:g++ nasm:nasm cmake:cmake perl:perl python3:python3
 RUST_TEST_TOOLS := etcd:etcd-server etcdctl:etcd-client ffmpeg:ffmpeg pebble:pebble curl:curl strace:strace
-WEB_TEST_TOOLS := chromium:chromium ffmpeg:ffmpeg ip:iproute2 firefox-esr:firefox-esr Xvfb:xvfb
+WEB_TEST_TOOLS := chromium:chromium ffmpeg:ffmpeg ip:iproute2 firefox-esr:firefox-esr Xvfb:xvfb \
+	WebKitWebDriver:webkit2gtk-driver gstreamer1.0-libav gstreamer1.0-plugins-bad
 
 # Tools from crates.io go under target/, unless the machine has them.
 INSTALL := cargo install --quiet --locked --debug --root target/tools
@@ -32,20 +33,20 @@ serve: build
 demo: build
 	$(PANORELAY) demo -- --pre-encoded target/hall.loop
 
-## Turns by mouse, stall, flicker, bare and the freeze at a failover, in Chromium: see docs/guide/browser.md.
+## Turns in Chromium and Firefox, by both transports, beside the native viewer: see docs/guide/browser.md. Linux only.
 measure-browser: build
-	scripts/need.sh chromium:chromium
-	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run measure -- --pre-encoded $(abspath target/hall.loop)
+	scripts/need.sh chromium:chromium firefox-esr:firefox-esr Xvfb:xvfb ip:iproute2
+	unshare -rn sh -c 'ip link set lo up && scripts/browsers.py $(if $(TRACES),--traces $(TRACES))'
 
 ## Glass to glass, read from a clock in the pixels that Chromium draws, for both values of `delay`.
 measure-delay: build
 	scripts/need.sh chromium:chromium ffmpeg:ffmpeg
 	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run delay
 
-## Chromium at 8K on one core and on half of one, and what a small window takes. Linux only.
+## Drags in a phone's window, with one core for all of Chromium. Linux only.
 measure-devices: build
-	scripts/need.sh chromium:chromium
-	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run devices -- --width 7680 --pre-encoded $(abspath target/hall-8k.loop)
+	scripts/need.sh chromium:chromium ip:iproute2
+	unshare -rn sh -c 'ip link set lo up && scripts/browsers.py --scenario scenarios/browser-phone.toml --only native chromium/webtransport -- --cores 1 --pixels 1688'
 
 ## How soon Chromium has its picture back after its link was cut. Linux only.
 measure-outages: build

@@ -1,11 +1,15 @@
 #!/usr/bin/env bash
 # Usage: need.sh COMMAND:PACKAGE...
-# Installs the Debian package of each command that is missing.
+# Installs the Debian package of each command that is missing. A package that has no command is given alone.
 set -euo pipefail
 
 missing=()
 for pair in "$@"; do
-  command -v "${pair%%:*}" >/dev/null || missing+=("${pair#*:}")
+  if [[ $pair == *:* ]]; then
+    command -v "${pair%%:*}" >/dev/null || missing+=("${pair#*:}")
+  elif command -v dpkg-query >/dev/null; then
+    [ "$(dpkg-query -Wf '${db:Status-Status}' "$pair" 2>/dev/null)" = installed ] || missing+=("$pair")
+  fi
 done
 [ ${#missing[@]} -gt 0 ] || exit 0
 

@@ -17,9 +17,6 @@ const SOFT_SHARE = 0.05;
 /** The focus is the part of the view this near the gaze. */
 export const FOCUS_RADIUS_DEG = 30;
 
-/** The level that a turn is to reach, given how many tiles its focus touches when its clock starts. */
-export type Owed = (focusTiles: number, atMs: number) => number;
-
 /** What the screen shows at one moment. */
 export interface Moment {
   readonly atMs: number;
@@ -46,11 +43,8 @@ export class TurnMeter {
   private turns: Turn[] = [];
   private readonly focusAt: ReturnType<typeof cachedCoverage>;
 
-  /** Unless told otherwise, a turn is sharp once the focus is as sharp as it was before. */
-  constructor(
-    take: Take,
-    private readonly owed: Owed = () => Math.max(this.levelBefore, 0),
-  ) {
+  /** A turn is sharp once the focus is as sharp as it was before. */
+  constructor(take: Take) {
     this.focusAt = cachedCoverage(take.layout, FOCUS_RADIUS_DEG);
   }
 
@@ -66,7 +60,7 @@ export class TurnMeter {
     if (this.turned) {
       this.turns.push({
         startMs: now.atMs,
-        owed: this.owed(focus.size, now.atMs),
+        owed: Math.max(this.levelBefore, 0),
         sharpSinceMs: undefined,
         heldMs: 0,
       });

@@ -83,6 +83,8 @@ async function answer(request: IncomingMessage): Promise<string | Buffer> {
 /** Far longer than browsers take to start, and to hand in what they have seen. */
 const PATIENCE_MS = 180_000;
 
+// Vite would end the process with its input, before the browser has been closed.
+process.stdin.removeAllListeners("end");
 const input = createInterface(process.stdin);
 const [lines, ended] = [input[Symbol.asyncIterator](), once(input, "close")];
 const part: Assignment = JSON.parse((await lines.next()).value);
