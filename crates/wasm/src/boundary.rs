@@ -234,10 +234,7 @@ pub enum Output<'a> {
         memory: &'a Memory,
     },
     /// The last input could not be read, and has had no effect.
-    BadInput {
-        /// What is wrong with it.
-        why: String,
-    },
+    BadInput,
     /// The state of the network, a few times a second.
     Link {
         /// The relay that sends the picture.

@@ -8,7 +8,7 @@ use panorelay_proto::room::{CallMarks, Voice};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::unit::{Header, Level};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Limits, Message, Stop};
+use panorelay_proto::wire::{Datagram, Limits, Message, Stop, small_json};
 use serde::Deserialize;
 
 use crate::boundary::{Input, Invitation, Look, Memory, Outbox, Output, Relay, RoomInput, Status};
@@ -60,9 +60,9 @@ struct Entry {
 impl Session {
     /// Takes in the JSON of an [`Input`]. Its values come from the embedding page, and may be bad.
     pub fn on_json(&mut self, now: Time, json: &[u8]) {
-        match serde_json::from_slice(json) {
-            Ok(input) => self.on_input(now, input),
-            Err(error) => self.outbox.push(&Output::BadInput { why: error.to_string() }, &[]),
+        match small_json::from_slice(json) {
+            Some(input) => self.on_input(now, input),
+            None => self.outbox.push(&Output::BadInput, &[]),
         }
     }
 
@@ -81,7 +81,7 @@ impl Session {
             (Input::Snapshot(request), _) => self.snapshot = Some(SnapshotReceiver::new(request)),
             (Input::Wake, _) => self.wake(),
             (Input::Probed { probe, body }, Some(viewer)) => {
-                let entry: Entry = serde_json::from_slice(body.as_bytes()).unwrap_or_default();
+                let entry: Entry = small_json::from_slice(body.as_bytes()).unwrap_or_default();
                 viewer.on_probe_answer(now, probe, &entry.endpoints);
             }
             (Input::Turned(sharp_ms), Some(viewer)) => {

@@ -65,7 +65,7 @@ export type Output = { readonly bytes: Uint8Array<ArrayBuffer> } & (
   | { type: "status"; status: NetStatus | "closed"; cause: Reason | null }
   | { type: "memory"; memory: Memory }
   /** The last input could not be read, and has had no effect. */
-  | { type: "badInput"; why: string }
+  | { type: "badInput" }
   | ({ type: "link" } & Omit<Link, "transport">)
   | ({ type: "take" } & Take)
   | RoomOutput

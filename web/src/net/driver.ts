@@ -163,7 +163,10 @@ export class Driver {
     this.call((client) => {
       const outputs = client.input(now, input);
       for (const it of outputs) {
-        if (it.type === "badInput") complain(`a bad ${nameOf(input)} is ignored: ${it.why}`);
+        if (it.type === "badInput")
+          complain(
+            `a bad ${nameOf(input)} is ignored: a value has the wrong type, or is out of range`,
+          );
       }
       return outputs;
     });

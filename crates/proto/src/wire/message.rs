@@ -521,7 +521,7 @@ impl Message {
         if let [PIECE, piece @ ..] = json {
             return Ok(Some((Self::Piece(Piece::decode(piece)?), 4 + len)));
         }
-        let message = serde_json::from_slice(json).ok().or_else(|| Self::other_version(json));
+        let message = read_json(json).or_else(|| Self::other_version(json));
         Ok(Some((message.ok_or(Malformed("message"))?, 4 + len)))
     }
 
@@ -530,8 +530,16 @@ impl Message {
         struct Versioned {
             version: u32,
         }
-        let Versioned { version } = serde_json::from_slice(json).ok()?;
+        let Versioned { version } = read_json(json)?;
         (version != VERSION).then_some(Self::OtherVersion { version })
+    }
+}
+
+fn read_json<T: serde::de::DeserializeOwned>(json: &[u8]) -> Option<T> {
+    if cfg!(target_family = "wasm") {
+        super::small_json::from_slice(json)
+    } else {
+        serde_json::from_slice(json).ok()
     }
 }
 

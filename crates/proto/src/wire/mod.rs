@@ -12,6 +12,7 @@ mod refusal;
 mod report;
 mod seats;
 mod signal;
+pub mod small_json;
 mod whole;
 
 pub use crate::cause::{MigrationCause, SwitchCause};
