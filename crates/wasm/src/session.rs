@@ -371,8 +371,8 @@ mod tests {
     #[test]
     fn a_report_leaves_out_its_oldest_arrivals_to_fit_the_browsers_datagrams() {
         let count = TransportFeedback::MAX_PACKETS as i64;
-        let times = (0..count).map(|packet| Some(Time(packet * 10_000))).collect();
-        let arrivals = TransportFeedback { sent: Time(count * 10_000), first: 0, times };
+        let times = (0..count).map(|packet| Some(Time(packet * 9600))).collect();
+        let arrivals = TransportFeedback { sent: Time(count * 9600), first: 0, times };
         let report =
             Report { arrivals, active: true, view: Default::default(), due: None, start: None };
         let mut session = connected();

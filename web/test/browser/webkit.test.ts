@@ -3,7 +3,7 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { type AddressInfo, createServer } from "node:net";
-import { afterAll, beforeAll, expect, test } from "vitest";
+import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import type { Layout } from "../../src/sphere";
 import { startDisplay } from "../bench/browsers";
 import { Cluster, PATIENCE_MS } from "./harness";
@@ -35,8 +35,7 @@ const evaluate = <Arguments extends unknown[], Result>(
   return command("/execute/sync", { script: `${prelude}; return (${script})(...arguments)`, args });
 };
 
-const waitFor = (condition: () => unknown) =>
-  expect.poll(() => evaluate(condition), patiently).toBeTruthy();
+const waitFor = (condition: () => unknown) => vi.waitUntil(() => evaluate(condition), patiently);
 
 beforeAll(async () => {
   cluster = await Cluster.start();
@@ -52,7 +51,7 @@ beforeAll(async () => {
     display.stop,
     () => holder.close(),
   );
-  await expect.poll(() => fetch(`http://${DRIVER_HOST}:${port}/status`), patiently).toBeDefined();
+  await vi.waitFor(() => fetch(`http://${DRIVER_HOST}:${port}/status`), patiently);
   session = `http://${DRIVER_HOST}:${port}/session`;
   session += `/${(await command("", { capabilities: {} })).sessionId}`;
   cleanups.unshift(() => command("", {}, "DELETE"));
