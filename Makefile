@@ -7,7 +7,7 @@ WASM_SOURCES := Cargo.lock scripts/wasm.sh $(shell find $(addprefix crates/,prot
 
 # COMMAND:DEBIAN_PACKAGE. OpenH264 is C++. Without nasm it still builds, silently, but takes twice the CPU.
 BUILD_TOOLS := c++:g++ nasm:nasm cmake:cmake perl:perl python3:python3
-RUST_TEST_TOOLS := etcd:etcd-server etcdctl:etcd-client ffmpeg:ffmpeg pebble:pebble curl:curl strace:strace
+RUST_TEST_TOOLS := dpkg-shlibdeps:dpkg-dev etcd:etcd-server etcdctl:etcd-client ffmpeg:ffmpeg pebble:pebble curl:curl strace:strace
 WEB_TEST_TOOLS := chromium:chromium ffmpeg:ffmpeg ip:iproute2 firefox-esr:firefox-esr Xvfb:xvfb \
 	WebKitWebDriver:webkit2gtk-driver gstreamer1.0-libav gstreamer1.0-plugins-bad
 
@@ -18,11 +18,16 @@ NEXTEST := $(if $(shell command -v cargo-nextest),,target/tools/bin/cargo-nextes
 export PATH := $(PATH):$(abspath target/tools/bin)
 
 .DELETE_ON_ERROR:
-.PHONY: build audit-browsers microbench serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages measure-snapshot measure-voice test check lint style test-binaries test-rust test-web tools s3-server
+.PHONY: build package audit-browsers microbench serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages measure-snapshot measure-voice test check lint style test-binaries test-rust test-web tools s3-server
 
 ## The binary, with the viewer's page inside it.
 build: tools web/dist/index.html
 	cargo build --release --locked -p panorelay
+
+## A Debian package, a tarball and the player's npm package, in target/packages.
+package: build
+	scripts/need.sh dpkg-shlibdeps:dpkg-dev
+	scripts/package.sh $(PANORELAY) target/packages
 
 ## Everything on this machine, for real cameras. With a name in DNS: make serve DOMAIN=calls.example.com
 serve: build

@@ -112,3 +112,23 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Cameras, viewers or relays speak another version of the protocol, and are refused.
+
+      - alert: IngestDown
+        expr: up{job="panorelay-ingest"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Frames may wait in its spool."
+
+      - alert: NoIngestHasRoom
+        expr: sum(panorelay_ingest_ready) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Every ingest is full or draining, so new cameras are refused.
+
+      - alert: IngestIsNotSaving
+        expr: min_over_time(panorelay_ingest_unsaved_frames[5m]) > 150 * panorelay_ingest_live_calls + 150
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has had a backlog of unsaved frames for five minutes."

@@ -13,3 +13,13 @@ scrape_configs:
       credentials_file: panorelay-token
     static_configs:
       - targets: [relay1.example.com:443, relay2.example.com:443, relay3.example.com:443]
+
+  - job_name: panorelay-ingest
+    scrape_interval: 15s
+    scheme: https
+    tls_config:
+      ca_file: panorelay-ca.pem
+    authorization:
+      credentials_file: panorelay-token
+    static_configs:
+      - targets: [ingest1.example.com:8081, ingest2.example.com:8081]

@@ -39,9 +39,9 @@ pub async fn serve(listener: TcpListener, registry: Arc<Registry>) {
 }
 
 async fn ready(registry: Shared) -> (StatusCode, &'static str) {
-    match registry.status().draining {
-        false => (StatusCode::OK, "ready\n"),
-        true => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    match registry.status().is_ready() {
+        true => (StatusCode::OK, "ready\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
     }
 }
 
@@ -65,7 +65,7 @@ impl Status {
         let unsaved: u64 =
             running.filter_map(|call| Some(call.frames.saturating_sub(call.saved?))).sum();
         for (name, help, value) in [
-            ("ready", "Whether it takes new calls", f64::from(!self.draining)),
+            ("ready", "Whether it takes new calls", f64::from(self.is_ready())),
             ("cores", "Cores that it may keep busy", self.cores),
             ("busy_cores", "Cores set aside for calls", self.busy_cores()),
             ("live_calls", "Calls that are publishing pictures", count(CallState::Live)),

@@ -20,8 +20,6 @@ use crate::status::{CallState, CallStatus, Incoming, Status, Troubles};
 
 /// How long an ended call stays in the status, so that its owner can read what went wrong.
 const KEEP_ENDED: Duration = Duration::from_secs(3600);
-/// With fewer free cores than this, no stream is worth probing.
-const MIN_FREE_CORES: f64 = 0.25;
 /// How many connections may wait for a call's thread, and how much they may hold beside the newest.
 const MAX_PENDING: usize = 16;
 const MAX_PENDING_BYTES: usize = 128 << 20;
@@ -217,8 +215,7 @@ impl Registry {
                 for (old, _) in state.ended.extract_if(.., |_, at| at.elapsed() > KEEP_ENDED) {
                     state.status.calls.remove(&old);
                 }
-                let has_room = state.status.cores - state.status.busy_cores() >= MIN_FREE_CORES;
-                if !has_room || (self.spawn)(self.clone(), call.clone()).is_err() {
+                if !state.status.is_ready() || (self.spawn)(self.clone(), call.clone()).is_err() {
                     let problem = Some(Refusal::Busy.to_string());
                     state
                         .status
@@ -526,6 +523,14 @@ mod tests {
             let status = &registry.status().calls[&call];
             assert_eq!((status.width, status.problem.as_deref()), (width, problem));
         }
+    }
+
+    #[tokio::test]
+    async fn it_is_not_ready_while_its_cores_are_taken() {
+        let ((registry, _), call) = (testing::registry(), "yard".parse().unwrap());
+        assert!(registry.status().is_ready());
+        registry.update(&call, |status| status.cores = registry.config.tiling.cores);
+        assert!(!registry.status().is_ready());
     }
 
     #[tokio::test]

@@ -10,6 +10,9 @@ use serde::{Serialize, Serializer};
 /// How long the status tells of pictures or sound that were dropped.
 pub const LOSS_NOTICE: Duration = Duration::from_secs(60);
 
+/// With fewer free cores than this, no stream is worth probing.
+const MIN_FREE_CORES: f64 = 0.25;
+
 /// The answer to `GET /status`.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
@@ -125,6 +128,11 @@ impl Troubles {
 }
 
 impl Status {
+    /// Whether it takes new calls.
+    pub fn is_ready(&self) -> bool {
+        !self.draining && self.cores - self.busy_cores() >= MIN_FREE_CORES
+    }
+
     /// The cores set aside for all calls.
     pub fn busy_cores(&self) -> f64 {
         self.calls.values().map(|call| call.cores).sum()

@@ -18,6 +18,7 @@ mod membership;
 #[cfg(target_os = "linux")]
 mod one_port;
 mod operation;
+mod packages;
 mod pictures;
 mod pki;
 mod recording;
