@@ -2,10 +2,12 @@
 """Times the API of a test cluster of your own. The calls that it makes stay there."""
 
 import argparse
+import functools
 import http.client
 import json
 import os
 import random
+import threading
 import time
 import uuid
 from collections.abc import Callable
@@ -15,20 +17,26 @@ from typing import Any
 Request = tuple[str, str, object]
 
 
+@functools.cache
+def connection_to(url: str, _thread: threading.Thread) -> http.client.HTTPConnection:
+    scheme, address = url.split("://")
+    kind = http.client.HTTPSConnection if scheme == "https" else http.client.HTTPConnection
+    return kind(address, timeout=60)
+
+
 def send(relay: str, request: Request) -> tuple[float, Any]:
-    """Returns the milliseconds that a request took on a new connection, and its answer."""
+    """Returns the milliseconds that a request took, and its answer."""
     method, path, body = request
     headers = {
         "Authorization": "Bearer " + os.environ["PANORELAY_TOKEN"],
         "Content-Type": "application/json",
         "Idempotency-Key": str(uuid.uuid4()),
     }
-    began, connection = time.monotonic(), http.client.HTTPConnection(relay, timeout=60)
+    began, connection = time.monotonic(), connection_to(relay, threading.current_thread())
     connection.request(method, "/api/" + path, None if body is None else json.dumps(body), headers)
     response = connection.getresponse()
     text = response.read()
     elapsed_ms = 1000 * (time.monotonic() - began)
-    connection.close()
     if response.status >= 300:
         raise SystemExit(f"{method} {path}: {response.status} {text.decode()}")
     return elapsed_ms, json.loads(text or "null")
@@ -49,7 +57,7 @@ def measure(args: argparse.Namespace, what: str, count: int, make: Callable[[], 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="It needs $PANORELAY_TOKEN.")
-    parser.add_argument("relays", nargs="+", metavar="127.0.0.1:PORT")
+    parser.add_argument("relays", nargs="+", metavar="https://HOST:PORT")
     parser.add_argument("--calls", type=int, default=3000)
     parser.add_argument("--clients", type=int, default=8)
     args = parser.parse_args()
