@@ -38,7 +38,7 @@ VARIANTS = {
     "12x6": ("[8, 4]", "[12, 6]"),
 }
 ROW = "{:22}{:>8}{:>7}{:>7}{:>8}{:>7}{:>7}{:>8}{:>7}{:>7}{:>7}  {}"
-HEADING = "in time,storm,p99 ms,flicker,bare,stall,quality,age ms,Gbit,CPU s,fails".split(",")
+HEADING = "in time,storm,p99 ms,flicker,bare,stall,quality,age ms,Gbit,CPU s,fails"
 
 Report = dict[str, Any]
 
@@ -107,9 +107,11 @@ def main() -> None:
     own = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
     args = parser.parse_args(sys.argv[1:own])
     args.options = sys.argv[own + 1 :]
-    print(ROW.format("", *HEADING))
+    print(ROW.format("", *HEADING.split(",")))
     with ThreadPoolExecutor(args.jobs) as pool:
-        runs = {it: [pool.submit(measure, args, it, seed) for seed in args.seed] for it in args.only}
+        runs = {
+            it: [pool.submit(measure, args, it, seed) for seed in args.seed] for it in args.only
+        }
         for name, futures in runs.items():
             reports = [future.result() for future in futures]
             print(row(name, reports), flush=True)

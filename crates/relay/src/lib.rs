@@ -426,6 +426,7 @@ impl Shard {
                 if let Some(subscribers) = by_call.get_mut(&call) {
                     let attendance = |conn| self.viewers.sessions.get(&conn)?.attendance(now);
                     subscribers.room.broadcast(&signal, attendance, cx);
+                    subscribers.common_target.on_signal(now, &signal.body);
                 }
             }
             ShardMessage::Seats(call, changes) => {

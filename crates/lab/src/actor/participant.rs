@@ -1,10 +1,10 @@
-//! What a scenario's viewer does besides watching, in a call with voices or a guide's "look here".
+//! What a scenario's viewer does besides watching, in a call with voices or a guide.
 
 use panorelay_client::viewer::Viewer;
 use panorelay_proto::machine::Net;
 use panorelay_proto::room::Presence;
 use panorelay_proto::sphere::Gaze;
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Stop;
 
 use crate::head::LOOK_HERE_TURN;
@@ -13,12 +13,16 @@ use crate::population::Population;
 
 /// A voice is a packet of this size each [`VOICE_INTERVAL`], as the browser's is.
 static VOICE_PACKET: [u8; 40] = [0; 40];
+/// A guide who points says so this often.
+const POINTER_INTERVAL_MS: usize = 100;
 
 /// The call's first viewer is its guide, and its first `voices` viewers talk all the time.
 pub(super) struct Participant {
     speak_at: Time,
     /// The "look here" requests that the guide has yet to send, the last first.
     requests: Vec<(Time, Gaze)>,
+    /// Likewise, the spots that it has yet to point at.
+    pointers: Vec<(Time, Gaze)>,
 }
 
 impl Participant {
@@ -26,10 +30,15 @@ impl Participant {
     pub fn new(population: &Population, index: usize, viewer: &mut Viewer) -> Option<Self> {
         let crate::population::Viewer { call, join, .. } = population.viewers[index];
         let voices = population.spec(call).voices;
-        let storms = population.scenario.storms().filter(|(_, it)| it.call == call && it.look_here);
-        let mut requests: Vec<_> =
-            storms.map(|(at, it)| (at, Gaze::new(it.yaw_deg, it.pitch_deg))).collect();
-        if voices == 0 && requests.is_empty() {
+        let storms = population.scenario.storms().filter(|(_, it)| it.call == call);
+        let (mut requests, mut pointers) = (Vec::new(), Vec::new());
+        for (at, storm) in storms {
+            let spot = Gaze::new(storm.yaw_deg, storm.pitch_deg);
+            requests.extend(storm.look_here.then_some((at, spot)));
+            let leads_ms = (1..=storm.pointer_ms).rev().step_by(POINTER_INTERVAL_MS);
+            pointers.extend(leads_ms.map(|ms| (at - TimeDelta::ms(ms.into()), spot)));
+        }
+        if voices == 0 && requests.is_empty() && pointers.is_empty() {
             return None;
         }
         let earlier = population.viewers[..index].iter().filter(|other| other.call == call);
@@ -37,10 +46,16 @@ impl Participant {
         let (guide, microphone) = (rank == 0, rank < voices);
         let name = format!("Viewer {index}");
         viewer.set_presence(Presence { name, guide, microphone, ..Presence::default() });
-        requests.retain(|_| guide);
-        requests.sort_by_key(|&(at, _)| std::cmp::Reverse(at));
+        for signals in [&mut requests, &mut pointers] {
+            signals.retain(|_| guide);
+            signals.sort_by_key(|&(at, _)| std::cmp::Reverse(at));
+        }
         let first_word = Time((join.0 / VOICE_INTERVAL.0 + 1) * VOICE_INTERVAL.0);
-        Some(Self { speak_at: if microphone { first_word } else { Time::NEVER }, requests })
+        Some(Self {
+            speak_at: if microphone { first_word } else { Time::NEVER },
+            requests,
+            pointers,
+        })
     }
 
     /// Sends what is due at the true time `now`, which is `local` on the viewer's clock. Returns
@@ -56,13 +71,17 @@ impl Participant {
             viewer.speak(index, VOICE_PACKET[..].into(), net);
             self.speak_at += VOICE_INTERVAL;
         }
+        while let Some((_, spot)) = self.pointers.pop_if(|(at, _)| *at <= now) {
+            viewer.point(spot, net);
+        }
         let (_, spot) = self.requests.pop_if(|(at, _)| *at <= now)?;
         viewer.look_here(local, spot, net);
         Some(stop_of_look_here(local, spot))
     }
 
     pub fn deadline(&self) -> Time {
-        self.requests.last().map_or(Time::NEVER, |&(at, _)| at).min(self.speak_at)
+        let next = self.requests.last().into_iter().chain(self.pointers.last());
+        next.map(|&(at, _)| at).fold(self.speak_at, Time::min)
     }
 }
 

@@ -12,12 +12,12 @@ use smallvec::SmallVec;
 
 use super::history::SendHistory;
 use super::plan::params::params;
-use super::plan::{Purpose, TileRequest, pixel_rate};
+use super::plan::{Purpose, TileRequest};
 use super::timeline::Timeline;
 use super::window::PlayoutWindow;
 
 /// A tile stays on a higher level while this much of that costs less than the chain into its own.
-const STAY_FOR: TimeDelta = TimeDelta::ms(100);
+const STAY_FOR: TimeDelta = TimeDelta::ms(60);
 /// A tile that is to fall a level waits this long for a keyframe of that level.
 const FALL_WAIT: TimeDelta = TimeDelta::ms(400);
 /// A unit that is more than this many frames from its parent is one that long chains are made of.
@@ -54,8 +54,6 @@ pub(super) struct Booker<'a> {
     cache: &'a Cache,
     history: &'a SendHistory,
     window: PlayoutWindow,
-    /// The pixels a second that the viewer can decode; 0 for no limit.
-    pixel_rate: u32,
     timeline: Timeline,
     /// For each tile, one more than its place in `coverage`; 0 until it has one.
     places: [u16; Layout::MAX_TILES],
@@ -69,20 +67,23 @@ impl<'a> Booker<'a> {
         history: &'a SendHistory,
         window: PlayoutWindow,
         rate: Rate,
-        pixel_rate: u32,
     ) -> Self {
         let (timeline, places) = (Timeline::new(window, rate), [0; Layout::MAX_TILES]);
         let (coverage, bookings) = Default::default();
-        Self { cache, history, window, pixel_rate, timeline, places, coverage, bookings }
+        Self { cache, history, window, timeline, places, coverage, bookings }
     }
 
     /// Sets aside the time that frames of the base or the sound take. They go whether or not they fit.
-    pub fn reserve(&mut self, essential: Booking) {
+    /// Where the link `is_roomy` they have little head start, so tiles must also leave them a margin.
+    pub fn reserve(&mut self, essential: Booking, is_roomy: bool) {
         self.occupy_with_retransmissions(essential);
         let mut before = Booking { frames: 0, ..essential };
         for frame in self.window.frames_of(essential.frames) {
             let bytes = self.cost(before, frame).unwrap_or(0.0);
             self.timeline.occupy(frame, essential.deadline_offset, bytes);
+            if is_roomy {
+                self.timeline.protect(frame, essential.deadline_offset, params().base_margin);
+            }
             before.frames |= self.window.bit(frame);
         }
     }
@@ -90,8 +91,9 @@ impl<'a> Booker<'a> {
     /// Books what fits of requests that are in the order of their worth.
     pub fn book_all(&mut self, requests: &[TileRequest]) {
         // The focus is sharp only once all of it is, so its tiles are entered at one frame.
-        let focus =
-            requests.partition_point(|it| it.deadline_offset <= params().offset_per_halving);
+        let focus = requests.partition_point(|it| {
+            it.deadline_offset <= params().offset_per_halving * params().focus_halvings
+        });
         let mut entries: SmallVec<[Entry; 16]> = SmallVec::new();
         for request in &requests[..focus] {
             if let Some(entry) = self.book_warm(request)
@@ -162,7 +164,16 @@ impl<'a> Booker<'a> {
         if needed <= window.newest {
             if window.frames_of(lacking).next().is_none_or(|next| self.is_warm(own.track, next)) {
                 self.book(own, lacking);
-                return None;
+                // In the focus, frames that do not fit are entered anew, as after a large keyframe.
+                lacking &= !self.coverage(tile).frames[level.index()];
+                if lacking == 0
+                    || purpose != Purpose::Enter
+                    || deadline_offset > params().offset_per_halving
+                {
+                    return None;
+                }
+                lacking &= !window.bits_from(self.cache.end_of(own.track));
+                window.frames_of(lacking).next()?;
             }
             lacking &= !self.stay_higher(tile, own, lacking);
             needed = window.frames_of(lacking).next()?;
@@ -193,7 +204,7 @@ impl<'a> Booker<'a> {
             return 0;
         }
         let [[own_last, own_next], [last, higher_next]] =
-            [own.track, track].map(|it| self.cache.keyframes(it));
+            [own.track, track].map(|it| self.cache.entry_points(it));
         let end = [own_last, last].into_iter().filter(|&keyframe| keyframe > next).min();
         let frames = lacking & !end.map_or(0, |end| window.bits_from(end));
         self.book(higher, frames);
@@ -224,7 +235,11 @@ impl<'a> Booker<'a> {
     fn at_keyframe(&self, Entry { booking, needed }: Entry) -> Option<Entry> {
         let halvings = booking.deadline_offset / params().offset_per_halving;
         let latest = needed + self.window.frames_in(params().keyframe_wait * halvings);
-        let [last, next] = self.cache.keyframes(booking.track);
+        // A refresh frame shortens a chain only for a viewer that has its keyframe.
+        let keyframes = self.cache.keyframes(booking.track);
+        let has_keyframe = self.history.has(UnitId { track: booking.track, frame: keyframes[0] });
+        let [last, next] =
+            if has_keyframe { self.cache.entry_points(booking.track) } else { keyframes };
         if next > self.window.newest && next <= latest {
             return None;
         }
@@ -266,8 +281,7 @@ impl<'a> Booker<'a> {
                     continue;
                 }
                 if booking.frames == 0 {
-                    bytes += self.retransmit_bytes(booking.track)
-                        + self.decoding_bytes(booking.track, frame);
+                    bytes += self.retransmit_bytes(booking.track);
                 }
                 bytes += self.cost(*booking, frame).unwrap_or(0.0);
                 booking.frames |= bit;
@@ -390,15 +404,5 @@ impl<'a> Booker<'a> {
 
     fn retransmit_bytes(&self, track: Track) -> f32 {
         self.history.pending(track).map(|run| run.len as f32).sum()
-    }
-
-    /// The time that the viewer takes to decode a chain, as the bytes that the link carries in it.
-    fn decoding_bytes(&self, track: Track, frame: Frame) -> f32 {
-        if self.pixel_rate == 0 {
-            return 0.0;
-        }
-        let ancestors = self.cache.steps(UnitId { track, frame }).skip(1).count() as f32;
-        let pixels = ancestors * pixel_rate(track, self.cache) / self.cache.take().fps as f32;
-        self.timeline.bytes_in(pixels / self.pixel_rate as f32)
     }
 }

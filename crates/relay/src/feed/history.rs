@@ -177,6 +177,15 @@ impl SendHistory {
         Some(self.pending.remove(index))
     }
 
+    /// Takes out a run that the viewer lacks of a unit of this `size`, to send it.
+    pub fn take_lacking(&mut self, id: UnitId, size: u32) -> Option<Run<UnitId>> {
+        if !self.has(id) {
+            self.mark(id);
+            return Some(Run { unit: id, offset: 0, len: size });
+        }
+        Some(self.pending.remove(self.pending.iter().position(|run| run.unit == id)?))
+    }
+
     /// A keyframe of the base that has been begun, and is worth finishing even if another has come
     /// since: the viewer will show it, and sooner than it could have the other.
     pub fn nearly_sent(&self, due: Option<Due>, cache: &Cache) -> Option<UnitId> {

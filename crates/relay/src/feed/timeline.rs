@@ -32,7 +32,7 @@ impl Timeline {
     }
 
     /// The bytes that the link carries in so many seconds.
-    pub fn bytes_in(&self, seconds: f32) -> f32 {
+    fn bytes_in(&self, seconds: f32) -> f32 {
         seconds * self.bytes_a_second
     }
 
@@ -50,10 +50,20 @@ impl Timeline {
 
     /// Books bytes that must arrive by a frame's deadline.
     pub fn book(&mut self, frame: Frame, offset: TimeDelta, bytes: f32) {
-        let (slot, capacity) = (self.slot(frame, offset), self.capacity(frame));
-        let limit = &mut self.limits.as_flattened_mut()[slot];
-        *limit = limit.min(capacity);
+        let slot = self.slot(frame, offset);
+        self.limit(slot, self.capacity(frame));
         self.add_from(slot, bytes);
+    }
+
+    /// Lets no more go before a frame than leaves it this `margin`.
+    pub fn protect(&mut self, frame: Frame, offset: TimeDelta, margin: TimeDelta) {
+        let most = self.capacity(frame) - self.bytes_in(margin.as_secs() as f32);
+        self.limit(self.slot(frame, offset), most);
+    }
+
+    fn limit(&mut self, slot: usize, bytes: f32) {
+        let limit = &mut self.limits.as_flattened_mut()[slot];
+        *limit = limit.min(bytes);
     }
 
     /// Books bytes that go whether or not they arrive in time.

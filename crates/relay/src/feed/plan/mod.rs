@@ -1,20 +1,22 @@
 //! Which tiles a viewer should get, at which levels, and how urgently.
 //!
-//! `predict` says where the view will point, `attention` what each tile then is to the viewer,
-//! `offers` what each of its levels costs and gives, `link` what bandwidth can be counted on, and
-//! `knapsack` which levels are worth their bits. `request` turns those into work for the scheduler.
+//! `gaze` says where the view will point, `attention` what each tile then is to the viewer,
+//! `offers` what each of its levels costs and gives, `link` what bandwidth can be counted on, `focus`
+//! and `knapsack` which levels are worth their bits. `request` turns those into work for the scheduler,
+//! and `keyframes` finds a use for the time that is left.
 
 mod attention;
-mod common_target;
+mod focus;
+mod gaze;
+mod keyframes;
 mod knapsack;
+mod lens;
 mod link;
 mod offers;
 pub mod params;
 mod precedence;
-mod predict;
 mod request;
 mod situation;
-mod slow_decoder;
 
 use std::sync::Arc;
 
@@ -23,29 +25,27 @@ use panorelay_proto::sphere::Tile;
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Level, Track};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::View;
 use smallvec::SmallVec;
 
 use self::attention::TilePoints;
-pub use self::common_target::CommonTarget;
+use self::focus::Focus;
+pub use self::gaze::CommonTarget;
+use self::gaze::Forecast;
+pub(super) use self::gaze::Predictor;
+use self::keyframes::Keyframes;
 use self::knapsack::{Budget, Item};
 use self::link::{Bandwidth, LinkHistory};
-pub(super) use self::offers::pixel_rate;
-use self::offers::{ErrorModel, Offer, Offers};
+use self::offers::{ErrorModel, Offers};
 use self::params::params;
 use self::precedence::GRAZED;
 pub(super) use self::precedence::Precedence;
-use self::predict::Forecast;
-pub(super) use self::predict::Predictor;
 pub(super) use self::request::{Purpose, TileRequest};
 pub(super) use self::situation::Situation;
 
 /// A plan is kept while the forecast stays the same and the bandwidth within this share, but for no
 /// longer than this. It would cost as much as a burst to make one for each.
 const SAME_BANDWIDTH: f64 = 0.05;
-const LONGEST_KEPT: TimeDelta = TimeDelta::ms(150);
-/// For each tile of the focus, this many others are counted at the lowest level, for the viewport.
-const SURROUND: f32 = 1.0 / 3.0;
+const LONGEST_KEPT: TimeDelta = TimeDelta::ms(200);
 /// About what a small unit takes on the wire beside its own bytes.
 const UNIT_HEADER_BYTES: usize = 16;
 /// Weighing and ranking a tile takes as long as so many steps along a chain.
@@ -59,20 +59,18 @@ pub(super) struct Plan {
     pub precedence: Precedence,
     /// About what the viewer would take of a link without limit.
     pub appetite: Rate,
+    /// What to send when the requests leave room.
+    pub keyframes: Keyframes,
     /// The work of planning that has yet to be counted.
     pub steps: u64,
     /// When it was made, and for which forecast and bandwidth.
     made: Option<(Time, Forecast, Rate)>,
     points: Arc<TilePoints>,
-    /// A field of view, and the most tiles that its focus has.
-    widest_focus: Option<([u8; 2], usize)>,
     link: LinkHistory,
     /// The tiles that were given a level.
     levels: Vec<(Tile, Level)>,
-    /// The level that the link affords the whole focus.
-    focus: Level,
-    /// The level that the focus had before it last rose, and until when that is still sent first.
-    before_rise: (Level, Time),
+    focus: Focus,
+    errors: ErrorModel,
 }
 
 impl Plan {
@@ -84,11 +82,11 @@ impl Plan {
             steps: 0,
             made: None,
             points: TilePoints::shared(take.layout),
-            widest_focus: None,
+            keyframes: Keyframes::new(),
             link: LinkHistory::new(now, take.base_rate + take.level_rates[Level::Top.index()]),
             levels: Vec::new(),
-            focus: Level::Low,
-            before_rise: (Level::Low, now),
+            focus: Focus::new(now, take.base_rate),
+            errors: ErrorModel::of(take),
         }
     }
 
@@ -120,12 +118,12 @@ impl Plan {
         }
         let mut link = self.link.observe(it.now, steady, it.is_measured);
         link.present = it.bandwidth.min(it.cap * f64::from(params().share_keep)).0 as f32;
-        let decodable = slow_decoder::highest_level(it.view, &self.points, it.cache);
-        let mut items = self.items(it, decodable);
+        let mut items = self.items(it);
         self.steps += ITEM_STEPS * items.len() as u64;
         let budget = budget(it, link);
-        let is_tight = self.choose_focus_level(it, &budget, decodable);
-        knapsack::fill(&mut items, self.focus, budget);
+        self.focus.choose(it, &self.points, &items, &budget);
+        self.appetite = self.focus.appetite;
+        knapsack::fill(&mut items, self.focus.level, budget);
         if it.forecast.is_resting() {
             knapsack::favour_focus(&mut items, it);
         }
@@ -133,14 +131,16 @@ impl Plan {
         self.levels.clear();
         self.levels.extend(items.iter().filter_map(|it| Some((it.attention.tile, it.level?))));
 
-        let urgent = self.urgent_level(it.now);
-        let is_tight = is_tight && urgent == self.focus;
+        let urgent = self.focus.urgent_level(it.now);
+        let is_tight = self.focus.is_tight && urgent == self.focus.level;
         let context =
             request::Context { situation: it, urgent, is_tight, is_unsteady: link.is_unsteady };
         self.requests.clear();
         for item in &items {
             request::add(item, &context, &mut self.requests);
         }
+        request::add_target(&self.points, &context, &mut self.requests);
+        self.keyframes = keyframes::likeliest(it, &self.points, self.focus.level, link.is_unsteady);
         self.requests.sort_unstable_by_key(|request| (request.deadline_offset, request.purpose));
         self.made = Some((it.now, it.forecast, steady));
     }
@@ -160,13 +160,13 @@ impl Plan {
     }
 
     /// The tiles that matter, but no more of them than the viewer has decoders for.
-    fn items(&self, it: &Situation<'_>, decodable: Level) -> SmallVec<[Item; 32]> {
-        let (limits, model) = (it.view.limits, ErrorModel::of(it.cache.take()));
+    fn items(&self, it: &Situation<'_>) -> SmallVec<[Item; 32]> {
+        let (limits, model) = (it.view.limits, self.errors);
         let mut items: SmallVec<[Item; 32]> = SmallVec::new();
         let later = (it.weights().later > 0.0).then(|| it.forecast.later());
         for attention in self.points.attend(&it.forecast, it.view.fov_deg, later) {
             let held = self.levels.iter().find(|&&(tile, _)| tile == attention.tile).map(|it| it.1);
-            let mut offers = Offers::of(attention.tile, it.cache, model, limits, decodable);
+            let mut offers = Offers::of(attention.tile, it, model);
             offers.limit_keyframes(held, |level| it.largest_keyframe(attention.tile, level));
             items.push(Item { attention, offers, held, level: None });
         }
@@ -184,55 +184,6 @@ impl Plan {
             items.retain(|it| places.next().is_some() || (!it.is_in_view() && prefetches));
         }
         items
-    }
-
-    /// Finds the highest level that the whole focus can keep wherever it turns. To follow the number
-    /// of tiles that happen to be in it would change every tile's level in mid-turn.
-    /// Returns whether that level leaves too little of the link for the chains of a turn.
-    fn choose_focus_level(
-        &mut self,
-        it: &Situation<'_>,
-        budget: &Budget,
-        decodable: Level,
-    ) -> bool {
-        let (params, View { fov_deg, limits, .. }) = (params(), *it.view);
-        let tiles = match self.widest_focus {
-            Some((fov, tiles)) if fov == fov_deg => tiles,
-            _ => self.widest_focus.insert((fov_deg, self.points.widest_focus(fov_deg))).1,
-        };
-        let tiles = tiles.min(limits.tiles()) as f32;
-        let typical =
-            Level::ALL.map(|level| offers::mean(self.points.like_horizon(), level, it.cache));
-        let low = typical[Level::Low.index()];
-        let Budget { link, weights, .. } = *budget;
-        let bitrate =
-            |offer: Offer| budget.bitrate + tiles * (offer.bitrate + SURROUND * low.bitrate);
-        let fits = |&level: &Level| {
-            let offer = typical[level.index()];
-            let (bandwidth, hysteresis) = match level <= self.focus {
-                true => (link.present, params.hysteresis),
-                false => (link.lasting, 0.0),
-            };
-            // The estimate of a bandwidth is far steadier than the load of a turn.
-            level <= weights.highest_focus.min(decodable)
-                && bitrate(offer) <= bandwidth * (weights.focus_fill + hysteresis / 5.0)
-        };
-        let level = [Level::Middle, Level::Top].into_iter().rfind(fits).unwrap_or(Level::Low);
-        if level > self.focus && self.made.is_some() {
-            self.before_rise = (self.urgent_level(it.now), it.now + params.rise_takes);
-        }
-        self.focus = level;
-        let most = 2.0 * tiles * typical[Level::Top.index()].bitrate;
-        self.appetite = Rate((budget.bitrate + most) as i64);
-        let offer = typical[level.index()];
-        let entering = tiles * params.entry_rate * offer.keyframe_bits;
-        weights.prefers_cover || bitrate(offer) + entering > link.present * weights.focus_fill
-    }
-
-    /// The focus's level, or the one before while a rise has yet to prove lasting.
-    fn urgent_level(&self, now: Time) -> Level {
-        let (before, until) = self.before_rise;
-        if now < until { before.min(self.focus) } else { self.focus }
     }
 }
 

@@ -3,9 +3,11 @@
 use panorelay_proto::cache::Cache;
 use panorelay_proto::sphere::Tile;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Level, Track};
+use panorelay_proto::unit::{Level, Track, UnitId};
 use panorelay_proto::units::Rate;
 use panorelay_proto::wire::Limits;
+
+use super::situation::Situation;
 
 /// Where the camera gives no errors, a picture's squared error is taken to fall with this power of
 /// its bitrate: about 2 dB for each doubling, as measured on real ladders.
@@ -16,7 +18,7 @@ const ERROR_EXPONENT: f32 = 0.7;
 pub struct Offer {
     /// Bits a second.
     pub bitrate: f32,
-    /// The bits of its last keyframe.
+    /// The bits of its last keyframe, unless the viewer has that.
     pub keyframe_bits: f32,
     /// The mean squared error that it leaves.
     pub error: f32,
@@ -45,15 +47,9 @@ impl ErrorModel {
 }
 
 impl Offers {
-    /// A level above `decodable` is offered only if it is the tile's lowest.
-    pub fn of(
-        tile: Tile,
-        cache: &Cache,
-        model: ErrorModel,
-        limits: Limits,
-        decodable: Level,
-    ) -> Self {
-        let catalog = cache.catalog();
+    /// A level that the device cannot decode is offered only if it is the tile's lowest.
+    pub fn of(tile: Tile, it: &Situation<'_>, model: ErrorModel) -> Self {
+        let (cache, catalog) = (it.cache, it.cache.catalog());
         let info = |level| catalog.track(Track::of(tile, level));
         let is_measured = catalog.mse(tile, None).is_some()
             && Level::ALL.iter().all(|&level| !info(level).is_sent() || info(level).mse.is_some());
@@ -64,20 +60,15 @@ impl Offers {
             _ => detail * level.map_or(model.base, |it| model.levels[it.index()]),
         };
         let mut offers = Self { base_error: error(None), levels: [None; 3] };
-        let mut below: Option<Track> = None;
         for level in Level::ALL.into_iter().filter(|&level| info(level).is_sent()) {
             let track = Track::of(tile, level);
-            let is_useless = |below| {
-                level > decodable
-                    || has_stopped(track, below, cache)
-                    || is_too_fine(track, below, cache, limits)
-            };
-            if below.replace(track).is_some_and(is_useless) {
+            if !is_usable(track, it) {
                 break;
             }
+            let is_held = it.history.has(UnitId { track, frame: cache.keyframes(track)[0] });
             offers.levels[level.index()] = Some(Offer {
                 bitrate: info(level).bitrate.0 as f32,
-                keyframe_bits: keyframe_bits(track, cache),
+                keyframe_bits: if is_held { 0.0 } else { 8.0 * cache.keyframe_bytes(track) as f32 },
                 error: error(Some(level)),
             });
         }
@@ -101,24 +92,17 @@ impl Offers {
     }
 }
 
-/// What one of some tiles costs at a level, on average. Its error is left at 0.
-pub fn mean(tiles: &[Tile], level: Level, cache: &Cache) -> Offer {
-    let (mut sum, count) = (Offer::default(), tiles.len().max(1) as f32);
-    for track in tiles.iter().map(|&tile| Track::of(tile, level)) {
-        sum.bitrate += cache.catalog().track(track).bitrate.0 as f32;
-        sum.keyframe_bits += keyframe_bits(track, cache) / count;
-    }
-    Offer { bitrate: sum.bitrate / count, ..sum }
-}
-
-fn keyframe_bits(track: Track, cache: &Cache) -> f32 {
-    8.0 * cache.keyframe_bytes(track) as f32
-}
-
-/// The pixels a second that it takes to decode a track; 0 if it has no pictures.
-pub fn pixel_rate(track: Track, cache: &Cache) -> f32 {
-    let [width, height] = cache.catalog().track(track).size.unwrap_or_default();
-    f32::from(width) * f32::from(height) * cache.take().fps as f32
+/// Whether a track is of any use to a viewer, beside the lower levels of its tile.
+pub fn is_usable(track: Track, it: &Situation<'_>) -> bool {
+    let Some((tile, level)) = track.tile() else { return false };
+    let lower = Level::ALL[..level.index()].iter().map(|&lower| Track::of(tile, lower));
+    let catalog = it.cache.catalog();
+    catalog.is_sent(track)
+        && lower.rev().find(|&lower| catalog.is_sent(lower)).is_none_or(|below| {
+            level <= it.view.limits.highest_level()
+                && !has_stopped(track, below, it.cache)
+                && !is_too_fine(track, below, it.cache, it.view.limits)
+        })
 }
 
 /// Whether a track no longer reaches this relay, although the one `below` it does. A relay that is

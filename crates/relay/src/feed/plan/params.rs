@@ -6,19 +6,20 @@ panorelay_proto::params! {
     /// Which tiles a viewer is sent, at which levels, and in which order.
     "planner" {
         /// How far ahead the view is forecast.
-        horizon: TimeDelta = TimeDelta::ms(500),
-        /// The time constant with which a slow movement of the view dies away.
-        damping: TimeDelta = TimeDelta::ms(750),
-        /// How much farther a movement is expected to go, however fast it is.
-        reach_deg: f32 = 70.0,
+        horizon: TimeDelta = TimeDelta::ms(350),
+        /// What the spreads of the learned forecast are multiplied by. Bytes that are spent on its whole
+        /// spread are lacking where the view most likely goes.
+        spread_gain: f32 = 0.6,
+        /// A plan is kept while the forecast moves less than this.
+        alike_deg: f32 = 3.0,
+        /// A view that is slower than this, and has all it wants, waits for the next frame.
+        slow_deg_s: f32 = 140.0,
         /// How fast the view strays sideways from its forecast, even from rest. Up and down it is half.
-        stray_deg_s: f32 = 8.0,
-        /// The forecast's further error, as a share of the distance that it predicts.
+        stray_deg_s: f32 = 6.0,
+        /// The further error on the way to a known stop, as a share of the distance that is predicted.
         stray_share: f32 = 0.15,
         /// How far the view may have strayed sideways by the time that a new chain has paid off.
         later_spread_deg: f32 = 30.0,
-        /// Above this speed the picture is a blur, and the view is taken to be passing through.
-        blur_deg_s: f32 = 150.0,
         /// The share of the focus from which a tile counts as looked at.
         noticeable_share: f32 = 0.025,
         /// A tile that is less likely than this to be looked at is not sent for that.
@@ -27,9 +28,11 @@ panorelay_proto::params! {
         /// sliver of the base can hold more error than all the rest of the view.
         least_seen: f32 = 0.015,
         /// A tile is due once its chance of being looked at is this share of the highest to come.
-        ready_share: f32 = 0.25,
+        ready_share: f32 = 0.2,
         /// How much of the link may go to one level for the whole focus, wherever the view turns.
-        focus_fill: f32 = 0.85,
+        focus_fill: f32 = 0.83,
+        /// What the number of tiles that are looked at counts for in that, beside the most on the horizon.
+        looked_gain: f32 = 1.0,
         /// `focus_fill` where the camera measures errors. Tiles then rise above that level by their worth.
         measured_focus_fill: f32 = 0.4,
         /// How much of a link may be filled with higher levels. The rest is left for turns.
@@ -57,13 +60,12 @@ panorelay_proto::params! {
         /// What frames that only make a tile better are worth, beside those that it needs.
         optional_worth: f32 = 0.15,
         /// How often each tile of a turning focus is replaced by one that must be entered, each second.
-        entry_rate: f32 = 0.3,
+        entry_rate: f32 = 0.1,
         /// On a steady link, a tile in view is entered at its planned level if that takes no longer.
         quick_entry: TimeDelta = TimeDelta::ms(100),
         /// A level is not worth having if its keyframe takes the link longer: the base would show.
         longest_keyframe: TimeDelta = TimeDelta::ms(130),
-        /// Where the camera measures errors, a rare keyframe may take up to twice as long, but no more than
-        /// this share of the time until the next.
+        /// A rare keyframe may take up to three times as long, but no more than this share of the time until the next.
         rare_keyframe_share: f64 = 0.04,
         /// How long a bandwidth must last before the focus begins to rise to it.
         rise_after: TimeDelta = TimeDelta::ms(200),
@@ -73,9 +75,15 @@ panorelay_proto::params! {
         trust_after: TimeDelta = TimeDelta::ms(1500),
         /// How much later a unit counts as due, for each halving of its worth.
         offset_per_halving: TimeDelta = TimeDelta::ms(60),
+        /// Tiles are entered together, as the focus, if their worth is within so many halvings of the most.
+        focus_halvings: f64 = 0.4,
         /// How long an entry waits for a keyframe instead of sending a chain, for each halving of its worth.
         keyframe_wait: TimeDelta = TimeDelta::ms(100),
         /// How much earlier the base and the sound count as due.
         base_head_start: TimeDelta = TimeDelta::ms(80),
+        /// On a roomy link, the tiles that go before a frame of the base leave it this long to spare.
+        base_margin: TimeDelta = TimeDelta::ms(20),
+        /// An idle link carries the keyframes that are at least this likely to be needed.
+        keyframe_chance: f32 = 0.15,
     }
 }

@@ -7,15 +7,18 @@ use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Level, Track, UnitId};
 use panorelay_proto::units::TimeDelta;
 
-use super::attention::Attention;
+use super::attention::{Attention, TilePoints};
+use super::gaze::Forecast;
 use super::knapsack::Item;
+use super::offers::is_usable;
 use super::params::params;
-use super::predict::Forecast;
 use super::situation::Situation;
 
 /// With this share of itself in the viewport, a tile has its full worth as cover. Its share of the
 /// viewport does not count, since a small tile takes as small a share of the link.
 const WELL_SEEN: f32 = 0.25;
+/// A tile is fetched for a target if a view that goes there is at least this likely to look at it.
+const LEAST_TARGET_LOOK: f32 = 0.3;
 
 /// What a request is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,8 +94,8 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) 
     let mut is_served = false;
     if looked_at >= params.least_chance / 2.0 {
         let urgent = item.offers.nearest(level.min(context.urgent)).unwrap_or(level);
-        if level > urgent && !context.is_unsteady {
-            // On a link that will not fall, a higher level that is being sent takes its place.
+        if level > urgent {
+            // A higher level that is being sent takes its place.
             requests.push(request(level, Purpose::Continue, looked_at));
         }
         let needed_after = needed_after(look, &it.forecast);
@@ -114,6 +117,22 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) 
     }
     if level > lowest && context.is_unsteady {
         requests.push(request(lowest, Purpose::Prefetch, view * params.optional_worth));
+    }
+}
+
+/// Adds requests for the chains into a place that the view may turn to, as others are doing.
+pub fn add_target(points: &TilePoints, context: &Context<'_>, requests: &mut Vec<TileRequest>) {
+    let it = context.situation;
+    let Some(target) = it.forecast.target.filter(|_| it.view.limits.tiles() > 0) else { return };
+    for (tile, look) in points.around(target, it.view.fov_deg) {
+        if look > LEAST_TARGET_LOOK && is_usable(Track::of(tile, context.urgent), it) {
+            requests.push(TileRequest::new(
+                tile,
+                context.urgent,
+                Purpose::Prefetch,
+                look * target.chance,
+            ));
+        }
     }
 }
 

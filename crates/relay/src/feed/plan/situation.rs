@@ -6,8 +6,8 @@ use panorelay_proto::unit::{Level, Track};
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::View;
 
+use super::gaze::Forecast;
 use super::params::params;
-use super::predict::Forecast;
 use crate::feed::history::SendHistory;
 
 /// One viewer and its call, at one moment.
@@ -40,8 +40,6 @@ pub struct Weights {
     /// Whether a turn's chains into the focus's level always give way if they would be late, so that
     /// the rest of the viewport keeps its tiles. Otherwise they do only on a tight link.
     pub prefers_cover: bool,
-    /// The share of the time between keyframes that one may take the link, if that is more than usual.
-    pub keyframe_share: f64,
 }
 
 impl Situation<'_> {
@@ -56,8 +54,7 @@ impl Situation<'_> {
         let [last, next] = self.cache.keyframes(Track::of(tile, level));
         let interval = self.cache.take().frame_interval() * f64::from(next - last);
         let usual = params().longest_keyframe;
-        self.bandwidth
-            .bytes_in((interval * self.weights().keyframe_share).clamp(usual, usual * 2.0))
+        self.bandwidth.bytes_in((interval * params().rare_keyframe_share).clamp(usual, usual * 3.0))
     }
 
     /// With measured errors, bits go wherever they save the most. Without, only a level that the whole
@@ -73,7 +70,6 @@ impl Situation<'_> {
                 cover: params.measured_cover_worth,
                 later: params.later_weight,
                 prefers_cover: true,
-                keyframe_share: params.rare_keyframe_share,
             }
         } else {
             Weights {
@@ -83,7 +79,6 @@ impl Situation<'_> {
                 cover: params.cover_worth,
                 later: 0.0,
                 prefers_cover: false,
-                keyframe_share: 0.0,
             }
         }
     }

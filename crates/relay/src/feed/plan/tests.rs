@@ -4,7 +4,7 @@ use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::{Catalog, TrackInfo};
 use panorelay_proto::sample;
 use panorelay_proto::sphere::Gaze;
-use panorelay_proto::wire::Limits;
+use panorelay_proto::wire::{Limits, View};
 
 use super::*;
 use crate::feed::history::SendHistory;
@@ -19,6 +19,7 @@ const SIDES: [u16; 3] = [320, 640, 960];
 struct Viewer {
     plan: Plan,
     cache: Cache,
+    history: SendHistory,
     view: View,
     now: Time,
     is_measured: bool,
@@ -29,8 +30,16 @@ impl Viewer {
     fn new(limits: Limits) -> Self {
         let view = View { fov_deg: [110, 100], limits, ..View::default() };
         let (plan, cache) = (Plan::new(Time(0), &sample::take()), sample::cache(8));
-        let mut viewer =
-            Self { plan, cache, view, is_measured: true, now: Time(0), cap: Rate::UNLIMITED };
+        let history = SendHistory::new(sample::take().track_count());
+        let mut viewer = Self {
+            plan,
+            cache,
+            history,
+            view,
+            is_measured: true,
+            now: Time(0),
+            cap: Rate::UNLIMITED,
+        };
         viewer.describe(|_, level, info| info.size = Some([SIDES[level.index()]; 2]));
         viewer
     }
@@ -62,7 +71,7 @@ impl Viewer {
             self.plan.follow_gaze(&Situation {
                 now: self.now,
                 cache: &self.cache,
-                history: &SendHistory::new(sample::take().track_count()),
+                history: &self.history,
                 view: &view,
                 forecast: predictor.forecast(TimeDelta::ms(40)),
                 bandwidth: Rate::mbps(mbps),
@@ -230,17 +239,14 @@ fn no_more_tiles_are_asked_for_than_the_viewer_has_decoders_beside_the_base() {
 #[test]
 fn a_slow_decoder_has_one_lower_level_for_all_tiles_and_loses_none() {
     let tiles = Viewer::new(Limits::default()).watch(25.0, 2000).plan.levels.len();
-    for (pixel_rate, level) in [(40_000_000, Low), (160_000_000, Middle), (320_000_000, Top)] {
-        let mut viewer = Viewer::new(Limits { pixel_rate, ..Limits::default() });
+    for (levels, level) in [(1, Low), (2, Middle), (0, Top)] {
+        let mut viewer = Viewer::new(Limits { levels, ..Limits::default() });
         assert_eq!(viewer.watch(25.0, 2000).plan.levels.len(), tiles);
         for yaw_deg in [0.0, 20.0, 180.0] {
             viewer.view.gaze.yaw_deg = yaw_deg;
             let requests = &viewer.watch(25.0, 200).plan.requests;
             assert_eq!(requests.iter().map(|request| request.level).max(), Some(level));
         }
-        assert!(
-            viewer.sum(|track| super::pixel_rate(track, &viewer.cache).into()) <= pixel_rate.into()
-        );
     }
 }
 
@@ -279,4 +285,31 @@ fn a_short_relay_covers_the_viewport_before_it_raises_the_focus() {
     let mut viewer = Viewer { cap: Rate::mbps(6.0), ..Viewer::new(Limits::default()) };
     assert_eq!(viewer.watch(25.0, 2000).plan.levels.len(), in_view);
     assert_eq!(viewer.focus(), [Some(Low); 4]);
+}
+
+#[test]
+fn a_still_scene_does_not_raise_the_focus_beyond_what_its_declared_bitrates_allow() {
+    let mut viewer = Viewer::new(Limits::default());
+    viewer.describe(|_, _, info| info.bitrate = info.bitrate * 0.5);
+    assert_eq!(viewer.watch(11.0, 3000).plan.focus.level, Middle);
+}
+
+#[test]
+fn keyframes_are_fetched_the_farther_from_the_view_the_longer_they_last() {
+    let fetched = |interval| {
+        let (mut viewer, mut tiles) = (Viewer::new(Limits::default()), BTreeSet::new());
+        for track in sample::take().tracks() {
+            assert!(viewer.cache.insert(Arc::new(sample::unit(track, interval))));
+        }
+        for _ in 0..10 {
+            for id in viewer.watch(25.0, 300).plan.keyframes.clone() {
+                viewer.history.mark(id);
+                assert!(id.frame == interval && tiles.insert(id.track.tile().unwrap()));
+            }
+        }
+        tiles
+    };
+    let [brief, lasting] = [32, 128].map(fetched);
+    assert!(brief.is_subset(&lasting) && brief.len() < lasting.len(), "{brief:?} {lasting:?}");
+    assert!(lasting.iter().all(|&(tile, level)| tile != Tile(8) && level == Top));
 }

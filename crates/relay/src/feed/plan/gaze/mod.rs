@@ -1,0 +1,248 @@
+//! Where the view will point, and how sure that is.
+//!
+//! One learned model serves heads, mice and fingers: `motion` sums up a view's past, and `network` gives
+//! its course from that. A stop that the viewer names, or that the `crowd` shows, takes its place.
+
+mod crowd;
+mod motion;
+mod network;
+
+use panorelay_proto::sphere::Gaze;
+use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wire::{Stop, View};
+
+use self::crowd::TurnEnd;
+pub use self::crowd::{CommonTarget, Target};
+use self::motion::{BLUR_DEG_S, MOVING_DEG_S, Motion};
+use self::network::{Course, Expectation};
+use super::params::params;
+
+/// A fast turn that has begun is over within about this long.
+const FAST_TURN: TimeDelta = TimeDelta::ms(200);
+/// The network's answer for this far ahead is taken for such a turn's end.
+const TURN_OVER_S: f32 = 0.275;
+/// The crowd's target replaces a turn's own end if its spread is below the first, unless that of the
+/// end is below the second.
+const CLEAR_TARGET_DEG: f32 = 12.0;
+const CLEAR_END_DEG: f32 = 3.0;
+/// A longer gap between two reports counts as this long.
+const LONGEST_GAP_S: f32 = 0.2;
+/// No movement is taken to last longer than this, whatever a viewer says.
+const LATEST_STOP: TimeDelta = TimeDelta::ms(10_000);
+/// The view rests while it is slower than this.
+const RESTING_DEG_S: f32 = 25.0;
+/// Below this speed it may well be at rest by the time that what is sent now is shown.
+const DRIFTING_DEG_S: f32 = 50.0;
+/// The moments that are forecast, as shares of the horizon.
+const MOMENTS: [f32; 3] = [0.0, 0.35, 1.0];
+/// Two estimates are alike if they are within `alike_deg` and this share of their spread.
+const ALIKE_SPREADS: f32 = 0.4;
+/// How long a viewer who has made a fast turn is expected to make more.
+const JUMP_MEMORY: TimeDelta = TimeDelta::ms(6000);
+
+/// Where the view is expected at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Estimate {
+    /// The moment, in seconds after the next burst arrives.
+    pub after_s: f32,
+    pub gaze: Gaze,
+    /// The scale of the error, sideways and up or down.
+    pub spread_deg: [f32; 2],
+    /// The chance that the view is slow enough then for detail to be seen.
+    pub dwell: f32,
+}
+
+/// Where the view is expected while what is sent now is on the screen.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Forecast {
+    /// As the next burst arrives, soon after, and by when a chain begun now is surely complete.
+    pub estimates: [Estimate; 3],
+    pub speed_deg_s: f32,
+    /// Whether this viewer has lately made a turn too fast to follow, and so may make another.
+    pub is_jumpy: bool,
+    /// The view's mean speed over the last few seconds.
+    pub activity_deg_s: f32,
+    /// A place that it may turn to, although it has not begun to.
+    pub target: Option<Target>,
+}
+
+impl Forecast {
+    /// Where the view may be a second or two beyond the forecast. Nothing foretells a new turn, so this
+    /// is the last estimate, far less sure.
+    pub fn later(&self) -> Estimate {
+        let (last, aside) = (self.estimates[2], params().later_spread_deg);
+        let spread_deg = [last.spread_deg[0].hypot(aside), last.spread_deg[1].hypot(aside / 4.0)];
+        Estimate { spread_deg, ..last }
+    }
+
+    /// Whether the view is still enough for a tile's fall to catch the eye.
+    pub fn is_resting(&self) -> bool {
+        self.speed_deg_s < RESTING_DEG_S
+    }
+
+    /// Whether the view rests, or soon may.
+    pub fn is_drifting(&self) -> bool {
+        self.speed_deg_s < DRIFTING_DEG_S
+    }
+
+    /// Whether it says nothing new beside an earlier one.
+    pub fn is_like(&self, earlier: &Self) -> bool {
+        let is_same_target = match (self.target, earlier.target) {
+            (Some(new), Some(old)) => {
+                new.gaze.length_deg(old.gaze.offset_deg(new.gaze)) < 2.0 * params().alike_deg
+                    && (new.chance - old.chance).abs() < 0.2
+            }
+            (new, old) => new == old,
+        };
+        let has_slowed = self.is_resting() && !earlier.is_resting()
+            || self.is_drifting() && !earlier.is_drifting();
+        is_same_target
+            && !has_slowed
+            && self.estimates.iter().zip(&earlier.estimates).all(|(new, old)| {
+                let [yaw, pitch] = old.gaze.offset_deg(new.gaze);
+                yaw.abs().max(pitch.abs()) < params().alike_deg + ALIKE_SPREADS * new.spread_deg[0]
+                    && (new.dwell - old.dwell).abs() < 0.2
+            })
+    }
+}
+
+/// Follows one viewer's reports.
+#[derive(Debug, Default)]
+pub struct Predictor {
+    view: View,
+    motion: Motion,
+    speed_deg_s: f32,
+    /// The network's answer for the newest view, once it has been asked.
+    course: Option<Course>,
+    /// The time between the last two views, until the crowd has counted it.
+    step_s: f32,
+    /// For how much longer the viewer counts as turning fast, and as jumpy.
+    turning_for: TimeDelta,
+    jumpy_for: TimeDelta,
+    target: Option<Target>,
+}
+
+impl Predictor {
+    /// The newest report's view.
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    pub fn observe(&mut self, view: View) {
+        let before = std::mem::replace(&mut self.view, view);
+        let elapsed = view.at - before.at;
+        if elapsed <= TimeDelta::ZERO {
+            return;
+        }
+        (self.step_s, self.course) = ((elapsed.as_secs() as f32).min(LONGEST_GAP_S), None);
+        self.motion.observe(&before, &view, self.step_s);
+        let [reported, smooth] =
+            [view.velocity_deg_s, self.motion.smooth_velocity()].map(|it| view.gaze.length_deg(it));
+        self.speed_deg_s = if reported > MOVING_DEG_S { reported } else { reported.min(smooth) };
+        let renew = |left: TimeDelta, above_deg_s, span| match reported > above_deg_s {
+            true => span,
+            false => (left - elapsed).max(TimeDelta::ZERO),
+        };
+        self.turning_for = renew(self.turning_for, BLUR_DEG_S, FAST_TURN);
+        self.jumpy_for = renew(self.jumpy_for, 2.0 * BLUR_DEG_S, JUMP_MEMORY);
+    }
+
+    /// Tells the call's other viewers where a fast turn will end, and learns where theirs do.
+    pub fn share_target(&mut self, now: Time, common: &mut CommonTarget) {
+        let end = (self.turning_for > TimeDelta::ZERO && self.view.stop.is_none())
+            .then(|| self.turn_end());
+        let target = common.note(now, std::mem::take(&mut self.step_s), end);
+        self.target = target.filter(|it| it.chance >= params().least_chance);
+    }
+
+    fn turn_end(&mut self) -> TurnEnd {
+        let Estimate { gaze, spread_deg, .. } = self.learned(0.0, TURN_OVER_S);
+        TurnEnd { gaze, spread_deg: spread_deg[0] }
+    }
+
+    /// Whether the view moves so slowly that one forecast holds for a frame or two.
+    pub fn is_slow(&self) -> bool {
+        self.speed_deg_s < params().slow_deg_s && self.target.is_none_or(|it| it.chance < 0.5)
+    }
+
+    /// The forecast for a burst that arrives `lead` after the newest sample.
+    pub fn forecast(&mut self, lead: TimeDelta) -> Forecast {
+        let lead_s = lead.as_secs() as f32;
+        let mut moments_s = MOMENTS.map(|share| share * params().horizon.as_secs() as f32);
+        let named = self.view.stop.filter(|stop| stop.at > self.view.at);
+        let named = named.map(|stop| Stop { at: stop.at.min(self.view.at + LATEST_STOP), ..stop });
+        let estimates = match named.map(|stop| (stop, 0.0)).or_else(|| self.stop_at_target()) {
+            Some((stop, spread_deg)) => {
+                // A known end is worth fetching for however far off it is.
+                moments_s[2] = moments_s[2].max((stop.at - self.view.at - lead).as_secs() as f32);
+                moments_s.map(|after_s| self.toward(stop, spread_deg, lead_s, after_s))
+            }
+            None => moments_s.map(|after_s| self.learned(lead_s, after_s)),
+        };
+        Forecast {
+            estimates,
+            speed_deg_s: self.speed_deg_s,
+            is_jumpy: self.jumpy_for > TimeDelta::ZERO,
+            activity_deg_s: self.motion.activity_deg_s(),
+            target: self.target,
+        }
+    }
+
+    /// Where and when a turn toward the crowd's target will stop, and the spread of that place.
+    fn stop_at_target(&mut self) -> Option<(Stop, f32)> {
+        let (speed, View { gaze, at, velocity_deg_s, .. }) = (self.speed_deg_s, self.view);
+        let target =
+            self.target.filter(|it| speed > BLUR_DEG_S && it.spread_deg < CLEAR_TARGET_DEG)?;
+        if self.turn_end().spread_deg < target.spread_deg.max(CLEAR_END_DEG) {
+            return None;
+        }
+        let offset = gaze.offset_deg(target.gaze);
+        let needs_s = gaze.length_deg(offset) / speed;
+        let astray = [0, 1].map(|axis| velocity_deg_s[axis] - offset[axis] / needs_s);
+        // It heads within about 30 degrees of the target, and will take twice as long for braking.
+        (gaze.length_deg(astray) < speed / 2.0).then(|| {
+            let takes = TimeDelta::secs(f64::from(2.0 * needs_s)).min(FAST_TURN);
+            (Stop { gaze: target.gaze, at: at + takes }, target.spread_deg)
+        })
+    }
+
+    fn learned(&mut self, lead_s: f32, after_s: f32) -> Estimate {
+        let Self { motion, view, course, .. } = self;
+        let course = course.get_or_insert_with(|| Course::new(&motion.inputs(view), motion.side()));
+        let expected = course.at(lead_s + after_s);
+        let least = params().stray_deg_s * (lead_s + after_s);
+        let [wide, tall] = expected.spread_deg.map(|spread| spread * params().spread_gain);
+        let spread_deg = [wide.max(least), tall.max(least / 2.0)];
+        self.estimate(after_s, Expectation { spread_deg, ..expected })
+    }
+
+    /// The estimate for a view whose stop is known, and which is taken to slow down evenly.
+    fn toward(&self, stop: Stop, spread_deg: f32, lead_s: f32, after_s: f32) -> Estimate {
+        let (ahead_s, takes_s) = (lead_s + after_s, (stop.at - self.view.at).as_secs() as f32);
+        let whole_deg = self.view.gaze.offset_deg(stop.gaze);
+        let left = (1.0 - ahead_s / takes_s).max(0.0);
+        let speed_deg_s = 2.0 * left * self.view.gaze.length_deg(whole_deg) / takes_s.max(1e-3);
+        let error_deg =
+            spread_deg + (params().stray_deg_s + params().stray_share * speed_deg_s) * lead_s;
+        let expected = Expectation {
+            moved_deg: whole_deg.map(|whole| whole * (1.0 - left * left)),
+            spread_deg: [error_deg, error_deg / 2.0],
+            dwell: 1.0 / (1.0 + (speed_deg_s / BLUR_DEG_S).powi(4)),
+        };
+        self.estimate(after_s, expected)
+    }
+
+    fn estimate(&self, after_s: f32, expected: Expectation) -> Estimate {
+        let (from, Expectation { moved_deg: [yaw, pitch], spread_deg, dwell }) =
+            (self.view.gaze, expected);
+        Estimate {
+            after_s,
+            gaze: Gaze::new(from.yaw_deg + yaw, from.pitch_deg + pitch),
+            spread_deg,
+            dwell,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;
