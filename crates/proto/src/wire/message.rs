@@ -519,10 +519,25 @@ impl Message {
         }
         let Some(json) = rest.get(..len) else { return Ok(None) };
         if let [PIECE, piece @ ..] = json {
-            return Ok(Some((Self::Piece(Piece::decode(piece)?), 4 + len)));
+            return Ok(Some((
+                Self::Piece(Piece::decode(piece, bytes::Bytes::copy_from_slice)?),
+                4 + len,
+            )));
         }
         let message = read_json(json).or_else(|| Self::other_version(json));
         Ok(Some((message.ok_or(Malformed("message"))?, 4 + len)))
+    }
+
+    /// Takes the first message off `bytes` without copying it, if it is a piece and all of it has come.
+    /// The piece then keeps the whole of that buffer in memory.
+    pub fn split_piece(bytes: &mut bytes::BytesMut) -> Result<Option<Self>, Malformed> {
+        let Some((len, rest @ [PIECE, ..])) = bytes.split_first_chunk() else { return Ok(None) };
+        let len = u32::from_be_bytes(*len) as usize;
+        if !(1..=rest.len().min(MAX_MESSAGE_BYTES)).contains(&len) {
+            return Ok(None);
+        }
+        let message = bytes.split_to(4 + len).freeze();
+        Ok(Some(Self::Piece(Piece::decode(&message[5..], |it| message.slice_ref(it))?)))
     }
 
     fn other_version(json: &[u8]) -> Option<Self> {

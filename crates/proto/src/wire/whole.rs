@@ -108,12 +108,16 @@ impl Piece {
         self.bytes.clone()
     }
 
-    pub(super) fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
+    /// `keep` makes the piece's bytes of the part of `bytes` that has them.
+    pub(super) fn decode(
+        mut bytes: &[u8],
+        keep: impl FnOnce(&[u8]) -> Bytes,
+    ) -> Result<Self, Malformed> {
         let header = Header::decode(&mut bytes)?;
         let offset = bytes.try_get_u32().map_err(|_| Malformed("length"))?;
         if bytes.is_empty() || offset as usize + bytes.len() > header.size as usize {
             return Err(Malformed("piece"));
         }
-        Ok(Self { header, offset, len: bytes.len() as u32, bytes: Bytes::copy_from_slice(bytes) })
+        Ok(Self { header, offset, len: bytes.len() as u32, bytes: keep(bytes) })
     }
 }
