@@ -1,5 +1,6 @@
 //! A relay's recordings on its disk: a directory with one log for each take.
 
+mod direct;
 mod dirty;
 mod load;
 mod marks;
@@ -12,7 +13,8 @@ use std::path::PathBuf;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
 
-use self::dirty::{Dirty, sync_side_by_side};
+use self::direct::Tail;
+use self::dirty::{Dirty, write_and_sync};
 use self::load::UnreadTake;
 use super::identity;
 use super::index::{Index, Position};
@@ -66,6 +68,8 @@ pub struct Store {
     /// Whether the names of all its files are known.
     is_listed: bool,
     dirty: BTreeMap<Key, Dirty>,
+    /// The end of each segment that the last sync wrote directly. None if no write may be direct.
+    tails: Option<BTreeMap<(Key, u32), Tail>>,
     /// The latest manifests that there was no room for. Each is written before its take's next frame.
     deferred: BTreeMap<Key, Box<Manifest>>,
     /// Why the next sync cannot vouch for all that came before it.
@@ -101,6 +105,7 @@ impl Store {
             unconfirmed: BTreeMap::new(),
             is_listed: true,
             dirty: BTreeMap::new(),
+            tails: None,
             deferred: BTreeMap::new(),
             failure: None,
             sync_log: config.sync_log.as_deref().map(SyncLog::open).transpose()?,
@@ -110,6 +115,11 @@ impl Store {
     /// Says whose it is.
     pub(crate) fn of(self, relay: RelayId) -> Self {
         Self { relay, ..self }
+    }
+
+    /// Has large writes bypass the page cache, where the file system can do that.
+    pub(super) fn uncached(self) -> Self {
+        Self { tails: Some(BTreeMap::new()), ..self }
     }
 
     pub(crate) fn folder(&self) -> &std::path::Path {
@@ -215,10 +225,11 @@ impl Store {
         }
         let mut dirty = std::mem::take(&mut self.dirty);
         (self.waiting_bytes, self.free_bytes) = (0, None);
-        let mut outcome = self.failure.take().map_or_else(|| sync_side_by_side(&mut dirty), Err);
+        let mut outcome = self.failure.take().map_or_else(|| write_and_sync(&mut dirty), Err);
         if dirty.values().any(|log| log.synced_bytes == 0) {
             outcome = outcome.and_then(|()| self.directory.sync_all());
         }
+        self.tails.iter_mut().for_each(BTreeMap::clear);
         for (key, log) in dirty {
             if outcome.is_err() {
                 // If even this fails, the next records overwrite what is there.
@@ -228,6 +239,9 @@ impl Store {
                     self.deferred.entry(key).or_insert(manifest);
                 }
                 continue;
+            }
+            if let Some((tails, tail)) = self.tails.as_mut().zip(log.tail) {
+                tails.insert((key.clone(), log.segment), tail);
             }
             if let Some(sync_log) = &mut self.sync_log {
                 sync_log.add(&key, log.contents);
@@ -265,8 +279,8 @@ impl Store {
     }
 
     fn append(&mut self, manifest: Box<Manifest>) -> io::Result<()> {
-        let log = self.open_log(&manifest.key())?;
-        log.append(&[Record::Manifest(manifest).encode_marked(Some(log.mark), log.synced_bytes)])
+        self.open_log(&manifest.key())?.append(&Record::Manifest(manifest));
+        Ok(())
     }
 
     fn open_log(&mut self, key: &Key) -> io::Result<&mut Dirty> {
@@ -274,7 +288,12 @@ impl Store {
             let (segment, file, mark, bytes) = self.open_segment(key)?;
             self.marks.insert(key.clone(), (segment, mark));
             self.set_size(key, segment, bytes);
-            self.dirty.insert(key.clone(), Dirty::new(segment, file, mark, bytes));
+            let mut log = Dirty::new(segment, file, mark, bytes);
+            log.tail = self
+                .tails
+                .as_mut()
+                .map(|it| it.remove(&(key.clone(), segment)).unwrap_or_default());
+            self.dirty.insert(key.clone(), log);
         }
         Ok(self.dirty.get_mut(key).expect("it was just opened"))
     }
@@ -283,7 +302,7 @@ impl Store {
     /// could not be read, is left as it is.
     fn open_segment(&self, key: &Key) -> io::Result<(u32, File, Mark, u64)> {
         let mut options = File::options();
-        options.write(true).create(true).truncate(false);
+        options.read(true).write(true).create(true).truncate(false);
         let mut segment = 0;
         if let Some(&(last, bytes)) = self.segments.get(key).and_then(|it| it.entries().last()) {
             let mark = self.marks.get(key).filter(|(marked, _)| *marked == last);
@@ -314,6 +333,7 @@ impl Store {
         fs::rename(fresh, self.index.path(&key, 0))?;
         self.index.lock().remove(&key);
         self.unread.remove(&key);
+        self.tails.iter_mut().for_each(BTreeMap::clear);
         self.marks.insert(key.clone(), (0, mark));
         if let Some(log) = self.dirty.remove(&key) {
             self.set_size(&key, log.segment, log.bytes);

@@ -8,6 +8,7 @@ use std::sync::Mutex;
 use panorelay_proto::recording::{Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
 
+use super::direct::{self, Tail};
 use crate::recording::record::{Encoded, Mark, Record, write_records};
 use crate::recording::sync_log::Contents;
 
@@ -16,13 +17,20 @@ const MAX_WRITERS: usize = 8;
 /// Starting a thread costs about as much as writing one log, so each is given several.
 const LOGS_PER_WRITER: usize = 8;
 
+/// A smaller write gains nothing by going past the page cache.
+const MIN_DIRECT_BYTES: u64 = 128 << 10;
+
 /// The segment of a log that has been added to since the last sync.
 pub(super) struct Dirty {
     pub segment: u32,
     pub file: File,
     pub mark: Mark,
     pub synced_bytes: u64,
+    /// Its size with the `records`, which the next sync writes.
     pub bytes: u64,
+    records: Vec<Encoded>,
+    /// None if it must be written through the page cache.
+    pub tail: Option<Tail>,
     /// The frames that the next sync writes, and where each was then put.
     pub frames: Vec<RecordedFrame>,
     pub offsets: Vec<(Frame, u64)>,
@@ -43,6 +51,8 @@ impl Dirty {
             mark,
             synced_bytes: bytes,
             bytes,
+            records: Vec::new(),
+            tail: None,
             frames,
             offsets,
             contents,
@@ -51,37 +61,53 @@ impl Dirty {
         }
     }
 
-    pub fn append(&mut self, records: &[Encoded]) -> io::Result<()> {
-        self.file.seek(SeekFrom::Start(self.bytes))?;
-        write_records(&self.file, records)?;
-        self.bytes += records.iter().map(Encoded::size).sum::<u64>();
-        Ok(())
+    pub fn append(&mut self, record: &Record) {
+        let record = record.encode_marked(Some(self.mark), self.synced_bytes);
+        self.bytes += record.size();
+        self.records.push(record);
     }
 
-    fn write_and_sync(&mut self) -> io::Result<()> {
-        let (mut records, mut offset) = (Vec::new(), self.bytes);
+    fn write(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
         for frame in std::mem::take(&mut self.frames) {
-            self.offsets.push((frame.frame, offset));
+            self.offsets.push((frame.frame, self.bytes));
             self.contents.push(Contents::of(&frame));
-            let record = Record::Frame(frame).encode_marked(Some(self.mark), self.synced_bytes);
-            offset += record.size();
-            records.push(record);
+            self.append(&Record::Frame(frame));
         }
-        self.append(&records)?;
-        self.file.sync_data()
+        let records = std::mem::take(&mut self.records);
+        let may_be_padded = self.tail.is_some();
+        if let Some(mut tail) = self.tail.take()
+            && self.bytes - self.synced_bytes >= MIN_DIRECT_BYTES
+            && tail.seek(&self.file, self.synced_bytes).is_ok()
+            && direct::enable(&self.file)
+        {
+            return self.tail.insert(tail).append(&self.file, &records, buffer);
+        }
+        self.file.seek(SeekFrom::Start(self.synced_bytes))?;
+        write_records(&self.file, &records)?;
+        if may_be_padded && self.file.metadata()?.len() > self.bytes {
+            self.file.set_len(self.bytes)?;
+        }
+        Ok(())
     }
 }
 
-/// Copying into the page cache takes CPU, and syncs wait: both go side by side.
-pub(super) fn sync_side_by_side(logs: &mut BTreeMap<Key, Dirty>) -> io::Result<()> {
+/// Writes all logs and then syncs them, so that one commit of the file system's journal serves all.
+pub(super) fn write_and_sync(logs: &mut BTreeMap<Key, Dirty>) -> io::Result<()> {
+    side_by_side(logs, Dirty::write)?;
+    side_by_side(logs, |log, _| log.file.sync_data())
+}
+
+/// Runs `work` for each log, on a few threads that have a buffer each.
+fn side_by_side(
+    logs: &mut BTreeMap<Key, Dirty>,
+    work: fn(&mut Dirty, &mut Vec<u8>) -> io::Result<()>,
+) -> io::Result<()> {
     let writers = logs.len().div_ceil(LOGS_PER_WRITER).min(MAX_WRITERS);
     let queue = Mutex::new(logs.values_mut());
-    let write = || -> io::Result<()> {
-        let next = || queue.lock().expect("taking the next cannot panic").next();
-        while let Some(log) = next() {
-            log.write_and_sync()?;
-        }
-        Ok(())
+    let write = || {
+        let (next, mut buffer) =
+            (|| queue.lock().expect("taking the next cannot panic").next(), Vec::new());
+        std::iter::from_fn(next).try_for_each(|log| work(log, &mut buffer))
     };
     std::thread::scope(|scope| {
         let others: Vec<_> = (1..writers).map(|_| scope.spawn(write)).collect();
