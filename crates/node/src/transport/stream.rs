@@ -10,8 +10,9 @@ use quinn_proto::{ReadError, Side, StreamId};
 use super::pace::{self, Budgets, Pace};
 use super::standing::Standing;
 
-/// Enough for all of a piece but its payload.
-const HEAD_BYTES: usize = 40;
+/// Messages are joined into chunks of about this size. quinn walks all unacknowledged chunks for each
+/// packet that it fills, so they must be few.
+const CHUNK_BYTES: usize = 128 << 10;
 
 /// What a peer is allowed on its stream.
 #[derive(Clone, Copy, Default)]
@@ -42,10 +43,13 @@ pub(super) struct Stream {
     pub ended: bool,
     /// Whether a message was ever queued.
     pub used: bool,
-    /// What quinn has yet to take, and its size. Recorded units are shared with quinn, not copied.
+    /// What quinn has yet to take, and its size. The last chunk is still `open`.
     unsent: VecDeque<Bytes>,
+    open: Vec<u8>,
     unsent_bytes: usize,
     has_new_messages: bool,
+    /// Whether pieces share `unread`, which is then replaced a chunk at a time.
+    has_had_piece: bool,
     pub limits: StreamLimits,
     peer: Standing,
     /// Whether the receive window is still a stranger's.
@@ -65,19 +69,29 @@ impl Stream {
     }
 
     pub fn queue(&mut self, message: &Message) -> Result<(), Malformed> {
-        let mut head = Vec::with_capacity(HEAD_BYTES);
-        let payload = message.encode_head(&mut head);
-        let unsent_bytes = self.unsent_bytes + head.len() + payload.len();
+        let before = self.open.len();
+        if matches!(message, Message::Piece(_)) && before > 0 && self.limits.keeps_buffer {
+            self.open.reserve(CHUNK_BYTES.saturating_sub(before));
+        }
+        message.encode(&mut self.open);
+        let unsent_bytes = self.unsent_bytes + self.open.len() - before;
         if unsent_bytes > self.limits.unsent_bytes {
+            self.open.truncate(before);
             return Err(Malformed("reading: messages are piling up"));
         }
-        self.unsent_bytes = unsent_bytes;
-        self.unsent.push_back(head.into());
-        if !payload.is_empty() {
-            self.unsent.push_back(payload);
+        if self.open.len() >= CHUNK_BYTES * 7 / 8 {
+            self.close_chunk();
         }
-        (self.used, self.has_new_messages) = (true, true);
+        (self.unsent_bytes, self.used, self.has_new_messages) = (unsent_bytes, true, true);
         Ok(())
+    }
+
+    fn close_chunk(&mut self) {
+        if !self.open.is_empty() {
+            // The limit on what is unsent must bound the memory too.
+            self.open.shrink_to(2 * self.open.len());
+            self.unsent.push_back(std::mem::take(&mut self.open).into());
+        }
     }
 
     /// Whether messages have been queued since the last [`Self::write`].
@@ -89,6 +103,7 @@ impl Stream {
     pub fn write(&mut self, quic: &mut quinn_proto::Connection, last: bool) {
         let Some(id) = self.id else { return };
         self.has_new_messages = false;
+        self.close_chunk();
         // quinn says when there is room again only after it has refused a write outright.
         while !self.unsent.is_empty()
             && let Ok(written) = quic.send_stream(id).write_chunks(self.unsent.as_mut_slices().0)
@@ -118,7 +133,13 @@ impl Stream {
     /// Takes what QUIC has received.
     pub fn read(&mut self, quic: &mut quinn_proto::Connection) {
         if let Some(id) = self.id.filter(|_| !self.is_held) {
-            self.ended |= read(quic, id, |bytes| self.unread.extend_from_slice(bytes));
+            self.ended |= read(quic, id, |bytes| {
+                let lacks_room = self.unread.capacity() - self.unread.len() < bytes.len();
+                if self.has_had_piece && lacks_room {
+                    self.unread.reserve(CHUNK_BYTES);
+                }
+                self.unread.extend_from_slice(bytes)
+            });
         }
     }
 
@@ -141,6 +162,14 @@ impl Stream {
                 self.is_held = true;
                 return Ok(None);
             }
+        }
+        if self.limits.keeps_buffer
+            && self.peer == Standing::Trusted
+            && self.pace.is_none()
+            && let Some(piece) = Message::split_piece(&mut self.unread)?
+        {
+            self.has_had_piece = true;
+            return Ok(Some(piece));
         }
         let is_first = self.is_from_stranger();
         let Some((message, len)) = self.peer.decode(&self.unread)? else {
