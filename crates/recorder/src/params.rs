@@ -5,9 +5,13 @@ use panorelay_proto::units::TimeDelta;
 panorelay_proto::params! {
     /// When a recorder syncs, replicates and archives.
     "recorder" {
-        /// How often a busy recorder syncs, reports and plans. Each sync then covers a frame or two
-        /// of every take.
+        /// How often a busy recorder plans, and the least time between two syncs.
         tick: TimeDelta = TimeDelta::ms(40),
+        /// Each so many takes that are being written add a tick to the time between syncs, since a
+        /// sync and its reports cost as much for one frame of a take as for five.
+        takes_per_sync_tick: usize = 3,
+        /// The most ticks between two syncs.
+        max_sync_ticks: usize = 4,
         /// How often a recorder shows cameras and peers that it is alive.
         heartbeat_interval: TimeDelta = TimeDelta::ms(250),
         /// How many takes a tick may go through for listings, and after a peer or the member list has

@@ -65,6 +65,8 @@ struct Peer {
     is_down: bool,
     /// Whether its disk takes no frames.
     is_refusing: bool,
+    /// Whether it last said that the catalog answers it.
+    reaches_catalog: bool,
     /// Whether its present run has said that it drains.
     is_draining: bool,
     /// Which run of its process it last was by its own word, and by the catalog's.
@@ -224,10 +226,17 @@ impl Peers {
 
     /// Takes in a peer's heartbeat. One that cannot hear goes on reporting, so nothing else is a
     /// sign of life. Nor is the heartbeat of another relay at its address.
-    pub fn on_alive(&mut self, now: Time, conn: ConnId, from: Incarnation, is_refusing: bool) {
+    pub fn on_alive(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        from: Incarnation,
+        is_refusing: bool,
+        reaches_catalog: bool,
+    ) {
         let peer = self.all.get_mut(&from.relay).filter(|peer| peer.conn == Some(conn));
         let Some(peer) = peer else { return };
-        peer.heard = now;
+        (peer.heard, peer.reaches_catalog) = (now, reaches_catalog);
         let has_restarted = peer.boot.replace(from.boot).is_some_and(|last| last != from.boot);
         peer.is_draining &= !has_restarted;
         if has_restarted | std::mem::take(&mut peer.is_down) {
@@ -240,11 +249,24 @@ impl Peers {
         peer.is_refusing = is_refusing;
     }
 
+    /// Whether a peer has lately said that the catalog answers it.
+    pub fn any_reaches_catalog(&self, now: Time) -> bool {
+        self.all.values().any(|it| {
+            it.reaches_catalog && now - it.heard < params().peer_timeout && it.conn.is_some()
+        })
+    }
+
     /// Gives every peer something to answer with its heartbeat.
     pub fn send_heartbeats(&self, net: &mut dyn Net) {
         for &conn in self.by_conn.keys() {
-            RecorderMessage::Alive { refusal: None, from: None, catalog: None, disk: None }
-                .send(conn, net);
+            RecorderMessage::Alive {
+                refusal: None,
+                from: None,
+                catalog: None,
+                disk: None,
+                lacks_catalog: false,
+            }
+            .send(conn, net);
         }
     }
 

@@ -137,19 +137,34 @@ impl Recorder {
         self.claim.need
     }
 
-    /// Takes in a unit that has reached this relay as a home of a recorded call. If its camera is not
-    /// known, it is kept only while just one camera is saving under its number.
-    pub fn record(&mut self, now: Time, call: CallName, camera: Option<CameraId>, unit: Arc<Unit>) {
-        let of_number = self.takes.all.range_mut(Key::of_number(&call, unit.header.take));
+    /// Takes in units of one take that have reached this relay as its home. If their camera is not known,
+    /// they are kept only while just one camera is saving under that number.
+    pub fn record_all(
+        &mut self,
+        now: Time,
+        call: &CallName,
+        camera: Option<CameraId>,
+        units: Vec<Arc<Unit>>,
+    ) {
+        let Some(first) = units.first() else { return };
+        let of_number = self.takes.all.range_mut(Key::of_number(call, first.header.take));
         let mut takes = of_number.filter(|(key, take)| {
             take.session.is_some() && (camera.is_none() || camera == key.camera)
         });
         let (Some((key, take)), None) = (takes.next(), takes.next()) else { return };
-        let has_frame = take.has(unit.header.frame);
-        if let Some(frame) = take.session.as_mut().and_then(|it| it.insert_unit(unit, has_frame)) {
-            let key = key.clone();
+        let finished = Vec::from_iter(units.into_iter().filter_map(|unit| {
+            let has_frame = take.has(unit.header.frame);
+            take.session.as_mut()?.insert_unit(unit, has_frame)
+        }));
+        let key = key.clone();
+        for frame in finished {
             self.takes.write(now, &key, frame);
         }
+    }
+
+    /// As [`Self::record_all`], for one unit.
+    pub fn record(&mut self, now: Time, call: CallName, camera: Option<CameraId>, unit: Arc<Unit>) {
+        self.record_all(now, &call, camera, vec![unit]);
     }
 
     /// The work that it has for its disk. Any call may add some.

@@ -23,28 +23,40 @@ use crate::socket::Socket;
 use crate::store::StoreClient;
 use crate::transport::{Config, Host, tag_for};
 
-/// Units waiting for the recorder: a second of 60 calls. More are dropped, and sent again later.
-const MAX_TAPPED: usize = 1 << 16;
+/// Batches of units waiting for the recorder: about a second of 60 calls. More are dropped, and sent again later.
+const MAX_TAPPED: usize = 1 << 14;
 /// The least time between two wake-ups of the thread, so that each takes in many packets.
-const TICK: TimeDelta = TimeDelta::ms(1);
+const TICK: TimeDelta = TimeDelta::ms(4);
 /// How often a disk that stays full is mentioned in the log.
 const COMPLAIN_EVERY: TimeDelta = TimeDelta::ms(60_000);
 /// What a camera is told by a relay that cannot record, and a reader by one that cannot list.
 const NO_FOLDER: &str = "the relay was started without --recordings";
 const NO_CATALOG: &str = "the relay was started without --etcd or --catalog";
 
+/// Units of one take that a shard has had in one turn.
+type Tapped = (CallName, Option<CameraId>, Vec<Arc<Unit>>);
+
 /// How shards reach the recorder. It never waits and wakes nobody: the recorder looks whenever it
 /// has a turn, which is often while a camera is saving.
 #[derive(Clone)]
 pub(crate) struct Tap {
-    units: Sender<(CallName, Option<CameraId>, Arc<Unit>)>,
+    units: Sender<Tapped>,
     has_lost_disk: Arc<AtomicBool>,
 }
 
 impl Tap {
     /// Takes a shard's units for the recorder.
     pub fn serve(&self, shard: &mut Shard) {
-        shard.recorded().for_each(|recorded| drop(self.units.try_send(recorded)));
+        let mut recorded = shard.recorded().peekable();
+        while let Some((call, camera, first)) = recorded.next() {
+            let (take, mut units) = (first.header.take, vec![first]);
+            while let Some((.., unit)) =
+                recorded.next_if(|it| (&it.0, it.1, it.2.header.take) == (&call, camera, take))
+            {
+                units.push(unit);
+            }
+            self.units.try_send((call, camera, units)).ok();
+        }
     }
 
     /// Whether one of the disk's threads has ended or hangs, so that the relay cannot record or read.
@@ -80,6 +92,8 @@ pub(crate) fn start(
     let index = store.as_ref().map(Store::index);
     let archive =
         archive.map(|it| ArchiveService::start(it, index, tell_archive_event)).transpose()?;
+    // The archive reads each frame back within seconds, which the page cache then serves.
+    let store = store.map(|store| if archive.is_some() { store } else { store.uncached() });
     let mut disk = Disk::start(store, tell_disk_event)?;
     let (mut quiet_until, mut archive_quiet_until) = (Time(0), Time(0));
     let mut doubt = None;
@@ -101,8 +115,8 @@ pub(crate) fn start(
                 None => tracing::info!("relying on the archive"),
             }
         }
-        for (call, camera, unit) in tapped.try_iter().take(tapped.len()) {
-            recorder.record(now, call, camera, unit);
+        for (call, camera, units) in tapped.try_iter().take(tapped.len()) {
+            recorder.record_all(now, &call, camera, units);
         }
         egress.sync_recorder(now, own.stats().sent_bytes(), recorder);
         recorder.disk_requests().for_each(|request| disk.ask(request));

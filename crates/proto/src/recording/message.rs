@@ -148,12 +148,16 @@ pub enum RecorderMessage {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         from: Option<Incarnation>,
         /// To a camera: the catalog's epoch, which changes when that is rebuilt. By this or by `disk` a
-        /// camera knows the cluster that a spooled take was meant for.
+        /// camera knows the cluster that a spooled take was meant for. To a recorder: the same, but only
+        /// while the catalog answers.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         catalog: Option<u64>,
         /// To a camera: the relay's disk.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         disk: Option<DiskId>,
+        /// Whether the catalog is out of its reach, and within that of another relay.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        lacks_catalog: bool,
     },
     /// One take of a listing.
     Found(Found),

@@ -4,7 +4,7 @@ use panorelay_proto::access::Authority;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{DiskId, FrameSet, Receipt, RecorderMessage, ReplicaStatus};
-use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use crate::params::params;
 use crate::takes::TakeState;
@@ -16,6 +16,8 @@ pub(crate) struct Reporter<'a> {
     pub authority: &'a dyn Authority,
     /// The egress that one connection's statuses may take.
     pub rate: Rate,
+    /// How long a status may wait for the next sync, if its only news is of frames that are not synced.
+    pub sync_pause: TimeDelta,
     /// Whether a rescue is late. Cameras are told, and then give it their uplinks.
     pub is_late: bool,
     pub is_draining: bool,
@@ -33,7 +35,13 @@ impl Reporter<'_> {
             }
             let status = self.status(take, conn, follower.confirmed);
             follower.has_news = follower.status.as_deref() != Some(&status);
-            if follower.has_news && now >= follower.next_at {
+            let may_wait = now - follower.told_at < self.sync_pause * 1.25
+                && follower
+                    .status
+                    .as_ref()
+                    .is_some_and(|told| differs_only_in_unsynced(told, &status));
+            if follower.has_news && now >= follower.next_at && !may_wait {
+                follower.told_at = now;
                 let turn = self.rate.time_for(status.likely_bytes()).min(params().retry_interval);
                 (follower.has_news, follower.next_at) = (false, now + turn);
                 follower.status = Some(Box::new(status.clone()));
@@ -68,4 +76,13 @@ impl Reporter<'_> {
             draining: self.is_draining,
         }
     }
+}
+
+fn differs_only_in_unsynced(old: &ReplicaStatus, new: &ReplicaStatus) -> bool {
+    let flags =
+        |it: &ReplicaStatus| (it.lacks_chains_from, it.late, it.confirmed, it.erased, it.draining);
+    flags(old) == flags(new)
+        && old.wanted == new.wanted
+        && old.held == new.held
+        && new.coming.covers(&old.coming)
 }

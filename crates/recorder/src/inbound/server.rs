@@ -269,6 +269,7 @@ impl Server<'_> {
             disk: self.takes.disk,
             authority: self.authority,
             rate: self.outbox.capacity * share,
+            sync_pause: self.takes.syncs.pause(),
             is_late: self.is_late,
             is_draining: self.is_draining,
             is_hung: self.takes.syncs.is_hung,
@@ -303,9 +304,15 @@ impl Server<'_> {
 
     fn heartbeat(&self, to: Right) -> RecorderMessage {
         let from = (to == Right::Peer).then_some(self.me);
-        let catalog = self.catalog.get().filter(|_| to == Right::Publish).and_then(|it| it.epoch());
-        let disk = self.takes.disk.filter(|_| to == Right::Publish);
-        RecorderMessage::Alive { refusal: self.takes.syncs.refusal(), from, catalog, disk }
+        let reaches_catalog = self.catalog.get().is_some_and(|it| it.is_reachable());
+        let tells_epoch = to == Right::Publish || to == Right::Peer && reaches_catalog;
+        RecorderMessage::Alive {
+            refusal: self.takes.syncs.refusal(),
+            from,
+            catalog: self.catalog.get().filter(|_| tells_epoch).and_then(|it| it.epoch()),
+            disk: self.takes.disk.filter(|_| to == Right::Publish),
+            lacks_catalog: !reaches_catalog && self.peers.any_reaches_catalog(self.now),
+        }
     }
 
     fn is_kept_waiting(&self, conn: ConnId) -> bool {

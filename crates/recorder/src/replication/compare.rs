@@ -28,8 +28,8 @@ pub(crate) fn on_peer_event(
         _ => return,
     };
     match message {
-        RecorderMessage::Alive { refusal, from: Some(from), .. } => {
-            peers.on_alive(now, conn, from, refusal.is_some())
+        RecorderMessage::Alive { refusal, from: Some(from), catalog, .. } => {
+            peers.on_alive(now, conn, from, refusal.is_some(), catalog.is_some())
         }
         RecorderMessage::Manifest { manifest, .. } if manifest.is_valid() => {
             takes.edit(now, &manifest.key(), |own| own.merge(&manifest))

@@ -1,10 +1,16 @@
 //! Group commit: one sync covers all that was written since the last, of every take.
 
+use std::collections::BTreeMap;
+
 use panorelay_proto::recording::{Key, RecordedFrame};
 use panorelay_proto::unit::Frame;
-use panorelay_proto::units::Time;
+use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::params::params;
+
+/// So many frames of one take between two syncs are more than a camera makes, so they are a repair or a
+/// backlog.
+const CATCH_UP_FRAMES: usize = 16;
 
 /// What one sync covers.
 #[derive(Debug, Default)]
@@ -16,6 +22,16 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
+    fn frames_by_take(&self) -> BTreeMap<&Key, usize> {
+        let mut counts = BTreeMap::new();
+        self.frames.iter().for_each(|(key, ..)| *counts.entry(key).or_default() += 1);
+        counts
+    }
+
+    fn has_catch_up(&self) -> bool {
+        self.frames_by_take().values().any(|&frames| frames >= CATCH_UP_FRAMES)
+    }
+
     fn is_empty(&self) -> bool {
         self.frames.is_empty() && self.manifests.is_empty()
     }
@@ -27,6 +43,8 @@ pub(crate) struct GroupCommit {
     syncing: Option<Batch>,
     /// When the latest sync was asked for.
     began: Time,
+    /// How many takes that one had frames of.
+    synced_takes: usize,
     /// Whether the sync under way is overdue.
     pub is_hung: bool,
     unsynced_bytes: usize,
@@ -55,10 +73,21 @@ impl GroupCommit {
         self.open.manifests.push((key.clone(), tombstone));
     }
 
-    /// Whether to ask for a sync now.
+    /// The least time from one sync to the next, which comes at the first tick after that.
+    pub fn pause(&self) -> TimeDelta {
+        let ticks = self.synced_takes.div_ceil(params().takes_per_sync_tick.max(1));
+        match ticks.min(params().max_sync_ticks) {
+            0 | 1 => TimeDelta::ZERO,
+            ticks => params().tick * (ticks as f64 - 0.5),
+        }
+    }
+
+    /// Whether to ask for a sync now. A repair is not kept waiting, since its sender has a window.
     pub fn begin_sync(&mut self, now: Time) -> bool {
-        let due = self.syncing.is_none() && !self.open.is_empty();
+        let is_time = now - self.began >= self.pause() || self.open.has_catch_up();
+        let due = self.syncing.is_none() && !self.open.is_empty() && is_time;
         if due {
+            self.synced_takes = self.open.frames_by_take().len();
             (self.syncing, self.began) = (Some(std::mem::take(&mut self.open)), now);
         }
         due

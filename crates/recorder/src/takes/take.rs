@@ -26,6 +26,8 @@ pub(crate) struct Follower {
     pub has_news: bool,
     /// When it may next be sent a status.
     pub next_at: Time,
+    /// When it was last sent one.
+    pub told_at: Time,
 }
 
 /// How the manifest in memory differs from the last that the disk was given.

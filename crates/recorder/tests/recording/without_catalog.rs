@@ -128,3 +128,17 @@ fn a_catalog_that_is_lost_or_put_back_is_rebuilt_with_every_take_and_every_delet
         assert_eq!(site.listing().kept().count(), 0);
     }
 }
+
+#[test]
+fn a_camera_leaves_a_home_for_the_catalog_only_if_neither_reaches_it_and_another_relay_does() {
+    for (cut_off, moves) in [(1, false), (2, true), (4, false)] {
+        let mut site = Site::new(4);
+        site.run(2.0);
+        (0..cut_off).for_each(|relay| site.relays[relay].catalog_down = true);
+        let left = (0..50).find_map(|_| {
+            site.run(0.1);
+            site.stuck_home()
+        });
+        assert_eq!(left.map(|relay| relay.0), moves.then_some(1), "with {cut_off} cut off");
+    }
+}

@@ -18,7 +18,7 @@ impl Uploader {
     /// full, failing or out of the camera's reach, or it takes frames in too slowly. Only another
     /// home can show whether it is the uplink that is slow.
     pub fn stuck_home(&mut self, now: Time) -> Option<RelayId> {
-        if let Some(relay) = self.holding_up(now) {
+        if let Some(relay) = self.holding_up(now).or_else(|| self.without_catalog(now)) {
             return Some(relay);
         }
         let is_slow = self.is_falling_behind(now);
@@ -49,6 +49,15 @@ impl Uploader {
             (Some(now), backoff.clamp(params().min_move_backoff, params().max_move_backoff));
         self.holdup.trend = LagTrend::default();
         Some(culprit.relay)
+    }
+
+    /// The second home, if neither can enter frames in the catalog and another relay could.
+    fn without_catalog(&mut self, now: Time) -> Option<RelayId> {
+        let [ingest, second] = &self.replicas[..] else { return None };
+        let since = ingest.lacks_catalog_since?.max(second.lacks_catalog_since?);
+        let is_due = now - since > params().stuck_timeout
+            && self.holdup.backoff.allows(now, params().min_move_backoff, params().holdup_memory);
+        is_due.then_some(second.relay)
     }
 
     /// Whether a home may now be replaced although the uplink may be to blame. It is then counted.

@@ -328,7 +328,9 @@ impl Machine for Uploader {
                 self.count_held(now, net);
             }
             RecorderMessage::Saved { frames, ended } => self.on_saved(&frames, ended),
-            RecorderMessage::Alive { refusal, catalog, disk, .. } => {
+            RecorderMessage::Alive { refusal, catalog, disk, lacks_catalog, .. } => {
+                replica.lacks_catalog_since =
+                    lacks_catalog.then(|| replica.lacks_catalog_since.unwrap_or(now));
                 self.cluster.meet(relay, catalog, disk);
                 replica.refusing = refusal.is_some();
                 if let Some(why) = refusal {

@@ -19,6 +19,8 @@ pub(super) struct Replica {
     /// Its latest report on this connection.
     pub status: Option<ReplicaStatus>,
     pub refusing: bool,
+    /// Since when it has said that other relays reach the catalog, and it does not.
+    pub lacks_catalog_since: Option<Time>,
     /// When it last synced a frame, or had none to sync.
     moved: Time,
 }
@@ -32,6 +34,7 @@ impl Replica {
             heard: now - params().recorder_redial_delay,
             status: None,
             refusing: false,
+            lacks_catalog_since: None,
             moved: now,
         }
     }
