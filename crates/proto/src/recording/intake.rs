@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::ancestors::Ancestors;
 use super::{LevelRun, Levels, RecordedFrame, recorded_tracks};
 use crate::take::Take;
 use crate::unit::{Frame, Level, Track, Unit};
@@ -37,7 +38,7 @@ pub struct Intake {
     frames: BTreeMap<Frame, Slots>,
     bytes: usize,
     /// By track, the tiles that a frame may have to carry after a change of level.
-    ancestors: Vec<BTreeMap<Frame, Arc<Unit>>>,
+    ancestors: Vec<Ancestors>,
     /// Their size at each level. Each has its own limit, so that long chains at the top level leave
     /// room for those that a fall needs.
     ancestor_bytes: [usize; 3],
@@ -54,7 +55,7 @@ impl Intake {
 
     /// An intake with no frames.
     pub fn new(take: &Take, levels: Levels) -> Self {
-        let ancestors = vec![BTreeMap::new(); take.track_count()];
+        let ancestors = vec![Ancestors::default(); take.track_count()];
         let take = take.clone();
         Self { take, levels, frames: BTreeMap::new(), bytes: 0, ancestors, ancestor_bytes: [0; 3] }
     }
@@ -103,9 +104,9 @@ impl Intake {
             && let Some((_, level)) = header.track.tile()
             && self.ancestor_bytes[level.index()] < Self::MAX_BYTES
             && let Some(units) = self.ancestors.get_mut(header.track.index())
-            && units.insert(header.frame, unit.clone()).is_none()
+            && units.insert(unit)
         {
-            self.ancestor_bytes[level.index()] += Self::weight(unit);
+            self.ancestor_bytes[level.index()] += Self::weight(header.size);
         }
     }
 
@@ -134,18 +135,17 @@ impl Intake {
         self.ancestor_bytes = [0; 3];
         for (track, units) in (0..).map(Track).zip(&mut self.ancestors) {
             let recent = chain_before(self.levels.end());
-            let mut headers = units.range(recent.clone()).map(|(_, unit)| unit.header);
-            let entry = headers.rfind(|it| it.parent.is_none() || it.is_refresh());
+            let entry = units.last_entry(recent.clone());
             let (needed_from, keyframe) =
                 entry.map_or((recent.start, None), |it| (it.frame, it.parent));
             let level = track.tile().map(|(_, level)| level);
-            units.retain(|frame, _| {
+            units.retain(|frame| {
                 let needs =
                     |run: &&LevelRun| run.level == level && chain_before(run.start).contains(frame);
                 *frame >= needed_from || Some(*frame) == keyframe || open_runs.iter().any(needs)
             });
             if let Some(level) = level {
-                let weights = units.values().map(|unit| Self::weight(unit));
+                let weights = units.sizes().map(Self::weight);
                 self.ancestor_bytes[level.index()] += weights.sum::<usize>();
             }
         }
@@ -204,15 +204,15 @@ impl Intake {
         let (track, mut chain) = (unit.header.track, Vec::new());
         let mut parent = unit.header.parent.filter(|&it| it < run_start && !track.is_essential());
         while let Some(frame) = parent {
-            let ancestor = self.ancestors[track.index()].get(&frame)?;
+            let ancestor = self.ancestors[track.index()].get(frame)?;
             parent = ancestor.header.parent;
             chain.push(ancestor);
         }
         Some(chain)
     }
 
-    fn weight(unit: &Unit) -> usize {
-        unit.header.size as usize + Self::ANCESTOR_OVERHEAD_BYTES
+    fn weight(size: u32) -> usize {
+        size as usize + Self::ANCESTOR_OVERHEAD_BYTES
     }
 }
 
@@ -263,7 +263,7 @@ mod tests {
         levels.decide(109, Some(Level::Top));
         intake.set_levels(levels.clone());
         intake.prune_ancestors(|_| false);
-        assert_eq!(intake.ancestors[5].len(), 1 + (100..=110).count());
+        assert_eq!(intake.ancestors[5].sizes().count(), 1 + (100..=110).count());
         levels.decide(110, Some(Level::Low));
         let fallen = intake.set_levels(levels).remove(0);
         let carried = fallen.split().0.iter().take(4).map(|unit| unit.header.frame);
@@ -285,6 +285,10 @@ mod tests {
     #[test]
     fn only_the_chains_to_the_newest_decided_frame_are_kept() {
         let (intake, _) = before_a_fall(None);
-        assert!(intake.ancestors[2..].iter().all(|units| units.keys().copied().eq(32..48)));
+        assert!(
+            intake.ancestors[2..]
+                .iter()
+                .all(|units| (0..48).filter(|&it| units.get(it).is_some()).eq(32..48))
+        );
     }
 }

@@ -1,5 +1,6 @@
 //! What cameras, recorders and their clients say about recordings.
 
+mod ancestors;
 mod archived;
 mod camera;
 mod frame;
