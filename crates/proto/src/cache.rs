@@ -170,6 +170,10 @@ impl Cache {
         }
         let reach = self.reach() * if track == Track::BASE { BASE_REACHES } else { 1 };
         let oldest_shown = self.newest.unwrap_or(0).saturating_sub(reach);
+        // A frame's units mostly come level by level or tile by tile, so these are among the next.
+        self.buffers.get(track.index() + 2 * Level::ALL.len()).into_iter().for_each(prefetch);
+        let next_tile = self.buffers.get(track.index() + Level::ALL.len());
+        next_tile.and_then(|it| it.units.back()).into_iter().for_each(prefetch);
         let buffer = &mut self.buffers[track.index()];
         self.bytes -= buffer.trim(oldest_shown, frame);
         // Tiles stop at the limit; the base may go on to twice that.
@@ -361,14 +365,17 @@ impl TrackBuffer {
             self.first -= 1;
         }
         let index = (frame - self.first) as usize;
-        if index >= self.units.len() {
-            self.units.resize(index + 1, None);
-        }
-        if self.units[index].is_some() {
-            return false;
-        }
         let back = parent.map_or(0, |parent| frame.saturating_sub(parent));
-        self.units[index] = Some(CachedUnit { unit, size, back });
+        let cached = Some(CachedUnit { unit, size, back });
+        match self.units.get_mut(index) {
+            Some(Some(_)) => return false,
+            Some(hole) => *hole = cached,
+            // The new place is not in the CPU's cache. Writing it need not wait for that, and reading would.
+            None => {
+                self.units.resize(index, None);
+                self.units.push_back(cached);
+            }
+        }
         if parent.is_none() && frame > self.keyframes[0] {
             self.keyframes = [frame, self.keyframes[0]];
         }
@@ -399,6 +406,7 @@ impl TrackBuffer {
         let keep_from = keyframe.max(incoming.saturating_sub(MAX_FRAMES - 1));
         let surplus = (keep_from.saturating_sub(self.first) as usize).min(self.units.len());
         self.first += surplus as Frame;
+        self.units.range(..surplus).flatten().for_each(|it| prefetch(&it.unit.header));
         let freed: usize = self.units.drain(..surplus).flatten().map(|it| it.size as usize).sum();
         let Some(bypassed) = self.bypassed.take_if(|it| it.end <= oldest_shown) else {
             return freed;
