@@ -93,7 +93,7 @@ impl Queries {
                 self.outage.note_heartbeats(read, roster);
             }
             let is_first_look = !had_heartbeats && self.outage.wants_heartbeats(now, roster);
-            let must_wait = importing.is_some() || self.outage.is_unchecked(now, roster);
+            let must_wait = self.outage.is_unchecked(now, roster);
             if is_first_look || must_wait && now < *fails_at + longest_wait() {
                 query.lookup.wants_all_progress |= is_first_look;
                 query.due = if is_first_look { now } else { now + params().heartbeat * 0.2 };
