@@ -14,7 +14,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
 
 use self::direct::Tail;
-use self::dirty::{Dirty, write_and_sync};
+use self::dirty::{Buffers, Dirty, write_and_sync};
 use self::load::UnreadTake;
 use super::identity;
 use super::index::{Index, Position};
@@ -70,6 +70,7 @@ pub struct Store {
     dirty: BTreeMap<Key, Dirty>,
     /// The end of each segment that the last sync wrote directly. None if no write may be direct.
     tails: Option<BTreeMap<(Key, u32), Tail>>,
+    buffers: Buffers,
     /// The latest manifests that there was no room for. Each is written before its take's next frame.
     deferred: BTreeMap<Key, Box<Manifest>>,
     /// Why the next sync cannot vouch for all that came before it.
@@ -106,6 +107,7 @@ impl Store {
             is_listed: true,
             dirty: BTreeMap::new(),
             tails: None,
+            buffers: Buffers::default(),
             deferred: BTreeMap::new(),
             failure: None,
             sync_log: config.sync_log.as_deref().map(SyncLog::open).transpose()?,
@@ -225,7 +227,8 @@ impl Store {
         }
         let mut dirty = std::mem::take(&mut self.dirty);
         (self.waiting_bytes, self.free_bytes) = (0, None);
-        let mut outcome = self.failure.take().map_or_else(|| write_and_sync(&mut dirty), Err);
+        let mut outcome =
+            self.failure.take().map_or_else(|| write_and_sync(&mut dirty, &mut self.buffers), Err);
         if dirty.values().any(|log| log.synced_bytes == 0) {
             outcome = outcome.and_then(|()| self.directory.sync_all());
         }

@@ -20,6 +20,9 @@ const LOGS_PER_WRITER: usize = 8;
 /// A smaller write gains nothing by going past the page cache.
 const MIN_DIRECT_BYTES: u64 = 128 << 10;
 
+/// What each writer copies direct writes into.
+pub(super) type Buffers = [Vec<u8>; MAX_WRITERS];
+
 /// The segment of a log that has been added to since the last sync.
 pub(super) struct Dirty {
     pub segment: u32,
@@ -92,26 +95,30 @@ impl Dirty {
 }
 
 /// Writes all logs and then syncs them, so that one commit of the file system's journal serves all.
-pub(super) fn write_and_sync(logs: &mut BTreeMap<Key, Dirty>) -> io::Result<()> {
-    side_by_side(logs, Dirty::write)?;
-    side_by_side(logs, |log, _| log.file.sync_data())
+pub(super) fn write_and_sync(
+    logs: &mut BTreeMap<Key, Dirty>,
+    buffers: &mut Buffers,
+) -> io::Result<()> {
+    side_by_side(logs, buffers, Dirty::write)?;
+    side_by_side(logs, buffers, |log, _| log.file.sync_data())
 }
 
 /// Runs `work` for each log, on a few threads that have a buffer each.
 fn side_by_side(
     logs: &mut BTreeMap<Key, Dirty>,
+    [own, others @ ..]: &mut Buffers,
     work: fn(&mut Dirty, &mut Vec<u8>) -> io::Result<()>,
 ) -> io::Result<()> {
     let writers = logs.len().div_ceil(LOGS_PER_WRITER).min(MAX_WRITERS);
     let queue = Mutex::new(logs.values_mut());
-    let write = || {
-        let (next, mut buffer) =
-            (|| queue.lock().expect("taking the next cannot panic").next(), Vec::new());
-        std::iter::from_fn(next).try_for_each(|log| work(log, &mut buffer))
+    let write = |buffer: &mut Vec<u8>| {
+        let next = || queue.lock().expect("taking the next cannot panic").next();
+        std::iter::from_fn(next).try_for_each(|log| work(log, buffer))
     };
     std::thread::scope(|scope| {
-        let others: Vec<_> = (1..writers).map(|_| scope.spawn(write)).collect();
-        let mut outcome = write();
+        let others = others.iter_mut().take(writers.saturating_sub(1));
+        let others = Vec::from_iter(others.map(|buffer| scope.spawn(move || write(buffer))));
+        let mut outcome = write(own);
         for other in others {
             outcome = outcome.and(other.join().expect("writing does not panic"));
         }
