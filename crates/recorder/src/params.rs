@@ -54,7 +54,9 @@ panorelay_proto::params! {
         overdue_after: TimeDelta = TimeDelta::ms(4000),
         /// The most that is in flight to one peer. It bounds how long the sync of a live frame waits
         /// behind replicas on that peer's disk.
-        window_bytes: usize = 32 << 20,
+        window_bytes: usize = 64 << 20,
+        /// The most frames in flight to one peer, however small they are said to be.
+        window_frames: usize = 512,
         /// No more is in flight to one peer than can be sent in this time, since after an outage all
         /// of it leaves at once. A wait for egress of up to as long is made up for afterwards.
         window_time: TimeDelta = TimeDelta::ms(400),

@@ -16,9 +16,6 @@ use panorelay_proto::units::Time;
 use crate::members::Members;
 use crate::params::params;
 
-/// The most frames under way to one peer, however small they are said to be.
-const MAX_IN_FLIGHT: usize = 256;
-
 /// The frames ordered for a peer that it has not confirmed.
 #[derive(Debug, Default)]
 pub(crate) struct Window {
@@ -31,7 +28,7 @@ pub(crate) struct Window {
 
 impl Window {
     pub fn has_room(&self, most_bytes: usize) -> bool {
-        self.bytes < most_bytes && self.frames.len() < MAX_IN_FLIGHT
+        self.bytes < most_bytes && self.frames.len() < params().window_frames
     }
 
     /// Notes that a frame is under way. False if it was already.

@@ -254,7 +254,10 @@ impl Server<'_> {
         let (key, arrival) = arrival.ok_or_else(|| misbehaved("a piece outside any frame"))?;
         if let Some(whole) = arrival.add(piece).map_err(misbehaved)? {
             let (key, frame) = (key.clone(), whole.frame);
-            if !self.takes.write(self.now, &key, whole) {
+            let bytes = whole.bytes();
+            if self.takes.write(self.now, &key, whole) {
+                self.takes.syncs.note_replica(conn, bytes);
+            } else {
                 RecorderMessage::Missing { key, frame, has_more: false }.send(conn, self.net);
             }
         }

@@ -1,16 +1,13 @@
 //! Group commit: one sync covers all that was written since the last, of every take.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use panorelay_proto::machine::ConnId;
 use panorelay_proto::recording::{Key, RecordedFrame};
 use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Time, TimeDelta};
 
-use crate::params::params;
-
-/// So many frames of one take between two syncs are more than a camera makes, so they are a repair or a
-/// backlog.
-const CATCH_UP_FRAMES: usize = 16;
+use crate::params::{Params, params};
 
 /// What one sync covers.
 #[derive(Debug, Default)]
@@ -19,17 +16,19 @@ pub(crate) struct Batch {
     pub frames: Vec<(Key, Frame, usize)>,
     /// Each manifest written, and whether it was a tombstone.
     pub manifests: Vec<(Key, bool)>,
+    /// How many frames and bytes each peer has sent.
+    from_peers: BTreeMap<ConnId, (usize, usize)>,
 }
 
 impl Batch {
-    fn frames_by_take(&self) -> BTreeMap<&Key, usize> {
-        let mut counts = BTreeMap::new();
-        self.frames.iter().for_each(|(key, ..)| *counts.entry(key).or_default() += 1);
-        counts
+    fn take_count(&self) -> usize {
+        BTreeSet::from_iter(self.frames.iter().map(|(key, ..)| key)).len()
     }
 
-    fn has_catch_up(&self) -> bool {
-        self.frames_by_take().values().any(|&frames| frames >= CATCH_UP_FRAMES)
+    /// Whether it has so much from one peer that this may soon be held up by its window.
+    fn fills_a_window(&self) -> bool {
+        let Params { window_bytes, window_frames, .. } = *params();
+        self.from_peers.values().any(|it| 3 * it.0 > window_frames || 3 * it.1 > window_bytes)
     }
 
     fn is_empty(&self) -> bool {
@@ -69,6 +68,12 @@ impl GroupCommit {
         is_admitted
     }
 
+    /// Notes a replica, whose sender waits for the next sync.
+    pub fn note_replica(&mut self, conn: ConnId, bytes: usize) {
+        let sent = self.open.from_peers.entry(conn).or_default();
+        *sent = (sent.0 + 1, sent.1 + bytes);
+    }
+
     pub fn add_manifest(&mut self, key: &Key, tombstone: bool) {
         self.open.manifests.push((key.clone(), tombstone));
     }
@@ -82,12 +87,12 @@ impl GroupCommit {
         }
     }
 
-    /// Whether to ask for a sync now. A repair is not kept waiting, since its sender has a window.
+    /// Whether to ask for a sync now.
     pub fn begin_sync(&mut self, now: Time) -> bool {
-        let is_time = now - self.began >= self.pause() || self.open.has_catch_up();
+        let is_time = now - self.began >= self.pause() || self.open.fills_a_window();
         let due = self.syncing.is_none() && !self.open.is_empty() && is_time;
         if due {
-            self.synced_takes = self.open.frames_by_take().len();
+            self.synced_takes = self.open.take_count();
             (self.syncing, self.began) = (Some(std::mem::take(&mut self.open)), now);
         }
         due
