@@ -63,6 +63,7 @@ fn metrics_count_viewers_turns_and_are_all_that_the_dashboard_and_alerts_name() 
     });
     assert!(metrics.contains("panorelay_turn_to_sharp_seconds_bucket{le=\"0.15\"} 1\n"));
 
+    metrics += &panorelay_ingest::Status::default().metrics();
     let samples: Vec<_> = metrics.lines().filter(|line| !line.starts_with('#')).collect();
     let samples = samples.join("\n");
     for file in ["alerts.yml", "dashboard.json", "../docs/guide/operations.md"] {
