@@ -40,6 +40,11 @@ pub struct Pictures {
 }
 
 impl Take {
+    /// Its pictures, if its units can be decoded. A synthetic take may declare its chains, and no codec.
+    pub fn coded_pictures(&self) -> Option<&Pictures> {
+        self.pictures.as_ref().filter(|pictures| !pictures.codec.is_empty())
+    }
+
     /// Whether the take is within a relay's limits. Checked wherever one arrives from the network.
     pub fn is_valid(&self) -> bool {
         let sane = |rate: &Rate| (Rate(1)..=Rate::mbps(2000.0)).contains(rate);

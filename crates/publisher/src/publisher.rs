@@ -311,7 +311,7 @@ fn open_spool(config: &Config) -> Option<CallSpool> {
 
 /// Tells the user of a new take.
 fn announce(config: &Config, take: &Take, tally: &mut Tally) {
-    let width = take.pictures.as_ref().map(|pictures| pictures.width);
+    let width = take.coded_pictures().map(|pictures| pictures.width);
     let pixels = width.map_or(String::new(), |width| format!(", {width} pixels around,"));
     let (id, layout, fps) = (take.id.0, take.layout, (take.fps * 100.0).round() / 100.0);
     tally.is_recorded = config.record.is_on();
@@ -323,7 +323,7 @@ fn announce(config: &Config, take: &Take, tally: &mut Tally) {
 
 fn camera_config(config: &Config, mut take: Take) -> camera::Config {
     // Voices are recorded in the sound track, so a recorded take has one even if its source is silent.
-    take.sound |= config.record.is_on() && take.pictures.is_some();
+    take.sound |= config.record.is_on() && take.coded_pictures().is_some();
     camera::Config {
         entries: config.entries.clone(),
         call: config.call.clone(),

@@ -350,7 +350,7 @@ impl<'a> From<&'a Take> for TakeInfo<'a> {
             fps: take.fps,
             base_rate: take.base_rate,
             level_rates: take.level_rates,
-            codec: take.pictures.as_ref().map(|pictures| pictures.codec.as_str()),
+            codec: take.coded_pictures().map(|pictures| pictures.codec.as_str()),
             sound: take.sound,
             max_chain_frames: MAX_CHAIN_FRAMES,
         }

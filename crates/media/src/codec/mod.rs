@@ -27,7 +27,7 @@ pub enum Codec {
 impl Codec {
     /// The codec of a take's units.
     pub fn of(take: &Take) -> Result<Self, Error> {
-        let name = &take.pictures.as_ref().ok_or(Error::NoPictures)?.codec;
+        let name = &take.coded_pictures().ok_or(Error::NoPictures)?.codec;
         match name.split('.').next() {
             Some("avc1") => Ok(Self::H264),
             Some("av01") => Ok(Self::Av1),

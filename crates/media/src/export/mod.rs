@@ -129,7 +129,7 @@ impl Export {
 
     /// Whether a take needs [`Self::infer_width`].
     pub fn lacks_width(take: &Take) -> bool {
-        take.pictures.as_ref().is_some_and(|pictures| pictures.width == 0)
+        take.coded_pictures().is_some_and(|pictures| pictures.width == 0)
     }
 
     /// Starts a file with the largest size and the highest frame rate among `takes`.

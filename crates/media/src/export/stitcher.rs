@@ -44,7 +44,7 @@ pub struct Stitcher {
 
 /// Pixels around the horizon of a take's source.
 pub fn source_width(take: &Take) -> Result<usize, Error> {
-    let width = usize::from(take.pictures.as_ref().ok_or(Error::NoPictures)?.width);
+    let width = usize::from(take.coded_pictures().ok_or(Error::NoPictures)?.width);
     if (32..=Size::MAX_SIDE).contains(&width) {
         Ok(width)
     } else {
