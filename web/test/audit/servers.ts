@@ -93,7 +93,7 @@ export class Servers {
   async startRelay(id: number): Promise<void> {
     const [port, , http] = this.ports(id);
     const place = `--id ${id} --port ${port} --http-port ${http} --recordings disk${id}`;
-    const flags = `${place} --threads 1 --members members --keys keys`;
+    const flags = `${place} --threads 1 --members members --catalog catalog --keys keys`;
     this.relays[id] = this.spawn(`relay${id}`, `relay ${flags}`);
     this.members[id] = await firstLine(this.relays[id]);
     writeFileSync(join(this.folder, "list"), this.members.filter(Boolean).join("\n"));
