@@ -160,10 +160,10 @@ const fedOf = (track: number) =>
 test("a tile is entered by its chain, and then costs only the units that its decoder lacks", async () => {
   const player = new Player();
   await player.play(7, []);
-  expect(await player.play(2, [1])).toEqual([7, 8].map((it) => [`0/${it}`, `${TOP_OF_1}/${it}`]));
+  expect((await player.play(2, [1])).at(-1)).toEqual(["0/8", `${TOP_OF_1}/8`]);
   player.skip(2);
   await player.play(1, [1]);
-  expect(fedOf(TOP_OF_1)).toEqual([0, 4, 6, 7, 8, 10, 11]);
+  expect(fedOf(TOP_OF_1)).toEqual([0, 4, 6, 8, 10, 11]);
   expect(fedOf(trackOf(2, 2))).toEqual([]);
 });
 
@@ -177,29 +177,28 @@ test("a tile beside the view is shown only at a level whose every frame comes", 
   expect(player.shown.at(-1)).toEqual(["0/12", `${trackOf(1, 0)}/12`]);
 });
 
-test("tiles that enter at once take turns, the most needed first, and show the low level meanwhile", async () => {
-  const player = new Player();
-  await player.play(7, []);
-  await player.play(1, TILES);
-  const levels = TILES.map((tile) => (fedOf(trackOf(tile, 2)).length > 0 ? "top" : "low"));
-  expect(levels.join(" ")).toMatch(/^(top )+(low ?)+$/);
-  expect((await player.play(20, TILES)).at(-1)?.slice(1).sort()).toEqual(
-    TILES.map((tile) => `${trackOf(tile, 2)}/27`).sort(),
-  );
-});
+test.each([1, 8])(
+  "on %i cores, tiles that enter at once take turns, and those out of view come last",
+  async (hardwareConcurrency) => {
+    vi.stubGlobal("navigator", { hardwareConcurrency });
+    const player = new Player();
+    await player.play(7, []);
+    player.near = [0];
+    await player.play(2, [6, 5, 4, 1, 2, 3]);
+    const caughtUp = platform.fed.filter((name) => name.endsWith("/6")).slice(1);
+    expect(caughtUp).toEqual([6, 5, 4, 1, 2, 3, 0].map((tile) => `${trackOf(tile, 2)}/6`));
+    expect(player.tiles).toEqual(TILES.slice(0, 7));
+  },
+);
 
-test("on one core, chains are decoded one straight after another, and those out of view last", async () => {
+test("on one core, a chain is left unfinished for one that the view has moved on to", async () => {
   vi.stubGlobal("navigator", { hardwareConcurrency: 1 });
   const player = new Player();
-  player.level = 0;
-  await player.play(7, []);
-  Object.assign(platform, { fed: [], frameMs: 0.25 });
-  player.near = [4];
-  await player.play(1, [3, 1, 2]);
-  const chainOf = (tile: number) => [0, 4, 6, 7].map((frame) => `${trackOf(tile, 0)}/${frame}`);
-  expect(platform.fed).toEqual(["0/7", ...[3, 1, 2, 4].flatMap(chainOf).slice(0, -1)]);
-  await player.play(1, [3, 1, 2]);
-  expect(player.tiles).toEqual([1, 2, 3, 4]);
+  await player.play(11, []);
+  platform.frameMs = 18;
+  await player.play(1, [1]);
+  await player.play(1, [2]);
+  expect([fedOf(TOP_OF_1), fedOf(trackOf(2, 2))[0]]).toEqual([[0], 0]);
 });
 
 test("a picture whose units came early is ready when it is due", async () => {

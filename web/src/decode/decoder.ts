@@ -81,11 +81,10 @@ export class Decoder {
     return chain.at(-1) === this.fed.at(-1) ? 0 : missing(chain, this.fed).length;
   }
 
-  /** Feeds it the next unit that it lacks of some ancestors, and returns whether there was one. */
-  stepAlong(ancestors: readonly Unit[], onDone: () => void): boolean {
-    if (this.isClosed || this.fed.includes(ancestors.at(-1) as Unit)) return false;
-    this.begin(missing(ancestors, this.fed).slice(0, 1), false, () => queueMicrotask(onDone));
-    return true;
+  /** Feeds it at most so many of the ancestors that it lacks. `onDone` follows, unless it lacks none. */
+  stepAlong(ancestors: readonly Unit[], most: number, onDone: () => void): void {
+    if (this.isClosed || this.fed.includes(ancestors.at(-1) as Unit)) return;
+    this.begin(missing(ancestors, this.fed).slice(0, most), false, () => queueMicrotask(onDone));
   }
 
   /** Closes it, and tells its owner why. */

@@ -2,8 +2,8 @@
  * Decodes whole pictures: the base and the tiles in sight, all of one frame.
  *
  * A picture is begun as soon as the one before it has left, and takes in each tile that arrives or comes
- * into view until it is due. So it is mostly ready by then. Time to spare goes to the chains of tiles
- * that may be needed next.
+ * into view until it is due. So it is mostly ready by then. Meanwhile other decoders catch up
+ * with the tracks that it will need next, as their chains arrive.
  */
 
 import { BASE, type Level, type Picture, type Take, type Unit } from "../media";
@@ -12,7 +12,7 @@ import { type Image, release } from "./image";
 import { afterLoad, type Device } from "./limits";
 import { LoadMeter } from "./load";
 import { Pool } from "./pool";
-import { type Choice, chainsToPrepare, chooseTracks, type Situation } from "./tracks";
+import { type Choice, chooseTracks, type Entry, entriesOf, type Situation } from "./tracks";
 import { UnitBuffer } from "./units";
 import type { Wanted } from "./wanted";
 
@@ -22,8 +22,6 @@ const TILE_TIMEOUT_MS = 150;
 const ENTRY_TIMEOUT_FRAMES = 0.25;
 /** How many chains are decoded at once. More would take the cores from the tiles that are showing. */
 const maxEntering = () => Math.ceil(navigator.hardwareConcurrency / 2);
-/** For so many tiles, about those of a view, a decoder is kept ready. */
-const MAX_PREPARED = 6;
 /**
  * How many pictures are decoded at once. The least serves a decoder that gives each frame only when
  * it has been fed the next. Some keep back more.
@@ -85,10 +83,10 @@ export class Pipeline {
   private undrawn = 0;
   /** The tiles of the last picture, and those that have been decoded since. */
   private showing = new Set<number>();
-  /** The decoders that are at work on an entry. */
-  private readonly entering = new Set<Decoder>();
-  /** What each decoder that is kept ready is to be fed, the most needed first. */
-  private preparing: [Decoder, Unit[]][] = [];
+  /** The decoders that are catching up with their tracks, the most needed first. */
+  private entries = new Map<Decoder, Entry>();
+  /** How many frames the base's decoder kept back when it last gave one. */
+  private keptBack = 0;
   /** The keyframes of chains that would not decode. */
   private readonly spoiled = new WeakSet<Unit>();
 
@@ -138,7 +136,7 @@ export class Pipeline {
   rest(): void {
     for (const job of this.jobs) this.drop(job);
     this.due = undefined;
-    this.preparing = [];
+    this.entries.clear();
     this.showing.clear();
     this.pool.close();
     this.meter = new LoadMeter(1000 / this.take.fps, performance.now());
@@ -180,7 +178,7 @@ export class Pipeline {
     }
     const unfinished = this.jobs.filter((job) => job.base === undefined || job.awaited.size > 0);
     this.meter.onHeld(performance.now(), unfinished.length);
-    this.prepare();
+    this.catchUp();
   }
 
   private isDone({ base, tiles, awaited, patience }: Job): boolean {
@@ -211,7 +209,8 @@ export class Pipeline {
 
   /** A picture's patience with its tiles runs from when it is due and has its base. */
   private startWaiting(job: Job): void {
-    if (job.dueMs === undefined || !job.base || job.awaited.size === 0) return;
+    const leavesNow = job === this.jobs[0] && job.awaited.size === 0;
+    if (job.dueMs === undefined || !job.base || leavesNow) return;
     const lessen = (patience: Job["patience"]) => () => {
       job.patience = patience;
       this.advance();
@@ -228,31 +227,40 @@ export class Pipeline {
       units: this.units,
       wanted: this.wanted,
       showing: this.showing,
-      freeEntries: maxEntering() - [...this.entering].filter(isAtWork).length,
       lacking: (chain) => this.pool.lacking(chain),
       isSpoiled: ([keyframe]) => keyframe !== undefined && this.spoiled.has(keyframe),
     };
     const chosen = chooseTracks(situation);
-    const chains = chainsToPrepare(situation, chosen, MAX_PREPARED);
-    const trackOf = ([keyframe]: readonly Unit[]) => keyframe?.track ?? BASE;
-    const decoders = this.pool.assign([...chosen.map((it) => it.track), ...chains.map(trackOf)]);
+    const entries = entriesOf(situation, chosen);
+    const decoders = this.pool.assign([...chosen, ...entries].map((it) => it.track));
     for (const choice of chosen) {
       const decoder = decoders.get(choice.track);
       if (decoder && !job.begun.has(choice.track)) this.beginTile(job, choice, decoder);
     }
-    this.preparing = chains.flatMap((chain) => {
-      const decoder = decoders.get(trackOf(chain));
-      return decoder ? [[decoder, chain]] : [];
-    });
+    this.entries.clear();
+    for (const entry of entries) {
+      const decoder = decoders.get(entry.track);
+      if (decoder) this.entries.set(decoder, entry);
+    }
   }
 
-  /** Feeds the decoders that are kept ready while a core is free: a unit at a time, so that no picture waits. */
-  private prepare(): void {
-    let free = maxEntering() - this.pool.all.filter(isAtWork).length;
-    for (const [decoder, chain] of this.preparing) {
-      if (free <= 0) return;
-      if (decoder.pending === 0 && decoder.stepAlong(chain, () => this.onStep(decoder, chain)))
-        free--;
+  /**
+   * Feeds the decoders that are behind, in turns, so that the most needed is not as slow as the last.
+   * Those that are not urgent get only a core that is free, and a unit at a time, so that they can be
+   * interrupted. So do all on a device with one core for decoding.
+   */
+  private catchUp(): void {
+    const isAtWork = (it: Decoder) => it.pending > this.keptBack && it.silentMs < TILE_TIMEOUT_MS;
+    const cores = maxEntering();
+    for (const [decoder, { ancestors, isUrgent }] of this.entries) {
+      const isHurried = isUrgent && cores > 1;
+      const rivals = isHurried ? [...this.entries.keys()] : this.pool.all;
+      if (rivals.filter(isAtWork).length >= cores) return;
+      if (isAtWork(decoder) || decoder.pending >= this.depth) continue;
+      decoder.stepAlong(ancestors, isHurried ? ancestors.length : 1, () => {
+        if (decoder.lacking(ancestors) === 0) this.reconsider();
+        this.onStep(decoder, ancestors);
+      });
     }
   }
 
@@ -263,11 +271,10 @@ export class Pipeline {
 
   /** A tile that is slow or broken is left out, so that a lower level or the base shows there. */
   private beginTile(job: Job, choice: Choice, decoder: Decoder): void {
-    const { tile, level, track, chain, isEntry } = choice;
+    const { tile, level, track, chain } = choice;
     if (decoder.pending >= this.depth) return;
     job.begun.add(track);
     job.awaited.add(choice);
-    if (isEntry) this.entering.add(decoder);
     void decoder.decode(chain).then((image) => {
       if (image) this.showing.add(tile);
       const other = job.tiles.get(tile);
@@ -278,7 +285,6 @@ export class Pipeline {
         release(image);
       }
       job.awaited.delete(choice);
-      if (isEntry && this.entering.delete(decoder)) this.reconsider();
       this.onStep(decoder, chain);
     });
   }
@@ -290,11 +296,9 @@ export class Pipeline {
     }
     job.base = image ?? null;
     if (image) this.meter.onBase(performance.now() - job.beganMs, decoder.pending);
+    this.keptBack = decoder.pending;
     if (decoder.pending === 0) this.depth = DEPTH.least;
     this.startWaiting(job);
     this.advance();
   }
 }
-
-/** A decoder that has long been silent keeps a frame back, or has failed. It takes no core. */
-const isAtWork = (decoder: Decoder) => decoder.pending > 0 && decoder.silentMs < TILE_TIMEOUT_MS;

@@ -4,10 +4,14 @@ import { LEVELS, type Level, trackOf, type Unit } from "../media";
 import type { UnitBuffer } from "./units";
 import type { Wanted } from "./wanted";
 
-/** A decoder that follows a track lacks at most one unit of each temporal layer. More make an entry. */
+/** A decoder that follows a track lacks at most one unit of each temporal layer. */
 const MAX_STEP_UNITS = 2;
 /** A track of which nothing has come for so many frames is no longer being sent. */
 const REACH_FRAMES = 32;
+/** A track that lacks the frame so far ahead may be about to give way to a lower level. */
+const NOTICE_FRAMES = 3;
+/** For so many tiles out of sight, about those of a focus, a decoder is kept ready. */
+const MAX_PREPARED = 4;
 
 /** One track of a picture. */
 export interface Choice {
@@ -15,8 +19,6 @@ export interface Choice {
   readonly level: Level;
   readonly track: number;
   readonly chain: readonly Unit[];
-  /** Whether its decoder has yet to catch up with it. */
-  readonly isEntry: boolean;
 }
 
 /** All that the choice for one picture depends on. */
@@ -26,15 +28,13 @@ export interface Situation {
   readonly wanted: Wanted;
   /** The tiles of the last picture. */
   readonly showing: ReadonlySet<number>;
-  /** How many more entries may be decoded now. */
-  readonly freeEntries: number;
   /** How many units of a chain have yet to be decoded. */
   lacking(chain: readonly Unit[]): number;
   /** Whether a chain has been found not to decode. */
   isSpoiled(chain: readonly Unit[]): boolean;
 }
 
-/** The levels at which a tile could be shown, the best first. */
+/** The levels at which a tile has arrived, the best first. */
 function offers(tile: number, situation: Situation): Choice[] {
   const { frame, units, wanted } = situation;
   const found: Choice[] = [];
@@ -43,64 +43,47 @@ function offers(tile: number, situation: Situation): Choice[] {
     // Beside the view a relay may send only reference frames, which are not worth showing.
     const isFlowing = units.get(track, frame - 1) ?? units.get(track, frame + 1);
     const chain = (isFlowing || wanted.inView.includes(tile)) && units.chain(track, frame);
-    if (!chain || situation.isSpoiled(chain)) continue;
-    found.unshift({
-      tile,
-      level,
-      track,
-      chain,
-      isEntry: situation.lacking(chain) > MAX_STEP_UNITS,
-    });
+    if (chain && !situation.isSpoiled(chain)) found.unshift({ tile, level, track, chain });
   }
   return found;
 }
 
 /**
- * For each tile, the most needed first, the track to decode, and then any that shows in its place if it
- * is late. Entries take turns, so that the most needed is not as slow as the last. Meanwhile a tile stays
- * at its level, takes the low one in place of a higher, or if it is not showing, waits.
+ * For each tile, the most needed first, the best track whose decoder has caught up. Only a tile that
+ * would else vanish from the view is given one that needs a whole chain.
  */
 export function chooseTracks(situation: Situation): Choice[] {
   const { inView, near } = situation.wanted;
-  const [chosen, fallbacks] = [[] as Choice[], [] as Choice[]];
-  let { freeEntries } = situation;
-  for (const tile of [...inView, ...near]) {
-    const [best, ...lower] = offers(tile, situation);
-    if (!best) continue;
-    const cheap = lower.find((it) => !it.isEntry);
-    if (!best.isEntry) {
-      chosen.push(best);
-    } else if (freeEntries-- > 0) {
-      chosen.push(best);
-      if (cheap) fallbacks.push(cheap);
-    } else {
-      const low = lower.find((it) => it.level === 0 && inView.includes(tile));
-      const meanwhile = cheap ?? low ?? (situation.showing.has(tile) ? best : undefined);
-      if (meanwhile) chosen.push(meanwhile);
-    }
-  }
-  return [...chosen, ...fallbacks];
+  return [...inView, ...near].flatMap((tile) => {
+    const all = offers(tile, situation);
+    const ready = all.find((it) => situation.lacking(it.chain) <= MAX_STEP_UNITS);
+    return ready ?? (situation.showing.has(tile) && inView.includes(tile) ? all.slice(0, 1) : []);
+  });
 }
 
-/**
- * The ancestors of tracks that a relay is sending and that are not `chosen`, for at most so many tiles.
- * A decoder that has been fed those enters its track by a frame or two, and no longer by a chain.
- */
-export function chainsToPrepare(
-  situation: Situation,
-  chosen: readonly Choice[],
-  most: number,
-): Unit[][] {
+/** What a decoder must be fed to catch up with a track. */
+export interface Entry {
+  readonly track: number;
+  readonly ancestors: readonly Unit[];
+  /** Whether its tile is on the screen, or about to be. */
+  readonly isUrgent: boolean;
+}
+
+/** The tracks that a relay is sending, and that tiles may show next in place of those `chosen`. */
+export function entriesOf(situation: Situation, chosen: readonly Choice[]): Entry[] {
   const { frame, units, wanted } = situation;
-  const chains = [];
-  for (const tile of [...wanted.inView, ...wanted.near, ...wanted.far]) {
-    if (chains.length === most) break;
-    const shown = chosen.find((it) => it.tile === tile)?.level ?? -1;
-    const better = LEVELS.filter((level) => level > shown);
-    const chain = better
-      .map((level) => units.ancestors(trackOf(tile, level), frame, REACH_FRAMES))
-      .findLast((it) => it.length > 0 && !situation.isSpoiled(it));
-    if (chain) chains.push(chain);
-  }
-  return chains;
+  const entryOf =
+    (isUrgent: boolean) =>
+    (tile: number): Entry[] => {
+      const shown = chosen.find((it) => it.tile === tile)?.track;
+      for (const track of LEVELS.map((level) => trackOf(tile, level)).reverse()) {
+        if (track === shown && units.get(track, frame + NOTICE_FRAMES)) break;
+        const ancestors = track === shown ? [] : units.ancestors(track, frame, REACH_FRAMES);
+        if (ancestors.length > 0 && !situation.isSpoiled(ancestors))
+          return [{ track, ancestors, isUrgent }];
+      }
+      return [];
+    };
+  const urgent = [...wanted.inView, ...wanted.near].flatMap(entryOf(true));
+  return [...urgent, ...wanted.far.flatMap(entryOf(false)).slice(0, MAX_PREPARED)];
 }
