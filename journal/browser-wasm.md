@@ -89,3 +89,12 @@ fell behind twice. The browser's dialer searches (`search.ts`): it hurries with 
 with handshakes. So it has no limit on their share of the link, and gives up no handshake in its first second, even one that is
 no longer needed. Scouts, and telling an outage from a death, are the same in both. A path is overdue after 4.5 round trips and a second, not 2.5 and
 200 ms: a WebSocket takes four, after WebTransport's head start, and would else be given up just before it opened.
+
+## Browsers that are like Safari
+
+Safari itself could not be tried, so three reported differences were each staged in Chromium.
+
+- *WebTransport that opens and cannot send.* Forcing WebSockets on WebKit would give every iPhone the worse path for good. Keeping both connections open until media flows would make each viewer two.
+  So the page gives WebTransport up if the first message or the first report is not answered within 2 s. Once both have been, it never does, and a relay's death is not taken for that.
+- *Datagrams of 1,024 bytes.* A report with 320 arrivals and a full start is larger, and would be dropped in silence, as would its repeats. The page now leaves out the oldest arrivals.
+- *No `AudioDecoder`.* libopus is loaded as a file of its own, so that others do not pay its 87 kB.

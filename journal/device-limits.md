@@ -71,3 +71,12 @@ canvas has fewer pixels than the window; that is ignored, since a higher level a
 wrong picture. A decoder is now configured again when a keyframe's first bytes differ from the last one's. It also failed on an H.264 chain that
 skips seven frames, so H.264 no longer has a fourth temporal layer. The check's clip is encoded by the relay when first
 asked for, so that it always has the product's own reference structure.
+
+## Levels in place of pixels
+
+The limit in pixels a second is gone. [Behind a real link](browsers-in-the-bench.md), four one-core browsers that could decode the middle level of the 8K hall spent about a third to a half of their time at the low one.
+A frame costs its bits, its packets and a fixed amount besides its pixels, and many of the middle level's tiles are as large as the top's, so a throughput that was measured at one level said little about the next.
+The relay only ever turned the figure into one highest level. So the viewer now says that level, and steps it by the same load and waits. It settled at the middle level, and tried the top now and then.
+The price is a step at a time: a device that can decode only the low level takes two cuts to get there, not one.
+
+[Decoding ahead](decoding-ahead.md) has replaced the rules for turns above.

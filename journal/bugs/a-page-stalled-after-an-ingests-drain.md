@@ -10,4 +10,9 @@ That audit had a freeze on earlier code too.
 **What was tried.** Each new take compiled the shaders and made the meshes again, on the page's thread. They are now kept (`web/test/surface.test.ts`). That did not cure it:
 in [the next round](../outside-check.md#what-the-seventeenth-round-broke) the same seed stalled the same page for 801 ms at the same place. A second run of it, on a quieter machine, passed.
 
+We next suspected the shader that is first needed when two levels meet, as they do soon after a new take. All three are compiled within the first two seconds, in under 0.1 s each, and two new takes stalled a lone page for under 60 ms.
+The whole audit on four cores then showed stalls of 2 to 4 s, at any fault or none. Chromium's record of long frames had next to no script in them, and the one page that draws nothing stalled for 158 ms at most.
+So the drain is probably not the cause. Without a GPU, Chromium [holds the page's thread](../browser-threads.md#where-to-decode) until its starved software renderer has drawn, and voices pass through that thread.
+Drawing in a worker would free the voices, but not the picture.
+
 **Test.** None in `make test`. The audit above shows it, but not on every seed.
