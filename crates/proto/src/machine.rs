@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use crate::member::Endpoint;
 use crate::recording::RecorderMessage;
-use crate::units::{Rate, Time, TimeDelta};
+use crate::units::{Time, TimeDelta};
 use crate::wire::{Datagram, Media, Message};
 
 /// Identifies one connection of one machine. An id is never reused.
@@ -49,15 +49,13 @@ pub enum Listener {
 /// up all that follow one which it has to send again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StreamState {
-    /// How much has been written, and has yet to leave.
-    pub unsent_bytes: usize,
-    /// The most that its congestion window allows.
-    pub max_rate: Rate,
+    /// How long a packet that is written now would at least wait, in the socket and in the link.
+    pub backlog: TimeDelta,
 }
 
 impl StreamState {
     /// That of a socket which says nothing.
-    pub const UNKNOWN: Self = Self { unsent_bytes: 0, max_rate: Rate::UNLIMITED };
+    pub const UNKNOWN: Self = Self { backlog: TimeDelta::ZERO };
 
     /// For how long one lost packet may silence a connection: until a later burst has shown the loss, and
     /// then a round trip and the time that TCP allows for reordering.

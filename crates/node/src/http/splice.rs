@@ -34,6 +34,7 @@ pub async fn splice(
             }
             read = relay.read(&mut media) => {
                 let len = read?;
+                congestion.on_written(len);
                 tokio::time::timeout(WRITE_TIMEOUT, send(&mut viewer, &media[..len])).await??;
                 len
             }

@@ -99,9 +99,7 @@ impl Peer {
 
     /// What its socket says of itself, if it is time to ask that again.
     pub fn review(&mut self, now: Time) -> Option<StreamState> {
-        let pipe = self.socket.get_ref();
-        let stream = self.congestion.review(now, &pipe.tcp)?;
-        Some(StreamState { unsent_bytes: stream.unsent_bytes + pipe.unsent_bytes(), ..stream })
+        self.congestion.review(now, &self.socket.get_ref().tcp)
     }
 
     pub fn prefetch(&self) {
@@ -126,7 +124,7 @@ impl Peer {
         if self.socket.get_ref().unsent_bytes() > MAX_UNSENT_BYTES {
             return Err(io::Error::other("the peer does not read"));
         }
-        self.socket.get_mut().send()
+        self.socket.get_mut().send().inspect(|&bytes| self.congestion.on_written(bytes))
     }
 
     pub fn has_expired(&self, now: Time) -> bool {

@@ -4,61 +4,86 @@
 //! keep a queue that cannot be reordered or dropped. So the socket gets BBR, which takes random loss for no
 //! sign of congestion, and that is kept in its first phase. There it allows about three times the measured rate,
 //! and never pauses to measure the round trip. See journal/websocket-path.md.
-#![allow(unsafe_code, reason = "no library that is kept up reads TCP_INFO")]
+#![allow(unsafe_code, reason = "no library that is kept up has TCP_INFO or SO_MAX_PACING_RATE")]
 
 use std::os::fd::AsFd;
 
 use panorelay_proto::machine::StreamState;
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use socket2::SockRef;
 
 /// BBR pauses for 200 ms once its least round trip is 10 s old.
 const RESTART_AFTER: TimeDelta = TimeDelta::ms(5000);
-/// How often the kernel is asked.
-const REVIEW_INTERVAL: TimeDelta = TimeDelta::ms(45);
+/// The kernel is asked again after this long, once so much has been written, or while it has a backlog.
+const REVIEW_INTERVAL: TimeDelta = TimeDelta::ms(100);
+const REVIEW_BYTES: usize = 6000;
+/// A link that loses packets while it has this much queue has overflowed.
+const FULL_QUEUE: TimeDelta = TimeDelta::ms(60);
 
 /// What is remembered of the congestion controller of one socket.
 pub struct Congestion {
     has_bbr: bool,
     started: Time,
     review_at: Time,
-    /// In bytes a second. It falls only once BBR has left its first phase.
-    pacing_rate: u64,
+    written_bytes: usize,
+    /// It falls only once BBR has left its first phase.
+    pacing_rate: Rate,
+    is_capped: bool,
 }
 
 /// What the kernel says of a socket.
 struct Info {
-    stream: StreamState,
-    pacing_rate: u64,
+    unsent_bytes: usize,
+    /// By how much the round trip is longer than its least.
+    queue: TimeDelta,
+    delivery_rate: Rate,
+    pacing_rate: Rate,
     is_recovering: bool,
 }
 
 impl Congestion {
     /// Prepares a socket for media.
     pub fn new(now: Time, socket: &impl AsFd) -> Self {
+        let (has_bbr, pacing_rate) = (system::prepare(&socket.into()), Rate::ZERO);
         Self {
-            has_bbr: system::prepare(&socket.into()),
+            has_bbr,
             started: now,
             review_at: now,
-            pacing_rate: 0,
+            written_bytes: 0,
+            pacing_rate,
+            is_capped: false,
         }
+    }
+
+    /// Notes that the socket has been given so much.
+    pub fn on_written(&mut self, bytes: usize) {
+        self.written_bytes += bytes;
     }
 
     /// Returns the socket's state, if it is time to read that. To be called whenever its peer is heard.
     pub fn review(&mut self, now: Time, socket: &impl AsFd) -> Option<StreamState> {
-        if now < self.review_at {
+        if now < self.review_at && self.written_bytes < REVIEW_BYTES {
             return None;
         }
         let socket = SockRef::from(socket);
         let info = system::info(&socket)?;
+        // After an overflow, BBR would repeat what was lost so fast as to lose it again.
+        let has_overflowed = info.is_recovering && info.queue > FULL_QUEUE;
+        if std::mem::replace(&mut self.is_capped, has_overflowed) || has_overflowed {
+            system::cap(&socket, has_overflowed.then_some(info.delivery_rate));
+        }
         let is_due = info.pacing_rate < self.pacing_rate || now - self.started > RESTART_AFTER;
         self.pacing_rate = self.pacing_rate.max(info.pacing_rate);
-        // A new controller would not restore the window that a loss has closed for the moment.
-        if self.has_bbr && is_due && !info.is_recovering {
+        // A new controller would not restore the window that a loss has closed, and would rush a backlog out.
+        if self.has_bbr && is_due && !info.is_recovering && info.unsent_bytes == 0 {
             *self = Self::new(now, &*socket);
         }
-        self.review_at = now + REVIEW_INTERVAL;
-        Some(info.stream)
+        // Outside a repair, a viewer's own reports tell of the queue sooner than TCP's smoothed round trip.
+        let queue = if info.is_recovering { info.queue } else { TimeDelta::ZERO };
+        let backlog = queue + info.delivery_rate.time_for(info.unsent_bytes);
+        self.review_at = if backlog > TimeDelta::ZERO { now } else { now + REVIEW_INTERVAL };
+        self.written_bytes = 0;
+        Some(StreamState { backlog })
     }
 }
 
@@ -67,12 +92,12 @@ mod system {
     use std::os::fd::AsRawFd;
     use std::sync::Once;
 
-    use panorelay_proto::units::Rate;
-
-    use super::{Info, SockRef, StreamState, TimeDelta};
+    use super::{Info, Rate, SockRef, TimeDelta};
 
     /// What the kernel may hold unsent: the largest burst.
     const UNSENT_BYTES: u32 = 256 << 10;
+    /// A lower rate is that of a socket which has had little to send, and not its link's.
+    const LEAST_RATE: Rate = Rate::mbps(0.2);
 
     /// Gives a socket a new BBR, and says whether the system allows that.
     pub fn prepare(socket: &SockRef<'_>) -> bool {
@@ -86,6 +111,15 @@ mod system {
         chosen.inspect_err(|error| WARNED.call_once(|| tracing::warn!(%error, "{advice}"))).is_ok()
     }
 
+    /// Sets or lifts a limit on the rate at which the kernel sends.
+    pub fn cap(socket: &SockRef<'_>, rate: Option<Rate>) {
+        let bytes_a_second = rate.map_or(u64::MAX, |rate| rate.0 as u64 / 8);
+        let (fd, value) = (socket.as_raw_fd(), (&raw const bytes_a_second).cast());
+        let len = size_of_val(&bytes_a_second) as libc::socklen_t;
+        // SAFETY: the kernel reads `len` bytes, which the value has. The socket is borrowed, and so open.
+        unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, value, len) };
+    }
+
     pub fn info(socket: &SockRef<'_>) -> Option<Info> {
         // SAFETY: `tcp_info` has only integers, for which any bytes are valid, and the kernel writes at most
         // `len` of them. The socket is borrowed, and so open.
@@ -95,22 +129,27 @@ mod system {
             let (fd, out) = (socket.as_raw_fd(), (&raw mut info).cast());
             (libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, out, &mut len), info)
         };
-        let is_recovering = info.tcpi_ca_state != 0;
-        let window_bytes = info.tcpi_snd_cwnd as usize * info.tcpi_snd_mss as usize;
-        let max_rate = Rate::of(window_bytes, TimeDelta(info.tcpi_rtt.max(1).into()));
-        let stream = StreamState { unsent_bytes: info.tcpi_notsent_bytes as usize, max_rate };
-        (status == 0).then_some(Info { stream, pacing_rate: info.tcpi_pacing_rate, is_recovering })
+        let rate = |bytes_a_second: u64| Rate::mbps(bytes_a_second as f64 * 8e-6);
+        (status == 0).then(|| Info {
+            unsent_bytes: info.tcpi_notsent_bytes as usize,
+            queue: TimeDelta(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
+            delivery_rate: rate(info.tcpi_delivery_rate).max(LEAST_RATE),
+            pacing_rate: rate(info.tcpi_pacing_rate),
+            is_recovering: info.tcpi_ca_state != 0,
+        })
     }
 }
 
 /// Other systems keep their own controller, and a feed goes by its viewer's reports alone.
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
 mod system {
-    use super::{Info, SockRef};
+    use super::{Info, Rate, SockRef};
 
     pub fn prepare(_: &SockRef<'_>) -> bool {
         false
     }
+
+    pub fn cap(_: &SockRef<'_>, _: Option<Rate>) {}
 
     pub fn info(_: &SockRef<'_>) -> Option<Info> {
         None
@@ -131,10 +170,12 @@ mod tests {
         tcp.set_nonblocking(true).unwrap();
         SockRef::from(&tcp).set_tcp_congestion(b"reno").unwrap();
         let (mut congestion, later) = (Congestion::new(Time(0), &tcp), Time(9_000_000));
-        assert_eq!(congestion.review(later, &tcp).unwrap().unsent_bytes, 0);
+        assert_eq!(congestion.review(later, &tcp).unwrap().backlog, TimeDelta::ZERO);
         let has_bbr = SockRef::from(&tcp).tcp_congestion().unwrap().starts_with(b"bbr");
         assert_eq!((congestion.has_bbr, congestion.started == later), (has_bbr, has_bbr));
         while tcp.write(&[0; 10_000]).is_ok() {}
-        assert!(congestion.review(later + REVIEW_INTERVAL, &tcp).unwrap().unsent_bytes > 0);
+        assert!(
+            congestion.review(later + REVIEW_INTERVAL, &tcp).unwrap().backlog > TimeDelta::ZERO
+        );
     }
 }
