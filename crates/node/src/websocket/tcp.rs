@@ -4,7 +4,7 @@
 //! keep a queue that cannot be reordered or dropped. So the socket gets BBR, which takes random loss for no
 //! sign of congestion, and that is kept in its first phase. There it allows about three times the measured rate,
 //! and never pauses to measure the round trip. See journal/websocket-path.md.
-#![allow(unsafe_code, reason = "no library that is kept up has TCP_INFO or SO_MAX_PACING_RATE")]
+#![allow(unsafe_code, reason = "no library that is kept up reads TCP_INFO")]
 
 use std::os::fd::AsFd;
 
@@ -17,8 +17,6 @@ const RESTART_AFTER: TimeDelta = TimeDelta::ms(5000);
 /// The kernel is asked again after this long, once so much has been written, or while it has a backlog.
 const REVIEW_INTERVAL: TimeDelta = TimeDelta::ms(100);
 const REVIEW_BYTES: usize = 6000;
-/// A link that loses packets while it has this much queue has overflowed.
-const FULL_QUEUE: TimeDelta = TimeDelta::ms(60);
 
 /// What is remembered of the congestion controller of one socket.
 pub struct Congestion {
@@ -28,7 +26,6 @@ pub struct Congestion {
     written_bytes: usize,
     /// It falls only once BBR has left its first phase.
     pacing_rate: Rate,
-    is_capped: bool,
 }
 
 /// What the kernel says of a socket.
@@ -45,14 +42,7 @@ impl Congestion {
     /// Prepares a socket for media.
     pub fn new(now: Time, socket: &impl AsFd) -> Self {
         let (has_bbr, pacing_rate) = (system::prepare(&socket.into()), Rate::ZERO);
-        Self {
-            has_bbr,
-            started: now,
-            review_at: now,
-            written_bytes: 0,
-            pacing_rate,
-            is_capped: false,
-        }
+        Self { has_bbr, started: now, review_at: now, written_bytes: 0, pacing_rate }
     }
 
     /// Notes that the socket has been given so much.
@@ -67,11 +57,6 @@ impl Congestion {
         }
         let socket = SockRef::from(socket);
         let info = system::info(&socket)?;
-        // After an overflow, BBR would repeat what was lost so fast as to lose it again.
-        let has_overflowed = info.is_recovering && info.queue > FULL_QUEUE;
-        if std::mem::replace(&mut self.is_capped, has_overflowed) || has_overflowed {
-            system::cap(&socket, has_overflowed.then_some(info.delivery_rate));
-        }
         let is_due = info.pacing_rate < self.pacing_rate || now - self.started > RESTART_AFTER;
         self.pacing_rate = self.pacing_rate.max(info.pacing_rate);
         // A new controller would not restore the window that a loss has closed, and would rush a backlog out.
@@ -111,15 +96,6 @@ mod system {
         chosen.inspect_err(|error| WARNED.call_once(|| tracing::warn!(%error, "{advice}"))).is_ok()
     }
 
-    /// Sets or lifts a limit on the rate at which the kernel sends.
-    pub fn cap(socket: &SockRef<'_>, rate: Option<Rate>) {
-        let bytes_a_second = rate.map_or(u64::MAX, |rate| rate.0 as u64 / 8);
-        let (fd, value) = (socket.as_raw_fd(), (&raw const bytes_a_second).cast());
-        let len = size_of_val(&bytes_a_second) as libc::socklen_t;
-        // SAFETY: the kernel reads `len` bytes, which the value has. The socket is borrowed, and so open.
-        unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, value, len) };
-    }
-
     pub fn info(socket: &SockRef<'_>) -> Option<Info> {
         // SAFETY: `tcp_info` has only integers, for which any bytes are valid, and the kernel writes at most
         // `len` of them. The socket is borrowed, and so open.
@@ -143,13 +119,11 @@ mod system {
 /// Other systems keep their own controller, and a feed goes by its viewer's reports alone.
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
 mod system {
-    use super::{Info, Rate, SockRef};
+    use super::{Info, SockRef};
 
     pub fn prepare(_: &SockRef<'_>) -> bool {
         false
     }
-
-    pub fn cap(_: &SockRef<'_>, _: Option<Rate>) {}
 
     pub fn info(_: &SockRef<'_>) -> Option<Info> {
         None
