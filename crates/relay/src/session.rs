@@ -21,6 +21,7 @@ use super::seats::capacity;
 use super::shard_message::{AssignRequest, ShardMessage};
 use super::snapshot::SnapshotSender;
 use super::subscribers::Subscribers;
+use super::throttle::Gaps;
 use super::timers::Alarm;
 use super::work::ViewerWork;
 use crate::admission::base_reservation;
@@ -61,8 +62,9 @@ pub(super) struct ViewerSession {
     pub since: Time,
     /// When the viewer's last fresh report came.
     pub heard: Time,
-    /// Where the viewer last looked.
+    /// Where the viewer last looked, and how fast that was changing.
     pub gaze: Gaze,
+    velocity_deg_s: [f32; 2],
     pub snapshot: Option<Box<SnapshotSender>>,
     pub work: ViewerWork,
     freshness: Freshness,
@@ -107,6 +109,7 @@ impl ViewerSession {
             since: now,
             heard: now,
             gaze: Gaze::default(),
+            velocity_deg_s: [0.0; 2],
             snapshot: None,
             work: ViewerWork::new(now),
             freshness: Freshness::default(),
@@ -214,7 +217,7 @@ impl ViewerSession {
         }
         cx.shard.counters.reports += 1;
         self.start = start;
-        self.gaze = report.view.gaze;
+        (self.gaze, self.velocity_deg_s) = (report.view.gaze, report.view.velocity_deg_s);
         if self.freshness.is_fresh(cx.now, report.arrivals.sent) {
             self.heard = cx.now;
         }
@@ -333,7 +336,7 @@ impl ViewerSession {
         &mut self,
         conn: ConnId,
         subscribers: &mut Subscribers,
-        (cap, is_cpu_scarce): (Rate, bool),
+        (cap, gaps, is_cpu_scarce): (Rate, Gaps, bool),
         cx: &mut Context<'_>,
     ) -> usize {
         let has_waited = self.turn.take().is_some();
@@ -347,7 +350,7 @@ impl ViewerSession {
         if is_short {
             feed.yield_tiles();
         }
-        feed.space_bursts(cx.shard.gap);
+        feed.space_bursts(gaps.at(self.velocity_deg_s));
         feed.expect_signals(subscribers.room.signal_rate(cx.now));
         feed.allow_tiles(subscribers.work.allows_tiles(cx.now, &self.work));
         let mut sent = feed.wake(cx.now, cache, cap, conn, cx.net);

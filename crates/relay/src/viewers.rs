@@ -289,7 +289,8 @@ impl Viewers {
         let Some(session) = self.sessions.get_mut(&conn) else { return };
         let is_cpu_scarce = self.throttle.sheds() || cx.shard.is_contended();
         let Some(subscribers) = self.by_call.get_mut(&session.call) else { return };
-        let sent = session.serve(conn, subscribers, (self.cap, is_cpu_scarce), cx);
+        let sent =
+            session.serve(conn, subscribers, (self.cap, self.throttle.gaps(), is_cpu_scarce), cx);
         cx.shard.pacer.spend(cx.now, sent);
         let due = session.deadline(cx.now);
         self.timers.set(&conn, &mut session.alarm, due);
