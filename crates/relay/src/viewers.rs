@@ -255,6 +255,7 @@ impl Viewers {
             if due > cx.now {
                 self.timers.set(&conn, &mut session.alarm, due);
             } else if cx.shard.pacer.has_room(cx.now) {
+                self.throttle.on_served(cx.now - at);
                 self.serve(conn, cx);
             } else {
                 session.wait(conn, self.by_call.get(&session.call), cx);

@@ -46,7 +46,7 @@ impl Viewers {
         let budget = egress.min(self.throttle.step(&usage));
         // A relay with little to do refuses nobody, however full a busy machine makes it seem.
         let cpu = cx.shard.summary.cpu.filter(|_| usage.cpu.peers > cpu_params().assured);
-        self.throttle.step_gaps(cpu.map_or(0.0, |cpu| cpu.fullness));
+        self.throttle.step_gaps(cpu.map_or(0.0, |cpu| cpu.fullness), &usage);
         cx.shard.gap = self.throttle.gaps().steady;
         self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);
         let scarce = if budget < egress { Resource::Cpu } else { Resource::Egress };

@@ -52,8 +52,9 @@ panorelay_proto::params! {
         overbooking_gain: f64 = 0.15,
         /// A shard sheds tiles above this share of its core.
         shed_above_cpu: f64 = 0.92,
-        /// A shard takes shed tiles back below this share of its core.
-        restore_below_cpu: f64 = 0.8,
+        /// Even then it sheds only while its bursts are this late on average. At half of that it takes
+        /// tiles back.
+        shed_after: TimeDelta = TimeDelta::ms(20),
         /// A shard sends fewer and larger bursts above this share of its core.
         widen_above_cpu: f64 = 0.78,
         /// A shard returns to more frequent bursts below this share of its core.
