@@ -329,9 +329,9 @@ impl Connection {
             .max(SAFE_DATAGRAM_BYTES)
     }
 
-    pub fn deadline(&self, now: Time) -> Time {
-        let fast = self.path.fast.as_ref();
-        let fast = fast.map_or(Time::NEVER, |fast| fast.deadline(now).min(fast.keep_alive_at()));
+    /// When it next needs a timer, other than for an acknowledgement.
+    pub fn deadline(&self) -> Time {
+        let fast = self.path.fast.as_ref().map_or(Time::NEVER, FastPath::keep_alive_at);
         self.timeout.min(self.expires).min(fast).min(self.stream.resumes.unwrap_or(Time::NEVER))
     }
 

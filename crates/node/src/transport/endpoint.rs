@@ -1,7 +1,5 @@
 //! A host's connections, and their timers.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -23,6 +21,7 @@ use super::ids::{self, ID_BYTES, Ids};
 use super::pace::Budgets;
 use super::path::Path;
 use super::stream::{Stream, StreamLimits};
+use super::timers::Timers;
 use super::tunnel::Tunnels;
 use crate::clock;
 use crate::packet::Packet;
@@ -31,13 +30,7 @@ use crate::tls::Trust;
 /// A [`ConnId`] is a serial number, then so many bits of slot.
 const SLOT_BITS: u32 = u16::BITS;
 /// How many slots lie in the endpoint itself: a viewer's entry, edge and standby, and a spare.
-const VIEWER_SLOTS: usize = 4;
-
-/// When a connection's timer goes off, and when the connection needs it, which may be later.
-struct Timer {
-    armed: Time,
-    due: Time,
-}
+pub(super) const VIEWER_SLOTS: usize = 4;
 
 pub(super) struct Endpoint {
     pub quic: Box<quinn_proto::Endpoint>,
@@ -56,10 +49,7 @@ pub(super) struct Endpoint {
     slots: SmallVec<[Option<Box<Connection>>; VIEWER_SLOTS]>,
     vacant: Vec<usize>,
     slot_by_handle: FxHashMap<ConnectionHandle, usize>,
-    /// One for each slot. They lie apart from the connections, which most timers need not touch.
-    alarms: SmallVec<[Timer; VIEWER_SLOTS]>,
-    /// An entry is stale unless its time is its slot's `armed`.
-    timers: BinaryHeap<Reverse<(Time, usize)>>,
+    timers: Timers,
     handshakes: usize,
     serial: u64,
     limits: StreamLimits,
@@ -97,8 +87,7 @@ impl Endpoint {
             slots: SmallVec::new(),
             vacant: Vec::new(),
             slot_by_handle: FxHashMap::default(),
-            alarms: SmallVec::new(),
-            timers: BinaryHeap::new(),
+            timers: Timers::default(),
             handshakes: 0,
             serial: 0,
             limits: config.limits,
@@ -186,7 +175,7 @@ impl Endpoint {
         if self.vacant.is_empty() && self.slots.len() < 1 << SLOT_BITS {
             self.vacant.push(self.slots.len());
             self.slots.push(None);
-            self.alarms.push(Timer { armed: Time::NEVER, due: Time::NEVER });
+            self.timers.add_slot();
         }
         self.vacant.last().map(|&slot| self.ids.issue_for(slot))
     }
@@ -306,48 +295,33 @@ impl Endpoint {
         }
     }
 
-    /// Notes a connection's deadline. A timer is only ever moved earlier.
-    pub fn rearm(&mut self, now: Time, slot: usize) {
-        self.alarms[slot].due = self.peek(slot).map_or(Time::NEVER, |it| it.deadline(now));
-        self.arm(slot);
+    /// Notes a connection's deadlines.
+    pub fn rearm(&mut self, slot: usize) {
+        let deadlines = self.peek(slot).map(|it| (it.deadline(), it.path.ack_due()));
+        let (due, ack_due) = deadlines.unwrap_or((Time::NEVER, Time::NEVER));
+        self.timers.set(slot, due, ack_due);
     }
 
-    fn arm(&mut self, slot: usize) {
-        let alarm = &mut self.alarms[slot];
-        if alarm.due < alarm.armed {
-            alarm.armed = alarm.due;
-            self.timers.push(Reverse((alarm.due, slot)));
-        }
+    /// Notes that a connection no longer owes an acknowledgement.
+    pub fn on_acknowledged(&mut self, slot: usize) {
+        self.timers.cancel_ack(slot);
     }
 
-    /// Asks the processor for the connection whose timer is next, which is the one in use.
+    /// Asks the processor for the connection that is in use.
     pub fn prefetch(&self) {
-        let Some(&Reverse((_, slot))) = self.timers.peek() else { return };
-        prefetch(self.timers.as_slice());
-        let Some(connection) = self.peek(slot) else { return };
+        let Some(connection) = self.peek(self.timers.last_delayed) else { return };
         prefetch(connection);
         connection.prefetch_for_opening();
         connection.prefetch_for_sealing();
     }
 
     pub fn deadline(&self) -> Time {
-        self.timers.peek().map_or(Time::NEVER, |Reverse((time, _))| *time)
+        self.timers.deadline()
     }
 
-    /// The next slot whose timer has gone off, and is now unarmed.
+    /// The next slot whose timer has gone off. It must be rearmed.
     pub fn pop_due(&mut self, now: Time) -> Option<usize> {
-        while self.deadline() <= now {
-            let Reverse((time, slot)) = self.timers.pop()?;
-            let alarm = &mut self.alarms[slot];
-            if alarm.armed == time {
-                alarm.armed = Time::NEVER;
-                if alarm.due <= now {
-                    return Some(slot);
-                }
-                self.arm(slot);
-            }
-        }
-        None
+        self.timers.pop_due(now)
     }
 }
 

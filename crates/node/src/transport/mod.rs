@@ -22,6 +22,7 @@ mod path;
 mod standing;
 mod stream;
 mod tick;
+mod timers;
 mod tunnel;
 mod unproven;
 mod webtransport;

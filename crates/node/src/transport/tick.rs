@@ -304,7 +304,7 @@ impl<'a> Tick<'a> {
                 connection.transmit(self.now, &mut self.scratch.buffer, self.sink);
                 connection.needs_poll = false;
             }
-            self.endpoint.rearm(self.now, slot);
+            self.endpoint.rearm(slot);
         }
         SCRATCH.set(Some(self.scratch));
     }
@@ -335,6 +335,8 @@ impl<'a> Tick<'a> {
         connection.send_burst(self.now, draft, buffer, self.sink);
         if connection.path.kind == PacketPath::Quinn {
             touched.push(slot);
+        } else if connection.path.ack_due() == Time::NEVER {
+            self.endpoint.on_acknowledged(slot);
         }
     }
 

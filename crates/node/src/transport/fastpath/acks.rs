@@ -74,13 +74,6 @@ impl Received {
         self.ack_due
     }
 
-    /// When to see whether one is due. While packets keep coming that is always soon, because a
-    /// distant timer would be overtaken by the next packet's, and be left to clutter the heap.
-    pub fn deadline(&self, now: Time) -> Time {
-        let soon = self.newest_at + DATAGRAM_ACK_DELAY;
-        self.ack_due.min(if soon > now { soon } else { Time::NEVER })
-    }
-
     pub fn write_ack(&self, now: Time, out: &mut Vec<u8>) {
         let delay = (now - self.newest_at).0.max(0) / DELAY_UNIT.0;
         Ack::write(self.runs().take(MAX_RUNS), delay as u64, out);

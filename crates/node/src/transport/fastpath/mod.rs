@@ -277,11 +277,6 @@ impl FastPath {
         self.received.ack_due()
     }
 
-    /// When to look at [`Self::ack_due`] again.
-    pub fn deadline(&self, now: Time) -> Time {
-        self.received.deadline(now)
-    }
-
     /// When the peer will have been silent for so long that it is sent a keep-alive.
     pub fn keep_alive_at(&self) -> Time {
         self.received.newest_at().map_or(Time::NEVER, |at| at.max(self.pinged_at) + KEEP_ALIVE)
