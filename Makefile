@@ -18,10 +18,14 @@ NEXTEST := $(if $(shell command -v cargo-nextest),,target/tools/bin/cargo-nextes
 export PATH := $(PATH):$(abspath target/tools/bin)
 
 .DELETE_ON_ERROR:
-.PHONY: build package audit-browsers microbench serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages measure-snapshot measure-voice test check lint style test-binaries test-rust test-web tools s3-server
+.PHONY: build plain package audit-browsers microbench serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages measure-snapshot measure-voice test check lint style test-binaries test-rust test-web tools s3-server
 
-## The binary, with the viewer's page inside it.
+## The binary, with the viewer's page inside it, optimised by a profile of a short run: see docs/dev/cost.md.
 build: tools web/dist/index.html
+	scripts/pgo.sh
+
+## The same without the profile. It builds in about half the time, and its relays take more CPU.
+plain: tools web/dist/index.html
 	cargo build --release --locked -p panorelay
 
 ## A Debian package, a tarball and the player's npm package, in target/packages.
@@ -30,46 +34,46 @@ package: build
 	scripts/package.sh $(PANORELAY) target/packages
 
 ## Everything on this machine, for real cameras. With a name in DNS: make serve DOMAIN=calls.example.com
-serve: build
+serve: plain
 	scripts/need.sh ffmpeg:ffmpeg
 	$(PANORELAY) serve $(if $(DOMAIN),--name $(DOMAIN))
 
 ## Three relays, the built-in scene, and a link for your browser. The scene is encoded only once.
-demo: build
+demo: plain
 	$(PANORELAY) demo -- --pre-encoded target/hall.loop
 
 ## Turns in Chromium and Firefox, by both transports, beside the native viewer: see docs/guide/browser.md. Linux only.
-measure-browser: build
+measure-browser: plain
 	scripts/need.sh chromium:chromium firefox-esr:firefox-esr Xvfb:xvfb ip:iproute2
 	unshare -rn sh -c 'ip link set lo up && scripts/browsers.py $(if $(TRACES),--traces $(TRACES))'
 
 ## Glass to glass, read from a clock in the pixels that Chromium draws, for both values of `delay`.
-measure-delay: build
+measure-delay: plain
 	scripts/need.sh chromium:chromium ffmpeg:ffmpeg
 	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run delay
 
 ## Drags in a phone's window, with one core for all of Chromium. Linux only.
-measure-devices: build
+measure-devices: plain
 	scripts/need.sh chromium:chromium ip:iproute2
 	unshare -rn sh -c 'ip link set lo up && scripts/browsers.py --scenario scenarios/browser-phone.toml --only native chromium/webtransport -- --cores 1 --pixels 1688'
 
 ## How soon Chromium has its picture back after its link was cut. Linux only.
-measure-outages: build
+measure-outages: plain
 	scripts/need.sh chromium:chromium ip:iproute2
 	PANORELAY=$(abspath $(PANORELAY)) unshare -rn npm --prefix web run outages
 
 ## How long a snapshot takes on a thin link, and what it costs the live picture. Linux only.
-measure-snapshot: build
+measure-snapshot: plain
 	scripts/need.sh chromium:chromium ip:iproute2
 	PANORELAY=$(abspath $(PANORELAY)) unshare -rn npm --prefix web run snapshot -- --pre-encoded $(abspath target/hall.loop)
 
 ## Mouth to ear, concealment, voice after a relay's death, and the guide's bitrate: see docs/guide/calls.md. Linux only.
-measure-voice: build
+measure-voice: plain
 	scripts/need.sh chromium:chromium ip:iproute2 nft:nftables pulseaudio:pulseaudio parec:pulseaudio-utils
 	PANORELAY=$(abspath $(PANORELAY)) unshare -rn npm --prefix web run voice
 
 ## Glass to glass, from a camera's push to Chromium's canvas: the figures in docs/guide/ingest.md.
-measure-latency: build
+measure-latency: plain
 	scripts/need.sh chromium:chromium ffmpeg:ffmpeg ip:iproute2
 	PANORELAY=$(abspath $(PANORELAY)) npm --prefix web run latency
 
@@ -79,7 +83,7 @@ microbench: tools
 
 ## What browsers get while relays (STORY=relays) or ingests (STORY=ingests) fail under load: see journal/outside-check.md. Linux only.
 audit-browsers: STORY ?= relays
-audit-browsers: build
+audit-browsers: plain
 	scripts/need.sh chromium:chromium ffmpeg:ffmpeg ip:iproute2 nft:nftables
 	PANORELAY=$(abspath $(PANORELAY)) unshare -rn npm --prefix web run audit -- $(STORY) $(abspath out/audit-$(STORY)) $(SEED)
 
