@@ -1,0 +1,89 @@
+# More viewers for each core
+
+## The problem
+
+At 06bdbae a core served 350 to 377 viewers of `capacity`, at about 2,800 µs of CPU for each viewer and second. Sealing, sending and reading reports alone would take 540
+([the roofline](../docs/dev/cost.md#the-roofline)). The aim was 1.5 times the viewers, and twice on a shard that is short of CPU. The load driver took three times the relays' CPU, so 20,000 light viewers did not fit on 32 cores.
+
+The profile is flat. The kernel has 28% and the cipher 13%, and no line of our own has over 1%. The machine has no hardware counters, so samples were mapped to source lines.
+
+*Side by side* below means that two builds ran at once and swapped their cores five times a second, with 300 viewers on two shards. Two runs of one build then agree within 1%.
+The figures of 32 cores are from an idle EPYC, in alternating runs.
+
+## Each step
+
+| Change | CPU left, by itself | Measured |
+|---|---|---|
+| A burst in one pass; keep-alives by the fast path; fewer control messages for each packet received | 0.965 | Side by side |
+| A loaded shard wakes every 4 ms, not 2 | 0.954 | Side by side |
+| The profile-guided build | About 0.81 | By difference: all three left 0.73 to 0.79 on 32 cores |
+| Delayed acknowledgements in a queue, not the heap | About 0.98 for light viewers | By the profile only |
+
+**One pass.** Each packet was a fresh `Media`, moved into a `Datagram` of some hundred bytes and dropped. Now one is reused, and a fragment's header is written in one piece.
+We expected 10% and got a third of that: the time of those functions was mostly cache misses, which moved to their neighbours.
+Sealing straight from the cache was not built. ring seals only in place, and the copy is 3% of the profile, most of it the first read of the unit.
+
+**An empty slice.** Native peers have an empty prefix before each datagram. Its pointer is dangling, and glibc's AVX-512 `memcmp` and `memcpy` load from it under a mask, which the processor
+resolves by a slow assist. That was 3% of the driver, and about 1.5% of a relay.
+
+**Keep-alives.** quinn sees no datagrams, so it took every busy connection for idle and pinged it every 2.5 s, which fetched its large, cold state. It fell from 2.1% of the profile to 0.4%.
+
+**Waking.** From the gain, a wake-up costs about 80 µs, of which the profile shows a quarter in the kernel. The rest is spread over all that runs afterwards. A report now waits 1 ms longer on average,
+so a shard under 15% of its core keeps 2 ms. Together with the driver's longer rest, that cost 0.11 to 0.15 points of turns, and gaze lag at p99 went from 2.6 ms to 6.0.
+
+### The cipher
+
+Nanoseconds to seal so many bytes, best of 40 in a loop on Zen 5:
+
+| | 64 | 1,280 | 1,424 | 8,960 |
+|---|---|---|---|---|
+| **ring 0.17, 256-bit VAES** | 84 | 211 | 235 | 1,052 |
+| graviola 0.4, 512-bit VAES | 152 | 178 | 299 | 740 |
+| aes-gcm 0.11 | 105 | 460 | 523 | 2,852 |
+
+graviola wins only at multiples of 256 bytes, and packets of 1,280 would be a ninth more. aws-lc was no faster than ring. A cipher of our own takes half of ring's time, and we will not ship one.
+
+### The profile-guided build
+
+| | For | Against |
+|---|---|---|
+| A committed profile | No second build | It names functions by hashed symbols, so a new compiler or dependency voids it in silence |
+| `RUSTFLAGS`, as `cargo-pgo` uses | The usual way | Every dependency is built twice, the codecs too |
+| **A wrapper for the workspace's crates, trained in each build** | Never stale, and dependencies are built once | 376 s from nothing, where a plain build of 06bdbae took 204 |
+
+The wrapper gives both builds the same symbols. The script fails unless each hot crate has functions in the section that the compiler keeps for hot code.
+LLVM's continuous mode would have let relays be killed, but its files lack the value profiles and could not be merged. So `bench` now has its relays exit.
+Training uses other heads, rates and calls than any scenario that is measured. It has no WebSockets.
+
+## A shard that is short
+
+**Gaps.** In `sim`, with 400 light viewers and the gaps forced:
+
+| Gap for a steady head, and a turning one | Turns in 150 ms |
+|---|---|
+| None | 96.30% |
+| 45 ms, none | 95.66% |
+| 45 ms, 45 ms | 93.54% |
+
+So turning heads now get a gap only above 92% of the core. We had believed that heartbeats fill the widest gap. By `strace`, such a viewer got 24 sends a second, of which under four were small, so that was left alone.
+
+**Shedding was a trap.** On `five-thousand` the surviving shards ran at 85% and had 70% of turns in time. They had passed 92% for a moment and shed tiles, and took those back only below 80%.
+But a light viewer with nothing but the base still cost 680 µs, where one with tiles cost 820. Now a shard sheds only while its bursts are really late.
+
+**Admission.** A relay counts each viewer at its present cost, and in a cluster of two it is full at 45% of its cores, long before any gap. So it refused viewers that it could have carried.
+The gaps now widen with that fullness too. Counting the extra bursts as work that can be shed would cost no turns, but would admit on a saving that nobody has measured on that machine.
+
+## The load driver
+
+On `capacity` it fell from 6.8 to 7.2 cores to 2.5.
+
+| Change | Why |
+|---|---|
+| 13 threads where there were 26, waking every 2 ms and not every 0.25. Cameras get their own | A wake-up costs 25 µs in the kernel alone. This is most of the gain |
+| 19 viewers in 20 check each unit's checksum as its bytes come, and keep none | Assembling, allocating and checking twice were a fifth of the profile |
+| A crowd's reports are padded to one size, and leave by segmentation offload | Each took a trip through the IP stack |
+
+Hollow units, as in `sim`, would have been cheaper still, but then most viewers would check no bytes.
+
+On loopback, a relay would get joined reports in one piece and look cheaper than it is. A veth that segments in software prevents that, but needs privileges.
+So `bench` starts a crowd's relays without receive offload, and the kernel parts the reports. That errs against the relays, on their trunks. Against a running cluster, reports still leave singly.
