@@ -58,7 +58,9 @@ impl Pipe {
             let opened = source.take().map_or_else(|| self.open(), Ok)?;
             let source = source.insert(opened);
             if !self.can_rewind() {
-                return io::copy(source, &mut decoder).map(drop);
+                // Behind `dyn`, the copy is no `splice`. That would lock the decoder's pipe for as long as
+                // a socket is silent, and the decoder could then neither read nor be killed.
+                return io::copy(source, &mut decoder as &mut dyn Write).map(drop);
             }
             match source.read(&mut buffer)? {
                 0 => return Ok(()),
