@@ -201,6 +201,14 @@ test("on one core, a chain is left unfinished for one that the view has moved on
   expect([fedOf(TOP_OF_1), fedOf(trackOf(2, 2))[0]]).toEqual([[0], 0]);
 });
 
+test("a tile is entered at the level that is being sent, and not at a better one that has stopped", async () => {
+  const player = new Player();
+  await player.play(5, []);
+  player.level = 0;
+  await player.play(4, []);
+  expect((await player.play(2, [1])).at(-1)).toEqual(["0/10", `${trackOf(1, 0)}/10`]);
+});
+
 test("a picture whose units came early is ready when it is due", async () => {
   const player = new Player();
   player.lead = 2;

@@ -76,6 +76,9 @@ export function entriesOf(situation: Situation, chosen: readonly Choice[]): Entr
     (isUrgent: boolean) =>
     (tile: number): Entry[] => {
       const shown = chosen.find((it) => it.tile === tile)?.track;
+      const [best] = offers(tile, situation);
+      if (isUrgent && best && best.track !== shown)
+        return [{ track: best.track, ancestors: best.chain.slice(0, -1), isUrgent }];
       for (const track of LEVELS.map((level) => trackOf(tile, level)).reverse()) {
         if (track === shown && units.get(track, frame + NOTICE_FRAMES)) break;
         const ancestors = track === shown ? [] : units.ancestors(track, frame, REACH_FRAMES);

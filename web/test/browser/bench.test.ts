@@ -1,6 +1,6 @@
 /** `panorelay bench --viewer`, which the figures for browsers come from. */
 
-import { spawnSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -13,7 +13,7 @@ duration_s = 25
 cluster = { relays = 2, threads = 1 }
 [[calls]]
 viewers = 1
-camera = { footage = "hall", by_level = true }
+camera = { footage = "small", by_level = true }
 audience = [{ link = { mbps = 5, rtt_ms = 100 } }]`;
 
 const hasTun = spawnSync("unshare", ["-rn", "ip", "tuntap", "add", "mode", "tun"]).status === 0;
@@ -23,8 +23,9 @@ test.skipIf(!hasTun)("the bench judges the turns of a browser behind a shaped li
   onTestFinished(() => rmSync(folder, { recursive: true }));
   const [scenario, footage] = [join(folder, "small.toml"), ["--footage", folder]];
   writeFileSync(scenario, SCENARIO);
-  const small = ["--width", "768", "--frames", "9"];
-  await new Program(["footage", "prepare", "hall", ...small, ...footage]).printed(/top .* dB/);
+  const clip = join(folder, "clip.y4m");
+  execFileSync("ffmpeg", ["-v", "error", "-f", "lavfi", "-i", "testsrc2=s=768x384:r=5:d=1", clip]);
+  await new Program(["footage", "prepare", "small", clip, ...footage]).printed(/top .* dB/);
 
   Program.runner = ["unshare", "-rn", "sh", "-c", 'ip link set lo up && exec "$0" "$@"'];
   const viewer = ["--viewer", "npm --silent run viewer"];
