@@ -15,6 +15,7 @@ use super::config::TICK;
 use super::counters::Counters;
 use super::lag::LagWatch;
 use crate::params::cpu::params;
+use crate::params::egress::params as egress_params;
 
 /// What a new take is counted for until it has declared its bitrates, and the most that it is
 /// counted for on its word alone: all levels of 8K.
@@ -108,10 +109,13 @@ struct Estimator {
     handshakes: f64,
     /// How many nominal cores the thread's share of a core is worth.
     speed: f64,
+    /// The speed before the present rush.
+    calm_speed: f64,
 }
 
 impl Estimator {
-    const NEW: Self = Self { runnable: 0.0, nominal: 0.0, handshakes: 0.0, speed: 1.0 };
+    const NEW: Self =
+        Self { runnable: 0.0, nominal: 0.0, handshakes: 0.0, speed: 1.0, calm_speed: 1.0 };
 
     /// Takes one thread's load and nominal work over a `span`.
     fn update(&mut self, span: TimeDelta, runnable: f64, work: f64, handshakes: f64) {
@@ -126,7 +130,19 @@ impl Estimator {
             [0.0, self.handshakes].map(|it| (self.nominal + it + prior) / (self.runnable + prior));
         // Whoever is let in at a lucky moment stays. So the speed falls at once, but rises slowly,
         // and never on the strength of a rush's handshakes.
-        self.speed = most.min(self.speed + weight * (least - self.speed).max(0.0));
+        self.speed += weight * (least - self.speed).max(0.0);
+        // A rush fills whatever time is left, and makes any core seem slow. But it is also the first
+        // to show that a core is shared. So it is believed in part, until nearly no time is left.
+        let is_blurred = self.is_rushed() && self.runnable < egress_params().widen_above_cpu;
+        let floor = if is_blurred { self.calm_speed * params().rush_floor } else { 0.0 };
+        self.speed = self.speed.min(most.max(floor));
+        if !is_blurred {
+            self.calm_speed = self.speed;
+        }
+    }
+
+    fn is_rushed(&self) -> bool {
+        self.handshakes > self.nominal * params().rush_share
     }
 
     /// The work that would take this `share` of the time that the thread may use.
@@ -217,6 +233,7 @@ impl CpuAccount {
                 spare: at_least(spare, assured),
                 unused: at_least(capacity - committed, assured),
                 seeks_calls: for_calls > sum(|it| it.waiting) * params().waiting_weight,
+                is_rushed: self.shards.is_rushed(),
                 is_prompt: self.lag.is_prompt(),
             },
             is_too_slow: self.lag.should_make_way(prompt_peers),
@@ -261,6 +278,16 @@ mod tests {
         for handshakes in [0.58, 2.0] {
             assert!((spare(1.0, handshakes) - spare(0.42, 0.0)).abs() < 0.01);
         }
+    }
+
+    #[test]
+    fn a_rush_lowers_the_speed_only_in_part_until_it_leaves_nearly_no_time() {
+        let speed = |runnable| {
+            let mut estimator = Estimator::NEW;
+            (0..50).for_each(|_| estimator.update(TICK, runnable, 0.08, 0.1));
+            estimator.speed
+        };
+        assert!(speed(0.7) == params().rush_floor && speed(0.95) < 0.4);
     }
 
     #[test]

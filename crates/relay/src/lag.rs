@@ -51,3 +51,30 @@ pub(super) fn prompt_peers(
     heard.retain(|_, &mut (at, _)| now - at < params().lag_memory);
     heard.iter().map(|(&relay, &(_, has_room))| (relay, has_room)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a relay makes way for these peers, after so many ticks of each wait in milliseconds.
+    fn makes_way(waits: &[(usize, i64)], peers: &[bool]) -> bool {
+        let mut watch = LagWatch::default();
+        for &(ticks, ms) in waits {
+            (0..ticks).for_each(|_| watch.update(TimeDelta::ms(ms)));
+        }
+        watch.should_make_way((0..).map(RelayId).zip(peers.iter().copied()))
+    }
+
+    #[test]
+    fn a_relay_is_slow_after_seconds_of_waits_and_until_it_has_long_been_prompt() {
+        let is_slow = |waits| makes_way(waits, &[true; 2]);
+        assert!(is_slow(&[(30, 40)]) && is_slow(&[(30, 40), (20, 1)]));
+        assert!(!is_slow(&[(30, 40), (70, 1)]));
+        assert!(!is_slow(&[(3, 5000)]), "it was only paused");
+    }
+
+    #[test]
+    fn a_slow_relay_stays_unless_two_others_are_prompt_and_none_is_full() {
+        assert!(!makes_way(&[(30, 40)], &[true]) && !makes_way(&[(30, 40)], &[true, true, false]));
+    }
+}

@@ -11,7 +11,7 @@ use super::home::Home;
 use super::interface::Output;
 use super::params::params;
 use super::recording::Recording;
-use super::search::{Found, have_all_failed};
+use super::search::Found;
 use super::{Camera, Stage, sharing};
 
 /// What a take's sound needs of the uplink, with its headers.
@@ -25,8 +25,7 @@ impl Camera {
         let same = self.homes.iter().position(|home| home.endpoint.relay == endpoint.relay);
         let is_kept =
             |home: &Home| if partitioned { home.is_reachable(now) } else { home.is_healthy(now) };
-        let spare = self.precedence.spare_for_dials(now, self.homes.first());
-        let have_failed = !partitioned && have_all_failed(now, &self.homes, spare);
+        let have_failed = !partitioned && self.have_homes_failed(now);
         let is_vacant = |&index: &usize| have_failed || !self.homes.get(index).is_some_and(is_kept);
         let free = (self.homes.len() < 2).then_some(self.homes.len());
         let index = same.or(free).or([1, 0].into_iter().find(is_vacant));
@@ -61,6 +60,14 @@ impl Camera {
             }
             None => self.homes.push(home),
         }
+    }
+
+    /// Whether all homes are silent, so that viewers have no picture and others are sought at once. On a
+    /// thin uplink the silence may be a queue, which handshakes would add to.
+    fn have_homes_failed(&self, now: Time) -> bool {
+        self.homes.iter().all(|home| home.is_silent(now))
+            && self.homes.first().is_some_and(|ingest| !ingest.is_thin(self.cache.take()))
+            && self.precedence.spare_for_dials(now, self.homes.first()) == Rate::UNLIMITED
     }
 
     /// Ranks the homes, tells them of any change, and seeks those that it lacks.
@@ -98,8 +105,9 @@ impl Camera {
             self.send_catalog(net);
         }
         let spare = self.precedence.spare_for_dials(now, self.homes.first());
+        let have_failed = self.have_homes_failed(now);
         self.search.records = self.recording.is_some() || !self.earlier.uploaders.is_empty();
-        self.search.seek(now, &self.homes, self.epoch > 0, spare, net);
+        self.search.seek(now, &self.homes, (self.epoch > 0, have_failed), spare, net);
     }
 
     /// Has every track flow to the ingest and the base to the second, unless viewers are to get nothing.

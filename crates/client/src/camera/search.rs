@@ -197,11 +197,12 @@ impl Search {
 
     /// Tries candidates until, with those of `homes` that are healthy, there may be two. A take that
     /// is `running` goes even to a busy relay. Handshakes take no more of the uplink than is `spare`.
+    /// If the homes `have_failed`, none counts as healthy.
     pub fn seek(
         &mut self,
         now: Time,
         homes: &[Home],
-        running: bool,
+        (running, have_failed): (bool, bool),
         spare: Rate,
         net: &mut dyn Net,
     ) {
@@ -211,7 +212,6 @@ impl Search {
             // If both homes fall silent, they are then the last to be dialled.
             self.pass_over(now, home.endpoint.relay);
         }
-        let have_failed = have_all_failed(now, homes, spare);
         let healthy = homes.iter().filter(|home| home.is_healthy(now) && !have_failed).count();
         for attempt in std::mem::take(&mut self.attempts) {
             let is_of_use = healthy < 2 || self.would_spread(homes, attempt.endpoint.relay);
@@ -351,10 +351,4 @@ impl Search {
         let (insist, records) = (self.is_running, self.records);
         Message::Publish { hello: self.hello.clone(), insist, records, ticket: self.ticket.clone() }
     }
-}
-
-/// Whether the homes are all silent, on an uplink with this much `spare` for handshakes. Viewers then
-/// have no picture, so others are sought at once, unless that would fill a thin uplink.
-pub(super) fn have_all_failed(now: Time, homes: &[Home], spare: Rate) -> bool {
-    spare == Rate::UNLIMITED && homes.iter().all(|home| home.is_silent(now))
 }

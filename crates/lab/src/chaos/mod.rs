@@ -102,7 +102,7 @@ impl Trial {
         let reads = [sure_reads, history.early_reads.len() - sure_reads];
         let ArchiveAudit { dropped, dropped_early, unarchived } = history.archive;
         let report = crate::judge::judge(&self.population, history.run, &history.viewers, folder)?;
-        let mut violations = report.violations.clone();
+        let mut violations = report.violations;
         let allowed_gap = (seed >= FIRST_DISASTER_SEED).then(|| disasters::allowed_gap(seed));
         if allowed_gap.flatten().is_some_and(|it| report.longest_freeze_ms as f64 <= it.as_ms()) {
             violations.freeze = 0;

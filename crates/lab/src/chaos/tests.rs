@@ -13,6 +13,12 @@ const SEEDS: Range<u64> = 0..200;
 const FEW_SEEDS: Range<u64> = 0..16;
 
 #[test]
+fn viewers_survive_the_loss_of_a_zone_or_a_region() {
+    let sweep = Sweep::run(FIRST_DISASTER_SEED..FIRST_DISASTER_SEED + 42, None, || {});
+    assert!(sweep.failures.is_empty(), "try `panorelay chaos --replay SEED`: {sweep:#?}");
+}
+
+#[test]
 fn random_faults_break_no_promise() {
     let sweep = Sweep::run(SEEDS, None, || {});
     assert!(sweep.failures.is_empty(), "try `panorelay chaos --replay SEED`: {sweep:#?}");

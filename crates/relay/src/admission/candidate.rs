@@ -15,6 +15,7 @@ use panorelay_proto::units::{Rate, Time};
 
 use crate::admission::params::params;
 use crate::cpu::viewer_cost;
+use crate::params::session::params as session_params;
 
 /// What the choice of assignments depends on, besides the loads.
 #[derive(Clone, Copy, Debug)]
@@ -60,10 +61,15 @@ impl Candidate {
             let mut came: Vec<_> = counts.map(|(new, old)| new.saturating_sub(*old)).collect();
             (promised, named, stands_by) = (earlier.promised, earlier.named, earlier.stands_by);
             named.retain(|&at| now - at < params().standby_lag);
+            // Those who are held up by a crowd's handshakes will still come.
+            let timeout = match load.cpu.is_some_and(|cpu| cpu.is_rushed) {
+                true => session_params().arrival_time,
+                false => params().assignment_timeout,
+            };
             promised.retain(|&(given, shard)| {
                 let taken = came[shard] > 0;
                 came[shard] -= u32::from(taken);
-                !taken && now - given < params().assignment_timeout
+                !taken && now - given < timeout
             });
         }
         let mut work = load.work.clone();

@@ -110,7 +110,7 @@ fn tally<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
 }
 
 const OUT_OF_CPU: CpuRoom =
-    CpuRoom { spare: -0.2, unused: 0.1, seeks_calls: false, is_prompt: true };
+    CpuRoom { spare: -0.2, unused: 0.1, seeks_calls: false, is_prompt: true, is_rushed: false };
 
 #[test]
 fn a_small_call_stays_on_one_shard_of_each_home() {
@@ -169,6 +169,27 @@ fn assignments_count_against_the_cpu_before_any_load_shows_them() {
     let spare = crate::cpu::viewer_cost(Rate::mbps(1.0)) * 49.5;
     home.loads[0].cpu = Some(CpuRoom { spare, ..OUT_OF_CPU });
     assert_eq!(home.admit(200).iter().filter(|endpoints| !endpoints.is_empty()).count(), 50);
+}
+
+#[test]
+fn assignments_that_a_rush_holds_up_go_on_counting() {
+    let admitted_later = |is_rushed| {
+        let mut home = Home::new(1, 10_000.0);
+        let spare = crate::cpu::viewer_cost(Rate::mbps(1.0)) * 49.5;
+        home.loads[0].cpu = Some(CpuRoom { spare, is_rushed, ..OUT_OF_CPU });
+        home.admit(50);
+        home.load_table.update(Time(3_000_000), home.loads[0].clone());
+        home.admit(50).iter().filter(|endpoints| !endpoints.is_empty()).count()
+    };
+    assert_eq!([true, false].map(admitted_later), [0, 50]);
+}
+
+#[test]
+fn a_tours_edges_are_spread_over_the_zones() {
+    let mut home = Home::new(12, 100_000.0);
+    home.loads.iter_mut().for_each(|load| load.member.zone = (load.member.id.0 / 4).to_string());
+    let zones = home.admit(180).into_iter().map(|endpoints| endpoints[0].relay.0 / 4);
+    assert_eq!(zones.collect::<std::collections::BTreeSet<_>>().len(), 3);
 }
 
 #[test]

@@ -23,6 +23,10 @@ panorelay_proto::params! {
         handshake: TimeDelta = TimeDelta(500),
         /// Waking a thread as often as it may be woken.
         wakeups: f64 = 0.12,
+        /// A relay is in a rush while its handshakes cost this share of all its other work.
+        rush_share: f64 = 0.2,
+        /// In a rush a core is taken to have at least this share of the speed that it had before.
+        rush_floor: f64 = 0.7,
         /// The share of its time that a thread may need for what cannot be shed, with the largest
         /// relay lost. The rest is for the handshakes and the chains that such a failure brings.
         usable_share: f64 = 0.9,

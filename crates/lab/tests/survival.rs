@@ -1,0 +1,183 @@
+//! Failures of many relays at once, relays that run slowly, and crowds that the cores cannot carry.
+
+use std::sync::LazyLock;
+
+use panorelay_lab::history::{Note, ViewerHistory};
+use panorelay_lab::judge::judge;
+use panorelay_lab::population::Population;
+use panorelay_lab::report::Report;
+use panorelay_lab::scenario::{Scenario, Target, moment};
+use panorelay_lab::sim::{self, Ailment, InjectedFault, Options};
+use panorelay_proto::units::TimeDelta;
+
+struct Outcome {
+    viewers: Vec<ViewerHistory>,
+    /// The first camera's homes at the end.
+    homes: Vec<usize>,
+    report: Report,
+}
+
+/// Runs a scenario in which each of these relays has an ailment from 4 s on, for so many seconds.
+fn run(scenario: &str, ailments: &[(Target, Ailment, f64)]) -> Outcome {
+    let scenario =
+        Scenario::parse(&format!("name = 'survival'\nwarmup_s = 0\n{scenario}")).unwrap();
+    let population = Population::new(scenario, None).unwrap();
+    let inject = |&(relay, ailment, for_s): &(_, _, f64)| {
+        (moment(4.0), InjectedFault::Ail { relay, ailment, span: TimeDelta::secs(for_s) })
+    };
+    let injected_faults = ailments.iter().map(inject).collect();
+    let history = sim::run(&population, &Options { injected_faults, ..Options::default() }, |_| {});
+    Outcome {
+        viewers: history.viewers.iter().map(|log| log.unpack(&population)).collect(),
+        homes: history.run.cameras[0].homes.last().unwrap().1.clone(),
+        report: judge(&population, history.run, &history.viewers, None).unwrap(),
+    }
+}
+
+fn call(viewers: usize) -> String {
+    format!(
+        "\n[[calls]]\nviewers = {viewers}\njoin_over_s = 2
+        camera = {{ grid = [2, 1], top_mbps = 6, uplink = {{ mbps = 30, rtt_ms = 40 }} }}
+        audience = [{{ link = {{ mbps = 2, rtt_ms = [20, 80] }} }}]\n"
+    )
+}
+
+fn edges(viewer: &ViewerHistory) -> Vec<usize> {
+    let edge = |&(_, note): &_| if let Note::Relay(relay) = note { Some(relay) } else { None };
+    viewer.notes.iter().filter_map(edge).collect()
+}
+
+#[track_caller]
+fn assert_back_within(ms: u32, Outcome { report, .. }: &Outcome) {
+    assert!(report.longest_freeze_ms <= ms.into(), "viewers froze:\n{}", report.summary());
+    assert_eq!(report.violations.evicted, 0);
+}
+
+/// Each region has more relays than a camera has candidates.
+const REGIONS: &str = "duration_s = 18
+    cluster = { relays = 18, regions = 2, zones = 3, threads = 1, region_rtt_ms = 120 }\n";
+
+#[track_caller]
+fn assert_viewers_left_their_region_and_returned(outcome: &Outcome) {
+    let regions = |viewer| edges(viewer).into_iter().map(|relay| relay % 2).collect::<Vec<_>>();
+    let journeys: Vec<_> = outcome.viewers.iter().map(regions).collect();
+    assert!(journeys.iter().any(|it| it.contains(&0) && it.contains(&1)));
+    assert!(journeys.iter().all(|it| it.first() == it.last()), "{journeys:?}");
+}
+
+#[test]
+fn cameras_and_viewers_of_a_region_that_dies_go_to_another_and_viewers_come_back() {
+    for region in 0..2 {
+        let fault = format!("{{ kind = 'kill', relay = 'region:{region}', for_s = 4 }}");
+        let events = format!("events = [{{ at_s = 4, fault = {fault} }}]");
+        let outcome = run(&format!("{REGIONS}{events}{}", call(12)), &[]);
+        assert_back_within(2000, &outcome);
+        assert_viewers_left_their_region_and_returned(&outcome);
+    }
+}
+
+#[test]
+fn viewers_cross_a_cut_between_the_relays_of_two_regions_and_come_back() {
+    let cut = (Target::Region(1), Ailment::CutFromOtherRegions, 4.0);
+    let outcome = run(&format!("{REGIONS}{}", call(12)), &[cut]);
+    assert_back_within(2000, &outcome);
+    assert_viewers_left_their_region_and_returned(&outcome);
+}
+
+const HOMES_DIE: &str = "duration_s = 8\ncluster = { relays = 6, threads = 1 }
+    events = [{ at_s = 4, fault = { kind = 'kill', relay = 'homes:0' } }]";
+
+#[test]
+fn the_picture_is_back_within_a_second_of_the_death_of_both_homes() {
+    assert_back_within(1000, &run(&format!("{HOMES_DIE}{}", call(20)), &[]));
+}
+
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_far_viewers_of_a_far_fixed_camera_wait_over_a_second_when_both_homes_die() {
+    let calls = "[[calls]]\nviewers = 20\njoin_over_s = 1
+        camera = { grid = [2, 1], top_mbps = 6, fps = 15, motion = 'still', uplink = { mbps = 0.6, rtt_ms = 150 } }
+        audience = [{ link = { mbps = 0.3, rtt_ms = 150 } }]";
+    assert_back_within(1000, &run(&format!("{HOMES_DIE}\n{calls}"), &[]));
+}
+
+fn with_slow_relays(slow: &[usize]) -> Outcome {
+    let ailment = |&relay: &usize| (Target::Index(relay), Ailment::Slow(TimeDelta::ms(10)), 60.0);
+    let cluster = "duration_s = 12\ncluster = { relays = 4, threads = 1, core_speed = 1 }";
+    run(&format!("{cluster}{}", call(6)), &Vec::from_iter(slow.iter().map(ailment)))
+}
+
+#[test]
+fn a_home_that_runs_a_tenth_of_the_time_is_left() {
+    for slow in with_slow_relays(&[]).homes {
+        let outcome = with_slow_relays(&[slow]);
+        assert_back_within(500, &outcome);
+        assert!(outcome.homes.len() == 2 && !outcome.homes.contains(&slow), "{:?}", outcome.homes);
+        assert!(outcome.viewers.iter().all(|it| edges(it).last() != Some(&slow)));
+    }
+}
+
+#[test]
+fn relays_that_are_all_slow_go_on_serving() {
+    let outcome = with_slow_relays(&[0, 1, 2, 3]);
+    assert_back_within(500, &outcome);
+    assert_eq!(outcome.homes.len(), 2);
+}
+
+fn refuses_with_room(report: &Report) -> bool {
+    let json = serde_json::to_value(&report.guards).unwrap();
+    let measures = json["join"]["measures"].as_array().unwrap();
+    measures.iter().any(|it| it["name"] == "refused_with_room" && it["ok"] == false)
+}
+
+static FULL_ZONES: LazyLock<Outcome> = LazyLock::new(|| {
+    let cluster =
+        "duration_s = 8\ncluster = { relays = 9, zones = 3, threads = 1, egress_mbps = 4 }
+        events = [{ at_s = 5, fault = { kind = 'kill', relay = 'zone:1' } }]";
+    run(&format!("{cluster}{}", call(220)), &[])
+});
+
+#[test]
+fn nobody_freezes_when_a_full_cluster_loses_a_zone() {
+    assert!(FULL_ZONES.report.viewers.refused > 0 && FULL_ZONES.report.viewers.admitted > 50);
+    assert_back_within(500, &FULL_ZONES);
+}
+
+/// Thirty watch, on cores of a quarter of the speed. From 3 s to 5 s a crowd comes. Later a relay dies.
+static FLASH_CROWD: LazyLock<Outcome> = LazyLock::new(|| {
+    let call = |(viewers, start_s)| {
+        format!(
+            "\n[[calls]]\nviewers = {viewers}\nstart_s = {start_s}\njoin_over_s = 2
+            camera = {{ grid = [2, 1], top_mbps = 0.3 }}
+            audience = [{{ link = {{ mbps = 5, rtt_ms = [20, 60] }} }}]"
+        )
+    };
+    let cluster = "duration_s = 18\ncluster = { relays = 3, threads = 1, core_speed = 0.25 }
+        events = [{ at_s = 15, fault = { kind = 'kill', relay = 'busiest' } }]";
+    run(&format!("{cluster}{}", [(30, 0), (2500, 3)].map(call).concat()), &[])
+});
+
+#[test]
+fn a_crowd_of_many_times_what_the_cores_carry_freezes_nobody() {
+    let Report { viewers, violations, .. } = &FLASH_CROWD.report;
+    assert!(viewers.admitted > 500, "{viewers:?}");
+    assert_eq!(
+        (viewers.admitted + viewers.refused >= 2530, violations),
+        (true, &Default::default())
+    );
+}
+
+#[test]
+#[should_panic(expected = "an answer took")]
+fn known_issue_the_last_of_a_flash_crowd_wait_seconds_for_their_answer() {
+    let wait = |it: &ViewerHistory| it.notes.first().map_or(it.leave, |note| note.0) - it.join;
+    let longest = FLASH_CROWD.viewers.iter().map(wait).max().unwrap();
+    assert!(longest < TimeDelta::ms(1500), "an answer took {longest:?}");
+}
+
+#[test]
+#[should_panic(expected = "the guard fails")]
+fn known_issue_the_join_guard_takes_refusals_for_cpu_or_for_a_zones_reserve_as_wrong() {
+    let fails = [&FLASH_CROWD.report, &FULL_ZONES.report].map(refuses_with_room);
+    assert_ne!(fails, [true; 2], "the guard fails");
+}
