@@ -17,7 +17,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::windowed_min::WindowedMin;
 use panorelay_proto::wire::{SwitchCause, TransportFeedback};
 
-use super::lapses::{Lapses, LateShare};
+use super::lapses::Lapses;
 use super::params::params;
 use super::probe::Prober;
 
@@ -67,7 +67,6 @@ pub(super) struct Home {
     pinged_at: Time,
     leaving_since: Option<Time>,
     last_feedback_at: Time,
-    late_share: LateShare,
     /// The greatest recent lateness of its feedback.
     jitter: WindowedMin<Reverse<TimeDelta>>,
 }
@@ -94,7 +93,6 @@ impl Home {
             peak_loss: WindowedMin::new(params().congestion_memory),
             feedback_gaps: FeedbackGaps::default(),
             lapses: Lapses::default(),
-            late_share: LateShare::default(),
             unanswered_since: None,
             silence_reset: now,
             pinged_at: now,
@@ -125,7 +123,6 @@ impl Home {
     }
 
     pub fn on_feedback(&mut self, now: Time, feedback: &TransportFeedback, cache: &Cache) {
-        self.late_share.add(now, self.lateness(now));
         self.jitter.push(now, Reverse(self.lateness(now)));
         if self.overdue(now) > params().long_outage {
             self.filter.resume(now, cache);
@@ -311,12 +308,6 @@ impl Home {
             return true;
         } else if self.is_starved && !ingest.is_silent(now) && !ingest.partitioned {
             return false;
-        }
-        if ingest.late_share.is_far_above(now, &self.late_share)
-            && self.health(now) == Health::Good
-            && self.is_answering(now)
-        {
-            return true;
         }
         if ingest.is_thin(take) && ingest.filter.trunk.rtt().is_some() {
             let (own, others) = (&self.filter.trunk, &ingest.filter.trunk);

@@ -3,7 +3,7 @@
 //! Of two relays, the sound one then says that it is cut off. The other cannot get that said, and
 //! would seem the fitter whenever one of its answers came through.
 
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::units::Time;
 
 use super::params::params;
 
@@ -34,32 +34,5 @@ impl Lapses {
 
     fn is_recent(&self, now: Time) -> bool {
         self.last.is_some_and(|at| now - at < params().link_timeout)
-    }
-}
-
-/// For how much of the last second or so a home's feedback was late. A relay that runs only now and then
-/// is never silent for long, and its lateness would pass for jitter.
-#[derive(Debug, Default)]
-pub(super) struct LateShare {
-    share: f64,
-    at: Time,
-}
-
-impl LateShare {
-    /// Takes the `lateness` of feedback that has just come.
-    pub fn add(&mut self, now: Time, lateness: TimeDelta) {
-        if lateness > params().overtaken_timeout {
-            let counted = lateness.min(params().silence_timeout) / params().link_timeout;
-            (self.share, self.at) = (self.get(now) + counted, now);
-        }
-    }
-
-    /// Whether it is late for a quarter of the time, and the `other` home on the same uplink far less.
-    pub fn is_far_above(&self, now: Time, other: &Self) -> bool {
-        self.get(now) > (4.0 * other.get(now)).max(0.25)
-    }
-
-    fn get(&self, now: Time) -> f64 {
-        self.share * (-((now - self.at) / params().link_timeout).max(0.0)).exp()
     }
 }

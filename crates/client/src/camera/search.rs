@@ -39,6 +39,8 @@ pub(super) struct Search {
     tried: BTreeMap<RelayId, Time>,
     /// Whether the take has had a home, after which even a full relay must take it.
     is_running: bool,
+    /// Whether all homes had failed at the last [`Self::seek`].
+    had_failed: bool,
     /// Until then, the relays that are full, and when each has said to try again.
     full: BTreeMap<RelayId, Time>,
     /// The earliest that another candidate may be dialled.
@@ -89,6 +91,7 @@ impl Search {
             spread_at: now,
             tried: BTreeMap::new(),
             is_running: false,
+            had_failed: false,
             full: BTreeMap::new(),
             dial_at: now,
         }
@@ -208,9 +211,8 @@ impl Search {
     ) {
         self.is_running = running || !homes.is_empty();
         self.full.retain(|_, &mut until| now < until && !self.is_running);
-        for home in homes.iter().filter(|home| !home.is_silent(now)) {
-            // If both homes fall silent, they are then the last to be dialled.
-            self.pass_over(now, home.endpoint.relay);
+        if !std::mem::replace(&mut self.had_failed, have_failed) && have_failed {
+            homes.iter().for_each(|home| self.pass_over(now, home.endpoint.relay));
         }
         let healthy = homes.iter().filter(|home| home.is_healthy(now) && !have_failed).count();
         for attempt in std::mem::take(&mut self.attempts) {

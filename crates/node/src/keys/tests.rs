@@ -132,3 +132,13 @@ fn a_calls_rules_revoke_its_viewers_and_leave_its_camera_and_other_calls_alone()
     keys.replace(Keys::parse(&Keys::generate()).unwrap());
     assert_eq!(keys.withdrawal(&here, Right::Watch), Some(Withdrawal::Revoked));
 }
+
+#[test]
+#[should_panic(expected = "expired")]
+fn known_issue_a_relay_whose_wall_clock_is_over_ten_minutes_behind_cannot_pull_a_call() {
+    let keys = Keys::parse(KEY).unwrap();
+    let token = keys.peer_token();
+    let exp = (keys.expiry_s(&token).unwrap() - 15 * 60).into();
+    let dated_early = keys.sign(&Claims { exp, ..unverified(&token).unwrap() }, Right::Peer);
+    keys.check(&dated_early, &hall(), Right::Peer).unwrap();
+}
