@@ -310,7 +310,7 @@ impl Shard {
     fn account_for(&mut self, now: Time, usage: Usage) {
         let (was_too_slow, state) = (self.is_too_slow(), &mut self.state);
         let Some((accounts, cpu)) = &mut self.accounts else {
-            return state.post(0, ShardMessage::Usage(state.config.shard, usage));
+            return state.post(0, ShardMessage::Usage(state.config.shard, Box::new(usage)));
         };
         accounts.shards[0] = usage;
         let mut summary = accounts.settle(now, state.config.member.capacity);
@@ -355,7 +355,7 @@ impl Shard {
         match message {
             ShardMessage::Usage(shard, usage) => {
                 if let Some((accounts, _)) = &mut self.accounts {
-                    accounts.shards[shard] = usage;
+                    accounts.shards[shard] = *usage;
                 }
             }
             ShardMessage::Summary(summary) => {

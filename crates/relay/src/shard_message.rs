@@ -25,7 +25,7 @@ pub struct ShardEnvelope(pub(super) ShardMessage);
 #[derive(Debug)]
 pub(super) enum ShardMessage {
     /// To the first shard: a shard's demand for egress.
-    Usage(usize, Usage),
+    Usage(usize, Box<Usage>),
     /// From the first shard: each shard's share of the egress.
     Summary(Arc<Summary>),
     /// To every shard: what another relay's calendar reads, in seconds.
