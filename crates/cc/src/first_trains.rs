@@ -5,8 +5,8 @@
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
+use crate::link::train::Delivery;
 use crate::params::params;
-use crate::train::Delivery;
 use crate::{MIN_FULL_PACKET_BYTES, MTU_BYTES};
 
 /// A train has four packets, or what the safe rate carries in this long, which jitter does not hide.
@@ -20,7 +20,7 @@ const TIMEOUT: TimeDelta = TimeDelta::ms(1500);
 pub(crate) struct FirstTrains {
     /// The rate that the link is sure to carry, and the one from which on the guess will do.
     safe: Rate,
-    ample: Rate,
+    pub ample: Rate,
     paced_until: Time,
     first_arrival: Option<Time>,
     /// The last packet, if it arrived.

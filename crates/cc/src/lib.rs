@@ -4,34 +4,25 @@
 //! that alone the [`Sender`] works out, in this order:
 //!
 //! 1. which packets were lost (`history`);
-//! 2. the bottleneck's capacity, from how it spaces the packets of a burst (`train`, `bandwidth`);
-//! 3. the queuing delay (`delay`);
-//! 4. its fair share of that capacity (`controller`), and any limit that a policer sets (`policer`);
-//! 5. how much to send now (`burst`, `receive_queue`, `sender`), and how much parity with it (`fec`).
+//! 2. what the link is like: its capacity, delay, jitter, random loss, buffer and other flows (`link`);
+//! 3. its fair share of that capacity (`share`);
+//! 4. how much to send now (`sender`), and how much parity with it (`fec`).
 //!
 //! The sender keeps the bottleneck's queue short, so that its caller chooses what to send as late
 //! as possible. `journal/congestion-control.md` compares the design with the alternatives.
 
 mod assembler;
-mod bandwidth;
-mod burst;
-mod controller;
-mod delay;
 mod fec;
 pub mod filter;
 mod first_trains;
 mod history;
+mod link;
 mod meter;
-mod overload;
-mod overrun;
 pub mod params;
-mod policer;
-mod random_loss;
-mod receive_queue;
 mod receiver;
 mod sender;
 mod sent_packet;
-mod train;
+mod share;
 pub mod trunk;
 
 pub use assembler::{Assembler, BadUnit};

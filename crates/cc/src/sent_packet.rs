@@ -12,8 +12,6 @@ pub(crate) struct SentPacket {
     pub bytes: u16,
     /// How many runs it carries.
     pub runs: u16,
-    /// Whether it was sent behind more than half a burst length of our own data.
-    pub in_second_half: bool,
     /// Whether it is the last full packet of its burst.
     pub is_tail: bool,
     /// Whether it was expected to find room in the buffer, and has not been presumed lost since.

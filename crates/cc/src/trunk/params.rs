@@ -24,6 +24,12 @@ panorelay_proto::params! {
         /// A base unit that is late by at most this many frames is queued ahead of newer ones. An
         /// older one is part of a chain.
         reorder_frames: Frame = 32,
+        /// On a path that loses this share of its packets at random, retransmissions of the base are repeated.
+        repeat_loss: f64 = 0.03,
+        /// How many times they are repeated.
+        repeats: u32 = 2,
+        /// The time between those copies.
+        repeat_gap: TimeDelta = TimeDelta::ms(30),
         /// Maximum delay between receiving a packet and sending feedback for it.
         feedback_delay: TimeDelta = TimeDelta::ms(10),
         /// How many of a tile's newest units may still be waiting for a parent that is on its way.

@@ -147,7 +147,9 @@ impl Home {
     /// Whether its trunk has found the uplink to have little room for two copies of the base, or may yet.
     pub fn is_thin(&self, take: &Take) -> bool {
         let trunk = &self.filter.trunk;
-        trunk.is_testing() || trunk.capacity() < take.base_rate * params().thin_bases
+        // Where packets are often lost, the second copy is worth more of the uplink.
+        let bases = params().thin_bases * if trunk.is_lossy() { 0.5 } else { 1.0 };
+        trunk.is_testing() || trunk.capacity() < take.base_rate * bases
     }
 
     /// Whether, as the ingest, it has part of the base waiting for an uplink too thin to carry two

@@ -74,7 +74,7 @@ panorelay_proto::params! {
         /// The longest that handshakes and messages wait for the base on such an uplink.
         max_yield: TimeDelta = TimeDelta::ms(1000),
         /// They wait up to three times as long, until the uplink has carried this many bytes.
-        yield_bytes: usize = 80_000,
+        yield_bytes: usize = 110_000,
         /// No tiles are sent on an uplink of less than this many times the base's bitrate.
         tileless_bases: f64 = 4.0,
         /// How often the second home is sent a few bytes meanwhile, which show that it is alive.

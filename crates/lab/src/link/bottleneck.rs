@@ -19,15 +19,18 @@ pub struct Bottleneck {
     /// A shaper's bucket lets packets leave this much sooner than `queue` would, but not before `line_free`.
     bucket: TimeDelta,
     line_free: Time,
+    /// How long a packet takes to get here. The times that go in and out leave that out.
+    distance: TimeDelta,
 }
 
 impl Bottleneck {
     /// An idle bottleneck for a link.
     pub fn new(link: &Link) -> Self {
         let (bucket, line_free) = (link.bucket, Time(0));
+        let distance = if link.last_hop { link.rtt * 0.5 } else { TimeDelta::ZERO };
         if !link.policed {
             let queue = Queue::new(link.rate.clone(), link.buffer + bucket);
-            return Self { policer: None, queue, bucket, line_free };
+            return Self { policer: None, queue, bucket, line_free, distance };
         }
         let (rate, depth) = (link.rate.clone(), link.buffer);
         Self {
@@ -35,12 +38,16 @@ impl Bottleneck {
             queue: Queue::new(Curve::steady(POLICED_LINE), link.buffer),
             bucket: TimeDelta::ZERO,
             line_free,
+            distance,
         }
     }
 
     /// When a UDP payload that enters `now` leaves. `now` never goes back.
     pub fn admit(&mut self, now: Time, payload_bytes: usize) -> Result<Time, Dropped> {
-        let bytes = payload_bytes + HEADER_BYTES;
+        Ok(self.pass(now + self.distance, payload_bytes + HEADER_BYTES)? - self.distance)
+    }
+
+    fn pass(&mut self, now: Time, bytes: usize) -> Result<Time, Dropped> {
         if bytes > MTU_BYTES || self.policer.as_mut().is_some_and(|it| !it.conforms(now, bytes)) {
             return Err(Dropped::Overflow);
         }
@@ -55,7 +62,7 @@ impl Bottleneck {
 
     /// How long a packet that enters `now` would wait.
     pub fn wait(&self, now: Time) -> TimeDelta {
-        (Time(self.queue.empty_us as i64) - self.bucket - now).max(TimeDelta::ZERO)
+        (Time(self.queue.empty_us as i64) - self.bucket - self.distance - now).max(TimeDelta::ZERO)
     }
 }
 

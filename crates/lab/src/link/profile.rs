@@ -36,6 +36,8 @@ pub struct Link {
     pub policed: bool,
     /// What it carries in this time passes at the line rate after a lull, and only the rest is queued.
     pub bucket: TimeDelta,
+    /// Whether packets cross the path before they reach the bottleneck.
+    pub last_hop: bool,
     /// The share of packets that are held longer each way, so that others pass them.
     pub reorder: f64,
     /// Each way, packets are handed over only at multiples of this time, unless it is zero.
@@ -57,6 +59,7 @@ impl Default for Link {
             buffer: TimeDelta::ms(200),
             policed: false,
             bucket: TimeDelta::ZERO,
+            last_hop: false,
             reorder: 0.0,
             batch: TimeDelta::ZERO,
             seed: 1,
@@ -115,6 +118,7 @@ impl Link {
             buffer,
             policed,
             bucket: TimeDelta::ms(spec.bucket_ms.into()),
+            last_hop: spec.last_hop,
             reorder,
             batch,
             seed,

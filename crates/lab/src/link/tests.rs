@@ -110,3 +110,12 @@ fn a_radio_hands_packets_over_in_batches() {
     let arrivals = [0, 6, 7, 14].map(|ms| way.send(Time(ms * 1000), 100));
     assert_eq!(arrivals, [16, 16, 24, 24].map(|ms| Ok(Time(ms * 1000))));
 }
+
+#[test]
+fn a_last_hop_that_falls_slows_the_packets_that_are_on_their_way_to_it() {
+    let arrival = |last_hop| {
+        let mut way = Link { last_hop, ..link(&[(0, 10.0), (5, 1.0)]) }.forward();
+        way.send(Time(0), PAYLOAD)
+    };
+    assert_eq!([false, true].map(arrival), [Ok(Time(11_000)), Ok(Time(20_000))]);
+}

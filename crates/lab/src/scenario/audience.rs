@@ -150,6 +150,8 @@ pub struct Link {
     pub policed: bool,
     /// What the link carries in this time passes at once after a lull, as through a shaper's token bucket.
     pub bucket_ms: u32,
+    /// Whether the bottleneck is at the receiver's end, as a viewer's radio is, and not at the sender's.
+    pub last_hop: bool,
     /// The share of packets that are held 10 ms longer each way, so that others pass them.
     pub reorder: Range,
     /// Each way, packets are handed over only at multiples of this time.
@@ -171,6 +173,7 @@ impl Default for Link {
             shared: 1,
             policed: false,
             bucket_ms: 0,
+            last_hop: false,
             reorder: Range::exactly(0.0),
             batch_ms: Range::exactly(0.0),
         }

@@ -158,3 +158,15 @@ fn a_receiver_that_queues_ten_packets_like_firefox_is_not_overrun() {
     println!("{mbps:.1} Mbit/s into a queue of ten, and {} packets lost", ours.declared_lost);
     assert!(mbps > 25.0 && ours.declared_lost < 1000);
 }
+
+#[test]
+fn jitter_with_runs_of_loss_is_not_taken_for_congestion() {
+    for (mbps, buffer_ms) in [(8.0, 200), (20.0, 200), (20.0, 25)] {
+        let (jitter, buffer) = (TimeDelta::ms(15), TimeDelta::ms(buffer_ms));
+        let link = Link { jitter, buffer, loss: 0.02, loss_burst: 4.0, ..link(&[(0, mbps)]) };
+        let trace = alone(&link, &mut Ours::video(4.0, 0.8));
+        let [low, high] = [5, 95].map(|it| trace.target_mbps(5000..END_MS, it) / mbps);
+        println!("busy Wi-Fi of {mbps} Mbit/s and {buffer_ms} ms: {low:.2} to {high:.2} of it");
+        assert!(low > 0.85 && high < 1.15);
+    }
+}

@@ -58,7 +58,8 @@ impl Cusum {
 
 #[derive(Debug)]
 pub(crate) struct BandwidthEstimator {
-    rate: Rate,
+    /// The estimate, in the form that each packet needs.
+    micros_a_byte: f64,
     work: Work,
     /// The busy time sampled since the rate was given.
     sampled: TimeDelta,
@@ -74,7 +75,7 @@ impl BandwidthEstimator {
         let busy_us = INITIAL_WEIGHT.0 as f64;
         let work = Work { bytes: rate.as_mbps() * busy_us / 8.0, busy_us };
         Self {
-            rate,
+            micros_a_byte: 8e6 / rate.0 as f64,
             work,
             sampled: TimeDelta::ZERO,
             noise_us: 0.0,
@@ -84,7 +85,7 @@ impl BandwidthEstimator {
     }
 
     pub fn rate(&self) -> Rate {
-        self.rate
+        Rate((8e6 / self.micros_a_byte + 0.5) as _)
     }
 
     /// Whether the rate is the link's own by now, and no longer the one that was given.
@@ -92,44 +93,56 @@ impl BandwidthEstimator {
         self.sampled >= MEASURED_AFTER
     }
 
-    /// Takes in a lower bound. Only half of a rise is believed, as jitter can crowd one batch.
-    pub fn raise_toward(&mut self, bound: Rate) {
-        if bound > self.rate {
-            let rate = (self.rate + (bound - self.rate) * 0.5).min(MAX_RATE);
-            self.work.bytes *= rate / self.rate;
-            self.rate = rate;
-        }
+    /// How long the bottleneck takes over so many bytes.
+    pub fn time_for(&self, bytes: usize) -> TimeDelta {
+        TimeDelta((bytes as f64 * self.micros_a_byte) as i64)
     }
 
-    /// Counts bytes that arrived `gap` after those they queued behind.
-    pub fn sample(&mut self, bytes: usize, gap: TimeDelta) {
+    /// Counts bytes that arrived `gap` after those they queued behind, on a path with so much `jitter`
+    /// beyond the usual. Returns whether they show that the link has become faster.
+    pub fn sample(&mut self, bytes: usize, gap: TimeDelta, jitter: TimeDelta) -> bool {
+        let (params, jitter_us) = (params(), jitter.0 as f64);
         let sample = Work { bytes: bytes as f64, busy_us: gap.0 as f64 };
         self.sampled += gap;
-        let expected_us = sample.bytes * 8e6 / self.rate.0 as f64;
+        let expected_us = sample.bytes * self.micros_a_byte;
         let (surprise_us, tolerance_us) =
-            (sample.busy_us - expected_us, expected_us * params().change_tolerance);
+            (sample.busy_us - expected_us, expected_us * params.change_tolerance);
         let unusual_noise_us = (self.noise_us - expected_us.min(JITTER_US) * 0.6).max(0.0);
-        let threshold_us =
-            params().change_threshold.0 as f64 + unusual_noise_us * params().change_noise_gain;
+        let threshold_us = params.change_threshold.0 as f64
+            + unusual_noise_us * params.change_noise_gain
+            + jitter_us * params.change_jitter_gain;
         // Only early packets measure the noise, and only so far, so that a real change hardly raises it.
         let early_us = (-surprise_us).clamp(0.0, expected_us.min(2.0 * JITTER_US));
         self.noise_us += (2.0 * early_us - self.noise_us) * NOISE_WEIGHT;
         let slower = self.slower.weigh(sample, surprise_us - tolerance_us, threshold_us);
         let faster = self.faster.weigh(sample, -surprise_us - tolerance_us, threshold_us);
         if let Some(since) = slower.or(faster) {
-            // Packets that arrive in one batch would otherwise show an endless rate.
-            let busy_us = since.busy_us.max(since.bytes * 8e6 / self.rate.0 as f64 / 3.0);
-            // Jitter can squeeze a first few packets to half their time, with none to outweigh them.
-            let is_hasty = faster.is_some() && !self.is_measured();
-            let busy_us = busy_us.max(since.busy_us + if is_hasty { JITTER_US } else { 0.0 });
-            (self.slower, self.faster) = Default::default();
-            self.work = Work { busy_us, ..since };
+            self.restart_from(since, slower.is_none(), jitter_us);
         } else {
-            let keep = (params().capacity_window.0 as f64 / self.work.busy_us).min(1.0);
+            // Jitter makes each sample worth less, so more of them are needed.
+            let window_us = params.capacity_window.0 as f64 + jitter_us * params.window_jitter_gain;
+            // Nor may a train that jitter has squeezed outweigh a young estimate.
+            let keep = self.work.busy_us.max(2.0 * jitter_us).min(window_us) / self.work.busy_us;
             self.work.bytes = self.work.bytes * keep + sample.bytes;
             self.work.busy_us = self.work.busy_us * keep + sample.busy_us;
         }
-        self.rate = Rate::mbps(self.work.bytes * 8.0 / self.work.busy_us).clamp(MIN_RATE, MAX_RATE);
+        let [least, most] = [MAX_RATE, MIN_RATE].map(|rate| 8e6 / rate.0 as f64);
+        self.micros_a_byte = (self.work.busy_us / self.work.bytes).clamp(least, most);
+        faster.is_some()
+    }
+
+    /// Begins the mean anew with the samples `since` a change. Jitter has helped them to show it.
+    fn restart_from(&mut self, since: Work, is_faster: bool, jitter_us: f64) {
+        let doubt_us = jitter_us * 0.4;
+        let busy_us = match is_faster {
+            // Jitter can squeeze a first few packets to half their time, with none to outweigh them.
+            true => since.busy_us + doubt_us.max(if self.is_measured() { 0.0 } else { JITTER_US }),
+            false => since.busy_us - doubt_us.min(since.busy_us * 0.5),
+        };
+        // Packets that arrive in one batch would otherwise show an endless rate.
+        let busy_us = busy_us.max(since.bytes * self.micros_a_byte / 3.0);
+        (self.slower, self.faster) = Default::default();
+        self.work = Work { busy_us, ..since };
     }
 }
 
@@ -140,7 +153,7 @@ mod tests {
     #[test]
     fn two_squeezed_packets_do_not_triple_a_rate_twice() {
         let mut estimate = BandwidthEstimator::new(Rate::mbps(0.9));
-        (0..2).for_each(|_| estimate.sample(1230, TimeDelta::ms(1)));
+        (0..2).for_each(|_| _ = estimate.sample(1230, TimeDelta::ms(1), TimeDelta::ZERO));
         assert!(!estimate.is_measured() && estimate.rate() < Rate::mbps(5.0), "{estimate:?}");
     }
 }

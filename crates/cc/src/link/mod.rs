@@ -1,0 +1,202 @@
+//! The one model of a link, which all of a sender's decisions read.
+//!
+//! A link is a bottleneck with a capacity (`train`, `bandwidth`) and a buffer or a token bucket (`drops`,
+//! `policer`), which other flows may be using too. After it come a fixed delay (`delay`), random loss, and
+//! a varying delay that is no queue (`jitter`). Each is measured by a sign that only it can cause.
+
+pub(crate) mod bandwidth;
+mod delay;
+mod drops;
+mod jitter;
+mod policer;
+mod receive_queue;
+#[cfg(test)]
+mod tests;
+pub(crate) mod train;
+
+use panorelay_proto::units::{Rate, Time, TimeDelta};
+
+use self::bandwidth::BandwidthEstimator;
+use self::delay::DelayTracker;
+use self::drops::DropDetector;
+pub(crate) use self::drops::Dropping;
+use self::jitter::JitterEstimator;
+use self::policer::Policer;
+use self::receive_queue::ReceiveQueueDetector;
+use self::train::{Delivery, TrainSampler};
+use crate::history::SentPacket;
+use crate::params::params;
+
+/// The weight of one burst in the mean cross traffic, and the least time that a burst stands for there.
+const CROSS_WEIGHT: f64 = 0.06;
+const MIN_BURST_SPACING: TimeDelta = TimeDelta::ms(10);
+/// What is known of the buffer fades by this share with each burst.
+const BUFFER_FADING: f64 = 0.004;
+/// A packet that met under this share of the longest recent queue did not find the buffer full.
+const NEARLY_FULL: f64 = 0.6;
+
+/// What one packet met at the bottleneck.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Passage {
+    pub sent: Time,
+    /// Its one-way delay, between the two clocks.
+    pub delay: TimeDelta,
+    /// The part of that which jitter cannot explain.
+    pub queue: TimeDelta,
+    /// The time in which it was the first of ours that was waiting or being served.
+    pub occupied: TimeDelta,
+    /// The time that the link needed to serve it.
+    pub service: TimeDelta,
+}
+
+#[derive(Debug)]
+pub(crate) struct LinkModel {
+    pub capacity: BandwidthEstimator,
+    pub trains: TrainSampler,
+    pub delays: DelayTracker,
+    pub drops: DropDetector,
+    pub receive_queue: ReceiveQueueDetector,
+    jitter: JitterEstimator,
+    policer: Policer,
+    /// The queue at which the buffer last dropped a packet, unless it has since held a longer one.
+    pub buffer: Option<TimeDelta>,
+    /// The share of the link's time that other flows have lately taken, between our bursts.
+    cross_traffic: f64,
+    /// The bytes that were lost or not timed since the last packet that was.
+    lost_bytes: usize,
+    /// The longest queue that the buffer has lately held.
+    peak_queue: TimeDelta,
+}
+
+impl LinkModel {
+    pub fn new(capacity: Rate) -> Self {
+        Self {
+            capacity: BandwidthEstimator::new(capacity),
+            trains: TrainSampler::default(),
+            delays: DelayTracker::new(),
+            drops: DropDetector::default(),
+            receive_queue: ReceiveQueueDetector::default(),
+            jitter: JitterEstimator::default(),
+            policer: Policer::default(),
+            buffer: None,
+            cross_traffic: params().shared_from * 2.0,
+            lost_bytes: 0,
+            peak_queue: TimeDelta::ZERO,
+        }
+    }
+
+    /// How much longer than on a clean path a packet may be held after the bottleneck.
+    pub fn jitter(&self) -> TimeDelta {
+        self.jitter.excess()
+    }
+
+    /// The one-way delay that a packet of a train typically has after the bottleneck.
+    pub fn usual_delay(&self) -> Option<TimeDelta> {
+        Some(self.delays.base()? + self.jitter() * params().usual_hold)
+    }
+
+    /// Whether other flows are using the bottleneck.
+    pub fn is_shared(&self) -> bool {
+        self.cross_traffic > params().shared_from
+    }
+
+    /// When the bottleneck had passed on the newest packet to arrive, on our clock.
+    pub fn confirmed_until(&self) -> Option<Time> {
+        Some(self.trains.last?.arrived - self.usual_delay()?)
+    }
+
+    /// The highest rate that a policer or a small receive queue lets through.
+    pub fn limit(&self, now: Time) -> Rate {
+        let queue_bytes = self.receive_queue.capacity_bytes();
+        let readable =
+            queue_bytes.map_or(Rate::UNLIMITED, |it| Rate::of(it, params().receiver_pause));
+        self.policer.limit(now).min(readable)
+    }
+
+    /// Takes in a packet that has arrived, at a time that says nothing about the bottleneck.
+    pub fn on_untimed(&mut self, packet: &SentPacket) {
+        self.receive_queue.on_packet(packet, false);
+        self.drops.on_delivered(packet, || false);
+        self.lost_bytes += usize::from(packet.bytes);
+        self.trains.on_untimed(packet.sent, packet.bytes.into());
+    }
+
+    /// Takes in a loss, of a sender that may use `rate`.
+    pub fn on_lost(&mut self, packet: &SentPacket, rate: Rate) {
+        self.receive_queue.on_packet(packet, true);
+        self.trains.on_lost();
+        self.lost_bytes += usize::from(packet.bytes);
+        let Some(tail) = self.drops.on_lost(packet) else { return };
+        let Some((last, left)) = self.trains.last.zip(self.confirmed_until()) else { return };
+        let (queue, shortest) = (left - last.sent, params().min_burst);
+        // A queue explains the loss, unless far less passes than the link seems to carry. So may bursts
+        // that are too long, until shorter ones have been tried.
+        let has_short_bursts = self.buffer.is_some_and(|it| it < shortest * 1.5);
+        let most = match queue > params().overload_loss_queue {
+            true if tail.is_flood => rate * 0.5,
+            true => Rate::ZERO,
+            false => self.capacity.rate() * if has_short_bursts { 0.8 } else { 0.5 },
+        };
+        if let Some(passed) = tail.passed.filter(|&passed| passed < most) {
+            self.policer.on_measured(packet.sent, passed);
+        }
+        let may_be_full = queue + self.jitter() + shortest >= self.peak_queue * NEARLY_FULL;
+        if may_be_full && self.drops.state() >= Dropping::Likely {
+            self.buffer = Some(queue.max(shortest));
+        }
+    }
+
+    /// Takes in a packet that arrived in order.
+    pub fn on_delivered(&mut self, packet: &SentPacket, arrived: Time) -> Option<Passage> {
+        let (sent, bytes) = (packet.sent, usize::from(packet.bytes));
+        let (before, base, jitter) = (self.trains.last, self.delays.base(), self.jitter());
+        self.receive_queue.on_packet(packet, false);
+        let sample =
+            self.trains.add(Delivery { sent, arrived, bytes }, &self.capacity, jitter, base);
+        if sample.is_some_and(|(bytes, busy)| self.capacity.sample(bytes, busy, jitter)) {
+            self.jitter.on_rise();
+        }
+        let (service, lost_bytes) =
+            (self.capacity.time_for(bytes), std::mem::take(&mut self.lost_bytes));
+        let Some((before, base)) = before.zip(base) else {
+            self.drops.on_delivered(packet, || false);
+            return None;
+        };
+        let (delay, gap) = (arrived - sent, arrived - before.arrived);
+        self.jitter.on_arrival(delay - base, gap, service, sent == before.sent && lost_bytes == 0);
+        let queue = (delay - base - jitter - service).max(TimeDelta::ZERO);
+        let occupied = gap.min(delay - base - jitter).max(TimeDelta::ZERO);
+        self.drops.on_delivered(packet, || {
+            let queue_before = before.arrived - before.sent - base - jitter - service;
+            queue.max(queue_before)
+                < params().overload_loss_queue.max(self.peak_queue * NEARLY_FULL)
+        });
+        if sent != before.sent {
+            self.on_burst(sent - before.sent, gap - service, queue, lost_bytes);
+        }
+        self.buffer = self.buffer.map(|it| it.max(queue));
+        self.peak_queue = self.peak_queue.max(queue);
+        Some(Passage { sent, delay, queue, occupied, service })
+    }
+
+    /// Takes in the first packet of a burst, which was sent `spacing` after the last burst and met this `queue`.
+    /// What it waited beyond our own packets went to other flows.
+    fn on_burst(
+        &mut self,
+        spacing: TimeDelta,
+        wait: TimeDelta,
+        queue: TimeDelta,
+        lost_bytes: usize,
+    ) {
+        // A packet that is lost at random may have had its time at the bottleneck.
+        let served_bytes = if self.drops.state() == Dropping::Unlikely { lost_bytes } else { 0 };
+        let wait = (wait - self.capacity.time_for(served_bytes)).max(wait.min(TimeDelta::ZERO));
+        // The link may also have been idle.
+        let wait = wait.min((queue - params().jitter).max(TimeDelta::ZERO));
+        let taken = (wait / spacing.max(MIN_BURST_SPACING)).clamp(-1.0, 1.0);
+        self.cross_traffic += (taken - self.cross_traffic) * CROSS_WEIGHT;
+        self.peak_queue = self.peak_queue * (1.0 - BUFFER_FADING);
+        let buffer = self.buffer.map(|it| it * (1.0 + BUFFER_FADING));
+        self.buffer = buffer.filter(|&it| it < params().stall_timeout);
+    }
+}
