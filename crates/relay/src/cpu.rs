@@ -111,11 +111,19 @@ struct Estimator {
     speed: f64,
     /// The speed before the present rush.
     calm_speed: f64,
+    /// The speed if a rush is believed whole.
+    wary_speed: f64,
 }
 
 impl Estimator {
-    const NEW: Self =
-        Self { runnable: 0.0, nominal: 0.0, handshakes: 0.0, speed: 1.0, calm_speed: 1.0 };
+    const NEW: Self = Self {
+        runnable: 0.0,
+        nominal: 0.0,
+        handshakes: 0.0,
+        speed: 1.0,
+        calm_speed: 1.0,
+        wary_speed: 1.0,
+    };
 
     /// Takes one thread's load and nominal work over a `span`.
     fn update(&mut self, span: TimeDelta, runnable: f64, work: f64, handshakes: f64) {
@@ -130,12 +138,13 @@ impl Estimator {
             [0.0, self.handshakes].map(|it| (self.nominal + it + prior) / (self.runnable + prior));
         // Whoever is let in at a lucky moment stays. So the speed falls at once, but rises slowly,
         // and never on the strength of a rush's handshakes.
-        self.speed += weight * (least - self.speed).max(0.0);
+        let risen = |speed: f64| speed + weight * (least - speed).max(0.0);
+        self.wary_speed = risen(self.wary_speed).min(most);
         // A rush fills whatever time is left, and makes any core seem slow. But it is also the first
         // to show that a core is shared. So it is believed in part, until nearly no time is left.
         let is_blurred = self.is_rushed() && self.runnable < egress_params().widen_above_cpu;
         let floor = if is_blurred { self.calm_speed * params().rush_floor } else { 0.0 };
-        self.speed = self.speed.min(most.max(floor));
+        self.speed = risen(self.speed).min(most.max(floor));
         if !is_blurred {
             self.calm_speed = self.speed;
         }
@@ -144,12 +153,12 @@ impl Estimator {
     fn is_rushed(&self) -> bool {
         self.handshakes > self.nominal * params().rush_share
     }
+}
 
-    /// The work that would take this `share` of the time that the thread may use.
-    fn capacity(&self, share: f64) -> f64 {
-        let usable = self.speed * params().usable_share * share;
-        (usable - params().wakeups).max(usable / UNBATCHED_COST)
-    }
+/// The work that would take this `share` of the time that a thread of this `speed` may use.
+fn capacity_at(speed: f64, share: f64) -> f64 {
+    let usable = speed * params().usable_share * share;
+    (usable - params().wakeups).max(usable / UNBATCHED_COST)
 }
 
 /// The whole relay's CPU.
@@ -208,15 +217,18 @@ impl CpuAccount {
         let runnable = sum(|it| it.load.unwrap_or_default().runnable);
         let done = sum(|it| it.peers + it.waiting + it.bytes);
         self.shards.update(span, runnable / count, done / count, sum(|it| it.handshakes) / count);
-        let [capacity, admissible] = [1.0, share].map(|it| count * self.shards.capacity(it));
+        let [capacity, admissible] =
+            [1.0, share].map(|it| count * capacity_at(self.shards.speed, it));
         let committed = sum(|it| it.peers + it.firm_bytes);
         let exposed = committed + handover;
         let spare = (admissible - committed).min(capacity - exposed);
 
         let recordings = sum(|it| it.recordings);
         self.recorder.update(span, recorder_load, recordings, 0.0);
-        let recordable = self.recorder.capacity(share);
-        let for_calls = spare - admissible * params().viewers_only_share;
+        let recordable = capacity_at(self.recorder.speed, share);
+        // A call brings viewers who cannot be counted yet, so it gets no benefit of the doubt.
+        let certain = count * capacity_at(self.shards.wary_speed, share);
+        let for_calls = spare.min(certain - committed) - certain * params().viewers_only_share;
         let for_recordings = for_calls.min(recordable - recordings);
 
         if let Some(lag) = shards.clone().filter_map(|it| it.load?.lag).max() {
