@@ -16,7 +16,7 @@ use crate::clock;
 use crate::socket::{RecvBuffer, Socket};
 use crate::thread_stats::{LoadMeter, ThreadStats};
 use crate::tls::Trust;
-use crate::transport::{Burst, Config, Host, Sink};
+use crate::transport::{Burst, Config, Host, Packet, Sink};
 use crate::websocket::{Pipe, WebSockets};
 
 /// Commands waiting for one thread: seconds of the messages between shards.
@@ -51,6 +51,7 @@ const MAX_TICK: TimeDelta = TimeDelta::ms(4);
 /// The longest sleep, so that an observer can keep time without a deadline of its own.
 const MAX_SLEEP: TimeDelta = TimeDelta::ms(100);
 
+type PassOn = Box<dyn Fn(Packet<'_>) -> bool + Send>;
 type Command<M> = Box<dyn FnOnce(Time, &mut Host<M>, &mut WebSockets, Sink<'_>) + Send>;
 
 /// The thread has ended, or is too far behind to be sent more.
@@ -160,6 +161,8 @@ pub struct Runner<M> {
     /// The least time from one tick to the next.
     tick: TimeDelta,
     now: Time,
+    /// Takes the packets that are for other threads on the same port, and says whether it has.
+    pass_on: Option<PassOn>,
 }
 
 impl<M: Machine + Send + 'static> Runner<M> {
@@ -182,7 +185,26 @@ impl<M: Machine + Send + 'static> Runner<M> {
         let (sender, commands) = crossbeam_channel::bounded(MAX_COMMANDS);
         let handle = Handle { commands: sender, waker, stats: Arc::default() };
         let websockets = WebSockets::new()?;
-        Ok(Self { host, socket, websockets, handle, commands, notified, tick, now: clock::now() })
+        Ok(Self {
+            host,
+            socket,
+            websockets,
+            handle,
+            commands,
+            notified,
+            tick,
+            now: clock::now(),
+            pass_on: None,
+        })
+    }
+
+    /// Offers each packet to `pass_on` first, which says whether it has taken it for another thread.
+    pub(crate) fn share_port(&mut self, pass_on: impl Fn(Packet<'_>) -> bool + Send + 'static) {
+        self.pass_on = Some(Box::new(pass_on));
+    }
+
+    pub(crate) fn machine_mut(&mut self) -> &mut M {
+        self.host.machine_mut()
     }
 
     /// A handle that works once the thread has started.
@@ -238,7 +260,9 @@ impl<M: Machine + Send + 'static> Runner<M> {
                 let waited = joined[0].1;
                 self.handle.stats.waited(waited, joined.len());
                 self.now = self.now.max(read - waited.min(MAX_BACKDATING));
-                let packets = joined.iter().map(|&(packet, _)| packet);
+                let is_own =
+                    |&packet: &Packet<'_>| !self.pass_on.as_ref().is_some_and(|it| it(packet));
+                let packets = joined.iter().map(|&(packet, _)| packet).filter(is_own);
                 let are_stale = batches_read >= STALE_AFTER.0 && waited >= STALE_AFTER.1;
                 let sink = &mut |burst: Burst<'_>| self.socket.send(burst);
                 self.host.receive_urgent(self.now, packets, are_stale, sink);

@@ -87,6 +87,9 @@ pub trait Net {
     fn probe(&mut self, _probe: usize, _host: Host<'_>) {}
     /// Closes a connection, after briefly trying to deliver its pending messages. No event follows.
     fn close(&mut self, conn: ConnId);
+    /// Stops or resumes the reading of a connection's messages. A peer is trusted with more once its first
+    /// message has left it open, so a machine that cannot judge that one at once pauses until it has.
+    fn pause_reading(&mut self, _conn: ConnId, _is_paused: bool) {}
     /// Sends a message, reliably and in order. It is queued until the connection opens.
     fn send(&mut self, conn: ConnId, message: Message);
     /// Sends a datagram now. Those sent one after another on a connection leave as one burst.

@@ -16,11 +16,13 @@ mod store;
 mod sync_log;
 #[cfg(test)]
 mod tests;
+mod workers;
 
 pub use archive::{Archive, ArchiveError, ArchiveUser};
 pub use client::{Findings, operate, operate_on_archive};
 pub use fetched::{FetchedWriter, read_fetched};
 pub use record::Record;
-pub(crate) use service::{Tap, start};
+pub(crate) use service::{RecorderThreads, Tap, start};
 pub use store::{Store, StoreConfig};
 pub use sync_log::{SyncLogReply, Synced, read_sync_log};
+pub(crate) use workers::bind;

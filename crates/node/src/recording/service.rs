@@ -1,4 +1,4 @@
-//! A relay's recorder on its own thread and port, joined to its disk, the catalog and the shards.
+//! A relay's recorder on its own threads and port, joined to its disk, the catalog and the shards.
 
 use std::io;
 use std::sync::Arc;
@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use crossbeam_channel::{Receiver, Sender};
 use panorelay_proto::call::CallName;
-use panorelay_proto::machine::Listener;
 use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Time, TimeDelta};
@@ -17,21 +16,23 @@ use panorelay_store::{Reply, StoreError};
 use super::archive::{Archive, ArchiveService};
 use super::disk::Disk;
 use super::store::Store;
+use super::workers::WithWorkers;
 use crate::clock;
 use crate::runner::{Runner, Running};
 use crate::socket::Socket;
 use crate::store::StoreClient;
-use crate::transport::{Config, Host, tag_for};
+use crate::transport::Config;
 
 /// Batches of units waiting for the recorder: about a second of 60 calls. More are dropped, and sent again later.
 const MAX_TAPPED: usize = 1 << 14;
-/// The least time between two wake-ups of the thread, so that each takes in many packets.
-const TICK: TimeDelta = TimeDelta::ms(4);
 /// How often a disk that stays full is mentioned in the log.
 const COMPLAIN_EVERY: TimeDelta = TimeDelta::ms(60_000);
 /// What a camera is told by a relay that cannot record, and a reader by one that cannot list.
 const NO_FOLDER: &str = "the relay was started without --recordings";
 const NO_CATALOG: &str = "the relay was started without --etcd or --catalog";
+
+/// A recorder, with the threads that carry its connections.
+pub(crate) type RecorderThreads = WithWorkers<Recorder>;
 
 /// Units of one take that a shard has had in one turn.
 type Tapped = (CallName, Option<CameraId>, Vec<Arc<Unit>>);
@@ -69,19 +70,18 @@ impl Tap {
 /// store, it refuses all that it is given, and still leads operators to the other relays.
 pub(crate) fn start(
     mut recorder: Recorder,
-    socket: Socket,
+    sockets: Vec<Socket>,
     transport: &Config,
     store: Option<Store>,
     archive: Option<Archive>,
     catalog: Option<StoreClient>,
     mut egress: EgressBucket,
-) -> io::Result<(Running<Recorder>, Tap)> {
+) -> io::Result<(Running<RecorderThreads>, Tap)> {
     if store.is_none() {
         recorder.set_diskless(NO_FOLDER);
     }
-    let socket = socket.behind(egress.socket_gate());
-    let host = Host::tagged(&transport.clone().bulk(), tag_for(Listener::Recorder), recorder);
-    let runner = Runner::new(socket, host, TICK)?;
+    let sockets = sockets.into_iter().map(|socket| socket.behind(egress.socket_gate())).collect();
+    let runner = WithWorkers::start(recorder, sockets, &transport.clone().bulk())?;
     let (units, tapped) = crossbeam_channel::bounded(MAX_TAPPED);
     let has_lost_disk = Arc::new(AtomicBool::new(false));
     let tap = Tap { units, has_lost_disk: has_lost_disk.clone() };
@@ -101,13 +101,15 @@ pub(crate) fn start(
         recorder.set_wall_clock(now, clock::calendar_ms());
         for event in answers.try_iter() {
             log(now, &event, &mut quiet_until);
-            recorder.on_disk(now, event, net);
+            recorder.act(net, |it, net| it.on_disk(now, event, net));
         }
         for event in archive_answers.try_iter() {
             log_archive(now, &event, &mut archive_quiet_until);
-            recorder.on_archive(now, event, net);
+            recorder.act(net, |it, net| it.on_archive(now, event, net));
         }
-        replies.try_iter().for_each(|reply| recorder.on_store(now, reply, net));
+        replies
+            .try_iter()
+            .for_each(|reply| recorder.act(net, |it, net| it.on_store(now, reply, net)));
         if recorder.archive_doubt() != doubt {
             doubt = recorder.archive_doubt();
             match &doubt {
@@ -118,7 +120,9 @@ pub(crate) fn start(
         for (call, camera, units) in tapped.try_iter().take(tapped.len()) {
             recorder.record_all(now, &call, camera, units);
         }
-        egress.sync_recorder(now, own.stats().sent_bytes(), recorder);
+        recorder.exchange(now, net);
+        let sent_bytes = own.stats().sent_bytes() + recorder.workers_sent_bytes();
+        egress.sync_recorder(now, sent_bytes, recorder);
         recorder.disk_requests().for_each(|request| disk.ask(request));
         for request in recorder.store_requests() {
             let tell = tell_reply.clone();
@@ -148,7 +152,7 @@ pub(crate) fn start(
 /// A way for other threads to hand the recorder answers, and wake it. None is ever dropped: the
 /// recorder bounds its requests.
 fn mailbox<T: Send>(
-    runner: &Runner<Recorder>,
+    runner: &Runner<RecorderThreads>,
 ) -> (impl Fn(T) + Clone + Send + use<T>, Receiver<T>) {
     let ((sender, receiver), handle) = (crossbeam_channel::unbounded(), runner.handle());
     let tell = move |answer| {

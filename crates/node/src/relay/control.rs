@@ -9,7 +9,6 @@ use std::time::Duration;
 use panorelay_proto::access::{Authority, Open};
 use panorelay_proto::member::Member;
 use panorelay_proto::units::Time;
-use panorelay_recorder::Recorder;
 use panorelay_relay::Shard;
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::watch;
@@ -19,7 +18,7 @@ use super::members::read_members;
 use crate::clock;
 use crate::etcd::Listed;
 use crate::keys::Keys;
-use crate::recording::Tap;
+use crate::recording::{RecorderThreads, Tap};
 use crate::runner::Handle;
 use crate::store::StoreClient;
 use crate::tls::{Identity, Trust};
@@ -35,7 +34,7 @@ pub struct Control {
     /// Why it is not following etcd, if it should be.
     pub(super) etcd_trouble: watch::Sender<Option<String>>,
     pub(super) shards: Vec<Handle<Shard>>,
-    pub(super) recorder: Handle<Recorder>,
+    pub(super) recorder: Handle<RecorderThreads>,
     pub(super) tap: Tap,
     pub(super) is_too_slow: Arc<AtomicBool>,
     pub(super) catalog: Option<StoreClient>,

@@ -93,7 +93,7 @@ pub enum StartError {
 pub struct Relay {
     control: Arc<Control>,
     threads: Vec<Running<Shard>>,
-    recorder: Running<Recorder>,
+    recorder: Running<recording::RecorderThreads>,
     runtime: Runtime,
     /// Dropped after the shards, whose last events it waits for.
     _event_log: EventLog,
@@ -108,7 +108,7 @@ impl Relay {
         extend: impl FnOnce(&Arc<Control>) -> io::Result<axum::Router>,
     ) -> Result<Self, StartError> {
         let Settings { mut member, listen, identity, name, trust, keys, .. } = settings;
-        let (sockets, recorder_socket) = bind_udp(listen, &mut member)?;
+        let (sockets, recorder_sockets) = bind_udp(listen, &mut member)?;
         let listener = bind_tcp(SocketAddr::new(listen, settings.http_port))?;
         let certificate_hash = name.is_none().then(|| identity.fingerprint().to_string());
         let public_key = identity.public_key().filter(|_| name.is_none());
@@ -129,7 +129,7 @@ impl Relay {
         let egress = EgressBucket::new(clock::now(), member.capacity);
         let (recorder, tap) = recording::start(
             recorder,
-            recorder_socket,
+            recorder_sockets,
             &transport,
             store,
             archive,
@@ -195,7 +195,9 @@ impl Relay {
     /// From now on gives its recordings to relays that stay. Returns how far that has got, if the
     /// recorder answers.
     pub fn hand_over(&self) -> Option<panorelay_recorder::Handover> {
-        self.recorder.ask(|now, recorder, net| recorder.hand_over(now, net)).ok()
+        self.recorder
+            .ask(|now, recorder, net| recorder.act(net, |it, net| it.hand_over(now, net)))
+            .ok()
     }
 
     /// From now on uploads at once all that its archive lacks. Returns whether nothing is left.
@@ -210,12 +212,15 @@ impl Relay {
 }
 
 /// The shards' sockets, and the recorder's. Each of the member's ports that was 0 is filled in.
-fn bind_udp(listen: IpAddr, member: &mut Member) -> Result<(Vec<Socket>, Socket), StartError> {
+fn bind_udp(listen: IpAddr, member: &mut Member) -> Result<(Vec<Socket>, Vec<Socket>), StartError> {
     if member.has_one_port() && member.recorder_port != 0 {
         let address = SocketAddr::new(listen, member.recorder_port);
         let all = one_port::bind(address, member.ports.len());
         let mut all = all.map_err(|error| StartError::Listen("UDP", address, error))?;
-        return Ok(all.pop().map(|recorder| (all, recorder)).expect("the recorder has a socket"));
+        return Ok(all
+            .pop()
+            .map(|recorder| (all, vec![recorder]))
+            .expect("the recorder has a socket"));
     }
     let bind = |port: &mut u16| {
         let address = SocketAddr::new(listen, *port);
@@ -224,7 +229,11 @@ fn bind_udp(listen: IpAddr, member: &mut Member) -> Result<(Vec<Socket>, Socket)
         Ok(socket)
     };
     let shards = member.ports.iter_mut().map(bind).collect::<Result<_, StartError>>()?;
-    Ok((shards, bind(&mut member.recorder_port)?))
+    let address = SocketAddr::new(listen, member.recorder_port);
+    let recorder = recording::bind(address, member.ports.len())
+        .map_err(|error| StartError::Listen("UDP", address, error))?;
+    member.recorder_port = recorder[0].address()?.port();
+    Ok((shards, recorder))
 }
 
 fn bind_tcp(address: SocketAddr) -> Result<TcpListener, StartError> {

@@ -11,7 +11,6 @@ use panorelay_proto::member::Member;
 use panorelay_proto::placement::router_shard;
 use panorelay_proto::room::{CallState, Occupant, Order, ParticipantId};
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_recorder::Recorder;
 use panorelay_relay as relay;
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
@@ -23,7 +22,7 @@ use super::Control;
 use super::decisions::DecisionFile;
 use super::event_log::EventSink;
 use crate::clock;
-use crate::recording::Tap;
+use crate::recording::{RecorderThreads, Tap};
 use crate::runner::{Handle, Runner, Running, Stopped};
 use crate::socket::Socket;
 use crate::store::StoreClient;
@@ -43,7 +42,7 @@ pub(super) struct Outputs {
     /// Recorded units.
     pub tap: Tap,
     /// The thread that takes them, whose load limits new cameras.
-    pub recorder: Handle<Recorder>,
+    pub recorder: Handle<RecorderThreads>,
     /// Whether the relay runs so slowly that it leaves its work to others.
     pub is_too_slow: Arc<AtomicBool>,
     /// The count of all that the relay sends.
@@ -256,10 +255,17 @@ mod tests {
         let socket = || Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (transport, now) = (Config::client(Trust::loopback()), clock::now());
         let egress = EgressBucket::new(now, member().capacity);
-        let recorder = Recorder::new(now, &member(), Arc::new(Open), 1);
-        let (recorder, tap) =
-            recording::start(recorder, socket(), &transport, None, None, None, egress.clone())
-                .unwrap();
+        let recorder = panorelay_recorder::Recorder::new(now, &member(), Arc::new(Open), 1);
+        let (recorder, tap) = recording::start(
+            recorder,
+            vec![socket()],
+            &transport,
+            None,
+            None,
+            None,
+            egress.clone(),
+        )
+        .unwrap();
         let (log, events) = EventLog::start().unwrap();
         // Dropping it would wait for the sink.
         std::mem::forget(log);

@@ -294,7 +294,11 @@ impl Connection {
 
     /// Whether the machine has kept it open after its first message, and so has believed that.
     pub fn is_believed(&self) -> bool {
-        self.phase == Phase::Open && !self.stream.is_from_stranger()
+        self.phase == Phase::Open && !self.stream.is_from_stranger() && !self.stream.is_paused
+    }
+
+    pub fn pause_reading(&mut self, now: Time, is_paused: bool) {
+        (self.stream.is_paused, self.stream.resumes) = (is_paused, (!is_paused).then_some(now));
     }
 
     /// What precedes each datagram.

@@ -58,6 +58,8 @@ pub(super) struct Stream {
     /// Whether the pace has kept a message waiting since `unread` last ran out. Until it does again,
     /// nothing is taken from QUIC.
     pub is_held: bool,
+    /// Whether the machine wants no messages for now.
+    pub is_paused: bool,
     /// When the message that is waiting may be read.
     pub resumes: Option<Time>,
 }
@@ -132,6 +134,7 @@ impl Stream {
 
     /// Takes what QUIC has received.
     pub fn read(&mut self, quic: &mut quinn_proto::Connection) {
+        self.is_held |= self.is_paused;
         if let Some(id) = self.id.filter(|_| !self.is_held) {
             self.ended |= read(quic, id, |bytes| {
                 let lacks_room = self.unread.capacity() - self.unread.len() < bytes.len();
@@ -150,6 +153,10 @@ impl Stream {
         quic: &mut quinn_proto::Connection,
         budgets: &mut Budgets,
     ) -> Result<Option<Message>, Malformed> {
+        if self.is_paused {
+            self.is_held = true;
+            return Ok(None);
+        }
         if self.has_narrow_window && !self.peer.is_short() {
             let most = if self.pace.is_some() { pace::WINDOW_BYTES } else { u32::MAX };
             quic.set_receive_window(self.limits.window_bytes.min(most).into());

@@ -374,6 +374,13 @@ impl Net for Tick<'_> {
         }
     }
 
+    fn pause_reading(&mut self, conn: ConnId, is_paused: bool) {
+        if let Some((slot, connection)) = self.endpoint.find(conn) {
+            connection.pause_reading(self.now, is_paused);
+            self.touch(slot);
+        }
+    }
+
     fn send(&mut self, conn: ConnId, message: Message) {
         self.send_draft();
         if let Some((slot, connection)) = self.endpoint.find(conn) {
