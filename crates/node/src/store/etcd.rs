@@ -9,7 +9,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{RUNTIME, etcd_restore, etcd_txn};
+use super::etcd_pages::Pages;
+use super::{RUNTIME, etcd_restore};
 use crate::etcd::{Client, Config, EtcdError, TIMEOUT, Tls, Uri};
 
 /// A request that etcd has passed to a dead leader is never answered, and saving pauses until it is
@@ -35,6 +36,7 @@ struct Session {
     answered_at: Mutex<Instant>,
     /// What the keys of the catalog begin with.
     prefix: String,
+    pages: Pages,
 }
 
 impl EtcdStore {
@@ -42,8 +44,13 @@ impl EtcdStore {
         let member = watch::Sender::new(Err("no member of etcd has answered".into()));
         let root = format!("/{}/", config.cluster);
         let (timeout, answered_at) = (Mutex::new(TIMEOUT), Mutex::new(Instant::now()));
-        let session =
-            Arc::new(Session { member, timeout, answered_at, prefix: format!("{root}catalog/") });
+        let session = Arc::new(Session {
+            member,
+            timeout,
+            answered_at,
+            prefix: format!("{root}catalog/"),
+            pages: Pages::default(),
+        });
         let mut tasks = JoinSet::new();
         tasks.spawn_on(session.clone().keep_connected(config.clone()), RUNTIME.handle());
         tasks.spawn_on(session.clone().keep_compacting(root), RUNTIME.handle());
@@ -81,7 +88,7 @@ impl Session {
             etcd_restore::check(member, &self.prefix).await?;
             *answered_at() = Instant::now();
         }
-        let applied = etcd_txn::run(member, prefix, ops).await?;
+        let applied = self.pages.run(member, prefix, ops).await?;
         *answered_at() = Instant::now();
         Ok(applied)
     }

@@ -4,6 +4,7 @@
 mod client;
 mod database;
 mod etcd;
+mod etcd_pages;
 mod etcd_restore;
 mod etcd_txn;
 mod link;
