@@ -42,7 +42,7 @@ panorelay_proto::params! {
         /// How much finer a track is quantised for each halving of its pixels per solid angle.
         scaled_qp: f64 = 1.5,
         /// A tile gets a keyframe once the rest of its chain is this many keyframes' worth of bytes.
-        chain_keyframes: f64 = 4.0,
+        chain_keyframes: f64 = 2.5,
         /// `chain_keyframes` for the base, whose chain every joining viewer waits for.
         base_chain_keyframes: f64 = 3.0,
         /// A keyframe of the base has at most this much of the base's bitrate, since no viewer sees
