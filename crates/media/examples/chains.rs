@@ -2,7 +2,7 @@
 //!
 //! `cargo run -p panorelay-media --example chains -- CODEC`
 //!
-//! The camera stands and then walks, so the track has refresh frames, both hierarchies and more than one size.
+//! The camera stands and then walks, so the track has refresh frames and more than one size.
 
 use panorelay_media::{Codec, Decoder, Format, Scene, Settings, Source, SphereEncoder};
 use panorelay_proto::sphere::{Layout, Projection, Tile};

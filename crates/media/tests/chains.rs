@@ -110,7 +110,7 @@ fn a_track_entered_by_chain_at_any_frame_shows_the_same_pixels_as_one_watched_th
         // A generous rate, so that no two moving frames are alike and a wrong parent would show.
         let format = Format { top_rate: Some(Rate::mbps(3.0)), ..format("4x2", 480) };
         let mut run = Run::new(&format, Settings { codec, ..Settings::default() });
-        // Standing still brings the deepest hierarchy, in which the walk then goes on.
+        // Standing still brings refresh frames and the base's deepest hierarchy, in which the walk then goes on.
         run.go(false, 70).go(true, 90);
         let tracks = Level::ALL.map(|level| Track::of(Tile(level as u8 + 1), level));
         let mut farthest = 0;
@@ -185,7 +185,7 @@ fn chains_of_still_footage_reach_as_far_as_the_take_declares_and_no_farther() {
         assert_eq!(take.tracks().filter_map(farthest).max(), Some(declared - 1), "{codec}");
         assert!(farthest(Track::BASE) < Some(128), "{codec}");
         let tile = run.track(Track::of(Tile(0), Level::Top));
-        assert!((0..1100).all(|frame| chain(&tile, frame).len() <= 14), "{codec}");
+        assert!((0..1100).all(|frame| chain(&tile, frame).len() <= 11), "{codec}");
     }
 }
 

@@ -4,6 +4,7 @@
 //! its share, and each [`track`] places its own keyframes and picks its [`resolution`] at each. Tracks
 //! are encoded by [`worker`]s, so that a slow one delays its frame but not the next.
 
+mod gop;
 mod ladder;
 pub mod params;
 mod rate;

@@ -29,6 +29,8 @@ panorelay_proto::params! {
         lowest_layer_qp: f64 = 1.0,
         /// How much finer again a tile's keyframe is quantised if all of it stays in place.
         still_keyframe_qp: f64 = 3.0,
+        /// `still_keyframe_qp` for AV1's long-lived keyframes, whose still parts cost later frames almost nothing.
+        av1_long_term_qp: f64 = 11.0,
         /// How far a plain tile's quantiser moves from its level's toward the finest. As in x264's
         /// adaptive quantisation: steam and sky show blocks that the same error would not in gravel.
         plain_share: f64 = 0.45,
