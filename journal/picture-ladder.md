@@ -44,7 +44,7 @@ where they halve a chain. Still tiles had them until WebKitGTK 2.50 proved to fa
 layers with the same quantisers cost the tripod about 0.2 dB and a few points of turns in `sim`, and every browser can enter a tile.
 
 One rule places keyframes: a chain ends when it outweighs four of them. That gives 60 to 80 frames on the walk, and the limit
-of 128 from a tripod. Rate control counts a keyframe spread over its interval, so that quality does not pulse.
+of 128 from a tripod ([both have since changed](refresh-frames.md)). Rate control counts a keyframe spread over its interval, so that quality does not pulse.
 
 **A wrong guess: still footage has small predicted frames.** So has moving footage at a coarse quantiser, where OpenH264
 skips whatever it can. Tiles of the low level were taken for still, got fine keyframes and large sizes, and lost 1.4 dB at 2K.

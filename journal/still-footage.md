@@ -1,5 +1,7 @@
 # Still footage: long chains, and keyframes that take a thin link a long time
 
+**Since then,** both codecs reach 512 frames by [refresh frames](refresh-frames.md).
+
 **Problem.** From a tripod, a keyframe is tens of predicted frames' worth of bytes. On `picture-2k.toml` H.264 tiles gained 4.0 dB
 but failed `sharp` (81% on the thinnest link), `fair` and at times `age`, and AV1 tiles lost 0.2 dB to one AV1 stream.
 Figures are from `sim` with recorded heads; `scripts/picture_figures.py` takes them.
