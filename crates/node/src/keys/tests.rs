@@ -138,7 +138,7 @@ fn a_calls_rules_revoke_its_viewers_and_leave_its_camera_and_other_calls_alone()
 fn known_issue_a_relay_whose_wall_clock_is_over_ten_minutes_behind_cannot_pull_a_call() {
     let keys = Keys::parse(KEY).unwrap();
     let token = keys.peer_token();
-    let exp = (keys.expiry_s(&token).unwrap() - 15 * 60).into();
+    let exp = (keys.calendar_s() + PEER_TOKEN_LIFE.as_secs() - 15 * 60).into();
     let dated_early = keys.sign(&Claims { exp, ..unverified(&token).unwrap() }, Right::Peer);
     keys.check(&dated_early, &hall(), Right::Peer).unwrap();
 }
