@@ -5,14 +5,16 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
 use std::{io, thread};
 
 use mio::{Events, Poll, Token};
 use panorelay_client::viewer;
 use panorelay_node::clock;
+use panorelay_node::http::{Client, Entry};
 use panorelay_node::tls::Trust;
 use panorelay_proto::machine::Machine;
-use panorelay_proto::member::Member;
+use panorelay_proto::member::{Endpoint, Member};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::Program;
@@ -30,6 +32,7 @@ use crate::population::Population;
 const GROUP_VIEWERS: usize = 30;
 /// How long after the end the viewers get to leave, and the longest that a thread sleeps.
 const CLOSE_TIME: TimeDelta = TimeDelta::ms(100);
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A viewer's place in its group, when a packet for it met the link, and how long that queued.
 type Shaped = (usize, Time, Result<TimeDelta, Dropped>);
@@ -42,7 +45,9 @@ pub(super) fn start_tcp_viewers<'a>(
 ) -> io::Result<Vec<Program<'a>>> {
     let is_ours = |&it: &usize| population.cohort(it).transport.is_tcp();
     let viewers = Vec::from_iter((0..population.viewers.len()).filter(is_ours));
-    if !viewers.is_empty() && !members.iter().all(|it| it.host.is_loopback() && it.host.is_ipv4()) {
+    if viewers.is_empty() {
+        return Ok(Vec::new());
+    } else if !members.iter().all(|it| it.host.is_loopback() && it.host.is_ipv4()) {
         let limit = "viewers by WebSocket need relays on this machine's loopback";
         return Err(io::Error::new(io::ErrorKind::InvalidInput, limit));
     }
@@ -57,13 +62,33 @@ pub(super) fn start_tcp_viewers<'a>(
         Relays::Local { .. } => (Trust::loopback(), String::new()),
         Relays::Running { trust, token, .. } => (trust.clone(), token.clone()),
     };
+    let entries = entries(&options.relays, members)?;
     let start = |(number, viewers)| {
         let (members, trust, token) = (members.to_vec(), trust.clone(), token.clone());
-        let group =
-            Group { population, viewers, gateway: Gateway::open(number)?, members, trust, token };
+        let group = Group {
+            population,
+            viewers,
+            gateway: Gateway::open(number)?,
+            members,
+            entries: entries.clone(),
+            trust,
+            token,
+        };
         Ok(Box::new(move |run_state: &RunState| group.run(run_state)) as Program)
     };
     groups.into_iter().enumerate().map(start).collect()
+}
+
+/// Shards whose HTTP ports are known.
+fn entries(relays: &Relays, members: &[Member]) -> io::Result<Vec<Endpoint>> {
+    let Relays::Running { witnesses, trust, token, .. } = relays else {
+        let shards = members.iter().flat_map(|it| (0..it.ports.len()).map(|nth| it.endpoint(nth)));
+        return Ok(shards.collect());
+    };
+    let need = "viewers by WebSocket need the HTTP address of a running relay: give --witness";
+    let witness = witnesses.first().ok_or(io::Error::new(io::ErrorKind::InvalidInput, need))?;
+    let client = Client { trust: trust.clone(), token: token.clone(), timeout: WITNESS_TIMEOUT };
+    Ok(serde_json::from_str::<Entry>(&client.get_blocking(*witness, "/entry")?)?.endpoints)
 }
 
 struct Group<'a> {
@@ -71,6 +96,7 @@ struct Group<'a> {
     viewers: Vec<usize>,
     gateway: Gateway,
     members: Vec<Member>,
+    entries: Vec<Endpoint>,
     trust: Trust,
     token: String,
 }
@@ -117,7 +143,7 @@ impl Group<'_> {
     fn watch(&self, run_state: &RunState, shaped: &Receiver<Shaped>) -> io::Result<Part> {
         let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1024));
         let tls = Arc::new(panorelay_node::http::client_tls(self.trust.clone()));
-        let dialer = Dialer { members: &self.members, tls, registry: poll.registry().try_clone()? };
+        let dialer = Dialer { entries: &self.entries, tls, registry: poll.registry().try_clone()? };
         let client = |(place, &viewer)| {
             let net = WebSockets::new(&dialer, self.gateway.address(place), Token(place));
             (self.actor(viewer), net, Time(0))

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net, StreamState};
-use panorelay_proto::member::{Endpoint, Member};
+use panorelay_proto::member::Endpoint;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Datagram, Message};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
@@ -79,7 +79,8 @@ impl State {
 
 /// What all the viewers of a thread dial with.
 pub(super) struct Dialer<'a> {
-    pub members: &'a [Member],
+    /// Those that a viewer may dial by their addresses alone. There is at least one.
+    pub entries: &'a [Endpoint],
     pub tls: Arc<ClientConfig>,
     pub registry: Registry,
 }
@@ -128,19 +129,9 @@ impl<'a> WebSockets<'a> {
         self.connections.iter_mut().find(|it| it.id == id)
     }
 
-    fn open(&mut self, address: SocketAddr, query: &str) -> ConnId {
-        let state = self.connect(address, query).unwrap_or_else(|error| {
-            tracing::warn!(%address, %error, "cannot dial");
-            State::Silent
-        });
-        self.dialled += 1;
-        self.connections.push(Connection { id: ConnId(self.dialled), state, unsent: Vec::new() });
-        ConnId(self.dialled)
-    }
-
-    fn connect(&self, shard: SocketAddr, query: &str) -> io::Result<State> {
-        let has_shard = |it: &&Member| it.host == shard.ip() && it.ports.contains(&shard.port());
-        let web = self.dialer.members.iter().find(has_shard).and_then(|it| it.endpoint(0).web);
+    fn connect(&self, endpoint: &Endpoint) -> io::Result<State> {
+        let (shard, web) = (endpoint.address, endpoint.web.as_ref());
+        let query = endpoint.shard.map(|index| format!("&index={index}")).unwrap_or_default();
         let relay = SocketAddr::new(shard.ip(), web.ok_or(io::ErrorKind::NotFound)?.http_port);
         let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
         socket.set_tcp_nodelay(true)?;
@@ -173,12 +164,18 @@ fn decode(frame: &[u8]) -> Option<Event<'_>> {
 
 impl Net for WebSockets<'_> {
     fn dial(&mut self, address: SocketAddr) -> ConnId {
-        self.open(address, "")
+        let entries = self.dialer.entries;
+        self.dial_endpoint(entries.iter().find(|it| it.address == address).unwrap_or(&entries[0]))
     }
 
     fn dial_endpoint(&mut self, endpoint: &Endpoint) -> ConnId {
-        let query = endpoint.shard.map(|index| format!("&index={index}"));
-        self.open(endpoint.address, &query.unwrap_or_default())
+        let state = self.connect(endpoint).unwrap_or_else(|error| {
+            tracing::warn!(address = %endpoint.address, %error, "cannot dial");
+            State::Silent
+        });
+        self.dialled += 1;
+        self.connections.push(Connection { id: ConnId(self.dialled), state, unsent: Vec::new() });
+        ConnId(self.dialled)
     }
 
     fn close(&mut self, conn: ConnId) {
