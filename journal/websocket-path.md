@@ -1,0 +1,59 @@
+# TCP as a main path
+
+## The problem
+
+Many sites allow only TCP 443. On `swing`'s links, 28% of a WebSocket viewer's turns were sharp in time, and 97% of a QUIC viewer's. Our congestion control ran above
+TCP's and misread it, and two HTTP threads carried all WebSockets, unseen by admission.
+
+## The design
+
+- **Each WebSocket moves to its shard** once it is open, so it scales and is counted as other viewers are.
+- **The feed's control is the only loop.** The socket gets BBR, which is started anew whenever it leaves its first phase, and every 5 s. So it allows about three times the
+  measured rate, and never pauses for 200 ms. Each packet is a TLS record of its own, so that arrival times still show the link's rate.
+- **The sender knows of repairs.** It takes no times from packets that TCP has held up.
+- **The socket's backlog closes the window.** During a repair a viewer reports nothing new, but `TCP_INFO` shows the queue and the unsent bytes.
+- **A viewer allows for one repair** before it suspects its relay.
+
+Taking the rate from `TCP_INFO` alone was not built. Behind a proxy that ends TLS, as in `serve` and in many firms, it describes only the first leg.
+
+## What each change gains
+
+Each row is one run of `bench`: 30 viewers on `swing`'s first call and links, two relays, 45 s and about 600 turns, with two runs on four cores. A point of turns is noise, and
+so is a difference of 50 in stall. The seed is the one that was tuned on. The sender's model of the link was replaced between the two tables.
+
+| With the earlier model | Turns in time | Stall, ms/min | Longest freeze, ms | Needless moves |
+|---|---|---|---|---|
+| QUIC | 97.3% | 8 | 80 | |
+| WebSocket as it was (void: the driver was 6 ms late) | 27.6% | 625 | 373 | |
+| On the shard, with BBR restarted and a record for each packet | 57.5% | 682 | 461 | 41 |
+| That, and the viewer's patience | 60.6% | 724 | 439 | 10 |
+| The sender knows of repairs, without that patience | 91.6% | 201 | 236 | 8 |
+| The same, with BBR left to itself | 82.1% | 427 | 327 | 8 |
+
+| With the present model | Turns in time | Stall, ms/min | Longest freeze, ms | Needless moves |
+|---|---|---|---|---|
+| QUIC | 98.2% | 8 | 85 | 2 |
+| The sender knows nothing of TCP | 65.7% | 3,873 | 1,056 | 53 |
+| It knows only of repairs that take a round trip | 93.9% | 455 | 773 | 6 |
+| Also of those that follow closely, but not of the backlog | 96.0% | 275 | 486 | 1 |
+| And of the backlog | 96.2% | 160 | 234 | 0 |
+| That, without a cap on TCP's pacing after an overflow | 95.5% | 109 | 234 | 2 |
+| That, without sending on through a repair's silence | 95.5% | 110 | 234 | 1 |
+| That, with CUBIC | 40.2% | 1 | 115 | 0 |
+
+The cap (commit 2d50e0b7) and the sending through silence gained nothing that could be told from noise, and were removed. On a fresh seed, what remains has 97.5% of turns
+in time and a stall of 64, against 98.7% and 5 by QUIC. Through `serve`'s proxy it has 96.7% and 96.
+
+## What failed
+
+The first rule took a repair to last a round trip. After a link falls and overflows, repairs follow each other within milliseconds. Their packets then raised the estimate from 3 to
+114 Mbit/s, and the feed wrote 250 kB that TCP had to deliver before any more of the base.
+
+## What is missed
+
+A light viewer costs 1.4 to 1.5 times a QUIC viewer: 507 and 557 viewers for each core, against 747 and 783. That counts the relays' processes, and so leaves out the kernel's work on
+acknowledgements, which runs in the shaper's thread. The excess is spread over a system call for each report, TCP's sending, and the TLS and WebSocket libraries.
+
+Those two runs had 1,200 viewers of `tour-tcp` with three relays of one shard, all on eight cores, and both were void, with the driver 6 ms late. The relays admitted 847 and 906, and
+every QUIC viewer. Only 79% and 63% of turns were in time, against 92% and 94%. The killed relay froze nobody for over 234 ms, but one run had a freeze of 899 ms at another moment.
+`tour-tcp` has not been run at its full size.
