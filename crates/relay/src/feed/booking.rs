@@ -88,8 +88,9 @@ impl<'a> Booker<'a> {
         }
     }
 
-    /// Books what fits of requests that are in the order of their worth.
-    pub fn book_all(&mut self, requests: &[TileRequest]) {
+    /// Books what fits of requests that are in the order of their worth, as far as they could
+    /// have a part in a burst of `room` bytes.
+    pub fn book_all(&mut self, requests: &[TileRequest], room: usize) {
         // The focus is sharp only once all of it is, so its tiles are entered at one frame.
         let focus = requests.partition_point(|it| {
             it.deadline_offset <= params().offset_per_halving * params().focus_halvings
@@ -107,6 +108,9 @@ impl<'a> Booker<'a> {
         }
         self.enter(&entries);
         for request in &requests[focus..] {
+            if self.timeline.bytes_before(request.deadline_offset) > room as f32 {
+                break;
+            }
             if let Some(entry) = self.book_warm(request) {
                 self.enter(&[entry]);
             }

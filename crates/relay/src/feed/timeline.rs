@@ -48,6 +48,12 @@ impl Timeline {
         !is_late && self.booked.as_flattened()[slot] + bytes <= self.capacity(frame)
     }
 
+    /// The bytes that go before any frame with this deadline offset.
+    pub fn bytes_before(&self, offset: TimeDelta) -> f32 {
+        let slot = self.slot(self.window.first, offset).checked_sub(1);
+        slot.map_or(0.0, |slot| self.booked.as_flattened()[slot])
+    }
+
     /// Books bytes that must arrive by a frame's deadline.
     pub fn book(&mut self, frame: Frame, offset: TimeDelta, bytes: f32) {
         let slot = self.slot(frame, offset);

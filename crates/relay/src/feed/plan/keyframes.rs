@@ -18,7 +18,7 @@ const LEAST_DEG_S: f32 = 5.0;
 /// A jumpy viewer's speed counts this many times, since its turns leave no time to fetch anything.
 const JUMPY_GAIN: f32 = 4.0;
 /// An unsteady link is as likely as not to bring the focus to a given other level within this long.
-const LEVEL_CHANGE_S: f32 = 8.0;
+const LEVEL_CHANGE_S: f32 = 4.0;
 /// What is added to the chance of a keyframe that has been begun, so that it is finished.
 const BEGUN: f32 = 0.1;
 

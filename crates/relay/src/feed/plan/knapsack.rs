@@ -177,7 +177,7 @@ pub fn fill(items: &mut [Item], focus: Level, mut budget: Budget) {
         let room = match step.need {
             // Tiles that enter the focus may overfill the link: others are leaving it.
             Need::Focus => bandwidth * (1.0 + params.hysteresis + hysteresis),
-            Need::Cover => bandwidth * (1.0 + hysteresis),
+            Need::Cover => bandwidth * (params.cover_fill + hysteresis),
             Need::Spare if is_held => link.present * (spare_fill + hysteresis),
             Need::Spare => link.trusted * spare_fill,
         };

@@ -19,7 +19,7 @@ pub const SPACINGS_DEG: [f32; 2] = [7.5, 15.0];
 /// An edge is never sharper than this share of the spacing, which is all that the points can show.
 const LEAST_SPREAD: f32 = 0.2;
 /// A tile that is this many spreads beyond the viewport is not sampled.
-const NEGLIGIBLE_SPREADS: f32 = 3.0;
+const NEGLIGIBLE_SPREADS: f32 = 2.0;
 /// The noticeable share of the focus grows by this much for each degree of spread.
 const NOTICEABLE_GROWTH: f32 = 0.002;
 /// The rim of a focus is traced with this many points on each side, this many radians outside it.
@@ -73,6 +73,8 @@ pub struct Lens {
     axes: [Vec3; 3],
     /// The squares of the spreads, in radians.
     variance: [f32; 2],
+    /// How far beyond the viewport's side and top a tile may still be seen, in radians.
+    margins: [f32; 2],
     /// The cosine and sine of the angles within which fine points are needed, and any at all.
     reaches: [Option<[f32; 2]>; 2],
     /// The expected solid angle in the focus at which a tile is as likely looked at as not.
@@ -85,13 +87,15 @@ impl Lens {
         let Estimate { gaze, spread_deg, dwell, .. } = *estimate;
         let (forward, right) = (gaze.direction(), Gaze::new(gaze.yaw_deg + 90.0, 0.0).direction());
         let spread = spread_deg.map(f32::to_radians);
-        let margin = NEGLIGIBLE_SPREADS * spread[0] + SPACINGS_DEG[0].to_radians() / 2.0;
+        let margins = spread.map(|it| NEGLIGIBLE_SPREADS * it + SPACINGS_DEG[0].to_radians() / 2.0);
+        let margin = margins[0];
         let reach = |angle: f32| [(angle + margin).min(PI).cos(), (angle + margin).min(PI).sin()];
         let is_sure = spread_deg[0] < SPACINGS_DEG[1] * LEAST_SPREAD;
         // The less sure the forecast, the more of an expected share comes from rare large ones.
         let share = params().noticeable_share + NOTICEABLE_GROWTH * spread_deg[0];
         Self {
             axes: [right, forward.cross(right), forward],
+            margins,
             variance: spread.map(|it| it * it),
             reaches: [
                 is_sure.then(|| reach(outline.rim.min(outline.corner))),
@@ -111,9 +115,22 @@ impl Lens {
         outline: &Outline,
     ) -> Option<[f32; 2]> {
         let set = self.reaches.iter().position(|&it| self.overlaps(it, patch))?;
+        if self.misses(patch, outline) {
+            return None;
+        }
         let points = &points[patch.points[set].clone()];
         let [in_focus, in_view] = self.weigh(points, SPACINGS_DEG[set], outline);
         Some([in_focus / self.noticeable.min(patch.solid_angle / 4.0), in_view])
+    }
+
+    /// Whether a tile is wholly beyond one of the viewport's edges, and its margin.
+    fn misses(&self, patch: &Patch, outline: &Outline) -> bool {
+        let [x, y, z] = self.axes.map(|axis| patch.centre.dot(axis));
+        let beyond = |aside: f32, axis: usize| {
+            let (sin, cos) = outline.edges[axis];
+            aside.abs() * cos - z * sin > patch.cone[1] + self.margins[axis]
+        };
+        patch.cone[0] > 0.0 && (beyond(x, 0) || beyond(y, 1))
     }
 
     /// Whether a tile may lie within an angle of the gaze, given as its cosine and sine.

@@ -44,7 +44,7 @@ pub(super) use self::situation::Situation;
 
 /// A plan is kept while the forecast stays the same and the bandwidth within this share, but for no
 /// longer than this. It would cost as much as a burst to make one for each.
-const SAME_BANDWIDTH: f64 = 0.05;
+const SAME_BANDWIDTH: f64 = 0.1;
 const LONGEST_KEPT: TimeDelta = TimeDelta::ms(200);
 /// About what a small unit takes on the wire beside its own bytes.
 const UNIT_HEADER_BYTES: usize = 16;
@@ -71,6 +71,8 @@ pub(super) struct Plan {
     levels: Vec<(Tile, Level)>,
     focus: Focus,
     errors: ErrorModel,
+    /// When the keyframes are next chosen.
+    keyframes_due: Time,
 }
 
 impl Plan {
@@ -87,7 +89,13 @@ impl Plan {
             levels: Vec::new(),
             focus: Focus::new(now, take.base_rate),
             errors: ErrorModel::of(take),
+            keyframes_due: now,
         }
+    }
+
+    /// When it was last made.
+    pub fn made_at(&self) -> Option<Time> {
+        self.made.as_ref().map(|&(at, ..)| at)
     }
 
     /// The tiles that it has given a level.
@@ -140,7 +148,11 @@ impl Plan {
             request::add(item, &context, &mut self.requests);
         }
         request::add_target(&self.points, &context, &mut self.requests);
-        self.keyframes = keyframes::likeliest(it, &self.points, self.focus.level, link.is_unsteady);
+        if it.now >= self.keyframes_due {
+            self.keyframes =
+                keyframes::likeliest(it, &self.points, self.focus.level, link.is_unsteady);
+            self.keyframes_due = it.now + LONGEST_KEPT * 0.5;
+        }
         self.requests.sort_unstable_by_key(|request| (request.deadline_offset, request.purpose));
         self.made = Some((it.now, it.forecast, steady));
     }
@@ -172,8 +184,8 @@ impl Plan {
         }
         if items.len() > limits.tiles() {
             items.sort_unstable_by(|a, b| b.claim().total_cmp(&a.claim()));
-            // A tile that is out of view is only prefetched, which takes no decoder. But it would
-            // outshine a resting focus that lacks one.
+            // A tile that is out of view is only prefetched, and one that is entering the focus will
+            // take over another's decoder. But either would outshine a resting focus that lacks one.
             let is_focus_short = it.forecast.is_resting()
                 && !it.has_errors()
                 && items[limits.tiles()..]
@@ -181,7 +193,9 @@ impl Plan {
                     .any(|it| it.attention.look[0] >= GRAZED && it.is_in_view());
             let prefetches = limits.tiles() > 0 && !is_focus_short;
             let mut places = 0..limits.tiles();
-            items.retain(|it| places.next().is_some() || (!it.is_in_view() && prefetches));
+            let is_ahead =
+                |it: &Item| !it.is_in_view() || it.look() > it.attention.look[0] + GRAZED;
+            items.retain(|it| places.next().is_some() || (is_ahead(it) && prefetches));
         }
         items
     }

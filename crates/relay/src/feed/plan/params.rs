@@ -9,9 +9,9 @@ panorelay_proto::params! {
         horizon: TimeDelta = TimeDelta::ms(350),
         /// What the spreads of the learned forecast are multiplied by. Bytes that are spent on its whole
         /// spread are lacking where the view most likely goes.
-        spread_gain: f32 = 0.6,
+        spread_gain: f32 = 0.5,
         /// A plan is kept while the forecast moves less than this.
-        alike_deg: f32 = 3.0,
+        alike_deg: f32 = 2.5,
         /// A view that is slower than this, and has all it wants, waits for the next frame.
         slow_deg_s: f32 = 140.0,
         /// How fast the view strays sideways from its forecast, even from rest. Up and down it is half.
@@ -23,25 +23,27 @@ panorelay_proto::params! {
         /// The share of the focus from which a tile counts as looked at.
         noticeable_share: f32 = 0.025,
         /// A tile that is less likely than this to be looked at is not sent for that.
-        least_chance: f32 = 0.06,
+        least_chance: f32 = 0.04,
         /// With this much of it expected in the viewport, a tile is sent in every frame. It is little, as a
         /// sliver of the base can hold more error than all the rest of the view.
         least_seen: f32 = 0.015,
         /// A tile is due once its chance of being looked at is this share of the highest to come.
-        ready_share: f32 = 0.2,
+        ready_share: f32 = 0.25,
         /// How much of the link may go to one level for the whole focus, wherever the view turns.
         focus_fill: f32 = 0.83,
         /// What the number of tiles that are looked at counts for in that, beside the most on the horizon.
         looked_gain: f32 = 1.0,
         /// `focus_fill` where the camera measures errors. Tiles then rise above that level by their worth.
         measured_focus_fill: f32 = 0.4,
+        /// How much of it may be filled once the viewport is covered too, and what may be looked at next.
+        cover_fill: f32 = 0.9,
         /// How much of a link may be filled with higher levels. The rest is left for turns.
-        spare_fill: f32 = 0.7,
+        spare_fill: f32 = 0.8,
         /// `spare_fill` for a steady link where the camera measures errors. Tiles out of view then hold the
         /// room for turns: they are the first to give way.
         measured_fill: f32 = 0.9,
         /// `spare_fill` for a link that has lately fallen.
-        unsteady_fill: f32 = 0.6,
+        unsteady_fill: f32 = 0.65,
         /// How much of its share of a short relay a viewer counts on for levels above the lowest.
         /// A share, unlike a link, never has room for the peaks that keyframes make.
         share_fill: f32 = 0.6,
@@ -54,7 +56,7 @@ panorelay_proto::params! {
         /// not to be looked at is worth 0.5, and must go first.
         cover_worth: f32 = 0.25,
         /// `cover_worth` where the camera measures errors: real footage has a far smaller base.
-        measured_cover_worth: f32 = 0.45,
+        measured_cover_worth: f32 = 0.55,
         /// What the view a second or two from now counts for, where the camera measures errors.
         later_weight: f32 = 0.7,
         /// What frames that only make a tile better are worth, beside those that it needs.
@@ -70,20 +72,22 @@ panorelay_proto::params! {
         /// How long a bandwidth must last before the focus begins to rise to it.
         rise_after: TimeDelta = TimeDelta::ms(200),
         /// How long the focus's former level is then still sent first.
-        rise_takes: TimeDelta = TimeDelta::ms(500),
+        rise_takes: TimeDelta = TimeDelta::ms(400),
         /// How long a bandwidth must last before it is spent on anything else.
         trust_after: TimeDelta = TimeDelta::ms(1500),
         /// How much later a unit counts as due, for each halving of its worth.
-        offset_per_halving: TimeDelta = TimeDelta::ms(60),
+        offset_per_halving: TimeDelta = TimeDelta::ms(80),
         /// Tiles are entered together, as the focus, if their worth is within so many halvings of the most.
         focus_halvings: f64 = 0.4,
         /// How long an entry waits for a keyframe instead of sending a chain, for each halving of its worth.
-        keyframe_wait: TimeDelta = TimeDelta::ms(100),
+        keyframe_wait: TimeDelta = TimeDelta::ms(80),
         /// How much earlier the base and the sound count as due.
         base_head_start: TimeDelta = TimeDelta::ms(80),
-        /// On a roomy link, the tiles that go before a frame of the base leave it this long to spare.
+        /// `base_head_start` on a link that has room for the base, and that no other flow takes much of.
+        roomy_head_start: TimeDelta = TimeDelta::ms(60),
+        /// On such a link, the tiles that go before a frame of the base leave it this long to spare.
         base_margin: TimeDelta = TimeDelta::ms(20),
         /// An idle link carries the keyframes that are at least this likely to be needed.
-        keyframe_chance: f32 = 0.15,
+        keyframe_chance: f32 = 0.2,
     }
 }

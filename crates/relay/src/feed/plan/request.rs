@@ -90,7 +90,9 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) 
     let cover = it.weights().cover * (item.seen() / WELL_SEEN).min(1.0) * dwell;
 
     // The focus is as sharp as its softest part, so a small tile of it is worth as much as a large one.
-    let looked_at = item.look().max(look[0]);
+    // What lies farthest ahead can wait for a later plan, unless the view is rushing there.
+    let farthest = look[2] * (1.0 - it.forecast.estimates[1].dwell / 2.0);
+    let looked_at = look[0].max(look[1]).max(farthest);
     let mut is_served = false;
     if looked_at >= params.least_chance / 2.0 {
         let urgent = item.offers.nearest(level.min(context.urgent)).unwrap_or(level);

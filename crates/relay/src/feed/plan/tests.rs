@@ -109,7 +109,7 @@ fn levels_are_mixed_to_use_any_link_without_overfilling_it() {
     }
     let mut viewer = Viewer::new(Limits::default());
     let levels: BTreeSet<_> =
-        viewer.watch(14.0, 30_000).plan.levels.iter().map(|it| it.1).collect();
+        viewer.watch(12.0, 30_000).plan.levels.iter().map(|it| it.1).collect();
     assert_eq!(levels.len(), 3);
 }
 
@@ -312,4 +312,13 @@ fn keyframes_are_fetched_the_farther_from_the_view_the_longer_they_last() {
     let [brief, lasting] = [32, 128].map(fetched);
     assert!(brief.is_subset(&lasting) && brief.len() < lasting.len(), "{brief:?} {lasting:?}");
     assert!(lasting.iter().all(|&(tile, level)| tile != Tile(8) && level == Top));
+}
+
+#[test]
+fn a_tile_that_is_entering_the_focus_is_sent_before_a_decoder_is_free_for_it() {
+    let mut viewer = Viewer::new(Limits { decoders: 5, ..Limits::default() });
+    viewer.view = View { fov_deg: [60, 80], velocity_deg_s: [70.0, 0.0], ..viewer.view };
+    viewer.view.gaze.yaw_deg = 12.0;
+    assert!(viewer.watch(25.0, 2000).focus().iter().all(Option::is_some));
+    assert!(viewer.level(Tile(13)).is_some());
 }

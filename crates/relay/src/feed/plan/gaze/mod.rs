@@ -152,7 +152,7 @@ impl Predictor {
         let end = (self.turning_for > TimeDelta::ZERO && self.view.stop.is_none())
             .then(|| self.turn_end());
         let target = common.note(now, std::mem::take(&mut self.step_s), end);
-        self.target = target.filter(|it| it.chance >= params().least_chance);
+        self.target = target.filter(|it| it.chance >= 2.0 * params().least_chance);
     }
 
     fn turn_end(&mut self) -> TurnEnd {
