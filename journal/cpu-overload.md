@@ -71,9 +71,28 @@ which from 20 viewers would put a core at 330.
 The first runs were made before the last step. In *calls*, own cores took 71 to 87 calls or so, and the shared core 19 to 32. The first three calls had every frame saved within 1 s.
 The admitted viewers are 55 to 75% of what two relays carry with nothing to spare.
 
+## Admitting a flash by the room that there is
+
+The first design refused with room: of a flash of 4,900 on own cores, 1,351 were in 4 s after it ended, and 2,216 twenty seconds later. Twelve relays on eight shared threads refused 667 of 1,140 viewers, who all got in later.
+Handshakes take whatever time is left, so a thread in a rush always looked full, and its core slow. Each row is one run of a dev build, and includes those above it unless it says otherwise.
+
+| Step | Own cores: in after 4 s; after 20 s | One shared core: admitted | Twelve relays: refused |
+|---|---|---|---|
+| Before | 1,351; 2,216 | About 1,100 (void) | 642 (void) |
+| Time spent on accepting does not count as load | 2,150; 2,603 | **1,752,** of whom 550 had no standby after 20 s | 667 |
+| An assignment counts for 10 s in a rush, not 1.5 s. The speed does not fall in a rush | 2,009; 2,486 | **1,610** | 0 at the six that were read |
+| It falls, but to no less than 0.7 of what it was, until the thread is 78% full | Not run | 1,239, all with a standby | 0 |
+
+The low estimate had hidden a second fault. Assigned viewers queue behind the crowd for seconds, and were forgotten meanwhile, so their room was given away twice.
+The estimate from before a rush is wrong the other way on a shared core: each idle relay takes the whole core for its own. The 0.7 was chosen from these two cases, and checked on no third.
+With the floor, a test's slow cores took 95 cameras where 65 fit, so cameras still go by the estimate without it.
+
+The simulator now charges for work (`crates/lab/src/sim/core.rs`). Its costs are those above, divided by estimate among reports, bursts and wake-ups. There, three relays at a quarter of the speed admit 811 of a flash of 8,000, and nobody's gap exceeds 127 ms.
+
 ## What remains
 
-- In a flash, an answer takes up to 5 s, since each refusal costs a handshake. Admitted viewers' handshakes compete with the crowd's meanwhile: a relay cannot tell them apart before it has paid for them.
-- During a flash the estimate is low. On own cores 1,550 were in 4 s after it ended, and 2,020 ten seconds later, as those refused came back.
+- **A flash is not answered at once, and a relay is not itself again 2 s after it.** At twice the capacity, the last answers and standbys came 4 s after the last arrival. At four times, on a shared core, the 99th percentile of the wait was 15 s,
+  and at ten times, in the simulator, 13 s. Each refusal costs a handshake, and each admission three. On own cores the limit of 714 handshakes a second for one address also binds, since the driver has one address.
+- Admitted viewers' handshakes compete with the crowd's. A native client could mark its first packet, and a full relay could then refuse it without a handshake. That was not built, since a browser can do neither.
+- On own cores, a fifth of the room is given away only as those who were refused come back.
 - Reading the recordings back failed on the shared core. [That is traced and mended](bugs/a-read-gave-up-on-slow-relays.md).
-- A relay that is stopped for nine tenths of the time still says that it is ready, and the simulator's work still takes no time.

@@ -118,6 +118,22 @@ fn a_home_that_runs_a_tenth_of_the_time_is_left() {
 }
 
 #[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_viewers_now_and_then_freeze_before_a_slow_relay_is_left() {
+    for seed in 1..=300 {
+        let scenario = format!(
+            "seed = {seed}\nduration_s = 8\ncluster = {{ relays = 4, threads = 1, core_speed = 1 }}
+            [[calls]]\nviewers = 4\njoin_over_s = 1\nrecord = true
+            audience = [{{ link = {{ mbps = [0.6, 2], rtt_ms = [20, 150], loss = 0.01 }} }}]
+            [calls.camera]\ngrid = [2, 1]\ntop_mbps = 12\nfps = 15\nmotion = 'still'
+            uplink = {{ mbps = 14, rtt_ms = 40, loss = 0.01 }}"
+        );
+        let slow = (Target::Ingest(0), Ailment::Slow(TimeDelta::ms(8)), 4.0);
+        assert_back_within(500, &run(&scenario, &[slow]));
+    }
+}
+
+#[test]
 fn relays_that_are_all_slow_go_on_serving() {
     let outcome = with_slow_relays(&[0, 1, 2, 3]);
     assert_back_within(500, &outcome);
