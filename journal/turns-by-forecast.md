@@ -81,6 +81,12 @@ Keeping a plan for 250 ms broke `sacrifice`, since a view came to rest under a p
 | A tile that leaves the focus loses its urgency; a fast turn waits for a near keyframe | None |
 | A rise waits longer if its keyframes are large | None |
 
+## CPU
+
+Booking now stops once a burst is full, a slow head keeps its plan between frames, and tiles far beyond the viewport's edges are not weighed. None of that cost turns.
+It did not make the feed cheaper either: it about pays for the network, the choice of keyframes and the further tiles. In one simulated `swing`, in the development build,
+choosing what to send had about 1,800 samples of a profile before and 1,950 after. The network is a twentieth of that. Sending the next frame without booking anew was not built.
+
 ## What is left
 
 Three quarters of the late turns on `swing` follow a deep fall. What was in flight fills the queue for about as long as the playout delay lasts, and the chains into a lower level come after that.
