@@ -20,7 +20,7 @@ const TIMEOUT: TimeDelta = TimeDelta::ms(1500);
 pub(crate) struct FirstTrains {
     /// The rate that the link is sure to carry, and the one from which on the guess will do.
     safe: Rate,
-    pub ample: Rate,
+    ample: Rate,
     paced_until: Time,
     first_arrival: Option<Time>,
     /// The last packet, if it arrived.

@@ -112,7 +112,7 @@ impl BandwidthEstimator {
             + unusual_noise_us * params.change_noise_gain
             + jitter_us * params.change_jitter_gain;
         // Only early packets measure the noise, and only so far, so that a real change hardly raises it.
-        let early_us = (-surprise_us).clamp(0.0, expected_us.min(2.0 * JITTER_US));
+        let early_us = (-surprise_us).max(0.0).min(expected_us.min(2.0 * JITTER_US));
         self.noise_us += (2.0 * early_us - self.noise_us) * NOISE_WEIGHT;
         let slower = self.slower.weigh(sample, surprise_us - tolerance_us, threshold_us);
         let faster = self.faster.weigh(sample, -surprise_us - tolerance_us, threshold_us);
@@ -126,8 +126,9 @@ impl BandwidthEstimator {
             self.work.bytes = self.work.bytes * keep + sample.bytes;
             self.work.busy_us = self.work.busy_us * keep + sample.busy_us;
         }
+        // `clamp` would link the printing of floats into the player, for its panic.
         let [least, most] = [MAX_RATE, MIN_RATE].map(|rate| 8e6 / rate.0 as f64);
-        self.micros_a_byte = (self.work.busy_us / self.work.bytes).clamp(least, most);
+        self.micros_a_byte = (self.work.busy_us / self.work.bytes).max(least).min(most);
         faster.is_some()
     }
 

@@ -41,6 +41,8 @@ pub(crate) struct LostTail {
 pub(crate) struct DropDetector {
     /// The lost tails that random loss does not explain.
     evidence: f64,
+    /// The same of all packets, for a path whose random loss is not known yet.
+    early_evidence: f64,
     random_loss: f64,
     heads: f64,
     last_sent: Time,
@@ -60,6 +62,20 @@ impl DropDetector {
             it if it >= params().likely_drops => Dropping::Likely,
             it if it > 0.5 && self.is_new() => Dropping::Likely,
             _ => Dropping::Unlikely,
+        }
+    }
+
+    /// Whether packets keep being dropped. A new sender may be behind a buffer that is always full, which
+    /// drops heads as it does tails.
+    pub fn is_flooded(&self) -> bool {
+        self.state() == Dropping::Surely
+            || (self.is_new() && self.early_evidence >= params().sure_drops)
+    }
+
+    fn weigh_early(&mut self, evidence: f64) {
+        if self.is_new() {
+            let bound = params().sure_drops;
+            self.early_evidence = (self.early_evidence + evidence).max(-bound).min(2.0 * bound);
         }
     }
 
@@ -90,6 +106,7 @@ impl DropDetector {
             self.random_loss += (lost - self.random_loss * sent) / self.heads;
         }
         self.has_lost_tail = false;
+        self.weigh_early(-STRAY_LOSS);
         self.delivered_bytes += usize::from(packet.bytes);
         if packet.is_tail {
             let expected = self.random_loss.min(MAX_RANDOM_LOSS) * SPREAD;
@@ -100,6 +117,7 @@ impl DropDetector {
     /// Takes in a loss. Returns something if it is the first tail of a run of losses.
     pub fn on_lost(&mut self, packet: &SentPacket) -> Option<LostTail> {
         self.lost_bytes += usize::from(packet.bytes);
+        self.weigh_early(1.0);
         self.has_lost_head |= self.begins_burst(packet);
         if !packet.is_tail || std::mem::replace(&mut self.has_lost_tail, true) {
             return None;

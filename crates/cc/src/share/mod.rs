@@ -5,6 +5,7 @@
 //! target, which is higher for a smaller share, as in NADA (RFC 8698) and Swift. So flows that see
 //! one queue converge on one share, and the largest flow backs off fastest.
 
+mod back_off;
 mod compete;
 mod interval;
 mod overload;

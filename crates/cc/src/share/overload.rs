@@ -1,15 +1,9 @@
-//! Holds back all but essential data while a link is overloaded, and finds our true share of it.
-//!
-//! On a link with room every sender's share is 1. When that link falls, or its buffer is shallow,
-//! the controller's intervals would take a second to divide it, and essential data would be lost
-//! meanwhile. But a long queue serves each sender at its true share, so that can be taken at once.
-//! A sender that is alone needs none of this: its congestion window knows of all that is queued.
+//! One overload of a link: when it ends, and what share of the link it leaves us.
 
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::path::Path;
-use super::{Controller, LARGE_SHARE, MIN_SHARE};
-use crate::link::{Dropping, Passage};
+use crate::link::Passage;
 use crate::params::params;
 
 /// A time in which the queue is so long that only essential data should go.
@@ -21,21 +15,27 @@ pub(super) struct Overload {
     /// It is over once the queue is shorter than this.
     ends_below: TimeDelta,
     /// Whether it lasts for a while however short the queue.
-    is_held: bool,
+    pub is_held: bool,
     /// Whether drops or a long queue have shown that it is more than a precaution.
-    is_proven: bool,
+    pub is_proven: bool,
     /// Whether drops showed it to a sender that was competing.
-    is_flood: bool,
+    pub is_flood: bool,
     /// The least that it cuts the share to. Once we hold back, little passes because little is sent.
-    least_share: Option<f64>,
+    pub least_share: Option<f64>,
     /// The time in which our packets were at the bottleneck, and the part of it in which they were served.
     occupied: TimeDelta,
     served: TimeDelta,
 }
 
 impl Overload {
+    /// One that a packet shows, which was sent when it `began` and met this `queue`.
+    pub fn new(began: Time, queue: TimeDelta, share_before: f64) -> Self {
+        let ends_below = queue.max(params().overload_loss_queue).min(params().overload_queue) * 0.5;
+        Self { share_before, began, ends_below, ..Self::default() }
+    }
+
     /// Whether this packet shows that it is over. A queue that outlasts it is not of our making.
-    fn ends_with(&self, packet: &Passage, path: &Path) -> bool {
+    pub fn ends_with(&self, packet: &Passage, path: &Path) -> bool {
         let age = packet.sent - self.began;
         let is_held = self.is_held && age < params().min_overload;
         let is_relieved = packet.queue < self.ends_below || !path.can_be_overloaded();
@@ -43,94 +43,11 @@ impl Overload {
     }
 
     /// Takes in a packet, and returns the share of the link that ours are getting, once that is known.
-    fn passed_share(&mut self, packet: &Passage) -> Option<f64> {
+    pub fn passed_share(&mut self, packet: &Passage) -> Option<f64> {
         self.occupied += packet.occupied;
         self.served += packet.service;
         self.is_proven |= packet.queue >= params().overload_queue;
         let is_known = self.is_proven && self.occupied >= params().overload_queue * 0.5;
         is_known.then(|| self.served / self.occupied)
-    }
-}
-
-impl Controller {
-    /// Decides whether the link is crowded, begins or ends an overload, and in one cuts the share.
-    pub(super) fn follow_overload(&mut self, packet: &Passage, path: &Path) {
-        // A newcomer has yet to see what the link can bear.
-        let is_straining = path.is_shared && packet.queue > params().strain_queue;
-        if is_straining || self.strained_until.is_none() {
-            self.strained_until = Some(packet.sent + params().strain_memory);
-        }
-        let is_strained = Some(packet.sent) < self.strained_until;
-        self.is_crowded =
-            is_strained && packet.sent > self.sole_until && path.is_crowded_at(self.share);
-        self.end_overload(packet, path);
-        self.make_way(packet, path);
-        let limit = if self.is_crowded { params().crowded_queue } else { params().overload_queue };
-        if packet.queue >= limit && path.can_be_overloaded() && !self.is_competing {
-            self.begin_overload(packet.sent, packet.queue);
-        }
-        // All the viewers of a call are sent a keyframe at once. Without strain, such a queue is soon gone.
-        let Some(overload) = &mut self.overload else { return };
-        let passed = overload.passed_share(packet).filter(|_| is_strained && path.is_shared);
-        if let Some(passed) = passed.filter(|&passed| passed < LARGE_SHARE) {
-            let backoff =
-                if self.is_crowded { params().crowded_backoff } else { params().overload_backoff };
-            let share = (passed * backoff).min(overload.share_before).max(MIN_SHARE);
-            let share = share.max(*overload.least_share.get_or_insert(share * backoff));
-            self.yielded = (self.yielded * self.share / share).clamp(1.0, MIN_SHARE.recip());
-            self.share = share;
-        }
-    }
-
-    /// Takes in the loss of a packet that was `sent` then.
-    pub(super) fn overload_on_lost(&mut self, now: Time, sent: Time, path: &Path) {
-        let is_dropped = path.dropping >= Dropping::Likely;
-        let is_queued = self.last_queue > params().overload_loss_queue;
-        let is_overload = match self.is_competing {
-            true => self.is_crowded && path.dropping == Dropping::Surely,
-            false => self.is_crowded || (is_dropped && is_queued && path.can_be_overloaded()),
-        };
-        if is_dropped && (is_overload || (path.is_shared && path.dropping == Dropping::Surely)) {
-            self.strained_until = Some(now + params().strain_memory);
-        }
-        if is_overload {
-            let is_competing = self.is_competing;
-            let overload = self.begin_overload(sent, self.last_queue);
-            overload.is_held = true;
-            overload.is_proven |= is_dropped;
-            overload.is_flood |= is_competing;
-        }
-    }
-
-    /// Holds back for a moment, once, if a newcomer's packet has waited for others'. It would take that
-    /// queue for the path's length, and keep it up while all who know better yield.
-    fn make_way(&mut self, packet: &Passage, path: &Path) {
-        let is_new = path.is_new && self.slow_start.is_some() && path.has_essentials();
-        let behind_others = (packet.occupied - packet.service).min(packet.queue);
-        if is_new && behind_others > params().newcomer_wait && !self.has_made_way {
-            self.has_made_way = true;
-            self.begin_overload(packet.sent, packet.queue).is_held = true;
-        }
-    }
-
-    fn begin_overload(&mut self, began: Time, queue: TimeDelta) -> &mut Overload {
-        let ends_below = queue.max(params().overload_loss_queue).min(params().overload_queue) * 0.5;
-        let share_before = self.share;
-        self.overload.get_or_insert(Overload {
-            share_before,
-            began,
-            ends_below,
-            ..Overload::default()
-        })
-    }
-
-    fn end_overload(&mut self, packet: &Passage, path: &Path) {
-        let is_over =
-            |it: &mut Overload| (self.is_competing && !it.is_flood) || it.ends_with(packet, path);
-        let was_flood = self.overload.take_if(is_over).is_some_and(|it| it.is_flood);
-        // A download's queue would not have drained when we held back.
-        if was_flood && packet.queue < params().overload_queue * 0.5 {
-            (self.is_competing, self.congestion, self.floor) = (false, None, 0.0);
-        }
     }
 }
