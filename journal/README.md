@@ -17,6 +17,9 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Playout](playout.md) | One steady clock, and a delay that follows the link |
 | [Delivery](delivery.md) | Datagrams and retransmission, with parity on long paths |
 | [Congestion control](congestion-control.md) | Measure capacity from each burst, and search only for a share of it |
+| [One model of the link](link-model.md) | One estimate in place of seven detectors of overload |
+| [Forecasts](turns-by-forecast.md) | A learned forecast, the crowd's first movers, and prefetching on idle links |
+| [Refresh frames](refresh-frames.md) | Long-lived keyframes for still tiles, and shorter chains for moving ones |
 
 ## Through a failure
 
@@ -27,6 +30,8 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | *[Failover, the first rounds](failover.md)* | When to doubt a relay, on falling links and after an outage |
 | [One urgency](one-urgency.md) | The base's loss recovery follows how near the viewer is to running out |
 | [The base first](the-base-first.md) | Everything else on a link gives way to the base, and what that costs |
+| [Crowded links](crowded-links.md) | How viewers who share a thin link keep the base |
+| [Zones and regions](losing-zones-and-regions.md) | A reserve for a zone, relays abroad known beforehand, and slow relays that drain |
 | [Sharp again within a second](sharp-again.md) | Live units before old chains; how a home finds that it is cut off |
 | [Change of ingest](change-of-ingest.md) | The second home takes over within 50 ms, and the missed frames are replayed |
 | *[Large keyframes of the base](base-keyframes.md)* | Halve them, and bound the frames that sharpen them |
@@ -42,6 +47,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [A seat is a lease](seats-as-leases.md) | Two classes of feed, and no ages |
 | [A lock names its seats](seats-and-locks.md) | Numbered seats in place of clocks |
 | [Runs of a call](runs-of-a-call.md) | The room is in the catalog, and no wall clock ends a run |
+| [Calls in the catalog](calls-in-the-catalog.md) | Every node follows all calls, and every relay serves the API |
 
 ## Recording
 
@@ -54,6 +60,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Recording what the uplink carries](recording-fit.md) | The level may change, and the frames after a change carry their chains |
 | [The catalog](catalog.md) | One record of what is saved, with one key of progress for each relay |
 | [Its stores](catalog-stores.md) | etcd's transactions, also on an embedded database |
+| [Retired takes](retired-takes.md) | The catalog keeps naming a take until it is deleted |
 | [The recorder on the catalog](recorder-on-the-catalog.md) | Compare a take only when something has happened to it |
 | [Reading by the catalog](reading-by-the-catalog.md) | A read owes what the catalog says |
 | [Names on disk](names-on-disk.md) | Takes are named by their cameras, and old files stay where they are |
@@ -65,6 +72,9 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 |---|---|
 | [The transport](transport.md) | QUIC without its congestion control, and a fast path beside quinn |
 | [What a viewer costs](relay-cost.md) | Fewer cache misses, and fewer bursts when a core is short |
+| [More viewers for each core](viewers-a-core.md) | A cheaper send path, a profile-guided build, and a cheaper load driver |
+| [TCP as a main path](websocket-path.md) | WebSockets run on the shards, and the sender follows its socket |
+| [One UDP port](one-udp-port.md) | Packets are steered to shards by connection ID |
 | [Tokens and keys](access.md) | Shared secrets, and certificates that never need renewing |
 | [Five crates, and `Params`](crates-and-params.md) | Split by role; constants that an experiment can set |
 
@@ -104,6 +114,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Earlier versions](earlier-versions.md) | What the first version and later ones measured |
 | [The judge](judge.md) | Its own geometry, a recount, and measures for the eye |
 | [Measuring the picture](footage.md) | A loop of real units, tables of error, and rivals |
+| [Browsers in the bench](browsers-in-the-bench.md) | Real browsers behind the same links and the same judge |
 | [The simulator](simulator.md) | Packets without bytes, windows of time, and the link shaper |
 | [The load driver](load-driver.md) | 20,000 real viewers on one machine |
 | [At scale](at-scale.md) | Runs of 20,000 viewers, and on 16 to 56 relay machines |

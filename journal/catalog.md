@@ -85,4 +85,6 @@ The search over pairs of faults on the real machines was stopped after about 45 
 **About 11,200 random trials** ran on three successive builds, as the mends above went in. None lost a saved frame or confirmed one late. Four gave a short read, all after a restore without a rebuild, and each passed
 when replayed after its mend. The last 2,100 ran with all those mends, and gave none. Ten had a read fail aloud around a fault of the store.
 
-About one trial in 200 freezes a viewer. The five that were traced had edge and standby in one zone. New standbys now avoid their edge's zone, but one that was chosen while no other zone was up is never moved.
+**9,000 more,** from seed 11700000000 on a56f7046, lost no saved frame and gave no short read. 24 of them froze a viewer.
+
+About one trial in 200 of the earlier ones freezes a viewer. The five that were traced had edge and standby in one zone. New standbys now avoid their edge's zone, but one that was chosen while no other zone was up is never moved.
