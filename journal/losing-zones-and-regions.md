@@ -30,7 +30,7 @@ The same rule leads viewers back to their region. Without it, fallbacks would le
 Using the room's flag for a partition was wrong: four tests then let a viewer stay who had come in beyond a cut after a lock. It has a flag of its own.
 Dialling near and far relays in turn was not enough either. The near ones answer first, and on a thin link each answer ended the far dials, so one viewer waited 4.2 s. Once two relays say that they are cut off, the far ones go first.
 
-**When both relays fall silent, clients do not wait.** A viewer took that for its own outage for 800 ms, and now does for 270 ms. A camera dialled its dead homes first, and found a new one after 780 ms at an RTT of 57 ms.
+**When both relays fall silent, clients do not wait.** A viewer took that for its own outage for 800 ms, and now does for 270 ms, unless its link is thin. Dialling early there too, as in the table's last row, delayed a far viewer's return from its own outage by 60 ms, into a freeze. A camera dialled its dead homes first, and found a new one after 780 ms at an RTT of 57 ms.
 
 **A slow relay drains by itself** (`lag.rs`). It goes by how long packets wait, which needs no timer and stays true when its viewers have gone. Its load would not: an idle relay under a quota looks well.
 It makes way only for two prompt relays with room, so a cluster that is slow as a whole goes on. Having the camera also demote an ingest whose feedback is often late (a700acdd) made no clear difference to these trials,

@@ -245,8 +245,9 @@ impl Signaling {
             }
             None => !self.has_had_standby,
         };
+        // Handshakes would be in the picture's way when a thin link comes back.
         let is_waiting = is_outage
-            && unanswered < params().stall_timeout
+            && (pool.is_thin || unanswered < params().stall_timeout)
             && !edge.state.is_answering()
             && edge.state != State::Failed;
         !is_on_its_way && !is_waiting

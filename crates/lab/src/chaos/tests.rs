@@ -63,7 +63,7 @@ fn recordings_outlive_failures_of_relays_and_of_their_archive() {
 
 #[test]
 fn no_read_is_short_in_silence_while_relays_fail_in_part_or_are_cut_off() {
-    let sweep = Sweep::run(FIRST_AILING_SEED..FIRST_AILING_SEED + 72, None, || {});
+    let sweep = Sweep::run(FIRST_AILING_SEED..FIRST_AILING_SEED + 120, None, || {});
     assert!(sweep.failures.is_empty() && sweep.reads.iter().all(|&it| it > 24), "{sweep:#?}");
 }
 
