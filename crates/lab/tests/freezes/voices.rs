@@ -117,13 +117,14 @@ fn known_issue_voices_stop_where_a_link_seems_to_have_no_room_beside_the_base() 
     }
 }
 
-/// It takes about ten seeds. One feed takes the full relay's own queue for its link's.
+/// It takes about 150 seeds, and stops at the first that shows it.
+/// One feed takes the full relay's own queue for its link's.
 #[test]
 #[should_panic(expected = "a voice had a gap")]
 fn known_issue_one_of_four_voices_now_and_then_stops_after_a_failure_in_a_full_cluster() {
     let scenario = ALL_LISTEN.replace("voices = 1", "voices = 4");
-    for first in (1..100).step_by(2) {
-        for report in super::run_on(&[first, first + 1], &scenario) {
+    for first in (1..2000).step_by(8) {
+        for report in super::run_on(&Vec::from_iter(first..first + 8), &scenario) {
             assert!(report.voices.longest_gap_ms <= 500, "a voice had a gap");
         }
     }
