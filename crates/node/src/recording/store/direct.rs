@@ -36,6 +36,11 @@ pub(super) struct Tail {
 }
 
 impl Tail {
+    /// Whether it is of a log that has been written directly.
+    pub fn is_known(&self) -> bool {
+        self.end > 0
+    }
+
     /// Makes it that of a file's first `end` bytes. Call it before [`enable`].
     pub fn seek(&mut self, file: &File, end: u64) -> io::Result<()> {
         if self.end != end {

@@ -16,6 +16,8 @@ use crate::recording::sync_log::Contents;
 const MAX_WRITERS: usize = 8;
 /// Starting a thread costs about as much as writing one log, so each is given several.
 const LOGS_PER_WRITER: usize = 8;
+/// A write to the page cache waits for nothing, so more threads for those would only take the shards' cores.
+const CACHED_LOGS_PER_WRITER: usize = 48;
 
 /// A smaller write gains nothing by going past the page cache.
 const MIN_DIRECT_BYTES: u64 = 128 << 10;
@@ -99,17 +101,20 @@ pub(super) fn write_and_sync(
     logs: &mut BTreeMap<Key, Dirty>,
     buffers: &mut Buffers,
 ) -> io::Result<()> {
-    side_by_side(logs, buffers, Dirty::write)?;
-    side_by_side(logs, buffers, |log, _| log.file.sync_data())
+    let is_direct = logs.values().any(|log| log.tail.as_ref().is_some_and(Tail::is_known));
+    let share = if is_direct { LOGS_PER_WRITER } else { CACHED_LOGS_PER_WRITER };
+    side_by_side(logs, share, buffers, Dirty::write)?;
+    side_by_side(logs, LOGS_PER_WRITER, buffers, |log, _| log.file.sync_data())
 }
 
 /// Runs `work` for each log, on a few threads that have a buffer each.
 fn side_by_side(
     logs: &mut BTreeMap<Key, Dirty>,
+    logs_per_writer: usize,
     [own, others @ ..]: &mut Buffers,
     work: fn(&mut Dirty, &mut Vec<u8>) -> io::Result<()>,
 ) -> io::Result<()> {
-    let writers = logs.len().div_ceil(LOGS_PER_WRITER).min(MAX_WRITERS);
+    let writers = logs.len().div_ceil(logs_per_writer).min(MAX_WRITERS);
     let queue = Mutex::new(logs.values_mut());
     let write = |buffer: &mut Vec<u8>| {
         let next = || queue.lock().expect("taking the next cannot panic").next();
