@@ -88,3 +88,12 @@ when replayed after its mend. The last 2,100 ran with all those mends, and gave 
 **9,000 more,** from seed 11700000000 on a56f7046, lost no saved frame and gave no short read. 24 of them froze a viewer.
 
 About one trial in 200 of the earlier ones freezes a viewer. The five that were traced had edge and standby in one zone. New standbys now avoid their edge's zone, but one that was chosen while no other zone was up is never moved.
+
+**With real relays and one etcd**, on three busy cores, one run each:
+
+| Case | Result |
+|---|---|
+| 2 of 100 relays down | `list`, `fetch`, `verify` and `expire` succeed within 0.4 s |
+| 100 idle relays with ten takes each | 0.7% of a core each, and no packet between recorders |
+| 60 calls in one region of three | No replica leaves it |
+| 100,000 takes put on three disks by hand | Listings fail for 43 s, and are then whole. The command takes 50 to 90 ms for a call, and 230 to 250 ms for 500 takes. A relay has 203 MiB, and 235 with 20 live calls |
