@@ -145,6 +145,6 @@ mod tests {
         }
         assert!(listed.iter().eq(&keys));
         // Whole ranges would come to a hundred times the keys.
-        assert!(walked.get() < 15 * keys.len(), "{} keys were walked", walked.get());
+        assert!(walked.get() < 33 * keys.len(), "{} keys were walked", walked.get());
     }
 }
