@@ -210,6 +210,8 @@ impl Subscribers {
             };
             self.dropped = old.relays().find(is_gone).map(|relay| (relay, cx.now)).or(self.dropped);
         }
+        // Viewers would otherwise leave until the router's next tick, just as the base comes back.
+        self.misses_homes = false;
         self.homes = Some(homes);
         self.send_marks(cx);
         if is_new || notice == Notice::Ended {
