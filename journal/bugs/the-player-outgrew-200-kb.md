@@ -31,4 +31,7 @@ A later build, on another machine and with more fixes in it, is 204 kB. The caus
 
 So 4 to 13 kB are still over. What is left is a JSON reader of our own for browsers. That is new code between a peer and the page, for 35 ms of one download at 3 Mbit/s, so the fixes stay and this is their cost.
 
+**Later: 207 kB.** `serde_json` now parses into a value, and a deserializer of ours, whose error says nothing, fills the types from that (`wire/small_json.rs`). It saved 16.2 kB.
+Giving each kind of number a method of its own saved 0.2 more, and was dropped. A float's `clamp` with a bound that is not constant kept the printing of floats, 16 kB before compression; whether it still does was not looked at.
+
 **Test.** `known issue: the player is at most 200 kB gzipped` in web/test/package.test.ts has the first limit again, and is expected to fail. The test beside it keeps the player from growing past 230 kB.

@@ -1,0 +1,32 @@
+# Decoding ahead
+
+**The problem.** On the same heads and links, the native viewer had 57.0% of turns in time, Chromium's pictures 55.7% as they were composed, and 46.8% as they were drawn.
+So the network's thread lost next to nothing, and decoding nine points. It also stalled for 2 s a minute, and broke the `age` guard.
+
+All figures are single runs of [the bench](browsers-in-the-bench.md) with two viewers, on four cores of a busy AMD EPYC: 79 turns by recorded heads, or 35 drags. The relay changed between some rows, so the gap between composed and drawn is the figure to trust.
+
+| The player | Drawn, composed | Stall, ms a minute | Age at p99 | Bare: drawn, composed | One core at the middle level: drags in time, stall |
+|---|---|---|---|---|---|
+| A picture is begun when it is due, and a chain when its tile is in sight | 46.8%, 55.7% | 2,088 | 386 | 12.3%, 10.2% | 9% of 43 by itself, 2,497 |
+| One frame ahead; spare time goes to other tiles' chains; even redraws | 53.2%, 54.4% | 114 | 305 | 10.2%, 9.7% | |
+| And the longest playout delay is 20 ms shorter (2c0e59a0) | 54.4%, 57.0% | 104 | 283 | 11.2%, 10.6% | 17%, 2,416 |
+| **And no picture has a chain in it** | 54.4%, 54.4% | 101 | 276 | 13.4%, 10.7% | 37%, 386 |
+
+The three parts of the second row were not measured apart.
+
+**One frame ahead.** We had [rejected decoding early](browser-threads.md#decoding-after-composing), since 250 ms of frames would stall a decoder. One frame holds no more than a picture that waits to be drawn, and is enough:
+the median from due to drawn fell from 33 to 40 ms to 16 to 21, and the 99th percentile from about 120 ms to about 32.
+
+**Even redraws.** Much of the stall was no lateness. A picture whose time fell near a redraw caught it or missed it by turns, and so stood for one redraw or for three. Now it keeps the last picture's lag unless that is 4 ms wrong.
+
+**No picture has a chain in it.** A trace of one core showed a chain, begun for a tile that the drag then passed, holding its picture for 100 ms, while low levels of the next tiles took as long as the level that was wanted.
+Now a picture takes only tracks whose decoders have caught up. The others are fed outside it, on one core a unit at a time, so that the next unit always goes to where the view is.
+That row's bare share was worse. One cause was a tile that caught up with a better level which had just stopped, and not with the one being sent. That is mended, and has not been measured again.
+
+## What is left
+
+- **One core misses 90% of drags.** At the top level Chromium needed 115% of a core: 53 to decode, 26 for packets, 12 to feed decoders and copy frames, and the rest for the page. At the middle level a chain had up to 27 frames of 1.2 megapixels, at 4.5 ms each and 15 for the keyframe.
+  A focus has two or three. Only shorter chains, or hardware, can mend that.
+- **A wrong turn.** We capped the owed level by a camera's uplink of 64 Mbit/s, to judge the middle level. That changes what the camera sends. The figures above instead judge the stored history again with such an uplink written into it.
+- **No valid run of 500 turns.** Fourteen browsers on a machine whose host gave it twelve cores' worth made void runs: 3% of 523 turns by WebTransport and 6% by WebSocket, beside the native viewer's 55%. Fourteen Firefoxes there never finished, for a cause that was not found; two do on another machine.
+  So the scenarios have six viewers, for longer.
