@@ -18,6 +18,10 @@ The figures of 32 cores are from an idle EPYC, in alternating runs.
 | A loaded shard wakes every 4 ms, not 2 | 0.954 | Side by side |
 | The profile-guided build | About 0.81 | By difference: all three left 0.73 to 0.79 on 32 cores |
 | Delayed acknowledgements in a queue, not the heap | About 0.98 for light viewers | By the profile only |
+| Prefetching viewers in stages before a burst that follows a gap | 0.994, so dropped | Side by side, light viewers, with a late driver |
+
+**The aim was missed.** The first three steps gave 1.27, 1.36 and 1.37 times the viewers. The planner then became better at turns and no cheaper: without a profile,
+f9bd4d1 took 0.94 of 06bdbae's CPU on one tour, and 0.93 on the uneven calls of `mixed`, side by side. What is left is mostly paid for each burst, about 16 µs, and fewer bursts cost turns.
 
 **One pass.** Each packet was a fresh `Media`, moved into a `Datagram` of some hundred bytes and dropped. Now one is reused, and a fragment's header is written in one piece.
 We expected 10% and got a third of that: the time of those functions was mostly cache misses, which moved to their neighbours.
@@ -65,6 +69,7 @@ Training uses other heads, rates and calls than any scenario that is measured. I
 | 45 ms, none | 95.66% |
 | 45 ms, 45 ms | 93.54% |
 
+The first of those left 0.79 of a light viewer's CPU, side by side, but 0.98 on `capacity`, where 06bdbae's gap for all left 0.85 and cost 1.6 points. Twice the viewers is far off.
 So turning heads now get a gap only above 92% of the core. We had believed that heartbeats fill the widest gap. By `strace`, such a viewer got 24 sends a second, of which under four were small, so that was left alone.
 
 **Shedding was a trap.** On `five-thousand` the surviving shards ran at 85% and had 70% of turns in time. They had passed 92% for a moment and shed tiles, and took those back only below 80%.
@@ -72,6 +77,17 @@ But a light viewer with nothing but the base still cost 680 µs, where one with 
 
 **Admission.** A relay counts each viewer at its present cost, and in a cluster of two it is full at 45% of its cores, long before any gap. So it refused viewers that it could have carried.
 The gaps now widen with that fullness too. Counting the extra bursts as work that can be shed would cost no turns, but would admit on a saving that nobody has measured on that machine.
+
+**Where the crowds stand.** Each is one run. The first three were on 32 cores, with a profile, before shedding was mended. None was void or had a violation.
+
+| | Admitted | Turns in 150 ms |
+|---|---|---|
+| `five-thousand` | 9,261 of 10,000 | 70% |
+| `tour-light` | 12,433 of 20,000 | 59% |
+| The same, with admission by CPU turned off | 20,000 | 0%: only the base |
+| `five-thousand` with 2,100 viewers on a quarter of the shards, without a profile, after the mending | 2,097, after 303 refusals | 84% |
+
+After its death, `tour-light` leaves each viewer 600 µs of a shard, and `five-thousand` 800. A light viewer takes about 800 with the widest gaps.
 
 ## The load driver
 
