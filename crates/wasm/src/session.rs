@@ -162,7 +162,6 @@ impl Session {
             decoders: look.limits.decoders as u8,
             levels: look.limits.levels as u8,
             pixels_per_deg: look.limits.pixels_per_deg,
-            ..Limits::default()
         };
         viewer.set_view(look.fov.map(|fov| fov.ceil().clamp(1.0, 179.0) as u8), limits);
         self.gaze = look.gaze.into();

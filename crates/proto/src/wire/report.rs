@@ -129,9 +129,6 @@ pub struct Limits {
     /// The most tracks of video that it can decode for one frame, the base included. With 1 it
     /// wants only the base and the sound, as a hidden tab does.
     pub decoders: u8,
-    /// The most pixels that it can decode in a second, counting the base, and the chains by which
-    /// it enters tiles.
-    pub pixel_rate: u32,
     /// How many levels it is fast enough to decode, from the lowest up.
     pub levels: u8,
     /// The most detail that its window can show, in pixels for each degree, averaged across the
@@ -160,7 +157,7 @@ impl Limits {
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (decoders, levels) = (reader.byte()?, reader.byte()?);
         let pixels_per_deg = f32::from(reader.unsigned::<u16>()?) / 100.0;
-        Ok(Self { decoders, pixel_rate: 0, levels, pixels_per_deg })
+        Ok(Self { decoders, levels, pixels_per_deg })
     }
 }
 
