@@ -70,6 +70,7 @@ and on real footage it changed viewport PSNR by 0.01 dB. Tiles still rise above 
 | Spare levels fill 80% of a link, not 70, and tiles are sent from a chance of 4% | None | Egress +4%. It gives back the 1 to 3 points of `quality` that the narrower forecast cost |
 
 A first rule for *roomy* asked only for 2.6 times the base. Far viewers on 3.5 times then froze at a lossy relay, in 2 runs of 400, so the room must grow with the RTT.
+One run in 200 froze again once lost tiles were resent sooner. A far viewer's base now leads the tiles by an RTT, up to 160 ms: at 140 ms their stall was a sixth less.
 Keeping a plan for 250 ms broke `sacrifice`, since a view came to rest under a plan made for a turn. Slowing down now ends a plan.
 
 | Dropped | Late turns |

@@ -115,6 +115,7 @@ impl Feed {
             strategy: self.strategy,
             precedence: &flow.plan.precedence,
             is_roomy,
+            rtt: self.sender.rtt().unwrap_or_default(),
             burst: &mut burst,
         };
         let most = if has_waited {
