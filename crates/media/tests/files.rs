@@ -308,3 +308,14 @@ fn mangled_units_of_either_codec_and_of_sound_upset_no_export() {
         assert!(!spoiled.is_empty() && spoiled.iter().all(|frame| frame % 8 != 0));
     }
 }
+
+#[test]
+fn a_file_goes_on_from_its_end_when_it_is_played_in_a_loop() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = ["-stream_loop", "2"].map(String::from);
+    let mut input =
+        Input::open(&footage(dir.path(), "25"), &options, None, Duration::from_secs(8)).unwrap();
+    let steps = std::iter::repeat_with(|| input.advance().unwrap());
+    let steps = steps.take_while(|step| !matches!(step, Advance::Ended));
+    assert!(steps.filter(|step| matches!(step, Advance::Frame)).count() >= 145);
+}

@@ -70,7 +70,10 @@ pub fn add_coded_copy(command: &mut Command) -> io::Result<PipeReader> {
     command.fd_mappings(vec![mapping]).map_err(io::Error::other)?;
     // 7 is FLV's tag for H.264, so the copy fails for any other codec. Under `tee`, ffmpeg then goes on.
     command.args(["-map", "0:v:0", "-c", "copy", "-tag:v", "7", "-copyinkf", "-copytb", "1"]);
-    command.args(["-bsf:v", "setts=pts=if(eq(PTS\\,NOPTS)\\,DTS\\,PTS):dts=DTS"]);
+    // FLV needs times of presentation, which AVI lacks. But ffmpeg closes a filter at a loop's first end.
+    if !command.get_args().any(|it| it == "-stream_loop") {
+        command.args(["-bsf:v", "setts=pts=if(eq(PTS\\,NOPTS)\\,DTS\\,PTS):dts=DTS"]);
+    }
     command.args(["-output_ts_offset", &TIME_OFFSET_S.to_string(), "-f", "tee"]);
     let flv = "f=flv:flvflags=no_duration_filesize+no_metadata:flush_packets=1:onfail=ignore";
     command.arg(format!("[{flv}]pipe:3|[f=null]-"));
