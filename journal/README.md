@@ -73,6 +73,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [The transport](transport.md) | QUIC without its congestion control, and a fast path beside quinn |
 | [What a viewer costs](relay-cost.md) | Fewer cache misses, and fewer bursts when a core is short |
 | [More viewers for each core](viewers-a-core.md) | A cheaper send path, a profile-guided build, and a cheaper load driver |
+| [What a recorded call costs](cost-of-a-recorded-call.md) | Direct writes, fewer syncs, and a recorder on several threads |
 | [TCP as a main path](websocket-path.md) | WebSockets run on the shards, and the sender follows its socket |
 | [One UDP port](one-udp-port.md) | Packets are steered to shards by connection ID |
 | [Tokens and keys](access.md) | Shared secrets, and certificates that never need renewing |
@@ -102,6 +103,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 |---|---|
 | [One viewer, as WebAssembly](browser-wasm.md) | No second viewer in TypeScript |
 | [The player](browser-threads.md) | Three threads; decode after composing; soften seams; stretch sound |
+| [Decoding ahead](decoding-ahead.md) | Pictures are decoded before they are due, and chains as they arrive |
 | [What a device can decode](device-limits.md) | The viewer reports its limits, and the planner obeys |
 | [Outages in a browser](browser-outages.md) | Probe by HTTP before dialling |
 | [Talking back](room.md) | Voices and pointers as soft state, through both homes |
