@@ -30,6 +30,8 @@ pub(super) struct Gaps {
     next_number: u64,
     /// Counts the losses of media.
     losses: u64,
+    /// How many packets of media have come since the last loss of one.
+    whole_media: u32,
     /// How many packets of voice have come since the last loss of one, and of media since the last of those.
     whole_voices: u32,
     media_since_voice: u32,
@@ -43,6 +45,8 @@ impl Gaps {
         } else {
             self.media = self.media << 1 | u16::from(number > self.next_number);
             self.losses += u64::from(number > self.next_number);
+            self.whole_media =
+                if number > self.next_number { 0 } else { self.whole_media.saturating_add(1) };
             self.next_number = number + 1;
             self.media_since_voice = self.media_since_voice.saturating_add(1);
         }
@@ -61,6 +65,10 @@ impl Gaps {
     /// Whether small packets have been coming without loss beside the last ones of media.
     fn spare_voices(&self) -> bool {
         self.whole_voices >= WHOLE_VOICES && self.media_since_voice < u16::BITS
+    }
+
+    fn are_over(&self) -> bool {
+        self.whole_media >= u16::BITS
     }
 
     fn are_many(&self) -> bool {
@@ -94,6 +102,10 @@ impl LossWatch {
         self.test.take_if(|test| now - test.began > REST);
         if edge.media.count_ones() <= 1 && self.test.is_none() {
             self.clean_rate = rate;
+        }
+        // Once the losses have ended, the answers say nothing of later ones: the link may have fallen again.
+        if let Some(test) = self.test.as_mut().filter(|_| edge.are_over()) {
+            test.answered = 0;
         }
         if self.test.is_none()
             && edge.are_many()
@@ -158,7 +170,10 @@ mod tests {
                 watch.on_answer(Time(check));
             }
         }
-        media.for_each(|number| gaps.on_media(number));
+        for number in media {
+            gaps.on_media(number);
+            watch.update(Time(20), &gaps, Rate::ZERO, Rate::ZERO);
+        }
         watch.blames(&gaps)
     }
 
@@ -172,6 +187,8 @@ mod tests {
         assert!(blames(five_in_16(), 2, 10));
         assert!(!blames(five_in_16(), 99, 10), "a policer drops the large ones");
         assert!(!blames(halved().take(16).chain(31..35), 2, 10), "backing off has ended the loss");
+        let twice = halved().take(16).chain(31..60).chain((60..90).step_by(2));
+        assert!(!blames(twice, 2, 10), "the link has fallen twice");
         assert!(!blames(0..32, 2, 10), "a speaker's link loses them");
         assert!(!blames((0..8).chain(90..98), 2, 10), "it is an outage");
         assert!(!blames((0..32).map(|number| number ^ 1), 2, 10), "they are reordered");
