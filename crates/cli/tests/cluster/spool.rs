@@ -58,7 +58,7 @@ impl Machine {
     }
 }
 
-fn is_empty(spool: &Path) -> bool {
+pub fn is_empty(spool: &Path) -> bool {
     fs::read_dir(spool).unwrap().next().is_none()
 }
 
