@@ -58,7 +58,7 @@ impl Codec {
         self.encoder_with(size, fps, layers, false)
     }
 
-    /// The same. If it `keeps_keyframe` as a long-term reference, it can [refresh](Encoder::refresh).
+    /// The same. If it `keeps_keyframe` as a long-term reference, it can make refresh frames.
     pub fn encoder_with(
         self,
         size: Size,
