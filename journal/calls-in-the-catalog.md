@@ -21,6 +21,7 @@ each change is also written to a short log, which any node trims. A node reads t
 **Losing etcd.** A rebuild recovers takes from the disks, and would have recovered no call. Worse, every revocation would have lapsed. So each node appends the records to a file, which it also needs for a restart while etcd is down.
 A record has a version and is never removed, so copies merge by taking the later, and a node stores whatever the catalog lacks. The same rule takes in the old `calls.json`, as records of version 0.
 The version follows the wall clock as well as counting, so that a change made just after a restore outranks the lost ones.
+That let a change to a stale record undo revocations, so requests now [wait for the rebuild](check-of-the-api-and-recorder.md).
 
 **No secret in etcd.** A link is stored without its signature, and signed with the present key when it is shown. That also removed the code that renewed links after a change of key.
 A stream key's MAC covers a salt from the record. New calls get a random salt at once. With a counter from 0, an ingest that was started without the catalog would have taken the first key for ever.

@@ -3,10 +3,11 @@
 //! Run [`Overview::ops`], give the result to [`Overview::read`], and run the operations that a method
 //! returns. If they have not [taken effect](took_effect), something changed in between: begin again.
 
+use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
-use panorelay_store::{Applied, Op, Outcome, Revision};
+use panorelay_store::{Applied, List, Op, Outcome, Revision};
 
-use crate::interface::CatalogError;
+use crate::interface::{CatalogError, Scope};
 use crate::keys;
 use crate::rebuild::Epoch;
 use crate::results::Results;
@@ -76,4 +77,10 @@ impl Overview {
 /// Whether the operations that a method of [`Overview`] returned have changed the store.
 pub fn took_effect(applied: &Applied) -> bool {
     matches!(applied.outcomes[..], [Outcome::Then(_)])
+}
+
+/// The listings of which one has an entry if the catalog knows of any take of this call.
+pub fn any_take(call: &CallName) -> Vec<Op> {
+    let scope = Scope::Call(call.clone());
+    [keys::TAKES, keys::RETIRED].map(|it| Op::List(List::under(keys::scope(it, &scope), 1))).into()
 }

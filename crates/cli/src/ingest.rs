@@ -136,7 +136,7 @@ impl Args {
         }
         let name = format!("calls-{}.jsonl", options::cluster_tag(&self.keys)?);
         let file = saving.spool.as_ref().map(|spool| spool.folder().join(name));
-        Ok(Some(Arc::new(Directory::open(store, keys.clone(), file)?)))
+        Ok(Some(Arc::new(Directory::open(store, keys.clone(), file)?.in_cluster(None))))
     }
 
     fn address(&self) -> IpAddr {

@@ -33,7 +33,10 @@ pub fn prepare(
     roots: &Roots,
     links_url: Option<String>,
 ) -> io::Result<impl FnOnce(&Arc<Control>) -> io::Result<Router> + use<>> {
-    let open = |(store, keys)| Directory::open(store, keys, calls).map(Arc::new);
+    let open = |(store, keys)| {
+        Directory::open(store, keys, calls)
+            .map(|it| Arc::new(it.in_cluster(Some(settings.member.id))))
+    };
     let directory = settings.catalog.clone().zip(settings.keys.clone()).map(open).transpose()?;
     let (keys, trust, mut trust_flags) =
         (settings.keys.clone(), settings.trust.clone(), Vec::new());

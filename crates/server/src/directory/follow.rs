@@ -27,7 +27,7 @@ impl Directory {
         let (mut marked_at, mut marked) = (Instant::now(), Revision::ABSENT);
         loop {
             // The store's client logs its outages.
-            if let Ok(head) = self.sync().await
+            if let Ok(head) = self.catch_up().await
                 && marked_at.elapsed() > LOG_TIME
             {
                 self.trim(marked.min(head)).await.ok();
@@ -39,6 +39,12 @@ impl Directory {
 
     /// Takes in every change that has been made so far, and returns the revision of the last.
     pub(crate) async fn sync(&self) -> io::Result<Revision> {
+        self.get_once_whole(HEAD).await?;
+        self.catch_up().await
+    }
+
+    /// The same for the changes that the catalog has, which during a rebuild are not all.
+    async fn catch_up(&self) -> io::Result<Revision> {
         let now = self.read_position().await?;
         let mut position = self.position.lock().await;
         if position.as_ref() == Some(&now) {
@@ -53,6 +59,9 @@ impl Directory {
         };
         while !is_level {
             is_level = self.reload().await?;
+        }
+        if last.is_none() {
+            self.report(now.epoch.clone()).await?;
         }
         Ok(position.insert(now).head)
     }

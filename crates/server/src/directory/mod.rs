@@ -7,9 +7,12 @@
 //! | `call-log/entries/NAME` | The same, if it has changed lately. Nodes follow these |
 //! | `call-log/head` | Nothing. It is written with each change |
 //! | `call-log/trimmed` | The revision up to which entries may have been removed |
+//! | `call-log/reports/RELAY` | The last epoch in which that relay has given the catalog its calls |
+//! | `call-log/whole` | The last epoch in which all relays have |
 
 mod file;
 mod follow;
+mod rebuild;
 #[cfg(test)]
 mod tests;
 
@@ -23,7 +26,8 @@ use panorelay_node::keys::{Keys, Scope};
 use panorelay_node::store::StoreClient;
 use panorelay_proto::access::Authority;
 use panorelay_proto::call::CallName;
-use panorelay_store::{Op, Revision};
+use panorelay_proto::member::RelayId;
+use panorelay_store::{Op, Outcome, Revision};
 use parking_lot::{Mutex, RwLock};
 
 use self::file::CallFile;
@@ -46,12 +50,25 @@ struct Position {
     head: Revision,
 }
 
+/// A directory's part in a rebuild.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Role {
+    /// No other changes calls, so it waits for none.
+    #[default]
+    Alone,
+    /// It waits for the relays.
+    Ingest,
+    /// It does too, and the others wait for it.
+    Relay(RelayId),
+}
+
 /// The calls of a cluster.
 pub struct Directory {
     pub(crate) store: StoreClient,
     pub(crate) keys: Arc<Keys>,
     calls: RwLock<BTreeMap<CallName, Arc<Call>>>,
     file: Option<CallFile>,
+    role: Role,
     position: tokio::sync::Mutex<Option<Position>>,
     listener: OnceLock<Listener>,
     shortest_keep_s: Mutex<Option<u64>>,
@@ -61,9 +78,9 @@ impl Directory {
     /// Reads the calls that an earlier run has left in `file`, and has `keys` obey their rules.
     pub fn open(store: StoreClient, keys: Arc<Keys>, file: Option<PathBuf>) -> io::Result<Self> {
         let (file, kept) = file.map(CallFile::open).transpose()?.unzip();
-        let (calls, position, listener, shortest_keep_s) = Default::default();
+        let (calls, role, position, listener, shortest_keep_s) = Default::default();
         let directory =
-            Self { store, keys, calls, file: None, position, listener, shortest_keep_s };
+            Self { store, keys, calls, file: None, role, position, listener, shortest_keep_s };
         kept.into_iter().flatten().for_each(|(name, call)| directory.absorb(&name, call));
         Ok(Self { file, ..directory })
     }
@@ -105,15 +122,19 @@ impl Directory {
     }
 
     /// Adds the call that `make` returns under the first of these names that is free, unless one of
-    /// those before it was made by the same request.
+    /// those before it was made by the same request. If there is a choice, a name that has recordings
+    /// is not free: the new call's time to keep would erase them.
     pub(crate) async fn create(
         &self,
         names: Vec<CallName>,
         make: impl Fn(&CallName) -> Call,
         request: &str,
     ) -> io::Result<Option<CallName>> {
+        let has_choice = names.len() > 1;
         for name in names {
-            if self.cached(&name).is_none() {
+            let is_known = self.cached(&name).is_some() || self.read(&name).await?.is_some();
+            let is_taken = is_known || has_choice && self.has_recordings(&name).await?;
+            if !is_taken {
                 let (version, made_by) = (self.keys.calendar_ms(), request.into());
                 let call = Call { version, made_by, ..make(&name) };
                 if !self.write(&name, call, Revision::ABSENT).await? {
@@ -125,6 +146,13 @@ impl Directory {
             }
         }
         Ok(None)
+    }
+
+    async fn has_recordings(&self, name: &CallName) -> io::Result<bool> {
+        let found = stored::transact(&self.store, panorelay_catalog::admin::any_take(name)).await?;
+        let has_take =
+            |it: &Outcome| matches!(it, Outcome::Listed(page) if !page.entries.is_empty());
+        Ok(found.outcomes.iter().any(has_take))
     }
 
     /// Changes a call by compare-and-swap, so `change` may be called more than once.
@@ -150,7 +178,7 @@ impl Directory {
 
     /// Takes in the catalog's record of a call, and returns its revision.
     async fn fetch(&self, name: &CallName) -> io::Result<Revision> {
-        let entry = stored::get(&self.store, &format!("{CALLS}{name}")).await?;
+        let entry = self.get_once_whole(&format!("{CALLS}{name}")).await?;
         if let Some(call) = stored::value(entry.as_ref())? {
             self.absorb(name, call);
         }

@@ -4,6 +4,17 @@ use rustix::process::Signal;
 
 use super::*;
 
+impl Service {
+    /// Waits until so many relays have this text in their files of calls.
+    fn wait_for_disks(&self, text: &str, relays: usize) {
+        eventually("the relays have it on disk", || {
+            let mut grep = Command::new("grep");
+            grep.args(["-rl", "--include=calls.jsonl", text]).arg(&self.cluster.plan().folder);
+            String::from_utf8(grep.output().unwrap().stdout).unwrap().lines().count() == relays
+        });
+    }
+}
+
 #[test]
 fn a_request_that_is_sent_again_to_another_relay_does_not_act_twice() {
     let service = Service::new();
@@ -118,12 +129,7 @@ fn calls_and_revocations_outlast_the_loss_of_etcd_and_a_restart_of_every_relay()
         service.ask(0, "POST calls/site/tokens", json!({ "viewer": "eve" }))["token"].clone();
     service.ask(1, "POST calls/site/revoke", json!({ "token": token }));
     service.ask(1, "PATCH calls/site", json!({ "title": "Yard" }));
-    eventually("each relay has it on disk", || {
-        let mut grep = Command::new("grep");
-        let found =
-            grep.args(["-rl", "--include=calls.jsonl", "Yard"]).arg(&service.cluster.plan().folder);
-        String::from_utf8(found.output().unwrap().stdout).unwrap().lines().count() == 3
-    });
+    service.wait_for_disks("Yard", 3);
     service.etcd.signal(Signal::KILL);
     (0..3).for_each(|relay| service.cluster.kill(relay).unwrap());
     (0..3).for_each(|relay| service.cluster.restart(relay).unwrap());
@@ -139,4 +145,29 @@ fn calls_and_revocations_outlast_the_loss_of_etcd_and_a_restart_of_every_relay()
         service.cluster.restart(2).unwrap();
         service.retry(2, "GET calls/site", &NONE).1["stream_key"] == call["stream_key"]
     });
+}
+
+#[test]
+fn a_relay_that_missed_changes_does_not_undo_them_in_an_empty_etcd() {
+    let mut service = Service::new();
+    service.ask(0, "POST calls", json!({ "title": "Site", "keep_s": 60 }));
+    service.wait_for_disks("Site", 3);
+    service.cluster.kill(2).unwrap();
+    let key = service.ask(0, "POST calls/site/replace-key", NONE)["stream_key"].clone();
+    service.ask(0, "PATCH calls/site", json!({ "title": "Yard", "keep_s": null }));
+    service.wait_for_disks("Yard", 2);
+    service.etcd.signal(Signal::KILL);
+    (0..2).for_each(|relay| service.cluster.kill(relay).unwrap());
+    service.etcd.start("empty");
+    service.cluster.restart(2).unwrap();
+    let change = json!({ "max_viewers": 5 });
+    eventually("it names the rebuild", || {
+        let (status, answer) = service.request(2, "PATCH calls/site", &change);
+        assert_eq!(status, 503, "{answer}");
+        text(&answer["error"]).contains("rebuil")
+    });
+
+    (0..2).for_each(|relay| service.cluster.restart(relay).unwrap());
+    let call = service.ask(2, "PATCH calls/site", change);
+    assert_eq!([&call["stream_key"], &call["keep_s"]], [&key, &NONE]);
 }

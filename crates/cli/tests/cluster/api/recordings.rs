@@ -77,3 +77,11 @@ fn an_export_is_one_job_for_all_relays_and_is_made_again_if_its_relay_dies() {
     service.ask(2, &format!("DELETE recordings/site/{id}"), NONE);
     assert!(download(&second).is_empty());
 }
+
+#[test]
+fn a_new_call_takes_over_earlier_recordings_only_if_it_is_given_their_name() {
+    let service = Service::new();
+    service.record(&["hall"]);
+    assert_eq!(service.ask(0, "POST calls", json!({ "title": "Hall" }))["name"], "hall2");
+    assert_eq!(service.ask(1, "POST calls", json!({ "name": "hall" }))["name"], "hall");
+}
