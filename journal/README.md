@@ -132,6 +132,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [A check of the catalog](check-of-the-catalogs-procedures.md) | The operator's procedures, under load and faults |
 | [A check of the cameras](check-of-the-cameras.md) | Odd streams, stalls and crashes |
 | [A check of the room](check-of-the-room.md) | Ways back into a locked or ended call |
+| [A check of the API and the recorder](check-of-the-api-and-recorder.md) | Retention, revocations and refresh frames, under faults |
 
 ## Bugs
 
