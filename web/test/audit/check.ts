@@ -41,6 +41,12 @@ export interface Fault {
   keeps?: "take" | "frames";
 }
 
+/** The takes of one publisher, and how many of their frames it was told are saved. */
+export interface Saved {
+  takes: number[];
+  count: number;
+}
+
 export interface History {
   from: number;
   until: number;
@@ -50,9 +56,9 @@ export interface History {
   windows: Seen[];
   /** The last status of each attempt to join by someone who was removed or is locked out. */
   outsiders: [number, string][];
-  /** How many frames of each take its camera was told are saved, and which were fetched afterwards. */
-  saved: number[];
-  fetched: number[][];
+  saved: Saved[];
+  /** The frames fetched afterwards, by take. What a killed ingest left unencoded is a take of its own. */
+  fetched: Record<number, number[]>;
   /** Of the exported MP4: when each voice is heard, each second's power, and each picture's numbers. */
   exported: { voices: Record<string, number[]>; ms: number; powers: number[]; stamps: number[][] };
   /** How `panorelay bench` ended, which played the other calls meanwhile. */
@@ -134,31 +140,34 @@ const OF_A_WINDOW: Record<string, (history: History, seen: Seen) => (number | Ga
         return fault.keeps === "take" && before?.take !== after?.take;
       })
       .map((it) => it.at),
-  drain_lost: ({ faults, fetched }, { screens }) => {
-    const takes = [...new Set(screens.map((it) => it.take))];
-    return faults
+  drain_lost: ({ faults, fetched }, { screens }) =>
+    faults
       .filter((it) => it.keeps === "frames")
       .flatMap(({ at }) => {
         const take = screens.findLast((it) => it.at < at)?.take ?? 0;
-        const kept = new Set(fetched[takes.indexOf(take)]);
+        const kept = new Set(fetched[take]);
         return screens.filter((it) => it.take === take && !kept.has(it.frame)).map((it) => it.at);
-      });
-  },
+      }),
 };
+
+/** How many of a take's frames come before the first that is missing or misplaced. */
+const countUnbroken = (frames: number[] = []) =>
+  [...frames, -1].findIndex((frame, at) => frame !== at);
 
 /** Each says what is wrong. */
 const OF_THE_CALL: Record<string, (history: History) => string[]> = {
   let_in: ({ outsiders, from }) =>
     outsiders.filter(([, status]) => status === "live").map(([at]) => `at ${at - from} ms`),
   saved_lost: ({ saved, fetched }) =>
-    saved.flatMap((count, take) =>
-      count > 0 && fetched[take]?.[count - 1] !== count - 1 ? [`take ${take}`] : [],
-    ),
+    saved.flatMap(({ takes, count }) => {
+      const kept = takes.reduce((sum, take) => sum + countUnbroken(fetched[take]), 0);
+      return kept < count ? [`takes ${takes} have ${kept} of ${count} frames`] : [];
+    }),
   export: ({ saved, exported: { stamps } }) => {
     const numbers = stamps.map(([first = 0]) => first);
     const isWrong = (each: number[], at: number) =>
       new Set(each).size > 1 || Number(each[0]) < (numbers[at - 1] ?? 0);
-    const lacking = saved.reduce((sum, count) => sum + count) - stamps.length;
+    const lacking = saved.reduce((sum, { count }) => sum + count, 0) - stamps.length;
     const wrong = stamps.flatMap((each, at) => (isWrong(each, at) ? [`picture ${at}`] : []));
     return lacking > 0 ? [...wrong, `lacks ${lacking} pictures`] : wrong;
   },
@@ -217,7 +226,10 @@ export function audit(history: History): boolean {
   );
   console.log(`${screens.length} screens, ${legible} with two stamps or more`);
   console.log(`${refused.length} of ${outsiders.length} outsiders were answered with a refusal`);
-  console.log(`saved ${saved}, fetched ${fetched.map((it) => it.length)} frames of each take`);
+  for (const { takes, count } of saved) {
+    const lengths = takes.map((take) => fetched[take]?.length ?? 0);
+    console.log(`saved ${count}, fetched ${lengths.join(" + ")} frames of takes ${takes}`);
+  }
   console.log(`longest silence in the MP4: ${longest(recordedGaps(history, 0)) - HOP_MS} ms`);
   console.log(`longest stall of each page's thread: ${windows.map((it) => longest(it.stalls))} ms`);
   if (history.loadExit === 3) console.log("VOID: the load driver ran late");
@@ -250,12 +262,12 @@ export function doctor(sound: History): boolean {
       faults.push({ ...cameraFault, keeps: "take" });
       for (const screen of screens) screen.take += Number(screen.at > middle);
     },
-    drain_lost: ({ faults, fetched }, _, { frame }) => {
+    drain_lost: ({ faults, fetched }, _, { take, frame }) => {
       faults.push({ ...cameraFault, keeps: "frames" });
-      fetched[0]?.splice(frame, 1);
+      fetched[take]?.splice(frame, 1);
     },
     let_in: ({ outsiders }) => outsiders.push([middle, "live"]),
-    saved_lost: ({ fetched }) => fetched[0]?.splice(30, 1),
+    saved_lost: ({ fetched }, _, { take }) => fetched[take]?.splice(30, 1),
     export: ({ exported }) => exported.stamps.splice(30, 0, [1, 2]),
     recorded_silence: ({ exported }) => exported.voices[speaker]?.splice(40, 10),
     recorded_twice: ({ exported }) => exported.powers.push(2 * Number(exported.powers[5])),

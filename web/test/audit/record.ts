@@ -15,7 +15,7 @@ import type { Page } from "playwright-core";
 import { directionOf } from "../../src/sphere";
 import { launch, openPage } from "../browser/harness";
 import { record, startProbe } from "../browser/probe";
-import { audit, doctor, type Fault, type History } from "./check";
+import { audit, doctor, type Fault, type History, type Saved } from "./check";
 import { FAULTS, type FaultKind, Servers } from "./servers";
 import { hopDetector, join, knock, READERS, startNoting, VOICES } from "./windows";
 
@@ -55,7 +55,17 @@ rmSync(folder, { recursive: true, force: true });
 mkdirSync(folder, { recursive: true });
 const servers = new Servers(folder);
 const faults: Fault[] = [];
-const saved: number[] = [];
+/** Each publisher's name, and the most frames that its status has shown as saved. */
+const publishers = new Map<string, number>();
+const logOf = (name: string) => readFileSync(`${folder}/${name}.log`, "utf8");
+
+function savedBy([name, polled]: [string, number]): Saved {
+  const logged = (pattern: RegExp) => logOf(name).match(pattern)?.map(Number) ?? [];
+  return {
+    takes: logged(/(?<=Publishing take )\d+/g),
+    count: Math.max(polled, ...logged(/\d+(?= saved)/g)),
+  };
+}
 
 /** Fails one of the call's homes, or else the relay of one of its windows. */
 async function failRelay(kind: FaultKind, pages: Page[]): Promise<void> {
@@ -77,6 +87,7 @@ interface Story {
 async function failingRelays(): Promise<Story> {
   const picture = "--stamp --width 1536 --keep-size --fps 15 --top-mbps 8";
   const camera = servers.spawn("camera", `publish --call hall --record ${picture}`);
+  publishers.set("camera", 0);
   return {
     probe: startProbe,
     steps: FAULTS.map(
@@ -85,8 +96,6 @@ async function failingRelays(): Promise<Story> {
     async end() {
       camera.kill("SIGINT");
       await once(camera, "exit");
-      const counts = readFileSync(`${folder}/camera.log`, "utf8").match(/\d+(?= saved)/g);
-      saved.push(Number(counts?.at(-1)));
     },
   };
 }
@@ -95,12 +104,13 @@ async function failingIngests(): Promise<Story> {
   const key = servers.token("hall", "--stream-key --record");
   const startedAt = Date.now();
   const startIngest = async () => {
-    const started = await servers.startIngest("--keep-size --drain-s 1");
-    const take = saved.push(0) - 1;
+    const name = `ingest${publishers.size}`;
+    const started = await servers.startIngest(name, "--keep-size --drain-s 1");
+    publishers.set(name, 0);
     const poll = async () => {
       for (; ; await sleep(100)) {
         const { calls } = await (await started.status()).json();
-        saved[take] = Math.max(Number(saved[take]), calls.hall?.saved ?? 0);
+        publishers.set(name, Math.max(Number(publishers.get(name)), calls.hall?.saved ?? 0));
       }
     };
     poll().catch(() => {});
@@ -123,7 +133,7 @@ async function failingIngests(): Promise<Story> {
   };
   let camera = push();
   const connections = () =>
-    readFileSync(`${folder}/ingest.log`, "utf8").split("camera connected").length;
+    [...publishers.keys()].map(logOf).join().split("camera connected").length;
   /** After `strike` the camera is away for a while, and then pushes again. */
   const away = async (what: string, keeps: Fault["keeps"], strike: () => unknown) => {
     const at = Date.now();
@@ -176,12 +186,16 @@ async function failingIngests(): Promise<Story> {
 }
 
 /** The frame numbers of each take in a fetched file: see docs/dev/recorder.md. */
-function framesIn(file: Buffer): number[][] {
-  const takes: number[][] = [];
+function framesIn(file: Buffer): History["fetched"] {
+  const takes: History["fetched"] = {};
+  let frames: number[] = [];
   for (let at = 0; at < file.length; at += 28 + file.readUInt32BE(at + 8)) {
     const frame = file.readUInt32BE(at + 4);
-    if (frame === 0xffffffff) takes.push([]);
-    else takes.at(-1)?.push(frame);
+    if (frame === 0xffffffff) {
+      const manifest = file.toString("utf8", at + 28, at + 28 + file.readUInt32BE(at + 8));
+      frames = [];
+      takes[JSON.parse(manifest).take.id] = frames;
+    } else frames.push(frame);
   }
   return takes;
 }
@@ -286,7 +300,8 @@ try {
   const [loadExit] = await load;
   await servers.run("recording fetch hall");
   const history: History = {
-    ...{ from, until, faults, speakers: ["Gus", "Ann"], windows, outsiders, saved, loadExit },
+    ...{ from, until, faults, speakers: ["Gus", "Ann"], windows, outsiders, loadExit },
+    saved: [...publishers].map(savedBy),
     fetched: framesIn(readFileSync(`${folder}/hall.panorec`)),
     exported: await readExport(),
   };

@@ -100,10 +100,10 @@ export class Servers {
     renameSync(join(this.folder, "list"), join(this.folder, "members"));
   }
 
-  async startIngest(flags: string) {
+  async startIngest(name: string, flags: string) {
     const ports = "--rtmp-port 0 --rtmps-port 0 --srt-port 0 --http-port 0";
     const relays = `--keys keys --relay ${this.env.PANORELAY_RELAY}`;
-    const child = this.spawn("ingest", `ingest ${relays} ${ports} ${flags}`);
+    const child = this.spawn(name, `ingest ${relays} ${ports} ${flags}`);
     const at: Record<string, number> = JSON.parse(await firstLine(child));
     const headers = { Authorization: `Bearer ${this.env.PANORELAY_TOKEN}` };
     const status = () => fetch(`http://127.0.0.1:${at.http}/status`, { headers });
