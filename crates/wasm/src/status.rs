@@ -78,6 +78,8 @@ pub(crate) struct StatusTracker {
     cause: Option<Cause>,
     /// Whether it has been refused, and has had nothing new since.
     is_out: bool,
+    /// Whether its take has followed a live one, so that the call has gone on.
+    follows_live_take: bool,
     /// When `Connecting` or `Live` turns into `Lost`.
     lost_at: Time,
     /// Zero while it knows of no take.
@@ -100,7 +102,7 @@ impl StatusTracker {
         let is_late = now >= self.picture_at + self.frame_interval + CAMERA_TIMEOUT;
         let is_alone = self.heard_at.is_some_and(|at| now >= at + RELAY_TIMEOUT);
         match self.status {
-            Status::Waiting if is_alone => Status::Lost,
+            Status::Waiting | Status::Reconnecting if is_alone => Status::Lost,
             Status::Live if is_explained && is_late && !is_alone => Status::Reconnecting,
             Status::Connecting | Status::Live if now >= self.lost_at => Status::Lost,
             status => status,
@@ -127,7 +129,15 @@ impl StatusTracker {
     pub fn note(&mut self, now: Time, output: &Output) {
         match output {
             Output::Take(take) => {
-                *self = Self { frame_interval: take.frame_interval(), ..Self::new(now) };
+                let follows_live_take = match self.status(now) {
+                    Status::Live | Status::Reconnecting => true,
+                    status => status == Status::Connecting && self.follows_live_take,
+                };
+                *self = Self {
+                    frame_interval: take.frame_interval(),
+                    follows_live_take,
+                    ..Self::new(now)
+                };
             }
             // The frames that were in the jitter buffer follow the word that the call has ended.
             Output::Picture(_) | Output::Waiting if self.status == Status::Ended => {}
@@ -138,6 +148,12 @@ impl StatusTracker {
                 self.lost_at = now + self.frame_interval + NEXT_PICTURE_TIMEOUT;
             }
             Output::Waiting if self.status == Status::Live => self.camera_silent_at = Some(now),
+            Output::Waiting
+                if self.follows_live_take
+                    && matches!(self.status, Status::Connecting | Status::Reconnecting) =>
+            {
+                self.status = Status::Reconnecting;
+            }
             Output::Waiting => self.status = Status::Waiting,
             Output::Ended => self.status = Status::Ended,
             Output::Refused(refusal) | Output::Dropped(refusal) => {
@@ -225,6 +241,13 @@ mod tests {
         tracker.on_connected(Time(0));
         tracker.note(Time(600_000), &Output::Waiting);
         assert_eq!(tracker.status(Time(5_000_000)), Status::Waiting);
+    }
+
+    #[test]
+    fn a_camera_that_is_slow_to_begin_its_next_take_is_reconnecting() {
+        let next_take = || Output::Take(sample::take());
+        assert_eq!(after(&[picture(), next_take(), Output::Waiting], 60), Status::Reconnecting);
+        assert_eq!(after(&[Output::Ended, next_take(), Output::Waiting], 60), Status::Waiting);
     }
 
     #[test]
