@@ -918,3 +918,10 @@ Not covered: zones, overload, locks, browsers and ingests on real processes, and
 
 **Commit f9d88b14**, which also admits by CPU, as a release build on 28 otherwise idle cores, with the new seed 51870233. **All 26 promises that the check covers held in all 19 runs, and none was void:**
 5.0 million pictures, 95,607 saved frames and 723 checks of reads. The seed of the eighteenth round was not run again, so its two breaches are neither confirmed nor cleared. It covers no more than that round did.
+
+## The twentieth round
+
+The two runs that broke P20 and P41 in the eighteenth round were repeated on a56f7046 on eight quiet cores, and broke nothing.
+
+**Commit 04cf0f19**, a release build without a profile, ran the new seed 30797298 beside the browser tests. **25 of the 26 promises held in all 19 runs, and none was void.**
+P41 was broken in two random runs, where five listeners lost a voice for 720 ms. That was not traced.
