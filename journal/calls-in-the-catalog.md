@@ -42,3 +42,20 @@ The price is that a `close` which fails at the relays is not finished by itself:
 
 A camera's counters and an export's state would need a heartbeat in etcd, and wall clocks to judge it by. The catalog only names the node that has them, and that node is asked. One that does not answer has no camera and no export.
 Participants are asked of every relay. That is simple and needs no new message, but costs a request for each relay of the cluster, however small the call.
+
+## What it costs
+
+`scripts/api_load.py` ran once with eight clients, against three relays and one etcd with 100,000 takes, on 16 cores and a disk in memory.
+
+| Request | Median, ms | p99, ms |
+|---|---|---|
+| Make a call. 3,000 took 5.6 s | 13 | 52 |
+| Read a call | 11 | 30 |
+| List 100 calls | 16 | 40 |
+| List participants, of whom there were none | 8 | 52 |
+| Lock a call | 106 | 206 |
+| List one call's recordings | 32 | 83 |
+| List 100 recordings | 85 | 148 |
+
+The aim of 100 ms at p99 is missed for locks and for pages of recordings. A relay grew from 207 to about 360 MiB, which was not traced.
+Before pages were sought under a longer prefix, the last row made etcd miss its timeout.
