@@ -90,6 +90,9 @@ choosing what to send had about 1,800 samples of a profile before and 1,950 afte
 
 ## What is left
 
+[Real processes on fresh seeds](../docs/figures.md) gained less than these runs promised: `snap` had 1.0 to 2.5% late and the turns of `storm` 5.8 to 9.0%. The seeds that were hard
+for 06bdbae were the hard ones again. They were not simulated, so how much is the seed and how much the processes is not known. The stall of `mobile` doubled.
+
 Three quarters of the late turns on `swing` follow a deep fall. What was in flight fills the queue for about as long as the playout delay lasts, and the chains into a lower level come after that.
 In `failover`'s storm, viewers of the dead relay get nothing for 100 ms in mid-turn. On 12x6 tiles and on phones, the level that is owed leaves no room for a turn's chains.
 By the last design no constant moved the late turns by more than 6%, so further gains need cheaper chains and not a better order.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Takes the figures of docs/figures.md and writes that page. It needs a quiet machine with 32 cores.
+"""Measures the published scenarios and the baselines, and writes OUT/figures.md. It needs a quiet machine with 32 cores.
 
     scripts/figures.py all OUT --traces DIR --footage DIR --seed 1 2 3   # every step below but the last
 
@@ -307,8 +307,9 @@ def main():
     parser.add_argument("--footage", help="a folder with the clip `hall` and its rivals")
     parser.add_argument("--seed", dest="seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--program", default=str(ROOT / "target/release/panorelay"))
-    parser.add_argument("--page", type=Path, default=ROOT / "docs/figures.md")
+    parser.add_argument("--page", type=Path, help="default: OUT/figures.md")
     args = parser.parse_args()
+    args.page = args.page or args.out / "figures.md"
     args.out.mkdir(parents=True, exist_ok=True)
     for name, step in steps.items():
         if args.command in ("all", name):
