@@ -16,11 +16,7 @@ function gzippedBytes(): number {
   return sizes.reduce((sum, size) => sum + size);
 }
 
-test("the player is at most 230 kB gzipped", () => {
-  expect(gzippedBytes()).toBeLessThanOrEqual(230_000);
-});
-
-test.fails("known issue: the player is at most 200 kB gzipped", () => {
+test("the player is at most 200 kB gzipped", () => {
   expect(gzippedBytes()).toBeLessThanOrEqual(200_000);
 });
 
