@@ -5,6 +5,7 @@
 //! need from the homes, and serves whatever others pull from it.
 
 mod absence;
+mod admission_hooks;
 mod admission_queue;
 mod admissions;
 mod allowance;
@@ -23,6 +24,7 @@ mod reach;
 mod room;
 mod room_state;
 mod runs;
+mod seat_state;
 mod seats;
 mod source;
 mod stored;
@@ -53,7 +55,8 @@ use self::link::Link;
 use self::links::Links;
 use self::partition::PartitionDetector;
 use self::room::{Destinations, RoomRouter};
-use self::room_state::{Absence, Censuses, Confirmation, Runs, Seats, Stored};
+use self::room_state::{Absence, Censuses, Confirmation, Runs, Stored};
+use self::seat_state::Seats;
 use self::source::Source;
 use self::tap::Tap;
 use super::clock::CallClock;

@@ -1,18 +1,16 @@
 //! What a router keeps about the call's room beside its decisions, one type for each of its tasks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use panorelay_proto::decisions::{Decisions, Finish, LockId};
-use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::room::ParticipantId;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::{Census, SeatChange, SeatUse};
+use panorelay_proto::wire::Census;
 use panorelay_store::{RequestId, Revision};
 
-use crate::seats::ledger::Ledger;
+pub(super) use super::seat_state::{SeatKey, Seats};
 
 /// Whether the router may have missed a decision.
 pub(super) struct Absence {
@@ -92,42 +90,6 @@ pub(super) struct Runs {
     pub disputed: Option<(Decisions, TakeId, Time)>,
     /// When the owner last asked about the call here.
     pub ordered_at: Option<Time>,
-}
-
-/// A seat, and the shard that has it.
-pub(super) type SeatKey = (ParticipantId, usize);
-
-/// The seats of this relay and, at a home, of the whole call.
-#[derive(Default)]
-pub(super) struct Seats {
-    pub ledger: Ledger,
-    /// What the shards of this relay last said.
-    pub own: BTreeMap<SeatKey, SeatChange>,
-    /// For each link on which those are reported, the ones that it has yet to be told of.
-    pub unsent: BTreeMap<ConnId, BTreeSet<SeatKey>>,
-    /// When each newcomer who waits or knocks here last asked.
-    pub newcomers: BTreeMap<ParticipantId, Time>,
-    /// The number of the last seat that it has given.
-    pub last: Option<ParticipantId>,
-    /// The lock, and whether this relay was the ingest, when all seats were last reviewed.
-    pub reviewed: (Option<LockId>, bool),
-}
-
-impl Seats {
-    pub fn note(&mut self, now: Time, change: SeatChange) {
-        let key = (change.seat, change.shard);
-        self.ledger.on_change(now, None, &change);
-        self.unsent.values_mut().for_each(|unsent| _ = unsent.insert(key));
-        if change.usage == SeatUse::Gone {
-            self.own.remove(&key);
-        } else {
-            self.own.insert(key, change);
-        }
-    }
-
-    pub fn has_newcomers(&self) -> bool {
-        !self.newcomers.is_empty()
-    }
 }
 
 /// How the router stands with the catalog.

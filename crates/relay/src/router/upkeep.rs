@@ -6,7 +6,6 @@
 use panorelay_cc::filter::holds;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::call::Homes;
-use panorelay_proto::load::Load;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_proto::wire::{Message, Want};
@@ -68,12 +67,11 @@ impl CallRouter {
         }
         let (room, to) = self.room();
         room.tick(to, cx);
-        self.tend_seats(cx);
+        self.tend_admissions(cx);
         self.tend_census(cx);
         self.tend_stored(cx);
         self.confirm_decisions(cx);
         self.repeat_clock(cx);
-        self.rebalance(cx);
         self.cache.iter_mut().for_each(|cache| cache.tick(cx.now));
         self.count_trunks(usage, cx);
         self.count_cpu(&mut usage.cpu, cx);
@@ -205,7 +203,7 @@ impl CallRouter {
         let stalled = has_subscribers && cx.now - self.advanced > params().load_interval + frame;
         let missing = wanted.iter().any(|&home| self.links.is_missing(cx.now, home));
         let width = if self.is_home(cx) {
-            DIRECTORY_WIDTH.max(self.admissions.widened(cx.now))
+            DIRECTORY_WIDTH
         } else if seeks_call && self.homes.is_none() {
             // Its viewers wait, and the best two may be the ones that they have just lost.
             DIRECTORY_WIDTH + 1
@@ -217,11 +215,7 @@ impl CallRouter {
             0
         };
         wanted.extend(self.links.best(&self.call, width, cx));
-        if self.is_home(cx) {
-            for (region, width) in self.admissions.widths(cx.now) {
-                wanted.extend(self.links.best_in(cx.now, &self.call, region, width));
-            }
-        }
+        wanted.extend(self.admission_peers(cx));
         // Hanging up on a silent relay and dialling it again would begin the wait for its briefing anew.
         if self.clock.is_none() {
             wanted.extend(self.links.listed().filter(|&relay| self.links.is_sought(relay)));
@@ -242,38 +236,6 @@ impl CallRouter {
         } else {
             (base, base)
         }
-    }
-
-    pub(super) fn load(&self, cx: &Context<'_>) -> Load {
-        let summary = &cx.shard.summary;
-        let viewers = |shard| self.shards.get(&shard).map_or(0, |subscribers| subscribers.viewers);
-        let [committed, firm] = cx.shard.excess_beside(Some(&self.call));
-        let is_safe = |cache| base_stake(cache, &cx.shard.members) < Stake::Base;
-        let (reserved_for, reserved) = match summary.ordinary_handover {
-            Some((edge, rate)) if self.cache.as_ref().is_none_or(is_safe) => (Some(edge), rate),
-            _ => (summary.reserved_for, summary.reserved),
-        };
-        Load {
-            member: cx.shard.config.member.clone(),
-            committed: (summary.committed - committed).max(summary.firm - firm),
-            firm: summary.firm - firm,
-            reserved,
-            reserved_for,
-            demand: summary.demand,
-            cpu: summary.cpu.map(|it| it.room),
-            work: summary.work.clone(),
-            viewers: (0..summary.work.len()).map(viewers).collect(),
-            calendar_s: Some(cx.shard.config.authority.calendar_s()).filter(|&it| it > 0),
-        }
-        .clamped()
-    }
-
-    fn send_loads(&mut self, cx: &mut Context<'_>) {
-        let load = self.load(cx);
-        self.links.open.iter_mut().for_each(|(&conn, link)| link.send_heartbeat(conn, &load, cx));
-        let (me, links) = (cx.shard.id(), &self.links);
-        self.admissions.load_table.update(cx.now, load);
-        self.admissions.load_table.retain(|relay| relay == me || links.is_alive(cx.now, relay));
     }
 
     /// Tells the shards with viewers how far the ingest is, if that has changed.

@@ -1,0 +1,117 @@
+//! What admission needs of a router's links: whom to be linked with, their loads, and its messages.
+
+use panorelay_proto::load::Load;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::wire::{Message, Refusal, misbehaved};
+
+use super::CallRouter;
+use crate::context::Context;
+use crate::excess::{Stake, base_stake};
+use crate::shard_message::ShardMessage;
+
+impl CallRouter {
+    /// Does admission's slow, regular work.
+    pub(super) fn tend_admissions(&mut self, cx: &mut Context<'_>) {
+        self.tend_seats(cx);
+        self.rebalance(cx);
+    }
+
+    /// The relays to have dialled for admission. Everyone reports to the homes, and a home hears from
+    /// as many of the call's best members as it takes to assign viewers.
+    pub(super) fn admission_peers(&mut self, cx: &Context<'_>) -> Vec<RelayId> {
+        let mut peers: Vec<_> = self.homes.iter().flat_map(|homes| homes.relays()).collect();
+        if self.is_home(cx) {
+            peers.extend(self.links.best(&self.call, self.admissions.widened(cx.now), cx));
+            for (region, width) in self.admissions.widths(cx.now) {
+                peers.extend(self.links.best_in(cx.now, &self.call, region, width));
+            }
+        }
+        peers
+    }
+
+    /// Handles what another relay says of assignments and seats, and refuses any other message.
+    pub(super) fn on_admission_message(
+        &mut self,
+        conn: ConnId,
+        message: Message,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        match message {
+            Message::Assign { request_id, newcomer, constraints } => {
+                self.on_assign((conn, request_id), newcomer, constraints, cx)
+            }
+            Message::Assigned { request_id, endpoints, seat } => {
+                self.on_assigned((conn, request_id), endpoints, seat, cx)
+            }
+            Message::Migrate(migration) => self.on_migration(migration, cx),
+            Message::Seats { changes } => self.on_seats(conn, &changes, cx),
+            Message::Verdicts { verdicts } => self.on_verdicts(verdicts, cx),
+            Message::Find { asker, query } => {
+                let page = self.with_ledger(cx.now, |ledger, setting| ledger.find(query, setting));
+                cx.net.send(conn, Message::Found { asker, page: Box::new(page) });
+            }
+            Message::Found { asker: (shard, guide), page } => {
+                if self.shards.contains_key(&shard) {
+                    cx.shard.post(shard, ShardMessage::Found(ConnId(guide), page));
+                }
+            }
+            _ => return Err(misbehaved("a relay may not send that")),
+        }
+        Ok(())
+    }
+
+    /// Takes in the load of a relay that it is linked with.
+    pub(super) fn on_load(&mut self, load: Load, cx: &mut Context<'_>) {
+        if let Some(calendar_s) = load.calendar_s {
+            cx.shard.note_calendar(cx.now, load.member.id, calendar_s);
+        }
+        if load.cpu.is_none_or(|cpu| cpu.seeks_calls) {
+            cx.shard.room_elsewhere_at = Some(cx.now);
+        }
+        match load.cpu.filter(|cpu| cpu.is_prompt && !load.member.draining) {
+            Some(cpu) => cx.shard.prompt_peers.insert(load.member.id, (cx.now, cpu.spare > 0.0)),
+            None => cx.shard.prompt_peers.remove(&load.member.id),
+        };
+        self.links.meet(&load.member);
+        if self.links.is_sought(load.member.id) || self.admissions.load_table.has_use_for(&load) {
+            self.admissions.load_table.update(cx.now, load);
+            self.nudge_admissions(cx.now);
+        }
+        if self.clock.is_none() {
+            self.tend_briefings(cx);
+        }
+    }
+
+    pub(super) fn load(&self, cx: &Context<'_>) -> Load {
+        let summary = &cx.shard.summary;
+        let viewers = |shard| self.shards.get(&shard).map_or(0, |subscribers| subscribers.viewers);
+        let [committed, firm] = cx.shard.excess_beside(Some(&self.call));
+        let is_safe = |cache| base_stake(cache, &cx.shard.members) < Stake::Base;
+        let (reserved_for, reserved) = match summary.ordinary_handover {
+            Some((edge, rate)) if self.cache.as_ref().is_none_or(is_safe) => (Some(edge), rate),
+            _ => (summary.reserved_for, summary.reserved),
+        };
+        Load {
+            member: cx.shard.config.member.clone(),
+            committed: (summary.committed - committed).max(summary.firm - firm),
+            firm: summary.firm - firm,
+            reserved,
+            reserved_for,
+            demand: summary.demand,
+            cpu: summary.cpu.map(|it| it.room),
+            work: summary.work.clone(),
+            viewers: (0..summary.work.len()).map(viewers).collect(),
+            calendar_s: Some(cx.shard.config.authority.calendar_s()).filter(|&it| it > 0),
+        }
+        .clamped()
+    }
+
+    pub(super) fn send_loads(&mut self, cx: &mut Context<'_>) {
+        let load = self.load(cx);
+        self.links.open.iter_mut().for_each(|(&conn, link)| link.send_heartbeat(conn, &load, cx));
+        let (me, links) = (cx.shard.id(), &self.links);
+        self.admissions.load_table.update(cx.now, load);
+        self.admissions.load_table.retain(|relay| relay == me || links.is_alive(cx.now, relay));
+    }
+}

@@ -1,0 +1,47 @@
+//! What a router keeps about the call's seats.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use panorelay_proto::decisions::LockId;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::room::ParticipantId;
+use panorelay_proto::units::Time;
+use panorelay_proto::wire::{SeatChange, SeatUse};
+
+use crate::seats::ledger::Ledger;
+
+/// A seat, and the shard that has it.
+pub(super) type SeatKey = (ParticipantId, usize);
+
+/// The seats of this relay and, at a home, of the whole call.
+#[derive(Default)]
+pub(super) struct Seats {
+    pub ledger: Ledger,
+    /// What the shards of this relay last said.
+    pub own: BTreeMap<SeatKey, SeatChange>,
+    /// For each link on which those are reported, the ones that it has yet to be told of.
+    pub unsent: BTreeMap<ConnId, BTreeSet<SeatKey>>,
+    /// When each newcomer who waits or knocks here last asked.
+    pub newcomers: BTreeMap<ParticipantId, Time>,
+    /// The number of the last seat that it has given.
+    pub last: Option<ParticipantId>,
+    /// The lock, and whether this relay was the ingest, when all seats were last reviewed.
+    pub reviewed: (Option<LockId>, bool),
+}
+
+impl Seats {
+    pub fn note(&mut self, now: Time, change: SeatChange) {
+        let key = (change.seat, change.shard);
+        self.ledger.on_change(now, None, &change);
+        self.unsent.values_mut().for_each(|unsent| _ = unsent.insert(key));
+        if change.usage == SeatUse::Gone {
+            self.own.remove(&key);
+        } else {
+            self.own.insert(key, change);
+        }
+    }
+
+    pub fn has_newcomers(&self) -> bool {
+        !self.newcomers.is_empty()
+    }
+}
