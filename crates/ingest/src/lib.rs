@@ -30,7 +30,7 @@ use std::sync::Arc;
 
 use panorelay_node::http::Room;
 use panorelay_proto::call::CallName;
-pub use panorelay_publisher::Saving;
+pub use panorelay_publisher::{Saving, Spool};
 use tokio::runtime::Runtime;
 
 pub use self::config::{Config, Ports, Tiling};
@@ -83,6 +83,11 @@ impl Ingest {
     /// The ports that it has bound.
     pub fn ports(&self) -> Ports {
         self.ports
+    }
+
+    /// Where its recorded frames wait.
+    pub fn spool(&self) -> Option<&Spool> {
+        self.registry.config.saving.spool.as_ref()
     }
 
     /// What it is doing.

@@ -20,6 +20,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
 use crate::directory::Directory;
+use crate::spools::SpoolReporter;
 use crate::stored::AT_ONCE;
 use crate::{rooms, stored};
 
@@ -84,6 +85,7 @@ pub struct IngestLink {
     ingest: Weak<Ingest>,
     address: IngestAddress,
     has_announced: bool,
+    spool: Option<SpoolReporter>,
     /// What it has last said of each camera.
     told: BTreeMap<CallName, Holder>,
 }
@@ -97,8 +99,9 @@ impl IngestLink {
                 weak.upgrade().inspect(|ingest| ingest.end(name));
             }
         }));
+        let spool = ingest.spool().cloned().map(SpoolReporter::new);
         let (ingest, told) = (Arc::downgrade(ingest), BTreeMap::new());
-        Self { directory, ingest, address, has_announced: false, told }
+        Self { directory, ingest, address, has_announced: false, spool, told }
     }
 
     /// Runs for ever. Without a `status_address`, only this process knows of its cameras.
@@ -122,6 +125,9 @@ impl IngestLink {
         }
         self.told.retain(|name, _| cameras.contains_key(name));
         let Some(own) = own else { return Ok(()) };
+        if let Some(spool) = &mut self.spool {
+            spool.report(store).await?;
+        }
         for (name, status) in cameras {
             self.tell(name, &status, &own).await?;
         }

@@ -22,6 +22,7 @@ mod retention;
 mod rooms;
 mod server;
 mod site;
+mod spools;
 mod stored;
 
 pub use self::acme::Acme;

@@ -40,13 +40,16 @@ pub struct Recording {
     pub end_ms: u64,
     /// How long it plays for.
     pub seconds: f64,
-    /// Whether every take is over.
+    /// Whether every take is over, and no ingest is about to add to it from its spool.
     pub ended: bool,
-    /// Whether every frame that was saved is known to be within reach.
+    /// Whether every frame that was saved is known to be within reach, and none is stranded in a spool.
     pub whole: bool,
     /// Why it may have takes that are not listed.
     #[serde(skip)]
     pub doubt: Option<String>,
+    /// Whether an ingest is about to add to it from its spool.
+    #[serde(skip)]
+    pub is_spooled: bool,
     /// How many frames its takes have settled. It grows whenever the recording does.
     #[serde(skip)]
     pub settled: u64,
@@ -242,6 +245,22 @@ impl Recording {
         self.open_quiet.is_some_and(|quiet| quiet < within)
     }
 
+    /// Takes in that spools have takes or streams of its call that began at these times. One that has added
+    /// nothing for longer than a pause may last is stranded: its ingest is down, or cannot save.
+    pub(crate) fn expect_input(&mut self, beginnings_ms: &[u64], ends_ms: &[u64]) {
+        let near = self.began_ms.saturating_sub(MAX_PAUSE_MS)..=self.end_ms + MAX_PAUSE_MS;
+        let is_own = |&time_ms: &u64| {
+            let between = time_ms.min(self.began_ms)..time_ms.max(self.began_ms);
+            let is_apart = ends_ms.iter().any(|end_ms| between.contains(end_ms));
+            self.takes.contains(&TakeId(time_ms)) || (near.contains(&time_ms) && !is_apart)
+        };
+        if beginnings_ms.iter().any(is_own) {
+            self.is_spooled = self.quiet < Duration::from_millis(MAX_PAUSE_MS);
+            self.ended &= !self.is_spooled;
+            self.whole &= self.is_spooled;
+        }
+    }
+
     fn of(listing: &Listing, copies: &Copies, own_ms: u64) -> Self {
         let (account, manifest) = (listing.expected(copies), &copies.manifest);
         let Age { began_ms, end_ms, quiet, is_over, is_stuck } = listing.age(copies, own_ms);
@@ -257,6 +276,7 @@ impl Recording {
             ended: is_over,
             whole: account.is_whole() && doubt.is_none(),
             doubt,
+            is_spooled: false,
             settled: manifest.settled.into(),
             quiet,
             open_quiet: (!is_over).then_some(quiet),
@@ -297,6 +317,7 @@ mod tests {
             ended: true,
             whole: true,
             doubt: None,
+            is_spooled: false,
             settled: 1,
             quiet: Duration::from_secs(60),
             open_quiet: None,
@@ -336,6 +357,17 @@ mod tests {
         let ids = |ends_ms: &EndsOf| Vec::from_iter(group(takes(), ends_ms).iter().map(|it| it.id));
         assert_eq!(ids(&|_| Vec::new()), [1]);
         assert_eq!(ids(&|_| vec![500, 2500]), [1, 3]);
+    }
+
+    #[test]
+    fn input_in_a_spool_keeps_only_its_own_recording_open_and_then_marks_it_as_not_whole() {
+        let marked = |time_ms, ends_ms: &[u64], quiet_s| {
+            let mut recording = Recording { quiet: Duration::from_secs(quiet_s), ..take(1) };
+            recording.expect_input(&[time_ms], ends_ms);
+            (recording.ended, recording.whole)
+        };
+        assert_eq!([marked(900, &[], 60), marked(900, &[], 301)], [(false, true), (true, false)]);
+        assert_eq!([marked(900, &[500], 60), marked(900_000, &[], 60)], [(true, true); 2]);
     }
 
     #[test]

@@ -11,13 +11,15 @@ use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::{Member, RelayId};
 use serde_json::{Value, json};
+use tokio::task::block_in_place;
 
 use crate::cameras::{self, IngestAddress};
 use crate::cluster::Cluster;
 use crate::directory::Directory;
 use crate::exports::Exports;
 use crate::origin::{host, origin};
-use crate::recordings::Recordings;
+use crate::recordings::{Recording, Recordings};
+use crate::spools::Spooled;
 
 /// The API hands out the rights to publish and to take part, so its token must have them.
 pub const OWNER_RIGHTS: [Right; 3] = [Right::Administer, Right::Publish, Right::Guide];
@@ -71,6 +73,16 @@ impl Site {
         let directory = self.directory.clone();
         let ends_ms = move |name: &CallName| Some(directory.cached(name)?.ends_ms.clone());
         self.cluster.recordings().split_at(move |name| ends_ms(name).unwrap_or_default())
+    }
+
+    /// A call's recordings, as the API tells of them.
+    pub(crate) async fn recordings_of(&self, name: &CallName) -> io::Result<Vec<Recording>> {
+        // Its record says where one recording ends and the next begins.
+        self.directory.read(name).await?;
+        let spooled = Spooled::read(self, Some(name)).await?;
+        let mut recordings = block_in_place(|| self.recordings().of_call(name))?;
+        spooled.mark(self, &mut recordings);
+        Ok(recordings)
     }
 
     /// The status of each call's camera.

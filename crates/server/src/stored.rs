@@ -4,7 +4,7 @@ use std::io;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use panorelay_node::store::StoreClient;
-use panorelay_store::{Applied, Entry, MAX_OPS, Op, Outcome, Revision};
+use panorelay_store::{Applied, Entry, List, MAX_LIST, MAX_OPS, Op, Outcome, Page, Revision};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -25,6 +25,29 @@ pub async fn get_all(store: &StoreClient, keys: Vec<String>) -> io::Result<Vec<O
 
 pub async fn get(store: &StoreClient, key: &str) -> io::Result<Option<Entry>> {
     Ok(get_all(store, vec![key.into()]).await?.pop().flatten())
+}
+
+/// Every entry under a prefix that was written after a revision.
+pub async fn list(
+    store: &StoreClient,
+    prefix: &str,
+    changed_after: Revision,
+) -> io::Result<Vec<Entry>> {
+    let mut entries = Vec::<Entry>::new();
+    loop {
+        let after = entries.last().map(|it| it.key.clone());
+        let page =
+            page(store, List { after, changed_after, ..List::under(prefix, MAX_LIST) }).await?;
+        entries.extend(page.entries);
+        if !page.has_more {
+            return Ok(entries);
+        }
+    }
+}
+
+pub async fn page(store: &StoreClient, list: List) -> io::Result<Page> {
+    let outcome = transact(store, vec![Op::List(list)]).await?.outcomes.pop();
+    Ok(if let Some(Outcome::Listed(page)) = outcome { page } else { Page::default() })
 }
 
 /// Runs `then` if the key still has this revision. Returns the store's new revision if it had.

@@ -164,8 +164,6 @@ fn keys_and_recordings_outlive_a_relay_a_restart_and_a_crash_until_they_are_dele
     assert_eq!(server.make_call()["name"], "site2");
     assert!(complaint(server.push(key)).contains("the call has been deleted"));
 
-    let spool = folder.path().join("data/spool");
-    eventually("what the crash left in the spool is saved too", || crate::spool::is_empty(&spool));
     eventually("the recording ends", || server.recordings()[0]["ended"] == true);
     let [recording] = &server.recordings()[..] else { panic!("not one recording") };
     assert!(

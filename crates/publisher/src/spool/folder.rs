@@ -14,6 +14,9 @@ use parking_lot::Mutex;
 /// need room in order to empty the spool.
 const RESERVE_BYTES: u64 = 1_000_000_000;
 
+/// What a stream's folder says of it. It is written once.
+pub(super) const STREAM_STATE_FILE: &str = "stream.json";
+
 /// A folder in which frames wait. Clones stand for the same spool.
 #[derive(Clone, Debug)]
 pub struct Spool {
@@ -57,6 +60,14 @@ impl Spool {
         list(&self.folder).unwrap_or_default().into_iter().filter_map(name).collect()
     }
 
+    /// When each take and stream of a call that is still to be saved began, in milliseconds since 1970.
+    pub fn beginnings_ms(&self, call: &CallName) -> Vec<u64> {
+        let of_take = |path: &Path| path.file_name()?.to_str()?.split_once('-')?.0.parse().ok();
+        let mut folders = list(&self.folder.join(call.as_str())).unwrap_or_default();
+        folders.retain(|it| !self.set_aside.lock().contains(it));
+        folders.iter().filter_map(|it| of_take(it).or_else(|| stream_began_ms(it))).collect()
+    }
+
     /// The folders of a call's takes and streams that this process has found it cannot save.
     pub fn left_alone(&self, call: &CallName) -> Vec<PathBuf> {
         let folder = self.folder.join(call.as_str());
@@ -98,6 +109,11 @@ impl Spool {
         let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
         Ok((disk.f_bavail * disk.f_frsize).saturating_sub(reserve))
     }
+}
+
+fn stream_began_ms(folder: &Path) -> Option<u64> {
+    let written = fs::metadata(folder.join(STREAM_STATE_FILE)).ok()?.modified().ok()?;
+    Some(written.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
 /// Makes a folder, and any above it, that other users cannot look into.

@@ -24,14 +24,13 @@ use serde::{Deserialize, Serialize};
 
 use super::call::CallSpool;
 use super::claims::Claims;
-use super::folder::{Spool, create_private, list};
+use super::folder::{STREAM_STATE_FILE, Spool, create_private, list};
 use super::take::Destination;
 use crate::config::Config;
 use crate::new_take_id;
 use crate::report::Report;
 
 const EXTENSION: &str = "stream";
-const STATE_FILE: &str = "stream.json";
 
 /// What `stream.json` holds.
 #[derive(Serialize, Deserialize)]
@@ -75,7 +74,7 @@ impl NewLog {
             lock.lock()?;
             let destination = self.destination.clone();
             lock.write_all(&serde_json::to_vec(&StateFile::First { destination })?)?;
-            fs::rename(self.path.join("new"), self.path.join(STATE_FILE))?;
+            fs::rename(self.path.join("new"), self.path.join(STREAM_STATE_FILE))?;
             _ = self.lock.set(lock);
         }
         Ok(())
@@ -180,7 +179,7 @@ fn encode_backlog(
 
 /// Locks a log, unless another process has it, is still making it, or has removed it.
 fn adopt(folder: &Path) -> io::Result<Option<File>> {
-    let path = folder.join(STATE_FILE);
+    let path = folder.join(STREAM_STATE_FILE);
     let lock = match File::open(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         opened => opened?,
@@ -193,7 +192,7 @@ fn adopt(folder: &Path) -> io::Result<Option<File>> {
 
 fn remove(folder: &Path) -> io::Result<()> {
     // Half a log could be taken for one with a backlog.
-    fs::remove_file(folder.join(STATE_FILE))?;
+    fs::remove_file(folder.join(STREAM_STATE_FILE))?;
     fs::remove_dir_all(folder)?;
     // It fails, as it should, if the call has anything else there.
     folder.parent().map(fs::remove_dir);

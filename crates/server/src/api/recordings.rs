@@ -25,6 +25,7 @@ use crate::export_jobs;
 use crate::exports::Export;
 use crate::recordings::{Page, Recording};
 use crate::site::Site;
+use crate::spools::Spooled;
 
 /// Relays stamp a take each second while its camera is there. An early MP4 can be made again.
 const QUIET_TO_EXPORT: Duration = Duration::from_secs(5);
@@ -110,6 +111,7 @@ async fn list_recordings(
     query.call.iter().chain(&query.after).try_for_each(|name| owner.check(name))?;
     site.directory.sync().await?;
     let scope = query.call.clone().map_or(owner.scope, Scope::Call);
+    let spooled = Spooled::read(&site, query.call.as_ref()).await?;
     let Page { mut recordings, may_be_short, next } =
         block_in_place(|| find(&site, &scope, &query))?;
     recordings.retain(|it| {
@@ -117,6 +119,7 @@ async fn list_recordings(
             && Some(it.end_ms) >= query.from_ms
             && query.to_ms.is_none_or(|to_ms| it.began_ms < to_ms)
     });
+    spooled.mark(&site, &mut recordings);
     recordings.sort_by_key(|recording| Reverse(recording.began_ms));
     let exports = export_jobs::states(&site, &recordings).await?;
     let describe = |(recording, export): (Recording, _)| {
@@ -187,10 +190,7 @@ async fn find_ended(
     RecordingPath { name, id }: &RecordingPath,
     quiet: Duration,
 ) -> Answer<Recording> {
-    // Its record says where one recording ends and the next begins.
-    site.directory.read(name).await?;
-    let all = block_in_place(|| site.recordings().of_call(name))?;
-    let recording = all.into_iter().find(|it| it.id == *id);
+    let recording = site.recordings_of(name).await?.into_iter().find(|it| it.id == *id);
     let recording = recording.ok_or(not_found("there is no such recording"))?;
     let camera = site.cameras(std::slice::from_ref(name)).await?.remove(0);
     if camera.is_some_and(|it| it["state"] != "ended") && !recording.ended {
@@ -199,6 +199,9 @@ async fn find_ended(
     if recording.is_being_made(quiet) {
         let why = "it is still being recorded, or its camera has only just gone and may come back";
         return Err(conflict(why));
+    }
+    if recording.is_spooled {
+        return Err(conflict("it is still being recorded: an ingest has more of it in its spool"));
     }
     Ok(recording)
 }

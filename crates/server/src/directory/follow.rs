@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use panorelay_catalog::EPOCH_KEY;
 use panorelay_node::keys::READ_EVERY;
 use panorelay_proto::call::CallName;
-use panorelay_store::{Applied, Entry, List, MAX_LIST, MAX_OPS, Op, Outcome, Revision};
+use panorelay_store::{Entry, MAX_OPS, Op, Revision};
 use tokio::time::{Instant, sleep};
 
 use super::{CALLS, Directory, HEAD, LOG, Position};
@@ -74,7 +74,7 @@ impl Directory {
 
     /// Returns whether the log still had every change after that revision.
     async fn read_log(&self, after: Revision) -> io::Result<bool> {
-        self.absorb_all(&self.list(LOG, after).await?);
+        self.absorb_all(&stored::list(&self.store, LOG, after).await?);
         let trimmed = stored::value(stored::get(&self.store, TRIMMED).await?.as_ref())?;
         Ok(trimmed <= Some(after))
     }
@@ -82,7 +82,7 @@ impl Directory {
     /// Reads every call, and stores those of which this node has the later record. Returns false if
     /// another node stored one first, which may be older still.
     async fn reload(&self) -> io::Result<bool> {
-        let stored = self.absorb_all(&self.list(CALLS, Revision::ABSENT).await?);
+        let stored = self.absorb_all(&stored::list(&self.store, CALLS, Revision::ABSENT).await?);
         let (own, mut writes) = (self.calls.read().clone(), Vec::new());
         for (name, call) in own {
             let (version, revision) = stored.get(&name).copied().unzip();
@@ -109,20 +109,6 @@ impl Directory {
         entries.iter().filter_map(absorb).collect()
     }
 
-    async fn list(&self, prefix: &str, changed_after: Revision) -> io::Result<Vec<Entry>> {
-        let mut entries = Vec::<Entry>::new();
-        loop {
-            let after = entries.last().map(|it| it.key.clone());
-            let list = Op::List(List { after, changed_after, ..List::under(prefix, MAX_LIST) });
-            let Applied { mut outcomes, .. } = stored::transact(&self.store, vec![list]).await?;
-            let Some(Outcome::Listed(page)) = outcomes.pop() else { return Ok(entries) };
-            entries.extend(page.entries);
-            if !page.has_more {
-                return Ok(entries);
-            }
-        }
-    }
-
     /// Removes the log's entries up to a revision, unless another node has begun to.
     pub(super) async fn trim(&self, through: Revision) -> io::Result<()> {
         let mark = stored::get(&self.store, TRIMMED).await?;
@@ -133,7 +119,7 @@ impl Directory {
         {
             return Ok(());
         }
-        let mut old = self.list(LOG, Revision::ABSENT).await?;
+        let mut old = stored::list(&self.store, LOG, Revision::ABSENT).await?;
         old.retain(|entry| entry.revision <= through);
         let remove = |Entry { key, revision, .. }: &Entry| Op::If {
             unchanged: vec![(key.clone(), *revision)],

@@ -85,3 +85,31 @@ fn a_new_call_takes_over_earlier_recordings_only_if_it_is_given_their_name() {
     assert_eq!(service.ask(0, "POST calls", json!({ "title": "Hall" }))["name"], "hall2");
     assert_eq!(service.ask(1, "POST calls", json!({ "name": "hall" }))["name"], "hall");
 }
+
+#[test]
+fn a_recording_has_not_ended_while_a_crashed_ingest_has_some_of_it_in_its_spool() {
+    let service = Service::new();
+    let call = service.ask(0, "POST calls", json!({ "name": "site", "record": true }));
+    let push = |url| camera(PATTERN, &format!("{url}/{}", text(&call["stream_key"])));
+    let recording = || service.ask(1, "GET recordings", NONE)["recordings"][0].clone();
+    let (crashing, url) = service.ingest("first");
+    let pushing = push(url);
+    eventually("it is recorded", || recording()["seconds"].as_f64() > Some(3.0));
+    drop((crashing, pushing));
+
+    // A later take ends the first.
+    service.record(&["site"]);
+    let path = format!("recordings/site/{}", recording()["id"]);
+    eventually("the spool is all that an export waits for", || {
+        let (status, answer) = service.retry(2, &format!("POST {path}/export"), &NONE);
+        assert_eq!((status, &recording()["ended"]), (409, &json!(false)));
+        text(&answer["error"]).contains("in its spool")
+    });
+    assert_eq!(service.retry(2, &format!("DELETE {path}"), &NONE).0, 409);
+
+    let _restarted = service.ingest("first");
+    eventually("it ends", || recording()["ended"] == true);
+    let (ended, spool) = (recording(), service.etcd.folder.path().join("first"));
+    eventually("the spool is empty", || !spool.join("site").exists());
+    assert_eq!((&ended["whole"], &ended["seconds"]), (&json!(true), &recording()["seconds"]));
+}
