@@ -351,6 +351,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Viewers on thin links kept a delay for large frames that their camera never makes](thin-links-waited-for-frames-that-never-came.md)
 - [Viewers stayed at a relay that loses half of what it sends, and froze or fell a second behind](thin-links-freeze-at-a-lossy-relay.md)
 - [Voices between slow or late frames were not recorded](voices-between-slow-frames-were-not-recorded.md)
+- [Voices piled up in an export after an ingest's pause](voices-piled-up-after-a-pause.md)
 - [Voices stopped at a relay that a failover had filled](voices-stopped-at-a-relay-that-a-failover-filled.md)
 - [Voices stopped at a relay that lost half of what it sent](voices-stop-at-a-lossy-relay.md)
 - [Voices stopped while a relay's packets to its peers came in bursts](voices-stopped-when-a-relay-stuttered.md)

@@ -287,8 +287,13 @@ impl Export {
     /// Has a take's last picture stand still for any sound that outlasts it.
     fn await_sound(&mut self) -> Result<(), Error> {
         let (frames, fps) = (self.written.frames, self.written.fps);
-        let end_s = self.part.as_ref().map_or(0.0, |part| part.sound.end_s());
-        let still_s = self.allow_still((end_s - frames as f64 / fps).max(0.0));
+        let Some(Part { sound, .. }) = &mut self.part else { return Ok(()) };
+        let shown_s = frames as f64 / fps;
+        for part_s in sound.finish(shown_s, &self.sound, &|at_s| self.places.is_foreign(at_s))? {
+            self.remarks.add(part_s.start, Event::Unheard(part_s.end - part_s.start));
+        }
+        let end_s = sound.end_s();
+        let still_s = self.allow_still((end_s - shown_s).max(0.0));
         self.show_until(frames + (still_s * fps).ceil() as u64)
     }
 

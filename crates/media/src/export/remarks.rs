@@ -26,20 +26,29 @@ pub enum Event {
     Absence(f64),
     /// The picture stands still for so many seconds, in which people spoke and the camera sent nothing.
     Pause(f64),
+    /// For so many seconds the publisher or ingest did not take in voices. Any that it missed are not here.
+    Unheard(f64),
     /// The camera's timestamps jumped.
     Jump(Jump),
 }
 
 impl fmt::Display for Remark {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let speech = "with any speech that reached no publisher or ingest";
         write!(out, "at {:.1} s ", self.at_s)?;
         match self.event {
             Event::Take(TakeId(id), Some(0.0)) => write!(out, "take {id} follows without a gap"),
             Event::Take(TakeId(id), Some(gap_s)) => {
-                write!(out, "take {id} begins: the gap of about {gap_s:.1} s before it is left out")
+                write!(
+                    out,
+                    "take {id} begins: the gap of about {gap_s:.1} s before it is left out, {speech}"
+                )
             }
             Event::Take(TakeId(id), None) => {
-                write!(out, "take {id} begins: the gap before it, of unknown length, is left out")
+                write!(
+                    out,
+                    "take {id} begins: the gap before it, of unknown length, is left out, {speech}"
+                )
             }
             Event::Absence(gap_s) => {
                 write!(out, "the camera connected again: a gap of about {gap_s:.1} s is left out")
@@ -50,6 +59,11 @@ impl fmt::Display for Remark {
                     "the picture stands still for {length_s:.1} s, in which only voices came"
                 )
             }
+            Event::Unheard(length_s) => write!(
+                out,
+                "the publisher or ingest was stopped or cut off: what was said in the next {length_s:.1} s \
+                 is missing, unless a later take has it"
+            ),
             Event::Jump(jump) => jump.fmt(out),
         }
     }
@@ -75,7 +89,7 @@ pub struct Remarks {
 }
 
 impl Remarks {
-    fn add(&mut self, at_s: f64, event: Event) {
+    pub fn add(&mut self, at_s: f64, event: Event) {
         self.remarks.push(Remark { at_s, event });
     }
 

@@ -7,17 +7,17 @@
 //! bytes), the packet's index (four), the milliseconds from the frame's capture to the packet's
 //! arrival (two, signed), and 20 ms of mono Opus. A [note](crate::note) adds whatever two bytes cannot hold.
 
+mod mixer;
 mod queue;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::fs::File;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::ops::Range;
 
 use bytes::Buf;
-use opus_rs::OpusDecoder;
 
+use self::mixer::{Mixer, Output};
 pub use self::queue::{VoiceInbox, VoiceQueue};
 use crate::Error;
 use crate::note::Note;
@@ -25,10 +25,6 @@ use crate::sound::{self, LATE_FLAG, PACKET_S, PACKET_SAMPLES, SAMPLE_RATE, VOICE
 
 /// The bytes of an entry that come before its Opus packet.
 const HEADER_BYTES: usize = 10;
-/// Up to this many missing packets in a row are concealed. A longer gap is a silence.
-const MAX_CONCEALED: u32 = 5;
-/// A voice is placed anew when its packets arrive this far from where its own clock puts them.
-const MAX_DRIFT_S: f64 = 0.3;
 /// The camera's sound lies no farther than this from its frame, which may itself last 10 s.
 const MAX_APART_S: f64 = 60.0;
 /// A voice lies no farther than this from the frame that carries it.
@@ -47,13 +43,24 @@ pub(crate) struct SoundDecoder {
 impl SoundDecoder {
     /// One for a take that begins at this place in the file.
     pub fn new(start_s: f64) -> Self {
-        let voices = Mixer { start_s, ..Mixer::default() };
+        let voices = Mixer::new(start_s);
         Self { opus: sound::Decoder::default(), voices, from_s: start_s, heard_s: start_s }
+    }
+
+    /// Writes the voices that still wait for a place, once the take's pictures have ended at `shown_s`. Returns
+    /// the parts of the file in which voices were held up on their way to the camera, and may have been lost.
+    pub fn finish(
+        &mut self,
+        shown_s: f64,
+        file: &File,
+        is_foreign: &dyn Fn(f64) -> bool,
+    ) -> Result<Vec<Range<f64>>, Error> {
+        self.voices.finish(shown_s, Output { file, is_foreign })
     }
 
     /// Where its sound ends, but for what only fills its last packets. Voices may long outlast the last frame.
     pub fn end_s(&self) -> f64 {
-        self.voices.end_s.max(self.heard_s - 2.0 * PACKET_S)
+        self.voices.end_s().max(self.heard_s - 2.0 * PACKET_S)
     }
 
     /// Puts a unit's sound in its place in a file of raw samples, in which the take starts at
@@ -77,7 +84,7 @@ impl SoundDecoder {
                         return Ok(false);
                     }
                     Some(Note::VoicesLater(later_s)) => frame_s = origin_s + into_take_s + later_s,
-                    _ => self.voices.mix(entry, frame_s, file, is_foreign)?,
+                    _ => self.voices.mix(entry, frame_s, Output { file, is_foreign })?,
                 },
                 Some((0, packet)) => {
                     let start_s = (number * PACKET_SAMPLES as u64) as f64 / f64::from(SAMPLE_RATE);
@@ -97,83 +104,5 @@ impl SoundDecoder {
             }
         }
         Ok(true)
-    }
-}
-
-/// One speaker's talkspurt: packets that follow each other without a silence.
-struct Talkspurt {
-    opus: OpusDecoder,
-    /// The index of the packet that would come next, and where in the file it would start.
-    next: u32,
-    next_s: f64,
-}
-
-/// Decodes one take's voices. Each talkspurt starts where its first packet arrived, and goes on by
-/// the speaker's clock, so that jitter in the network is not heard.
-#[derive(Default)]
-struct Mixer {
-    talkspurts: BTreeMap<u32, Talkspurt>,
-    /// Where the take begins. Only a repeat's voices are earlier.
-    start_s: f64,
-    end_s: f64,
-}
-
-impl Mixer {
-    /// Adds one entry to a file of raw samples, in which the entry's frame is at `frame_s`.
-    fn mix(
-        &mut self,
-        mut entry: &[u8],
-        frame_s: f64,
-        file: &File,
-        is_foreign: &dyn Fn(f64) -> bool,
-    ) -> Result<(), Error> {
-        if entry.len() <= HEADER_BYTES {
-            return Ok(());
-        }
-        let (speaker, index) = (entry.get_u32(), entry.get_u32());
-        // A packet is complete, and can be sent, only after the 20 ms that it holds.
-        let spoken_s = frame_s + f64::from(entry.get_i16()) / 1000.0 - PACKET_S;
-        let spoken_s = spoken_s.max(self.start_s.min(frame_s));
-        self.talkspurts.retain(|_, it| (spoken_s - it.next_s).abs() < MAX_DRIFT_S);
-        let talkspurt = self.talkspurts.entry(speaker).or_insert_with(|| Talkspurt {
-            opus: OpusDecoder::new(SAMPLE_RATE as i32, 1).expect("Opus has 48 kHz mono"),
-            next: index,
-            next_s: spoken_s,
-        });
-        // A packet that was overtaken has been concealed already.
-        let Some(missing) = index.checked_sub(talkspurt.next) else { return Ok(()) };
-        if missing <= MAX_CONCEALED {
-            for _ in 0..missing {
-                talkspurt.play(&[], file, is_foreign)?;
-            }
-        } else {
-            talkspurt.next_s = talkspurt.next_s.max(spoken_s);
-        }
-        talkspurt.next = index.wrapping_add(1);
-        talkspurt.play(entry, file, is_foreign)?;
-        self.end_s = self.end_s.max(talkspurt.next_s);
-        Ok(())
-    }
-}
-
-impl Talkspurt {
-    /// Decodes the next packet, or conceals it if it is empty. Any speaker may have made these
-    /// bytes, so a packet that upsets the decoder is a silence, and does not fail the export.
-    fn play(
-        &mut self,
-        packet: &[u8],
-        file: &File,
-        is_foreign: &dyn Fn(f64) -> bool,
-    ) -> Result<(), Error> {
-        let mut samples = [0.0; PACKET_SAMPLES];
-        let decode = || self.opus.decode(packet, PACKET_SAMPLES, &mut samples);
-        if let Ok(Ok(_)) = catch_unwind(AssertUnwindSafe(decode))
-            && !is_foreign(self.next_s)
-        {
-            let samples = samples.map(|it| [if it.is_finite() { it } else { 0.0 }; 2]);
-            sound::mix_into(file, self.next_s, samples.as_flattened())?;
-        }
-        self.next_s += PACKET_S;
-        Ok(())
     }
 }

@@ -12,13 +12,14 @@ use super::*;
 
 const INTERVAL: TimeDelta = TimeDelta::ms(40);
 
-/// Records two seconds at 25 frames/s, and returns the loudness of each 20 ms of the result.
-fn record(mut arrivals: Vec<(Time, Voice)>) -> Vec<f32> {
+/// Records 20 seconds at 25 frames/s. Returns the loudness of each 20 ms of the result, and the parts in
+/// which voices may have been lost.
+fn record(mut arrivals: Vec<(Time, Voice)>) -> (Vec<f32>, Vec<Range<f64>>) {
     let inbox = VoiceInbox::default();
     let (mut queue, mut decoder) =
         (VoiceQueue::new(inbox.clone(), INTERVAL), SoundDecoder::new(0.0));
     let mut file = tempfile::tempfile().unwrap();
-    for frame in 0..50 {
+    for frame in 0..500 {
         let captured = Time(0) + TimeDelta::ms(40 * i64::from(frame));
         // Encoding a frame takes 150 ms, which must not shift the voices.
         for (at, voice) in arrivals.extract_if(.., |it| it.0 < captured + TimeDelta::ms(150)) {
@@ -29,30 +30,90 @@ fn record(mut arrivals: Vec<(Time, Voice)>) -> Vec<f32> {
         queue.add_to(&mut units);
         decoder.write(&units[1].bytes, 0.0, f64::from(frame) / 25.0, &file, &|_| false).unwrap();
     }
+    let unheard_s = decoder.finish(20.0, &file, &|_| false).unwrap();
     let mut raw = Vec::new();
     file.read_to_end(&mut raw).unwrap();
     let samples: Vec<_> = raw.as_chunks().0.iter().map(|it| f32::from_le_bytes(*it)).collect();
     let peak = |part: &[f32]| part.iter().fold(0.0, |peak, it| it.abs().max(peak));
-    samples.chunks(2 * PACKET_SAMPLES).map(peak).collect()
+    (samples.chunks(2 * PACKET_SAMPLES).map(peak).collect(), unheard_s)
+}
+
+/// The packets of a steady tone at half of full scale.
+fn tone() -> impl Iterator<Item = Bytes> {
+    let mut opus = OpusEncoder::new(SAMPLE_RATE as i32, 1, Application::Voip).unwrap();
+    (0..).map(move |nth| {
+        let sample = |at| 0.5 * ((nth * PACKET_SAMPLES + at) as f64 * 0.03).sin() as f32;
+        let (tone, mut packet) = ((0..PACKET_SAMPLES).map(sample).collect::<Vec<_>>(), [0; 80]);
+        let len = opus.encode(&tone, PACKET_SAMPLES, &mut packet).unwrap();
+        Bytes::copy_from_slice(&packet[..len])
+    })
+}
+
+/// Records a tone whose packets have these indexes, and arrive at the given ms. Returns the runs of 20 ms
+/// in which it is heard, and the parts, in whole seconds, in which voices may have been lost.
+fn heard(
+    indexes: impl Iterator<Item = u32>,
+    arrival_ms: impl Fn(i64) -> i64,
+) -> (Vec<[usize; 2]>, Vec<[f64; 2]>) {
+    let arrival = |(index, packet)| {
+        let at = Time(0) + TimeDelta::ms(arrival_ms(20 * i64::from(index) + 20));
+        (at, Voice { from: ParticipantId(1), index, packet })
+    };
+    let (peaks, unheard_s) = record(indexes.zip(tone()).map(arrival).collect());
+    let loud = Vec::from_iter((0..peaks.len()).filter(|&step| peaks[step] > 0.1));
+    let runs = loud.chunk_by(|one, next| one + 1 == *next).map(|run| [run[0], run[0] + run.len()]);
+    (runs.collect(), unheard_s.iter().map(|it| [it.start.round(), it.end.round()]).collect())
+}
+
+/// When a packet arrives, if nothing does from the 4th second until the 10th.
+fn through_a_pause(sent_ms: i64) -> i64 {
+    if sent_ms < 4000 { sent_ms } else { sent_ms.max(10_000) }
+}
+
+#[test]
+fn voices_that_waited_for_a_paused_camera_lie_where_they_were_spoken() {
+    assert_eq!(heard(50..800, through_a_pause), (vec![[50, 800]], vec![]));
+    let with_silences = (50..100).chain(250..300).chain(400..800);
+    assert_eq!(heard(with_silences, through_a_pause).0, [[50, 100], [250, 300], [400, 800]]);
+}
+
+#[test]
+fn an_export_tells_of_the_rest_of_a_pause_in_which_voices_stopped_coming() {
+    assert_eq!(heard(50..350, through_a_pause), (vec![[50, 350]], vec![[7.0, 10.0]]));
+    let runs = vec![[50, 350], [500, 800]];
+    assert_eq!(heard((50..350).chain(500..800), through_a_pause), (runs, vec![[7.0, 10.0]]));
+}
+
+#[test]
+fn a_voice_that_begins_with_a_burst_is_heard_whole_and_catches_up_in_a_silence() {
+    assert_eq!(heard((300..550).chain(800..900), through_a_pause).0, [[499, 749], [800, 900]]);
+}
+
+#[test]
+fn a_voice_behind_a_queue_that_drains_slowly_goes_on_evenly() {
+    let arrival_ms =
+        |sent_ms: i64| if sent_ms < 4000 { sent_ms } else { sent_ms.max(5000 + sent_ms / 2) };
+    assert_eq!(heard(50..800, arrival_ms), (vec![[50, 800]], vec![]));
+}
+
+#[test]
+fn a_voice_whose_clock_has_stood_still_stays_with_its_pictures() {
+    let arrival_ms = |sent_ms| sent_ms + if sent_ms <= 4000 { 0 } else { 3000 };
+    assert_eq!(heard(50..500, arrival_ms), (vec![[50, 200], [350, 650]], vec![]));
 }
 
 #[test]
 fn a_voice_lies_where_it_was_spoken_without_its_jitter_or_its_losses_whatever_others_send() {
-    let mut opus = OpusEncoder::new(SAMPLE_RATE as i32, 1, Application::Voip).unwrap();
     let mut arrivals = Vec::new();
-    for index in 0..25u32 {
-        let sample = |at| 0.5 * ((index as usize * PACKET_SAMPLES + at) as f32 * 0.03).sin();
-        let (tone, mut packet) = ((0..PACKET_SAMPLES).map(sample).collect::<Vec<_>>(), [0; 80]);
-        let len = opus.encode(&tone, PACKET_SAMPLES, &mut packet).unwrap();
+    for (index, packet) in (0..25u32).zip(tone()) {
         let at = Time(0) + TimeDelta::ms((1020 + 20 * index + 15 * (index % 2)).into());
-        let packet = Bytes::copy_from_slice(&packet[..len]);
         if index != 12 {
             arrivals.push((at, Voice { from: ParticipantId(1), index: 700 + index, packet }));
         }
         let nonsense = Bytes::from_static(&[0xff, 0xff, 0xff]);
         arrivals.push((at, Voice { from: ParticipantId(2), index: !index, packet: nonsense }));
     }
-    let peaks = record(arrivals);
+    let (peaks, _) = record(arrivals);
     let loud: Vec<_> = (0..peaks.len()).filter(|&step| peaks[step] > 0.1).collect();
     assert_eq!(loud, (50..75).collect::<Vec<_>>(), "{peaks:?}");
 }

@@ -116,7 +116,8 @@ fn an_export_tells_of_each_gap_that_it_closes_within_a_take_or_between_two() {
     assert_eq!(played.pictures, Vec::from_iter(0..60).repeat(3));
     let expected = [
         "at 6.0 s the camera connected again: a gap of about 40.0 s is left out",
-        "at 12.0 s take 92000 begins: the gap of about 40.0 s before it is left out",
+        "at 12.0 s take 92000 begins: the gap of about 40.0 s before it is left out, \
+         with any speech that reached no publisher or ingest",
     ];
     assert_eq!(Vec::from_iter(written.remarks.iter().map(ToString::to_string)), expected);
 }
