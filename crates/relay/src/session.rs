@@ -158,7 +158,7 @@ impl ViewerSession {
             is_heard: self.is_heard(now),
             is_present: self.is_present(now),
             spare,
-            spare_for_bundles: feed.map_or(spare, |feed| feed.spare_for_bundles(now, spare)),
+            spare_for_bundles: feed.map_or(spare, |feed| feed.spare_for_bundles(now)),
         })
     }
 

@@ -7,7 +7,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::history::SendHistory;
 use super::plan::Plan;
-use super::recovery::{Recovery, params};
+use super::recovery::Recovery;
 use super::token_bucket::TokenBucket;
 use super::window::PlayoutWindow;
 
@@ -30,14 +30,9 @@ pub(super) struct Flow {
     pub capped: TokenBucket,
     /// About what the viewer would take if the relay had no limit.
     pub demand: Rate,
-    /// The link's rate as the viewer had seen it when the flow began; 0 if unknown.
-    pub seen_rate: Rate,
-    pub began: Time,
     pub base_rate: Rate,
-    /// The part of the link that voices and pointers leave to the base.
-    pub base_room: Rate,
-    /// Until when a few voices go whatever the link's estimate.
-    pub roomy_until: Time,
+    /// When the link was last crowded.
+    pub crowded_at: Option<Time>,
     /// Since when the link has been crowded, if it is.
     pub crowded_since: Option<Time>,
     /// When the last burst left, and when the gap after it ends.
@@ -69,11 +64,8 @@ impl Flow {
             plan: Plan::new(now, take),
             capped: TokenBucket::full(now),
             demand: take.base_rate,
-            seen_rate: Rate::ZERO,
-            began: now,
             base_rate: take.base_rate,
-            base_room: take.base_rate * params().min_rate,
-            roomy_until: now,
+            crowded_at: None,
             crowded_since: None,
             sent_at: now,
             resumes: now,

@@ -1,19 +1,26 @@
 //! What a viewer's link has to spare beside the base. Voices come first in that, and then tiles.
+//!
+//! Voices do not go by the feed's share of its link. A feed that sends little cannot know that share: it
+//! grows while the link is calm, and collapses once every listener there has been sent more.
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
+use super::Feed;
 use super::flow::Flow;
 use super::recovery::params;
-use super::{Feed, JOINING};
 
-/// Signals of up to this share of the base's bitrate are hardly in its way. They go on for so long
-/// after the link last seemed to have room for them, since jitter makes its estimate waver.
+/// Signals of up to this share of the base's bitrate are hardly in its way, and go on any link.
 const SLIGHT_SHARE: f64 = 0.25;
-const SLIGHT_HOLD: TimeDelta = TimeDelta::ms(5000);
-/// On under this multiple of the base's room, bundles are a large part of what a late base lacks.
-const BRIMFUL: f64 = 2.5;
+/// Signals that are not bundled take at most this share of the feed's rate, as eight listeners may have one link.
+const UNBUNDLED_SHARE: f64 = 0.12;
+/// On under this multiple of the base, bundles are a large part of what a late base lacks.
+const BRIMFUL: f64 = 5.0;
+/// On such a link they pause while packets meet this much queue.
+const LONG_QUEUE: TimeDelta = TimeDelta::ms(100);
 /// A viewer is told that its link is crowded once that has lasted this long.
 const CROWDED_AFTER: TimeDelta = TimeDelta::ms(500);
+/// Voices stay in bundles for this long after their link was last crowded.
+const CROWDED_MEMORY: TimeDelta = TimeDelta::ms(10_000);
 
 impl Feed {
     /// Notes the bitrate of all the call's voices and pointers, whether or not they fit.
@@ -21,48 +28,31 @@ impl Feed {
         self.signals = bitrate;
     }
 
-    /// What the link carries beyond the base and the room that it needs to catch up. A newcomer's
-    /// base has a whole chain to make up for, and goes first until its link has been measured.
+    /// What the link has for signals that go in a packet each.
     pub fn spare_rate(&self, now: Time) -> Rate {
         let Some(flow) = &self.flow else { return Rate::UNLIMITED };
-        let is_joining = self.first_shown.is_none_or(|at| now - at < JOINING)
-            && now - flow.began < JOINING * 2.0;
-        // The first samples move the estimate long before it counts as measured.
-        let is_thin = self.sender.capacity() < flow.base_room * 2.0;
-        let link = match flow.seen_rate {
-            _ if self.sender.is_measured() => self.sender.share_rate(),
-            Rate::ZERO if is_joining && self.first_shown.is_none() => return Rate::ZERO,
-            Rate::ZERO if is_joining && is_thin => self.sender.share_rate(),
-            Rate::ZERO => return Rate::UNLIMITED,
-            seen => seen.max(self.sender.share_rate()),
-        };
-        let spare = link - flow.base_room * if is_joining { 2.0 } else { 1.0 };
-        // A lossy or a busy relay makes a viewer see far too little, and a thin base is slow to show that.
-        let is_misled = !self.sender.is_measured() && (flow.seen_rate < flow.base_room || !is_thin);
-        if now < flow.roomy_until || is_misled {
-            spare.max(flow.base_rate * SLIGHT_SHARE)
+        let rate = if was_crowded(flow, now) { Rate::ZERO } else { self.sender.rate() };
+        (rate * UNBUNDLED_SHARE).max(flow.base_rate * SLIGHT_SHARE).min(self.spare_for_bundles(now))
+    }
+
+    /// What the link has for voices in bundles: all beyond the room that the base needs to catch up,
+    /// except while they would hold it up.
+    pub fn spare_for_bundles(&self, now: Time) -> Rate {
+        let Some(flow) = &self.flow else { return Rate::UNLIMITED };
+        let (sender, slight) = (&self.sender, flow.base_rate * SLIGHT_SHARE);
+        let is_brimful = was_crowded(flow, now) || sender.share_rate() < flow.base_rate * BRIMFUL;
+        if is_brimful && sender.last_queue() > LONG_QUEUE && self.signals > slight {
+            Rate::ZERO
+        } else if sender.is_measured() {
+            (sender.capacity() - flow.base_rate * params().min_rate).max(slight)
         } else {
-            spare
+            Rate::UNLIMITED
         }
     }
 
-    /// What the link has for voices in bundles, if it has this [`Self::spare_rate`].
-    ///
-    /// The sender takes the queue that voices add for another flow's and lowers its share, which
-    /// counts them twice. So a link that is too thin for two viewers goes by its capacity. Bundles
-    /// fill a thin link to the brim, and therefore stop while the base is late.
-    pub fn spare_for_bundles(&self, now: Time, spare: Rate) -> Rate {
-        let Some(flow) = &self.flow else { return spare };
-        let (sender, capacity) = (&self.sender, self.sender.capacity());
-        let has_joined = self.first_shown.is_some_and(|at| now - at >= JOINING);
-        let is_free = sender.is_measured() && !sender.is_limited() && !sender.is_overloaded();
-        if flow.is_late && capacity < flow.base_room * BRIMFUL {
-            Rate::ZERO
-        } else if has_joined && is_free && capacity < flow.base_room * 2.0 {
-            spare.max(capacity - flow.base_room)
-        } else {
-            spare
-        }
+    /// How many packets were confirmed or given up since the last call, and how many of those were lost.
+    pub fn take_packet_counts(&mut self) -> (u32, u32) {
+        self.sender.take_packet_counts()
     }
 
     /// Whether others use most of the link, and leave this viewer only a few times the base.
@@ -74,15 +64,17 @@ impl Feed {
     /// Notes how much room the link has now, and returns the rate that signals leave to the units.
     pub(super) fn review_room(&self, now: Time, flow: &mut Flow) -> Rate {
         let link = self.sender.share_rate();
-        if self.sender.is_measured() && link >= flow.base_room + flow.base_rate * SLIGHT_SHARE {
-            flow.roomy_until = now + SLIGHT_HOLD;
-        }
         let is_policed = self.sender.is_limited() && link < flow.base_rate * params().policed_rate;
         let is_crowded = is_policed || self.sender.is_crowded();
         flow.crowded_since = is_crowded.then(|| flow.crowded_since.unwrap_or(now));
-        if flow.crowded_since.is_some() && self.signals > Rate::ZERO {
+        flow.crowded_at = is_crowded.then_some(now).or(flow.crowded_at);
+        if is_crowded && self.signals > Rate::ZERO {
             return (link - self.signals).max(flow.base_rate);
         }
         Rate::UNLIMITED
     }
+}
+
+fn was_crowded(flow: &Flow, now: Time) -> bool {
+    flow.crowded_at.is_some_and(|at| now - at < CROWDED_MEMORY)
 }
