@@ -30,6 +30,9 @@ pub enum Error {
     /// A recording has no whole frame.
     #[error("the recording has no saved frames")]
     NothingSaved,
+    /// An export was to begin after the end of its recording, which lasts so many seconds.
+    #[error("the recording lasts only {0:.1} s")]
+    AfterEnd(f64),
     /// A file or a pipe failed.
     #[error(transparent)]
     Io(#[from] std::io::Error),

@@ -35,6 +35,10 @@ impl Ffmpeg {
         command.args(["-loglevel", "level+error"]).stderr(std::process::Stdio::piped());
         // Debian's ffmpeg may load OpenBLAS, whose idle threads would use up a limit of memory.
         command.env("OPENBLAS_NUM_THREADS", "1");
+        // glibc would map fresh memory for each large picture. Faulting that in takes ffmpeg's main thread
+        // so long that 8K stops at 20 frames/s.
+        let tunables = "glibc.malloc.mmap_max=0:glibc.malloc.trim_threshold=4000000000";
+        command.env("GLIBC_TUNABLES", tunables);
         // Ctrl-C is for us, who then end ffmpeg.
         command.process_group(0);
         command
@@ -118,11 +122,6 @@ impl Ffmpeg {
     /// Has it fail rather than take more memory than this.
     pub fn limit_memory(&self, bytes: usize) {
         child::limit_memory(&self.child, bytes);
-    }
-
-    /// Its standard input, if that was piped.
-    pub fn stdin(&mut self) -> Option<&mut ChildStdin> {
-        self.child.stdin.as_mut()
     }
 
     /// Takes the standard input, for another thread to write to and to close.

@@ -22,6 +22,7 @@ mod origin;
 mod picture;
 mod pre_encoded;
 mod remap;
+mod scale;
 mod scene;
 pub mod sound;
 mod source;
@@ -32,7 +33,7 @@ mod voices;
 pub use codec::{Codec, Decoder};
 pub use encode::{Settings, SphereEncoder, params};
 pub use error::Error;
-pub use export::{Cut, Event, Export, Exported, Remark, WidthCheck};
+pub use export::{Cut, Event, Export, Exported, Preset, Remark, WidthCheck};
 pub use format::Format;
 pub use input::{
     Backlog, Claim, Container, Fisheye, Input, InputTakes, LogFolder, LogSetup, Probe, Push,

@@ -1,11 +1,8 @@
 //! Pictures in memory, and moving pixels between them.
 
-use std::cell::RefCell;
 use std::fmt;
 
-use fast_image_resize::images::{TypedImage, TypedImageRef};
-use fast_image_resize::pixels::U8;
-use fast_image_resize::{Filter, FilterType, ResizeAlg, ResizeOptions, Resizer};
+use crate::scale::{self, Axis, Filter};
 
 /// A width and a height in pixels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,11 +53,6 @@ impl fmt::Display for Size {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "{}x{}", self.width, self.height)
     }
-}
-
-thread_local! {
-    /// Kept for its buffers: fresh ones of this size cost a page fault for every 4 kB.
-    static RESIZER: RefCell<Resizer> = RefCell::new(Resizer::new());
 }
 
 /// Moves `share` 256ths of the way from one value to another.
@@ -130,70 +122,54 @@ impl Picture {
 
     /// Fills this picture with a rectangle of another, given in fractions of that one's size.
     pub fn cut_from(&mut self, from: &Picture, [left, top]: [f64; 2], [right, bottom]: [f64; 2]) {
-        self.resample(from, [left, top, right, bottom], FilterType::CatmullRom, 3);
+        self.resample(from, [left, top, right, bottom], Filter::CatmullRom, 3);
     }
 
     /// Fills this picture with a larger one, sharpened to make up for the bilinear filter with which
     /// a player enlarges it again.
     pub(crate) fn shrink_from(&mut self, from: &Picture) {
-        let filter = Filter::new("sharp cubic", sharp_cubic, 2.0).expect("a positive support");
-        self.resample(from, [0.0, 0.0, 1.0, 1.0], FilterType::Custom(filter), 3);
+        self.resample(from, [0.0, 0.0, 1.0, 1.0], Filter::SharpCubic, 3);
     }
 
     /// The mean squared error of a rectangle's brightness, enlarged as a player does it, against the
     /// picture that the rectangle stands for.
     pub(crate) fn mse_as_drawn(&self, rect: [f64; 4], original: &Picture) -> f64 {
         let mut drawn = Picture::new(original.size);
-        drawn.resample(self, rect, FilterType::Bilinear, 1);
+        drawn.resample(self, rect, Filter::Bilinear, 1);
         drawn.mse(original)
     }
 
     /// Fills the first so many planes from the left, top, right and bottom edges of another picture.
-    fn resample(&mut self, from: &Picture, rect: [f64; 4], filter: FilterType, planes: usize) {
+    fn resample(&mut self, from: &Picture, rect: [f64; 4], filter: Filter, planes: usize) {
         let size = self.size;
         let planes = self.planes_mut().into_iter().zip(from.planes()).take(planes);
         for (plane, (to, bytes)) in planes.enumerate() {
             let (source, target) = (from.size.of_plane(plane), size.of_plane(plane));
-            // Rounding errors would turn a plain copy into a resampling.
-            let pixels = |at: f64, of: usize| (at * of as f64 * 256.0).round() / 256.0;
-            let [left, right] = [rect[0], rect[2]].map(|at| pixels(at, source.width));
-            let [top, bottom] = [rect[1], rect[3]].map(|at| pixels(at, source.height));
-            let options = ResizeOptions::new().resize_alg(ResizeAlg::Convolution(filter)).crop(
-                left,
-                top,
-                right - left,
-                bottom - top,
-            );
-            let source =
-                TypedImageRef::<U8>::from_buffer(source.width as u32, source.height as u32, bytes);
-            let target = TypedImage::from_buffer(target.width as u32, target.height as u32, to);
-            let (source, mut target) = (source.expect("a plane"), target.expect("a plane"));
-            RESIZER
-                .with_borrow_mut(|resizer| resizer.resize_typed(&source, &mut target, &options))
-                .expect("a rectangle within it");
+            let axis = |from: usize, edges: [f64; 2], to| {
+                // Rounding errors would turn a plain copy into a resampling.
+                Axis { from, part: edges.map(|at| (at * from as f64 * 256.0).round() / 256.0), to }
+            };
+            let across = axis(source.width, [rect[0], rect[2]], target.width);
+            let down = axis(source.height, [rect[1], rect[3]], target.height);
+            scale::plane(bytes, to, [across, down], filter);
         }
     }
 
     /// The mean squared error of its brightness against another of its size.
     pub fn mse(&self, other: &Picture) -> f64 {
-        let pairs = self.planes()[0].iter().zip(other.planes()[0]);
-        let error: u64 = pairs.map(|(a, b)| u64::from(u32::from(a.abs_diff(*b)).pow(2))).sum();
+        // A row's error fits 32 bits, of which a vector holds twice as many.
+        let of_row = |(own, others): (&[u8], &[u8])| {
+            let squares = own.iter().zip(others).map(|(a, b)| u32::from(a.abs_diff(*b)).pow(2));
+            u64::from(squares.fold(0, u32::wrapping_add))
+        };
+        let [own, others] = [self, other].map(|it| it.planes()[0].chunks(self.size.width));
+        let error: u64 = own.zip(others).map(of_row).sum();
         error as f64 / self.size.area() as f64
     }
 
     /// The peak signal-to-noise ratio of its brightness against another of its size, in dB.
     pub fn psnr(&self, other: &Picture) -> f64 {
         10.0 * (255.0 * 255.0 / self.mse(other).max(1.0 / self.size.area() as f64)).log10()
-    }
-}
-
-/// Keys's cubic convolution kernel (1981) with a = -1.2, where Catmull-Rom has -0.5.
-fn sharp_cubic(distance: f64) -> f64 {
-    const A: f64 = -1.2;
-    match distance.abs() {
-        x if x < 1.0 => ((A + 2.0) * x - (A + 3.0)) * x * x + 1.0,
-        x if x < 2.0 => A * (((x - 5.0) * x + 8.0) * x - 4.0),
-        _ => 0.0,
     }
 }
 

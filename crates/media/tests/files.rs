@@ -1,11 +1,12 @@
 //! From a file, through units, to an MP4: judged by ffmpeg against the file.
 
+use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
 use panorelay_media::{
-    Advance, Codec, Cut, Export, Exported, Format, Input, Picture, Settings, Size, Source,
+    Advance, Codec, Cut, Export, Exported, Format, Input, Picture, Preset, Settings, Size, Source,
     SphereEncoder,
 };
 use panorelay_proto::recording::{Intake, Levels, RecordMode};
@@ -70,8 +71,12 @@ fn record(
 }
 
 fn export(path: &Path, takes: &[(Take, Vec<Vec<Unit>>)]) -> Exported {
+    export_part(path, takes, 0.0..f64::INFINITY)
+}
+
+fn export_part(path: &Path, takes: &[(Take, Vec<Vec<Unit>>)], range_s: Range<f64>) -> Exported {
     let declared: Vec<_> = takes.iter().map(|(take, _)| take.clone()).collect();
-    let mut export = Export::create(path, &declared).unwrap();
+    let mut export = Export::create_part(path, &declared, range_s, Preset::Fast).unwrap();
     for (take, frames) in takes {
         export.begin(take).unwrap();
         for units in frames {
@@ -146,7 +151,7 @@ fn an_export_goes_on_through_changes_of_level_in_the_middle_of_chains() {
 }
 
 #[test]
-fn a_gap_holds_the_last_picture_and_a_smaller_take_follows_at_the_same_size() {
+fn a_gap_holds_the_last_picture_and_a_smaller_take_follows_at_the_same_size_in_any_part() {
     let dir = tempfile::tempdir().unwrap();
     let (input, mp4) = (footage(dir.path(), "25"), dir.path().join("out.mp4"));
     let (take, mut frames) = encode(&input, ERP, SIZE.width);
@@ -161,11 +166,24 @@ fn a_gap_holds_the_last_picture_and_a_smaller_take_follows_at_the_same_size() {
     // The next saved frame begins with them.
     let next: Vec<_> = frames.drain(11..=21).flatten().collect();
     frames.insert(11, next);
-    let exported = export(&mp4, &[(take, frames), encode(&input, ERP, 576)]);
+    let takes = [(take, frames), encode(&input, ERP, 576)];
+    let exported = export(&mp4, &takes);
     assert_eq!((exported.frames, exported.missing), (100, 10));
     let expected: Vec<_> = (0..11).chain([10; 10]).chain(21..50).chain(0..50).collect();
     assert_eq!(matches(&input, &mp4), expected);
     assert!(matches!(tones(&mp4)[..], [995..=1015, 2995..=3015]), "{:?}", tones(&mp4));
+
+    // A part may begin in a chain, at a gap, in a gap or with a take, and may reach beyond the end.
+    for part in [7..10, 11..40, 15..63, 22..23, 50..70, 70..500] {
+        let [from_s, until_s] = [part.start, part.end].map(|frame| frame as f64 / 25.0);
+        let exported = export_part(&mp4, &takes, from_s..until_s);
+        assert_eq!(matches(&input, &mp4), expected[part.start..part.end.min(100)]);
+        assert_eq!(exported.missing > 0, part.contains(&20));
+        let next_take_s = part.contains(&50).then_some(2.0 - from_s);
+        assert_eq!(exported.remarks.first().map(|it| it.at_s), next_take_s);
+        let heard = Vec::from_iter(tones(&mp4).iter().map(|ms| part.start + (ms + 5) / 40));
+        assert_eq!(heard, Vec::from_iter([25, 75].into_iter().filter(|it| part.contains(it))));
+    }
 }
 
 #[test]

@@ -5,14 +5,15 @@ use std::io::{BufReader, Seek};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use panorelay_media::{Cut, Export, Exported, WidthCheck};
+use indicatif::{ProgressBar, ProgressStyle};
+use panorelay_media::{Cut, Error, Export, Exported, Preset, WidthCheck};
 use panorelay_node::recording::{Record, read_fetched};
 use panorelay_proto::recording::FrameSet;
 use panorelay_proto::take::Take;
 
+use super::fetch;
 use super::read::Reading;
 use super::target::Target;
-use super::{fetch, read};
 use crate::failure::{Outcome, bad_input};
 use crate::signals::Stop;
 
@@ -22,6 +23,20 @@ pub struct Args {
     /// The file to write [default: CALL.mp4]
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
+    /// Begin this far into the MP4 that the whole recording would be
+    #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = seconds)]
+    from_s: f64,
+    /// End this far into it [default: at its end]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    until_s: Option<f64>,
+    // Gains a file of 0.55 times the size. Off because the export then takes three times the CPU. Turn it on
+    // for files that are kept for long or downloaded often. See journal/faster-export.md.
+    /// Make a file of about half the size, with the same picture, in about three times the time
+    #[arg(long)]
+    small: bool,
+    /// Print lines such as `PROGRESS: 0.37` on the standard error, in place of a bar
+    #[arg(long)]
+    progress: bool,
     // Gains what is within reach when a read would fail; there is no figure for that. Off because a
     // script would take a short recording for the whole. Turn it on once the relays that are
     // missing cannot be brought back. See journal/bugs/a-cut-off-relay-answered-for-the-cluster.md.
@@ -38,15 +53,23 @@ pub struct Args {
     target: Target,
 }
 
+fn seconds(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|it| (0.0..f64::INFINITY).contains(it));
+    number.ok_or("expected a number of seconds, such as 90 or 12.5")
+}
+
 pub fn run(args: Args) -> Outcome {
-    let out = args.out.unwrap_or_else(|| format!("{}.mp4", args.target.call).into());
+    if args.until_s.is_some_and(|until_s| until_s <= args.from_s) {
+        return Err(bad_input("--until-s must be later than --from-s"));
+    }
+    let out = args.out.clone().unwrap_or_else(|| format!("{}.mp4", args.target.call).into());
     Export::check().map_err(bad_input)?;
     // All is fetched first: the size depends on every take, and relays need not wait for x264.
     let mut fetched = fetch::scratch_beside(&out)?.into_file();
     let reading = fetch::fetch(&args.target, args.partial, args.unconfirmed, &fetched, &out)?;
     fetched.rewind()?;
     let Exported { size, fps, frames, missing, cuts, sound, repeats, unplaced_s, remarks } =
-        export(fetched, &reading, args.partial, &out)?;
+        export(fetched, &reading, &args, &out)?;
     let (seconds, sound) = (frames as f64 / fps, if sound { "with" } else { "without" });
     println!("Wrote {}: {size}, {seconds:.1} s, {sound} sound", out.display());
     if repeats > 0 {
@@ -99,14 +122,17 @@ fn takes(mut fetched: &File, reading: &Reading) -> anyhow::Result<Vec<Take>> {
     Ok(checks.into_iter().map(WidthCheck::finish).collect())
 }
 
-fn export(fetched: File, reading: &Reading, partial: bool, out: &Path) -> anyhow::Result<Exported> {
+fn export(fetched: File, reading: &Reading, args: &Args, out: &Path) -> anyhow::Result<Exported> {
     let takes = takes(&fetched, reading)?;
     let accounts = &reading.accounts;
     // Heeding Ctrl-C lets the half-written file be removed.
     let stop = Stop::listen()?;
-    let mut export = Export::create(out, &takes).map_err(bad_input)?;
-    let progress = read::progress_bar()?;
-    progress.set_length(accounts.iter().map(|account| account.present.len() as u64).sum());
+    let range_s = args.from_s..args.until_s.unwrap_or(f64::INFINITY);
+    let saved_s = accounts.iter().map(|it| it.present.len() as f64 / it.manifest.take.fps).sum();
+    let length_s = range_s.end.min(saved_s) - range_s.start;
+    let preset = if args.small { Preset::Small } else { Preset::Fast };
+    let mut export = Export::create_part(out, &takes, range_s, preset).map_err(bad_input)?;
+    let progress = Progress::new(args.progress)?;
     let mut spoiled = Vec::new();
     for record in read_fetched(BufReader::new(fetched)) {
         anyhow::ensure!(!stop.is_asked(), "interrupted");
@@ -121,19 +147,50 @@ fn export(fetched: File, reading: &Reading, partial: bool, out: &Path) -> anyhow
                 {
                     of_take.insert(frame.frame);
                 }
-                progress.inc(1);
+                progress.set(export.length_s() / length_s);
             }
         }
     }
-    progress.finish_and_clear();
+    progress.bar.finish_and_clear();
     // Frames that lack their chains have been spoken of already.
     for (account, spoiled) in accounts.iter().zip(spoiled) {
         let (key, frames) = (account.manifest.key(), spoiled.common(&account.present));
         if !frames.is_empty() {
             let gap = format!("{key}: the picture or sound of frames {frames} cannot be decoded");
-            anyhow::ensure!(partial, "{gap} (--partial keeps the rest)");
+            anyhow::ensure!(args.partial, "{gap} (--partial keeps the rest)");
             eprintln!("WARNING: {gap}");
         }
     }
-    Ok(export.finish()?)
+    let exported = export.finish().map_err(|error| match error {
+        Error::AfterEnd(_) => bad_input(format!("--from-s is too late: {error}")),
+        error => error.into(),
+    })?;
+    progress.show(100);
+    Ok(exported)
+}
+
+/// Shows how far an export has come, as a bar or in lines for another program.
+struct Progress {
+    bar: ProgressBar,
+    prints_lines: bool,
+}
+
+impl Progress {
+    fn new(prints_lines: bool) -> anyhow::Result<Self> {
+        let style = ProgressStyle::with_template("{wide_bar} {pos}% exported, {eta} left")?;
+        let bar = if prints_lines { ProgressBar::hidden() } else { ProgressBar::new(100) };
+        Ok(Self { bar: bar.with_style(style), prints_lines })
+    }
+
+    /// Takes the share that is written of the expected length, which pauses and gaps can exceed.
+    fn set(&self, share: f64) {
+        self.show(((share * 100.0) as u64).min(99));
+    }
+
+    fn show(&self, percent: u64) {
+        if self.prints_lines && percent > self.bar.position() {
+            eprintln!("PROGRESS: {:.2}", percent as f64 / 100.0);
+        }
+        self.bar.set_position(percent);
+    }
 }

@@ -68,6 +68,20 @@ fn a_published_file_is_exported_as_a_spherical_mp4_with_the_same_frames() {
     assert_eq!([&streams[0]["codec_name"], &streams[1]["codec_name"]], ["h264", "aac"]);
     assert_eq!(streams[0]["side_data_list"][0]["projection"], "equirectangular");
     assert_matches_input(folder, 75);
+    let file = std::fs::read(folder.join("hall.mp4")).unwrap();
+    assert!(file[..64].windows(4).any(|name| name == b"moov"), "the index is at the front");
+
+    let export = |flags| {
+        let output = run(folder, PROGRAM, &format!("recording export hall {flags} {relay}"));
+        (output.status.code(), String::from_utf8(output.stderr).unwrap())
+    };
+    let (code, said) = export("--from-s 1 --until-s 1.8 --small --progress");
+    assert!(code == Some(0) && said.contains("PROGRESS: 0.50\n"), "{said}");
+    assert!(said.contains("PROGRESS: 1.00\n"), "{said}");
+    for wrong in ["--from-s 3", "--from-s 2 --until-s 1", "--until-s nan"] {
+        assert_eq!(export(wrong).0, Some(2), "{wrong}");
+    }
+    assert_eq!(probe(folder)[0]["nb_frames"], "20");
 }
 
 /// The ingest dies while the camera stands, when chains are longest.

@@ -19,12 +19,14 @@ use crate::{Error, Picture, Size};
 
 // Built without that header, OpenH264 writes past its buffer on a noisy picture.
 const _: () = assert!(
-    matches!(option_env!("HOST_CXXFLAGS"), Some(flags) if matches!(flags.as_bytes(), b"-include openh264_buffers.h")),
+    matches!(option_env!("HOST_CXXFLAGS"), Some(flags) if matches!(flags.as_bytes().first_chunk(), Some(b"-include openh264_buffers.h"))),
     "build from the project's folder, so that cargo reads .cargo/config.toml"
 );
 
 /// BT.709, as H.264 numbers primaries, transfer curves and matrices.
 const BT709: u8 = 1;
+/// The error is measured in one of so many pictures. It is odd, so that each temporal layer has its turn.
+const MEASURED_EVERY: Frame = 7;
 
 /// One track's encoder. It turns every picture into exactly one access unit.
 pub(super) struct OpenH264 {
@@ -37,6 +39,8 @@ pub(super) struct OpenH264 {
     keyframes: u16,
     /// Whether its keyframes are long-term references.
     is_long_term: bool,
+    /// The last error that was measured in each temporal layer.
+    layer_mse: Vec<f64>,
 }
 
 // SAFETY: an instance has no threads of its own and keeps nothing in thread-local storage.
@@ -74,6 +78,7 @@ impl OpenH264 {
             layers,
             keyframes: 0,
             is_long_term,
+            layer_mse: Vec::new(),
         };
         let mut quiet = sys::WELS_LOG_QUIET;
         call!(encoder, SetOption, sys::ENCODER_OPTION_TRACE_LEVEL, (&raw mut quiet).cast())?;
@@ -109,7 +114,7 @@ impl Encoder for OpenH264 {
             pData: [y, u, v, null_mut()],
             iPicWidth: width,
             iPicHeight: height,
-            bPsnrY: true,
+            bPsnrY: nth.is_multiple_of(MEASURED_EVERY),
             ..Default::default()
         };
         call!(self, EncodeFrame, &raw const source, &raw mut *self.output)?;
@@ -129,7 +134,12 @@ impl Encoder for OpenH264 {
                 false => bytes.extend(unit),
             }
         }
-        Ok(Coded { bytes, mse: mse_of(parts[parts.len() - 1].rPsnr[0].into()) })
+        if source.bPsnrY {
+            let mse = mse_of(parts[parts.len() - 1].rPsnr[0].into());
+            self.layer_mse.resize(self.layers.0.into(), mse);
+            self.layer_mse[usize::from(layer)] = mse;
+        }
+        Ok(Coded { bytes, mse: self.layer_mse[usize::from(layer)] })
     }
 
     fn refresh(&mut self) -> Result<(), Error> {

@@ -33,7 +33,7 @@ impl Layers {
 pub struct Coded {
     /// The unit's bytes.
     pub bytes: Vec<u8>,
-    /// The mean squared error of its luma against the picture that was given.
+    /// The mean squared error of its luma against the picture that was given, or that of a recent one like it.
     pub mse: f64,
 }
 

@@ -2,6 +2,8 @@
 //!
 //! No ordinary player joins tiles, so they are decoded, stitched and encoded again by ffmpeg.
 
+mod movie;
+mod outcome;
 mod places;
 mod remarks;
 mod spherical;
@@ -9,15 +11,18 @@ mod stitcher;
 mod width;
 
 use std::fs::File;
-use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::ops::Range;
+use std::path::Path;
 use std::process::Stdio;
+use std::sync::Arc;
 
 use panorelay_proto::sphere::Projection;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Level, Track, Unit};
-use tempfile::TempDir;
+use panorelay_proto::unit::{Frame, Header, Level, Track, Unit};
 
+use self::movie::Movie;
+pub use self::movie::Preset;
+pub use self::outcome::{Cut, Exported};
 use self::places::Places;
 use self::remarks::Remarks;
 pub use self::remarks::{Event, Remark};
@@ -28,10 +33,6 @@ use crate::note::Note;
 use crate::voices::SoundDecoder;
 use crate::{Codec, Decoder, Error, Picture, Size, sound};
 
-/// x264's settings: a second encoding that adds no visible loss, at about real time for 4K.
-const QUALITY: [&str; 6] = ["-c:v", "libx264", "-preset", "veryfast", "-crf", "17"];
-const BT709: [&str; 6] =
-    ["-colorspace", "bt709", "-color_primaries", "bt709", "-color_trc", "bt709"];
 /// The picture stands still through gaps for up to this long in all. A camera chooses its frames'
 /// numbers, so without a limit two frames could make an export that never ends.
 const MAX_STILL_S: f64 = 3600.0;
@@ -39,38 +40,6 @@ const MAX_STILL_S: f64 = 3600.0;
 const CUT_GAP_S: f64 = 10.0;
 /// Opus delays sound, so a take's outlasts its pictures by this. The next take's begins as much later.
 const DELAY_S: f64 = sound::DELAY_SAMPLES as f64 / sound::SAMPLE_RATE as f64;
-
-/// A gap in a take that is shorter in the file than it was.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Cut {
-    /// Where in the file the picture goes on, in seconds.
-    pub at_s: f64,
-    /// How much earlier all that follows comes for it.
-    pub removed_s: f64,
-}
-
-/// What an export wrote.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Exported {
-    /// The picture's size.
-    pub size: Size,
-    /// Frames a second.
-    pub fps: f64,
-    /// How many frames.
-    pub frames: u64,
-    /// How many frames the recording lacks between those that it has. The one before stands in.
-    pub missing: u64,
-    /// The gaps that were cut short.
-    pub cuts: Vec<Cut>,
-    /// Whether it has sound: the camera's, or anyone's voice.
-    pub sound: bool,
-    /// How many frames were left out because they repeat earlier ones, which have got their sound.
-    pub repeats: u64,
-    /// How much sound was left out because it came late for frames that the file does not have.
-    pub unplaced_s: f64,
-    /// Where time is left out or added, and where the camera's timestamps jumped.
-    pub remarks: Vec<Remark>,
-}
 
 /// The take being written.
 struct Part {
@@ -91,11 +60,14 @@ struct Anchor {
 
 /// An MP4 being written. Nothing appears under its name until it is whole.
 pub struct Export {
-    path: PathBuf,
-    ffmpeg: Ffmpeg,
+    movie: Movie,
+    /// The frames that the movie gets. Places and times are those of the whole recording until it is finished.
+    range: Range<u64>,
     sound: File,
-    scratch: TempDir,
-    picture: Picture,
+    /// The present picture, and the one before it, whose memory the next is painted in.
+    pictures: [Arc<Picture>; 2],
+    /// Whether the present picture was outside the range, and has not been painted.
+    is_unpainted: bool,
     part: Option<Part>,
     places: Places,
     remarks: Remarks,
@@ -134,45 +106,42 @@ impl Export {
 
     /// Starts a file with the largest size and the highest frame rate among `takes`.
     pub fn create(path: &Path, takes: &[Take]) -> Result<Self, Error> {
+        Self::create_part(path, takes, 0.0..f64::INFINITY, Preset::default())
+    }
+
+    /// The same for these seconds of what the whole file would be. It must still be given every frame, since
+    /// sound may be saved long after its picture. But it decodes only the pictures that it needs.
+    pub fn create_part(
+        path: &Path,
+        takes: &[Take],
+        range_s: Range<f64>,
+        preset: Preset,
+    ) -> Result<Self, Error> {
         let mut width = 0;
         for take in takes {
             width = width.max(source_width(take)?.next_multiple_of(8));
         }
         let fps = takes.iter().map(|take| take.fps).reduce(f64::max).ok_or(Error::NothingSaved)?;
         let size = Size { width, height: width / 2 };
-        let beside = path.parent().unwrap_or(Path::new("."));
-        let scratch = tempfile::Builder::new().prefix(".panorelay-export").tempdir_in(beside)?;
-        let mut command = Ffmpeg::command();
-        // The input is tagged too, or ffmpeg 7.1 and later would convert it from BT.601.
-        command.args(BT709);
-        command.args(["-f", "rawvideo", "-pix_fmt", "yuv420p", "-s", &size.to_string()]);
-        command.args(["-framerate", &fps.to_string(), "-i", "pipe:0"]).args(QUALITY).args(BT709);
-        // Left to itself, ffmpeg rounds an unusual rate, and drops frames to fit it.
-        command.args(["-r", &fps.to_string()]);
+        let movie = Movie::create(path, size, fps, preset)?;
+        let [start, end] = [range_s.start, range_s.end].map(|at_s| (at_s * fps).round() as u64);
         Ok(Self {
-            path: path.into(),
-            ffmpeg: Ffmpeg::spawn(
-                command.arg(scratch.path().join("picture.mp4")).stdin(Stdio::piped()),
-            )?,
-            sound: File::create_new(scratch.path().join("sound.raw"))?,
-            scratch,
-            picture: Picture::new(size),
+            range: start..end.max(start.saturating_add(1)),
+            sound: File::create_new(movie.sound_path())?,
+            movie,
+            pictures: [(); 2].map(|()| Arc::new(Picture::new(size))),
+            is_unpainted: false,
             part: None,
             places: Places::default(),
             remarks: Remarks::default(),
             still_s: 0.0,
-            written: Exported {
-                size,
-                fps,
-                frames: 0,
-                missing: 0,
-                cuts: Vec::new(),
-                sound: false,
-                repeats: 0,
-                unplaced_s: 0.0,
-                remarks: Vec::new(),
-            },
+            written: Exported::new(size, fps),
         })
+    }
+
+    /// How long the file is so far.
+    pub fn length_s(&self) -> f64 {
+        self.movie.length_s()
     }
 
     /// Begins the next take, straight after the last. A remark says how much time lay between them.
@@ -180,6 +149,7 @@ impl Export {
         let stitcher = Stitcher::new(take, self.written.size)?;
         // No take's sound is heard over another's.
         self.await_sound()?;
+        self.paint_present()?;
         let (fps, bytes) = (self.written.fps, self.sound.metadata()?.len());
         let start_s = self.written.frames as f64 / fps;
         self.sound.set_len(bytes.min(sound::raw_offset(start_s + DELAY_S)))?;
@@ -195,15 +165,56 @@ impl Export {
     /// could be decoded.
     pub fn push<'a>(&mut self, units: impl IntoIterator<Item = &'a Unit>) -> Result<bool, Error> {
         let units: Vec<_> = units.into_iter().collect();
-        let (Some(part), Some(last)) = (&mut self.part, units.last()) else { return Ok(false) };
-        let (frame, fps) = (last.header.frame, part.fps);
-        let mut picture = Picture::new(self.written.size);
-        if !part.stitcher.stitch(&units, &mut picture)? {
-            return Ok(false);
+        let (Some(_), Some(last)) = (&self.part, units.last()) else { return Ok(false) };
+        if self.range.contains(&self.written.frames) && !self.is_unpainted {
+            self.stitcher().add(&units);
+            if !self.paint()? {
+                return Ok(false);
+            }
+            let (frames, is_whole) = self.place(&units, last.header)?;
+            if let Some(frames) = frames {
+                self.show_until(frames.start)?;
+                self.pictures.reverse();
+                self.show_until(frames.end)?;
+            }
+            return Ok(is_whole);
         }
+        let frames = self.place(&units, last.header)?.0.unwrap_or_default();
+        let is_whole = self.show_until(frames.start)?;
+        self.stitcher().add(&units);
+        self.is_unpainted = true;
+        Ok(self.show_until(frames.end)? && is_whole)
+    }
+
+    fn stitcher(&mut self) -> &mut Stitcher {
+        &mut self.part.as_mut().expect("a take has begun").stitcher
+    }
+
+    /// Paints the take's latest frame as the picture after the present one, if it can be decoded.
+    fn paint(&mut self) -> Result<bool, Error> {
+        let Some(part) = &mut self.part else { return Ok(false) };
+        part.stitcher.paint(Arc::make_mut(&mut self.pictures[1]))
+    }
+
+    /// Paints the present picture if that has been put off. Returns false if it cannot be decoded.
+    fn paint_present(&mut self) -> Result<bool, Error> {
+        if !std::mem::take(&mut self.is_unpainted) {
+            return Ok(true);
+        }
+        self.paint().inspect(|_| self.pictures.reverse())
+    }
+
+    /// Writes a frame's sound. Returns the frames of the file that show it, of which a repeat has none, and
+    /// whether its sound could be decoded.
+    fn place(
+        &mut self,
+        units: &[&Unit],
+        header: Header,
+    ) -> Result<(Option<Range<u64>>, bool), Error> {
         let unit = units.iter().rfind(|it| it.header.track == Track::SOUND).map(|it| &it.bytes[..]);
         let notes = Vec::from_iter(Note::all(unit.unwrap_or_default()));
-        let mut part = self.part.take().expect("it has stitched the picture");
+        let mut part = self.part.take().expect("a take has begun");
+        let (frame, fps) = (header.frame, part.fps);
         let (anchor, pause_s) = self.anchor(&part, frame, &notes);
         let (written, file_fps) = (self.written.frames, self.written.fps);
         let since = f64::from(frame.saturating_sub(anchor.frame));
@@ -241,12 +252,14 @@ impl Export {
             self.written.repeats += 1;
         } else {
             part.shown = Some((frame, anchor));
-            self.remarks.see(at_s, last.header, mark, 1.0 / fps, pause_s > 0.0);
-            self.show(picture, place(since), place(since + 1.0))?;
+            self.remarks.see(at_s, header, mark, 1.0 / fps, pause_s > 0.0);
         }
         self.remarks.add_notes(at_s, &notes, pause_s);
         self.part = Some(part);
-        Ok(is_whole)
+        // The first picture also fills any pause before it.
+        let start = if written > 0 { place(since).max(written) } else { 0 };
+        let frames = start..place(since + 1.0).max(start + 1);
+        Ok((first_copy_s.is_none().then_some(frames), is_whole))
     }
 
     /// What a frame's place is counted from, after any gap before it and any pause that its `notes` ask for.
@@ -256,7 +269,10 @@ impl Export {
         let mut anchor = Anchor { frame, place: self.written.frames };
         if let Some((last, earlier)) = part.shown.filter(|&(last, _)| frame > last) {
             let missing = frame - last - 1;
-            self.written.missing += u64::from(missing);
+            let gap_end = self.written.frames + (f64::from(missing) / part.fps * file_fps) as u64;
+            if self.written.frames < self.range.end && gap_end >= self.range.start {
+                self.written.missing += u64::from(missing);
+            }
             let gap_s = f64::from(missing) / part.fps;
             if self.allow_still(gap_s) == gap_s {
                 anchor = earlier;
@@ -294,28 +310,19 @@ impl Export {
         }
         let end_s = sound.end_s();
         let still_s = self.allow_still((end_s - shown_s).max(0.0));
-        self.show_until(frames + (still_s * fps).ceil() as u64)
+        self.show_until(frames + (still_s * fps).ceil() as u64).map(drop)
     }
 
-    /// Shows a picture `from` one frame of the file `until` another, and in at least one.
-    fn show(&mut self, picture: Picture, from: u64, until: u64) -> Result<(), Error> {
-        if self.written.frames > 0 {
-            self.show_until(from)?;
+    /// Repeats the present picture until the file has so many frames. Returns false if that had yet to be
+    /// painted, and cannot be decoded.
+    fn show_until(&mut self, frames: u64) -> Result<bool, Error> {
+        let shown = self.written.frames.max(self.range.start)..frames.min(self.range.end);
+        self.written.frames = self.written.frames.max(frames);
+        let is_whole = shown.is_empty() || self.paint_present()?;
+        for _ in shown {
+            self.movie.push(self.pictures[0].clone())?;
         }
-        self.picture = picture;
-        self.show_until(until.max(self.written.frames + 1))
-    }
-
-    /// Repeats the present picture until the file has so many frames.
-    fn show_until(&mut self, frames: u64) -> Result<(), Error> {
-        while self.written.frames < frames {
-            if let Err(error) = self.ffmpeg.stdin().expect("piped").write_all(self.picture.bytes())
-            {
-                return self.ffmpeg.wait().and(Err(error.into()));
-            }
-            self.written.frames += 1;
-        }
-        Ok(())
+        Ok(is_whole)
     }
 
     /// Joins picture and sound, and gives the file its name. It is then on disk.
@@ -324,26 +331,18 @@ impl Export {
             return Err(Error::NothingSaved);
         }
         self.await_sound()?;
-        self.ffmpeg.wait()?;
-        self.written.remarks = std::mem::take(&mut self.remarks).finish();
-        self.written.unplaced_s = self.places.unplaced_s;
-        let scratch = self.scratch.path();
-        let mut whole = scratch.join("picture.mp4");
-        self.written.sound = self.sound.metadata()?.len() > 0;
-        if self.written.sound {
-            let end_s = self.written.frames as f64 / self.written.fps + DELAY_S;
-            self.sound.set_len(sound::raw_offset(end_s))?;
-            let mut command = Ffmpeg::command();
-            command.arg("-i").arg(&whole).args(["-f", "f32le", "-ar", "48000", "-ac", "2", "-i"]);
-            command.arg(scratch.join("sound.raw")).args(["-c:v", "copy", "-c:a", "aac"]);
-            whole = scratch.join("whole.mp4");
-            Ffmpeg::spawn(command.arg(&whole))?.wait()?;
+        let Self { mut written, range, .. } = self;
+        let [from_s, whole_s] = [range.start, written.frames].map(|it| it as f64 / written.fps);
+        if written.frames <= range.start {
+            return Err(Error::AfterEnd(whole_s));
         }
-        spherical::mark(&mut File::options().read(true).write(true).open(&whole)?)?;
-        File::open(&whole)?.sync_all()?;
-        std::fs::rename(whole, &self.path)?;
-        File::open(scratch.join(".."))?.sync_all()?;
-        Ok(self.written)
+        written.remarks = self.remarks.finish();
+        written.unplaced_s = self.places.unplaced_s;
+        written.sound = self.sound.metadata()?.len() > 0;
+        written.narrow(&range);
+        self.sound.set_len(sound::raw_offset(from_s + self.movie.length_s() + DELAY_S))?;
+        self.movie.finish(written.sound.then_some(from_s))?;
+        Ok(written)
     }
 }
 

@@ -20,26 +20,13 @@ const V1_XML: &str = concat!(
 /// From the movie to the first track's sample entry, where version 2's box goes.
 const SAMPLE_ENTRY: [&[u8; 4]; 7] = [b"moov", b"trak", b"mdia", b"minf", b"stbl", b"stsd", b"avc1"];
 
-/// Marks a file whose first track is the picture, and whose last box is the movie's index. That
-/// can then grow without moving any of the media that it points to.
+/// Marks a file whose first track is the picture, and whose index is at the front, before some free room.
+/// The index can then grow without moving any of the media that it points to.
 pub fn mark(file: &mut File) -> io::Result<()> {
-    let mut start = 0;
-    loop {
-        let mut header = [0; 16];
-        file.seek(SeekFrom::Start(start))?;
-        file.read_exact(&mut header[..8])?;
-        start += match u32::from_be_bytes(header.as_chunks().0[0]) {
-            _ if &header[4..8] == b"moov" => break,
-            0 => return Err(ErrorKind::InvalidData.into()),
-            1 => file
-                .read_exact(&mut header[8..])
-                .map(|()| u64::from_be_bytes(header.as_chunks().0[1]))?,
-            len => len.into(),
-        };
-    }
-    let mut movie = Vec::new();
-    file.seek(SeekFrom::Start(start))?;
-    file.read_to_end(&mut movie)?;
+    read_box(file, b"ftyp")?;
+    let start = file.stream_position()?;
+    let mut movie = read_box(file, b"moov")?;
+    let room = movie.len() + read_box(file, b"free")?.len();
 
     let v1 = boxed(b"uuid", &[&V1_UUID.to_be_bytes(), V1_XML.as_bytes()]);
     // The zeros are each box's version and flags, then no rotation and no cropping.
@@ -47,8 +34,18 @@ pub fn mark(file: &mut File) -> io::Result<()> {
     let v2 = boxed(b"sv3d", &[&boxed(b"svhd", &[&[0; 4], b"panorelay\0"]), &projection]);
     append(&mut movie, &SAMPLE_ENTRY, v2).ok_or(ErrorKind::InvalidData)?;
     append(&mut movie, &SAMPLE_ENTRY[..2], v1).ok_or(ErrorKind::InvalidData)?;
+    let left = room.checked_sub(movie.len() + 8).ok_or(ErrorKind::InvalidData)?;
     file.seek(SeekFrom::Start(start))?;
-    file.write_all(&movie)
+    file.write_all(&[movie, boxed(b"free", &[&vec![0; left]])].concat())
+}
+
+/// The next box, which must have this name.
+fn read_box(file: &mut File, name: &[u8; 4]) -> io::Result<Vec<u8>> {
+    let mut header = [[0; 4]; 2];
+    file.read_exact(header.as_flattened_mut())?;
+    let body_len = u32::from_be_bytes(header[0]).checked_sub(8).filter(|_| &header[1] == name);
+    let mut body = vec![0; body_len.ok_or(ErrorKind::InvalidData)? as usize];
+    file.read_exact(&mut body).map(|()| boxed(name, &[&body]))
 }
 
 fn boxed(name: &[u8; 4], parts: &[&[u8]]) -> Vec<u8> {

@@ -23,6 +23,10 @@ struct TrackDecoder {
     /// The frames decoded since the last keyframe, as far back as a parent can lie.
     decoded: VecDeque<Frame>,
     keyframe: Bytes,
+    /// The units that wait to be decoded, from a keyframe on if there is one among them.
+    waiting: Vec<Unit>,
+    /// Whether the last of those is of the latest frame.
+    is_current: bool,
 }
 
 struct TileDecoder {
@@ -36,6 +40,7 @@ pub struct Stitcher {
     tiles: Vec<TileDecoder>,
     /// For the frames that were recorded without tiles.
     base: TrackDecoder,
+    has_tiles: bool,
     /// The tiles side by side, in the take's projection.
     whole: Picture,
     /// For a cube, each band of rows of the output, with the way to fill it.
@@ -76,29 +81,34 @@ impl Stitcher {
         Ok(Self {
             tiles: tiles.collect::<Result<_, Error>>()?,
             base: TrackDecoder::new(Track::BASE, codec, whole)?,
+            has_tiles: false,
             whole: Picture::new(whole),
             bands: (0..bands).into_par_iter().map(band).collect(),
         })
     }
 
-    /// Decodes those of a frame's units that can be. If that is every tile, or the base of a frame
+    /// Takes the units of the next frame. They are decoded only if it is painted, or a later one that needs them.
+    pub fn add(&mut self, units: &[&Unit]) {
+        self.has_tiles = units.iter().any(|unit| !unit.header.track.is_essential());
+        self.base.add(units);
+        self.tiles.iter_mut().for_each(|tile| tile.decoder.add(units));
+    }
+
+    /// Decodes those of the latest frame's units that can be. If that is every tile, or the base of a frame
     /// without tiles, paints `picture` and returns true.
-    pub fn stitch(&mut self, units: &[&Unit], picture: &mut Picture) -> Result<bool, Error> {
-        let has_tiles = units.iter().any(|unit| !unit.header.track.is_essential());
-        let base = self.base.decode(units)?;
-        if has_tiles {
-            let tiles = self.tiles.par_iter_mut().map(|tile| tile.paint(units));
-            if tiles.collect::<Result<Vec<_>, Error>>()?.contains(&false) {
-                return Ok(false);
-            }
-            for tile in &self.tiles {
-                self.whole.paste(&tile.cell, tile.corner);
-            }
-        } else {
-            let Some(base) = base else { return Ok(false) };
-            self.whole.scale_from(&base);
+    pub fn paint(&mut self, picture: &mut Picture) -> Result<bool, Error> {
+        let (base, tiles) = rayon::join(
+            || self.base.decode(),
+            || self.tiles.par_iter_mut().map(TileDecoder::paint).collect::<Result<Vec<_>, _>>(),
+        );
+        let is_direct = self.bands.is_empty() && self.whole.size() == picture.size();
+        let whole = if is_direct { &mut *picture } else { &mut self.whole };
+        match (base?, tiles?.contains(&false)) {
+            (_, false) => self.tiles.iter().for_each(|tile| whole.paste(&tile.cell, tile.corner)),
+            (Some(base), _) if !self.has_tiles => whole.scale_from(&base),
+            _ => return Ok(false),
         }
-        if self.bands.is_empty() {
+        if self.bands.is_empty() && !is_direct {
             picture.scale_from(&self.whole);
         }
         self.bands.par_iter_mut().for_each(|(remap, band)| remap.apply(&self.whole, band));
@@ -120,15 +130,29 @@ impl TrackDecoder {
             max_area,
             decoded: VecDeque::new(),
             keyframe: Bytes::new(),
+            waiting: Vec::new(),
+            is_current: false,
         })
     }
 
-    /// Decodes those of a frame's units that are its own, any ancestors that the frame carries
-    /// first. Returns the frame's picture, if its chain is whole and can be decoded.
-    fn decode(&mut self, units: &[&Unit]) -> Result<Option<Picture>, Error> {
+    /// Takes those of a frame's units that are its own, any ancestors that the frame carries first.
+    fn add(&mut self, units: &[&Unit]) {
         let area = |track: Track| track.tile().map_or(Err(track), |(tile, _)| Ok(tile));
-        let (own_area, mut picture) = (area(self.track), None);
-        for Unit { header, bytes } in units.iter().filter(|it| area(it.header.track) == own_area) {
+        self.is_current = false;
+        for &unit in units.iter().filter(|it| area(it.header.track) == area(self.track)) {
+            let is_later = |last: &Unit| last.header.frame < unit.header.frame;
+            if unit.header.parent.is_none() && self.waiting.last().is_some_and(is_later) {
+                self.waiting.clear();
+            }
+            self.waiting.push(unit.clone());
+            self.is_current = true;
+        }
+    }
+
+    /// Decodes what waits. Returns the latest frame's picture, if its chain is whole and can be decoded.
+    fn decode(&mut self) -> Result<Option<Picture>, Error> {
+        let mut picture = None;
+        for Unit { header, bytes } in &std::mem::take(&mut self.waiting) {
             if std::mem::replace(&mut self.track, header.track) != header.track {
                 self.decoded.clear();
             }
@@ -152,15 +176,18 @@ impl TrackDecoder {
                 }
             }
         }
-        Ok(picture)
+        Ok(picture.filter(|_| self.is_current))
     }
 }
 
 impl TileDecoder {
-    /// Whether the units hold a decodable one of this tile. If so, it is now in the cell.
-    fn paint(&mut self, units: &[&Unit]) -> Result<bool, Error> {
-        let Some(picture) = self.decoder.decode(units)? else { return Ok(false) };
-        self.cell.scale_from(&picture);
+    /// Whether the latest frame has a decodable unit of this tile. If so, it is now in the cell.
+    fn paint(&mut self) -> Result<bool, Error> {
+        let Some(picture) = self.decoder.decode()? else { return Ok(false) };
+        match picture.size() == self.cell.size() {
+            true => self.cell = picture,
+            false => self.cell.scale_from(&picture),
+        }
         Ok(true)
     }
 }
@@ -190,7 +217,11 @@ mod tests {
         let last_after = |seen: usize| {
             let mut decoder = TrackDecoder::new(track, codec, size).unwrap();
             let fed = units[..seen].iter().chain(units.last());
-            Vec::from_iter(fed.map(|unit| decoder.decode(&[unit]).unwrap().unwrap())).pop()
+            Vec::from_iter(fed.map(|unit| {
+                decoder.add(&[unit]);
+                decoder.decode().unwrap().unwrap()
+            }))
+            .pop()
         };
         let watched = last_after(100);
         assert!((1..100).all(|seen| last_after(seen) == watched));
