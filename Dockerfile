@@ -24,7 +24,9 @@ COPY crates crates
 COPY fuzz fuzz
 COPY .cargo .cargo
 COPY --from=page /src/web/dist web/dist
-RUN cargo build --release --locked -p panorelay
+COPY scripts/need.sh scripts/pgo.sh scripts/pgo_rustc.sh scripts/
+COPY scenarios/training.toml scenarios/
+RUN scripts/pgo.sh
 
 FROM debian:bookworm-slim
 RUN apt-get update \
