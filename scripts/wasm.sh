@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: wasm.sh OUTPUT
 # Compiles crates/wasm, the viewer for browsers, and first gets a compiler that can: rustup's target,
-# or else Debian's. WASM_RUST=debian chooses the second.
+# or else Debian's. WASM_RUST=debian chooses the second. Beside OUTPUT goes replay.wasm, which also plays recordings.
 set -euo pipefail
 
 output=$(realpath -m "$1")
@@ -62,7 +62,11 @@ fi
 # In a directory of its own, so that it never waits for a native build's lock.
 # Only the cdylib, since cargo leaves out LTO for a crate that is also built as an rlib.
 # Without --compress-relocations the linker pads every call's index and every address to five bytes.
-cargo rustc --quiet --locked -p panorelay-wasm --crate-type cdylib --profile wasm --target $target \
-  --target-dir target/wasm ${flags[@]+"${flags[@]}"} -- -Clink-arg=--compress-relocations
+compile() {
+  cargo rustc --quiet --locked -p panorelay-wasm --features "$1" --crate-type cdylib --profile wasm --target $target \
+    --target-dir target/wasm ${flags[@]+"${flags[@]}"} -- -Clink-arg=--compress-relocations
+  cp target/wasm/$target/wasm/panorelay_wasm.wasm "$2"
+}
 mkdir -p "$(dirname "$output")"
-cp target/wasm/$target/wasm/panorelay_wasm.wasm "$output"
+compile replay "$(dirname "$output")/replay.wasm"
+compile "" "$output"

@@ -15,19 +15,32 @@ const scripts: Plugin = {
     const { output } = (await build({
       configFile: false,
       logLevel: "warn",
-      build: { write: false, target: "es2022", rollupOptions },
+      build: { write: false, target: "es2022", minify: "terser", rollupOptions },
     })) as Rollup.RollupOutput;
     return `export default ${JSON.stringify(output[0].code)};`;
   },
+};
+
+/** Leaves the indentation out of markup that is imported as text. */
+const markup: Plugin = {
+  name: "unindented-markup",
+  transform: (code, id) =>
+    id.endsWith(".html?raw")
+      ? code
+          .replace(/>\\n *</g, "><")
+          .replace(/\\n */g, " ")
+          .replaceAll(" />", "/>")
+      : null,
 };
 
 // The owner's page is built apart, or else what it shares with the player would be a third file
 // that every embedding site needs.
 export default defineConfig(({ mode }) => ({
   base: "./",
-  plugins: [scripts],
+  plugins: [scripts, markup],
   build: {
     target: "es2022",
+    minify: "terser",
     emptyOutDir: mode !== "owner",
     modulePreload: false,
     rollupOptions: {

@@ -5,10 +5,11 @@
  * for a page with controls of its own.
  */
 
-import { ViewerElement } from "./ui/element";
+import { loadReplay, ViewerElement } from "./ui/element";
 
 export type { Level, Limits, Take } from "./media";
 export type { Delay, Invitation, Link, Transport, Uplink } from "./messages";
+export type { Gap, Replay, ReplayInvitation, TakeSpan } from "./replay/replay";
 export { markerOf, type ScreenPoint, spotAt } from "./room/markers";
 export type { Room, RoomEvents } from "./room/room";
 export type { Participant, Presence, Role, RoomView, Ruling, Seat, SeatPage } from "./room/types";
@@ -17,7 +18,7 @@ export type { Reason, Status } from "./status";
 export type { Notice, Notices } from "./ui/words";
 export { Viewer, type ViewerEvents } from "./viewer";
 export { hasHeadset } from "./xr/headset";
-export { ViewerElement };
+export { loadReplay, ViewerElement };
 
 if (!customElements.get("panorelay-viewer")) {
   customElements.define("panorelay-viewer", ViewerElement);

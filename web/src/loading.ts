@@ -53,16 +53,17 @@ export function startWorker(
 export async function loadModule(
   signal: AbortSignal,
   onFailure: (cause: string | undefined) => void,
+  url = WASM_URL,
 ): Promise<WebAssembly.Module | undefined> {
   let forbidden: string | undefined;
   onForbiddenOrigin((origin) => {
-    if (origin === WASM_URL.origin) forbidden = policyLacks(origin, "connect-src");
+    if (origin === url.origin) forbidden = policyLacks(origin, "connect-src");
   }, signal);
   while (!signal.aborted) {
     try {
-      return await compile(await fetch(WASM_URL));
+      return await compile(await fetch(url));
     } catch (error) {
-      console.warn("panorelay: cannot load", WASM_URL.href, error);
+      console.warn("panorelay: cannot load", url.href, error);
       // A violation is reported only after its request has failed.
       await new Promise((resolve) => setTimeout(resolve, RELOAD_MS));
       onFailure(error instanceof Blocked ? error.message : forbidden);
@@ -75,7 +76,7 @@ async function compile(answer: Response): Promise<WebAssembly.Module> {
   if (answer.status >= 500) throw new Error(`status ${answer.status}`);
   const bytes = await answer.arrayBuffer();
   if (!WebAssembly.validate(bytes)) {
-    throw new Blocked(`The player's file ${WASM_URL} is missing or damaged.`);
+    throw new Blocked(`The player's file ${answer.url} is missing or damaged.`);
   }
   return WebAssembly.compile(bytes).catch(() => {
     throw new Blocked(policyLacks("'wasm-unsafe-eval'", "script-src"));

@@ -2,6 +2,7 @@
 
 import type { LivePicture } from "./decode/pipeline";
 import type { Limits, Picture, Take, Unit } from "./media";
+import type { ReplayCommand, ReplayEvent, Subject } from "./replay/types";
 import type { RoomInput, RoomOutput } from "./room/types";
 import type { Gaze, Viewport } from "./sphere";
 import type { NetStatus, Reason } from "./status";
@@ -107,7 +108,7 @@ export type NetCommand =
   | {
       type: "join";
       module: WebAssembly.Module;
-      invitation: Invitation;
+      invitation: Invitation & { replay?: Subject | undefined };
       credentials: Credentials;
       port: MessagePort;
     }
@@ -126,6 +127,7 @@ export type NetCommand =
   | { type: "resume" }
   | { type: "room"; input: RoomInput }
   | { type: "snapshot"; request: SnapshotRequest }
+  | { type: "input"; input: { replay: ReplayCommand } }
   | { type: "turned"; sharpMs: number }
   | { type: "throttle"; rate: number; delayMs: number };
 
@@ -140,6 +142,7 @@ export type NetEvent =
   | { type: "link"; link: Link }
   | { type: "room"; output: RoomOutput }
   | SnapshotOutput
+  | { type: "replay"; event: ReplayEvent }
   | { type: "sound"; unit: Unit }
   /** A frame is due now, by the playout clock. */
   | { type: "due"; frame: number };

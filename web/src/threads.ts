@@ -6,11 +6,19 @@ import { loadModule, relayUrl, startWorker } from "./loading";
 import type { DecodeCommand, DecodeEvent, Invitation, NetCommand, NetEvent } from "./messages";
 import netScript from "./net/worker?script";
 import { Blocked } from "./policy";
+import type { Subject } from "./replay/types";
 import { TicketStore } from "./room/ticket";
 
 /** A worker, and what it may be told. */
 interface Thread<Command> {
   postMessage(command: Command, transfer?: Transferable[]): void;
+}
+
+/** What a replay's threads have in place of a live call's. */
+export interface Variant {
+  readonly decodeScript: string;
+  readonly wasmUrl: URL;
+  readonly replay: Subject;
 }
 
 /** The network's thread and the decoders'. They end when `life` aborts. */
@@ -24,6 +32,7 @@ export class Threads {
   constructor(
     private readonly life: AbortSignal,
     private readonly onEvent: (event: NetEvent | DecodeEvent) => void,
+    private readonly variant?: Variant,
   ) {}
 
   /** What the site must change for them to work, if anything. A `cause` event tells of a change. */
@@ -37,7 +46,7 @@ export class Threads {
       const invitation = cleanInvitation(given, relayUrl(given.relay, location.href));
       const { port1, port2 } = new MessageChannel();
       this.net = this.spawn(netScript, (event: NetEvent) => this.onNetEvent(event));
-      this.decoder = this.spawn(decodeScript, this.onEvent);
+      this.decoder = this.spawn(this.variant?.decodeScript ?? decodeScript, this.onEvent);
       this.decoder.postMessage({ type: "listen", port: port2, relay: invitation.relay }, [port2]);
       void this.join(invitation, port1);
     } catch (error) {
@@ -61,13 +70,26 @@ export class Threads {
   private async join(invitation: Invitation, port: MessagePort): Promise<void> {
     this.tickets = new TicketStore(invitation.call, this.life);
     const credentials = this.tickets.credentials(invitation.token ?? "");
-    const module = await loadModule(this.life, (cause) => {
-      this.setCause("module", cause);
-      this.onNetEvent({ type: "status", status: "lost" });
-    });
+    const module = await loadModule(
+      this.life,
+      (cause) => {
+        this.setCause("module", cause);
+        this.onNetEvent({ type: "status", status: "lost" });
+      },
+      this.variant?.wasmUrl,
+    );
     if (!module) return;
     this.setCause("module", undefined);
-    this.net?.postMessage({ type: "join", module, invitation, credentials, port }, [port]);
+    this.net?.postMessage(
+      {
+        type: "join",
+        module,
+        invitation: { ...invitation, replay: this.variant?.replay },
+        credentials,
+        port,
+      },
+      [port],
+    );
   }
 
   private onNetEvent(event: NetEvent): void {

@@ -14,7 +14,7 @@ import type { RoomInput } from "./room/types";
 import { Snapshot } from "./snapshot";
 import { packetsOf, Speaker } from "./sound";
 import { type NetStatus, type Obstacle, type Reason, type Status, statusOf } from "./status";
-import { Threads } from "./threads";
+import { Threads, type Variant } from "./threads";
 import { TurnMeter } from "./turns";
 import { Headset } from "./xr/headset";
 
@@ -40,6 +40,8 @@ export interface ViewerEvents {
   draw: { readonly frame: number };
   /** A turn of the head has become sharp, or never did: then the time is infinite. */
   turn: { readonly sharpMs: number };
+  /** A replay has moved on, or has stopped. */
+  time: undefined;
 }
 
 /** One call on one canvas, which the user steers by mouse, touch and keys. */
@@ -62,13 +64,13 @@ export class Viewer {
 
   private readonly events = new EventTarget();
   private readonly life = new AbortController();
-  private readonly threads = new Threads(this.life.signal, (event) => this.onEvent(event));
+  protected readonly threads: Threads;
   private readonly surface: Surface | undefined;
   private netStatus: NetStatus = "connecting";
   private readonly hasVideo: boolean;
   private obstacle: Obstacle | undefined;
   /** The latest frame drawn since the network became live, and how long ago, while it was. */
-  private drawn: { frame: number | undefined; agoMs: number } = { frame: undefined, agoMs: 0 };
+  protected drawn: { frame: number | undefined; agoMs: number } = { frame: undefined, agoMs: 0 };
   /** What listeners were last told. */
   private toldStatus: Status | undefined;
   private readonly decoded: RenderQueue<LivePicture>;
@@ -78,14 +80,16 @@ export class Viewer {
   private headset: Headset | undefined;
   private pendingSnapshot: Snapshot | undefined;
   private tickedMs = performance.now();
-  private shownMs = 0;
+  protected shownMs = 0;
   /** The viewport that the decoders' thread was last sent. Waking it for nothing costs a slow device. */
   private decodersLook = "";
 
   constructor(
     readonly canvas: HTMLCanvasElement,
     invitation: Invitation,
+    variant?: Variant,
   ) {
+    this.threads = new Threads(this.life.signal, (event) => this.onEvent(event), variant);
     const send = (input: RoomInput) => this.threads.net?.postMessage({ type: "room", input });
     this.room = new Room(invitation, this.eye, send, this.life.signal);
     this.room.on("lookHere", ({ spot }) => this.headset?.lookAt(spot));
@@ -238,7 +242,7 @@ export class Viewer {
     requestAnimationFrame(tick);
   }
 
-  private onEvent(event: NetEvent | DecodeEvent): void {
+  protected onEvent(event: NetEvent | DecodeEvent): void {
     switch (event.type) {
       case "decoded":
         this.decoded.push(event.decoded, sharedNowMs());
@@ -376,7 +380,7 @@ export class Viewer {
     this.decodersLook = JSON.stringify(look);
   }
 
-  private emit<Type extends keyof ViewerEvents>(type: Type, detail: ViewerEvents[Type]): void {
+  protected emit<Type extends keyof ViewerEvents>(type: Type, detail: ViewerEvents[Type]): void {
     this.events.dispatchEvent(new CustomEvent(type, { detail }));
   }
 }

@@ -21,8 +21,8 @@ pub struct Args {
     #[arg(long)]
     call: String,
     /// One or more, with commas: publish, watch, speak (watch, talk and point), guide (speak, and
-    /// lead the call), read (recordings), monitor (status and metrics, for '*'), administer (read,
-    /// monitor, and delete recordings)
+    /// lead the call), replay (play recordings), read (play and fetch them), monitor (status and
+    /// metrics, for '*'), administer (read, monitor, and delete recordings)
     #[arg(long, required_unless_present = "stream_key", value_delimiter = ',', value_parser = right)]
     right: Vec<Right>,
     /// For how long it admits its bearer, as in 90s, 2h or 30days. Who is in by then may stay
@@ -53,7 +53,7 @@ pub struct Args {
 
 fn right(word: &str) -> Result<Right, &'static str> {
     let right = options::word(word).ok().filter(|&right| right != Right::Peer);
-    right.ok_or("expected publish, watch, speak, guide, read, monitor or administer")
+    right.ok_or("expected publish, watch, speak, guide, replay, read, monitor or administer")
 }
 
 pub fn run(args: Args) -> Outcome {

@@ -17,6 +17,7 @@ use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use panorelay_proto::access::{Authority, EXPIRED, Right, Secret, Withdrawal};
 use panorelay_proto::call::CallName;
 use panorelay_proto::room::Role;
+use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
 
 pub use crate::call_rules::CallRules;
@@ -31,7 +32,7 @@ pub const READ_EVERY: Duration = Duration::from_millis(250);
 /// A bad token costs a shard one hash for each.
 const MAX_KEYS: usize = 8;
 /// A relay's token is used at once, but relays' clocks may differ by minutes.
-const PEER_TOKEN_LIFE: Duration = Duration::from_secs(600);
+pub(crate) const PEER_TOKEN_LIFE: Duration = Duration::from_secs(600);
 
 /// A key file that cannot be used. It never quotes the file.
 #[derive(Debug, thiserror::Error)]
@@ -91,6 +92,9 @@ struct Claims {
     exp: serde_json::Number,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     viewer: Option<String>,
+    /// The id of the one recording that it may play.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    recording: Option<TakeId>,
     /// Only tells a token from another with the same claims (RFC 7519, 4.1.7).
     #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
     jti: Option<String>,
@@ -221,15 +225,33 @@ impl Keys {
         };
         let call = scope.to_string();
         let exp = self.calendar_s().saturating_add(life.as_secs()).into();
-        self.sign(&Claims { call, right, exp, viewer, jti: None }, signed_as)
+        self.sign(&Claims { call, right, exp, viewer, recording: None, jti: None }, signed_as)
     }
 
     /// A token for a link, good until `expires_s`. It differs from every other, so it can take
     /// the place of one that is revoked.
     pub fn issue_link(&self, call: &CallName, right: Right, expires_s: u64) -> String {
+        self.sign_link(call, right, None, expires_s)
+    }
+
+    /// Like [`Self::issue_link`], for a link that plays one recording and does nothing else.
+    pub fn issue_share(&self, call: &CallName, recording: TakeId, expires_s: u64) -> String {
+        self.sign_link(call, Right::Replay, Some(recording), expires_s)
+    }
+
+    fn sign_link(
+        &self,
+        call: &CallName,
+        right: Right,
+        recording: Option<TakeId>,
+        expires_s: u64,
+    ) -> String {
         let (call, jti) = (call.as_str().into(), Some(format!("{:x}", fastrand::u64(..))));
         let exp = expires_s.into();
-        self.sign(&Claims { call, right: Rights::One(right), exp, viewer: None, jti }, right)
+        self.sign(
+            &Claims { call, right: Rights::One(right), exp, viewer: None, recording, jti },
+            right,
+        )
     }
 
     /// The token that has this signed part, under the present key. Stored links have no signature.
@@ -276,6 +298,9 @@ impl Keys {
             return Err(withdrawal.to_string());
         }
         let claims = self.decode(token, right, true)?;
+        if claims.recording.is_some() && right != Right::Replay {
+            return Err("the token only plays one recording".into());
+        }
         let call = call.map_or(&*claims.call, CallName::as_str);
         match self.withdrawal_by_rules(call, token, &claims, right) {
             Some(withdrawal) => Err(withdrawal.to_string()),
@@ -337,6 +362,14 @@ impl fmt::Debug for Keys {
 impl Authority for Keys {
     fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String> {
         self.verify(token, Some(call), right)
+    }
+
+    fn check_replay(&self, token: &str, call: &CallName, recording: TakeId) -> Result<(), String> {
+        self.check(token, call, Right::Replay)?;
+        match unverified(token).and_then(|claims| claims.recording) {
+            Some(named) if named != recording => Err("the token is for another recording".into()),
+            _ => Ok(()),
+        }
     }
 
     fn withdrawal(&self, token: &str, right: Right) -> Option<Withdrawal> {

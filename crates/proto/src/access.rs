@@ -19,7 +19,9 @@ pub enum Right {
     Speak,
     /// To speak in a call, and to act as its guide.
     Guide,
-    /// To read a call's recordings.
+    /// To play a call's recordings in a browser, or the one that the token names.
+    Replay,
+    /// To read a call's recordings, and to play them.
     Read,
     /// To see the cluster's status and metrics.
     Monitor,
@@ -36,6 +38,7 @@ impl Right {
             || matches!(
                 (self, other),
                 (Self::Administer, Self::Read | Self::Monitor)
+                    | (Self::Administer | Self::Read, Self::Replay)
                     | (Self::Speak | Self::Guide, Self::Watch | Self::Speak)
             )
     }
@@ -74,6 +77,10 @@ pub trait Authority: Send + Sync {
     /// Checks that `token` grants `right` in `call`, or a right that [includes](Right::includes)
     /// it. The error is shown to the token's bearer.
     fn check(&self, token: &str, call: &CallName, right: Right) -> Result<(), String>;
+    /// Checks that `token` lets its bearer play the recording of this id.
+    fn check_replay(&self, token: &str, call: &CallName, _recording: TakeId) -> Result<(), String> {
+        self.check(token, call, Right::Replay)
+    }
     /// Whether a token that once gave `right` has been withdrawn. Its expiry is no withdrawal.
     fn withdrawal(&self, _token: &str, _right: Right) -> Option<Withdrawal> {
         None

@@ -160,7 +160,7 @@ impl AdminClient {
         } else {
             self.findings.push_back(Ok(Finding::Take(copies.manifest.clone())));
             let gateways = self.listing.gateways.clone();
-            Stage::Reading(Box::new(Reading::new(copies.clone(), self.request.task, gateways)))
+            Stage::Reading(Box::new(Reading::new(copies.clone(), &self.request, gateways)))
         };
     }
 

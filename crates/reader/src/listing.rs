@@ -107,6 +107,11 @@ impl Copies {
         (once.union(&self.archived), twice)
     }
 
+    /// Whether a disk may give a frame that its camera did not send, so that one copy is not enough.
+    pub fn may_have_false_frames(&self) -> bool {
+        self.is_doubtful || !self.unconfirmed.is_empty()
+    }
+
     /// Its place among the takes of its call. A take from before there were ranks goes by its number.
     pub fn rank(&self) -> u64 {
         self.manifest.rank.unwrap_or(self.manifest.take.id.0)

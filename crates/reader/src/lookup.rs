@@ -67,6 +67,9 @@ impl Lookup {
                 }
                 Err(error) => return Some(Err(error)),
             }
+            if self.request.task == Task::ListCatalog {
+                return Some(Ok(std::mem::take(&mut self.listing)));
+            }
             self.stage = Stage::Holders(Box::new(self.ask_holders(links)));
         }
         if let Stage::Holders(_) = self.stage {
@@ -196,7 +199,7 @@ fn has_enough(listing: &Listing, task: Task) -> bool {
     };
     match task {
         Task::List | Task::Fetch => listing.takes.values().all(is_covered),
-        Task::Delete => true,
+        Task::ListCatalog | Task::Delete => true,
         Task::FetchPartial | Task::FetchUnconfirmed | Task::Verify => false,
     }
 }

@@ -15,7 +15,7 @@ use crate::account::Account;
 use crate::chains::Chains;
 use crate::links::Links;
 use crate::listing::{Copies, Listing};
-use crate::request::{Finding, Task};
+use crate::request::{Finding, Request, Task};
 
 /// The most bytes of frames that are under way at once: 64 frames at 60 Mbit/s.
 const READ_WINDOW_BYTES: usize = 16 << 20;
@@ -83,7 +83,10 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
-    pub fn new(copies: Copies, task: Task, gateways: Vec<RelayId>) -> Self {
+    pub fn new(mut copies: Copies, request: &Request, gateways: Vec<RelayId>) -> Self {
+        let (task, wanted) = (request.task, FrameSet::from(request.frames.clone()));
+        let to_read = readable(&copies).common(&wanted);
+        copies.manifest.saved = copies.manifest.saved.common(&wanted);
         // Any camera could have saved other frames to a take that names none.
         let every_copy =
             task == Task::Verify || copies.is_doubtful || copies.manifest.camera.is_none();
@@ -93,7 +96,7 @@ impl Reading {
             keeps_unconfirmed: matches!(task, Task::FetchUnconfirmed | Task::Verify),
             is_partial: task.is_partial(),
             gateways,
-            to_read: readable(&copies),
+            to_read,
             window: BTreeMap::new(),
             first_open: 0,
             sought: None,

@@ -1,11 +1,12 @@
 //! What an operator asks of the cluster's recordings, and what comes of it.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::{CameraId, Key, Manifest, RecordedFrame};
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::wire::Refusal;
 
 use crate::account::Account;
@@ -19,6 +20,8 @@ const PAGE_TAKES: usize = 250;
 pub enum Task {
     /// Nothing more.
     List,
+    /// The same, from the catalog alone. It does not show where frames are, and costs the archive nothing.
+    ListCatalog,
     /// Read one copy of each frame, apart from those that might be part of a payload.
     Fetch,
     /// The same, but ask every relay, and do without the catalog if it is out of reach.
@@ -34,7 +37,7 @@ pub enum Task {
 impl Task {
     /// Whether it hands on frames.
     pub(crate) fn reads(self) -> bool {
-        !matches!(self, Self::List | Self::Delete)
+        !matches!(self, Self::List | Self::ListCatalog | Self::Delete)
     }
 
     /// Whether it makes do with what can be had.
@@ -60,6 +63,8 @@ pub struct Request {
     pub take: Option<TakeId>,
     /// Only the takes of this camera. All zeros stands for the takes that name none.
     pub camera: Option<CameraId>,
+    /// The frames of each that a read is for.
+    pub frames: Range<Frame>,
     /// What to do with them.
     pub task: Task,
 }
@@ -80,6 +85,7 @@ impl Request {
             page_takes: PAGE_TAKES,
             take: None,
             camera: None,
+            frames: 0..Frame::MAX,
             task,
         }
     }

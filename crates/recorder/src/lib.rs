@@ -24,6 +24,7 @@ mod status;
 mod takes;
 
 pub use archive::{ArchiveEvent, ArchiveMode, ArchiveRequest, ArchivedTakes, Survey, Upload};
+pub use archiving::stretch_frames;
 pub use arrival::Arrival;
 pub use disk::{DiskEvent, DiskRequest, MemoryDisk, Unread};
 pub use inbound::READ_WINDOW;

@@ -4,11 +4,13 @@ use panorelay_proto::access::{Authority, Pass, Right, Terms, Ticket, ViewerId, W
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::CameraId;
+use panorelay_proto::replay::Subject;
 use panorelay_proto::room::Presence;
 use panorelay_proto::wire::{Hello, Message, Reason, Refusal, VERSION, misbehaved};
 
 use super::context::Context;
 use super::credentials::{Credentials, denial};
+use super::replay::Applicant;
 
 /// The longest token. A token is kept for as long as its connection, so it needs a limit.
 const MAX_TOKEN_BYTES: usize = 4096;
@@ -19,6 +21,8 @@ pub(super) enum Identity {
     Newcomer(Credentials, Option<Box<Presence>>),
     /// A viewer with a ticket. Whether the call's decisions let it in is for its room to say.
     Viewer(Credentials),
+    /// A viewer of a recording, with its ticket if that is the one being made of a call that it is in.
+    Replayer(Applicant, Option<Credentials>),
     Camera {
         credentials: Credentials,
         insist: bool,
@@ -58,14 +62,29 @@ pub(super) fn identify(
                 camera: CameraId::of(hello.secret, &hello.token),
             }
         }
-        _ => match authorise(&call, &hello.token, ticket, right, cx)? {
-            it if it.is_waiting() || hello.newcomer.is_some() => {
-                Identity::Newcomer(it, hello.newcomer.clone())
-            }
-            it => Identity::Viewer(it),
-        },
+        _ => identify_viewer(&call, hello, ticket, cx)?,
     };
     Ok((call, identity))
+}
+
+fn identify_viewer(
+    call: &CallName,
+    hello: &Hello,
+    ticket: Option<&Ticket>,
+    cx: &mut Context<'_>,
+) -> Result<Identity, Refusal> {
+    let (token, is_newcomer) = (&hello.token, hello.newcomer.is_some());
+    let applicant =
+        |subject| Applicant { call: call.clone(), subject, token: token.clone(), is_newcomer };
+    if let Some(subject @ Subject::Recording(id)) = hello.replay {
+        cx.shard.config.authority.check_replay(token, call, id).map_err(denial)?;
+        return Ok(Identity::Replayer(applicant(subject), None));
+    }
+    Ok(match authorise(call, token, ticket, Right::Watch, cx)? {
+        it if it.is_waiting() || is_newcomer => Identity::Newcomer(it, hello.newcomer.clone()),
+        it if hello.replay.is_some() => Identity::Replayer(applicant(Subject::Live), Some(it)),
+        it => Identity::Viewer(it),
+    })
 }
 
 fn call(hello: &Hello) -> Result<CallName, Refusal> {

@@ -32,6 +32,7 @@ mod newcomers;
 mod pacer;
 pub mod params;
 mod relocation;
+mod replay;
 mod room;
 mod room_decisions;
 mod room_store;
@@ -75,6 +76,7 @@ pub use self::cpu::CpuLoad;
 use self::cpu::{CpuAccount, CpuMeter};
 use self::egress::{Accounts, MaxLevel, Usage};
 use self::hello::Identity;
+use self::replay::Replays;
 use self::room_sweeper::Sweeper;
 use self::router::{CallRouter, Origin};
 use self::shard_message::ShardMessage;
@@ -83,6 +85,7 @@ use crate::admission::surviving_share;
 pub use counters::Counters;
 pub use events::{EventKind, RelayEvent, Resource};
 pub use limits::RateLimit;
+pub use replay::{RecordingName, ReplayAnswer, ReplayRequest, StoredTake, TrackUnits};
 pub use room_store::state_key as room_key;
 pub use shard_message::ShardEnvelope;
 pub use status::{CallStatus, Status};
@@ -96,6 +99,7 @@ const MAX_UNAUTHENTICATED: usize = 1 << 14;
 pub struct Shard {
     state: ShardState,
     viewers: Viewers,
+    replays: Replays,
     calls: Calls,
     /// Connections that have yet to say who they are, and since when.
     unauthenticated: FxHashMap<ConnId, Time>,
@@ -114,6 +118,7 @@ impl Shard {
     pub fn new(now: Time, config: Config) -> Self {
         Self {
             viewers: Viewers::new(config.member.capacity),
+            replays: Replays::default(),
             calls: Calls::new(),
             unauthenticated: FxHashMap::default(),
             cpu: CpuMeter::new(now),
@@ -169,6 +174,18 @@ impl Shard {
         self.state.recorded.drain(..)
     }
 
+    /// Takes what its replays need of the cluster's recordings. Any call may add to that.
+    pub fn replay_requests(&mut self) -> impl Iterator<Item = ReplayRequest> {
+        self.replays.requests()
+    }
+
+    /// Takes in an answer to one of those.
+    pub fn on_replay_answer(&mut self, now: Time, answer: ReplayAnswer, net: &mut dyn Net) {
+        let cx = &mut Context { now, net, shard: &mut self.state };
+        self.replays.on_answer(answer, &self.viewers, cx);
+        self.settle(now, net);
+    }
+
     /// Starts sending its cameras and viewers to other relays. Every shard should be told.
     pub fn drain(&mut self, now: Time, net: &mut dyn Net) {
         self.is_told_to_drain = true;
@@ -197,6 +214,7 @@ impl Shard {
         let needs_it =
             |session: &session::ViewerSession| session.admitted && session.is_present(self.tick_at);
         !self.viewers.sessions.values().any(needs_it)
+            && !self.replays.is_playing(self.tick_at)
             && !self.calls.routers.values().any(CallRouter::has_camera)
     }
 
@@ -244,6 +262,12 @@ impl Shard {
                 self.viewers.receive((conn, call), credentials, presence, cx)
             }
             Identity::Viewer(credentials) => self.viewers.admit(conn, call, credentials, cx),
+            Identity::Replayer(applicant, credentials) => {
+                self.replays.open(conn, applicant, cx);
+                credentials
+                    .into_iter()
+                    .for_each(|it| self.viewers.admit(conn, call.clone(), it, cx));
+            }
             Identity::Camera { credentials, insist, records, camera } => {
                 let has_room = has_room && cx.shard.takes_cameras(records);
                 cx.net.send(conn, router::candidates(&call, cx.shard));
@@ -298,6 +322,7 @@ impl Shard {
             self.unauthenticated.iter().filter(|&(_, &since)| now - since > HELLO_TIMEOUT);
         overdue.for_each(|(&conn, _)| cx.close(conn));
         let mut usage = self.viewers.tick(cx);
+        self.replays.tick(&usage, &self.viewers, cx);
         self.calls.with_all(|router| router.tick(&mut usage, cx));
         self.calls.drop_idle(now);
         usage.cpu.firm_bytes += cpu::sending_cost(usage.trunks_under(MaxLevel::Recording));
@@ -339,6 +364,7 @@ impl Shard {
             for conn in self.state.closed.drain(..) {
                 self.unauthenticated.remove(&conn);
                 self.viewers.forget(now, conn);
+                self.replays.forget(conn);
                 let call = self.calls.calls.remove(&conn);
                 if let Some(router) = call.and_then(|call| self.calls.routers.get_mut(&call)) {
                     router.forget(conn);
@@ -464,7 +490,8 @@ impl Machine for Shard {
         self.forget_if_paused(now, net);
         self.cpu.handshakes += u64::from(matches!(event, Event::Opened));
         let cx = &mut Context { now, net, shard: &mut self.state };
-        if let Some(event) = self.viewers.handle(conn, event, cx) {
+        let event = self.replays.handle(conn, event, &mut self.viewers, cx);
+        if let Some(event) = event.and_then(|event| self.viewers.handle(conn, event, cx)) {
             match (self.calls.calls.get(&conn).cloned(), event) {
                 (Some(call), event) => {
                     self.calls.with(now, &call, |router| router.handle(conn, event, cx));
@@ -500,10 +527,12 @@ impl Machine for Shard {
         }
         self.settle(now, net);
         self.viewers.wake(&mut Context { now, net, shard: &mut self.state });
+        self.replays.wake(&mut Context { now, net, shard: &mut self.state });
     }
 
     fn deadline(&self) -> Time {
-        let timers = self.calls.timers.next().min(self.viewers.deadline());
+        let timers =
+            self.calls.timers.next().min(self.viewers.deadline()).min(self.replays.deadline());
         timers.min(self.tick_at).min(self.state.pacer.deadline())
     }
 

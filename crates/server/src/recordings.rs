@@ -182,9 +182,14 @@ impl Recordings {
     }
 
     fn group(&self, listing: &Listing) -> Vec<Recording> {
-        let own_ms = clock::calendar_ms();
-        group(listing.kept().map(|it| Recording::of(listing, it, own_ms)).collect(), &*self.ends_ms)
+        recordings_in(listing, &*self.ends_ms)
     }
+}
+
+/// The recordings that a listing's takes make.
+pub(crate) fn recordings_in(listing: &Listing, ends_ms: &EndsOf) -> Vec<Recording> {
+    let own_ms = clock::calendar_ms();
+    group(listing.kept().map(|it| Recording::of(listing, it, own_ms)).collect(), ends_ms)
 }
 
 /// Erases each take of the recordings that have expired. Returns why any that are so old are left.

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use panorelay_client::playout::Delay;
+use panorelay_client::viewer::replay::{Command, ReplayEvent};
 use panorelay_proto::access::Ticket;
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Host, Net, StreamState};
 use panorelay_proto::member::{Endpoint, RelayId};
+use panorelay_proto::replay::Subject;
 use panorelay_proto::room::{CallMarks, ParticipantId, Presence, RoomView, Ruling};
 use panorelay_proto::sphere::{self, Projection};
 use panorelay_proto::take::Take;
@@ -46,6 +48,9 @@ pub enum Input {
     Room(RoomInput),
     /// Fetch a snapshot, in place of any that is under way.
     Snapshot(SnapshotRequest),
+    /// The user controls the recording that is played.
+    #[cfg_attr(all(target_family = "wasm", not(feature = "replay")), serde(skip))]
+    Replay(Command),
     /// The deadline has come.
     Wake,
 }
@@ -105,6 +110,10 @@ pub struct Invitation {
     pub delay: Delay,
     /// Whether to take the picture.
     pub video: bool,
+    /// The recording to play, in place of the live picture.
+    #[serde(default)]
+    #[cfg_attr(all(target_family = "wasm", not(feature = "replay")), serde(skip))]
+    pub replay: Option<Subject>,
     /// A random number.
     pub seed: u64,
     /// What the page's last viewer had learned.
@@ -271,6 +280,12 @@ pub enum Output<'a> {
         from: ParticipantId,
         /// Where.
         spot: Gaze,
+    },
+    /// There is news of the recording that is played.
+    #[cfg_attr(all(target_family = "wasm", not(feature = "replay")), serde(skip))]
+    Replay {
+        /// What it is.
+        event: &'a ReplayEvent,
     },
     /// A take begins.
     Take(TakeInfo<'a>),

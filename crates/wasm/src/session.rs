@@ -4,6 +4,7 @@ use panorelay_client::viewer::{self, Config, Discovery, RoomEvent, Viewer};
 use panorelay_proto::catalog::UplinkSummary;
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::member::Endpoint;
+use panorelay_proto::replay;
 use panorelay_proto::room::{CallMarks, Voice};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::unit::{Header, Level};
@@ -101,7 +102,10 @@ impl Session {
                     viewer.rule(participant, ruling, &mut self.outbox)
                 }
             },
-            (_, None) => {}
+            (Input::Replay(command), Some(viewer)) if replay::IS_BUILT => {
+                viewer.control(now, command)
+            }
+            (Input::Replay(_), _) | (_, None) => {}
         }
         self.publish();
     }
@@ -152,7 +156,11 @@ impl Session {
         config.delay = invitation.delay;
         config.render_delay = RENDER_DELAY;
         let Memory { ticket, endpoints } = &invitation.memory;
-        self.viewer.insert(Viewer::new(self.now, config)).recall(ticket.clone(), endpoints);
+        let viewer = self.viewer.insert(Viewer::new(self.now, config));
+        viewer.recall(ticket.clone(), endpoints);
+        if let Some(subject) = invitation.replay.filter(|_| replay::IS_BUILT) {
+            viewer.play_recording(subject);
+        }
         self.tracker = StatusTracker::new(self.now);
     }
 
@@ -270,6 +278,9 @@ impl Session {
                 }
                 viewer::Output::Room(RoomEvent::Seats(page)) => {
                     self.outbox.push(&Output::Seats { page: &page }, &[])
+                }
+                viewer::Output::Replay(event) if replay::IS_BUILT => {
+                    self.outbox.push(&Output::Replay { event: &event }, &[])
                 }
                 viewer::Output::Uplink(uplink) => self.uplink = Some(uplink),
                 _ => {}

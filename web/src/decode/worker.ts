@@ -9,7 +9,8 @@ import type { DecodeCommand, DecodeEvent } from "../messages";
 import { gaze, type Viewport } from "../sphere";
 import { recycle, transferable } from "./image";
 import { type Device, limitsOf, NO_DECODER_LIMIT, NO_SPEED_LIMIT } from "./limits";
-import { imagesOf, type LivePicture, Pipeline } from "./pipeline";
+import { imagesOf, type LivePicture, type Pipeline } from "./pipeline";
+import { plugIn } from "./plug-in";
 import { tileChooser } from "./wanted";
 
 const device: Device = { decoders: NO_DECODER_LIMIT, speed: NO_SPEED_LIMIT };
@@ -39,7 +40,7 @@ function begin(take: Take): void {
   postMessage({ type: "take", take } satisfies DecodeEvent);
   if (!take.codec) return;
   const choose = tileChooser(take.layout);
-  pipeline = new Pipeline(take, take.codec, device, () => choose(viewport), deliver);
+  pipeline = new plugIn.Pipeline(take, take.codec, device, () => choose(viewport), deliver);
   const [{ pool }, check] = [pipeline, checks.get(take.codec) ?? checkHardware(take.codec)];
   checks.set(take.codec, check);
   void check.then((isWrong) => (isWrong ? pool.avoidHardware() : undefined));

@@ -61,6 +61,7 @@ export class Surface {
 
   show(decoded: Decoded): void {
     this.renderer?.show(decoded);
+    this.drawn = "";
   }
 
   /** Draws the picture if that would change the canvas, and then returns its frame. */

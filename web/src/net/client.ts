@@ -2,6 +2,7 @@
 
 import type { Limits, Picture, Take, Unit } from "../media";
 import type { Delay, Link, SnapshotOutput, SnapshotRequest, Stop } from "../messages";
+import type { ReplayCommand, ReplayEvent, Subject } from "../replay/types";
 import type { RoomInput, RoomOutput } from "../room/types";
 import type { Fov, Gaze } from "../sphere";
 import type { NetStatus, Reason } from "../status";
@@ -42,6 +43,7 @@ export type Input =
         secure: boolean;
         delay: Delay;
         video: boolean;
+        replay: Subject | undefined;
         seed: number;
         memory: Memory;
       };
@@ -54,6 +56,7 @@ export type Input =
   | { turned: number }
   | { room: RoomInput }
   | { snapshot: SnapshotRequest }
+  | { replay: ReplayCommand }
   | "wake";
 
 /** What the viewer has the browser do, or tells it. */
@@ -68,6 +71,7 @@ export type Output = { readonly bytes: Uint8Array<ArrayBuffer> } & (
   | { type: "badInput" }
   | ({ type: "link" } & Omit<Link, "transport">)
   | ({ type: "take" } & Take)
+  | { type: "replay"; event: ReplayEvent }
   | RoomOutput
   | SnapshotOutput
   | ({ type: "unit" } & Unit)

@@ -5,7 +5,6 @@ import { sharedNowMs } from "../draw/queue";
 import { type Picture, SOUND, type Unit } from "../media";
 import {
   type Credentials,
-  type Invitation,
   type MediaMessage,
   type NetCommand,
   type NetEvent,
@@ -58,7 +57,7 @@ export class Driver {
 
   constructor(
     private readonly module: WebAssembly.Module,
-    private readonly invitation: Invitation,
+    private readonly invitation: (NetCommand & { type: "join" })["invitation"],
     credentials: Credentials,
     private readonly post: (event: NetEvent) => void,
     private readonly decoders: { postMessage(feed: MediaMessage, transfer?: Transferable[]): void },
@@ -92,6 +91,9 @@ export class Driver {
       case "snapshot":
         this.step((now) => this.input(now, { snapshot: command.request }));
         break;
+      case "input":
+        this.step((now) => this.input(now, command.input));
+        break;
       case "throttle":
         this.throttle.rate = command.rate;
         this.throttle.delay = this.upstream.delay = command.delayMs * 500;
@@ -112,7 +114,7 @@ export class Driver {
 
   /** Starts a new viewer. */
   private join(): void {
-    const { call, relay, delay = "auto", video = true } = this.invitation;
+    const { call, relay, delay = "auto", video = true, replay } = this.invitation;
     const [secure, seed] = [relay.startsWith("https:"), Math.floor(Math.random() * 2 ** 32)];
     if (!this.memory.ticket) {
       this.token = this.next.token;
@@ -121,7 +123,9 @@ export class Driver {
     const { memory } = this;
     this.client = new Client(this.module);
     this.step((now) => {
-      this.input(now, { join: { call, token: this.token, secure, delay, video, seed, memory } });
+      this.input(now, {
+        join: { call, token: this.token, secure, delay, video, replay, seed, memory },
+      });
       this.input(now, this.presence);
       if (this.look) this.input(now, this.look);
     });
@@ -238,6 +242,7 @@ export class Driver {
       case "lookHere":
         this.post({ type: "room", output });
         break;
+      case "replay":
       case "snapshotSize":
       case "snapshotUnit":
         this.post(output);

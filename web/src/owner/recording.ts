@@ -1,6 +1,7 @@
 /** One recording's row. */
 
 import { find, instantiate, setText, type View } from "../dom";
+import { clock } from "../replay/words";
 import { type Recording, sentence } from "./api";
 
 export class RecordingRow implements View<Recording> {
@@ -24,7 +25,7 @@ export class RecordingRow implements View<Recording> {
     setText(
       element,
       ".hint",
-      `${began} · ${length(seconds)}${ended ? "" : isCurrent ? " so far" : " or more"}`,
+      `${began} · ${clock(seconds)}${ended ? "" : isCurrent ? " so far" : " or more"}`,
     );
     const missing = whole ? "" : "Part of it is out of reach.";
     setText(element, ".problem", file?.state === "failed" ? sentence(file.error) : missing);
@@ -45,11 +46,4 @@ export class RecordingRow implements View<Recording> {
       setText(element, "a", `Download (${Math.ceil(file.bytes / 1e6)} MB)`);
     }
   }
-}
-
-/** As in `1:02:03`. */
-function length(seconds: number): string {
-  const [minutes, pad] = [Math.floor(seconds / 60), (n: number) => String(n).padStart(2, "0")];
-  const start = minutes < 60 ? minutes : `${Math.floor(minutes / 60)}:${pad(minutes % 60)}`;
-  return `${start}:${pad(Math.floor(seconds % 60))}`;
 }

@@ -20,6 +20,11 @@ const ATTRIBUTES = [
   "name",
   "guide",
   "video",
+  "recording",
+  "at",
+  "yaw",
+  "pitch",
+  "paused",
 ];
 
 const settings = new URLSearchParams(`${location.search}&${location.hash.slice(1)}`);
@@ -36,13 +41,15 @@ function watch(): void {
     const value = settings.get(name);
     if (value !== null) player.setAttribute(name, value);
   }
+  if (settings.get("recording")) player.setAttribute("link", location.href);
   keepName(player);
   document.title = `${settings.get("call-title") ?? settings.get("call")} · panorelay`;
+  player.addEventListener("status", () => player.focus(), { once: true });
   document.body.append(player);
-  player.focus();
   const demoPort = Number(settings.get("demo"));
   if (demoPort) addDemoPanel(player, demoPort);
-  else if (!player.hasAttribute("name") && !player.hasAttribute("guide")) askForName(player);
+  else if (!["name", "guide", "recording"].some((name) => player.hasAttribute(name)))
+    askForName(player);
   followServer(player);
 }
 

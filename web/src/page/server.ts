@@ -36,7 +36,7 @@ export function followServer(player: ViewerElement): void {
       if ((error as Error).message === DELETED) player.notices = WHEN_DELETED;
     }
   };
-  player.viewer?.on("change", refresh);
+  player.addEventListener("status", refresh);
   void refresh();
   if (player.hasAttribute("guide")) offerReopening(player, api, () => isKnown);
 }

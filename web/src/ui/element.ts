@@ -26,11 +26,16 @@ const SHORTCUTS: Record<string, string> = {
   i: "details",
   f: "fullscreen",
   p: "snapshot",
+  b: "back",
 };
+
+/** Loads what plays recordings, which lies beside this script. */
+export const loadReplay = () => import("../replay/replay");
 
 /**
  * Attributes: `call`; `call-title`; `relay`, the page's own origin if absent; `token`; `transport`;
- * `delay`; `name`; `guide`; `video="off"`; and `details`, which opens the overlay. They are read when
+ * `delay`; `name`; `guide`; `video="off"`; `details`, which opens the overlay; and `recording`, with `at`,
+ * `yaw`, `pitch`, `paused` and `link`. They are read when
  * the element joins a document, and `token` and `call-title` whenever they change.
  */
 export class ViewerElement extends HTMLElement {
@@ -41,15 +46,33 @@ export class ViewerElement extends HTMLElement {
   private motion: AbortController | undefined;
   private wakeLock: WakeLockSentinel | undefined;
   private ownNotices: Notices = {};
+  /** A recording's words, while one is played. */
+  private replayNotices: Notices | undefined;
 
   connectedCallback(): void {
+    if (this.getAttribute("recording")) this.openReplay();
+    else this.open();
+  }
+
+  private openReplay(): void {
+    loadReplay().then(
+      (replay) => this.isConnected && this.open(replay),
+      () => this.viewer ?? this.fail("The player's file replay.js could not be loaded."),
+    );
+  }
+
+  /** Shows the live call, or a recording if it is given what plays those, in place of what it has shown. */
+  private open(replay?: Awaited<ReturnType<typeof loadReplay>>): void {
+    const [before, hadSound] = [this.viewer, this.viewer?.sound];
+    this.disconnectedCallback();
     if (!this.render()) return;
     const video = this.getAttribute("video") !== "off";
     this.find(".player").classList.toggle("no-video", !video);
     this.find(".people").hidden = video;
     if (!video) this.keepAwake();
     const transport = this.getAttribute("transport");
-    const viewer = new Viewer(this.find("canvas"), {
+    const canvas = this.find<HTMLCanvasElement>("canvas");
+    const invitation = {
       relay: this.getAttribute("relay") ?? location.origin,
       call: this.getAttribute("call") ?? "",
       token: this.getAttribute("token") ?? undefined,
@@ -58,7 +81,9 @@ export class ViewerElement extends HTMLElement {
       name: this.getAttribute("name") ?? undefined,
       guide: this.hasAttribute("guide"),
       video,
-    });
+    } as const;
+    const played = replay?.replayOn(this, canvas, invitation);
+    const viewer = played ?? new Viewer(canvas, invitation);
     this.viewer = viewer;
     this.showTitle();
     bindDetails(this.find(".details"), viewer);
@@ -69,6 +94,16 @@ export class ViewerElement extends HTMLElement {
     this.bindSnapshot(viewer, toast);
     this.bindHeadset(viewer, toast);
     this.bindPresence(viewer);
+    this.replayNotices = played && replay?.bindReplay(this, this.root, played, toast);
+    this.find("#back").onclick = () => {
+      if (played && !this.getAttribute("recording")) this.open();
+      else if (viewer.room.isRecorded) this.openReplay();
+    };
+    if (before) {
+      viewer.eye.gaze = before.eye.gaze;
+      if (hadSound) this.find("#sound").click();
+      this.focus();
+    }
     viewer.on("change", () => this.showStatus(viewer));
     viewer.on("draw", () => this.showHeading(viewer));
     this.showStatus(viewer);
@@ -93,7 +128,7 @@ export class ViewerElement extends HTMLElement {
 
   /** Gives the keys to the picture. */
   override focus(): void {
-    this.find("canvas").focus({ preventScroll: true });
+    this.root.querySelector("canvas")?.focus({ preventScroll: true });
   }
 
   /** Words to show for some statuses in place of the player's own. */
@@ -112,17 +147,17 @@ export class ViewerElement extends HTMLElement {
       this.root.innerHTML = trusted().createHTML(markup.replace("<!-- room -->", roomMarkup));
       return true;
     } catch {
-      this.root.replaceChildren(
-        Object.assign(document.createElement("p"), {
-          className: "notice",
-          role: "status",
-          textContent: UNTRUSTED,
-        }),
-      );
-      complain(UNTRUSTED);
-      this.dispatchEvent(new CustomEvent("status", { detail: "blocked" }));
+      this.fail(UNTRUSTED);
       return false;
     }
+  }
+
+  /** Shows why there is no player at all. */
+  private fail(textContent: string): void {
+    const notice = { className: "notice", role: "status", textContent };
+    this.root.replaceChildren(Object.assign(document.createElement("p"), notice));
+    complain(textContent);
+    this.dispatchEvent(new CustomEvent("status", { detail: "blocked" }));
   }
 
   private bindButtons(viewer: Viewer): void {
@@ -216,7 +251,11 @@ export class ViewerElement extends HTMLElement {
     const player = this.find(".player");
     if (status !== "live") {
       const notice = noticeOf(reason ?? status, !player.classList.contains("no-video"));
-      const { title, text, busy } = { ...notice, ...this.ownNotices[reason ?? status] };
+      const { title, text, busy } = {
+        ...notice,
+        ...this.replayNotices?.[reason ?? status],
+        ...this.ownNotices[reason ?? status],
+      };
       setText(player, ".notice h2", title);
       setText(player, ".notice p", cause ?? text);
       this.find(".notice").classList.toggle("busy", busy);

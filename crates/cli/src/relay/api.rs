@@ -8,7 +8,7 @@ use axum::Router;
 use panorelay_node::etcd::Uri;
 use panorelay_node::relay::{Control, Settings};
 use panorelay_proto::member::Member;
-use panorelay_server::{Cluster, Directory, Site, routes};
+use panorelay_server::{Cluster, Directory, Site, grouping, routes};
 
 use crate::options::Roots;
 
@@ -28,7 +28,7 @@ pub fn links_url(text: &str) -> Result<String, &'static str> {
 /// Has the keys obey the calls that are on disk, before any viewer can come. Returns what makes the
 /// API's routes, of which a relay without keys or a catalog has none.
 pub fn prepare(
-    settings: &Settings,
+    settings: &mut Settings,
     Files { calls, exports }: Files,
     roots: &Roots,
     links_url: Option<String>,
@@ -38,6 +38,7 @@ pub fn prepare(
             .map(|it| Arc::new(it.in_cluster(Some(settings.member.id))))
     };
     let directory = settings.catalog.clone().zip(settings.keys.clone()).map(open).transpose()?;
+    settings.grouping = Some(grouping(directory.clone()));
     let (keys, trust, mut trust_flags) =
         (settings.keys.clone(), settings.trust.clone(), Vec::new());
     trust_flags.extend(roots.server_name.iter().flat_map(|it| ["--server-name".into(), it.into()]));

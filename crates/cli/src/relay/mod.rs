@@ -218,6 +218,7 @@ impl Args {
             strategy: self.strategy,
             floor: self.floor,
             page: self.page()?,
+            grouping: None,
             sync_log: self.sync_log.clone(),
             redundancy: self.copies,
             catalog,
@@ -319,7 +320,7 @@ impl Args {
 pub fn run(args: Args) -> Outcome {
     let stop = Stop::listen()?;
     panorelay_node::private::new_files();
-    let settings = args.settings()?;
+    let mut settings = args.settings()?;
     if let Some(folder) = &args.recordings {
         panorelay_node::private::folder(folder);
     }
@@ -327,7 +328,7 @@ pub fn run(args: Args) -> Outcome {
     let (calls, exports) =
         (args.lasting_path("calls", ".jsonl")?, args.lasting_path("mp4-exports", "")?);
     let (files, roots) = (api::Files { calls, exports }, &args.secrets.roots);
-    let api = api::prepare(&settings, files, roots, args.links_url.clone())?;
+    let api = api::prepare(&mut settings, files, roots, args.links_url.clone())?;
     let relay = Relay::start(settings, api)?;
     let member = relay.control().member();
     let leave = args.membership.join(&relay, args.recordings.as_deref())?;

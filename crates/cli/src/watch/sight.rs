@@ -129,7 +129,7 @@ impl Sight {
             Output::Ended => summary.state = State::Ended,
             Output::Take(take) => self.layout = Some(take.layout),
             Output::Uplink(uplink) => tracing::info!("the camera's uplink: {uplink}"),
-            Output::Room(_) => {}
+            Output::Room(_) | Output::Replay(_) => {}
             Output::Unit(unit) => self.units.push_back((at, unit.bytes.len())),
             Output::Picture(picture) => self.show(at, picture.frame, picture.levels),
         }

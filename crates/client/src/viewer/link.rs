@@ -105,6 +105,11 @@ impl Link {
         self.vouched = (rate, now + params().failure_timeout);
     }
 
+    /// Notes that no relay is to blame if the base has stalled until now.
+    pub fn excuse(&mut self, now: Time) {
+        self.upstream_late_at = now;
+    }
+
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
         self.meter.on_media(now, media);
         self.last_media_at = now;

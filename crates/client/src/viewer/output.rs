@@ -6,6 +6,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::wire::Refusal;
 
+use super::replay::ReplayEvent;
 use super::room::RoomEvent;
 use crate::playout::Picture;
 
@@ -36,4 +37,6 @@ pub enum Output {
     Picture(Picture),
     /// Another participant has done something.
     Room(RoomEvent),
+    /// There is news of the recording that it plays.
+    Replay(ReplayEvent),
 }

@@ -27,7 +27,7 @@ pub(super) struct Signaling {
     pub presence: Presence,
     /// Whether it has ever been admitted.
     pub was_admitted: bool,
-    hello: Hello,
+    pub hello: Hello,
     wants_standby: bool,
     /// Whether it has ever had a standby, and so knows that there are other relays to find.
     has_had_standby: bool,

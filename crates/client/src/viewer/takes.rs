@@ -115,7 +115,7 @@ impl Viewer {
         }
     }
 
-    fn switch_take(&mut self, now: Time, take: Take) {
+    pub(super) fn switch_take(&mut self, now: Time, take: Take) {
         let current = self.playout.take().map(|take| take.id);
         let mut left = std::mem::take(&mut self.takes.left);
         let resumed = left.extract_if(.., |&mut (id, _)| id == take.id).next();

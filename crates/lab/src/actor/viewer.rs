@@ -153,6 +153,7 @@ impl ViewerActor {
                 | Output::Waiting
                 | Output::Ended
                 | Output::Take(_)
+                | Output::Replay(_)
                 | Output::Uplink(_) => {}
             }
         }

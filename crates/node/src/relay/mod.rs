@@ -35,7 +35,7 @@ use self::event_log::EventLog;
 use crate::clock;
 use crate::http::{self, Page};
 use crate::keys::Keys;
-use crate::recording::{self, Archive, Store};
+use crate::recording::{self, Archive, ClusterAccess, Grouping, ReplayService, Store};
 use crate::runner::{Handle, Running};
 use crate::socket::Socket;
 use crate::store::StoreClient;
@@ -74,6 +74,8 @@ pub struct Settings {
     pub redundancy: Redundancy,
     /// Where finished stretches of them go, [as this relay uses it](Archive::used_by).
     pub archive: Option<Archive>,
+    /// Which takes it plays as one recording. Without that, it plays none.
+    pub grouping: Option<Grouping>,
     /// The store's sync log, to serve to a load driver on another machine.
     pub sync_log: Option<PathBuf>,
 }
@@ -127,6 +129,13 @@ impl Relay {
         let archive = settings.archive;
         recorder.set_archive(archive.as_ref().map_or(ArchiveMode::Off, |_| ArchiveMode::Mirror));
         let egress = EgressBucket::new(clock::now(), member.capacity);
+        let access = ClusterAccess {
+            recorder: member.recorder(),
+            trust: trust.clone(),
+            keys: keys.clone(),
+            grouping: settings.grouping,
+        };
+        let replay = ReplayService::start(store.as_ref(), archive.clone(), access)?;
         let (recorder, tap) = recording::start(
             recorder,
             recorder_sockets,
@@ -140,6 +149,7 @@ impl Relay {
         let catalog = settings.catalog.clone();
         let outputs = shard::Outputs {
             tap,
+            replay,
             recorder: Handle::clone(&recorder),
             is_too_slow: Arc::default(),
             egress,
@@ -275,6 +285,7 @@ mod tests {
             decisions: None,
             redundancy: Redundancy::default(),
             archive: None,
+            grouping: None,
             sync_log: None,
         };
         Relay::start(settings, |_| Ok(axum::Router::new())).unwrap()

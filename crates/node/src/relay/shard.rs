@@ -22,7 +22,7 @@ use super::Control;
 use super::decisions::DecisionFile;
 use super::event_log::EventSink;
 use crate::clock;
-use crate::recording::{RecorderThreads, Tap};
+use crate::recording::{RecorderThreads, ReplayService, Tap};
 use crate::runner::{Handle, Runner, Running, Stopped};
 use crate::socket::Socket;
 use crate::store::StoreClient;
@@ -43,6 +43,8 @@ pub(super) struct Outputs {
     pub tap: Tap,
     /// The thread that takes them, whose load limits new cameras.
     pub recorder: Handle<RecorderThreads>,
+    /// What its replays need of the recordings.
+    pub replay: ReplayService,
     /// Whether the relay runs so slowly that it leaves its work to others.
     pub is_too_slow: Arc<AtomicBool>,
     /// The count of all that the relay sends.
@@ -89,6 +91,7 @@ pub(super) fn spawn_all(
             after_poll.report_load(now, clock::suspended(), shard);
             after_poll.report_events(now, shard);
             after_poll.outputs.tap.serve(shard);
+            after_poll.outputs.replay.serve(shard, &after_poll.shards[index]);
         })
     };
     runners.into_iter().enumerate().map(spawn).collect()
@@ -271,8 +274,15 @@ mod tests {
         std::mem::forget(log);
         let turns = metrics::turns();
         let recorder = Handle::clone(&recorder);
+        let access = recording::ClusterAccess {
+            recorder: member().recorder(),
+            trust: Trust::loopback(),
+            keys: None,
+            grouping: None,
+        };
         let outputs = Outputs {
             tap,
+            replay: ReplayService::start(None, None, access).unwrap(),
             recorder,
             is_too_slow: Arc::default(),
             egress,

@@ -14,6 +14,7 @@ use crate::decisions::Decisions;
 use crate::load::Load;
 use crate::member::{Endpoint, RelayId};
 use crate::recording::{RecorderMessage, TakeSecret};
+use crate::replay::{ReplayMessage, Subject};
 use crate::room::{
     CallMarks, ClockReading, ParticipantId, Presence, RoomState, RoomUpdate, Ruling, Turn,
 };
@@ -377,6 +378,9 @@ pub enum Message {
         seat: Option<ParticipantId>,
     },
 
+    /// To or from a viewer that plays a recording.
+    #[cfg_attr(all(target_family = "wasm", not(feature = "replay")), serde(skip))]
+    Replay(Box<ReplayMessage>),
     /// To or from a recorder. A shard only says where its relay's recorder is.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Recording(Box<RecorderMessage>),
@@ -403,13 +407,17 @@ pub struct Hello {
     /// comes with this only says which seat the viewer has had, and stands in for its token.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub newcomer: Option<Box<Presence>>,
+    /// The recording that a viewer plays, in place of the live picture.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(all(target_family = "wasm", not(feature = "replay")), serde(skip))]
+    pub replay: Option<Subject>,
 }
 
 impl Hello {
     /// A hello in this version.
     pub fn new(call: &CallName, token: &str) -> Self {
         let (call, token) = (call.to_string(), token.to_owned());
-        Self { version: VERSION, call, token, secret: None, newcomer: None }
+        Self { version: VERSION, call, token, secret: None, newcomer: None, replay: None }
     }
 }
 
@@ -555,6 +563,12 @@ fn read_json<T: serde::de::DeserializeOwned>(json: &[u8]) -> Option<T> {
         super::small_json::from_slice(json)
     } else {
         serde_json::from_slice(json).ok()
+    }
+}
+
+impl From<ReplayMessage> for Message {
+    fn from(message: ReplayMessage) -> Self {
+        Self::Replay(Box::new(message))
     }
 }
 

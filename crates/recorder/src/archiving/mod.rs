@@ -18,7 +18,8 @@ use panorelay_proto::units::{Time, TimeDelta};
 
 use self::reliance::Reliance;
 use self::retirement::{CatalogPages, Retirements, Step};
-use self::segments::{droppable, next_stretch, rank, stretch_frames};
+pub use self::segments::stretch_frames;
+use self::segments::{droppable, next_stretch, rank};
 use crate::archive::{ArchiveMode, ArchiveRequest, Upload};
 use crate::params::params;
 use crate::takes::{TakeState, Takes};

@@ -31,7 +31,8 @@ pub(crate) fn next_stretch(
     }
 }
 
-pub(crate) fn stretch_frames(manifest: &Manifest) -> Frame {
+/// How many frames of a take go into one object of the archive, unless that would be too large.
+pub fn stretch_frames(manifest: &Manifest) -> Frame {
     ((params().archive_stretch / manifest.take.frame_interval()).round() as Frame).max(1)
 }
 

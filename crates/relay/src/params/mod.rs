@@ -3,5 +3,6 @@
 pub mod cpu;
 pub mod egress;
 pub mod peers;
+pub mod replay;
 pub mod room;
 pub mod session;

@@ -41,7 +41,14 @@ fn address(world: &World, call: &str) -> SocketAddr {
 }
 
 pub fn hello(call: &str) -> Hello {
-    Hello { version: VERSION, call: call.into(), token: TOKEN.into(), secret: None, newcomer: None }
+    Hello {
+        version: VERSION,
+        call: call.into(),
+        token: TOKEN.into(),
+        secret: None,
+        newcomer: None,
+        replay: None,
+    }
 }
 
 fn heard(world: &World, puppet: usize) -> (&[Message], usize) {

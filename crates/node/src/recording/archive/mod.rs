@@ -26,6 +26,7 @@ mod old_layout_tests;
 mod reader;
 mod requests;
 mod service;
+mod stretch;
 #[cfg(test)]
 mod tests;
 mod upload;

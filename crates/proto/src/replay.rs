@@ -1,0 +1,106 @@
+//! What a viewer and a relay say to each other to play a recording. `docs/dev/replay.md` has the design.
+//!
+//! The viewer keeps the clock. After each seek it has the recorded units sent as a new take, and its
+//! reports say which frame of that is [due](crate::wire::Due). So any relay can go on where another stopped.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::recording::FrameSet;
+use crate::take::Take;
+use crate::unit::{Frame, TakeId};
+use crate::units::TimeDelta;
+
+/// Whether this build plays recordings. The live player leaves that out, to stay small.
+pub const IS_BUILT: bool = cfg!(any(not(target_family = "wasm"), feature = "replay"));
+
+/// How far ahead of the frame that is due a relay sends. It covers a failover to a relay that has yet to
+/// read the frames. More would waste the link on tiles that the head has left.
+const LEAD: TimeDelta = TimeDelta::ms(400);
+
+/// Which of a call's recordings a viewer plays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    /// The one that has this take. A recording's id is the number of its first.
+    Recording(TakeId),
+    /// The one that is being made. The viewer is in the call, and may play it for as long as it is.
+    Live,
+}
+
+/// A recording's time line.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outline {
+    /// Its takes that have saved frames, in order.
+    pub takes: Vec<SavedTake>,
+    /// Whether every take is over.
+    pub ended: bool,
+}
+
+/// One take of an [`Outline`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedTake {
+    /// What its camera declared.
+    pub take: Take,
+    /// Its saved frames.
+    pub saved: FrameSet,
+    /// When it began, in milliseconds since 1970.
+    pub began_ms: u64,
+}
+
+/// Which recorded take to send, and as what.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cue {
+    /// The number under which its units are sent. It grows with each seek.
+    pub number: TakeId,
+    /// The recorded take.
+    pub take: TakeId,
+    /// How many times as fast as it was recorded, from 1 to [`Self::MAX_SPEED`].
+    pub speed: u8,
+}
+
+impl Cue {
+    /// The highest speed.
+    pub const MAX_SPEED: u8 = 2;
+
+    /// The `recorded` take as it is sent. At double speed it is that of a camera which is twice as fast.
+    pub fn apply(self, recorded: &Take) -> Take {
+        let speed = f64::from(self.speed.clamp(1, Self::MAX_SPEED));
+        Take {
+            id: self.number,
+            fps: recorded.fps * speed,
+            base_rate: recorded.base_rate * speed,
+            level_rates: recorded.level_rates.map(|rate| rate * speed),
+            ..recorded.clone()
+        }
+    }
+}
+
+/// How many frames after the one that is due a relay sends of this take.
+pub fn lead_frames(take: &Take) -> Frame {
+    (LEAD / take.frame_interval()).ceil() as Frame
+}
+
+/// Saved frames that a relay cannot send.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Missing {
+    /// Their recorded take.
+    pub take: TakeId,
+    /// As many in a row as it has looked for.
+    pub frames: Range<Frame>,
+    /// Whether every holder has answered. If not, they are only out of reach.
+    pub is_lost: bool,
+}
+
+/// The messages of a connection on which a recording is played.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplayMessage {
+    /// To a viewer, after its welcome and at each change.
+    Outline(Outline),
+    /// From a viewer, to each of its relays. It replaces the last.
+    Cue(Cue),
+    /// To a viewer: nothing is sent from these frames on. The relay goes on looking for them.
+    Missing(Missing),
+}

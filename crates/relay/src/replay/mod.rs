@@ -1,0 +1,252 @@
+//! Playing recordings. `docs/dev/replay.md` has the design.
+//!
+//! Each `session` has an ordinary feed, and a `playhead` that fills its cache from the `segments` which the
+//! driver has read. All of them together take only the egress that live calls leave.
+
+mod assign;
+mod playhead;
+mod recordings;
+mod segments;
+mod session;
+mod still;
+mod storage;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use panorelay_proto::machine::{ConnId, Event};
+use panorelay_proto::replay::{ReplayMessage, Subject};
+use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::wire::{Constraints, Datagram, Message, Reason, Refusal, misbehaved};
+
+use self::assign::{assignment, not_now};
+use self::recordings::Recordings;
+use self::segments::Segments;
+pub(crate) use self::session::Applicant;
+use self::session::ReplaySession;
+pub use self::storage::{RecordingName, ReplayAnswer, ReplayRequest, StoredTake, TrackUnits};
+use crate::context::Context;
+use crate::credentials::denial;
+use crate::egress::Usage;
+use crate::fair_share::water_level;
+use crate::params::session::params;
+use crate::viewers::Viewers;
+
+/// The replays of one shard.
+#[derive(Default)]
+pub(super) struct Replays {
+    sessions: BTreeMap<ConnId, ReplaySession>,
+    recordings: Recordings,
+    segments: Segments,
+    /// The most that each is sent, and what a further one would get.
+    cap: Rate,
+    share: Rate,
+}
+
+impl Replays {
+    /// Takes in a viewer whose token has been checked. One that is in a live call has a session there too.
+    pub fn open(&mut self, conn: ConnId, applicant: Applicant, cx: &mut Context<'_>) {
+        if let Subject::Recording(take) = applicant.subject {
+            self.recordings.get(cx.now, &(applicant.call.clone(), take));
+            if !applicant.is_newcomer {
+                cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
+            }
+        }
+        self.sessions.insert(conn, ReplaySession::new(cx.now, applicant));
+    }
+
+    pub fn forget(&mut self, conn: ConnId) {
+        self.sessions.remove(&conn);
+    }
+
+    pub fn requests(&mut self) -> impl Iterator<Item = ReplayRequest> {
+        self.recordings.requests.drain(..).chain(self.segments.requests())
+    }
+
+    /// Handles an event, or hands it back if it is for a live call.
+    pub fn handle<'a>(
+        &mut self,
+        conn: ConnId,
+        event: Event<'a>,
+        viewers: &mut Viewers,
+        cx: &mut Context<'_>,
+    ) -> Option<Event<'a>> {
+        let Some(session) = self.sessions.get_mut(&conn) else { return Some(event) };
+        let is_in_call = session.applicant.subject == Subject::Live;
+        match event {
+            Event::Datagram(Datagram::Report(report)) if !session.applicant.is_newcomer => {
+                viewers.sessions.entry(conn).and_modify(|live| live.heard = cx.now);
+                session.on_report(conn, report, cx);
+            }
+            Event::Message(message)
+                if !is_in_call || matches!(message, Message::Replay(_) | Message::Gauge) =>
+            {
+                if let Err(refusal) = self.on_message(conn, message, cx) {
+                    cx.refuse(conn, refusal);
+                }
+            }
+            Event::Closed => {
+                self.forget(conn);
+                return Some(event);
+            }
+            event => return is_in_call.then_some(event),
+        }
+        None
+    }
+
+    fn on_message(
+        &mut self,
+        conn: ConnId,
+        message: Message,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Refusal> {
+        let Some(session) = self.sessions.get_mut(&conn) else { return Ok(()) };
+        if !session.messages.allows(cx.now, params().message_interval) {
+            return Err(misbehaved("too many messages"));
+        }
+        match (message, &session.recording) {
+            (Message::Replay(message), _) => match *message {
+                ReplayMessage::Cue(cue)
+                    if session.cue.is_none_or(|last| last.number < cue.number) =>
+                {
+                    session.cue = Some(cue);
+                }
+                _ => return Err(misbehaved("a viewer may send only cues, with rising numbers")),
+            },
+            (Message::Gauge, _) => cx.net.send(conn, Message::Estimate { rate: session.rate() }),
+            (Message::Move(constraints), Some(recording)) => {
+                cx.net.send(conn, assignment(recording, &constraints, false, cx.shard)?);
+            }
+            // A recording has no room, and no room is kept for its standbys.
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn on_answer(&mut self, answer: ReplayAnswer, viewers: &Viewers, cx: &mut Context<'_>) {
+        match answer {
+            ReplayAnswer::Found(name, takes) => {
+                self.recordings.on_found(cx.now, &name, takes);
+                self.review_all(viewers, cx);
+            }
+            ReplayAnswer::Units(key, first, units) => self.segments.on_units(&key, first, units),
+            ReplayAnswer::Read(key, first, is_lost) => {
+                self.segments.on_read(cx.now, &key, first, is_lost)
+            }
+        }
+    }
+
+    /// Shares out what the shard's live viewers leave of its egress. While those are short of CPU, that is nothing.
+    pub fn tick(&mut self, live: &Usage, viewers: &Viewers, cx: &mut Context<'_>) {
+        let budgets = &cx.shard.summary.budgets;
+        let spare = (budgets[cx.shard.config.shard] - live.demand) * (1.0 / budgets.len() as f64);
+        let is_short = live.viewers > 0 && viewers.throttle.sheds();
+        let spare = if is_short { Rate::ZERO } else { spare.max(Rate::ZERO) };
+        let active = || self.sessions.values().filter(|it| it.is_active(cx.now));
+        self.cap = water_level(active().map(|it| (it.rate(), 1)), spare);
+        self.share = spare * (1.0 / (active().count() + 1) as f64);
+        self.review_all(viewers, cx);
+        self.recordings.tick(cx.now);
+        self.segments.tick(cx.now);
+    }
+
+    fn review_all(&mut self, viewers: &Viewers, cx: &mut Context<'_>) {
+        let share = if self.segments.is_full() { Rate::ZERO } else { self.share };
+        for (&conn, session) in &mut self.sessions {
+            let outcome = check(conn, session, viewers, cx).and_then(|()| {
+                let name = session.take.map(|take| (session.applicant.call.clone(), take));
+                match name.and_then(|name| self.recordings.get(cx.now, &name)) {
+                    Some(found) => inform(conn, session, found, share, cx),
+                    None => Ok(()),
+                }
+            });
+            if let Err(refusal) = outcome {
+                cx.refuse(conn, refusal);
+            }
+        }
+    }
+
+    pub fn wake(&mut self, cx: &mut Context<'_>) {
+        for (&conn, session) in &mut self.sessions {
+            if session.deadline() <= cx.now {
+                session.serve(conn, self.cap, &mut self.segments, cx);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.sessions.values().map(ReplaySession::deadline).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Whether any viewer is being sent a recording.
+    pub fn is_playing(&self, now: Time) -> bool {
+        self.sessions.values().any(|session| session.is_active(now))
+    }
+}
+
+/// Checks that a viewer may still play its recording: by its token, or by its place in the live call.
+fn check(
+    conn: ConnId,
+    session: &mut ReplaySession,
+    viewers: &Viewers,
+    cx: &mut Context<'_>,
+) -> Result<(), Refusal> {
+    let Applicant { call, subject, token, .. } = &session.applicant;
+    let &Subject::Recording(take) = subject else {
+        // Whoever is put out of the call loses this very connection.
+        let is_in = viewers.sessions.get(&conn).is_some_and(|live| live.is_in);
+        let homes = viewers.by_call.get(call).and_then(|it| it.homes.as_ref()).filter(|_| is_in);
+        session.take = session.take.or(homes.map(|homes| homes.take.id));
+        return Ok(());
+    };
+    if cx.now - session.heard_at > params().idle_timeout {
+        cx.close(conn);
+    } else if cx.shard.is_draining() && !std::mem::replace(&mut session.is_told_to_leave, true) {
+        cx.net.send(conn, Message::Leave);
+    }
+    if cx.now - session.checked_at >= params().report_timeout {
+        session.checked_at = cx.now;
+        cx.shard.config.authority.check_replay(token, call, take).map_err(denial)?;
+    }
+    Ok(())
+}
+
+/// Tells a viewer what has been `found` of its recording. A newcomer, who would get this `share` of the egress
+/// here, is assigned its relays.
+fn inform(
+    conn: ConnId,
+    session: &mut ReplaySession,
+    found: Result<Arc<recordings::Recording>, String>,
+    share: Rate,
+    cx: &mut Context<'_>,
+) -> Result<(), Refusal> {
+    let is_in_call = session.applicant.subject == Subject::Live;
+    let recording = match found {
+        Err(_) if is_in_call => return Ok(()),
+        found => found.map_err(not_now)?,
+    };
+    let before = session.recording.replace(recording.clone());
+    if before.as_ref().is_some_and(|it| Arc::ptr_eq(it, &recording)) {
+        return Ok(());
+    }
+    let mut earlier_takes = before.iter().flat_map(|it| &it.takes);
+    if (recording.takes.is_empty() && !is_in_call)
+        || earlier_takes.any(|it| recording.take(it.manifest.take.id).is_none())
+    {
+        return Err(Refusal::new(
+            Reason::Ended,
+            "the recording has been deleted, or never existed",
+        ));
+    }
+    if !session.applicant.is_newcomer {
+        let outline = recording.outline();
+        if before.is_none_or(|it| it.outline() != outline) {
+            cx.net.send(conn, ReplayMessage::Outline(outline).into());
+        }
+    } else if before.is_none() {
+        // A link of twice the base is the least on which a picture is promised.
+        let has_room = recording.takes.iter().all(|it| share >= it.manifest.take.base_rate * 2.0);
+        cx.net.send(conn, assignment(&recording, &Constraints::default(), has_room, cx.shard)?);
+    }
+    Ok(())
+}

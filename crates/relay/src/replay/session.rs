@@ -1,0 +1,152 @@
+//! One connection on which a recording is played, or that stands by for that.
+
+use std::sync::Arc;
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::replay::{Cue, Missing, ReplayMessage, Subject};
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::wire::{Datagram, Due, RelayHeartbeat, Report, View};
+
+use super::playhead::Playhead;
+use super::recordings::Recording;
+use super::segments::Segments;
+use super::still;
+use crate::config::TICK;
+use crate::context::Context;
+use crate::feed::{Feed, Strategy};
+use crate::limits::RateLimit;
+use crate::params::session::params;
+
+/// Who asks to play what.
+pub(crate) struct Applicant {
+    pub call: CallName,
+    pub subject: Subject,
+    pub token: String,
+    /// Whether it only asks which relays to play from.
+    pub is_newcomer: bool,
+}
+
+pub(super) struct ReplaySession {
+    pub applicant: Applicant,
+    /// A take of its recording. In a live call that is not known at once.
+    pub take: Option<TakeId>,
+    /// The recording, as the viewer was last told of it.
+    pub recording: Option<Arc<Recording>>,
+    /// When its token was last checked.
+    pub checked_at: Time,
+    pub heard_at: Time,
+    pub is_told_to_leave: bool,
+    pub messages: RateLimit,
+    pub cue: Option<Cue>,
+    playhead: Option<Playhead>,
+    feed: Feed,
+    view: View,
+    due: Option<Due>,
+    /// What the viewer was last told is missing.
+    missing: Option<Missing>,
+    sent_at: Time,
+    reports: RateLimit,
+    bytes: RateLimit,
+}
+
+impl ReplaySession {
+    pub fn new(now: Time, applicant: Applicant) -> Self {
+        Self {
+            take: if let Subject::Recording(take) = applicant.subject { Some(take) } else { None },
+            applicant,
+            recording: None,
+            checked_at: now,
+            heard_at: now,
+            is_told_to_leave: false,
+            messages: RateLimit::new(now, params().message_burst),
+            cue: None,
+            playhead: None,
+            feed: Feed::new(now, Strategy::Chain),
+            view: View::default(),
+            due: None,
+            missing: None,
+            sent_at: now,
+            reports: RateLimit::new(now, params().report_burst),
+            bytes: RateLimit::new(now, TICK),
+        }
+    }
+
+    /// Whether the viewer wants media from here.
+    pub fn is_active(&self, now: Time) -> bool {
+        self.feed.is_active() && now - self.heard_at < params().report_timeout
+    }
+
+    pub fn rate(&self) -> Rate {
+        self.feed.rate()
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.feed.deadline().max(self.bytes.free_at())
+    }
+
+    /// Takes in a report, and answers it with a heartbeat unless media will.
+    pub fn on_report(&mut self, conn: ConnId, mut report: Report, cx: &mut Context<'_>) {
+        if !self.reports.allows(cx.now, params().report_interval) {
+            return;
+        }
+        (self.heard_at, self.view, self.due) = (cx.now, report.view, report.due);
+        if let Some(start) =
+            report.start.as_mut().filter(|_| self.due.is_some_and(|it| !it.has_shown))
+        {
+            // A tile's newest unit does not show that the viewer has the frame at which it stands.
+            start.holds.retain(|id| id.track.is_essential());
+        }
+        self.feed.on_report(cx.now, &report);
+        let is_quiet = cx.now - self.sent_at >= params().heartbeat_interval;
+        if is_quiet || !report.active || report.start.is_some() {
+            self.sent_at = cx.now;
+            let answers = report.arrivals.sent;
+            let heartbeat = RelayHeartbeat { answers, live: true, ..RelayHeartbeat::default() };
+            cx.net.send_datagram(conn, Datagram::Heartbeat(heartbeat));
+        }
+    }
+
+    /// Sends a burst. Unlike a live feed it keeps even its base within `cap`, and waits while any tile would.
+    pub fn serve(
+        &mut self,
+        conn: ConnId,
+        cap: Rate,
+        segments: &mut Segments,
+        cx: &mut Context<'_>,
+    ) {
+        let (now, is_active) = (cx.now, self.is_active(cx.now));
+        self.feed.idle(now);
+        let cued = self.cue.zip(self.due).filter(|(cue, due)| is_active && cue.number == due.take);
+        let Some((cue, due)) = cued else { return };
+        let Some(stored) = self.recording.as_ref().and_then(|it| it.take(cue.take)) else { return };
+        let before = self.playhead.take_if(|it| it.cue.number != cue.number);
+        let playhead =
+            self.playhead.get_or_insert_with(|| Playhead::new(cue, &stored.manifest.take));
+        if before.is_some_and(|it| it.cue.take == cue.take) {
+            self.feed.renumber(now, playhead.cache.take());
+        }
+        let missing = playhead.advance(due.frame, &mut segments.of(now, stored));
+        if std::mem::replace(&mut self.missing, missing.clone()) != missing {
+            missing.into_iter().for_each(|it| cx.net.send(conn, ReplayMessage::Missing(it).into()));
+        }
+        playhead.cache.tick(now);
+        let cache = &playhead.cache;
+        if cap < cache.base_rate() || !cx.shard.pacer.has_room_for_tiles(now) {
+            return;
+        }
+        let sent = if due.has_shown {
+            self.feed.wake(now, cache, cap, conn, cx.net)
+        } else {
+            let wanted = still::wanted(due.frame, &self.view, self.feed.rate().min(cap), cache);
+            self.feed.wake_still(now, (cache, &wanted), cap, conn, cx.net)
+        };
+        if sent > 0 {
+            self.sent_at = now;
+            self.bytes.spend(now, cap.time_for(sent));
+            cx.shard.pacer.spend_on_trunk(now, sent);
+            cx.shard.counters.bytes_to_viewers += sent as u64;
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! What a viewer needs while its clock stands at one frame, after a seek or in a pause.
+
+use panorelay_proto::cache::Cache;
+use panorelay_proto::sphere::Tile;
+use panorelay_proto::unit::{Frame, Level, Track, UnitId};
+use panorelay_proto::units::Rate;
+use panorelay_proto::wire::View;
+
+use crate::params::replay::params;
+
+/// The units whose chains to send on a link of this `rate`, in order: a picture, a sharp one, what it takes
+/// to play on, the view as sharp as it was recorded, and what a turn or a step would need.
+pub(super) fn wanted(frame: Frame, view: &View, rate: Rate, cache: &Cache) -> Vec<UnitId> {
+    let mut tiles =
+        Vec::from_iter(cache.take().layout.tiles().map(|it| (angle_deg(it, view, cache), it)));
+    tiles.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let [wide, tall] = view.fov_deg.map(|fov| (f32::from(fov) / 2.0).to_radians().tan());
+    let corner_deg = wide.hypot(tall).atan().to_degrees();
+    let (seen, unseen) = tiles.split_at(tiles.partition_point(|&(angle, _)| angle <= corner_deg));
+    let levels = |tile, frame| {
+        let all = Level::ALL
+            .into_iter()
+            .map(move |level| UnitId { track: Track::of(tile, level), frame });
+        all.filter(|&id| cache.get(id).is_some())
+    };
+    let lowest = |&(_, tile): &(f32, Tile)| levels(tile, frame).next();
+    let best = |frame| seen.iter().filter_map(move |&(_, tile)| levels(tile, frame).next_back());
+
+    let mut wanted = vec![UnitId { track: Track::BASE, frame }];
+    let mut room = rate.bytes_in(params().sharpen_for) as i64;
+    wanted.extend(seen.iter().filter_map(lowest).take_while(|&id| {
+        room -= cache.steps(id).map(|step| i64::from(step.size)).sum::<i64>();
+        room > 0
+    }));
+    for frame in frame..=cache.newest().unwrap_or(frame) {
+        wanted.extend([Track::SOUND, Track::BASE].map(|track| UnitId { track, frame }));
+    }
+    if view.limits.tiles() > 0 {
+        wanted.extend(seen.iter().filter_map(lowest).chain(best(frame)));
+        wanted.extend(unseen.iter().filter_map(lowest).chain(best(frame + 1)));
+    }
+    wanted
+}
+
+/// About how far from the gaze the nearest part of a tile is.
+fn angle_deg(tile: Tile, view: &View, cache: &Cache) -> f32 {
+    let (layout, gaze) = (cache.take().layout, view.gaze.direction());
+    if layout.tile_at(gaze) == tile {
+        return 0.0;
+    }
+    let [left, top, right, bottom] = layout.rect(tile).map(|edge| edge as f32);
+    let [across, down] = layout.projection.place(gaze);
+    // A point on a tile's very edge may belong to another face of a cube.
+    let samples = |from: f32, to: f32, near: f32| {
+        let (from, to) = (from.next_up() + f32::EPSILON, to - f32::EPSILON);
+        [from, from.midpoint(to), to, near.clamp(from, to)]
+    };
+    let rows = samples(top, bottom, down);
+    let places = samples(left, right, across).into_iter().flat_map(|x| rows.map(|y| [x, y]));
+    let nearest = places.map(|it| layout.projection.direction(it).dot(gaze)).fold(-1.0, f32::max);
+    nearest.min(1.0).acos().to_degrees()
+}

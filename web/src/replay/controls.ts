@@ -1,0 +1,205 @@
+/** The player's time line, buttons and keys for a recording. */
+
+import { find, setText } from "../dom";
+import type { Invitation } from "../messages";
+import { trusted } from "../policy";
+import { gaze } from "../sphere";
+import type { Toast } from "../ui/toast";
+import type { Notices } from "../ui/words";
+import style from "./controls.css?inline";
+import markup from "./controls.html?raw";
+import type { Gap } from "./timeline";
+import { Replay } from "./viewer";
+import { clock, NOTICES, span } from "./words";
+
+/** How far the keys J and L go, and the arrow keys on the time line. A live call is left this far behind. */
+const JUMP_S = 10;
+/** A shorter wait for a relay is not mentioned. */
+const PATIENCE_MS = 1000;
+
+/** Starts the replay that an element's attributes describe. */
+export function replayOn(
+  element: HTMLElement,
+  canvas: HTMLCanvasElement,
+  invitation: Invitation,
+): Replay {
+  const number = (name: string) => Number(element.getAttribute(name));
+  const recording = element.getAttribute("recording");
+  if (!recording) return new Replay(canvas, { ...invitation, recording: "live", at: -JUMP_S });
+  const [at, paused] = [number("at"), element.hasAttribute("paused")];
+  const replay = new Replay(canvas, { ...invitation, recording, at, paused });
+  replay.eye.gaze = gaze(number("yaw"), number("pitch"));
+  return replay;
+}
+
+/** Adds the controls to an element's player, and returns the words for a recording's statuses. */
+export function bindReplay(
+  element: HTMLElement,
+  root: ShadowRoot,
+  replay: Replay,
+  toast: Toast,
+): Notices {
+  const [player, sheet] = [find(root, ".player"), new CSSStyleSheet()];
+  sheet.replaceSync(style);
+  root.adoptedStyleSheets = [...root.adoptedStyleSheets, sheet];
+  player.insertAdjacentHTML("beforeend", trusted().createHTML(markup));
+  setText(player, ".live", "Replay");
+  replay.canvas.ariaLabel = "Recorded 360° video. Drag or use the arrow keys to look around.";
+  find(player, "#to-live").hidden = Boolean(element.getAttribute("recording"));
+  find(player, "#to-live").onclick = () => find(player, "#back").click();
+  bindButtons(player, replay);
+  bindTimeLine(player, replay);
+  bindKeys(player, replay);
+  bindMoment(find(player, "#moment"), element.getAttribute("link"), replay, toast);
+  showHolds(find(player, ".hold"), replay);
+  announceBreaks(replay, toast);
+  return element.getAttribute("recording") ? NOTICES : {};
+}
+
+function bindButtons(player: HTMLElement, replay: Replay): void {
+  const [play, speed] = [find(player, "#play"), find(player, "#speed")];
+  play.onclick = () => {
+    replay.paused = !replay.paused && !replay.ended;
+    if (replay.ended) replay.currentTime = 0;
+  };
+  speed.onclick = () => {
+    replay.playbackRate = replay.playbackRate === 1 ? 2 : 1;
+  };
+  find(player, "#step-back").onclick = () => replay.step(-1);
+  find(player, "#step-on").onclick = () => replay.step(1);
+  replay.on("time", () => {
+    play.ariaPressed = String(!replay.paused && !replay.ended);
+    speed.ariaPressed = String(replay.playbackRate > 1);
+  });
+}
+
+function bindTimeLine(player: HTMLElement, replay: Replay): void {
+  const slider = find<HTMLInputElement>(player, "#time");
+  let [isDragged, marked] = [false, ""];
+  // A drag seeks again only once the last seek has brought its picture.
+  slider.oninput = () => {
+    isDragged = true;
+    if (!replay.loading) replay.currentTime = slider.valueAsNumber;
+    show();
+  };
+  slider.onchange = () => {
+    isDragged = false;
+    replay.currentTime = slider.valueAsNumber;
+  };
+  const show = () => {
+    const { duration, gaps, takes } = replay;
+    slider.max = String(duration);
+    if (!isDragged) slider.valueAsNumber = replay.currentTime;
+    slider.ariaValueText = clock(slider.valueAsNumber);
+    setText(player, ".clock", `${clock(slider.valueAsNumber)} / ${clock(duration)}`);
+    const state = [duration, gaps.length, Object.values(gaps.at(-1) ?? {})].join();
+    if (state === marked) return;
+    marked = state;
+    find(player, ".marks").replaceChildren(
+      ...gaps.map((it) => mark(it.cause, it.startS / duration, it.endS / duration)),
+      ...takes.slice(1).map((it) => mark("take", it.startS / duration, it.startS / duration)),
+    );
+  };
+  replay.on("time", show);
+}
+
+function mark(className: string, from: number, to: number): HTMLElement {
+  const element = Object.assign(document.createElement("i"), { className });
+  Object.assign(element.style, { left: `${100 * from}%`, width: `${100 * (to - from)}%` });
+  return element;
+}
+
+function bindKeys(player: HTMLElement, replay: Replay): void {
+  const press = (id: string) => () => find(player, id).hidden || find(player, id).click();
+  const jump = (byS: number) => () => {
+    replay.currentTime += byS;
+  };
+  const anywhere: Record<string, () => void> = {
+    " ": press("#play"),
+    k: press("#play"),
+    ",": press("#step-back"),
+    ".": press("#step-on"),
+    x: press("#speed"),
+    c: press("#moment"),
+    j: jump(-JUMP_S),
+    l: jump(JUMP_S),
+    Home: jump(-Number.MAX_VALUE),
+    End: jump(Number.MAX_VALUE),
+  };
+  const onTimeLine = { ...anywhere, ArrowLeft: jump(-JUMP_S), ArrowRight: jump(JUMP_S) };
+  player.addEventListener("keydown", (event) => {
+    const { key, target, ctrlKey, metaKey, altKey } = event;
+    const keys: typeof anywhere = target === find(player, "#time") ? onTimeLine : anywhere;
+    const isTyped = keys === anywhere && target instanceof HTMLInputElement;
+    const pressesButton = key === " " && target instanceof HTMLButtonElement;
+    if (!keys[key] || isTyped || pressesButton || ctrlKey || metaKey || altKey) return;
+    event.preventDefault();
+    keys[key]();
+  });
+  // A click must not take the arrow keys away from the picture.
+  find(player, ".replay").onpointerup = () => replay.canvas.focus({ preventScroll: true });
+}
+
+/** `link` is the address of a page that reads `at`, `yaw` and `pitch` from after its `#`. */
+function bindMoment(button: HTMLElement, link: string | null, replay: Replay, toast: Toast): void {
+  button.hidden = !link;
+  button.onclick = () => {
+    const url = new URL(link ?? "", location.href);
+    const [settings, { yawDeg, pitchDeg }] = [
+      new URLSearchParams(url.hash.slice(1)),
+      replay.eye.gaze,
+    ];
+    const moment = {
+      at: replay.currentTime.toFixed(3),
+      yaw: yawDeg.toFixed(),
+      pitch: pitchDeg.toFixed(),
+    };
+    for (const [name, value] of Object.entries(moment)) {
+      url.searchParams.delete(name);
+      settings.set(name, String(Number(value)));
+    }
+    url.hash = String(settings);
+    navigator.clipboard.writeText(url.href).then(
+      () => toast(`A link to ${clock(replay.currentTime)} and this direction is copied.`),
+      () => prompt("Copy this link.", url.href),
+    );
+  };
+}
+
+/** Says why the picture stands, when the user has not paused it. */
+function showHolds(panel: HTMLElement, replay: Replay): void {
+  const skip = find(panel, "#skip");
+  let loadedMs = performance.now();
+  const show = () => {
+    const { missing, loading } = replay;
+    if (!loading) loadedMs = performance.now();
+    const wait = performance.now() - loadedMs > PATIENCE_MS ? "Loading…" : "";
+    setText(panel, "p", missing ? describeMissing(missing) : wait);
+    skip.hidden = !missing || missing.endS >= replay.duration;
+  };
+  skip.onclick = () => {
+    replay.currentTime = replay.missing?.endS ?? replay.currentTime;
+  };
+  replay.on("time", show);
+  replay.on("change", show);
+}
+
+function describeMissing({ startS, endS, cause }: Gap): string {
+  const part = `From ${clock(startS)}, at least ${span(endS - startS)} of this recording`;
+  return cause === "lost" ? `${part} is lost.` : `${part} is out of reach. This page keeps trying.`;
+}
+
+/** Says what playing has just passed over. */
+function announceBreaks(replay: Replay, toast: Toast): void {
+  let beforeS = Number.NaN;
+  replay.on("time", () => {
+    const [fromS, atS, fps] = [beforeS, replay.currentTime, replay.take?.fps ?? 1];
+    const isPassed = (startS: number, endS: number) =>
+      fromS < startS && startS - fromS < (2 * replay.playbackRate) / fps && endS <= atS;
+    beforeS = atS;
+    const gap = replay.gaps.find((it) => it.cause === "unsaved" && isPassed(it.startS, it.endS));
+    if (gap) toast(`The camera did not save ${span(gap.endS - gap.startS)} here.`);
+    const take = replay.takes.find((it) => isPassed(it.startS, it.startS));
+    if (take) toast(`The camera started again, at ${new Date(take.beganMs).toLocaleTimeString()}.`);
+  });
+}

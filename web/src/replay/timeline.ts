@@ -1,0 +1,80 @@
+/** A recording's time line, on which its takes follow each other without a pause. */
+
+import type { Outline, Place } from "./types";
+
+/** A stretch of a recording that has no picture. Times are in seconds from its start. */
+export interface Gap {
+  readonly startS: number;
+  readonly endS: number;
+  /** The camera never saved it; no relay can reach it at present; or it was saved, and is gone. */
+  readonly cause: "unsaved" | "unreachable" | "lost";
+}
+
+/** One unbroken run of the camera. */
+export interface TakeSpan {
+  readonly startS: number;
+  readonly endS: number;
+  /** When it began, in milliseconds since 1970. */
+  readonly beganMs: number;
+}
+
+type Entry = TakeSpan & Outline["takes"][number];
+
+/** A time in a link has three decimals, and must still name its own frame. */
+const ROUNDING_S = 0.0006;
+
+export class Timeline {
+  readonly takes: readonly Entry[];
+  readonly durationS: number;
+
+  constructor(outline: Outline) {
+    let endS = 0;
+    this.takes = outline.takes.map((it) => {
+      const startS = endS;
+      endS += (it.saved.at(-1)?.[1] ?? 0) / it.take.fps;
+      return { ...it, startS, endS, beganMs: it.began_ms };
+    });
+    this.durationS = endS;
+  }
+
+  /** What the camera never saved. */
+  get gaps(): Gap[] {
+    return this.takes.flatMap(({ take, saved }) =>
+      saved.flatMap(([first], run) => {
+        const start = saved[run - 1]?.[1] ?? 0;
+        return start < first ? [this.gap(take.id, start, first, "unsaved")] : [];
+      }),
+    );
+  }
+
+  gap(take: number, start: number, end: number, cause: Gap["cause"]): Gap {
+    const timeOf = (frame: number) => this.timeOf({ take, frame });
+    return { startS: timeOf(start), endS: timeOf(end), cause };
+  }
+
+  timeOf({ take, frame }: Place): number {
+    const entry = this.takes.find((it) => it.take.id === take);
+    return entry ? entry.startS + frame / entry.take.fps : 0;
+  }
+
+  /** The frame of a moment. It may be one that was never saved. */
+  placeAt(timeS: number): Place | undefined {
+    const atS = Math.min(Math.max(timeS, 0), this.durationS) + ROUNDING_S;
+    const entry = this.takes.findLast(({ startS }) => startS <= atS);
+    return (
+      entry && { take: entry.take.id, frame: Math.floor((atS - entry.startS) * entry.take.fps) }
+    );
+  }
+
+  /** The saved frame that follows one, or that comes before it. */
+  beside({ take, frame }: Place, way: 1 | -1): Place | undefined {
+    const runs = this.takes.flatMap((it) =>
+      it.saved.map(([first, end]) => ({ take: it.take.id, first, end })),
+    );
+    const indexOf = (frame: number) =>
+      runs.findIndex((it) => it.take === take && it.first <= frame && frame < it.end);
+    if (indexOf(frame + way) >= 0) return { take, frame: frame + way };
+    const run = runs[indexOf(frame) + way];
+    return run && { take: run.take, frame: way > 0 ? run.first : run.end - 1 };
+  }
+}

@@ -1,0 +1,201 @@
+/** Shows a recording on a canvas. Looking around works as in a live call. */
+
+import { areFinite, complain } from "../clean";
+import type { DecodeEvent, Invitation, NetEvent } from "../messages";
+import { packetsOf } from "../sound";
+import type { Status } from "../status";
+import { Viewer } from "../viewer";
+import { Soundtrack, voicesOf } from "./sound";
+import { type Gap, type TakeSpan, Timeline } from "./timeline";
+import type { Outline, Place, Position, ReplayCommand } from "./types";
+import decodeScript from "./worker?script";
+
+/** The Rust viewer that also plays recordings, which lies beside this script. */
+const wasmUrl = new URL("../../generated/replay.wasm?no-inline", import.meta.url);
+
+/** Which recording to play, and from where. */
+export interface ReplayInvitation extends Omit<Invitation, "delay" | "video"> {
+  /** Its `id`, or `live` for the one that is being made of a call which the token may watch. */
+  readonly recording: number | string;
+  /** In seconds from its start, or from its end if negative. */
+  readonly at?: number | undefined;
+  readonly paused?: boolean | undefined;
+}
+
+function subjectOf(recording: number | string) {
+  if (recording === "live") return recording;
+  if (/^\d{1,15}$/.test(String(recording))) return { recording: Number(recording) };
+  complain(`recording should be a recording's id or live, and not ${String(recording)}`);
+  return { recording: 0 };
+}
+
+/** A viewer that plays a recording. Its `time` event tells of any change of what is declared here. */
+export class Replay extends Viewer {
+  /** Whether the recording is over, and so grows no longer. */
+  isComplete = false;
+  private timeline = new Timeline({ takes: [], ended: false });
+  private readonly soundtrack = new Soundtrack();
+  /** Where it is or has been told to go, and all that the Rust viewer last said. */
+  private place: Place | undefined;
+  private position: Position | undefined;
+  /** The stretches that relays have failed to send. */
+  private failures: Gap[] = [];
+  private readonly wishes: { atS: number; paused: boolean; speed: number };
+  /** Whether the present Rust viewer has been told all that. Another starts after a new token. */
+  private isBriefed = false;
+  private wasHeard = false;
+
+  constructor(canvas: HTMLCanvasElement, invitation: ReplayInvitation) {
+    const replay = subjectOf(invitation.recording);
+    super(canvas, { ...invitation, video: true }, { decodeScript, wasmUrl, replay });
+    const { at = 0, paused } = invitation;
+    this.wishes = { atS: areFinite("at", at) ? at : 0, paused: Boolean(paused), speed: 1 };
+  }
+
+  /** In seconds; 0 until it is known. */
+  get duration(): number {
+    return this.timeline.durationS;
+  }
+
+  /** In seconds from the start. Set it to seek. */
+  get currentTime(): number {
+    return this.place ? this.timeline.timeOf(this.place) : 0;
+  }
+
+  set currentTime(timeS: number) {
+    if (!areFinite("currentTime", timeS)) return;
+    this.wishes.atS = Math.max(timeS, 0);
+    this.goTo(this.timeline.placeAt(timeS));
+  }
+
+  get paused(): boolean {
+    return this.wishes.paused;
+  }
+
+  set paused(paused: boolean) {
+    this.wishes.paused = Boolean(paused);
+    if (paused) this.soundtrack.stop();
+    this.command({ paused: this.paused });
+  }
+
+  /** 1 or 2. */
+  get playbackRate(): number {
+    return this.wishes.speed;
+  }
+
+  set playbackRate(speed: number) {
+    if (speed !== 1 && speed !== 2) complain("playbackRate is ignored, since it must be 1 or 2");
+    else if (speed !== this.wishes.speed) {
+      this.wishes.speed = speed;
+      this.command({ speed });
+    }
+  }
+
+  /** Whether it shows the last frame of a recording that is over. */
+  get ended(): boolean {
+    return this.position?.isAtEnd ?? false;
+  }
+
+  /** Whether it waits for a relay. */
+  get loading(): boolean {
+    return this.position?.isLoading ?? true;
+  }
+
+  /** The saved frames at which it has stopped, because they are lost or out of reach. */
+  get missing(): Gap | undefined {
+    if (!this.position?.missing) return undefined;
+    const { frames, is_lost } = this.position.missing;
+    const cause = is_lost ? "lost" : "unreachable";
+    return this.timeline.gap(this.position.take, frames.start, frames.end, cause);
+  }
+
+  /** What was never saved, and what has been found missing so far. */
+  get gaps(): Gap[] {
+    return [...this.timeline.gaps, ...this.failures];
+  }
+
+  get takes(): TakeSpan[] {
+    return this.timeline.takes.map(({ startS, endS, beganMs }) => ({ startS, endS, beganMs }));
+  }
+
+  /** Pauses, and goes one frame on or back. */
+  step(way: 1 | -1): void {
+    const next = this.place && this.timeline.beside(this.place, way < 0 ? -1 : 1);
+    this.paused = true;
+    this.goTo(next);
+  }
+
+  /** It stays `live` through seeks and pauses, for as long as a relay answers. */
+  override get status(): Status {
+    const status = super.status;
+    return this.position?.isServed && ["connecting", "lost"].includes(status) ? "live" : status;
+  }
+
+  override get sound(): boolean {
+    return this.soundtrack.isOn;
+  }
+
+  override set sound(on: boolean) {
+    this.soundtrack.isOn = on;
+  }
+
+  protected override onEvent(event: NetEvent | DecodeEvent): void {
+    switch (event.type) {
+      case "replay":
+        if ("outline" in event.event) this.onOutline(event.event.outline);
+        else this.onPosition(event.event.position);
+        this.emit("time", undefined);
+        return;
+      case "sound":
+        this.soundtrack.push(event.unit);
+        this.wasHeard ||= [packetsOf, voicesOf].some((of) => of(event.unit.bytes).length > 0);
+        break;
+      case "due":
+        // A picture that is meant to stand is not frozen.
+        if (event.frame === this.drawn.frame)
+          [this.drawn.agoMs, this.shownMs] = [0, performance.now()];
+        break;
+      case "room":
+        // What people say and point at now has nothing to do with this picture.
+        if (["room", "call"].includes(event.output.type)) super.onEvent(event);
+        break;
+      default:
+        if (event.type === "link" && !event.link.relay) this.isBriefed = false;
+        if (event.type === "status" && event.status === "connecting") this.soundtrack.clear();
+        super.onEvent(event);
+    }
+    this.hasSound = this.wasHeard;
+  }
+
+  private onOutline(outline: Outline): void {
+    [this.timeline, this.isComplete] = [new Timeline(outline), outline.ended];
+    if (this.isBriefed || outline.takes.length === 0) return;
+    this.isBriefed = true;
+    const { atS, paused, speed } = this.wishes;
+    this.command({ paused });
+    this.command({ speed });
+    this.goTo(this.place ?? this.timeline.placeAt(atS < 0 ? this.duration + atS : atS));
+  }
+
+  private onPosition(position: Position): void {
+    [this.position, this.place] = [position, position];
+    const [{ missing, take }, atS] = [this, this.currentTime];
+    if (!position.isLoading)
+      this.failures = this.failures.filter((it) => atS < it.startS || atS >= it.endS);
+    if (missing) this.failures.push(missing);
+    if (position.isLoading || missing) this.soundtrack.stop();
+    else if (take && !this.paused)
+      this.soundtrack.onShown(position.frame, take.fps, this.playbackRate);
+  }
+
+  private goTo(place: Place | undefined): void {
+    if (!place) return;
+    this.place = place;
+    this.command({ seek: [place.take, place.frame] });
+  }
+
+  private command(replay: ReplayCommand): void {
+    if (this.duration > 0) this.threads.net?.postMessage({ type: "input", input: { replay } });
+    this.emit("time", undefined);
+  }
+}
