@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use panorelay_node::keys::{CallRules, Keys, signed_part};
 use panorelay_proto::access::{Authority, Right, Withdrawal};
 use panorelay_proto::call::CallName;
+use panorelay_proto::unit::TakeId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -41,6 +42,23 @@ pub struct Call {
     /// The digest of the request that made it, and of the last few that changed it.
     pub made_by: String,
     pub changed_by: VecDeque<String>,
+    /// The links to its recordings that have not been revoked.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub shares: Vec<Share>,
+    /// Whether the API has not made the call, so that the record is there only for those links.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_only_shared: bool,
+}
+
+/// A link that plays one recording.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub id: String,
+    pub recording: TakeId,
+    /// What it bears, without the signature.
+    pub token: String,
+    /// Seconds since 1970.
+    pub expires_s: u64,
 }
 
 /// That a call has been closed.

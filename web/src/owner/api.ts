@@ -45,6 +45,13 @@ export type Export =
     }
   | { readonly state: "failed"; readonly error: string };
 
+/** A link that plays one recording. */
+export interface Share {
+  readonly id: string;
+  readonly link: string;
+  readonly expires_s: number;
+}
+
 export interface Recording {
   readonly call: string;
   readonly title: string;
@@ -55,6 +62,8 @@ export interface Recording {
   readonly ended: boolean;
   readonly whole: boolean;
   readonly export: Export | null;
+  readonly watch_link: string;
+  readonly shares: readonly Share[];
 }
 
 /** The server does not accept the token. */

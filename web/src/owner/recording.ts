@@ -3,17 +3,20 @@
 import { find, instantiate, setText, type View } from "../dom";
 import { clock } from "../replay/words";
 import { type Recording, sentence } from "./api";
+import { bindShares, type ShareActions } from "./shares";
 
 export class RecordingRow implements View<Recording> {
   readonly element = instantiate("recording");
+  private readonly shares: ReturnType<typeof bindShares>;
 
-  constructor(actions: { makeFile(): void; remove(): void }) {
+  constructor(actions: ShareActions & { makeFile(): void; remove(): void }) {
+    this.shares = bindShares(this.element, actions);
     find(this.element, ".export").onclick = actions.makeFile;
     find(this.element, ".delete").onclick = actions.remove;
   }
 
   show(
-    { title, began_ms, seconds, ended, whole, export: file }: Recording,
+    { title, began_ms, seconds, ended, whole, export: file, watch_link, shares }: Recording,
     isCurrent: boolean,
   ): void {
     const { element } = this;
@@ -31,9 +34,13 @@ export class RecordingRow implements View<Recording> {
     setText(element, ".problem", file?.state === "failed" ? sentence(file.error) : missing);
     setText(element, ".notes", file?.state === "ready" ? file.notes.map(sentence).join(" ") : "");
 
+    find<HTMLAnchorElement>(element, ".watch").href = watch_link;
+    setText(element, ".share", shares.length > 0 ? `Shared (${shares.length})` : "Share");
+    this.shares.show(shares);
+
     const [button, link] = [
       find<HTMLButtonElement>(element, ".export"),
-      find<HTMLAnchorElement>(element, "a"),
+      find<HTMLAnchorElement>(element, "a[download]"),
     ];
     button.disabled = file?.state === "working";
     setText(element, ".export", button.disabled ? "Making the MP4…" : "Make an MP4");
@@ -43,7 +50,7 @@ export class RecordingRow implements View<Recording> {
     button.hidden = !ended || !isCurrent || !link.hidden;
     if (file?.state === "ready") {
       link.href = new URL(file.url).pathname;
-      setText(element, "a", `Download (${Math.ceil(file.bytes / 1e6)} MB)`);
+      setText(element, "a[download]", `Download (${Math.ceil(file.bytes / 1e6)} MB)`);
     }
   }
 }

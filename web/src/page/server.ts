@@ -33,7 +33,8 @@ export function followServer(player: ViewerElement): void {
       isKnown = true;
     } catch (error) {
       isElsewhere = error instanceof NotFound;
-      if ((error as Error).message === DELETED) player.notices = WHEN_DELETED;
+      // Its recordings stay.
+      if ((error as Error).message === DELETED && !player.hasAttribute("recording")) player.notices = WHEN_DELETED;
     }
   };
   player.addEventListener("status", refresh);

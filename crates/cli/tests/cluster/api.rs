@@ -3,6 +3,7 @@
 mod calls;
 mod participants;
 mod recordings;
+mod shares;
 
 use std::process::Command;
 

@@ -22,6 +22,7 @@ mod packages;
 mod pictures;
 mod pki;
 mod recording;
+mod replay;
 mod restarts;
 mod serve;
 mod spool;

@@ -19,6 +19,7 @@ use tempfile::TempDir;
 
 use crate::archive::files_under;
 use crate::live_call::{PROGRAM, Process, entries, eventually};
+use crate::replay::Playback;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/stored");
 /// A take whose camera is gone is ended for it after a second, and not after two minutes.
@@ -63,6 +64,8 @@ fn fetches(cluster: &LocalCluster, call: &str, stored: &[PathBuf], count: usize)
     let fetched = frames_in(&[cluster.plan().folder.join(format!("{call}.panorec"))]);
     assert_eq!(fetched.len(), count);
     assert!(fetched == frames_in(stored), "the frames of {call} have changed");
+    let units = fetched.values().flat_map(|whole| whole.units.iter().map(|unit| (**unit).clone()));
+    Playback::assert_plays(cluster, call, &Vec::from_iter(units));
     String::from_utf8(output.stdout).unwrap()
 }
 

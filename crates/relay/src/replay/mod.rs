@@ -48,9 +48,6 @@ impl Replays {
     pub fn open(&mut self, conn: ConnId, applicant: Applicant, cx: &mut Context<'_>) {
         if let Subject::Recording(take) = applicant.subject {
             self.recordings.get(cx.now, &(applicant.call.clone(), take));
-            if !applicant.is_newcomer {
-                cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
-            }
         }
         self.sessions.insert(conn, ReplaySession::new(cx.now, applicant));
     }
@@ -239,6 +236,9 @@ fn inform(
         ));
     }
     if !session.applicant.is_newcomer {
+        if before.is_none() && !is_in_call {
+            cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
+        }
         let outline = recording.outline();
         if before.is_none_or(|it| it.outline() != outline) {
             cx.net.send(conn, ReplayMessage::Outline(outline).into());

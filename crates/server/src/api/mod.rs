@@ -7,6 +7,7 @@ mod links;
 mod owner;
 mod participants;
 mod recordings;
+mod shares;
 mod visits;
 
 use std::sync::Arc;
@@ -46,6 +47,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         .merge(links::routes())
         .merge(participants::routes())
         .merge(recordings::routes())
+        .merge(shares::routes())
         .split_for_parts();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);

@@ -12,6 +12,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use panorelay_node::keys::Scope;
 use panorelay_proto::call::CallName;
+use panorelay_proto::unit::TakeId;
 use panorelay_store::MAX_LIST;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
@@ -21,6 +22,7 @@ use utoipa_axum::routes;
 
 use super::answer::{Answer, Failure, Shared, check_limit, conflict, not_found};
 use super::owner::Owner;
+use super::shares::{RecordingPath, ReplayLinks};
 use crate::export_jobs;
 use crate::exports::Export;
 use crate::recordings::{Page, Recording};
@@ -57,16 +59,6 @@ struct RecordingQuery {
     after: Option<CallName>,
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Path)]
-struct RecordingPath {
-    /// The call's name.
-    #[param(value_type = String)]
-    name: CallName,
-    /// The recording's `id`.
-    id: u64,
-}
-
 #[derive(Serialize, ToSchema)]
 struct ListedRecording {
     #[serde(flatten)]
@@ -74,6 +66,8 @@ struct ListedRecording {
     /// Its call's title.
     title: String,
     export: Option<Export>,
+    #[serde(flatten)]
+    links: ReplayLinks,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -125,7 +119,8 @@ async fn list_recordings(
     let describe = |(recording, export): (Recording, _)| {
         let call = site.directory.cached(&recording.call);
         let title = call.map_or(recording.call.to_string(), |it| it.title.clone());
-        ListedRecording { recording, title, export }
+        let links = ReplayLinks::of(&site, &recording.call, TakeId(recording.id), &recording.takes);
+        ListedRecording { recording, title, export, links }
     };
     let recordings = recordings.into_iter().zip(exports).map(describe).collect();
     let keep_s = site.keep_recordings.map(|it| it.as_secs());

@@ -100,13 +100,20 @@ impl Directory {
 
     /// A call as it was last heard of, even if it is deleted.
     pub(crate) fn cached(&self, name: &CallName) -> Option<Arc<Call>> {
+        self.any_cached(name).filter(|call| !call.is_only_shared)
+    }
+
+    /// The same, even if it [is only shared](Call::is_only_shared).
+    pub(crate) fn any_cached(&self, name: &CallName) -> Option<Arc<Call>> {
         self.calls.read().get(name).cloned()
     }
 
     /// The calls in a scope that are not deleted, and when each was made.
     pub(crate) fn within(&self, scope: &Scope) -> Vec<(CallName, u64)> {
         let calls = self.calls.read();
-        let calls = calls.iter().filter(|(name, it)| scope.covers(Some(name)) && !it.rules.deleted);
+        let calls = calls.iter().filter(|(name, it)| {
+            scope.covers(Some(name)) && !it.rules.deleted && !it.is_only_shared
+        });
         calls.map(|(name, call)| (name.clone(), call.created_s)).collect()
     }
 
@@ -135,11 +142,16 @@ impl Directory {
             let is_known = self.cached(&name).is_some() || self.read(&name).await?.is_some();
             let is_taken = is_known || has_choice && self.has_recordings(&name).await?;
             if !is_taken {
-                let (version, made_by) = (self.keys.calendar_ms(), request.into());
-                let call = Call { version, made_by, ..make(&name) };
-                if !self.write(&name, call, Revision::ABSENT).await? {
-                    self.fetch(&name).await?;
-                }
+                let take_name = |call: &mut Call| {
+                    if call.is_only_shared {
+                        let new = Call { made_by: request.into(), ..make(&name) };
+                        let Call { shares, mut rules, .. } = std::mem::take(call);
+                        rules.max_viewers = new.rules.max_viewers;
+                        *call = Call { shares, rules, ..new };
+                    }
+                    io::Result::Ok(())
+                };
+                self.update_or_add(&name, take_name).await?;
             }
             if self.cached(&name).is_some_and(|it| it.made_by == request) {
                 return Ok(Some(name));
@@ -161,9 +173,23 @@ impl Directory {
         name: &CallName,
         change: impl Fn(&mut Call) -> Result<(), E>,
     ) -> Result<(), E> {
+        self.update_or_add(name, |call| match call.is_only_shared {
+            true => Err(io::Error::other("there is no such call").into()),
+            false => change(call),
+        })
+        .await
+    }
+
+    /// The same for any name. One without a record starts from one that [is only shared](Call::is_only_shared).
+    pub(crate) async fn update_or_add<E: From<io::Error>>(
+        &self,
+        name: &CallName,
+        change: impl Fn(&mut Call) -> Result<(), E>,
+    ) -> Result<(), E> {
         loop {
             let revision = self.fetch(name).await?;
-            let old = self.cached(name).ok_or(io::Error::other("there is no such call"))?;
+            let blank = || Arc::new(Call { is_only_shared: true, ..Call::default() });
+            let old = self.any_cached(name).unwrap_or_else(blank);
             let mut new = Call::clone(&old);
             change(&mut new)?;
             if new == *old {

@@ -1,0 +1,71 @@
+//! Links that play one recording.
+
+use panorelay_proto::replay::Subject;
+use panorelay_proto::unit::TakeId;
+
+use super::*;
+use crate::replay::Playback;
+
+impl Service {
+    /// Records a second of a call, and returns the recording's id.
+    fn record_one(&self, call: &str) -> u64 {
+        assert!(self.publish(call, "--record --duration-s 1").succeeds());
+        self.ask(0, &format!("GET recordings?call={call}"), NONE)["recordings"][0]["id"]
+            .as_u64()
+            .unwrap()
+    }
+
+    fn play(&self, call: &str, id: u64, share: &Value) -> Playback {
+        Playback::start(&self.cluster, call, Subject::Recording(TakeId(id)), text(&share["token"]))
+    }
+}
+
+#[test]
+fn a_shared_link_plays_one_recording_and_does_nothing_else() {
+    let mut service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    let first = service.record_one("site");
+    service.ask(0, "POST calls/site/end", NONE);
+    let (second, elsewhere) = (service.record_one("site"), service.record_one("yard"));
+    assert_ne!(first, second);
+    let share = service.ask(1, &format!("POST recordings/site/{first}/shares"), NONE);
+
+    let outline = service.play("site", first, &share).outline();
+    assert!(outline.takes.iter().map(|it| it.take.id).eq([TakeId(first)]));
+    assert!(service.play("site", second, &share).refusal().contains("another recording"));
+    assert!(service.play("yard", elsewhere, &share).refusal().contains("not for this call"));
+    let token = text(&share["token"]);
+    let live = Playback::start(&service.cluster, "site", Subject::Live, token).refusal();
+    assert!(live.contains("only plays one recording"), "{live}");
+    assert!(!service.start("recording verify site", token).succeeds());
+    service.token = token.into();
+    assert_eq!(service.retry(0, "GET recordings", &NONE).0, 401);
+}
+
+#[test]
+fn links_and_their_revocations_outlive_restarts_and_one_that_expires_stops_playing() {
+    let mut service = Service::new();
+    let id = service.record_one("site");
+    let path = format!("recordings/site/{id}/shares");
+    let [kept, revoked] =
+        ["a", "b"].map(|key| service.ask(0, &format!("POST {path} {key}"), json!({})));
+    assert_eq!(service.ask(1, &format!("POST {path} a"), json!({}))["token"], kept["token"]);
+    assert_eq!(service.retry(0, &format!("POST {path}"), &json!({ "valid_s": 0 })).0, 422);
+    assert_eq!(service.retry(0, "POST recordings/site/7/shares", &NONE).0, 404);
+
+    let mut playing = service.play("site", id, &revoked);
+    playing.outline();
+    service.ask(2, &format!("DELETE {path}/{}", text(&revoked["id"])), NONE);
+    assert!(playing.refusal().contains("revoked"));
+    let brief = service.ask(0, &format!("POST {path}"), json!({ "valid_s": 2 }));
+    assert!(service.play("site", id, &brief).refusal().contains("expired"));
+
+    // The API had not made this call, and its links do not take the name.
+    assert_eq!(service.ask(0, "GET calls", NONE)["calls"], json!([]));
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    (0..3).for_each(|relay| service.cluster.kill(relay).unwrap());
+    (0..3).for_each(|relay| service.cluster.restart(relay).unwrap());
+    assert_eq!(service.ask(0, "GET recordings", NONE)["recordings"][0]["shares"], json!([kept]));
+    service.play("site", id, &kept).outline();
+    assert!(service.play("site", id, &revoked).refusal().contains("revoked"));
+}

@@ -1,0 +1,172 @@
+//! Links that play one recording, and nothing else.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::Path;
+use axum::http::StatusCode;
+use panorelay_node::keys::signed_part;
+use panorelay_proto::access::{Authority, Withdrawal};
+use panorelay_proto::call::CallName;
+use panorelay_proto::decisions::MAX_RULED;
+use panorelay_proto::unit::TakeId;
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::answer::{Answer, Failure, Shared, check_range, conflict, not_found};
+use super::calls::MAX_LIFE_S;
+use super::owner::{IdempotencyKey, Owner};
+use crate::call::{Call, Share};
+use crate::site::Site;
+
+/// How long a link works, unless another time is asked for.
+const USUAL_LIFE_S: u64 = 30 * 86_400;
+/// How long the owner's own link works. Nothing lists it, so it is short.
+const WATCH_LIFE_S: u64 = 86_400;
+/// A call's record has every link to its recordings that still works.
+const MAX_SHARES: usize = 256;
+
+pub fn routes() -> OpenApiRouter<Arc<Site>> {
+    OpenApiRouter::new().routes(routes!(share_recording)).routes(routes!(revoke_share))
+}
+
+/// The recording that a path names.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct RecordingPath {
+    /// The call's name.
+    #[param(value_type = String)]
+    pub name: CallName,
+    /// The recording's `id`.
+    pub id: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct SharePath {
+    /// The link's `id`.
+    share: String,
+}
+
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewShare {
+    /// For how long it works, by default 30 days. Playing stops then.
+    valid_s: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct SharedLink {
+    id: String,
+    /// The page that plays the recording.
+    link: String,
+    /// What that link bears, for a player on your own page.
+    token: String,
+    /// When it stops working, in seconds since 1970.
+    expires_s: u64,
+}
+
+/// The links that play one recording.
+#[derive(Serialize, ToSchema)]
+pub struct ReplayLinks {
+    /// A new link for whoever asks, which works for a day.
+    watch_link: String,
+    /// The shared links that still work, oldest first.
+    shares: Vec<SharedLink>,
+}
+
+impl SharedLink {
+    fn of(site: &Site, name: &CallName, share: &Share) -> Self {
+        let token = site.keys.complete(&share.token);
+        let link = link(site, name, share.recording, &token);
+        Self { id: share.id.clone(), link, token, expires_s: share.expires_s }
+    }
+}
+
+impl ReplayLinks {
+    /// Those of the recording that has this id and these takes. A link may be from before it got its first take.
+    pub fn of(site: &Site, name: &CallName, id: TakeId, takes: &[TakeId]) -> Self {
+        let (call, now_s) = (site.directory.any_cached(name), site.keys.calendar_s());
+        let shares = call.iter().flat_map(|call| &call.shares);
+        let shares = shares.filter(|it| takes.contains(&it.recording) && it.expires_s > now_s);
+        Self {
+            watch_link: link(
+                site,
+                name,
+                id,
+                &site.keys.issue_share(name, id, now_s + WATCH_LIFE_S),
+            ),
+            shares: shares.map(|share| SharedLink::of(site, name, share)).collect(),
+        }
+    }
+}
+
+fn link(site: &Site, name: &CallName, TakeId(id): TakeId, token: &str) -> String {
+    format!("{}/?call={name}&recording={id}#token={token}", site.origin)
+}
+
+/// Makes a link that plays this recording, even while it is being made, and does nothing else.
+#[utoipa::path(post, path = "/api/recordings/{name}/{id}/shares", params(RecordingPath, IdempotencyKey),
+    request_body = Option<NewShare>, responses((status = CREATED, body = SharedLink), Failure))]
+async fn share_recording(
+    site: Shared,
+    owner: Owner,
+    Path(RecordingPath { name, id }): Path<RecordingPath>,
+    body: Option<Json<NewShare>>,
+) -> Answer<(StatusCode, Json<SharedLink>)> {
+    owner.check(&name)?;
+    let Json(NewShare { valid_s }) = body.unwrap_or_default();
+    check_range("valid_s", valid_s, 1..=MAX_LIFE_S)?;
+    // Its record says where one recording ends and the next begins.
+    site.directory.read(&name).await?;
+    if block_in_place(|| site.recordings().of_call(&name))?.iter().all(|it| it.id != id) {
+        return Err(not_found("there is no such recording"));
+    }
+    let (recording, now_s) = (TakeId(id), site.keys.calendar_s());
+    let expires_s = now_s + valid_s.unwrap_or(USUAL_LIFE_S);
+    let token = signed_part(&site.keys.issue_share(&name, recording, expires_s)).to_owned();
+    let id = owner.request.unwrap_or_else(|| format!("{:016x}", fastrand::u64(..)));
+    let share = Share { id, recording, token, expires_s };
+    site.directory.update_or_add(&name, |call| add(call, &share, now_s)).await?;
+    let call = site.directory.any_cached(&name).unwrap_or_default();
+    let share = call.shares.iter().find(|it| it.id == share.id).unwrap_or(&share);
+    Ok((StatusCode::CREATED, Json(SharedLink::of(&site, &name, share))))
+}
+
+/// Adds a link, unless an earlier try of the request has. There must be room to revoke them all.
+fn add(call: &mut Call, share: &Share, now_s: u64) -> Answer<()> {
+    call.shares.retain(|it| it.expires_s > now_s);
+    if call.shares.iter().any(|it| it.id == share.id) {
+        return Ok(());
+    }
+    if call.shares.len() >= MAX_SHARES.min(MAX_RULED.saturating_sub(call.rules.count())) {
+        return Err(conflict(format!(
+            "a call's recordings can have {MAX_SHARES} links that work, and {MAX_RULED} that are revoked"
+        )));
+    }
+    call.shares.push(share.clone());
+    Ok(())
+}
+
+/// Revokes a link. Whoever plays the recording by it is stopped.
+#[utoipa::path(delete, path = "/api/recordings/{name}/{id}/shares/{share}",
+    params(RecordingPath, SharePath), responses((status = NO_CONTENT), Failure))]
+async fn revoke_share(
+    site: Shared,
+    owner: Owner,
+    Path(RecordingPath { name, .. }): Path<RecordingPath>,
+    Path(SharePath { share }): Path<SharePath>,
+) -> Answer {
+    owner.check(&name)?;
+    let revoke = |call: &mut Call| -> Answer<()> {
+        for revoked in call.shares.extract_if(.., |it| it.id == share) {
+            call.rules.withdraw(&revoked.token, Withdrawal::Revoked);
+        }
+        Ok(())
+    };
+    site.directory.update_or_add(&name, revoke).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,37 @@
+/** The part of a recording's row in which it is shared. */
+
+import { copyOnClick, find, instantiate, List, setText, type View } from "../dom";
+import type { Share } from "./api";
+
+export interface ShareActions {
+  share(validS: number): void;
+  revoke(share: Share): void;
+}
+
+/** Binds a row's button and panel, and returns the list of its links. */
+export function bindShares(row: HTMLElement, actions: ShareActions): List<Share> {
+  const [button, panel] = [find(row, ".share"), find(row, ".shares")];
+  button.onclick = () => {
+    panel.hidden = !panel.hidden;
+    button.ariaExpanded = String(!panel.hidden);
+  };
+  find(panel, ".make").onclick = () =>
+    actions.share(Number(find<HTMLSelectElement>(panel, "select").value));
+  return new List(
+    find(panel, ".links"),
+    (share) => share.id,
+    (share) => viewOf(share, actions),
+  );
+}
+
+function viewOf(share: Share, actions: ShareActions): View<Share> {
+  const element = instantiate("share");
+  copyOnClick(find(element, ".copy"), () => find(element, "code").textContent);
+  find(element, ".revoke").onclick = () => actions.revoke(share);
+  const show = ({ link, expires_s }: Share) => {
+    const format = { dateStyle: "medium", timeStyle: "short" } as const;
+    setText(element, "span", `Until ${new Date(1000 * expires_s).toLocaleString(undefined, format)}`);
+    setText(element, "code", link);
+  };
+  return { element, show };
+}
