@@ -180,10 +180,10 @@ impl Accounts {
         let (trunks, all_trunks) = (self.trunks(self.max_level), self.trunks(MaxLevel::Top));
         let room = |least_share| self.room_for_signals(limit, least_share);
         let (signals, signal_cap) = self.settle_signals(room(params().least_signal_share));
-        let bundles = room(params().least_bundle_share);
+        // This much fits into what is never handed out, so bundles have it on an overfull relay too.
+        let least = limit * params().late_bundle_share;
         let [(_, bundle_cap), (_, late_bundle_cap)] =
-            [bundles, bundles.min(limit * params().late_bundle_share)]
-                .map(|it| self.settle_signals(it));
+            [room(params().least_bundle_share).max(least), least].map(|it| self.settle_signals(it));
         let for_viewers = usable - signals - trunks - self.need.urgent - self.need.steady;
         let for_recorder = usable - bases - self.trunks(MaxLevel::Base);
 
@@ -340,6 +340,14 @@ mod tests {
                 .map(|cap| cap.map(|cap| cap.0 / 1000))
         };
         assert_eq!([7, 70].map(caps_kbps), [[None; 3], [Some(57), Some(214), Some(28)]]);
+    }
+
+    #[test]
+    fn bundles_go_on_although_the_bases_fill_all_that_is_planned_for() {
+        let signals = vec![(Rate::mbps(1.0), 8)];
+        let shard = Usage { bases: Rate::mbps(92.0), signals, ..usage(92, 15.0, 0.0) };
+        let summary = accounts(vec![shard]).settle(Time(0), Rate::mbps(100.0));
+        assert_eq!([summary.signal_cap, summary.bundle_cap], [Some(Rate::ZERO), None]);
     }
 
     #[test]
