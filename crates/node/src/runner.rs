@@ -291,17 +291,21 @@ impl<M: Machine + Send + 'static> Runner<M> {
         }
     }
 
-    /// Accepts the clients that wait, or as many as fit the budget. Returns whether that was all.
+    /// Accepts the clients that wait, or as many as fit the budget. A full machine then gets as long
+    /// again to refuse the newcomers among the rest. Returns whether all had their handshakes.
     fn accept(&mut self) -> bool {
-        let started = clock::now();
-        while self.host.accept(self.now, &mut |burst| self.socket.send(burst)) {
-            let before = std::mem::replace(&mut self.now, clock::now()).max(started);
-            self.handle.stats.accepted(self.now - before);
-            if self.now - started >= ACCEPT_BUDGET {
-                return false;
-            }
+        let (started, sink) = (clock::now(), &mut |burst: Burst<'_>| self.socket.send(burst));
+        self.now = started;
+        while self.now - started < ACCEPT_BUDGET && self.host.accept(self.now, sink) {
+            self.now = clock::now();
         }
-        true
+        let (has_accepted_all, until) =
+            (self.now - started < ACCEPT_BUDGET, self.now + ACCEPT_BUDGET);
+        while !has_accepted_all && self.now < until && self.host.refuse_newcomer(self.now, sink) {
+            self.now = clock::now();
+        }
+        self.handle.stats.accepted(self.now - started);
+        has_accepted_all
     }
 
     /// Waits until there is work, and at least until `next_turn`.

@@ -33,6 +33,9 @@ pub struct Load {
     pub work: Vec<u32>,
     /// Each shard's viewers of this call, without standbys.
     pub viewers: Vec<u32>,
+    /// How many viewers of this call it has ever begun to feed, modulo 2^32.
+    #[serde(default)]
+    pub arrivals: u32,
     /// The sender's calendar, in seconds since 1970.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub calendar_s: Option<u64>,
@@ -49,8 +52,6 @@ pub struct CpuRoom {
     pub seeks_calls: bool,
     /// Whether packets hardly wait for its threads.
     pub is_prompt: bool,
-    /// Whether so many clients are connecting that one may take seconds to get through.
-    pub is_rushed: bool,
 }
 
 impl Load {
@@ -94,6 +95,7 @@ mod tests {
             cpu: None,
             work: vec![u32::MAX],
             viewers: vec![u32::MAX],
+            arrivals: 0,
             calendar_s: None,
         };
         assert!(!load.is_valid() && load.clamped().is_valid());

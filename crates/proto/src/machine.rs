@@ -71,6 +71,11 @@ impl StreamState {
 pub trait Net {
     /// Starts a connection. [`Event::Opened`] or [`Event::Closed`] follows.
     fn dial(&mut self, address: SocketAddr) -> ConnId;
+    /// Like [`Self::dial`], for a viewer that has yet to be admitted. Its handshake gives way to all
+    /// others, and a full relay may answer it with [`Refusal::of_handshake`](crate::wire::Refusal::of_handshake).
+    fn dial_as_newcomer(&mut self, address: SocketAddr) -> ConnId {
+        self.dial(address)
+    }
     /// Like [`Self::dial`], for an address that several may share.
     fn dial_listener(&mut self, address: SocketAddr, _listener: Listener) -> ConnId {
         self.dial(address)
@@ -120,6 +125,10 @@ pub trait Machine {
     fn wake(&mut self, now: Time, net: &mut dyn Net);
     /// When [`Self::wake`] is next needed. Any call on the machine may change it.
     fn deadline(&self) -> Time;
+    /// Whether it would refuse any newcomer, so that a driver which is short of time need not shake hands.
+    fn is_full(&self, _now: Time) -> bool {
+        false
+    }
     /// A hint to prefetch into the CPU cache the state that the machine's next calls will use.
     fn prefetch(&self) {}
     /// A hint to prefetch the state that a datagram on each of `conns` will use.

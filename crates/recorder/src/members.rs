@@ -18,7 +18,8 @@ pub enum Redundancy {
 }
 
 impl Redundancy {
-    pub(crate) fn copies(self) -> usize {
+    /// That number.
+    pub fn copies(self) -> usize {
         match self {
             Self::Two => 2,
             Self::Three => 3,

@@ -23,8 +23,10 @@ use super::pacer::Pacer;
 use super::room_store::Requests;
 use super::shard_message::{ShardEnvelope, ShardMessage};
 use super::shares::Curb;
+use crate::admission::params::params as admission_params;
 use crate::admission::threshold;
 use crate::params::cpu::params as cpu_params;
+use crate::params::peers::params as peer_params;
 use crate::params::session::params;
 
 /// The part of a shard that belongs to no one call.
@@ -45,6 +47,10 @@ pub(super) struct ShardState {
     /// The new cameras that it has taken since its last tick, and in the tick before. The summary
     /// may show neither yet.
     pub new_cameras: [u32; 2],
+    /// About how many newcomers it has kept from other shards, that the summary does not show yet.
+    pub kept_newcomers: u32,
+    /// When a home last had no room for one of its newcomers.
+    pub refused_at: Option<Time>,
     /// The calls whose cameras it has refused, and when those will try again.
     pub refused_cameras: BTreeMap<CallName, Time>,
     /// When another relay last said that it has the CPU to look for a call.
@@ -104,6 +110,8 @@ impl ShardState {
             searches: RateLimit::new(now, cpu_params().search_interval * 8.0),
             retries: RateLimit::new(now, TimeDelta::ZERO),
             new_cameras: [0; 2],
+            kept_newcomers: 0,
+            refused_at: None,
             refused_cameras: BTreeMap::new(),
             room_elsewhere_at: None,
             prompt_peers: BTreeMap::new(),
@@ -177,16 +185,27 @@ impl ShardState {
         sum
     }
 
+    /// Whether newcomers are being refused because the relays are full, and not just one call.
+    pub fn is_full(&self, now: Time) -> bool {
+        let is_crowded = || {
+            let of_egress =
+                self.summary.committed / (self.config.member.capacity * self.threshold());
+            let of_cpu = self.summary.cpu.map_or(0.0, |cpu| cpu.fullness);
+            of_egress.max(of_cpu) > admission_params().overfull_share
+        };
+        self.refused_at.is_some_and(|at| now - at < peer_params().load_interval) && is_crowded()
+    }
+
     /// Whether the relay has the CPU for another camera, which `records` or does not.
     pub fn takes_cameras(&self, records: bool) -> bool {
-        self.summary.cpu.is_none_or(|cpu| cpu.cameras(records) > 0.0)
+        self.summary.cpu.is_none_or(|cpu| cpu.cameras(records).hoped > 0.0)
     }
 
     /// Whether the cameras that have just come may turn out to take all the CPU that is left, if
     /// each shard has had as many as this one.
     pub fn has_too_many_new_cameras(&self, records: bool) -> bool {
         let taken = self.new_cameras.iter().sum::<u32>() as usize * self.config.member.ports.len();
-        self.summary.cpu.is_some_and(|cpu| taken as f64 > cpu.cameras(records))
+        self.summary.cpu.is_some_and(|cpu| taken as f64 > cpu.cameras(records).certain)
     }
 
     /// Whether the relay has the CPU for another call whose viewers wait for their camera.

@@ -8,12 +8,14 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::load::CpuRoom;
-use panorelay_proto::member::RelayId;
+use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
+use panorelay_recorder::Redundancy;
 
 use super::config::TICK;
 use super::counters::Counters;
 use super::lag::LagWatch;
+use crate::admission::surviving_share;
 use crate::params::cpu::params;
 use crate::params::egress::params as egress_params;
 
@@ -45,8 +47,9 @@ pub(super) fn sending_cost(bitrate: Rate) -> f64 {
     params().sent_mbps * bitrate.as_mbps()
 }
 
-pub(super) fn receiving_cost(bitrate: Rate) -> f64 {
-    params().received_mbps * bitrate.as_mbps()
+/// A camera's packets come one by one, and so cost more than those that relays send each other in bursts.
+pub(super) fn ingesting_cost(bitrate: Rate) -> f64 {
+    params().ingested_mbps * bitrate.as_mbps()
 }
 
 /// One shard's work, in nominal cores.
@@ -77,7 +80,7 @@ pub(super) struct CpuMeter {
     pub load: Option<CpuLoad>,
     /// The connections that have opened since it was last read.
     pub handshakes: u64,
-    /// The nominal seconds that bytes had taken when it was last read.
+    /// The nominal seconds that sending had taken when it was last read.
     spent_s: f64,
     read_at: Time,
 }
@@ -89,12 +92,10 @@ impl CpuMeter {
 
     /// Notes in `usage` what has been done since the last call.
     pub fn read(&mut self, now: Time, counters: &Counters, usage: &mut CpuUsage) {
-        let in_a_second = |bytes: u64| Rate(bytes as i64 * 8);
         let sent = counters.bytes_to_viewers + counters.bytes_to_relays;
-        let spent_s =
-            sending_cost(in_a_second(sent)) + receiving_cost(in_a_second(counters.bytes_in));
+        let spent_s = sending_cost(Rate(sent as i64 * 8));
         let span = (now - self.read_at).max(TICK);
-        usage.bytes = (spent_s - self.spent_s) / span.as_secs();
+        usage.bytes += (spent_s - self.spent_s) / span.as_secs();
         usage.handshakes =
             std::mem::take(&mut self.handshakes) as f64 * (params().handshake / span);
         (usage.load, self.spent_s, self.read_at) = (self.load, spent_s, now);
@@ -113,6 +114,8 @@ struct Estimator {
     calm_speed: f64,
     /// The speed if a rush is believed whole.
     wary_speed: f64,
+    /// The speed that it is rising toward.
+    hoped_speed: f64,
 }
 
 impl Estimator {
@@ -123,6 +126,7 @@ impl Estimator {
         speed: 1.0,
         calm_speed: 1.0,
         wary_speed: 1.0,
+        hoped_speed: 1.0,
     };
 
     /// Takes one thread's load and nominal work over a `span`.
@@ -140,6 +144,7 @@ impl Estimator {
         // and never on the strength of a rush's handshakes.
         let risen = |speed: f64| speed + weight * (least - speed).max(0.0);
         self.wary_speed = risen(self.wary_speed).min(most);
+        self.hoped_speed = self.wary_speed.max(least);
         // A rush fills whatever time is left, and makes any core seem slow. But it is also the first
         // to show that a core is shared. So it is believed in part, until nearly no time is left.
         let is_blurred = self.is_rushed() && self.runnable < egress_params().widen_above_cpu;
@@ -165,20 +170,52 @@ fn capacity_at(speed: f64, share: f64) -> f64 {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct CpuSummary {
     pub room: CpuRoom,
-    /// How many more cameras of the usual bitrates it has room for.
-    cameras: f64,
-    /// How many of those may record.
-    recording_cameras: f64,
-    /// What is committed of the shards or of the recorder, as a share of the most that may be.
+    /// How many more cameras of the usual bitrates the shards have room for, and the recorder.
+    cameras: [CameraRoom; 2],
+    /// What is committed of the shards, and of the recorder, as a share of the most that may be.
     pub fullness: f64,
+    pub recorder_fullness: f64,
     /// Whether it should leave its work to other relays.
     pub is_too_slow: bool,
 }
 
+/// Room for cameras, as a number of them.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct CameraRoom {
+    pub certain: f64,
+    /// If the cores go on being as fast as they have just been. Until that is known, a camera waits.
+    pub hoped: f64,
+}
+
+impl CameraRoom {
+    /// For threads that have this `room` at a given speed, and cameras that `each` take so much of it.
+    fn of(threads: &Estimator, room: impl Fn(f64) -> f64, each: f64) -> Self {
+        Self { certain: room(threads.wary_speed) / each, hoped: room(threads.hoped_speed) / each }
+    }
+}
+
 impl CpuSummary {
     /// How many more cameras of the usual bitrates it has room for, if each `records` or none does.
-    pub fn cameras(&self, records: bool) -> f64 {
-        if records { self.recording_cameras } else { self.cameras }
+    pub fn cameras(&self, records: bool) -> CameraRoom {
+        let (one, other) = (self.cameras[0], self.cameras[usize::from(records)]);
+        CameraRoom { certain: one.certain.min(other.certain), hoped: one.hoped.min(other.hoped) }
+    }
+}
+
+/// The shares of their capacity that a relay's threads may commit, so that they carry the worst failure.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Shares {
+    shards: f64,
+    recorder: f64,
+}
+
+impl Shares {
+    pub fn among(members: &[Member], region: &str, redundancy: Redundancy) -> Self {
+        let shards = surviving_share(members, region, &[]);
+        // Where each relay holds a replica of every take, a failure brings its recorder no more.
+        let holds_all =
+            members.iter().filter(|it| it.region == region).count() <= redundancy.copies();
+        Self { shards, recorder: if holds_all { 1.0 } else { shards } }
     }
 }
 
@@ -201,13 +238,12 @@ impl CpuAccount {
         }
     }
 
-    /// Takes what the shards have last said. The relay may commit this `share` of its
-    /// capacity, and the worst failure would bring it this `handover` of work.
+    /// Takes what the shards have last said. The worst failure would bring the relay this `handover` of work.
     pub fn settle<'a>(
         &mut self,
         now: Time,
         shards: impl ExactSizeIterator<Item = &'a CpuUsage> + Clone,
-        share: f64,
+        shares: Shares,
         handover: f64,
     ) -> Option<CpuSummary> {
         let span = now - std::mem::replace(&mut self.settled_at, now);
@@ -218,18 +254,14 @@ impl CpuAccount {
         let done = sum(|it| it.peers + it.waiting + it.bytes);
         self.shards.update(span, runnable / count, done / count, sum(|it| it.handshakes) / count);
         let [capacity, admissible] =
-            [1.0, share].map(|it| count * capacity_at(self.shards.speed, it));
+            [1.0, shares.shards].map(|it| count * capacity_at(self.shards.speed, it));
         let committed = sum(|it| it.peers + it.firm_bytes);
         let exposed = committed + handover;
         let spare = (admissible - committed).min(capacity - exposed);
 
         let recordings = sum(|it| it.recordings);
         self.recorder.update(span, recorder_load, recordings, 0.0);
-        let recordable = capacity_at(self.recorder.speed, share);
-        // A call brings viewers who cannot be counted yet, so it gets no benefit of the doubt.
-        let certain = count * capacity_at(self.shards.wary_speed, share);
-        let for_calls = spare.min(certain - committed) - certain * params().viewers_only_share;
-        let for_recordings = for_calls.min(recordable - recordings);
+        let recordable = |speed| capacity_at(speed, shares.recorder);
 
         if let Some(lag) = shards.clone().filter_map(|it| it.load?.lag).max() {
             self.lag.update(lag);
@@ -238,20 +270,29 @@ impl CpuAccount {
 
         let assured = params().assured - sum(|it| it.peers);
         let at_least = |room: f64, least: f64| if least > 0.0 { room.max(least) } else { room };
-        let for_calls = at_least(for_calls, assured);
-        let for_recordings = at_least(for_recordings, assured - recordings);
+        // The calls that are taken should have room for their viewers.
+        let kept = committed + sum(|it| it.peers) * params().call_growth;
+        let for_calls = |speed| {
+            let [all, own] = [1.0, shares.shards].map(|it| count * capacity_at(speed, it));
+            at_least(own.min(all - handover) - kept, assured)
+        };
+        let for_recordings = |speed| at_least(recordable(speed) - recordings, assured - recordings);
+        let recording = params().recording + sending_cost(USUAL_TAKE_RATE);
         Some(CpuSummary {
             room: CpuRoom {
                 spare: at_least(spare, assured),
                 unused: at_least(capacity - committed, assured),
-                seeks_calls: for_calls > sum(|it| it.waiting) * params().waiting_weight,
-                is_rushed: self.shards.is_rushed(),
+                seeks_calls: for_calls(self.shards.hoped_speed)
+                    > sum(|it| it.waiting) * params().waiting_weight,
                 is_prompt: self.lag.is_prompt(),
             },
             is_too_slow: self.lag.should_make_way(prompt_peers),
-            cameras: for_calls / receiving_cost(USUAL_TAKE_RATE),
-            recording_cameras: for_recordings / receiving_cost(USUAL_TAKE_RATE),
-            fullness: (committed / admissible).max(exposed / capacity).max(recordings / recordable),
+            cameras: [
+                CameraRoom::of(&self.shards, for_calls, ingesting_cost(USUAL_TAKE_RATE)),
+                CameraRoom::of(&self.recorder, for_recordings, recording),
+            ],
+            fullness: (committed / admissible).max(exposed / capacity),
+            recorder_fullness: recordings / recordable(self.recorder.speed),
         })
     }
 }
@@ -267,8 +308,9 @@ mod tests {
             load: Some(CpuLoad { busy: 0.0, runnable, recorder, lag: None }),
             ..usage
         }];
+        let shares = Shares { shards: 2.0 / 3.0, recorder: 2.0 / 3.0 };
         let mut account = CpuAccount::new(Time(0));
-        let settle = |tick| account.settle(Time(tick * TICK.0), shards.iter(), 2.0 / 3.0, handover);
+        let settle = |tick| account.settle(Time(tick * TICK.0), shards.iter(), shares, handover);
         (1..100).filter_map(settle).reduce(|_, later| later).unwrap()
     }
 
@@ -307,10 +349,39 @@ mod tests {
         let takes = |peers: f64, recordings: f64| {
             let usage = CpuUsage { peers, recordings, ..CpuUsage::default() };
             let summary = settled(peers + 0.12, recordings + 0.12, usage);
-            (summary.cameras(true) > 0.0, summary.room.spare > 0.0)
+            (summary.cameras(true).hoped > 0.0, summary.room.spare > 0.0)
         };
         assert_eq!([takes(0.3, 0.3), takes(0.5, 0.3)], [(true, true), (false, false)]);
         assert_eq!([takes(0.45, 0.3), takes(0.3, 0.5)], [(false, true); 2]);
+    }
+
+    /// Sixty takes begin together at a recorder that they would keep busy for this share of its time.
+    /// Returns how many it takes before it first refuses one.
+    fn takes_until_a_refusal(busy_with_all: f64, relays: u32) -> usize {
+        let member = |id| Member::new(RelayId(id), [10, 0, 0, 1].into(), vec![1], Rate::mbps(1.0));
+        let shares = Shares::among(&Vec::from_iter((0..relays).map(member)), "", Redundancy::Three);
+        let (mut account, mut takes) = (CpuAccount::new(Time(0)), 0.0);
+        for tick in 1..100 {
+            let load = CpuLoad { recorder: busy_with_all * takes / 60.0, ..CpuLoad::default() };
+            let usage =
+                CpuUsage { load: Some(load), recordings: 0.02 * takes, ..CpuUsage::default() };
+            let summary = account.settle(Time(tick * TICK.0), [usage].iter(), shares, 0.0);
+            let room = summary.unwrap().cameras(true);
+            if room.hoped <= 0.0 {
+                break;
+            }
+            takes = (takes + room.certain.max(0.0).ceil()).min(60.0);
+        }
+        takes as usize
+    }
+
+    #[test]
+    fn cameras_that_begin_together_are_not_refused_before_the_cores_have_shown_their_speed() {
+        assert_eq!(takes_until_a_refusal(0.8, 3), 60);
+        assert!(
+            (45..56).contains(&takes_until_a_refusal(0.8, 4)),
+            "a failure would add to its takes"
+        );
     }
 
     #[test]

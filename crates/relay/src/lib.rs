@@ -65,6 +65,7 @@ use panorelay_proto::recording::RecorderMessage;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Message, misbehaved};
+use panorelay_recorder::Redundancy;
 use rustc_hash::FxHashMap;
 
 pub use self::bucket::{EgressBucket, SocketGate};
@@ -73,7 +74,7 @@ pub use self::config::Config;
 use self::config::TICK;
 use self::context::{Context, ShardState};
 pub use self::cpu::CpuLoad;
-use self::cpu::{CpuAccount, CpuMeter};
+use self::cpu::{CpuAccount, CpuMeter, Shares};
 use self::egress::{Accounts, MaxLevel, Usage};
 use self::hello::Identity;
 use self::replay::Replays;
@@ -81,7 +82,6 @@ use self::room_sweeper::Sweeper;
 use self::router::{CallRouter, Origin};
 use self::shard_message::ShardMessage;
 use self::viewers::Viewers;
-use crate::admission::surviving_share;
 pub use counters::Counters;
 pub use events::{EventKind, RelayEvent, Resource};
 pub use limits::RateLimit;
@@ -108,6 +108,7 @@ pub struct Shard {
     accounts: Option<(Accounts, CpuAccount)>,
     /// Likewise, and only with a catalog.
     sweepers: Vec<Sweeper>,
+    redundancy: Redundancy,
     tick_at: Time,
     /// Whether the operator has asked for a drain. A slow relay also drains by itself, until it is well.
     is_told_to_drain: bool,
@@ -125,6 +126,7 @@ impl Shard {
             accounts: (config.shard == 0)
                 .then(|| (Accounts::new(now, config.member.ports.len()), CpuAccount::new(now))),
             sweepers: Vec::new(),
+            redundancy: Redundancy::default(),
             tick_at: now,
             is_told_to_drain: false,
             state: ShardState::new(now, config),
@@ -136,6 +138,11 @@ impl Shard {
         if !members.is_empty() && members != self.state.members {
             (self.state.members, self.tick_at) = (members, self.tick_at.min(now));
         }
+    }
+
+    /// Tells the first shard how many replicas the recorder makes.
+    pub fn set_redundancy(&mut self, redundancy: Redundancy) {
+        self.redundancy = redundancy;
     }
 
     /// Says how hard the threads have lately worked. Until then, the CPU is taken to have no limit.
@@ -340,11 +347,8 @@ impl Shard {
         accounts.shards[0] = usage;
         let mut summary = accounts.settle(now, state.config.member.capacity);
         let handover = handovers::settle(&accounts.shards, state, &mut summary);
-        let (shards, share) = (
-            accounts.shards.iter().map(|it| &it.cpu),
-            surviving_share(&state.members, &state.config.member.region, &[]),
-        );
-        summary.cpu = cpu.settle(now, shards, share, handover);
+        let shares = Shares::among(&state.members, &state.config.member.region, self.redundancy);
+        summary.cpu = cpu.settle(now, accounts.shards.iter().map(|it| &it.cpu), shares, handover);
         let is_too_slow = summary.cpu.is_some_and(|cpu| cpu.is_too_slow);
         if is_too_slow != was_too_slow {
             let kind = if is_too_slow { EventKind::Slow } else { EventKind::SlowOver };
@@ -386,6 +390,7 @@ impl Shard {
             }
             ShardMessage::Summary(summary) => {
                 cx.shard.summary = summary;
+                cx.shard.kept_newcomers /= 2;
                 self.review_draining(now, net);
             }
             ShardMessage::Calendar(relay, calendar_s) => {
@@ -502,7 +507,8 @@ impl Machine for Shard {
                 (None, Event::Opened) => drop(self.unauthenticated.insert(conn, now)),
                 (None, Event::Closed) => drop(self.unauthenticated.remove(&conn)),
                 (None, Event::Message(first)) => {
-                    if self.unauthenticated.remove(&conn).is_some() {
+                    let is_staying = self.viewers.sessions.remove(&conn).is_some();
+                    if is_staying || self.unauthenticated.remove(&conn).is_some() {
                         self.on_hello(now, conn, first, net);
                     }
                 }
@@ -534,6 +540,10 @@ impl Machine for Shard {
         let timers =
             self.calls.timers.next().min(self.viewers.deadline()).min(self.replays.deadline());
         timers.min(self.tick_at).min(self.state.pacer.deadline())
+    }
+
+    fn is_full(&self, now: Time) -> bool {
+        self.state.is_full(now)
     }
 
     fn prefetch_for(&self, conns: &[ConnId]) {

@@ -9,7 +9,7 @@ use panorelay_proto::take::Take;
 use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Constraints, Message, Reason, Refusal};
 
-use super::context::Context;
+use super::context::{Context, ShardState};
 use super::credentials::{Credentials, barred, for_now};
 use super::session::ViewerSession;
 use super::shard_message::{AssignOutcome, AssignResponse};
@@ -58,6 +58,20 @@ fn full(detail: &str, cx: &mut Context<'_>) -> Refusal {
     refusal
 }
 
+/// Whether a viewer may stay on this shard in place of dialling an endpoint. Another shard of the same
+/// relay will do if it `has_call` already, and is not much busier.
+fn can_stand_for(endpoint: &Endpoint, has_call: bool, shard: &ShardState) -> bool {
+    let (member, own, work) = (&shard.config.member, shard.config.shard, &shard.summary.work);
+    let by_port = || member.ports.iter().position(|&port| port == endpoint.address.port());
+    let assigned = endpoint.shard.map(usize::from).or_else(by_port);
+    let is_as_good = |&other: &u32| {
+        let busy = f64::from(work[own] + shard.kept_newcomers);
+        has_call && busy * params().migrate_below_share <= f64::from(other)
+    };
+    endpoint.relay == member.id
+        && assigned.is_some_and(|it| it == own || work.get(it).is_some_and(is_as_good))
+}
+
 impl Viewers {
     /// Takes in a viewer that has no seat or must ask for it again, and asks for its admission.
     pub fn receive(
@@ -97,9 +111,10 @@ impl Viewers {
             self.last_join.remove(&(session.call.clone(), session.credentials.viewer));
         }
         session.assign_pending = false;
+        let has_call = self.by_call.contains_key(&session.call);
         if session.admitted {
             session.on_move_answered(conn, answer, cx);
-        } else if let Err(refusal) = session.on_admission_answered(conn, answer, cx) {
+        } else if let Err(refusal) = session.on_admission_answered(conn, answer, has_call, cx) {
             cx.refuse(conn, refusal);
         }
     }
@@ -128,14 +143,14 @@ impl ViewerSession {
         }
         let ticket = self.credentials.ticket(&self.call, &answer.decisions);
         let take = answer.homes.map(|homes| homes.take.clone());
-        cx.net.send(conn, Message::Assignment { endpoints, ticket, take });
+        cx.net.send(conn, Message::Assignment { endpoints, ticket, take, here: None });
     }
 
     fn assign(
         &mut self,
         conn: ConnId,
         (endpoints, seat): (Vec<Endpoint>, ParticipantId),
-        take: Option<Take>,
+        (take, has_call): (Option<Take>, bool),
         decisions: &Decisions,
         cx: &mut Context<'_>,
     ) {
@@ -144,13 +159,18 @@ impl ViewerSession {
         cx.shard.counters.admitted += 1;
         let during = (&self.call, take.as_ref().map(|take| take.id));
         let ticket = self.credentials.first_ticket(during, seat, decisions, cx);
-        cx.net.send(conn, Message::Assignment { endpoints, ticket, take });
+        let here = endpoints.iter().find(|it| can_stand_for(it, has_call, cx.shard));
+        let own = cx.shard.config.member.endpoint(cx.shard.config.shard);
+        cx.shard.kept_newcomers += u32::from(here.is_some_and(|it| *it != own));
+        let here = here.map(|it| it.relay);
+        cx.net.send(conn, Message::Assignment { endpoints, ticket, take, here });
     }
 
     fn on_admission_answered(
         &mut self,
         conn: ConnId,
         AssignResponse { outcome, homes, decisions }: AssignResponse,
+        has_call: bool,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
         let live = homes.as_ref().filter(|homes| !homes.ended).map(|homes| homes.take.id);
@@ -159,12 +179,13 @@ impl ViewerSession {
         match outcome {
             AssignOutcome::Assigned(endpoints, Some(seat)) => {
                 let take = homes.map(|homes| homes.take.clone());
-                self.assign(conn, (endpoints, seat), take, &decisions, cx);
+                self.assign(conn, (endpoints, seat), (take, has_call), &decisions, cx);
             }
             AssignOutcome::Early(endpoints, seat) => {
-                self.assign(conn, (endpoints, seat), None, &decisions, cx)
+                self.assign(conn, (endpoints, seat), (None, has_call), &decisions, cx)
             }
             AssignOutcome::Assigned(_, None) => {
+                cx.shard.refused_at = Some(cx.now);
                 return Err(full("the call is full", cx));
             }
             AssignOutcome::Barred(entry)

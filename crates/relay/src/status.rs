@@ -63,7 +63,11 @@ impl Shard {
         Status {
             calls: calls.into_iter().map(|call| self.call_status(call)).collect(),
             room: self.room(),
-            cpu_fullness: self.state.summary.cpu.map_or(0.0, |cpu| cpu.fullness),
+            cpu_fullness: self
+                .state
+                .summary
+                .cpu
+                .map_or(0.0, |cpu| cpu.fullness.max(cpu.recorder_fullness)),
             cap: viewers.is_short.then_some(viewers.cap),
             draining: self.state.is_draining(),
             counters: self.state.counters.clone(),

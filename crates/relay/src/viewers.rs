@@ -100,7 +100,8 @@ impl Viewers {
         self.sessions.insert(conn, session);
     }
 
-    /// Handles an event, or hands it back if the connection is not a viewer's.
+    /// Handles an event. It is handed back if the connection is not a viewer's, or if a newcomer who
+    /// has been given an assignment begins anew on it.
     pub fn handle<'a>(
         &mut self,
         conn: ConnId,
@@ -128,13 +129,19 @@ impl Viewers {
                     subscribers.room.on_signal(conn, &session.call, signal, cx);
                 }
             }
+            (event @ Event::Message(Message::Join { ticket: Some(_), .. }), None)
+                if session.is_assigned =>
+            {
+                return Some(event);
+            }
             (Event::Message(message), subscribers) => {
                 if let Err(refusal) = session.on_message(conn, message, subscribers, cx) {
                     cx.refuse(conn, refusal);
                 }
             }
-            // A viewer whose ticket has lapsed cannot know that until it is answered.
-            (Event::Datagram(Datagram::Report(_)), None) if !session.is_assigned => {}
+            // A viewer whose ticket has lapsed cannot know that until it is answered, and the
+            // first reports of one who stays may overtake its ticket.
+            (Event::Datagram(Datagram::Report(_)), None) => {}
             (Event::Closed, _) => self.forget(cx.now, conn),
             _ => cx.refuse(conn, out_of_turn()),
         }

@@ -29,6 +29,7 @@ struct Tally {
     usage: Usage,
     /// What each feed would take.
     demands: Vec<Rate>,
+    standbys: u32,
     /// The room on which the shard may still give leases.
     unleased: Rate,
 }
@@ -122,7 +123,8 @@ impl Viewers {
 
     fn count(&mut self, cx: &mut Context<'_>) -> Tally {
         let unleased = capacity::unleased(cx.shard);
-        let mut tally = Tally { usage: Usage::default(), demands: Vec::new(), unleased };
+        let mut tally =
+            Tally { usage: Usage::default(), demands: Vec::new(), standbys: 0, unleased };
         for (call, subscribers) in &self.by_call {
             let cache = subscribers.cache.as_ref();
             let stake = cache.map_or(Stake::Tiles, |it| base_stake(it, &cx.shard.members));
@@ -144,7 +146,8 @@ impl Viewers {
                 }
             }
         }
-        tally.usage.work = tally.usage.viewers;
+        // One failure seldom brings a shard more than half of its standbys.
+        tally.usage.work = tally.usage.viewers + tally.standbys / 2;
         tally
     }
 }
@@ -197,6 +200,7 @@ impl Tally {
                 *usage.handovers.entry(edge).or_default() += reservation;
                 *usage.cpu.handovers.entry(edge).or_default() += cpu::viewer_cost(reservation);
                 usage.cpu.peers += cpu_params().standby;
+                self.standbys += 1;
                 if of_call.stake == Stake::Base {
                     *of_call.handovers.entry(edge).or_default() += reservation;
                 }

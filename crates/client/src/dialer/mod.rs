@@ -329,11 +329,11 @@ impl Dialer {
                 Some(address)
             });
         if let Some(address) = next {
-            self.attempts.push(Attempt {
-                conn: net.dial(address),
-                peer: address.into(),
-                dialled: now,
-            });
+            let conn = match self.urgent_interval {
+                Some(_) => net.dial(address),
+                None => net.dial_as_newcomer(address),
+            };
+            self.attempts.push(Attempt { conn, peer: address.into(), dialled: now });
             self.turn += 1;
         }
     }

@@ -32,9 +32,12 @@ impl Viewer {
         &mut self,
         now: Time,
         conn: ConnId,
-        refusal: Refusal,
+        mut refusal: Refusal,
         net: &mut dyn Net,
     ) {
+        if refusal.reason == Reason::Full && refusal.retry_ms.is_none() {
+            refusal.retry_ms = Some(self.signaling.draw_retry_ms());
+        }
         let dialer = &mut self.signaling.dialer;
         let Some(peer) = dialer.peer(conn) else { return };
         dialer.give_up(now, conn, net);

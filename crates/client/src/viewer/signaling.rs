@@ -15,6 +15,7 @@ use super::config::{Config, Discovery};
 use super::params::params;
 use super::pool::Pool;
 use super::select::{Role, State};
+use crate::dialer::params::params as dialer_params;
 use crate::dialer::{Dialer, Peer, is_same_host};
 
 pub(super) struct Signaling {
@@ -105,22 +106,38 @@ impl Signaling {
         pool.add(found, net);
     }
 
-    /// Replaces all candidates by the edge and the standby that admission has assigned.
+    /// Replaces all candidates by the edge and the standby that admission has assigned. One of them
+    /// may be reached by the connection that is `open` already.
     pub fn on_admitted(
         &mut self,
         now: Time,
-        endpoints: &[Endpoint],
+        (endpoints, open): (&[Endpoint], Option<(RelayId, ConnId)>),
         pool: &mut Pool,
         net: &mut dyn Net,
     ) {
         self.dial_at = self.dial_at.min(now + self.backoff);
         self.dialer.on_accepted();
-        self.dialer.shut(net);
         pool.close_where(|_| true, net);
         let count = 1 + usize::from(self.wants_standby);
         for (endpoint, role) in endpoints.iter().zip([Role::Edge, Role::Standby]).take(count) {
-            self.dial(now, endpoint, role, pool, net);
+            match open.filter(|&(relay, _)| relay == endpoint.relay) {
+                Some((_, conn)) => {
+                    self.dialer.pass(conn, net);
+                    self.dialer.learn(endpoint);
+                    let mut candidate = self.join_at(now, (conn, endpoint), role, net);
+                    candidate.reporter.on_opened(now);
+                    pool.add(candidate, net);
+                }
+                None => self.dial(now, endpoint, role, pool, net),
+            }
         }
+        self.dialer.shut(net);
+    }
+
+    /// How long to stay away from a full relay that has named no time, in milliseconds.
+    pub fn draw_retry_ms(&mut self) -> u32 {
+        let (least, most) = (dialer_params().second_opinion_timeout, dialer_params().max_waiting);
+        (least + (most - least) * self.random.f64()).as_ms() as u32
     }
 
     /// Takes the answer to its request for a standby.
@@ -299,10 +316,20 @@ impl Signaling {
         net: &mut dyn Net,
     ) {
         let conn = self.dialer.dial_assigned(now, endpoint, net);
+        pool.add(self.join_at(now, (conn, endpoint), role, net), net);
+    }
+
+    fn join_at(
+        &self,
+        now: Time,
+        (conn, endpoint): (ConnId, &Endpoint),
+        role: Role,
+        net: &mut dyn Net,
+    ) -> Candidate {
         net.send(conn, self.join());
         let mut candidate = Candidate::new(now, conn, Some(endpoint.relay), role);
         candidate.peer = Some(endpoint.into());
-        pool.add(candidate, net);
+        candidate
     }
 
     /// The ticket that says which seat it has, or asks for.

@@ -10,7 +10,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_relay::CpuLoad;
 
 use super::options::STEP;
-use super::packet::{Body, Packet, Segment};
+use super::packet::{Body, NEWCOMER, Packet, Segment};
 
 /// Nanoseconds for a report or a message that comes in, for a burst that goes out, and for each byte.
 const REPORT_NS: f64 = 5000.0;
@@ -19,6 +19,8 @@ const RECEIVED_BYTE_NS: f64 = 2.4;
 const SENT_BYTE_NS: f64 = 1.2;
 /// Either side's first flight of a handshake, with its key exchange and its signature.
 const HANDSHAKE_NS: f64 = 350_000.0;
+/// Refusing that flight instead.
+const REFUSAL_NS: f64 = 25_000.0;
 /// A call's timers, in each step.
 const CALL_NS: f64 = 2000.0;
 /// Waking a thread that was idle.
@@ -35,8 +37,9 @@ pub(super) struct Core {
     /// How many calls the thread has a part in.
     pub calls: usize,
     free_at: Time,
-    /// The first packets of new clients, oldest first.
+    /// The first packets of new clients, oldest first. Those of newcomers wait behind all others.
     unaccepted: VecDeque<Packet>,
+    newcomers: VecDeque<Packet>,
     window: Window,
 }
 
@@ -51,8 +54,8 @@ struct Window {
 
 impl Core {
     pub fn new(speed: f64) -> Self {
-        let (unaccepted, window) = Default::default();
-        Self { speed, calls: 0, free_at: Time(0), unaccepted, window }
+        let (unaccepted, newcomers, window) = Default::default();
+        Self { speed, calls: 0, free_at: Time(0), unaccepted, newcomers, window }
     }
 
     /// Whether earlier work takes all of the step that begins now.
@@ -68,18 +71,33 @@ impl Core {
         self.window.waited += TimeDelta(packets.iter().map(|it| (now - it.at).0.max(0)).sum());
         self.window.packets += packets.len() as u32;
         let is_new_client = |it: &mut Packet| is_first_flight(it) && !is_relay(it.from.host);
-        self.unaccepted.extend(packets.extract_if(.., is_new_client));
+        for first in packets.extract_if(.., is_new_client) {
+            match first.conn.0 & NEWCOMER {
+                0 => self.unaccepted.push_back(first),
+                _ => self.newcomers.push_back(first),
+            }
+        }
         let overhead_ns = CALL_NS * self.calls as f64 + if is_woken { WAKEUP_NS } else { 0.0 };
         self.work(overhead_ns + packets.iter().map(reading_ns).sum::<f64>());
 
         let until = self.free_at + ACCEPT_BUDGET;
-        while self.unaccepted.pop_front_if(|it| now - it.at > ACCEPT_WAIT).is_some() {}
-        while self.free_at < until
-            && let Some(packet) = self.unaccepted.pop_back()
-        {
-            self.free_at += self.time_for(HANDSHAKE_NS);
-            packets.push(packet);
+        let handshake = self.time_for(HANDSHAKE_NS);
+        for queue in [&mut self.unaccepted, &mut self.newcomers] {
+            while queue.pop_front_if(|it| now - it.at > ACCEPT_WAIT).is_some() {}
+            while self.free_at < until
+                && let Some(packet) = queue.pop_back()
+            {
+                self.free_at += handshake;
+                packets.push(packet);
+            }
         }
+    }
+
+    /// Takes the first packets of the newcomers that there is time to refuse, and pays for that.
+    pub fn take_newcomers(&mut self) -> VecDeque<Packet> {
+        let count = self.newcomers.len().min((ACCEPT_BUDGET / self.time_for(REFUSAL_NS)) as usize);
+        self.free_at += self.time_for(REFUSAL_NS * count as f64);
+        self.newcomers.split_off(self.newcomers.len() - count)
     }
 
     /// Pays for what the thread has sent in its turn.

@@ -4,10 +4,12 @@ use std::net::SocketAddr;
 
 use panorelay_proto::machine::{ConnId, Event, Machine, Net};
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Message};
+use panorelay_proto::wire::{Datagram, Message, Refusal};
 use rustc_hash::FxHashMap;
 
-use super::packet::{ACCEPTED, Address, Body, HEADER_BYTES, MAX_PAYLOAD_BYTES, Packet, Segment};
+use super::packet::{
+    ACCEPTED, Address, Body, HEADER_BYTES, MAX_PAYLOAD_BYTES, NEWCOMER, Packet, Segment,
+};
 use super::stream::Stream;
 
 /// A connection ends when nothing has been heard on it for this long.
@@ -106,7 +108,12 @@ impl Endpoint {
                 self.transmit(conn);
             }
             Body::Close => self.end(conn, machine),
-            Body::Media(_) | Body::Feedback(_) | Body::Ping => {}
+            Body::Refusal if !connection.open => {
+                let refused = Message::Refused(Refusal::of_handshake());
+                machine.handle(self.now, conn, Event::Message(refused), self);
+                self.end(conn, machine);
+            }
+            Body::Media(_) | Body::Feedback(_) | Body::Ping | Body::Refusal => {}
         }
     }
 
@@ -122,6 +129,26 @@ impl Endpoint {
         stream.write_handshake();
         self.emit(conn, CONTROL_BYTES, Body::Ack { number: 0, received: 1 });
         self.transmit(conn);
+    }
+
+    /// Refuses the first packet of a handshake.
+    pub fn refuse(&mut self, first: Packet) {
+        let (conn, bytes) = (first.senders_conn(), (HEADER_BYTES + CONTROL_BYTES) as u32);
+        let (at, from, to, body) = (self.now, self.address, first.from, Body::Refusal);
+        self.sent.push(Packet { at, from, to, conn, bytes, body, estimate: None });
+    }
+
+    /// Dials a connection that has these `flags` in its number.
+    fn connect(&mut self, address: SocketAddr, flags: u64) -> ConnId {
+        self.dialled += 1;
+        let Address { host, port } = self.address;
+        let socket = u64::from(host) << 40 | u64::from(port) << 28;
+        let conn = ConnId(socket | flags | u64::from(self.dialled) << 1);
+        let stream = &mut self.add(conn, address.into()).stream;
+        stream.write_handshake();
+        stream.write_handshake();
+        self.transmit(conn);
+        conn
     }
 
     fn add(&mut self, conn: ConnId, peer: Address) -> &mut Connection {
@@ -223,15 +250,11 @@ impl Endpoint {
 
 impl Net for Endpoint {
     fn dial(&mut self, address: SocketAddr) -> ConnId {
-        self.dialled += 1;
-        let Address { host, port } = self.address;
-        let conn =
-            ConnId(u64::from(host) << 40 | u64::from(port) << 28 | u64::from(self.dialled) << 1);
-        let stream = &mut self.add(conn, address.into()).stream;
-        stream.write_handshake();
-        stream.write_handshake();
-        self.transmit(conn);
-        conn
+        self.connect(address, 0)
+    }
+
+    fn dial_as_newcomer(&mut self, address: SocketAddr) -> ConnId {
+        self.connect(address, NEWCOMER)
     }
 
     fn close(&mut self, conn: ConnId) {

@@ -15,6 +15,8 @@ pub const MAX_PAYLOAD_BYTES: usize = 1400;
 
 /// Set in a connection's number on the side that accepted it. The other bits are the dialler's.
 pub const ACCEPTED: u64 = 1;
+/// Set in a connection's number by a viewer that has yet to be admitted.
+pub const NEWCOMER: u64 = 1 << 27;
 
 /// Hosts are numbered from 10.0.0.0.
 const FIRST_IP: u32 = 10 << 24;
@@ -97,6 +99,8 @@ pub enum Body {
     Ping,
     /// Ends the connection.
     Close,
+    /// Answers a newcomer's first packet in place of a handshake.
+    Refusal,
 }
 
 /// One packet's worth of the handshake or of the stream.

@@ -184,4 +184,8 @@ impl Machine for Program {
             Role::Recorder(recording) => recording.deadline(),
         })
     }
+
+    fn is_full(&self, now: Time) -> bool {
+        matches!(&self.role, Role::Shard(shard) if shard.is_full(self.clock.local(now)))
+    }
 }

@@ -1,5 +1,6 @@
 //! One thread of a relay: what it reads, does and sends in each step.
 
+use panorelay_proto::machine::Machine;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_relay::CpuLoad;
 
@@ -76,6 +77,11 @@ impl Thread {
                 self.unread.extend(arrivals);
                 if let Some(core) = &mut self.core {
                     core.read(now, &mut self.unread, |host| post.is_relay(host));
+                    if self.host.machine.is_full(now) {
+                        core.take_newcomers()
+                            .into_iter()
+                            .for_each(|it| self.host.endpoint.refuse(it));
+                    }
                 }
                 self.unread.drain(..).for_each(|packet| self.host.receive(packet));
                 self.host.run_until(now + STEP);

@@ -166,6 +166,8 @@ impl Relay {
             (settings.strategy, settings.floor),
             &outputs,
         )?;
+        let redundancy = settings.redundancy;
+        threads[0].act(move |_, shard, _| shard.set_redundancy(redundancy)).ok();
         let control = Arc::new(Control {
             member: watch::Sender::new(member),
             members: watch::Sender::new(Arc::from([])),

@@ -5,9 +5,10 @@ use std::net::IpAddr;
 use bytes::Bytes;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::units::{Time, TimeDelta};
-use panorelay_proto::wire::{Malformed, Message};
+use panorelay_proto::wire::{Malformed, Message, Refusal};
 use quinn_proto::{
     ConnectionError, ConnectionEvent, ConnectionHandle, Dir, Side, StreamEvent, StreamId,
+    TransportErrorCode,
 };
 
 use super::config::PacketPath;
@@ -200,6 +201,10 @@ impl Connection {
         budgets: &mut Budgets,
     ) -> Result<Option<Event<'static>>, Malformed> {
         while let Some(event) = self.quic.poll() {
+            if self.phase == Phase::Opening && self.is_known() && is_refusal(&event) {
+                self.expires = now;
+                return Ok(Some(Event::Message(Message::Refused(Refusal::of_handshake()))));
+            }
             self.on_quic_event(now, event)?;
         }
         let ready = self.established && self.browser.as_deref().is_none_or(Session::is_granted);
@@ -366,4 +371,11 @@ impl Connection {
         (self.stream, self.needs_poll) = (Stream::default(), true);
         known.then_some(Event::Closed)
     }
+}
+
+/// Whether the peer has declined to shake hands.
+fn is_refusal(event: &quinn_proto::Event) -> bool {
+    use quinn_proto::Event::ConnectionLost;
+    matches!(event, ConnectionLost { reason: ConnectionError::ConnectionClosed(close) }
+        if close.error_code == TransportErrorCode::CONNECTION_REFUSED)
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use panorelay_proto::machine::{ConnId, Event, Listener};
+use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::units::Time;
 use quinn_proto::{
@@ -17,14 +17,14 @@ use smallvec::SmallVec;
 use super::config::{Config, PacketPath};
 use super::connection::{Connection, Phase};
 use super::handshake_limiter::{Decision, HandshakeLimiter, Load};
-use super::ids::{self, ID_BYTES, Ids};
+use super::ids::{self, Greeting, ID_BYTES, Ids};
 use super::pace::Budgets;
 use super::path::Path;
 use super::stream::{Stream, StreamLimits};
 use super::timers::Timers;
 use super::tunnel::Tunnels;
 use crate::clock;
-use crate::packet::Packet;
+use crate::packet::{Burst, Packet, Sink};
 use crate::tls::Trust;
 
 /// A [`ConnId`] is a serial number, then so many bits of slot.
@@ -105,12 +105,12 @@ impl Endpoint {
         &mut self,
         now: Time,
         address: SocketAddr,
-        listener: Option<Listener>,
+        greeting: Option<Greeting>,
     ) -> Result<usize, ConnectError> {
         self.reserve_slot().ok_or(ConnectError::CidsExhausted)?;
         let (mut config, name) = (self.client.clone(), address.ip().to_string());
-        if let Some(listener) = listener {
-            config.initial_dst_cid_provider(Arc::new(move || ids::first_id(listener)));
+        if let Some(greeting) = greeting {
+            config.initial_dst_cid_provider(Arc::new(move || ids::first_id(greeting)));
         }
         let made = self.quic.connect(clock::instant(now), config, address, &name)?;
         Ok(self.insert(now, made))
@@ -167,6 +167,18 @@ impl Endpoint {
                 self.quic.ignore(incoming);
                 Err(None)
             }
+        }
+    }
+
+    /// Refuses the connection that a packet would begin. That takes no key exchange, and leaves no state.
+    pub fn refuse(&mut self, now: Time, packet: Packet<'_>, sink: Sink<'_>) {
+        let (Packet { from, local_ip, bytes }, reply) = (packet, &mut Vec::new());
+        let at = clock::instant(now);
+        if let Some(DatagramEvent::NewConnection(incoming)) =
+            self.quic.handle(at, from, local_ip, None, bytes.into(), reply)
+        {
+            let size = self.quic.refuse(incoming, reply).size;
+            sink(Burst { to: from, local_ip, bytes: &reply[..size], packet_bytes: size });
         }
     }
 

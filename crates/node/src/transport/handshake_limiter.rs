@@ -22,9 +22,9 @@ const CROWDED_SHARE: usize = 64;
 const LEFT_FOR_EACH: usize = 8;
 /// Far more than one core can serve.
 const MAX_CONNECTIONS: usize = 30_000;
-/// A handshake takes about 0.2 ms, so one in this long takes under a third of the core.
-const HANDSHAKE_SPACING: TimeDelta = TimeDelta(700);
-/// One source gets half of that.
+/// Beginning a handshake takes about 0.15 ms, so one in this long takes under half of the core.
+const HANDSHAKE_SPACING: TimeDelta = TimeDelta(350);
+/// One source gets a quarter of that.
 const SOURCE_SPACING: TimeDelta = TimeDelta(1400);
 /// A proven source that has had no handshakes may go this much further ahead than [`BURST`]. Each
 /// doubling of those that it has had takes [`LEAD_STEP`] off that.

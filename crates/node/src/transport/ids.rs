@@ -11,6 +11,17 @@ use quinn_proto::{ConnectionId, ConnectionIdGenerator};
 
 /// Four bytes of tag, two of slot, and four at random.
 pub(super) const ID_BYTES: usize = 10;
+/// How a newcomer's first connection ID ends.
+const NEWCOMER_MARK: [u8; 8] = *b"newcomer";
+
+/// What a client says in its first connection ID, which a relay reads without any key.
+#[derive(Clone, Copy)]
+pub(super) enum Greeting {
+    /// Who should answer at a shared port.
+    To(Listener),
+    /// It is a viewer that has yet to be admitted.
+    Newcomer,
+}
 
 /// The tag of the host that a packet from a relay is for. It needs no keys.
 pub fn tag_of(packet: &[u8]) -> Option<u32> {
@@ -28,11 +39,19 @@ pub const fn tag_for(listener: Listener) -> u32 {
 }
 
 /// What a client sends its first packet to. Like any other client's, it has eight bytes or more at random.
-pub(super) fn first_id(listener: Listener) -> ConnectionId {
+pub(super) fn first_id(greeting: Greeting) -> ConnectionId {
     let mut id = [0; 20];
-    id[..4].copy_from_slice(&tag_for(listener).to_be_bytes());
-    aws_lc_rs::rand::fill(&mut id[4..]).expect("the system has randomness");
+    aws_lc_rs::rand::fill(&mut id).expect("the system has randomness");
+    match greeting {
+        Greeting::To(listener) => id[..4].copy_from_slice(&tag_for(listener).to_be_bytes()),
+        Greeting::Newcomer => *id.last_chunk_mut().expect("it is long enough") = NEWCOMER_MARK,
+    }
     ConnectionId::new(&id)
+}
+
+/// Whether a packet begins the connection of a viewer that says that it has yet to be admitted.
+pub(super) fn is_from_newcomer(packet: &[u8]) -> bool {
+    initial_id(packet).is_some_and(|id| id.ends_with(&NEWCOMER_MARK))
 }
 
 /// The connection ID of a packet with a short header.

@@ -49,6 +49,8 @@ pub struct Host<M> {
     machine: M,
     endpoint: Endpoint,
     unaccepted: AcceptQueue,
+    /// Those who say that they have yet to be admitted wait apart, behind all others.
+    newcomers: AcceptQueue,
 }
 
 impl<M: Machine> Host<M> {
@@ -59,7 +61,8 @@ impl<M: Machine> Host<M> {
 
     /// A host that shares its socket or its port: [`tag_of`] gives `tag` for every packet meant for it.
     pub fn tagged(config: &Config, tag: u32, machine: M) -> Self {
-        Self { machine, endpoint: Endpoint::new(config, tag), unaccepted: AcceptQueue::default() }
+        let (unaccepted, newcomers) = Default::default();
+        Self { machine, endpoint: Endpoint::new(config, tag), unaccepted, newcomers }
     }
 
     /// The machine.
@@ -115,10 +118,12 @@ impl<M: Machine> Host<M> {
         let mut net = Tick::new(&mut self.endpoint, now, sink);
         net.drops_reports = are_stale;
         for packet in packets {
-            if net.endpoint.is_from_new_client(now, packet) {
-                self.unaccepted.push(now, packet);
-            } else {
+            if !net.endpoint.is_from_new_client(now, packet) {
                 net.receive(packet, &mut self.machine);
+            } else if ids::is_from_newcomer(packet.bytes) {
+                self.newcomers.push(now, packet);
+            } else {
+                self.unaccepted.push(now, packet);
             }
         }
         net.finish(&mut self.machine);
@@ -126,8 +131,18 @@ impl<M: Machine> Host<M> {
 
     /// Takes in the newest packet that waits to begin a connection. Returns whether there was one.
     pub fn accept(&mut self, now: Time, sink: Sink<'_>) -> bool {
-        let Some((origin, bytes)) = self.unaccepted.pop(now) else { return false };
+        let next = self.unaccepted.pop(now).or_else(|| self.newcomers.pop(now));
+        let Some((origin, bytes)) = next else { return false };
         self.receive(now, Packet { bytes: &bytes, ..origin }, sink);
+        true
+    }
+
+    /// Refuses the newest newcomer that waits, without a handshake, if the machine is full. Returns
+    /// whether it did.
+    pub fn refuse_newcomer(&mut self, now: Time, sink: Sink<'_>) -> bool {
+        let next = self.machine.is_full(now).then(|| self.newcomers.pop(now));
+        let Some((origin, bytes)) = next.flatten() else { return false };
+        self.endpoint.refuse(now, Packet { bytes: &bytes, ..origin }, sink);
         true
     }
 

@@ -13,7 +13,7 @@ use super::config::PacketPath;
 use super::connection::Phase;
 use super::endpoint::Endpoint;
 use super::fastpath::{Opened, StreamRun, short_packet_start};
-use super::ids;
+use super::ids::{self, Greeting};
 use super::path::Draft;
 use crate::clock;
 use crate::packet::{Burst, Packet, Sink};
@@ -340,8 +340,8 @@ impl<'a> Tick<'a> {
         }
     }
 
-    fn connect(&mut self, address: SocketAddr, listener: Option<Listener>) -> ConnId {
-        match self.endpoint.dial(self.now, address, listener) {
+    fn connect(&mut self, address: SocketAddr, greeting: Option<Greeting>) -> ConnId {
+        match self.endpoint.dial(self.now, address, greeting) {
             Ok(slot) => {
                 self.touch(slot);
                 self.endpoint.get(slot).expect("the slot is in use").id
@@ -362,7 +362,11 @@ impl Net for Tick<'_> {
     }
 
     fn dial_listener(&mut self, address: SocketAddr, listener: Listener) -> ConnId {
-        self.connect(address, Some(listener))
+        self.connect(address, Some(Greeting::To(listener)))
+    }
+
+    fn dial_as_newcomer(&mut self, address: SocketAddr) -> ConnId {
+        self.connect(address, Some(Greeting::Newcomer))
     }
 
     fn close(&mut self, conn: ConnId) {

@@ -2,7 +2,7 @@
 
 use panorelay_node::tls::Trust;
 use panorelay_proto::units::TimeDelta;
-use panorelay_proto::wire::{Datagram, Report, Start};
+use panorelay_proto::wire::{Datagram, Message, Refusal, Report, Start};
 
 use super::PATH;
 use crate::world::{CLIENT, ONE_WAY, SECOND, SERVER, World};
@@ -23,6 +23,30 @@ fn with_no_time_for_new_clients_a_host_still_serves_its_connections_and_other_re
     world.accepts = 1;
     world.run(SECOND);
     assert!(crowd.iter().all(|&client| world.probe(client).opened.len() == 1));
+}
+
+#[test]
+fn newcomers_wait_behind_other_clients() {
+    let (mut world, ..) = World::connected(PATH);
+    world.accepts = 1;
+    let (admitted, _) = world.dial(Trust::loopback());
+    let crowd: Vec<_> = (0..100).map(|_| world.dial_as_newcomer()).collect();
+    world.run(ONE_WAY * 3.0);
+    let is_open = |world: &World, &client: &usize| world.probe(client).opened.len() == 1;
+    assert!(is_open(&world, &admitted) && !crowd.iter().all(|it| is_open(&world, it)));
+    world.run(SECOND);
+    assert!(crowd.iter().all(|it| is_open(&world, it)));
+}
+
+#[test]
+fn a_full_host_refuses_the_newcomers_that_it_has_no_time_for_without_a_handshake() {
+    let (mut world, ..) = World::connected(PATH);
+    (world.accepts, world.peers[SERVER].host.machine_mut().is_full) = (0, true);
+    let ((admitted, _), newcomer) = (world.dial(Trust::loopback()), world.dial_as_newcomer());
+    world.run(ONE_WAY * 3.0);
+    assert_eq!(world.probe(newcomer).messages, [Message::Refused(Refusal::of_handshake())]);
+    assert_eq!([newcomer, admitted].map(|it| world.probe(it).closed.len()), [1, 0]);
+    assert_eq!(world.peers[SERVER].host.connections(), 1);
 }
 
 #[test]

@@ -21,6 +21,7 @@ pub struct Probe {
     pub closed: Vec<ConnId>,
     pub messages: Vec<Message>,
     pub datagrams: usize,
+    pub is_full: bool,
 }
 
 impl Machine for Probe {
@@ -37,6 +38,10 @@ impl Machine for Probe {
 
     fn deadline(&self) -> Time {
         Time::NEVER
+    }
+
+    fn is_full(&self, _: Time) -> bool {
+        self.is_full
     }
 }
 
@@ -117,6 +122,13 @@ impl World {
         (client, self.act(client, |net| net.dial(server)))
     }
 
+    pub fn dial_as_newcomer(&mut self) -> usize {
+        let client = self.add(&self.path.client(Trust::loopback()), "127.0.0.1:2");
+        let server = self.peers[SERVER].address;
+        self.act(client, |net| net.dial_as_newcomer(server));
+        client
+    }
+
     /// Adds a second relay that dials the server.
     pub fn add_relay(&mut self, is_listed: bool) -> usize {
         let config = self.path.server(Identity::self_signed(), Trust::loopback());
@@ -188,6 +200,7 @@ impl World {
                 }
             }
             (0..self.accepts).all(|_| self.with(SERVER, |now, host, sink| host.accept(now, sink)));
+            while self.with(SERVER, |now, host, sink| host.refuse_newcomer(now, sink)) {}
             for peer in 0..self.peers.len() {
                 if self.peers[peer].host.deadline() <= self.now {
                     self.with(peer, |now, host, sink| host.wake(now, sink));

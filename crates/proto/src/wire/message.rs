@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::bytes::{Malformed, VERSION};
 use super::{
-    Census, MigrationCause, Newcomer, Piece, Refusal, SeatChange, SeatPage, SeatQuery, SwitchCause,
-    Verdict,
+    Block, Census, MigrationCause, Newcomer, Piece, Refusal, SeatChange, SeatPage, SeatQuery,
+    SwitchCause, Verdict,
 };
 use crate::access::Ticket;
 use crate::call::{CallName, Homes};
@@ -112,6 +112,10 @@ pub enum Message {
         ticket: Ticket,
         /// The call's take, if it has one.
         take: Option<Take>,
+        /// The relay among those whose endpoint need not be dialled: a newcomer may send its
+        /// `Join` with the ticket on this very connection.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        here: Option<RelayId>,
     },
     /// To a viewer: the take that media on this connection belongs to from now on.
     #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
@@ -376,6 +380,20 @@ pub enum Message {
         endpoints: Vec<Endpoint>,
         /// The seat that a newcomer has been given.
         seat: Option<ParticipantId>,
+    },
+    /// To the ingest: asks for assignments for newcomers who are about to come. Answered by `Reserved`.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Reserve {
+        /// For how many.
+        count: u32,
+    },
+    /// From the ingest: the answer to `Reserve`, which may be for fewer newcomers or for none.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Reserved {
+        /// The assignments.
+        blocks: Vec<Block>,
+        /// Whether newcomers are being refused for lack of room.
+        is_full: bool,
     },
 
     /// To or from a viewer that plays a recording.

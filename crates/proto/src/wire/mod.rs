@@ -23,7 +23,7 @@ pub use message::{
 };
 pub use refusal::{Reason, Refusal, misbehaved};
 pub use report::{Due, Limits, Partial, Report, Start, Stop, TransportFeedback, View};
-pub use seats::{Census, Newcomer, SeatChange, SeatPage, SeatQuery, SeatUse, Verdict};
+pub use seats::{Block, Census, Newcomer, SeatChange, SeatPage, SeatQuery, SeatUse, Verdict};
 pub use signal::{DuplicateFilter, Signal, SignalBody};
 pub use whole::Piece;
 

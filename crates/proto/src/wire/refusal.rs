@@ -20,6 +20,12 @@ impl Refusal {
     pub fn new(reason: Reason, detail: impl ToString) -> Self {
         Self { reason, detail: detail.to_string(), retry_ms: None }
     }
+
+    /// What a driver tells a newcomer whose handshake has been refused. No time comes with that, so
+    /// the newcomer chooses when to try again.
+    pub fn of_handshake() -> Self {
+        Self::new(Reason::Full, "the relays are full")
+    }
 }
 
 /// The kinds of [`Refusal`].

@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::decisions::{LockId, SeatSet};
+use crate::member::Endpoint;
 use crate::room::{ParticipantId, Seat, is_default};
 
 /// A viewer who asks to be admitted.
@@ -23,6 +24,15 @@ pub struct Newcomer {
     pub is_guide: bool,
 }
 
+/// One assignment that a relay may give to several newcomers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    /// The edge, then the standby.
+    pub endpoints: Vec<Endpoint>,
+    /// To how many newcomers.
+    pub count: u32,
+}
+
 /// How a shard has a seat. A seat with several connections there has the greatest of theirs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -30,6 +40,8 @@ pub enum SeatUse {
     /// Not at all.
     #[default]
     Gone,
+    /// The relay has just given it from a [`Block`], and its viewer is on its way.
+    Issued,
     /// The home has given it in vain, since its viewer had been answered already.
     Unused,
     /// Its viewer asks to be let into a locked call.

@@ -15,7 +15,6 @@ use panorelay_proto::units::{Rate, Time};
 
 use crate::admission::params::params;
 use crate::cpu::viewer_cost;
-use crate::params::session::params as session_params;
 
 /// What the choice of assignments depends on, besides the loads.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +29,13 @@ pub struct AdmissionContext<'a> {
     pub weight: f64,
     /// The share of a relay's egress that may be committed, from [`super::threshold`].
     pub threshold: f64,
+}
+
+impl AdmissionContext<'_> {
+    /// The same, with each assignment counted so many `times` until a load shows it.
+    pub fn counting(self, times: f64) -> Self {
+        Self { reservation: self.reservation * times, weight: self.weight * times, ..self }
+    }
 }
 
 /// A relay to which viewers could be assigned.
@@ -57,20 +63,11 @@ impl Candidate {
         let avoided =
             earlier.as_ref().and_then(|it| it.avoided).filter(|&at| now - at < params().avoid_time);
         if let Some(earlier) = earlier.filter(|old| old.work.len() == load.work.len()) {
-            let counts = load.viewers.iter().zip(&earlier.load.viewers);
-            let mut came: Vec<_> = counts.map(|(new, old)| new.saturating_sub(*old)).collect();
+            let came = load.arrivals.saturating_sub(earlier.load.arrivals);
             (promised, named, stands_by) = (earlier.promised, earlier.named, earlier.stands_by);
             named.retain(|&at| now - at < params().standby_lag);
-            // Those who are held up by a crowd's handshakes will still come.
-            let timeout = match load.cpu.is_some_and(|cpu| cpu.is_rushed) {
-                true => session_params().arrival_time,
-                false => params().assignment_timeout,
-            };
-            promised.retain(|&(given, shard)| {
-                let taken = came[shard] > 0;
-                came[shard] -= u32::from(taken);
-                !taken && now - given < timeout
-            });
+            promised.drain(..promised.len().min(came as usize));
+            promised.retain(|&(given, _)| now - given < params().assignment_timeout);
         }
         let mut work = load.work.clone();
         promised.iter().for_each(|&(_, shard)| work[shard] += 1);
@@ -111,6 +108,11 @@ impl Candidate {
     /// What one viewer adds to its usage.
     pub fn viewer_share(&self, take: &Take) -> f64 {
         take.level_rates[Level::Top.index()] * params().viewer_share / self.load.member.capacity
+    }
+
+    /// Whether it is so little busier than the `lightest` edge that nobody would migrate from it.
+    pub fn is_as_light_as(&self, lightest: &Self, take: &Take) -> bool {
+        self.usage(take) * params().migrate_below_share <= lightest.usage(take)
     }
 
     /// Its viewers of the call, without those that are only promised.
@@ -182,10 +184,14 @@ impl Candidate {
         viewers: u32,
         random: &mut Rng,
     ) -> Endpoint {
-        self.stands_by = true;
-        self.named.push_back(now);
+        self.count_standbys(now, 1);
         let shard = random.choice(self.shards(call, self.viewers.max(viewers)));
         self.load.member.endpoint(shard.unwrap_or(0))
+    }
+
+    pub fn count_standbys(&mut self, now: Time, count: u32) {
+        self.stands_by = true;
+        self.named.extend((0..count).map(|_| now));
     }
 
     pub fn has_room(&self, context: AdmissionContext<'_>) -> bool {
@@ -242,10 +248,19 @@ impl Candidate {
             self.work[shard] + u32::from(is_new) * params().viewers_per_shard
         };
         let shard = usual.iter().copied().chain(0..self.work.len()).min_by_key(cost).unwrap_or(0);
-        self.promised.push_back((now, shard));
+        self.count_promise((now, shard));
+        self.load.member.endpoint(shard)
+    }
+
+    /// Gives the last assignment once more.
+    pub fn repeat_promise(&mut self) {
+        self.promised.back().copied().into_iter().for_each(|last| self.count_promise(last));
+    }
+
+    fn count_promise(&mut self, promise @ (_, shard): (Time, usize)) {
+        self.promised.push_back(promise);
         self.viewers += 1;
         self.work[shard] += 1;
-        self.load.member.endpoint(shard)
     }
 }
 

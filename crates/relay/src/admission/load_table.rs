@@ -8,7 +8,7 @@ use panorelay_proto::load::Load;
 use panorelay_proto::member::{Endpoint, Member, RelayId};
 use panorelay_proto::take::Take;
 use panorelay_proto::units::{Rate, Time};
-use panorelay_proto::wire::Constraints;
+use panorelay_proto::wire::{Block, Constraints};
 
 use super::candidate::{AdmissionContext, Candidate, by_usage};
 use crate::admission::params::params;
@@ -26,6 +26,8 @@ pub struct Applicant {
     pub newcomer: bool,
     /// The region of the relay at which the viewer asks, which is taken to be near it.
     pub region: String,
+    /// That relay, if a newcomer would save a handshake by staying there.
+    pub entry: Option<RelayId>,
 }
 
 /// The living relays that a home has heard from, and the assignments it has given on each.
@@ -65,9 +67,14 @@ impl LoadTable {
         self.relays.values().filter(|relay| relay.viewers > 0).map(Candidate::region).collect()
     }
 
+    /// The call's viewers, with the promised assignments counted in.
+    pub fn viewers(&self) -> u32 {
+        self.relays.values().map(|relay| relay.viewers).sum()
+    }
+
     /// How many edges the call should have in a region by now.
     pub fn spread(&self, region: &str) -> usize {
-        let all: u32 = self.relays.values().map(|relay| relay.viewers).sum();
+        let all = self.viewers();
         let near: u32 = self.within(region).map(|relay| relay.viewers).sum();
         1 + (near / params().viewers_per_edge.max(all.div_ceil(params().max_edges - 1))) as usize
     }
@@ -104,6 +111,38 @@ impl LoadTable {
         let standby = standby.and_then(|standby| self.relays.get_mut(&standby));
         endpoints.extend(standby.map(|it| it.name_as_standby(now, context.call, per_edge, random)));
         endpoints
+    }
+
+    /// One assignment for up to so many newcomers who have yet to come. Those may not come, so it is
+    /// given only while as much room is left again as is promised.
+    pub fn reserve(
+        &mut self,
+        now: Time,
+        context: AdmissionContext<'_>,
+        (applicant, most): (&Applicant, u32),
+        random: &mut Rng,
+    ) -> Option<Block> {
+        let (context, last_use) = (context.counting(2.0), now + params().block_life);
+        let endpoints = self.assign(last_use, context, applicant, random);
+        let (edge, mut count) = (self.relays.get_mut(&endpoints.first()?.relay)?, 1);
+        while count < most.min(params().block_seats) && edge.has_room(context) {
+            edge.repeat_promise();
+            count += 1;
+        }
+        if let Some(standby) = endpoints.get(1).and_then(|it| self.relays.get_mut(&it.relay)) {
+            standby.count_standbys(now, count - 1);
+        }
+        Some(Block { endpoints, count })
+    }
+
+    /// Whether a newcomer would be given an edge.
+    pub fn has_room(
+        &self,
+        context: AdmissionContext<'_>,
+        newcomer: &Applicant,
+        random: &mut Rng,
+    ) -> bool {
+        !self.is_full(context) && self.edge(context, newcomer, random).is_some()
     }
 
     /// One assignment with room in the applicant's region, or none: an edge unless it has one, and
@@ -175,19 +214,20 @@ impl LoadTable {
         let allowed = allowed.filter(|relay| !applicant.newcomer || has_room(relay));
         let remoteness = |it: &&Candidate| (!it.is_in(&applicant.region), !it.is_edge(context));
         let region = allowed.clone().min_by_key(remoteness)?.region();
-        let (old, mut new): (Vec<_>, Vec<_>) =
+        let (edges, mut new): (Vec<_>, Vec<_>) =
             allowed.filter(|it| it.is_in(region)).partition(|it| it.is_edge(context));
-        if let Some(old) = old.iter().copied().min_by(by_usage(take)) {
+        if let Some(old) = edges.iter().copied().min_by(by_usage(take)) {
             if !self.is_outgrown(context, region) {
                 self.keep_relievers(context, old, &mut new);
             }
             if new.is_empty() {
-                return Some(old.id());
+                let entry = edges.iter().find(|it| Some(it.id()) == applicant.entry);
+                return Some(entry.filter(|it| it.is_as_light_as(old, take)).unwrap_or(&old).id());
             }
         }
         // The loss of a zone should move as few of a tour's viewers as it can.
         let edges_beside = |it: &Candidate| {
-            old.iter().filter(|edge| edge.load.member.shares_zone_with(&it.load.member)).count()
+            edges.iter().filter(|edge| edge.load.member.shares_zone_with(&it.load.member)).count()
         };
         let fewest = new.iter().map(|it| edges_beside(it)).min();
         new.retain(|it| Some(edges_beside(it)) == fewest);
@@ -244,7 +284,14 @@ impl LoadTable {
             others.sort_by(by_usage(take));
             pool.extend(others.into_iter().take(lacking));
         }
-        draw(&pool, take, random)
+        let drawn = &self.relays[&draw(&pool, take, random)?];
+        let entry = pool.iter().find(|it| Some(it.id()) == applicant.entry);
+        let is_as_good = |entry: &&&Candidate| {
+            let margin =
+                context.reservation * params().block_seats.into() / entry.load.member.capacity;
+            entry.exposure(context.reservation) <= drawn.exposure(context.reservation) + margin
+        };
+        Some(entry.filter(is_as_good).unwrap_or(&drawn).id())
     }
 
     pub(super) fn within(&self, region: &str) -> impl Iterator<Item = &Candidate> {

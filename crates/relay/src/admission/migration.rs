@@ -176,7 +176,7 @@ impl LoadTable {
             relay: relay.id(),
             usage: relay.usage(take),
             step: each / relay.load.member.capacity,
-            margin: relay.viewer_share(take) * params().migrate_margin_viewers,
+            margin: relay.viewer_share(take) * f64::from(params().block_seats),
             viewers: relay.assigned(),
         };
         edges.into_iter().map(load_of).collect()

@@ -8,6 +8,7 @@ mod load_table;
 mod migration;
 pub mod params;
 mod reserve;
+mod stock;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use panorelay_proto::units::Rate;
 pub(crate) use reserve::worst_failure;
 pub use reserve::{surviving_share, threshold};
 use serde::{Deserialize, Serialize};
+pub(crate) use stock::Stock;
 
 use crate::admission::params::params;
 use crate::params::room::params as room_params;

@@ -36,6 +36,11 @@ panorelay_proto::params! {
         viewers_per_shard: u32 = 48,
         /// An assignment that its viewer has not taken up within this time is forgotten.
         assignment_timeout: TimeDelta = TimeDelta::ms(1500),
+        /// The most newcomers of a rush who are given one and the same assignment. Viewers migrate
+        /// only to a relay that is lighter by so many: swinging links alone make smaller differences.
+        block_seats: u32 = 16,
+        /// A relay gives out a block of assignments for this long, and asks for what half of that takes.
+        block_life: TimeDelta = TimeDelta::ms(1000),
         /// How long a newly assigned standby takes to show in its relay's load report.
         standby_lag: TimeDelta = TimeDelta::ms(600),
         /// How long one viewer's failure to reach a relay counts against that relay.
@@ -62,9 +67,6 @@ panorelay_proto::params! {
         idle_load_share: f64 = 0.3,
         /// Viewers migrate only to a relay with less than this share of their own relay's usage.
         migrate_below_share: f64 = 0.85,
-        /// Viewers migrate only to a relay that is lighter by so many viewers. Swinging links alone
-        /// make smaller differences.
-        migrate_margin_viewers: f64 = 16.0,
         /// A large call that has enough edges still takes one idle relay for each so many, or a new
         /// relay would get none of it.
         edges_per_spare: usize = 6,

@@ -15,6 +15,7 @@ struct Home {
     random: fastrand::Rng,
     /// Where the viewers dial.
     region: String,
+    entry: Option<RelayId>,
 }
 
 impl Home {
@@ -27,6 +28,7 @@ impl Home {
             reserved_for: None,
             demand: Rate::ZERO,
             cpu: None,
+            arrivals: 0,
             calendar_s: None,
             work: vec![0; 3],
             viewers: vec![0; 3],
@@ -37,6 +39,7 @@ impl Home {
             load_table: LoadTable::default(),
             random: fastrand::Rng::with_seed(1),
             region: String::new(),
+            entry: None,
         }
     }
 
@@ -74,8 +77,12 @@ impl Home {
         constraints: &Constraints,
         newcomer: bool,
     ) -> Vec<Vec<Endpoint>> {
-        let applicant =
-            Applicant { constraints: constraints.clone(), newcomer, region: self.region.clone() };
+        let applicant = Applicant {
+            constraints: constraints.clone(),
+            newcomer,
+            region: self.region.clone(),
+            entry: self.entry,
+        };
         self.ask(|home, context| {
             (0..count)
                 .map(|_| home.load_table.assign(Time(0), context, &applicant, &mut home.random))
@@ -110,7 +117,7 @@ fn tally<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
 }
 
 const OUT_OF_CPU: CpuRoom =
-    CpuRoom { spare: -0.2, unused: 0.1, seeks_calls: false, is_prompt: true, is_rushed: false };
+    CpuRoom { spare: -0.2, unused: 0.1, seeks_calls: false, is_prompt: true };
 
 #[test]
 fn a_small_call_stays_on_one_shard_of_each_home() {
@@ -158,7 +165,7 @@ fn a_seat_that_has_been_taken_is_not_counted_twice() {
     assert!(home.admit(40).iter().all(|endpoints| endpoints.len() == 1));
     let shard =
         panorelay_proto::placement::router_shard(&"hall".parse().unwrap(), &home.loads[0].member);
-    home.loads[0].viewers[shard] = 40;
+    (home.loads[0].viewers[shard], home.loads[0].arrivals) = (40, 40);
     home.loads[0].committed = Rate::mbps(40.0);
     assert_eq!(home.admit(40).iter().filter(|endpoints| !endpoints.is_empty()).count(), 23);
 }
@@ -172,16 +179,34 @@ fn assignments_count_against_the_cpu_before_any_load_shows_them() {
 }
 
 #[test]
-fn assignments_that_a_rush_holds_up_go_on_counting() {
-    let admitted_later = |is_rushed| {
-        let mut home = Home::new(1, 10_000.0);
-        let spare = crate::cpu::viewer_cost(Rate::mbps(1.0)) * 49.5;
-        home.loads[0].cpu = Some(CpuRoom { spare, is_rushed, ..OUT_OF_CPU });
-        home.admit(50);
-        home.load_table.update(Time(3_000_000), home.loads[0].clone());
-        home.admit(50).iter().filter(|endpoints| !endpoints.is_empty()).count()
-    };
-    assert_eq!([true, false].map(admitted_later), [0, 50]);
+fn viewers_who_come_as_fast_as_others_leave_are_not_counted_twice() {
+    let mut home = Home::new(1, 100.0);
+    (home.loads[0].viewers[0], home.loads[0].committed) = (30, Rate::mbps(30.0));
+    for round in 1..=5 {
+        assert!(home.admit(30).iter().all(|endpoints| endpoints.len() == 1), "round {round}");
+        home.loads[0].arrivals += 30;
+    }
+}
+
+#[test]
+fn newcomers_who_all_enter_at_one_relay_do_not_gather_there() {
+    let assignments = Home { entry: Some(RelayId(3)), ..Home::new(6, 100_000.0) }.admit(6000);
+    for role in [0, 1] {
+        let there = tally(assignments.iter().map(|endpoints| endpoints[role].relay))[&RelayId(3)];
+        assert!((850..1250).contains(&there), "{there} of 6,000 in role {role}");
+    }
+}
+
+#[test]
+fn blocks_that_nobody_takes_up_leave_half_of_the_room() {
+    let mut home = Home::new(3, 450.0);
+    let newcomer = Applicant { newcomer: true, ..Applicant::default() };
+    let reserved: u32 = home.ask(|home, context| {
+        let next = || home.load_table.reserve(Time(0), context, (&newcomer, 99), &mut home.random);
+        std::iter::from_fn(next).map(|block| block.count).sum()
+    });
+    let admitted = home.admit(1200).iter().filter(|endpoints| !endpoints.is_empty()).count();
+    assert!((250..300).contains(&reserved) && admitted > 270, "{reserved}, {admitted}");
 }
 
 #[test]

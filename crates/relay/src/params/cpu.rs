@@ -13,10 +13,10 @@ panorelay_proto::params! {
         call: f64 = 0.001,
         /// A call's connection to its camera or to another relay.
         link: f64 = 0.000_3,
-        /// One Mbit/s that is sent.
+        /// One Mbit/s that is sent, comes from another relay, or is recorded.
         sent_mbps: f64 = 0.000_15,
-        /// One Mbit/s that a shard or the recorder takes in.
-        received_mbps: f64 = 0.000_3,
+        /// One Mbit/s that comes from a camera.
+        ingested_mbps: f64 = 0.000_3,
         /// The recorder's work for one camera, and for its share of third replicas, without the bytes.
         recording: f64 = 0.004,
         /// Opening a connection, checking its token and closing it.
@@ -30,9 +30,8 @@ panorelay_proto::params! {
         /// The share of its time that a thread may need for what cannot be shed, with the largest
         /// relay lost. The rest is for the handshakes and the chains that such a failure brings.
         usable_share: f64 = 0.9,
-        /// New cameras are refused this much sooner than newcomers, so that the calls that are
-        /// taken have room for viewers.
-        viewers_only_share: f64 = 0.15,
+        /// A new camera must leave room for the relay's viewers and links to grow by this share.
+        call_growth: f64 = 0.25,
         /// A call that waits for its camera holds this many times its own cost against other such
         /// calls, since it is about to cost far more.
         waiting_weight: f64 = 3.0,

@@ -46,7 +46,7 @@ pub(super) fn assignment(
         return Err(not_now("live calls leave no room to play a recording"));
     }
     // Each relay checks the token itself, so the ticket only says that the viewer has been assigned.
-    Ok(Message::Assignment { endpoints, ticket: Ticket(String::new()), take: None })
+    Ok(Message::Assignment { endpoints, ticket: Ticket(String::new()), take: None, here: None })
 }
 
 /// The refusal of a viewer that should try again.

@@ -44,6 +44,11 @@ impl CallRouter {
             Message::Assigned { request_id, endpoints, seat } => {
                 self.on_assigned((conn, request_id), endpoints, seat, cx)
             }
+            Message::Reserve { count } => self.on_reserve(conn, count, cx),
+            Message::Reserved { blocks, is_full } => {
+                self.admissions.stock.on_answer(cx.now, blocks, is_full);
+                self.nudge_admissions(cx.now);
+            }
             Message::Migrate(migration) => self.on_migration(migration, cx),
             Message::Seats { changes } => self.on_seats(conn, &changes, cx),
             Message::Verdicts { verdicts } => self.on_verdicts(verdicts, cx),
@@ -102,6 +107,7 @@ impl CallRouter {
             cpu: summary.cpu.map(|it| it.room),
             work: summary.work.clone(),
             viewers: (0..summary.work.len()).map(viewers).collect(),
+            arrivals: self.seats.arrivals,
             calendar_s: Some(cx.shard.config.authority.calendar_s()).filter(|&it| it > 0),
         }
         .clamped()

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::room::Presence;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Constraints, Newcomer};
 
 use crate::admission::params::params;
-use crate::admission::{Applicant, LoadTable};
+use crate::admission::{Applicant, LoadTable, Stock};
 
 /// Links that were dialled for a request are kept this long for the next.
 const LINGER: TimeDelta = TimeDelta::ms(2000);
@@ -16,6 +17,9 @@ const LINGER: TimeDelta = TimeDelta::ms(2000);
 #[derive(Default)]
 pub(super) struct AdmissionQueue {
     pub load_table: LoadTable,
+    pub stock: Stock,
+    /// When this home last refused a newcomer for lack of room.
+    pub refused_at: Option<Time>,
     pub waiting: BTreeMap<u64, Request>,
     pub numbered: u64,
     pub asked_at: Option<Time>,
@@ -43,11 +47,12 @@ pub(super) struct Request {
 impl Request {
     pub fn new(
         now: Time,
-        (from, region): (Asker, String),
+        (from, (relay, region)): (Asker, (RelayId, String)),
         newcomer: Option<Newcomer>,
         constraints: Constraints,
     ) -> Self {
-        let applicant = Applicant { constraints, newcomer: newcomer.is_some(), region };
+        let entry = newcomer.map(|_| relay);
+        let applicant = Applicant { constraints, newcomer: newcomer.is_some(), region, entry };
         Self { from, applicant, newcomer, presence: None, since: now, passes: 0, passed_at: now }
     }
 

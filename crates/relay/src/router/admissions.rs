@@ -29,9 +29,12 @@ impl CallRouter {
     /// Takes a request from a viewer at this relay.
     pub(crate) fn on_assign_request(&mut self, request: AssignRequest, cx: &mut Context<'_>) {
         let AssignRequest { shard, conn, newcomer, presence, constraints } = request;
-        let region = cx.shard.config.member.region.clone();
+        let near = (cx.shard.id(), cx.shard.config.member.region.clone());
         let request =
-            Request::new(cx.now, (Asker::Shard(shard, conn), region), newcomer, constraints);
+            Request::new(cx.now, (Asker::Shard(shard, conn), near), newcomer, constraints);
+        if newcomer.is_some() {
+            self.admissions.stock.on_arrival(cx.now);
+        }
         self.enqueue(Request { presence, ..request }, cx);
     }
 
@@ -45,9 +48,10 @@ impl CallRouter {
     ) {
         if self.admissions.waiting.len() < MAX_WAITING
             && constraints.avoid.len() <= Constraints::MAX_AVOIDED
+            && let Some(link) = self.links.open.get(&conn)
         {
-            let region = self.links.open.get(&conn).and_then(|link| link.region.clone());
-            let from = (Asker::Relay(conn, request_id), region.unwrap_or_default());
+            let near = (link.relay, link.region.clone().unwrap_or_default());
+            let from = (Asker::Relay(conn, request_id), near);
             self.enqueue(Request::new(cx.now, from, newcomer, constraints), cx);
         }
     }
@@ -78,8 +82,9 @@ impl CallRouter {
     pub(super) fn review(&mut self, cx: &mut Context<'_>) {
         if self.admissions.review_at.take_if(|at| *at <= cx.now).is_some() {
             self.reconcile(cx);
-            for (number, request) in std::mem::take(&mut self.admissions.waiting) {
-                self.attend(number, request, cx);
+            for number in self.admissions.waiting.keys().copied().collect::<Vec<_>>() {
+                let request = self.admissions.waiting.remove(&number);
+                request.into_iter().for_each(|request| self.attend(number, request, cx));
             }
         }
     }
@@ -118,6 +123,8 @@ impl CallRouter {
                 let outcome = if is_decided { outcome } else { AssignOutcome::Nobody(None) };
                 return self.answer(&request, outcome, cx);
             }
+        } else if let Some(outcome) = self.answer_from_stock(&request, cx) {
+            return self.answer(&request, outcome, cx);
         } else if self.decides(&request, cx) {
             if request.applicant.constraints.only_near.is_some() {
                 let endpoints = Vec::from_iter(self.choose_better(&request, cx));
@@ -137,7 +144,7 @@ impl CallRouter {
                 AssignOutcome::Nobody(waiting.map(|newcomer| self.number_seat(newcomer, cx)))
             });
             return self.answer(&request, outcome, cx);
-        } else if request.is_local() {
+        } else if request.is_local() && !self.awaits_blocks(&request, cx) {
             self.pass_on(number, &mut request, cx);
         }
         self.admissions.waiting.insert(number, request);
@@ -183,19 +190,28 @@ impl CallRouter {
         // A home without the camera may have been replaced while it was cut off. One that is
         // partitioned soon will be, unless the camera finds none better.
         let is_trusted = !cx.shard.summary.partitioned || age >= params().answer_timeout;
-        let is_sure = self.has_camera()
-            && self.clock.is_some()
-            && !self.may_be_behind(cx)
-            && (ingest == Some(cx.shard.id()) || (is_settled && is_trusted));
+        let is_sure = self.is_sure(cx) && (self.is_ingest(cx) || (is_settled && is_trusted));
         (self.is_home(cx) && !defers && (is_sure || is_mover))
             || (request.is_local() && is_mover && age >= params().answer_timeout)
+    }
+
+    /// Whether it has the camera, and has heard all decisions.
+    pub(super) fn is_sure(&self, cx: &Context<'_>) -> bool {
+        self.has_camera() && self.clock.is_some() && !self.may_be_behind(cx)
+    }
+
+    /// Whether the call should have more edges in a region, and relays that could be those are about to answer.
+    pub(super) fn awaits_choices(&self, region: &str, cx: &Context<'_>) -> bool {
+        let table = &self.admissions.load_table;
+        table.choices() <= table.spread(region) && self.links.is_settling(cx.now)
     }
 
     /// Whether a newcomer would be one more than the call's owner allows.
     fn is_over_cap(&self, request: &Request, cx: &Context<'_>) -> bool {
         let Some(newcomer) = request.newcomer.filter(|it| !it.is_guide) else { return false };
         let cap = cx.shard.config.authority.max_viewers(&self.call);
-        cap.is_some_and(|cap| self.seats.ledger.has_others(cx.now, newcomer.seat, cap as usize))
+        let left = cap.map(|cap| (cap as usize).saturating_sub(self.seats.ledger.in_blocks()));
+        left.is_some_and(|left| self.seats.ledger.has_others(cx.now, newcomer.seat, left))
     }
 
     /// Assignments from the load table, unless it is worth waiting for the load table to grow.
@@ -207,19 +223,16 @@ impl CallRouter {
         if self.admissions.load_table.is_crowded(&homes.take, &request.applicant.region) {
             self.widen(params().crowded_width, cx);
         }
-        let too_few = self.admissions.load_table.choices()
-            <= self.admissions.load_table.spread(&request.applicant.region);
         // At the start of a call the camera names its second home a moment after its first.
         let half_named =
             homes.epoch == 1 && homes.second.is_none() && self.admissions.load_table.choices() > 1;
-        if may_wait && (half_named || (too_few && self.links.is_settling(cx.now))) {
+        if may_wait && (half_named || self.awaits_choices(&request.applicant.region, cx)) {
             return None;
         }
         let call = self.call.clone();
-        let mut context = self.context(&call, &homes, &request.applicant.region, cx);
+        let context = self.context(&call, &homes, &request.applicant.region, cx);
         let is_secondary = request.applicant.newcomer && self.links.is_alive(cx.now, homes.ingest);
-        context.weight = if is_secondary { params().secondary_weight } else { 1.0 };
-        context.reservation = context.reservation * context.weight;
+        let context = context.counting(if is_secondary { params().secondary_weight } else { 1.0 });
         let endpoints = self.admissions.load_table.assign(
             cx.now,
             context,
@@ -231,7 +244,10 @@ impl CallRouter {
             self.widen(MAX_WIDTH, cx);
             let is_guess = is_secondary || self.known_reservation(cx).is_none();
             let may_shrink = is_guess && cx.now - request.since < params().answer_timeout;
-            return (!may_shrink && !self.links.is_settling(cx.now)).then_some(endpoints);
+            if may_shrink || self.links.is_settling(cx.now) {
+                return None;
+            }
+            self.admissions.refused_at = Some(cx.now);
         }
         Some(endpoints)
     }
@@ -291,7 +307,7 @@ impl CallRouter {
         Some(Endpoint { unheard, ..placement::router(&self.call, member) })
     }
 
-    fn widen(&mut self, width: usize, cx: &mut Context<'_>) {
+    pub(super) fn widen(&mut self, width: usize, cx: &mut Context<'_>) {
         let before = self.admissions.widened(cx.now);
         if width >= before {
             self.admissions.widened = Some((width, cx.now));

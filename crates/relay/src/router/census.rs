@@ -1,7 +1,8 @@
 //! What a guide's relay learns from the homes: who knocks, and which seats a lock must name.
 //!
 //! A lock keeps newcomers out at once. A home gives no seat once it has heard of it, so the seats that
-//! it then reports are all that the lock has to name, however fast viewers were joining. If the homes do
+//! it then reports are all that the lock has to name, however fast viewers were joining. In a large call it
+//! waits a moment for the seats that other relays have given from [blocks](super::blocks). If the homes do
 //! not answer, the lock names those that they last reported, and whoever has come since must knock.
 
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::wire::{Census, Message};
 
 use super::CallRouter;
+use super::blocks::may_lack_seats;
 use super::room_state::Naming;
 use crate::context::Context;
 use crate::params::room::params;
@@ -46,6 +48,7 @@ impl CallRouter {
         let unnamed = self.decisions.lock().filter(|_| self.decisions.named_seats().is_none());
         if unnamed != self.censuses.naming.as_ref().map(|naming| naming.lock) {
             self.censuses.naming = unnamed.map(|lock| Naming { lock, since: cx.now, is_own });
+            self.report_issued_seats(cx);
             if is_own && unnamed.is_some() {
                 self.ask_for_census(true, cx);
                 self.name_seats(cx);
@@ -56,8 +59,8 @@ impl CallRouter {
     /// Keeps the guides here up to date.
     pub(super) fn tend_census(&mut self, cx: &mut Context<'_>) {
         self.name_seats(cx);
-        let is_due =
-            self.censuses.asked_at.is_none_or(|at| cx.now - at >= params().census_interval);
+        let is_due = self.censuses.naming.as_ref().is_some_and(|naming| naming.is_own)
+            || self.censuses.asked_at.is_none_or(|at| cx.now - at >= params().census_interval);
         if !self.is_directed(cx.now) || !(is_due || self.censuses.is_outdated) {
             return;
         }
@@ -113,7 +116,10 @@ impl CallRouter {
             let is_keeper = self.is_home(cx) || self.homes.is_none();
             is_keeper && cx.now - since >= params().census_interval + params().catch_up
         };
-        if is_time && let Some(held) = self.held_seats(cx) {
+        if is_time
+            && let Some(held) = self.held_seats(cx)
+            && !may_lack_seats(&held, cx.now - since)
+        {
             self.on_decisions(None, &Decisions::naming(lock, held), cx);
         }
     }

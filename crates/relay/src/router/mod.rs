@@ -9,6 +9,7 @@ mod admission_hooks;
 mod admission_queue;
 mod admissions;
 mod allowance;
+mod blocks;
 mod briefing;
 mod cameras;
 mod catalog;

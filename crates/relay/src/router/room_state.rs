@@ -10,8 +10,6 @@ use panorelay_proto::units::Time;
 use panorelay_proto::wire::Census;
 use panorelay_store::{RequestId, Revision};
 
-pub(super) use super::seat_state::{SeatKey, Seats};
-
 /// Whether the router may have missed a decision.
 pub(super) struct Absence {
     /// When a camera or a relay was last heard.

@@ -23,6 +23,10 @@ pub(super) struct Seats {
     pub unsent: BTreeMap<ConnId, BTreeSet<SeatKey>>,
     /// When each newcomer who waits or knocks here last asked.
     pub newcomers: BTreeMap<ParticipantId, Time>,
+    /// The seats that it has given from blocks, and has yet to tell the homes of.
+    pub issued: Vec<SeatChange>,
+    /// How many seats its shards have ever begun to feed.
+    pub arrivals: u32,
     /// The number of the last seat that it has given.
     pub last: Option<ParticipantId>,
     /// The lock, and whether this relay was the ingest, when all seats were last reviewed.
@@ -32,6 +36,9 @@ pub(super) struct Seats {
 impl Seats {
     pub fn note(&mut self, now: Time, change: SeatChange) {
         let key = (change.seat, change.shard);
+        let is_fed = |it: &SeatChange| it.usage == SeatUse::Fed;
+        let has_arrived = is_fed(&change) && !self.own.get(&key).is_some_and(is_fed);
+        self.arrivals = self.arrivals.wrapping_add(has_arrived.into());
         self.ledger.on_change(now, None, &change);
         self.unsent.values_mut().for_each(|unsent| _ = unsent.insert(key));
         if change.usage == SeatUse::Gone {

@@ -11,7 +11,7 @@ use panorelay_proto::wire::{Message, Newcomer, SeatChange, SeatQuery, SeatUse, V
 
 use super::CallRouter;
 use super::admission_queue::Request;
-use super::room_state::{SeatKey, Seats};
+use super::seat_state::{SeatKey, Seats};
 use crate::context::Context;
 use crate::params::room::params;
 use crate::seats::ledger::{Ledger, Reporter, Setting};
@@ -116,6 +116,7 @@ impl CallRouter {
         for (seat, _) in self.seats.newcomers.extract_if(.., is_over).collect::<Vec<_>>() {
             self.seats.note(cx.now, SeatChange { seat, shard: NO_SHARD, ..SeatChange::default() });
         }
+        self.report_issued_seats(cx);
         self.seats.ledger.expire_reporters(cx.now, |conn| self.links.open.contains_key(&conn));
         self.report_seats(cx);
         self.review_seats(cx);
@@ -146,6 +147,15 @@ impl CallRouter {
             &mut self.seats.ledger,
             &Setting { now, decisions: &self.decisions, is_heard: &is_heard },
         )
+    }
+
+    /// Tells the homes of the seats that this relay has given from its blocks.
+    pub(super) fn report_issued_seats(&mut self, cx: &mut Context<'_>) {
+        for changes in std::mem::take(&mut self.seats.issued).chunks(MAX_CHANGES) {
+            for conn in self.ledger_keepers(cx).into_iter().filter_map(|it| self.links.to(it)) {
+                cx.net.send(conn, Message::Seats { changes: changes.to_vec() });
+            }
+        }
     }
 
     fn report_seats(&mut self, cx: &mut Context<'_>) {

@@ -100,13 +100,16 @@ impl CallRouter {
         }
         let is_new = self.home_since.is_some_and(|at| cx.now - at < cpu_params().memory);
         let declared = if is_new { cpu::USUAL_TAKE_RATE } else { Rate::ZERO };
-        let cost_of = |want| {
-            cpu::receiving_cost(MaxLevel::Top.select(want, homes.record).bitrate(cache, declared))
+        let rate_of =
+            |want, declared| MaxLevel::Top.select(want, homes.record).bitrate(cache, declared);
+        let incoming = |declared| match homes.ingest == cx.shard.id() {
+            true => cpu::ingesting_cost(rate_of(Want::All, declared)),
+            false => cpu::sending_cost(rate_of(self.wants(homes, cx).0, declared)),
         };
-        let is_ingest = homes.ingest == cx.shard.id();
-        usage.firm_bytes += cost_of(if is_ingest { Want::All } else { self.wants(homes, cx).0 });
+        usage.firm_bytes += incoming(declared);
+        usage.bytes += incoming(Rate::ZERO);
         if records {
-            usage.recordings += cost_of(Want::Recorded);
+            usage.recordings += cpu::sending_cost(rate_of(Want::Recorded, declared));
         }
     }
 

@@ -3,7 +3,7 @@
 //! It is soft state: each relay tells a new home all its seats. The word of a relay that has fallen
 //! silent stands for as long as a lease lasts, so its viewers take their leases to other relays.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use panorelay_proto::decisions::{Decisions, Entry, SeatSet};
 use panorelay_proto::machine::ConnId;
@@ -74,6 +74,8 @@ pub(crate) struct Ledger {
     due: BTreeSet<(Time, ParticipantId)>,
     /// Each link that has reported seats, and when it closed.
     reporters: BTreeMap<ConnId, Option<Time>>,
+    /// For each link, until when each seat of its blocks may yet be reported as given.
+    blocks: BTreeMap<ConnId, VecDeque<Time>>,
     /// What shards have yet to be told.
     pub verdicts: BTreeMap<Reporter, Vec<(usize, ParticipantId, Verdict)>>,
 }
@@ -90,8 +92,24 @@ impl Ledger {
         self.due.extend(times.map(|at| (at, id)));
     }
 
+    /// Notes that the relay on a link may give so many seats.
+    pub fn reserve(&mut self, now: Time, conn: ConnId, count: u32) {
+        let until = now + admission_params().block_life + admission_params().answer_timeout;
+        self.blocks.entry(conn).or_default().extend((0..count).map(|_| until));
+    }
+
+    /// How many seats other relays may have given, or may yet give, that it does not know of.
+    pub fn in_blocks(&self) -> usize {
+        self.blocks.values().map(VecDeque::len).sum()
+    }
+
     pub fn on_change(&mut self, now: Time, reporter: Reporter, change: &SeatChange) {
         let SeatChange { seat: id, shard, usage, has_lease, passes_lock, .. } = *change;
+        self.due.insert((now, id));
+        if usage == SeatUse::Issued {
+            reporter.and_then(|conn| self.blocks.get_mut(&conn)?.pop_front());
+            return self.issue(now, id, passes_lock);
+        }
         self.reporters.extend(reporter.map(|conn| (conn, None)));
         let record = self.records.entry(id).or_insert_with(|| Record::new(now));
         if usage != SeatUse::Unused {
@@ -106,11 +124,14 @@ impl Ledger {
         if !change.name.is_empty() {
             record.name = change.name.as_str().into();
         }
-        self.due.insert((now, id));
     }
 
     /// Forgets what was said on links that have not been open for as long as a lease lasts.
     pub fn expire_reporters(&mut self, now: Time, is_open: impl Fn(ConnId) -> bool) {
+        self.blocks.retain(|_, seats| {
+            seats.retain(|&until| now < until);
+            !seats.is_empty()
+        });
         let has_expired = |&conn: &ConnId, closed: &mut Option<Time>| {
             !is_open(conn) && now - *closed.get_or_insert(now) >= params().seat_time
         };
@@ -183,6 +204,11 @@ impl Ledger {
         {
             self.records.remove(&id);
         }
+    }
+
+    /// How many seats it knows of or has reserved, with or without a lease.
+    pub fn count(&self) -> usize {
+        self.records.len() + self.in_blocks()
     }
 
     /// Whether at least so many seats other than this one have a lease.

@@ -214,6 +214,9 @@ fn a_newcomer_cannot_pose_as_a_mover_nor_a_viewer_as_a_camera() {
         let (puppet, conn) = join(world, Some(forged));
         assert!(matches!(heard(world, puppet).0, [Message::Assignment { .. }]), "it is a newcomer");
         world.wires.send_datagram(conn, Datagram::Report(report(world)));
+        world.run(500);
+        assert_eq!(heard(world, puppet).1, 0, "it is sent nothing");
+        world.wires.send(conn, Message::Move(Default::default()));
         assert_refused(world, (puppet, conn), Reason::Misbehaved);
 
         world.keys.expired.store(true, std::sync::atomic::Ordering::Relaxed);

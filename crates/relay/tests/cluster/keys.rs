@@ -30,6 +30,7 @@ pub struct Keys {
     pub file: Mutex<Vec<u8>>,
     /// By how many seconds the calendars of some relays are behind.
     pub behind_s: Mutex<BTreeMap<RelayId, u64>>,
+    pub max_viewers: Mutex<Option<u32>>,
 }
 
 /// The keys as one relay has them, with its own calendar.
@@ -41,6 +42,9 @@ impl Authority for KeysOf {
     }
     fn withdrawal(&self, token: &str, right: Right) -> Option<Withdrawal> {
         self.1.withdrawal(token, right)
+    }
+    fn max_viewers(&self, _: &CallName) -> Option<u32> {
+        *self.1.max_viewers.lock().unwrap()
     }
     fn expiry_s(&self, _: &str) -> Option<u64> {
         Some(self.1.expiry_s.load(Ordering::Relaxed))

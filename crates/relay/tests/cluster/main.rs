@@ -26,6 +26,7 @@ mod refusals;
 mod returns;
 mod room;
 mod runs;
+mod rushes;
 mod seats;
 mod shares;
 mod slow_calendars;

@@ -106,16 +106,21 @@ fn a_standby_that_knows_the_edge_to_be_dead_sends_at_the_first_report_after_an_o
 
 #[test]
 fn a_viewer_that_is_cut_off_as_it_is_admitted_needs_only_a_handshake_and_a_request() {
-    let mut world = running(2, 1000.0, 0);
-    add_far_viewer(&mut world);
-    while far_viewer(&world).edge.is_none() {
-        world.run(1);
-    }
-    assert_eq!(world.wires.far.unopened.len(), 2, "it is dialling its edge and its standby");
-    cut_far_link(&mut world, 2600);
-    assert_eq!(far_viewer(&world).last_picture, None);
-    let waited_ms = until_picture(&mut world);
-    assert!(waited_ms < 800, "{waited_ms} ms");
+    // It dials its edge and its standby, unless it has entered at the shard that is one of them.
+    let dials = [0, 1, 2, 3, 4, 5].map(|entry| {
+        let mut world = running(3, 1000.0, 0);
+        world.wires.far.node = Some(world.add_viewer(entry));
+        while far_viewer(&world).edge.is_none() {
+            world.run(1);
+        }
+        let dials = world.wires.far.unopened.len();
+        cut_far_link(&mut world, 2600);
+        assert_eq!(far_viewer(&world).last_picture, None);
+        let waited_ms = until_picture(&mut world);
+        assert!(waited_ms < 800, "{waited_ms} ms");
+        dials
+    });
+    assert!(dials.contains(&1) && dials.contains(&2), "{dials:?}");
 }
 
 /// On so thin a link dials are 290 ms apart, and three in a row may go to the dead.
