@@ -22,16 +22,19 @@ use crate::options::{self, Roots};
 use crate::publish::SpoolArgs;
 use crate::signals::{ASK_EVERY, Stop};
 
+/// How long a drain waits for cameras that have gone or fallen silent.
+const SILENT_DRAIN: TimeDelta = TimeDelta::secs(20.0);
+
 /// Take RTMP, RTMPS and SRT from cameras, and publish each stream as a call. SIGTERM drains it
 #[derive(clap::Args)]
 pub struct Args {
     /// The address to listen on
     #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
     listen: IpAddr,
-    /// The address at which relays reach it, to ask for its status [default: the one it listens on]
+    /// The address at which relays and other ingests reach its HTTP port [default: the one it listens on]
     #[arg(long, value_name = "IP")]
     advertise: Option<IpAddr>,
-    /// The name in DNS that the API gives to cameras. Give all ingests the same [default: its address]
+    /// The name in DNS that the API gives to cameras. Ingests with the same name are a pool [default: its address]
     #[arg(long, value_parser = options::host_name)]
     name: Option<String>,
     /// The TCP port for health, status and metrics. 0: any
@@ -47,9 +50,10 @@ pub struct Args {
     /// The certificate's private key, as PEM [default: in the certificate's file]
     #[arg(long, value_name = "FILE", requires = "certificate")]
     certificate_key: Option<PathBuf>,
-    /// How long calls may go on after SIGTERM, before their cameras are cut off to reconnect elsewhere
-    #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = options::seconds)]
-    drain_s: TimeDelta,
+    /// How long calls may go on after SIGTERM, before their cameras are cut off to reconnect elsewhere,
+    /// which loses what they capture meanwhile [default: until they end]
+    #[arg(long, value_name = "SECONDS", value_parser = options::seconds)]
+    drain_s: Option<TimeDelta>,
     /// The UDP address of any relay. Give several, with commas, in case one is down
     #[arg(long, value_name = "HOST:PORT", env = "PANORELAY_RELAY", value_delimiter = ',')]
     #[arg(required = true, value_parser = options::address)]
@@ -82,8 +86,8 @@ pub struct Cameras {
     /// The UDP port for SRT. 0: any
     #[arg(long, value_name = "PORT", default_value_t = 9000)]
     srt_port: u16,
-    /// How many cores all calls together may keep busy [default: all]
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    /// How many cores all calls together may keep busy. With 0, an ingest only passes cameras on to its pool [default: all]
+    #[arg(long)]
     cores: Option<u16>,
     /// The most pixels around the horizon [default: the camera's, if the cores allow]
     #[arg(long, value_name = "PIXELS", value_parser = clap::value_parser!(u16).range(768..))]
@@ -158,7 +162,7 @@ impl Args {
             Some(StatusAddress { address: address?, pin: identity.fingerprint().to_string() })
         };
         runtime.spawn(directory.follow());
-        runtime.spawn(link.run(status));
+        runtime.spawn(link.in_pool(self.name.as_deref().unwrap_or_default()).run(status));
         Ok(runtime)
     }
 }
@@ -201,9 +205,12 @@ pub fn run(args: Args) -> Outcome {
     }
     tracing::info!("draining; a second signal ends the ingest at once");
     ingest.drain();
-    let deadline = clock::now() + args.drain_s;
+    let mut deadline = clock::now() + args.drain_s.unwrap_or(SILENT_DRAIN);
     while !ingest.is_idle() && clock::now() < deadline {
         thread::sleep(ASK_EVERY);
+        if args.drain_s.is_none() && ingest.has_camera() {
+            deadline = clock::now() + SILENT_DRAIN;
+        }
     }
     ingest.hand_over();
     while !ingest.is_idle() {

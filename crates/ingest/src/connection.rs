@@ -14,8 +14,12 @@ use crate::key::Admission;
 
 /// Why a drain closes a connection.
 pub const DRAINING: &str = "the server is shutting down";
+/// Why one is closed that needs its [full width](Fit::Full).
+pub const NO_ROOM: &str = "too few cores are free for its full width, so another ingest is tried";
+/// Why one is closed whose admission no longer holds.
+pub const WITHDRAWN: &str = "the stream key has been withdrawn";
 /// What may wait for the decoder: seconds of the fastest camera. Beyond it the camera is held up.
-const MAX_QUEUED_BYTES: usize = 64 << 20;
+pub const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// What each piece counts for at least, so that tiny pieces cannot use up memory either.
 const MIN_PIECE_BYTES: usize = 256;
 
@@ -23,19 +27,33 @@ const MIN_PIECE_BYTES: usize = 256;
 /// of those that had to wait for room.
 type Piece = (Bytes, Option<OwnedSemaphorePermit>, Option<Duration>);
 
+/// How far a stream may be narrowed to fit the free cores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+pub enum Fit {
+    /// Not at all, since another ingest may have more room.
+    Full,
+    /// As far as a new call is.
+    Narrowed,
+    /// As far as it takes, since its call is under way.
+    Any,
+}
+
 /// The network task's end. Dropping it ends the stream.
 pub struct Writer {
     pieces: mpsc::UnboundedSender<Piece>,
     began: Instant,
     room: Arc<Semaphore>,
     sent_bytes: Arc<AtomicUsize>,
-    closer: Closer,
+    pub closer: Closer,
+    reader_alive: watch::Sender<()>,
 }
 
 /// The call's end.
 pub struct Connection {
     /// What admitted it.
     pub admission: Admission,
+    /// How far it may be narrowed.
+    pub fit: Fit,
     /// What the camera sends.
     pub content: Content,
     /// Cuts the camera off.
@@ -56,30 +74,49 @@ pub enum Content {
 pub struct Reader {
     pieces: mpsc::UnboundedReceiver<Piece>,
     piece: Bytes,
+    _alive: watch::Receiver<()>,
     arrived: Arc<Mutex<Option<Duration>>>,
 }
 
-/// Cuts one connection off. Clones cut the same one.
+/// Cuts one connection off, and tells how it stands. Clones stand for the same one.
 #[derive(Clone)]
-pub struct Closer(watch::Sender<Option<String>>);
+pub struct Closer {
+    reason: watch::Sender<Option<String>>,
+    progress: Arc<Mutex<Progress>>,
+}
+
+#[derive(Default)]
+struct Progress {
+    written_bytes: u64,
+    /// Whether a call of this process has cores for it.
+    is_accepted: bool,
+    /// What a peer says that it has taken, if it goes there.
+    taken_bytes: Option<u64>,
+    /// Whether it comes from a peer, which takes it elsewhere if a drain closes it.
+    can_move: bool,
+}
+
+/// The two ends of a queue of bytes.
+pub fn pipe() -> (Writer, Reader) {
+    let ((sender, pieces), (reader_alive, _alive)) =
+        (mpsc::unbounded_channel(), watch::channel(()));
+    let writer = Writer {
+        pieces: sender,
+        reader_alive,
+        began: Instant::now(),
+        room: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+        sent_bytes: Arc::default(),
+        closer: Closer { reason: watch::Sender::new(None), progress: Arc::default() },
+    };
+    (writer, Reader { pieces, piece: Bytes::new(), _alive, arrived: Arc::default() })
+}
 
 /// The two ends of a new connection.
-pub fn pair(container: Container, admission: Admission) -> (Writer, Connection) {
-    let ((sender, pieces), closer) = (mpsc::unbounded_channel(), Closer(watch::Sender::new(None)));
-    let room = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-    let (arrived, sent_bytes) = (Arc::<Mutex<_>>::default(), Arc::<AtomicUsize>::default());
-    let reader = Reader { pieces, piece: Bytes::new(), arrived: arrived.clone() };
-    let (content, began) = (Content::Unread(container, reader), Instant::now());
-    (
-        Writer {
-            pieces: sender,
-            began,
-            room,
-            sent_bytes: sent_bytes.clone(),
-            closer: closer.clone(),
-        },
-        Connection { admission, content, closer, arrived, sent_bytes },
-    )
+pub fn pair(container: Container, admission: Admission, fit: Fit) -> (Writer, Connection) {
+    let (writer, reader) = pipe();
+    let (closer, sent_bytes) = (writer.closer.clone(), writer.sent_bytes.clone());
+    let (arrived, content) = (reader.arrived.clone(), Content::Unread(container, reader));
+    (writer, Connection { admission, fit, content, closer, arrived, sent_bytes })
 }
 
 impl Connection {
@@ -134,6 +171,7 @@ impl Writer {
     pub async fn write(&self, bytes: Bytes) {
         let size = bytes.len().clamp(MIN_PIECE_BYTES, MAX_QUEUED_BYTES) as u32;
         self.sent_bytes.fetch_add(size as usize, Ordering::Relaxed);
+        self.closer.progress.lock().written_bytes += bytes.len() as u64;
         let is_held_up = self.room.available_permits() < MAX_QUEUED_BYTES / 16;
         let arrived = (!is_held_up).then(|| self.began.elapsed());
         let permit = tokio::select! {
@@ -146,26 +184,83 @@ impl Writer {
 
     /// Whether a drain has closed the connection. The call then plays whatever is still written.
     pub fn is_drained(&self) -> bool {
-        self.closer.0.borrow().as_deref() == Some(DRAINING)
+        self.closer.reason().as_deref() == Some(DRAINING)
     }
 
     /// Waits until the call closes the connection, and returns why.
     pub async fn closed(&self) -> String {
-        let mut reasons = self.closer.0.subscribe();
-        let reason = reasons.wait_for(Option::is_some).await.expect("this end has a sender");
-        reason.clone().unwrap_or_default()
+        self.closer.closed().await
+    }
+
+    /// Ends the stream, waits until its reader has gone, and returns why it was closed.
+    pub async fn finish(self) -> String {
+        let Self { pieces, closer, reader_alive, .. } = self;
+        drop(pieces);
+        reader_alive.closed().await;
+        closer.closed().await
     }
 }
 
 impl Closer {
     /// Closes the connection. The first reason given is the one that the camera is told.
     pub fn close(&self, reason: &str) {
-        self.0.send_modify(|first| *first = first.take().or_else(|| Some(reason.into())));
+        self.reason.send_modify(|first| *first = first.take().or_else(|| Some(reason.into())));
+    }
+
+    /// Why it has been closed, if it has.
+    pub fn reason(&self) -> Option<String> {
+        self.reason.borrow().clone()
     }
 
     /// Whether `close` has been called.
     pub fn is_closed(&self) -> bool {
-        self.0.borrow().is_some()
+        self.reason.borrow().is_some()
+    }
+
+    /// Waits for that, and returns the reason.
+    pub async fn closed(&self) -> String {
+        let mut reasons = self.reason.subscribe();
+        let reason = reasons.wait_for(Option::is_some).await.expect("this is a sender");
+        reason.clone().unwrap_or_default()
+    }
+
+    /// Notes that the call will tile all that is written.
+    pub fn accept(&self) {
+        self.progress.lock().is_accepted = true;
+    }
+
+    /// How much of the stream has reached its tiler. None until that has accepted it.
+    pub fn taken_bytes(&self) -> Option<u64> {
+        let progress = self.progress.lock();
+        progress.is_accepted.then_some(progress.written_bytes).or(progress.taken_bytes)
+    }
+
+    /// Notes what a peer says of that.
+    pub fn set_taken_bytes(&self, taken_bytes: Option<u64>) {
+        self.progress.lock().taken_bytes = taken_bytes;
+    }
+
+    /// Notes that a drain can close it without losing anything.
+    pub fn allow_moving(&self) {
+        self.progress.lock().can_move = true;
+    }
+
+    /// Whether that has been noted, and it is still open.
+    pub fn can_move(&self) -> bool {
+        self.progress.lock().can_move && !self.is_closed()
+    }
+}
+
+impl PartialEq for Closer {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.progress, &other.progress)
+    }
+}
+
+impl Reader {
+    /// The next bytes, for a task that must not block. None at the end.
+    pub async fn next(&mut self) -> Option<Bytes> {
+        self.pieces.recv().await.map(|(bytes, ..)| bytes)
     }
 }
 

@@ -20,6 +20,9 @@ const DAY_S: u64 = 86_400;
 /// Days count from 1970, and 15 bits of them reach 2059.
 const LAST_DAY: u64 = (1 << 15) - 1;
 
+/// A key that the API has only just made may take this long to be known here. So a wrong one is looked at again then.
+pub const NEW_KEY_LAG: Duration = panorelay_node::keys::READ_EVERY.saturating_mul(2);
+
 /// What a stream key says.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StreamKey {
@@ -56,27 +59,40 @@ pub type TermsOf = dyn Fn(&CallName) -> CallTerms + Send + Sync;
 #[derive(Clone)]
 pub struct Admission {
     text: String,
-    /// What the text says, once that is verified.
-    pub key: Option<StreamKey>,
+    /// What the text says.
+    pub key: StreamKey,
     /// The newest of the cluster's keys under which it has been seen to hold.
     voucher: Option<Secret>,
 }
 
 impl Admission {
-    /// For a stream key that is about to be verified.
-    pub fn new(text: &str, keys: &dyn Authority) -> Self {
-        Self { text: text.into(), key: None, voucher: keys.secrets().first().copied() }
+    /// Checks what a camera sent. The error is for its bearer to read.
+    pub fn new(text: &str, keys: &dyn Authority, terms: &TermsOf) -> Result<Self, &'static str> {
+        // Taken first, so that keys which change meanwhile cannot vouch for it.
+        let voucher = keys.secrets().first().copied();
+        let key = StreamKey::verify(text, keys, terms)?;
+        match terms(&key.call).is_open {
+            true => Ok(Self { text: text.into(), key, voucher }),
+            false => Err("the call has been deleted, or ended until it is opened again"),
+        }
     }
 
     /// Whether it asks for a recording.
     pub fn records(&self) -> bool {
-        self.key.as_ref().is_some_and(|key| key.record)
+        self.key.record
+    }
+
+    /// If it still holds, a key that admits its stream at any ingest now, although its own may have expired.
+    pub fn renew(&mut self, keys: &dyn Authority, terms: &TermsOf) -> Option<String> {
+        let tomorrow = Duration::from_secs(keys.calendar_s() + DAY_S);
+        let key = StreamKey::new(self.key.call.clone(), self.key.record, tomorrow);
+        self.holds(keys, terms).then(|| key.salted(self.key.salt).sign(keys))
     }
 
     /// Whether it still holds. Like a viewer's ticket it outlasts expiry, and a key that is replaced
     /// in steps, but not one that is removed as its successor comes. Ask often, to see each step.
     pub fn holds(&mut self, keys: &dyn Authority, terms: &TermsOf) -> bool {
-        if self.key.as_ref().is_some_and(|key| !terms(&key.call).salts.contains(&key.salt)) {
+        if !terms(&self.key.call).salts.contains(&self.key.salt) {
             return false;
         }
         let secrets = keys.secrets();
@@ -270,8 +286,7 @@ mod tests {
         let keys = Keys::parse(&Keys::generate()).unwrap();
         let with = |salt| move |_: &CallName| CallTerms { salts: vec![salt], is_open: true };
         let text = key(&keys, 60).salted(7).sign(&keys);
-        let key = StreamKey::verify(&text, &keys, &with(7)).ok();
-        let mut admission = Admission { key, ..Admission::new(&text, &keys) };
+        let mut admission = Admission::new(&text, &keys, &with(7)).unwrap();
         assert!(admission.records() && admission.holds(&keys, &with(7)));
         assert!(StreamKey::completions(StreamKey::split(&text).0, &keys, &with(7)).contains(&text));
         assert!(StreamKey::verify(&text, &keys, UNKNOWN).is_err());

@@ -3,6 +3,7 @@
 //! A stream passes through, in order:
 //!
 //! - [`rtmp`] or `srt`, on a task for each connection, which learns the [`StreamKey`];
+//! - `pool`, which chooses the ingest that tiles it, if there are several;
 //! - `registry`, which admits it and shares out the cores (`capacity`);
 //! - `connection`, a bounded queue of its bytes;
 //! - `feed`, which has ffmpeg decode it, and goes on with the next connection when it drops;
@@ -16,6 +17,8 @@ mod feed;
 mod http;
 mod key;
 pub mod params;
+mod peers;
+mod pool;
 mod registry;
 mod resume;
 pub mod rtmp;
@@ -35,6 +38,7 @@ use tokio::runtime::Runtime;
 
 pub use self::config::{Config, Ports, Tiling};
 pub use self::key::{CallTerms, StreamKey, TermsOf};
+pub use self::peers::Peer;
 use self::registry::Registry;
 pub use self::status::{CallState, CallStatus, Incoming, Status};
 
@@ -95,6 +99,11 @@ impl Ingest {
         self.registry.status()
     }
 
+    /// Takes in how the other ingests of its pool stand. Call it about once a second.
+    pub fn set_peers(&self, peers: Vec<Peer>) {
+        self.registry.set_peers(peers);
+    }
+
     /// Ends a call now, and cuts its camera off.
     pub fn end(&self, call: &CallName) {
         self.registry.end(call);
@@ -117,9 +126,14 @@ impl Ingest {
         Ok(())
     }
 
-    /// Whether no call is running.
+    /// Whether any camera is sending to it.
+    pub fn has_camera(&self) -> bool {
+        self.registry.has_camera()
+    }
+
+    /// Whether it has no call and no camera.
     pub fn is_idle(&self) -> bool {
-        self.status().calls.values().all(|call| call.state == CallState::Ended)
+        self.registry.is_idle()
     }
 }
 

@@ -20,11 +20,14 @@ pub struct Status {
     pub draining: bool,
     /// The cores that it may keep busy.
     pub cores: f64,
+    /// The cores that the other ingests of its pool have for new calls.
+    pub peers_free_cores: f64,
     /// The running calls, and those that ended in the last hour.
     pub calls: BTreeMap<CallName, CallStatus>,
     /// Connections admitted since the start, by protocol.
     pub connections: BTreeMap<&'static str, u64>,
-    /// Connections refused or given up since the start, by cause: `key`, `draining`, `busy`, `stream`.
+    /// Connections refused or given up since the start, by cause: `key`, `draining`, `busy`, `stream`, or
+    /// `passed_on` to a peer.
     pub refusals: BTreeMap<&'static str, u64>,
 }
 
@@ -128,9 +131,15 @@ impl Troubles {
 }
 
 impl Status {
-    /// Whether it takes new calls.
+    /// Whether it takes new cameras.
     pub fn is_ready(&self) -> bool {
-        !self.draining && self.cores - self.busy_cores() >= MIN_FREE_CORES
+        !self.draining && self.free_cores() + self.peers_free_cores > 0.0
+    }
+
+    /// The cores that it has for new calls.
+    pub fn free_cores(&self) -> f64 {
+        let free = self.cores - self.busy_cores();
+        if self.draining || free < MIN_FREE_CORES { 0.0 } else { free }
     }
 
     /// The cores set aside for all calls.

@@ -36,8 +36,8 @@ pub use error::Error;
 pub use export::{Cut, Event, Export, Exported, Preset, Remark, WidthCheck};
 pub use format::Format;
 pub use input::{
-    Backlog, Claim, Container, Fisheye, Input, InputTakes, LogFolder, LogSetup, Probe, Push,
-    Sequel, StreamLog,
+    Backlog, Claim, Container, CutPoint, Cutter, Fisheye, Input, InputTakes, LogFolder, LogSetup,
+    Probe, Push, Sequel, StreamLog,
 };
 pub use jump::{Jump, JumpLog, Reading};
 pub use lineage::Lineage;

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
 use futures_util::{StreamExt, stream};
-use panorelay_ingest::{CallState, CallStatus, Ingest};
+use panorelay_ingest::{CallState, CallStatus, Ingest, Peer};
 use panorelay_node::keys::READ_EVERY;
 use panorelay_node::tls::Trust;
 use panorelay_proto::call::CallName;
@@ -20,6 +20,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
 use crate::directory::Directory;
+use crate::pool::Membership;
 use crate::spools::SpoolReporter;
 use crate::stored::AT_ONCE;
 use crate::{rooms, stored};
@@ -86,6 +87,7 @@ pub struct IngestLink {
     address: IngestAddress,
     has_announced: bool,
     spool: Option<SpoolReporter>,
+    pool: Membership,
     /// What it has last said of each camera.
     told: BTreeMap<CallName, Holder>,
 }
@@ -101,7 +103,20 @@ impl IngestLink {
         }));
         let spool = ingest.spool().cloned().map(SpoolReporter::new);
         let (ingest, told) = (Arc::downgrade(ingest), BTreeMap::new());
-        Self { directory, ingest, address, has_announced: false, spool, told }
+        Self {
+            directory,
+            ingest,
+            address,
+            has_announced: false,
+            spool,
+            pool: Membership::new(""),
+            told,
+        }
+    }
+
+    /// Has it share cameras only with the ingests that give the same name.
+    pub fn in_pool(self, name: &str) -> Self {
+        Self { pool: Membership::new(name), ..self }
     }
 
     /// Runs for ever. Without a `status_address`, only this process knows of its cameras.
@@ -114,7 +129,8 @@ impl IngestLink {
     }
 
     async fn tend(&mut self, own: Option<StatusAddress>) -> io::Result<()> {
-        let cameras = self.ingest.upgrade().map(|it| it.status().calls).unwrap_or_default();
+        let status = self.ingest.upgrade().map(|it| it.status()).unwrap_or_default();
+        let (free_cores, cameras) = (status.free_cores(), status.calls);
         let running = cameras.iter().filter(|(_, it)| it.state != CallState::Ended);
         let running: Vec<_> = running.map(|(name, _)| name.clone()).collect();
         rooms::read(&self.directory, &running).await?;
@@ -125,6 +141,9 @@ impl IngestLink {
         }
         self.told.retain(|name, _| cameras.contains_key(name));
         let Some(own) = own else { return Ok(()) };
+        let peer = Peer { address: own.address, pin: own.pin.clone(), free_cores, calls: running };
+        let peers = self.pool.exchange(store, peer).await?;
+        self.ingest.upgrade().inspect(|ingest| ingest.set_peers(peers));
         if let Some(spool) = &mut self.spool {
             spool.report(store).await?;
         }
@@ -150,7 +169,7 @@ impl IngestLink {
         let (store, key) = (&self.directory.store, key(&name));
         let entry = stored::get(store, &key).await?;
         let may_replace =
-            |it: Holder| is_news && (is_running || it.ingest == *own || it.ended.is_some());
+            |it: Holder| it.ended.is_some() || (is_news && (is_running || it.ingest == *own));
         if stored::value(entry.as_ref())?.is_none_or(may_replace) {
             let (put, revision) = (stored::put(&key, &holder), stored::revision(entry.as_ref()));
             if stored::swap(store, (key, revision), vec![put]).await?.is_none() {

@@ -21,8 +21,6 @@ use crate::stored::AT_ONCE;
 
 /// Longer than any export takes.
 const EXPORT_TOKEN_LIFE: Duration = Duration::from_secs(30 * 86_400);
-/// A request's token is used at once, but wall clocks may differ by minutes.
-const REQUEST_TOKEN_LIFE: Duration = Duration::from_secs(600);
 /// A relay answers an order within two seconds, unless it hangs.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long another node has to say what it knows.
@@ -104,8 +102,7 @@ impl Cluster {
 
     /// A client that may only monitor, for a node that is not a member.
     pub(crate) fn monitor(&self, trust: Trust) -> Client {
-        let token = self.keys.issue(None, &[Right::Monitor], REQUEST_TOKEN_LIFE);
-        Client { trust, token, timeout: READ_TIMEOUT }
+        Client::of_node(&self.keys, Right::Monitor, trust, READ_TIMEOUT)
     }
 
     fn entries(&self) -> Vec<Member> {
@@ -113,8 +110,7 @@ impl Cluster {
     }
 
     fn client(&self, timeout: Duration) -> Client {
-        let token = self.keys.issue(None, &[Right::Administer], REQUEST_TOKEN_LIFE);
-        Client { trust: self.trust.clone(), token, timeout }
+        Client::of_node(&self.keys, Right::Administer, self.trust.clone(), timeout)
     }
 }
 

@@ -16,6 +16,7 @@ mod export_jobs;
 mod exports;
 mod front;
 mod origin;
+mod pool;
 pub mod recordings;
 mod relays;
 mod replay;

@@ -2,6 +2,7 @@
 
 mod calls;
 mod participants;
+mod pool;
 mod recordings;
 mod shares;
 
@@ -13,7 +14,7 @@ use panorelay_proto::access::Right;
 use serde_json::{Value, json};
 
 use crate::etcd::Etcd;
-use crate::ingest::{PATTERN, camera, complaint};
+use crate::ingest::{Ingest, PATTERN, camera, complaint};
 use crate::live_call::{PROGRAM, Process, TIMEOUT, entries, eventually};
 
 const NONE: Value = Value::Null;
@@ -123,19 +124,24 @@ impl Service {
 
     /// An ingest, and its URL for RTMP.
     fn ingest(&self, name: &str) -> (Process, String) {
+        let ingest = self.ingest_with(name, "--cores 8");
+        let url = format!("rtmp://{}/live", ingest.address("rtmp"));
+        (ingest.process, url)
+    }
+
+    fn ingest_with(&self, name: &str, more: &str) -> Ingest {
         let (keys, spool) =
             (self.cluster.plan().keys_file().unwrap(), self.etcd.folder.path().join(name));
-        let mut process = Process::start(&format!(
+        let process = Process::start(&format!(
             "ingest --rtmp-port 0 --rtmps-port 0 --srt-port 0 --http-port 0 --keep-size --keys {} \
-             --spool {} --relay {} --etcd {} {}",
+             --spool {} --relay {} --etcd {} {} {more}",
             keys.display(),
             spool.display(),
             entries(&self.cluster),
             self.etcd.url(),
             self.etcd.arguments()
         ));
-        let ports: Value = serde_json::from_str(&process.line()).unwrap();
-        (process, format!("rtmp://127.0.0.1:{}/live", ports["rtmp"]))
+        Ingest::of(process, &self.cluster)
     }
 }
 

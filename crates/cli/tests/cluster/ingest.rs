@@ -85,14 +85,20 @@ impl Cluster {
 
     pub fn ingest_by(&self, command: &mut Command, more: &str) -> Ingest {
         let ports = "--rtmp-port 0 --rtmps-port 0 --srt-port 0 --http-port 0";
-        let mut process = Process::spawn(command, &format!("ingest {ports} --keep-size {more}"));
-        let token = self.relays.token(&[Right::Monitor]).unwrap();
-        let client = Client { trust: Trust::loopback(), token, timeout: TIMEOUT };
-        Ingest { ports: serde_json::from_str(&process.line()).unwrap(), process, client }
+        Ingest::of(
+            Process::spawn(command, &format!("ingest {ports} --keep-size {more}")),
+            &self.relays,
+        )
     }
 }
 
 impl Ingest {
+    pub fn of(mut process: Process, relays: &LocalCluster) -> Self {
+        let token = relays.token(&[Right::Monitor]).unwrap();
+        let client = Client { trust: Trust::loopback(), token, timeout: TIMEOUT };
+        Self { ports: serde_json::from_str(&process.line()).unwrap(), process, client }
+    }
+
     pub fn address(&self, protocol: &str) -> String {
         format!("127.0.0.1:{}", self.ports[protocol])
     }

@@ -116,7 +116,7 @@ impl Feed {
     /// Lets go of a connection that has lost its key, and hurries one that is to make way.
     fn review_connection(&mut self) {
         if !self.stream.admission.holds(&*self.registry.config.keys, &self.registry.config.terms) {
-            return self.give_up("key", "the stream key has been withdrawn");
+            return self.give_up("key", crate::connection::WITHDRAWN);
         }
         let is_leaving = self.registry.stop_of(&self.call) == Some(Stop::HandOver);
         if is_leaving {

@@ -7,7 +7,7 @@ use panorelay_media::{Error, Input, Push, Size, Source};
 use panorelay_proto::call::CallName;
 
 use crate::capacity::Grant;
-use crate::connection::{Closer, Connection};
+use crate::connection::{Closer, Connection, Fit, NO_ROOM};
 use crate::key::Admission;
 use crate::registry::{Registry, Stop};
 
@@ -53,7 +53,8 @@ impl Stream {
         fps: Option<f64>,
     ) -> Option<Self> {
         let (closer, admission) = (connection.closer.clone(), connection.admission.clone());
-        let opening = Opening { registry, call, closer, admission, is_sequel: false };
+        let opening =
+            Opening { registry, call, closer, admission, fit: connection.fit, is_sequel: false };
         let arrivals = connection.arrivals();
         let opened = std::thread::scope(|scope| {
             let ((_running, done), closer) = (mpsc::channel::<()>(), &opening.closer);
@@ -159,7 +160,7 @@ impl Stream {
 
     fn opening<'a>(&self, registry: &'a Registry, call: &'a CallName) -> Opening<'a> {
         let (closer, admission) = (self.closer.clone(), self.admission.clone());
-        Opening { registry, call, closer, admission, is_sequel: true }
+        Opening { registry, call, closer, admission, fit: Fit::Any, is_sequel: true }
     }
 }
 
@@ -169,14 +170,18 @@ struct Opening<'a> {
     call: &'a CallName,
     closer: Closer,
     admission: Admission,
+    fit: Fit,
     is_sequel: bool,
 }
 
 impl Opening<'_> {
     fn reserve(&self, size: Size, camera_fps: f64) -> Result<Grant, Failure> {
-        self.registry
-            .reserve(self.call, size, camera_fps, self.is_sequel)
-            .map_err(|why| ("busy", why))
+        let grant = self.registry.reserve(self.call, size, camera_fps, self.fit == Fit::Any);
+        let full_width = size.width.min(self.registry.config.tiling.max_width);
+        if self.fit == Fit::Full && !grant.as_ref().is_ok_and(|it| it.width >= full_width) {
+            return Err(("passed_on", NO_ROOM.into()));
+        }
+        grant.map_err(|why| ("busy", why))
     }
 
     /// Starts a decoder, at the `take_fps` if it can. Also returns the camera's own rate.
@@ -202,9 +207,10 @@ impl Opening<'_> {
             let grant = Grant { fps: input.fps(), ..self.reserve(input.size(), camera_fps)? };
             Ok((input, camera_fps, grant))
         });
-        let Self { registry, call, closer, admission, is_sequel } = self;
+        let Self { registry, call, closer, admission, is_sequel, .. } = self;
         let (input, camera_fps, grant) =
             granted.map_err(|(cause, why)| registry.give_up(call, &closer, cause, &why)).ok()?;
+        closer.accept();
         Some(Stream {
             input,
             closer,

@@ -20,6 +20,7 @@ use tokio_rustls::TlsAcceptor;
 
 pub use self::session::{Event, Session};
 use crate::connection::Writer;
+use crate::pool::route;
 use crate::registry::{Protocol, Registry};
 
 /// How long a client may take over TLS, over showing its stream key, or over reading an answer.
@@ -92,7 +93,8 @@ impl Client {
     ) -> io::Result<()> {
         let mut wire = Wire { stream, session: Session::default(), buffer: vec![0; 64 << 10] };
         let Event::Publish(key) = timeout(TIMEOUT, wire.next()).await?? else { return Ok(()) };
-        let writer = match self.registry.admit(&key, protocol, self.peer) {
+        self.registry.await_key(&key).await;
+        let writer = match route::admit(&self.registry, &key, protocol, self.peer) {
             Ok(writer) => writer,
             Err(refusal) => return wire.refuse(&refusal.to_string()).await,
         };
@@ -100,16 +102,17 @@ impl Client {
         writer.write(wire.session.accept()).await;
         let reason = loop {
             tokio::select! {
-                           biased;
-                           reason = writer.closed() => break reason,
-                           event = wire.next() => match event? {
-                               Event::Flv(tag) => writer.write(tag).await,
-                               Event::Publish(_) | Event::End => {
-            drop(writer);
-            // GStreamer takes it for an error if the server hangs up first.
-            return timeout(LINGER, wire.await_hang_up()).await?; }
-                           },
-                       }
+                biased;
+                reason = writer.closed() => break reason,
+                event = wire.next() => match event? {
+                    Event::Flv(tag) => writer.write(tag).await,
+                    Event::Publish(_) | Event::End => {
+                        drop(writer);
+                        // GStreamer takes it for an error if the server hangs up first.
+                        return timeout(LINGER, wire.await_hang_up()).await?;
+                    }
+                },
+            }
         };
         // The camera will not send again what the socket has taken in, nor what it sends until it knows.
         if writer.is_drained() {

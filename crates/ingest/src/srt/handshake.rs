@@ -17,6 +17,7 @@ use srt_protocol::packet::{
 use srt_protocol::protocol::pending_connection::listen::Listen;
 use srt_protocol::protocol::pending_connection::{AccessControlResponse, ConnectionResult};
 use srt_protocol::settings::ConnInitSettings;
+use tokio::runtime::Handle;
 
 use super::encryption::Decryptor;
 use super::receiver::Receiver;
@@ -24,6 +25,8 @@ use super::{cookies, wire};
 use crate::StreamKey;
 use crate::connection::Writer;
 use crate::params::params;
+use crate::key::NEW_KEY_LAG;
+use crate::pool::route;
 use crate::registry::{Protocol, Refusal, Registry};
 
 /// How many encrypted handshakes are remembered. SRT has no challenge, so one that was overheard could
@@ -84,15 +87,25 @@ impl Handshakes {
         let caller = request.remote_socket_id.0;
         let stream_id = request.stream_id.map(|id| id.to_string()).unwrap_or_default();
         let credentials = match &material {
-            None => Ok((stream_id, None)),
-            Some(material) => self.unlock(&stream_id, material, caller).map_err(|why| {
-                self.registry.refuse(Protocol::Srt, address, Refusal::Key(why));
-                CoreRejectReason::BadSecret.into()
-            }),
+            None => {
+                Handle::current().block_on(self.registry.await_key(&stream_id));
+                Ok((stream_id, None))
+            }
+            Some(material) => {
+                let unlock = || self.unlock(&stream_id, material, caller);
+                let later = |_| {
+                    std::thread::sleep(NEW_KEY_LAG);
+                    unlock()
+                };
+                unlock().or_else(later).map_err(|why| {
+                    self.registry.refuse(Protocol::Srt, address, Refusal::Key(why));
+                    CoreRejectReason::BadSecret.into()
+                })
+            }
         };
         let admitted = credentials.and_then(|(key, decryptor)| {
-            let writer =
-                self.registry.admit(&key, Protocol::Srt, address).map_err(reject_reason)?;
+            let writer = route::admit(&self.registry, &key, Protocol::Srt, address)
+                .map_err(reject_reason)?;
             Ok((writer, decryptor))
         });
         let response = match admitted {

@@ -24,7 +24,7 @@ mod takes;
 mod timeline;
 
 pub use self::decode::{Fisheye, Probe};
-pub use self::demux::Container;
+pub use self::demux::{Container, CutPoint, Cutter};
 pub(crate) use self::jitter_buffer::HURRY;
 pub use self::open::Push;
 pub use self::stream_log::{Backlog, Claim, LogFolder, LogSetup, StreamLog};

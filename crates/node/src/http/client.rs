@@ -6,17 +6,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http_body_util::{BodyExt, Limited};
+use hyper::body::Incoming;
 use hyper::client::conn::http1;
-use hyper::header::{AUTHORIZATION, HOST};
-use hyper::{Method, Request};
+use hyper::header::{AUTHORIZATION, CONNECTION, HOST, UPGRADE};
+use hyper::http::request::Builder;
+use hyper::upgrade::Upgraded;
+use hyper::{Method, Request, Response};
 use hyper_util::rt::TokioIo;
+use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use panorelay_proto::room::{CallState, Order};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
+use crate::keys::Keys;
 use crate::tls::Trust;
 
+/// A request's token is used at once, but wall clocks may differ by minutes.
+const REQUEST_TOKEN_LIFE: Duration = Duration::from_secs(600);
 /// A relay's status takes about 200 bytes for each call on each shard.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
 
@@ -32,6 +39,18 @@ pub struct Client {
 }
 
 impl Client {
+    /// For one node of a cluster to ask another, with one right.
+    pub fn of_node(keys: &Keys, right: Right, trust: Trust, timeout: Duration) -> Self {
+        Self { trust, token: keys.issue(None, &[right], REQUEST_TOKEN_LIFE), timeout }
+    }
+
+    /// The connection of a request that the server has upgraded.
+    pub async fn upgrade(&self, node: SocketAddr, path: &str) -> io::Result<TokioIo<Upgraded>> {
+        let request = Request::get(path).header(CONNECTION, "upgrade").header(UPGRADE, "panorelay");
+        let answer = tokio::time::timeout(self.timeout, self.send(node, request)).await??;
+        hyper::upgrade::on(answer).await.map(TokioIo::new).map_err(io::Error::other)
+    }
+
     /// The body of a relay's answer. If that is not a success, it is the text of the error.
     pub async fn get(&self, relay: SocketAddr, path: &str) -> io::Result<String> {
         self.request(relay, Method::GET, path).await
@@ -70,21 +89,23 @@ impl Client {
         runtime.block_on(self.get(relay, path))
     }
 
-    async fn converse(&self, relay: SocketAddr, method: Method, path: &str) -> io::Result<String> {
+    async fn send(&self, relay: SocketAddr, request: Builder) -> io::Result<Response<Incoming>> {
         let tls = TlsConnector::from(Arc::new(self.trust.clone().client_config()));
         let stream = tls.connect(relay.ip().into(), TcpStream::connect(relay).await?).await?;
         let (mut sender, connection) =
             http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
         // It ends when the sender is dropped.
-        tokio::spawn(connection);
-        let request = Request::builder()
-            .method(method)
-            .uri(path)
+        tokio::spawn(connection.with_upgrades());
+        let request = request
             .header(HOST, relay.to_string())
             .header(AUTHORIZATION, format!("Bearer {}", self.token))
             .body(String::new())
             .map_err(io::Error::other)?;
-        let answer = sender.send_request(request).await.map_err(io::Error::other)?;
+        sender.send_request(request).await.map_err(io::Error::other)
+    }
+
+    async fn converse(&self, relay: SocketAddr, method: Method, path: &str) -> io::Result<String> {
+        let answer = self.send(relay, Request::builder().method(method).uri(path)).await?;
         let succeeded = answer.status().is_success();
         let body = Limited::new(answer.into_body(), MAX_ANSWER_BYTES).collect().await;
         let text =

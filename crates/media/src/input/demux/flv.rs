@@ -10,7 +10,7 @@ use super::flv_tag::{self, Format, Packet};
 use super::piece::{Codec, Demuxer, Kind, Piece, SECOND};
 use super::{duration, h264, matroska, starts};
 
-const FILE_HEADER_BYTES: usize = 13;
+pub const FILE_HEADER_BYTES: usize = 13;
 const TAG_HEADER_BYTES: usize = 11;
 
 /// The track of one kind that is passed on.
@@ -169,12 +169,7 @@ pub struct Flv {
 
 impl Flv {
     fn piece(&mut self, tag: &[u8]) -> Option<Piece> {
-        let kind = match tag[0] {
-            8 => Kind::Sound,
-            9 => Kind::Picture,
-            _ => return None,
-        };
-        let packet = flv_tag::parse(kind, &tag[TAG_HEADER_BYTES..tag.len() - 4])?;
+        let (kind, packet) = parse_tag(tag)?;
         let track = self.track_of(kind, &packet).filter(|_| !packet.is_setup)?;
         let [time, shown_after] =
             [stamp_ms(tag), packet.composition_ms].map(|it| it * SECOND / 1000);
@@ -229,9 +224,7 @@ impl Demuxer for Flv {
     fn split(&mut self, bytes: &mut &[u8], pieces: &mut Vec<Piece>) {
         self.has_begun = self.has_begun || bytes.split_off(..FILE_HEADER_BYTES).is_some();
         while self.has_begun
-            && let &[_, high, middle, low, ..] = *bytes
-            && let len = u32::from_be_bytes([0, high, middle, low]) as usize
-            && let Some(tag) = bytes.split_off(..TAG_HEADER_BYTES + len + 4)
+            && let Some(tag) = split_tag(bytes)
         {
             pieces.extend(self.piece(tag));
         }
@@ -240,6 +233,22 @@ impl Demuxer for Flv {
     fn announces_sound(&self) -> bool {
         self.tracks[Kind::Sound as usize].is_some()
     }
+}
+
+/// Takes a tag from the start of `bytes`, if it is whole.
+pub fn split_tag<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let &[_, high, middle, low, ..] = *bytes else { return None };
+    bytes.split_off(..TAG_HEADER_BYTES + u32::from_be_bytes([0, high, middle, low]) as usize + 4)
+}
+
+/// What a whole tag carries, if that is a picture or sound.
+pub fn parse_tag(tag: &[u8]) -> Option<(Kind, Packet<'_>)> {
+    let kind = match tag[0] {
+        8 => Kind::Sound,
+        9 => Kind::Picture,
+        _ => return None,
+    };
+    Some((kind, flv_tag::parse(kind, &tag[TAG_HEADER_BYTES..tag.len() - 4])?))
 }
 
 /// What holds for each picture of a stream that has only H.264, in the order of decoding.

@@ -1,6 +1,7 @@
 //! Takes a pushed stream's container apart, so that ffmpeg gets one track of pictures and at most one
 //! of sound, with timestamps of our choosing. What the packets hold is left to ffmpeg.
 
+mod cuts;
 mod duration;
 mod flv;
 mod flv_tag;
@@ -11,18 +12,10 @@ mod pes;
 mod piece;
 mod starts;
 
+pub use self::cuts::{CutPoint, Cutter};
 pub use self::flv::coded_pictures;
 pub use self::h264::{CodedPicture, ColourStatement, Orientation};
-pub use self::piece::{Codec, Demuxer, Kind, Piece, SECOND};
-
-/// What a pushed stream is wrapped in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub enum Container {
-    /// FLV, as RTMP carries it. Its pieces are Matroska, in which any ffmpeg knows HEVC and Opus.
-    Flv,
-    /// MPEG-TS, as SRT carries it. So are its pieces.
-    MpegTs,
-}
+pub use self::piece::{Codec, Container, Demuxer, Kind, Piece, SECOND};
 
 impl Container {
     pub(super) fn demuxer(self) -> Box<dyn Demuxer> {

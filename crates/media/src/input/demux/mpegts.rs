@@ -58,7 +58,53 @@ fn stuffed([high, low]: [u8; 2], counter: u8, payload: &[u8]) -> Option<Vec<u8>>
     Some([&packet, payload].concat())
 }
 
+/// What a transport packet is part of.
+pub enum Role {
+    Programs,
+    Map,
+    /// Whether it is a keyframe is None until that is known.
+    Picture {
+        is_key: Option<bool>,
+    },
+    Sound {
+        is_whole: bool,
+    },
+    Other,
+}
+
+/// Takes the first whole packet from `bytes`, and any rubbish before it.
+pub fn split_packet<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8; PACKET_BYTES]> {
+    loop {
+        let (packet, rest) = bytes.split_first_chunk()?;
+        if packet[0] == SYNC_BYTE {
+            *bytes = rest;
+            return Some(packet);
+        }
+        *bytes = &bytes[1..];
+    }
+}
+
 impl MpegTs {
+    /// Follows a packet without keeping its pieces. Also says whether it is the first of what it is part of.
+    pub fn skim(&mut self, packet: &[u8; PACKET_BYTES]) -> (Role, bool) {
+        self.take(*packet, &mut Vec::new());
+        let (pid, Scanner { is_key, has_slice, .. }) = (pid_of(&packet[1..]), &self.scanner);
+        let is_of = |track: &Option<Track>| track.as_ref().is_some_and(|it| it.pid == pid);
+        let is_scanned = self.picture.as_ref().is_some_and(|it| matches!(it.codec.id, H264 | HEVC));
+        let role = match pid {
+            0 => Role::Programs,
+            _ if Some(pid) == self.map_pid => Role::Map,
+            _ if is_of(&self.picture) && is_scanned => {
+                Role::Picture { is_key: (*is_key || *has_slice).then_some(*is_key) }
+            }
+            _ if is_of(&self.sound) => {
+                Role::Sound { is_whole: self.held[Kind::Sound as usize].is_none() }
+            }
+            _ => Role::Other,
+        };
+        (role, packet[1] & 0x40 != 0)
+    }
+
     fn take(&mut self, mut packet: [u8; PACKET_BYTES], pieces: &mut Vec<Piece>) -> Option<()> {
         let (pid, is_start) = (pid_of(&packet[1..]), packet[1] & 0x40 != 0);
         let payload_at = payload_at(&packet)?;
@@ -203,13 +249,8 @@ impl MpegTs {
 
 impl Demuxer for MpegTs {
     fn split(&mut self, bytes: &mut &[u8], pieces: &mut Vec<Piece>) {
-        while let Some((packet, rest)) = bytes.split_first_chunk() {
-            if packet[0] == SYNC_BYTE {
-                self.take(*packet, pieces);
-                *bytes = rest;
-            } else {
-                *bytes = &bytes[1..];
-            }
+        while let Some(packet) = split_packet(bytes) {
+            self.take(*packet, pieces);
         }
         pieces.extend(self.release_unless_key());
     }

@@ -7,6 +7,15 @@ pub const SECOND: i64 = 90_000;
 /// What each piece counts for besides its bytes, so that tiny ones are bounded too.
 const OVERHEAD_BYTES: usize = 128;
 
+/// What a pushed stream is wrapped in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Container {
+    /// FLV, as RTMP carries it. Its pieces are Matroska, in which any ffmpeg knows HEVC and Opus.
+    Flv,
+    /// MPEG-TS, as SRT carries it. So are its pieces.
+    MpegTs,
+}
+
 /// Which track a piece is of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {

@@ -1,5 +1,9 @@
 //! The calls of one ingest: whom to admit, which call a connection joins, and how many cores it gets.
 
+mod drain;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
@@ -13,8 +17,9 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::capacity::{self, Grant};
 use crate::config::Config;
-use crate::connection::{self, Closer, Connection, Writer};
-use crate::key::{Admission, StreamKey};
+use crate::connection::{self, Closer, Connection, Fit, Writer};
+use crate::key::{Admission, NEW_KEY_LAG};
+use crate::peers::Peer;
 pub use crate::status::LOSS_NOTICE;
 use crate::status::{CallState, CallStatus, Incoming, Status, Troubles};
 
@@ -25,7 +30,7 @@ const MAX_PENDING: usize = 16;
 const MAX_PENDING_BYTES: usize = 128 << 20;
 
 /// How a camera connects.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Deserialize)]
 pub enum Protocol {
     Rtmp,
     Rtmps,
@@ -33,6 +38,13 @@ pub enum Protocol {
 }
 
 impl Protocol {
+    pub fn container(self) -> Container {
+        match self {
+            Self::Rtmp | Self::Rtmps => Container::Flv,
+            Self::Srt => Container::MpegTs,
+        }
+    }
+
     fn label(self) -> &'static str {
         match self {
             Self::Rtmp => "rtmp",
@@ -80,6 +92,10 @@ struct State {
     running: BTreeMap<CallName, Running>,
     ended: BTreeMap<CallName, Instant>,
     is_handing_over: bool,
+    /// The other ingests of its pool.
+    peers: Vec<Peer>,
+    /// The cameras' connections that are offered around the pool.
+    routes: Vec<Closer>,
     /// What has been lost during the drain.
     losses: Vec<String>,
 }
@@ -139,44 +155,35 @@ impl Registry {
         }
     }
 
-    /// Admits a camera that shows a stream key. It takes the place of the call's last connection,
-    /// which may be a dead one that nobody has closed.
+    pub fn check_key(&self, key: &str) -> Result<Admission, Refusal> {
+        Admission::new(key, &*self.config.keys, &self.config.terms).map_err(Refusal::Key)
+    }
+
+    /// Gives a key that is not good the time to become known.
+    pub async fn await_key(&self, key: &str) {
+        if self.check_key(key).is_err() {
+            tokio::time::sleep(NEW_KEY_LAG).await;
+        }
+    }
+
+    /// Admits a stream to be tiled here. It takes the place of the call's last connection, which may be a
+    /// dead one that nobody has closed.
     pub fn admit(
         self: &Arc<Self>,
         key: &str,
         protocol: Protocol,
         peer: SocketAddr,
+        fit: Fit,
     ) -> Result<Writer, Refusal> {
-        let container = match protocol {
-            Protocol::Rtmp | Protocol::Rtmps => Container::Flv,
-            Protocol::Srt => Container::MpegTs,
-        };
-        // Made first, so that keys which change meanwhile cannot vouch for it.
-        let mut admission = Admission::new(key, &*self.config.keys);
         // Held while the call is checked, so that no camera slips in between a withdrawal and `end`.
         let mut state = self.state.lock();
-        let key = match StreamKey::verify(key, &*self.config.keys, &self.config.terms) {
-            Ok(key) if !(self.config.terms)(&key.call).is_open => {
-                Err("the call has been deleted, or ended until it is opened again")
-            }
-            verdict => verdict,
-        };
-        admission.key = key.clone().ok();
-        let (writer, connection) = connection::pair(container, admission);
-        match key.map_err(Refusal::Key).and_then(|key| self.join(&mut state, key, connection)) {
-            Ok(call) => {
-                let label = protocol.label();
-                tracing::info!(%call, %peer, protocol = label, "camera connected");
-                *state.status.connections.entry(label).or_default() += 1;
-                state.status.calls.entry(call).or_default().protocol = label;
-                Ok(writer)
-            }
-            Err(refusal) => {
-                drop(state);
-                self.refuse(protocol, peer, refusal);
-                Err(refusal)
-            }
-        }
+        let (writer, connection) =
+            connection::pair(protocol.container(), self.check_key(key)?, fit);
+        let (call, label) = (self.join(&mut state, connection)?, protocol.label());
+        tracing::info!(%call, %peer, protocol = label, "camera connected");
+        *state.status.connections.entry(label).or_default() += 1;
+        state.status.calls.entry(call).or_default().protocol = label;
+        Ok(writer)
     }
 
     /// Logs and counts a connection that is refused at its start.
@@ -193,13 +200,13 @@ impl Registry {
     fn join(
         self: &Arc<Self>,
         state: &mut State,
-        key: StreamKey,
         connection: Connection,
     ) -> Result<CallName, Refusal> {
-        let (call, closer) = (key.call, connection.closer.clone());
+        let (call, closer) = (connection.admission.key.call.clone(), connection.closer.clone());
         let connection = self.log(&call, connection).map_err(|_| Refusal::Busy)?;
         match state.running.get_mut(&call) {
             _ if state.is_handing_over => return Err(Refusal::Draining),
+            Some(old) if old.stop == Some(Stop::HandOver) => return Err(Refusal::Draining),
             Some(old) => {
                 old.closer.close("a newer connection has taken over the call");
                 old.closer = closer;
@@ -215,7 +222,9 @@ impl Registry {
                 for (old, _) in state.ended.extract_if(.., |_, at| at.elapsed() > KEEP_ENDED) {
                     state.status.calls.remove(&old);
                 }
-                if !state.status.is_ready() || (self.spawn)(self.clone(), call.clone()).is_err() {
+                if state.status.free_cores() == 0.0
+                    || (self.spawn)(self.clone(), call.clone()).is_err()
+                {
                     let problem = Some(Refusal::Busy.to_string());
                     state
                         .status
@@ -440,32 +449,14 @@ impl Registry {
         self.changed.notify_all();
     }
 
-    pub fn is_draining(&self) -> bool {
-        self.state.lock().status.draining
-    }
-
-    pub fn drain(&self) {
-        self.state.lock().status.draining = true;
-    }
-
-    pub fn hand_over(&self) {
-        let state = &mut *self.state.lock();
-        (state.status.draining, state.is_handing_over) = (true, true);
-        for (call, running) in &mut state.running {
-            running.stop.get_or_insert(Stop::HandOver);
-            // A live call cuts its camera off itself, once it has caught up with it.
-            let is_live =
-                state.status.calls.get(call).is_some_and(|it| it.state == CallState::Live);
-            if !is_live || !running.pending.is_empty() {
-                running.closer.close(&Refusal::Draining.to_string());
-            }
-        }
-        self.changed.notify_all();
+    pub fn peers(&self) -> Vec<Peer> {
+        self.state.lock().peers.clone()
     }
 
     pub fn status(&self) -> Status {
         let state = self.state.lock();
         let mut status = state.status.clone();
+        status.peers_free_cores = state.peers.iter().fold(0.0, |sum, it| sum + it.free_cores);
         for (name, running) in &state.running {
             let call = status.calls.entry(name.clone()).or_default();
             call.problem = running.troubles.problem(call, self.config.tiling.max_width);
@@ -474,77 +465,5 @@ impl Registry {
             }
         }
         status
-    }
-}
-
-#[cfg(test)]
-mod tests {
-
-    use super::*;
-    use crate::testing;
-
-    /// Connects so many times, and sends each connection's number on it. Returns what can then be played.
-    async fn flap(registry: &Arc<Registry>, key: &str, times: u8) -> Vec<u8> {
-        for number in 0..times {
-            let writer = registry.admit(key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into()).unwrap();
-            writer.write(vec![number].into()).await;
-            registry.drain();
-        }
-        let next = || registry.next_connection(&"site".parse().unwrap(), Duration::ZERO);
-        let (connections, mut bytes) = (Vec::from_iter(std::iter::from_fn(next)), Vec::new());
-        let read = move || {
-            connections.into_iter().for_each(|it| bytes.extend(it.read_to_end()));
-            bytes
-        };
-        std::thread::spawn(read).join().unwrap()
-    }
-
-    #[tokio::test]
-    async fn a_warning_about_saving_stands_until_a_frame_is_saved() {
-        let ((registry, key), call) = (testing::registry(), "site".parse().unwrap());
-        flap(&registry, &key, 1).await;
-        registry.report(&call, Report::Warning("not saving".into()));
-        for (frames, saved, problem) in [(10, Some(0), Some("not saving")), (20, Some(1), None)] {
-            let progress = panorelay_publisher::Progress { frames, saved, ..Default::default() };
-            registry.report(&call, Report::Progress(progress));
-            assert_eq!(registry.status().calls[&call].problem.as_deref(), problem);
-        }
-    }
-
-    #[tokio::test]
-    async fn the_width_is_the_encoders_and_is_a_problem_while_it_is_lowered() {
-        let ((registry, key), call) = (testing::registry(), "site".parse().unwrap());
-        flap(&registry, &key, 1).await;
-        registry.reserve(&call, Size { width: 1280, height: 640 }, 10.0, false).unwrap();
-        let lowered =
-            "the picture is lowered from 768 to 384 wide, because encoding cannot keep up";
-        for (width, problem) in [(384, Some(lowered)), (768, None)] {
-            registry.set_width(&call, width);
-            let status = &registry.status().calls[&call];
-            assert_eq!((status.width, status.problem.as_deref()), (width, problem));
-        }
-    }
-
-    #[tokio::test]
-    async fn it_is_not_ready_while_its_cores_are_taken() {
-        let ((registry, _), call) = (testing::registry(), "yard".parse().unwrap());
-        assert!(registry.status().is_ready());
-        registry.update(&call, |status| status.cores = registry.config.tiling.cores);
-        assert!(!registry.status().is_ready());
-    }
-
-    #[tokio::test]
-    async fn connections_that_wait_are_all_played_in_order() {
-        let (registry, key) = testing::registry();
-        assert_eq!(flap(&registry, &key, 3).await, [0, 1, 2]);
-        assert_eq!(registry.losses(), [""; 0]);
-    }
-
-    #[tokio::test]
-    async fn a_connection_that_there_is_no_room_for_is_a_problem_and_fails_a_drain() {
-        let (registry, key) = testing::registry();
-        assert_eq!(flap(&registry, &key, 17).await, Vec::from_iter(1..17));
-        let problem = registry.status().calls.into_values().next().unwrap().problem;
-        assert!(problem.is_some_and(|it| it.contains("dropped")) && registry.losses().len() == 1);
     }
 }

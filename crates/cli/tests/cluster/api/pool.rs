@@ -1,0 +1,109 @@
+//! Cameras that are tiled by another ingest than the one they dial.
+
+use rustix::process::Signal;
+
+use super::*;
+
+impl Service {
+    fn recorded_key(&self, call: &str) -> String {
+        text(&self.ask(0, "POST calls", json!({ "name": call, "record": true }))["stream_key"])
+            .into()
+    }
+
+    /// The length of a call's recording, once its camera has gone.
+    fn recorded_s(&self, call: &str) -> f64 {
+        let state = || self.ask(0, &format!("GET calls/{call}"), NONE)["camera"]["state"].clone();
+        eventually("the call ends", || state() == "ended");
+        let recordings =
+            || self.ask(1, &format!("GET recordings?call={call}"), NONE)["recordings"].clone();
+        eventually("its recording ends", || each(&recordings(), "ended") == [true]);
+        recordings()[0]["seconds"].as_f64().unwrap()
+    }
+
+    fn pool<const N: usize>(&self, cores: [u32; N]) -> [Ingest; N] {
+        let start = |nth| {
+            let more = format!("--cores {} --set ingest.reconnect_timeout=10000ms", cores[nth]);
+            self.ingest_with(&format!("ingest{nth}"), &more)
+        };
+        let pool: [Ingest; N] = std::array::from_fn(start);
+        for (ingest, own) in pool.iter().zip(cores) {
+            let others = f64::from(cores.iter().sum::<u32>() - own);
+            eventually("it knows its peers", || ingest.status()["peers_free_cores"] == others);
+        }
+        pool
+    }
+}
+
+#[test]
+fn a_full_ingest_is_ready_and_takes_cameras_while_its_pool_has_room() {
+    let service = Service::new();
+    let ([full, idle], key) = (service.pool([0, 2]), service.recorded_key("site"));
+    assert!(full.get("/ready").is_ok());
+    let pushing = camera(PATTERN, &full.url("rtmp", &key));
+    idle.saves_more("site");
+    service.ask(0, "POST calls/site/replace-key", NONE);
+    assert!(complaint(pushing).contains("withdrawn"));
+
+    drop(idle);
+    eventually("it is no longer ready", || full.get("/ready").is_err());
+    let refused = camera(PATTERN, &full.url("rtmp", &service.recorded_key("yard")));
+    assert!(complaint(refused).contains("too busy"));
+}
+
+#[test]
+fn a_stream_that_would_be_narrowed_goes_whole_to_a_peer_with_room() {
+    let service = Service::new();
+    let small = service.ingest_with(
+        "small",
+        "--cores 1 --set ingest.min_width=384 --set ingest.tiled_pixel_rate=500000",
+    );
+    let large = service.ingest_with("large", "--cores 2");
+    eventually("it knows its peer", || small.status()["peers_free_cores"] == 2.0);
+    let url = small.url("rtmp", &service.recorded_key("site"));
+    assert_eq!(complaint(camera(&format!("{PATTERN}:d=4"), &url)), "");
+    eventually("every frame is saved", || large.status()["calls"]["site"]["saved"] == 40);
+    assert_eq!(large.status()["calls"]["site"]["width"], 768);
+}
+
+#[test]
+fn a_draining_tiler_hands_its_calls_on_and_a_draining_front_waits_and_each_frame_is_saved_once() {
+    let service = Service::new();
+    let [mut front, mut first, second] = service.pool([0, 8, 2]);
+    let protocols = ["rtmp", "srt"];
+    let cameras = protocols.map(|it| {
+        let linger = if it == "srt" { "&linger=5" } else { "" };
+        camera(&format!("{PATTERN}:d=30"), &(front.url(it, &service.recorded_key(it)) + linger))
+    });
+    protocols.iter().for_each(|call| _ = first.saves_more(call));
+    [&first, &front].iter().for_each(|it| it.process.signal(Signal::TERM));
+    assert!(first.process.succeeds());
+    assert_eq!(cameras.map(complaint), ["", ""]);
+    assert!(front.process.succeeds());
+    for call in protocols {
+        assert!(second.status()["calls"][call]["frames"].as_u64() > Some(0), "{call}");
+        assert_eq!((service.recorded_s(call) * 10.0).round(), 300.0, "{call}");
+    }
+}
+
+#[test]
+fn a_call_outlives_tilers_that_die_or_hang_on_one_connection_of_its_camera() {
+    let service = Service::new();
+    let [front, first, second, third] = service.pool([0, 8, 4, 2]);
+    let mut pushing = camera(PATTERN, &front.url("srt", &service.recorded_key("site")));
+    let mut viewer = service.watch(&service.token);
+    for (tiler, signal) in [(&first, Signal::KILL), (&second, Signal::STOP)] {
+        tiler.saves_more("site");
+        viewer.goes_on();
+        tiler.process.signal(signal);
+    }
+    third.saves_more("site");
+    second.process.signal(Signal::CONT);
+    eventually("the hung one lets go", || second.status()["calls"]["site"]["state"] == "ended");
+    viewer.goes_on();
+    assert!(pushing.is_running());
+    let state = || service.ask(0, "GET calls/site", NONE)["camera"]["state"].clone();
+    eventually("the API follows", || state() == "live");
+
+    front.process.signal(Signal::STOP);
+    eventually("the API says that the camera is away", || state() == "reconnecting");
+}

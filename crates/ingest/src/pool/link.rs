@@ -1,0 +1,139 @@
+//! Carries a camera's stream from the ingest that has its connection to the one that tiles it.
+//!
+//! It is an HTTPS request that is upgraded. The stream's bytes then go one way, and lines of JSON the other.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::{Path, Request, State};
+use axum::http::StatusCode;
+use bytes::BytesMut;
+use hyper_util::rt::TokioIo;
+use panorelay_node::http::{Client, bearer};
+use panorelay_node::keys::Keys;
+use panorelay_node::tls::Trust;
+use panorelay_proto::access::Right;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::time::{sleep, timeout};
+
+use crate::connection::{self, Closer, Fit, Reader, Writer};
+use crate::peers::Peer;
+use crate::registry::{Protocol, Registry};
+
+/// Where a tiler takes streams.
+pub const PATH: &str = "/streams/{key}/{protocol}/{fit}";
+/// Why a link closes if its tiler does not say.
+pub const LOST: &str = "the ingest that tiled the stream has stopped answering";
+/// A tiler is given up after this long without a word. It sends five in that time.
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How a stream stands at its tiler.
+#[derive(Serialize, Deserialize)]
+struct Word {
+    taken_bytes: Option<u64>,
+    closed: Option<String>,
+}
+
+/// Offers a stream to a peer. It fails if that refuses at once, or does not answer.
+pub async fn open(
+    peer: &Peer,
+    keys: &Keys,
+    stream_key: &str,
+    protocol: Protocol,
+    fit: Fit,
+) -> io::Result<Writer> {
+    let trust = Trust::loopback();
+    trust.pin(peer.pin.parse());
+    let client = Client::of_node(keys, Right::Publish, trust, TIMEOUT);
+    let path = format!("/streams/{stream_key}/{protocol:?}/{fit:?}");
+    let (words, stream) = tokio::io::split(client.upgrade(peer.address, &path).await?);
+    let (writer, mut reader) = connection::pipe();
+    let closer = writer.closer.clone();
+    tokio::spawn(async move {
+        let send = async {
+            // If this fails, so does the reading.
+            send_stream(&mut reader, stream).await.ok();
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = send => {}
+            _ = read_words(words, &closer) => closer.close(LOST),
+        }
+    });
+    Ok(writer)
+}
+
+async fn send_stream(reader: &mut Reader, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
+    while let Some(bytes) = reader.next().await {
+        stream.write_all(&bytes).await?;
+        stream.flush().await?;
+    }
+    stream.shutdown().await
+}
+
+async fn read_words(words: impl AsyncRead + Unpin, closer: &Closer) -> io::Result<()> {
+    let mut lines = BufReader::new(words).lines();
+    while let Some(line) = timeout(TIMEOUT, lines.next_line()).await?? {
+        let Word { taken_bytes, closed } = serde_json::from_str(&line)?;
+        closer.set_taken_bytes(taken_bytes);
+        closed.inspect(|reason| closer.close(reason));
+    }
+    Ok(())
+}
+
+/// Takes a stream that a peer offers.
+pub async fn accept(
+    State(registry): State<Arc<Registry>>,
+    Extension(peer): Extension<SocketAddr>,
+    Path((key, protocol, fit)): Path<(String, Protocol, Fit)>,
+    request: Request,
+) -> (StatusCode, String) {
+    if let Err(why) = registry.config.keys.verify(bearer(request.headers()), None, Right::Publish) {
+        return (StatusCode::UNAUTHORIZED, why);
+    }
+    registry.await_key(&key).await;
+    let writer = match registry.admit(&key, protocol, peer, fit) {
+        Ok(writer) => writer,
+        Err(refusal) => return (StatusCode::SERVICE_UNAVAILABLE, refusal.to_string()),
+    };
+    writer.closer.allow_moving();
+    let serve = async move {
+        let upgraded = hyper::upgrade::on(request).await.map_err(io::Error::other)?;
+        let ((stream, mut words), closer) =
+            (tokio::io::split(TokioIo::new(upgraded)), writer.closer.clone());
+        let mut receiving = tokio::spawn(receive_stream(stream, writer));
+        loop {
+            let (is_whole, closed) = (receiving.is_finished(), closer.reason());
+            let word = Word { taken_bytes: closer.taken_bytes(), closed };
+            words.write_all((serde_json::to_string(&word)? + "\n").as_bytes()).await?;
+            words.flush().await?;
+            if is_whole && word.closed.is_some() {
+                return words.shutdown().await;
+            }
+            tokio::select! {
+                () = sleep(TIMEOUT / 5) => {}
+                _ = &mut receiving, if !is_whole => {}
+                _ = closer.closed(), if word.closed.is_none() => {}
+            }
+        }
+    };
+    tokio::spawn(serve);
+    (StatusCode::SWITCHING_PROTOCOLS, String::new())
+}
+
+async fn receive_stream(mut stream: impl AsyncRead + Unpin, writer: Writer) -> io::Result<()> {
+    let mut buffer = BytesMut::new();
+    loop {
+        if buffer.capacity() == 0 {
+            buffer.reserve(u16::MAX.into());
+        }
+        if stream.read_buf(&mut buffer).await? == 0 {
+            return Ok(());
+        }
+        writer.write(buffer.split().freeze()).await;
+    }
+}

@@ -1,0 +1,180 @@
+//! Takes one connection of a camera to one tiler after another.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use super::link;
+use super::tail::Tail;
+use crate::connection::{self, Closer, DRAINING, Fit, NO_ROOM, Reader, Writer};
+use crate::key::Admission;
+use crate::peers::Peer;
+use crate::registry::{Protocol, Refusal, Registry};
+
+/// How many of the peers with the most room are offered a stream.
+const PEERS_TRIED: usize = 3;
+
+/// Admits a camera that shows a stream key.
+pub fn admit(
+    registry: &Arc<Registry>,
+    key: &str,
+    protocol: Protocol,
+    address: SocketAddr,
+) -> Result<Writer, Refusal> {
+    let peers = registry.peers();
+    let has_choice = |admission: &Admission| {
+        !registry.is_draining() && peers.iter().any(|peer| peer.may_take(&admission.key.call))
+    };
+    let Some(admission) = registry.check_key(key).ok().filter(has_choice) else {
+        let writer = registry.admit(key, protocol, address, Fit::Narrowed);
+        return writer.inspect_err(|&refusal| registry.refuse(protocol, address, refusal));
+    };
+    let (writer, camera) = connection::pipe();
+    let (closer, tail) = (writer.closer.clone(), Tail::new(protocol.container()));
+    registry.add_route(closer.clone());
+    let registry = registry.clone();
+    tokio::spawn(Route { registry, admission, protocol, address, camera, closer, tail }.run());
+    Ok(writer)
+}
+
+struct Route {
+    registry: Arc<Registry>,
+    admission: Admission,
+    protocol: Protocol,
+    /// The camera's address, its stream, and what cuts it off.
+    address: SocketAddr,
+    camera: Reader,
+    closer: Closer,
+    tail: Tail,
+}
+
+/// A tiler to try: a peer, or else this ingest.
+type Offer = (Option<Peer>, Fit);
+
+/// How a tiler has let go of the stream.
+struct Parting {
+    reason: String,
+    /// The offset up to which it has the stream. None if it never accepted it.
+    taken: Option<u64>,
+}
+
+impl Route {
+    async fn run(mut self) {
+        let reason = self.visit_tilers().await;
+        self.closer.close(&reason);
+        self.registry.remove_route(&self.closer);
+    }
+
+    /// Returns what the camera is told in the end.
+    async fn visit_tilers(&mut self) -> String {
+        let (mut offers, mut taken) = (self.offers(Fit::Narrowed, None), None);
+        loop {
+            // The old stream of a camera that has since connected anew must not take the call over.
+            while taken == Some(self.tail.end) || self.tail.cut_from(0).is_none() {
+                if self.tail.is_over {
+                    return "the stream has ended".into();
+                }
+                self.tail.trim(0, self.tail.settled());
+                self.read().await;
+            }
+            let config = &self.registry.config;
+            let Some(key) = self.admission.renew(&*config.keys, &config.terms) else {
+                return connection::WITHDRAWN.into();
+            };
+            let Some((peer, fit)) = offers.pop_front() else {
+                return self.give_up(taken.is_some());
+            };
+            let writer = match &peer {
+                Some(peer) => link::open(peer, &config.keys, &key, self.protocol, fit).await.ok(),
+                None => self.registry.admit(&key, self.protocol, self.address, fit).ok(),
+            };
+            let Some(writer) = writer else { continue };
+            let parting = self.feed(writer, peer.is_some()).await;
+            let may_move = [NO_ROOM, link::LOST].contains(&&*parting.reason)
+                || (peer.is_some() && parting.reason == DRAINING);
+            if !may_move {
+                return parting.reason;
+            }
+            if parting.taken.is_some() {
+                tracing::info!(call = %self.admission.key.call, why = parting.reason, "moving a camera to another tiler");
+                (offers, taken) = (self.offers(Fit::Any, peer.map(|it| it.address)), parting.taken);
+            }
+        }
+    }
+
+    /// First all who might tile it at full width, this ingest before the others. Then the same by their room,
+    /// with a `looser` fit. The tiler that has just `left` it comes last.
+    fn offers(&self, looser: Fit, left: Option<SocketAddr>) -> VecDeque<Offer> {
+        let (call, own_cores) = (&self.admission.key.call, self.registry.status().free_cores());
+        let room = |tiler: &Option<Peer>| match tiler {
+            Some(peer) if peer.calls.contains(call) => f64::MAX,
+            None if self.registry.is_running(call) => f64::MAX,
+            _ => tiler.as_ref().map_or(own_cores, |peer| peer.free_cores),
+        };
+        let peers = self.registry.peers().into_iter().filter(|peer| peer.may_take(call));
+        let (last, peers): (Vec<_>, Vec<_>) = peers.partition(|peer| Some(peer.address) == left);
+        let mut tilers = Vec::from_iter(peers.into_iter().map(Some));
+        tilers.sort_by(|a, b| room(b).total_cmp(&room(a)));
+        tilers.truncate(PEERS_TRIED);
+        tilers.insert(0, None);
+        let mut offers = VecDeque::from_iter(tilers.iter().map(|it| (it.clone(), Fit::Full)));
+        tilers.sort_by(|a, b| room(b).total_cmp(&room(a)));
+        offers.extend(tilers.into_iter().chain(last.into_iter().map(Some)).map(|it| (it, looser)));
+        offers
+    }
+
+    /// Gives a tiler the stream from the oldest cut on, until it lets go. A peer that drains gets all up to
+    /// the next keyframe, so that every picture is tiled once.
+    async fn feed(&mut self, writer: Writer, is_peer: bool) -> Parting {
+        let (tiler, start) =
+            (writer.closer.clone(), self.tail.cut_from(0).cloned().unwrap_or_default());
+        let (mut sent, preface_len) = (start.offset, start.preface.len() as u64);
+        let taken = || Some(start.offset + tiler.taken_bytes()?.saturating_sub(preface_len));
+        writer.write(start.preface.into()).await;
+        loop {
+            let reason = tiler.reason();
+            let is_moving = is_peer && reason.as_deref() == Some(DRAINING);
+            let next_cut = self.tail.cut_from(sent).filter(|_| is_moving).map(|cut| cut.offset);
+            while let Some(bytes) = self.tail.piece(sent, next_cut.unwrap_or(self.tail.settled())) {
+                sent += bytes.len() as u64;
+                writer.write(bytes).await;
+            }
+            self.tail.trim(taken().unwrap_or(0), sent);
+            match reason.as_deref() {
+                _ if self.tail.is_over || next_cut.is_some() => break,
+                Some(NO_ROOM | link::LOST) => break,
+                // What the camera sends until it has noticed is still passed on.
+                Some(reason) if !is_moving => self.closer.close(reason),
+                _ => {}
+            }
+            tokio::select! {
+                () = self.read() => {}
+                _ = tiler.closed(), if reason.is_none() => {}
+            }
+        }
+        let reason = if is_peer {
+            writer.finish().await
+        } else {
+            drop(writer);
+            tiler.closed().await
+        };
+        self.tail.trim(taken().unwrap_or(0), sent);
+        Parting { reason, taken: taken() }
+    }
+
+    async fn read(&mut self) {
+        match self.camera.next().await {
+            Some(bytes) => self.tail.push(bytes),
+            None => self.tail.is_over = true,
+        }
+    }
+
+    fn give_up(&self, was_tiled: bool) -> String {
+        if was_tiled {
+            let why = "its tiler has gone, and no other has room: the end of its stream is lost";
+            self.registry.note_dropped(&self.admission.key.call, 0, why);
+        }
+        self.registry.refuse(self.protocol, self.address, Refusal::Busy);
+        Refusal::Busy.to_string()
+    }
+}

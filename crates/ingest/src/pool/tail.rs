@@ -1,0 +1,69 @@
+//! The end of a camera's stream, from the last keyframe that its tiler has surely taken.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use panorelay_media::{Container, CutPoint, Cutter};
+
+use crate::connection::MAX_QUEUED_BYTES;
+
+pub struct Tail {
+    cutter: Cutter,
+    /// Where a tiler can begin, oldest first.
+    cuts: VecDeque<CutPoint>,
+    /// The stream's bytes, each piece after its offset.
+    pieces: VecDeque<(u64, Bytes)>,
+    /// How many bytes have arrived.
+    pub end: u64,
+    /// Whether no more will.
+    pub is_over: bool,
+}
+
+impl Tail {
+    pub fn new(container: Container) -> Self {
+        let (cutter, cuts) = (Cutter::new(container), [CutPoint::default()].into());
+        Self { cutter, cuts, pieces: VecDeque::new(), end: 0, is_over: false }
+    }
+
+    pub fn push(&mut self, bytes: Bytes) {
+        self.cuts.extend(self.cutter.push(&bytes));
+        let offset = self.end;
+        self.end += bytes.len() as u64;
+        self.pieces.push_back((offset, bytes));
+    }
+
+    /// Up to where the stream can be passed on without passing a cut that is yet to be found.
+    pub fn settled(&self) -> u64 {
+        if self.is_over { self.end } else { self.cutter.settled().max(self.oldest_kept()) }
+    }
+
+    /// The first cut at an offset or after it.
+    pub fn cut_from(&self, offset: u64) -> Option<&CutPoint> {
+        self.cuts.iter().find(|cut| cut.offset >= offset)
+    }
+
+    /// The first of the bytes between two offsets.
+    pub fn piece(&self, from: u64, until: u64) -> Option<Bytes> {
+        let index = self.pieces.partition_point(|(offset, _)| *offset <= from).checked_sub(1)?;
+        let (offset, bytes) = self.pieces.get(index).filter(|_| from < until)?;
+        Some(bytes.slice((from - offset) as usize..bytes.len().min((until - offset) as usize)))
+    }
+
+    /// Forgets what no tiler will need, now that one has been `sent` so much and has `taken` so much.
+    pub fn trim(&mut self, taken: u64, sent: u64) {
+        while self.cuts.get(1).is_some_and(|next| next.offset <= taken)
+            || self.cuts.front().is_some_and(|cut| cut.offset < self.oldest_kept())
+        {
+            self.cuts.pop_front();
+        }
+        let needed = self.cuts.front().map_or(sent, |cut| cut.offset.min(sent));
+        while self.pieces.get(1).is_some_and(|(offset, _)| *offset <= needed) {
+            self.pieces.pop_front();
+        }
+    }
+
+    /// A stream with hardly any keyframes is kept no further back than a tiler's queue, and as much again.
+    fn oldest_kept(&self) -> u64 {
+        self.end.saturating_sub(2 * MAX_QUEUED_BYTES as u64)
+    }
+}

@@ -1,0 +1,71 @@
+//! How an ingest lets go of its calls.
+
+use super::{Refusal, Registry, Stop};
+use crate::connection::Closer;
+use crate::peers::Peer;
+use crate::status::CallState;
+
+impl Registry {
+    pub fn is_draining(&self) -> bool {
+        self.state.lock().status.draining
+    }
+
+    pub fn drain(&self) {
+        self.state.lock().status.draining = true;
+    }
+
+    pub fn hand_over(&self) {
+        let state = &mut *self.state.lock();
+        (state.status.draining, state.is_handing_over) = (true, true);
+        for (call, running) in &mut state.running {
+            running.stop.get_or_insert(Stop::HandOver);
+            // A live call cuts its camera off itself, once it has caught up with it.
+            let is_live =
+                state.status.calls.get(call).is_some_and(|it| it.state == CallState::Live);
+            if !is_live || !running.pending.is_empty() {
+                running.closer.close(&Refusal::Draining.to_string());
+            }
+        }
+        state.routes.iter().for_each(|route| route.close(&Refusal::Draining.to_string()));
+        self.changed.notify_all();
+    }
+
+    /// Takes in how the pool stands. During a drain, one call at a time is handed on if a peer has room for
+    /// it, and if that loses nothing, because another ingest has its camera's connection.
+    pub fn set_peers(&self, peers: Vec<Peer>) {
+        let state = &mut *self.state.lock();
+        let most_cores = peers.iter().map(|peer| peer.free_cores).fold(0.0, f64::max);
+        state.peers = peers;
+        let is_live = |call| state.status.calls.get(call).filter(|it| it.state == CallState::Live);
+        let mut live = Vec::from_iter(
+            state.running.iter_mut().filter_map(|(call, it)| Some((is_live(call)?.cores, it))),
+        );
+        if state.status.draining && live.iter().all(|(_, it)| it.stop.is_none()) {
+            live.retain(|(cores, it)| *cores <= most_cores && it.closer.can_move());
+            live.pop().into_iter().for_each(|(_, it)| it.stop = Some(Stop::HandOver));
+        }
+    }
+
+    /// Notes a camera's connection that a drain must wait for, wherever it is tiled.
+    pub fn add_route(&self, route: Closer) {
+        self.state.lock().routes.push(route);
+    }
+
+    pub fn remove_route(&self, route: &Closer) {
+        self.state.lock().routes.retain(|it| it != route);
+    }
+
+    pub fn has_camera(&self) -> bool {
+        let state = self.state.lock();
+        let mut states = state.status.calls.values().map(|call| call.state);
+        !state.routes.is_empty()
+            || states.any(|it| matches!(it, CallState::Starting | CallState::Live))
+    }
+
+    /// Whether it has no call and no camera.
+    pub fn is_idle(&self) -> bool {
+        let state = self.state.lock();
+        state.routes.is_empty()
+            && state.status.calls.values().all(|it| it.state == CallState::Ended)
+    }
+}

@@ -1,0 +1,67 @@
+use super::*;
+use crate::testing;
+
+/// Connects so many times, and sends each connection's number on it. Returns what can then be played.
+async fn flap(registry: &Arc<Registry>, key: &str, times: u8) -> Vec<u8> {
+    for number in 0..times {
+        let writer =
+            registry.admit(key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), Fit::Narrowed).unwrap();
+        writer.write(vec![number].into()).await;
+        registry.drain();
+    }
+    let next = || registry.next_connection(&"site".parse().unwrap(), Duration::ZERO);
+    let (connections, mut bytes) = (Vec::from_iter(std::iter::from_fn(next)), Vec::new());
+    let read = move || {
+        connections.into_iter().for_each(|it| bytes.extend(it.read_to_end()));
+        bytes
+    };
+    std::thread::spawn(read).join().unwrap()
+}
+
+#[tokio::test]
+async fn a_warning_about_saving_stands_until_a_frame_is_saved() {
+    let ((registry, key), call) = (testing::registry(), "site".parse().unwrap());
+    flap(&registry, &key, 1).await;
+    registry.report(&call, Report::Warning("not saving".into()));
+    for (frames, saved, problem) in [(10, Some(0), Some("not saving")), (20, Some(1), None)] {
+        let progress = panorelay_publisher::Progress { frames, saved, ..Default::default() };
+        registry.report(&call, Report::Progress(progress));
+        assert_eq!(registry.status().calls[&call].problem.as_deref(), problem);
+    }
+}
+
+#[tokio::test]
+async fn the_width_is_the_encoders_and_is_a_problem_while_it_is_lowered() {
+    let ((registry, key), call) = (testing::registry(), "site".parse().unwrap());
+    flap(&registry, &key, 1).await;
+    registry.reserve(&call, Size { width: 1280, height: 640 }, 10.0, false).unwrap();
+    let lowered = "the picture is lowered from 768 to 384 wide, because encoding cannot keep up";
+    for (width, problem) in [(384, Some(lowered)), (768, None)] {
+        registry.set_width(&call, width);
+        let status = &registry.status().calls[&call];
+        assert_eq!((status.width, status.problem.as_deref()), (width, problem));
+    }
+}
+
+#[tokio::test]
+async fn it_is_not_ready_while_its_cores_are_taken() {
+    let ((registry, _), call) = (testing::registry(), "yard".parse().unwrap());
+    assert!(registry.status().is_ready());
+    registry.update(&call, |status| status.cores = registry.config.tiling.cores);
+    assert!(!registry.status().is_ready());
+}
+
+#[tokio::test]
+async fn connections_that_wait_are_all_played_in_order() {
+    let (registry, key) = testing::registry();
+    assert_eq!(flap(&registry, &key, 3).await, [0, 1, 2]);
+    assert_eq!(registry.losses(), [""; 0]);
+}
+
+#[tokio::test]
+async fn a_connection_that_there_is_no_room_for_is_a_problem_and_fails_a_drain() {
+    let (registry, key) = testing::registry();
+    assert_eq!(flap(&registry, &key, 17).await, Vec::from_iter(1..17));
+    let problem = registry.status().calls.into_values().next().unwrap().problem;
+    assert!(problem.is_some_and(|it| it.contains("dropped")) && registry.losses().len() == 1);
+}
