@@ -13,7 +13,8 @@ use panorelay_node::keys::{Keys, READ_EVERY};
 use panorelay_node::tls::{Fingerprint, Identity};
 use panorelay_proto::units::TimeDelta;
 use panorelay_server::{Directory, IngestAddress, IngestLink, StatusAddress, host};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Builder;
+use tokio::sync::oneshot;
 
 use crate::catalog::Location;
 use crate::failure::{Outcome, bad_input};
@@ -147,13 +148,13 @@ impl Args {
         self.advertise.unwrap_or(self.listen)
     }
 
-    /// Has the ingest take part in the API, for as long as the runtime lasts.
+    /// Has the ingest take part in the API, until what this returns is called.
     fn join_api(
         &self,
         directory: Arc<Directory>,
         ingest: &Arc<Ingest>,
         identity: Identity,
-    ) -> std::io::Result<Runtime> {
+    ) -> std::io::Result<impl FnOnce() + use<>> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let name = self.name.clone().unwrap_or_else(|| host(self.address()));
         let link = IngestLink::new(directory.clone(), ingest, IngestAddress::new(name, ingest));
@@ -162,8 +163,15 @@ impl Args {
             Some(StatusAddress { address: address?, pin: identity.fingerprint().to_string() })
         };
         runtime.spawn(directory.follow());
-        runtime.spawn(link.in_pool(self.name.as_deref().unwrap_or_default()).run(status));
-        Ok(runtime)
+        let (link, (stop, stopped)) =
+            (link.in_pool(self.name.as_deref().unwrap_or_default()), oneshot::channel::<()>());
+        let running = runtime.spawn(link.run(status, async { _ = stopped.await }));
+        Ok(move || {
+            drop(stop);
+            if let Ok(Err(error)) = runtime.block_on(running) {
+                tracing::warn!(%error, "its last recordings count as unfinished until it is started again");
+            }
+        })
     }
 }
 
@@ -189,7 +197,7 @@ pub fn run(args: Args) -> Outcome {
         tiling: args.cameras.tiling(),
         saving,
     })?);
-    let _api = directory.map(|it| args.join_api(it, &ingest, identity.clone())).transpose()?;
+    let leave_api = directory.map(|it| args.join_api(it, &ingest, identity.clone())).transpose()?;
     println!("{}", serde_json::to_string(&ingest.ports())?);
 
     let mut read = Instant::now();
@@ -216,6 +224,8 @@ pub fn run(args: Args) -> Outcome {
     while !ingest.is_idle() {
         thread::sleep(ASK_EVERY);
     }
+    panorelay_media::StreamLog::await_closing();
+    leave_api.into_iter().for_each(|leave| leave());
     ingest.verdict()?;
     Ok(ExitCode::SUCCESS)
 }

@@ -5,7 +5,6 @@
 //! is asked of its ingest.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
@@ -119,13 +118,25 @@ impl IngestLink {
         Self { pool: Membership::new(name), ..self }
     }
 
-    /// Runs for ever. Without a `status_address`, only this process knows of its cameras.
-    pub async fn run(mut self, status_address: impl Fn() -> Option<StatusAddress>) -> Infallible {
-        loop {
-            // The next turn tries again, and the store's client logs its outages.
-            self.tend(status_address()).await.ok();
-            tokio::time::sleep(2 * READ_EVERY).await;
+    /// Runs until `stop`, and then says once more how things stand. Without a `status_address`, only this
+    /// process knows of its cameras.
+    pub async fn run(
+        mut self,
+        status_address: impl Fn() -> Option<StatusAddress>,
+        stop: impl Future<Output = ()>,
+    ) -> io::Result<()> {
+        let follow = async {
+            loop {
+                // The next turn tries again, and the store's client logs its outages.
+                self.tend(status_address()).await.ok();
+                tokio::time::sleep(2 * READ_EVERY).await;
+            }
+        };
+        tokio::select! {
+            () = stop => {}
+            () = follow => {}
         }
+        self.tend(status_address()).await
     }
 
     async fn tend(&mut self, own: Option<StatusAddress>) -> io::Result<()> {

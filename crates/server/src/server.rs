@@ -81,7 +81,9 @@ impl Server {
             keep_recordings: config.keep_recordings,
         });
         let (_entered, upstreams) = (runtime.enter(), relays.upstreams(config.listen));
-        runtime.spawn(IngestLink::new(directory, &ingest, address).run(|| None));
+        runtime.spawn(
+            IngestLink::new(directory, &ingest, address).run(|| None, std::future::pending()),
+        );
         runtime.spawn(front::serve(listener.try_into()?, identity, site.clone(), upstreams));
         Ok(Self { _runtime: runtime, site, ingest, relays, https_port, _folder: folder })
     }

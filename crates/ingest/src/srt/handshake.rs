@@ -24,8 +24,8 @@ use super::receiver::Receiver;
 use super::{cookies, wire};
 use crate::StreamKey;
 use crate::connection::Writer;
-use crate::params::params;
 use crate::key::NEW_KEY_LAG;
+use crate::params::params;
 use crate::pool::route;
 use crate::registry::{Protocol, Refusal, Registry};
 
