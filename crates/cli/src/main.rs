@@ -23,6 +23,7 @@ mod status;
 mod token;
 mod up;
 mod watch;
+mod webhook;
 
 use std::process::ExitCode;
 

@@ -61,6 +61,8 @@ pub struct Args {
     #[command(flatten)]
     spool: SpoolArgs,
     #[command(flatten)]
+    webhook: crate::webhook::WebhookArgs,
+    #[command(flatten)]
     pub logs: logging::Args,
 }
 
@@ -93,6 +95,7 @@ impl Args {
             tiling: self.cameras.tiling(),
             keep_recordings: self.keep_recordings,
             archive: self.archive.clone(),
+            webhook: self.webhook.load()?,
         })
     }
 }

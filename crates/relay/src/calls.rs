@@ -7,6 +7,7 @@ use panorelay_proto::machine::ConnId;
 use panorelay_proto::units::{Time, TimeDelta};
 use rustc_hash::FxHashMap;
 
+use super::meter::CameraReading;
 use crate::params::room::params;
 use crate::router::{CallRouter, Memory};
 use crate::timers::Timers;
@@ -15,6 +16,8 @@ pub(super) struct Calls {
     pub routers: FxHashMap<CallName, CallRouter>,
     /// The call of each camera's connection and each link.
     pub calls: FxHashMap<ConnId, CallName>,
+    /// The last state of routers that have been dropped. None if nobody asks for it.
+    dropped: Option<Vec<CameraReading>>,
     pub timers: Timers<CallName>,
     /// A camera that restarts in an empty call must find it as it was.
     remembered: FxHashMap<CallName, Remembered>,
@@ -39,10 +42,16 @@ impl Remembered {
     }
 }
 
+fn camera_reading(call: &CallName, router: &CallRouter) -> Option<CameraReading> {
+    let (homes, frame) = (router.homes.clone()?, router.cache.as_ref().and_then(|it| it.newest()));
+    let ended = homes.ended || router.decisions.is_ended();
+    Some(CameraReading { call: call.clone(), homes, frame, ended })
+}
+
 impl Calls {
     pub fn new() -> Self {
         let (routers, calls, remembered) = Default::default();
-        Self { routers, calls, timers: Timers::new(), remembered }
+        Self { routers, calls, dropped: None, timers: Timers::new(), remembered }
     }
 
     /// Acts on a call's router, making one if need be.
@@ -76,6 +85,13 @@ impl Calls {
         self.routers.iter().filter(|(_, router)| !router.is_dormant()).map(|(call, _)| call)
     }
 
+    /// How the camera of each call stands, and how it stood in those that have been dropped since the last time.
+    pub fn take_cameras(&mut self) -> Vec<CameraReading> {
+        let mut readings = self.dropped.replace(Vec::new()).unwrap_or_default();
+        readings.extend(self.routers.iter().filter_map(|(call, it)| camera_reading(call, it)));
+        readings
+    }
+
     pub fn remember(&mut self, call: CallName, memory: Memory, since: Time) {
         if !memory.decisions.is_empty() || memory.finished.is_some() {
             self.remembered.insert(call, Remembered { memory, since, is_lasting: false });
@@ -88,6 +104,9 @@ impl Calls {
         self.remembered.retain(|_, remembered| remembered.age(now));
         let idle: Vec<_> = self.routers.extract_if(|_, router| router.is_idle(now)).collect();
         for (call, router) in idle {
+            if let Some(dropped) = &mut self.dropped {
+                dropped.extend(camera_reading(&call, &router));
+            }
             let awaits_next_take = router.awaits_next_take(now);
             self.remember(call.clone(), router.into_memory(), now);
             if awaits_next_take {

@@ -16,6 +16,7 @@ use super::context::Context;
 use super::credentials::Credentials;
 use super::freshness::Freshness;
 use super::limits::RateLimit;
+use super::meter::Meter;
 use super::room::Attendance;
 use super::seats::capacity;
 use super::shard_message::{AssignRequest, ShardMessage};
@@ -67,6 +68,7 @@ pub(super) struct ViewerSession {
     velocity_deg_s: [f32; 2],
     pub snapshot: Option<Box<SnapshotSender>>,
     pub work: ViewerWork,
+    pub meter: Meter,
     freshness: Freshness,
     /// When the viewer last sent a report without a start.
     last_plain_report_at: Time,
@@ -112,6 +114,7 @@ impl ViewerSession {
             velocity_deg_s: [0.0; 2],
             snapshot: None,
             work: ViewerWork::new(now),
+            meter: Meter::default(),
             freshness: Freshness::default(),
             last_plain_report_at: now,
             last_sent_at: now,
@@ -369,6 +372,7 @@ impl ViewerSession {
             self.bytes.spend(cx.now, most.time_for(sent));
             self.last_sent_at = cx.now;
             cx.shard.counters.bytes_to_viewers += sent as u64;
+            self.meter.counts.bytes += sent as u64;
         }
         sent
     }

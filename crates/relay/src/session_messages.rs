@@ -48,6 +48,7 @@ impl ViewerSession {
         subscribers: &mut Subscribers,
         cx: &mut Context<'_>,
     ) {
+        self.meter.has_left = true;
         if std::mem::take(&mut self.is_in) {
             subscribers.leases.give_up(self.credentials.seat());
         }
@@ -102,20 +103,30 @@ impl ViewerSession {
             Message::Switched { from, cause, first } => {
                 self.first_edge = first.or(Some(from));
                 self.review_placement_at = cx.now + params().migration_rest;
+                self.meter.counts.relay_changes += 1;
                 let kind = EventKind::Failover(cause);
                 cx.shard.events.push(RelayEvent::of_call(kind, &self.call, Some(from)));
             }
             Message::Presence(mut presence) => {
                 presence.tidy();
+                self.meter.name.clone_from(&presence.name);
                 subscribers.leases.set_name(self.credentials.seat(), &presence.name);
                 subscribers.room.on_presence(conn, &self.credentials, presence, cx);
             }
-            Message::Leave => subscribers.leases.give_up(self.credentials.seat()),
+            Message::Leave => {
+                self.meter.has_left = true;
+                subscribers.leases.give_up(self.credentials.seat());
+            }
+            Message::Freezes { count, ms } => {
+                self.meter.counts.freezes += u64::from(count);
+                self.meter.counts.frozen_ms += u64::from(ms);
+            }
             Message::Gauge => {
                 let rate = self.feed.as_ref().map(|feed| feed.rate()).unwrap_or_default();
                 cx.net.send(conn, Message::Estimate { rate });
             }
             Message::Turns { sharp_ms } => {
+                self.meter.on_turns(&sharp_ms);
                 let room = Message::MAX_TURNS.min(MAX_TURNS_KEPT - cx.shard.turns_ms.len());
                 cx.shard.turns_ms.extend(sharp_ms.into_iter().take(room));
             }

@@ -40,6 +40,8 @@ pub(super) struct Viewers {
     /// When each viewer last asked to be admitted. Capacity is reserved for each request, so a
     /// viewer may not repeat it at once.
     pub last_join: FxHashMap<(CallName, ViewerId), Time>,
+    /// Sessions that have ended and whose meters are yet to be read. None if nobody reads them.
+    pub ended: Option<Vec<ViewerSession>>,
     timers: Timers<ConnId>,
 }
 
@@ -53,6 +55,7 @@ impl Viewers {
             cap,
             is_short: false,
             last_join: FxHashMap::default(),
+            ended: None,
             timers: Timers::new(),
         }
     }
@@ -242,6 +245,9 @@ impl Viewers {
             if let Some(passer) = session.attendance(now).filter(|_| is_brief) {
                 subscribers.room.note_passer(now, passer);
             }
+        }
+        if let Some(ended) = &mut self.ended {
+            ended.push(session);
         }
     }
 

@@ -11,13 +11,15 @@ use anyhow::{Context, bail};
 use axum::http::{StatusCode, Uri};
 use axum::routing::get;
 use instant_acme::{
-    Account, AuthorizationStatus, ChallengeType, Identifier, NewAccount, NewOrder, Order,
-    OrderStatus, RetryPolicy,
+    Account, AuthorizationStatus, CertificateIdentifier, ChallengeType, Identifier, NewAccount,
+    NewOrder, Order, OrderStatus, RetryPolicy, SuggestedWindow,
 };
 use panorelay_ingest::bind_tcp;
 use panorelay_node::http::{self, Room, Routers};
 use panorelay_node::tls::Identity;
 use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use tokio::time::{sleep, timeout};
 
 use crate::data::{self, Folder};
@@ -25,8 +27,8 @@ use crate::origin::{origin, redirect_to};
 
 /// How long the authority may take over one whole order.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(120);
-/// The longest sleep between looks at the calendar, which may jump, and between failed renewals.
-const CHECK_INTERVAL: Duration = Duration::from_secs(3600);
+/// The longest sleep between looks at the wall clock, which may jump, and at the authority's advice.
+const CHECK_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 const MAX_CLIENTS: usize = 256;
 const MAX_STAY: Duration = Duration::from_secs(10);
 
@@ -50,6 +52,13 @@ struct Client {
     certificate_file: PathBuf,
     /// The key authorization of each token of the present order.
     answers: Arc<Mutex<HashMap<String, String>>>,
+}
+
+struct Advice {
+    certificate: CertificateIdentifier<'static>,
+    /// When to renew it.
+    due: SystemTime,
+    ask_again: Duration,
 }
 
 impl Acme {
@@ -78,7 +87,7 @@ impl Acme {
         let file = client.certificate_file.clone();
         if validity(&file).is_none_or(|(_, end)| end <= SystemTime::now()) {
             tracing::info!(name = self.name, "ordering a certificate");
-            client.order().await.with_context(|| {
+            client.order_in_turn(CHECK_INTERVAL / 24, None).await.with_context(|| {
                 format!(
                     "cannot get a certificate. Does {} point here, with port 80 open?",
                     self.name
@@ -110,33 +119,79 @@ impl Client {
         Ok(())
     }
 
-    /// Renews each certificate when a third of its life is left, as Let's Encrypt advises.
+    /// Renews each certificate when the authority advises, or else when a third of its life is left.
     async fn renew(self, identity: Identity) {
+        let (file, place_in_window) = (&self.certificate_file, fastrand::f64());
         loop {
-            let now = SystemTime::now();
-            let (start, end) = validity(&self.certificate_file).unwrap_or((now, now));
+            let (advice, now) = (self.advice(place_in_window).await.ok(), SystemTime::now());
+            let (start, end) = validity(file).unwrap_or((now, now));
             let life = end.duration_since(start).unwrap_or_default();
-            if let Ok(wait) = (end - life / 3).duration_since(now) {
-                sleep(wait.min(CHECK_INTERVAL)).await;
+            let pause = (life / 30).clamp(Duration::from_secs(1), CHECK_INTERVAL);
+            let due = advice.as_ref().map_or(end - life / 3, |it| it.due.min(end - life / 10));
+            if let Ok(wait) = due.duration_since(now) {
+                let ask_again = advice.map_or(pause, |it| it.ask_again.clamp(pause / 360, pause));
+                sleep(wait.min(ask_again)).await;
                 continue;
             }
-            let file = &self.certificate_file;
-            match self.order().await.and_then(|()| Ok(Identity::load(file, file)?)) {
+            let ordered = self.order_in_turn(pause, advice.map(|it| it.certificate)).await;
+            match ordered.and_then(|()| Ok(Identity::load(file, file)?)) {
                 Ok(renewed) => {
                     identity.replace(&renewed);
                     tracing::info!("certificate renewed");
+                    sleep(pause).await;
                 }
                 Err(error) => tracing::error!("cannot renew the certificate: {error:#}"),
             }
-            sleep((life / 30).clamp(Duration::from_secs(1), CHECK_INTERVAL)).await;
         }
     }
 
+    /// What the authority says about renewing the present certificate (RFC 9773).
+    async fn advice(&self, place_in_window: f64) -> anyhow::Result<Advice> {
+        let der = CertificateDer::from_pem_file(&self.certificate_file)?;
+        let certificate =
+            CertificateIdentifier::try_from(&der).map_err(anyhow::Error::msg)?.into_owned();
+        let ask = async { anyhow::Ok(self.account().await?.renewal_info(&certificate).await?) };
+        let (information, ask_again) = timeout(ORDER_TIMEOUT, ask).await??;
+        let SuggestedWindow { start, end } = information.suggested_window;
+        Ok(Advice { certificate, due: (start + (end - start) * place_in_window).into(), ask_again })
+    }
+
+    /// Orders after a pause that doubles with each failure, up to `longest`. The failures are counted in a
+    /// file, since a server without a certificate exits, and may be started again at once.
+    async fn order_in_turn(
+        &self,
+        longest: Duration,
+        replaces: Option<CertificateIdentifier<'static>>,
+    ) -> anyhow::Result<()> {
+        let file = self.certificate_file.with_extension("failures");
+        let failures: u32 =
+            fs::read_to_string(&file).ok().and_then(|it| it.parse().ok()).unwrap_or(0);
+        let since =
+            fs::metadata(&file).and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
+        let pause = Duration::from_secs(2u64.saturating_pow(failures)).min(longest);
+        if let Some(wait) = since.and_then(|since| pause.checked_sub(since)) {
+            tracing::info!(
+                failures,
+                "waiting {:.0} s before asking the authority again",
+                wait.as_secs_f64()
+            );
+            sleep(wait).await;
+        }
+        // An authority refuses an order that replaces what a failed one has already.
+        let outcome = self.order(replaces.filter(|_| failures == 0)).await;
+        let failures = if outcome.is_ok() { 0 } else { failures.saturating_add(1) };
+        if data::replace(&file, &failures.to_string()).is_err() && outcome.is_err() {
+            sleep(longest).await;
+        }
+        outcome
+    }
+
     /// Gets a certificate, and writes it with its key.
-    async fn order(&self) -> anyhow::Result<()> {
+    async fn order(&self, replaces: Option<CertificateIdentifier<'static>>) -> anyhow::Result<()> {
         let order = async {
             let names = [Identifier::Dns(self.acme.name.clone())];
-            let mut order = self.account().await?.new_order(&NewOrder::new(&names)).await?;
+            let request = replaces.into_iter().fold(NewOrder::new(&names), NewOrder::replaces);
+            let mut order = self.account().await?.new_order(&request).await?;
             self.prove_name(&mut order).await?;
             let key = order.finalize().await?;
             anyhow::Ok(order.poll_certificate(&RetryPolicy::default()).await? + "\n" + &key)
@@ -188,4 +243,71 @@ fn validity(file: &Path) -> Option<(SystemTime, SystemTime)> {
     let (_, pem) = x509_parser::pem::parse_x509_pem(&fs::read(file).ok()?).ok()?;
     let validity = pem.parse_x509().ok()?.validity().clone();
     Some((validity.not_before.to_datetime().into(), validity.not_after.to_datetime().into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::{any, post};
+    use axum::{Json, Router};
+    use serde_json::json;
+    use tokio::net::TcpListener;
+    use tokio::sync::mpsc;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_young_certificate_is_renewed_if_its_authority_says_so_with_ever_longer_pauses() {
+        let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+        let (folder, key) = (tempfile::tempdir().unwrap(), rcgen::KeyPair::generate().unwrap());
+        let mut params = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+        params.use_authority_key_identifier_extension = true;
+        let file = folder.path().join("name.pem");
+        fs::write(&file, params.self_signed(&key).unwrap().pem() + &key.serialize_pem()).unwrap();
+        let (identity, listener) = (
+            Identity::load(&file, &file).unwrap(),
+            TcpListener::bind("127.0.0.1:0").await.unwrap(),
+        );
+        let address = listener.local_addr().unwrap();
+        let url = |path| format!("https://{address}/{path}");
+        let directory = json!({ "newNonce": url("nonce"), "newAccount": url("account"), "newOrder": url("order"), "renewalInfo": url("advice") });
+        let advice = json!({ "suggestedWindow": { "start": "2020-01-01T00:00:00Z", "end": "2020-01-02T00:00:00Z" } });
+        let (ordered, mut orders) = mpsc::unbounded_channel();
+        let refuse = async move || {
+            ordered.send(Instant::now()).map(|()| StatusCode::SERVICE_UNAVAILABLE).unwrap()
+        };
+        let router = Router::new()
+            .route("/directory", get(Json(directory)))
+            .route("/nonce", any([("replay-nonce", "AAAA")]))
+            .route("/account", post(([("location", url("me"))], "{}")))
+            .route("/advice/{id}", get(([("retry-after", "21600")], Json(advice))))
+            .route("/order", post(refuse));
+        let routers = Routers { private: router, exposed: Router::new() };
+        tokio::spawn(http::serve(
+            listener,
+            identity.clone(),
+            routers,
+            Room::new(MAX_CLIENTS),
+            MAX_STAY,
+        ));
+
+        let acme = Acme {
+            name: "name".into(),
+            directory: url("directory"),
+            authorities: Some(file.clone()),
+            http_port: 0,
+        };
+        let account_file = folder.path().join("account.json");
+        tokio::spawn(
+            Client { acme, account_file, certificate_file: file, answers: Arc::default() }
+                .renew(identity),
+        );
+        let mut times = Vec::new();
+        for _ in 0..3 {
+            times.push(timeout(ORDER_TIMEOUT, orders.recv()).await.unwrap().unwrap());
+        }
+        assert!(
+            (times[1] - times[0]).as_secs_f64() > 1.9 && (times[2] - times[1]).as_secs_f64() > 3.9
+        );
+    }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use panorelay_ingest::{Ports, Saving, Tiling};
 
 use crate::acme::Acme;
+use crate::events::webhook::Webhook;
 
 /// What a server is started with.
 pub struct Config {
@@ -32,6 +33,8 @@ pub struct Config {
     pub saving: Saving,
     /// How long after its end a recording is deleted.
     pub keep_recordings: Option<Duration>,
+    /// Where events are posted.
+    pub webhook: Option<Webhook>,
     /// Where finished stretches of recordings go, if not to a folder beside the relays' own.
     pub archive: Option<String>,
 }

@@ -84,6 +84,7 @@ impl Server {
         runtime.spawn(
             IngestLink::new(directory, &ingest, address).run(|| None, std::future::pending()),
         );
+        config.webhook.map(|webhook| runtime.spawn(webhook.run(site.directory.store.clone())));
         runtime.spawn(front::serve(listener.try_into()?, identity, site.clone(), upstreams));
         Ok(Self { _runtime: runtime, site, ingest, relays, https_port, _folder: folder })
     }

@@ -8,8 +8,9 @@ use axum::Router;
 use panorelay_node::etcd::Uri;
 use panorelay_node::relay::{Control, Settings};
 use panorelay_proto::member::Member;
-use panorelay_server::{Cluster, Directory, Site, grouping, routes};
+use panorelay_server::{Cluster, Directory, Site, Webhook, grouping, report_usage, routes};
 
+use crate::failure::bad_input;
 use crate::options::Roots;
 
 /// Where a relay keeps its copy of the calls, and its MP4s.
@@ -32,19 +33,28 @@ pub fn prepare(
     Files { calls, exports }: Files,
     roots: &Roots,
     links_url: Option<String>,
-) -> io::Result<impl FnOnce(&Arc<Control>) -> io::Result<Router> + use<>> {
+    webhook: Option<Webhook>,
+) -> anyhow::Result<impl FnOnce(&Arc<Control>) -> io::Result<Router> + use<>> {
     let open = |(store, keys)| {
         Directory::open(store, keys, calls)
             .map(|it| Arc::new(it.in_cluster(Some(settings.member.id))))
     };
     let directory = settings.catalog.clone().zip(settings.keys.clone()).map(open).transpose()?;
     settings.grouping = Some(grouping(directory.clone()));
+    if webhook.is_some() && directory.is_none() {
+        return Err(bad_input("--webhook needs --keys, and --etcd or --catalog"));
+    }
+    let store = settings.catalog.clone();
     let (keys, trust, mut trust_flags) =
         (settings.keys.clone(), settings.trust.clone(), Vec::new());
     trust_flags.extend(roots.server_name.iter().flat_map(|it| ["--server-name".into(), it.into()]));
     trust_flags.extend(roots.ca.iter().flat_map(|it| ["--ca".into(), it.into()]));
     Ok(move |relay: &Arc<Control>| {
-        let Some((directory, keys)) = directory.zip(keys) else { return Ok(Router::new()) };
+        let Some(((directory, keys), store)) = directory.zip(keys).zip(store) else {
+            return Ok(Router::new());
+        };
+        tokio::spawn(report_usage(relay.clone(), store.clone()));
+        webhook.map(|webhook| tokio::spawn(webhook.run(store)));
         let (member, relay) = (relay.member(), relay.clone());
         let cluster =
             Cluster { members: Arc::new(move || members(&relay)), trust, trust_flags, keys };

@@ -165,6 +165,8 @@ pub struct Args {
     #[command(flatten)]
     secrets: secrets::Args,
     #[command(flatten)]
+    webhook: crate::webhook::WebhookArgs,
+    #[command(flatten)]
     pub logs: logging::Args,
 }
 
@@ -328,7 +330,8 @@ pub fn run(args: Args) -> Outcome {
     let (calls, exports) =
         (args.lasting_path("calls", ".jsonl")?, args.lasting_path("mp4-exports", "")?);
     let (files, roots) = (api::Files { calls, exports }, &args.secrets.roots);
-    let api = api::prepare(&mut settings, files, roots, args.links_url.clone())?;
+    let api =
+        api::prepare(&mut settings, files, roots, args.links_url.clone(), args.webhook.load()?)?;
     let relay = Relay::start(settings, api)?;
     let member = relay.control().member();
     let leave = args.membership.join(&relay, args.recordings.as_deref())?;

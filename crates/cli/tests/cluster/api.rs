@@ -1,6 +1,7 @@
 //! The API on three relays and a real etcd. Every answer is checked against the OpenAPI description.
 
 mod calls;
+mod events;
 mod participants;
 mod pool;
 mod recordings;
@@ -29,12 +30,16 @@ struct Service {
 
 impl Service {
     fn new() -> Self {
+        Self::with("")
+    }
+
+    fn with(more: &str) -> Self {
         let etcd = Etcd::new();
         let plan = Plan {
             threads: 1,
             keyed: true,
             etcd: Some(etcd.url()),
-            arguments: etcd.arguments().split(' ').map(Into::into).collect(),
+            arguments: (etcd.arguments() + more).split(' ').map(Into::into).collect(),
             ..Plan::new(PROGRAM.into(), etcd.folder.path().join("relays"), 3)
         };
         let cluster = LocalCluster::start(plan).unwrap();

@@ -9,6 +9,7 @@ mod metrics;
 mod one_port;
 mod shard;
 mod status;
+mod usage;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};

@@ -184,6 +184,14 @@ pub enum Message {
         /// Each turn's time in milliseconds; 9,999 if it never became sharp.
         sharp_ms: Vec<u16>,
     },
+    /// From a viewer: its waits of over 500 ms for a picture since it last said so, for its usage record.
+    #[cfg_attr(target_family = "wasm", serde(skip_deserializing))]
+    Freezes {
+        /// How many there were.
+        count: u32,
+        /// How long they took in all.
+        ms: u32,
+    },
     /// From a viewer: asks for the relay's estimate of its bandwidth. Answered by `Estimate`.
     Gauge,
     /// To a viewer: the answer to `Gauge`.

@@ -3,6 +3,7 @@
 mod answer;
 mod calls;
 mod description;
+mod events;
 mod links;
 mod owner;
 mod participants;
@@ -40,11 +41,13 @@ struct Document;
 /// Starts a site's background tasks on the current runtime, and returns what it serves.
 pub fn routes(site: Arc<Site>) -> Router {
     tokio::spawn(site.directory.clone().follow());
+    tokio::spawn(site.keeper().run());
     tokio::spawn(retention::run(site.clone()));
     let (mut router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .merge(calls::routes())
         .merge(visits::routes())
         .merge(links::routes())
+        .merge(events::routes())
         .merge(participants::routes())
         .merge(recordings::routes())
         .merge(shares::routes())

@@ -1,0 +1,129 @@
+//! Counts what one session of a viewer uses, and how the call looks to it.
+
+use std::ops::AddAssign;
+use std::sync::Arc;
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::call::Homes;
+use panorelay_proto::unit::Frame;
+use panorelay_proto::units::{Time, TimeDelta};
+use serde::{Deserialize, Serialize};
+
+/// A turn that is sharp this soon is in time.
+const IN_TIME_MS: u16 = 150;
+/// A viewer that has had no camera for this long no longer counts as watching.
+const MAX_WAIT: TimeDelta = TimeDelta::secs(90.0);
+
+/// What a viewer has used in some time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "[u64; 8]", into = "[u64; 8]")]
+pub struct Counts {
+    /// Media that it was sent.
+    pub bytes: u64,
+    /// The packets of that whose fate is known.
+    pub packets: u64,
+    /// How many of them were lost.
+    pub lost_packets: u64,
+    /// How often it turned to another relay.
+    pub relay_changes: u64,
+    /// By its own word, like the rest: its waits of over 500 ms for a picture.
+    pub freezes: u64,
+    /// How long they took in all.
+    pub frozen_ms: u64,
+    /// How often it turned.
+    pub turns: u64,
+    /// How many of those turns were sharp within 150 ms.
+    pub turns_in_time: u64,
+}
+
+impl From<Counts> for [u64; 8] {
+    fn from(counts: Counts) -> Self {
+        let Counts {
+            bytes,
+            packets,
+            lost_packets,
+            relay_changes,
+            freezes,
+            frozen_ms,
+            turns,
+            turns_in_time,
+        } = counts;
+        [bytes, packets, lost_packets, relay_changes, freezes, frozen_ms, turns, turns_in_time]
+    }
+}
+
+impl From<[u64; 8]> for Counts {
+    fn from(counts: [u64; 8]) -> Self {
+        let [bytes, packets, lost_packets, relay_changes, freezes, frozen_ms, turns, turns_in_time] =
+            counts;
+        Self {
+            bytes,
+            packets,
+            lost_packets,
+            relay_changes,
+            freezes,
+            frozen_ms,
+            turns,
+            turns_in_time,
+        }
+    }
+}
+
+impl AddAssign for Counts {
+    fn add_assign(&mut self, more: Self) {
+        let [own, more] = [*self, more].map(<[u64; 8]>::from);
+        *self = std::array::from_fn::<_, 8, _>(|nth| own[nth].saturating_add(more[nth])).into();
+    }
+}
+
+/// How a call's camera stands at one relay.
+#[derive(Clone, Debug)]
+pub struct CameraReading {
+    /// The call.
+    pub call: CallName,
+    /// What the camera has last declared.
+    pub homes: Arc<Homes>,
+    /// The newest frame of that take, if any has come.
+    pub frame: Option<Frame>,
+    /// Whether the camera has finished, or the call has been ended.
+    pub ended: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Meter {
+    /// Since the last reading.
+    pub counts: Counts,
+    /// Whether the viewer has said that it leaves, or has been put out.
+    pub has_left: bool,
+    /// The name that it gives.
+    pub name: String,
+    /// When the next reading is due, if the last said that it is watching.
+    due_at: Option<Time>,
+    /// When its call was last seen to be live.
+    live_at: Option<Time>,
+}
+
+impl Meter {
+    pub fn on_turns(&mut self, sharp_ms: &[u16]) {
+        self.counts.turns += sharp_ms.len() as u64;
+        self.counts.turns_in_time += sharp_ms.iter().filter(|&&ms| ms <= IN_TIME_MS).count() as u64;
+    }
+
+    /// Notes whether the call is live, and says whether it has been lately.
+    pub fn has_call(&mut self, now: Time, is_live: bool) -> bool {
+        self.live_at = is_live.then_some(now).or(self.live_at);
+        self.live_at.is_some_and(|at| now - at < MAX_WAIT)
+    }
+
+    /// Whether a reading is due. If so, the next is after `interval`, which only one that is watching has.
+    pub fn begin_reading(&mut self, now: Time, interval: Option<TimeDelta>) -> bool {
+        let is_due = match interval {
+            Some(_) => self.due_at.is_none_or(|at| now >= at),
+            None => self.due_at.is_some() || self.counts.bytes > 0,
+        };
+        if is_due {
+            self.due_at = interval.map(|interval| now + interval);
+        }
+        is_due
+    }
+}

@@ -1,0 +1,75 @@
+//! Reads the meters of a shard's viewers, for the cluster's usage records.
+
+use panorelay_proto::call::CallName;
+use panorelay_proto::machine::{ConnId, Net};
+use panorelay_proto::room::ParticipantId;
+use panorelay_proto::units::{Time, TimeDelta};
+use serde::{Deserialize, Serialize};
+
+use super::Shard;
+use super::meter::{CameraReading, Counts};
+use super::session::ViewerSession;
+
+/// What one session has used since its last reading.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reading {
+    /// The viewer's seat.
+    pub id: ParticipantId,
+    /// The viewer that its token names, if any.
+    pub viewer: Option<String>,
+    /// The name that it gives.
+    pub name: String,
+    /// Whether the session is known to go over TCP.
+    pub tcp: bool,
+    /// In how many seconds the next reading comes. 0 if the viewer no longer watches here.
+    pub next_s: u64,
+    /// Whether it is known to have left the call.
+    pub left: bool,
+    /// What it has used.
+    pub counts: Counts,
+}
+
+impl Shard {
+    /// How the cameras stand whose home it is, or has been since this was last called.
+    pub fn take_cameras(&mut self) -> Vec<CameraReading> {
+        let (mut readings, own) = (self.calls.take_cameras(), self.state.id());
+        readings.retain(|it| it.homes.ingest == own || it.homes.second == Some(own));
+        readings
+    }
+
+    /// The readings that are due. Sessions that end are kept for it only once it has been called, so call it
+    /// about once a second, or never.
+    pub fn take_readings(&mut self, now: Time, net: &dyn Net) -> Vec<(CallName, Reading)> {
+        let (viewers, authority) = (&mut self.viewers, &self.state.config.authority);
+        // So that a full shard writes about ten readings a second.
+        let interval_s = (viewers.sessions.len() as u64 / 20).clamp(5, 60);
+        let read = |conn: Option<ConnId>, session: &mut ViewerSession| {
+            let subscribers = viewers.by_call.get(&session.call);
+            let left = session.meter.has_left || subscribers.is_some_and(|it| it.has_ended());
+            let is_edge = session.beside.is_none() || session.active_feed(now).is_some();
+            let is_here = conn.is_some() && session.is_in && session.is_present(now) && is_edge;
+            let has_call = session.meter.has_call(now, subscribers.is_some_and(|it| it.is_live()));
+            let next_s = (is_here && has_call && !left).then_some(interval_s);
+            let interval = next_s.map(|seconds| TimeDelta::secs(seconds as f64));
+            session.meter.begin_reading(now, interval).then(|| {
+                let (packets, lost) =
+                    session.feed.as_mut().map(|feed| feed.take_packet_counts()).unwrap_or_default();
+                let counts = std::mem::take(&mut session.meter.counts);
+                let reading = Reading {
+                    id: session.credentials.seat(),
+                    viewer: authority.viewer(session.credentials.token()),
+                    name: session.meter.name.clone(),
+                    tcp: conn.is_some_and(|conn| net.stream(conn).is_some()),
+                    next_s: next_s.unwrap_or(0),
+                    left,
+                    counts: Counts { packets: packets.into(), lost_packets: lost.into(), ..counts },
+                };
+                (session.call.clone(), reading)
+            })
+        };
+        let mut ended = viewers.ended.replace(Vec::new()).unwrap_or_default();
+        let open = viewers.sessions.iter_mut().map(|(&conn, session)| (Some(conn), session));
+        let sessions = ended.iter_mut().map(|session| (None, session)).chain(open);
+        sessions.filter_map(|(conn, session)| read(conn, session)).collect()
+    }
+}

@@ -1,0 +1,66 @@
+//! The request for events.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::Query;
+use panorelay_node::keys::Scope;
+use panorelay_proto::call::CallName;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::answer::{Answer, Failure, Shared, check_limit, invalid};
+use super::owner::Owner;
+use crate::events::Event;
+use crate::events::log::{self, Span};
+use crate::site::Site;
+
+pub fn routes() -> OpenApiRouter<Arc<Site>> {
+    OpenApiRouter::new().routes(routes!(list_events))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct EventQuery {
+    /// Only this call's.
+    #[param(value_type = Option<String>)]
+    call: Option<CallName>,
+    /// How many events a page looks at, up to 1,000. The default is 100.
+    limit: Option<usize>,
+    /// An event's `id`, or the `next` of the page before.
+    after: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct EventPage {
+    /// Oldest first.
+    events: Vec<Event>,
+    /// Whether any event of any call that followed `after` has expired.
+    may_be_short: bool,
+    /// Null once a page has found nothing more. Others may be empty too, if their events are of other customers.
+    next: Option<String>,
+}
+
+/// Lists what has happened, with what each call and each participant has used.
+#[utoipa::path(get, path = "/api/events", params(EventQuery),
+    responses((status = OK, body = EventPage), Failure))]
+async fn list_events(
+    site: Shared,
+    owner: Owner,
+    Query(query): Query<EventQuery>,
+) -> Answer<Json<EventPage>> {
+    check_limit(query.limit)?;
+    query.call.iter().try_for_each(|name| owner.check(name))?;
+    let (store, after) = (&site.directory.store, query.after.unwrap_or_default());
+    if !after.is_empty() && !after.parse().is_ok_and(|number| Event::id_of(number) == after) {
+        return Err(invalid("after is not the id of an event"));
+    }
+    let call = if let Scope::Call(name) = &owner.scope { Some(name) } else { query.call.as_ref() };
+    let mut events = log::read(store, call, &after, query.limit.unwrap_or(100)).await?;
+    let next = events.last().map(|event| event.id.clone());
+    events.retain(|event| owner.scope.covers(Some(&event.call)));
+    Ok(Json(EventPage { events, may_be_short: Span::read(store).await?.removed > after, next }))
+}

@@ -1,0 +1,137 @@
+//! What a back end is told.
+
+use panorelay_proto::call::CallName;
+use panorelay_relay::Counts;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Something that has happened in a call.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    /// It is the same however often the event is sent. Later events have greater ones, also as text.
+    pub id: String,
+    /// When it happened, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// The call's name.
+    #[schema(value_type = String)]
+    pub call: CallName,
+    /// What it was.
+    #[serde(flatten)]
+    pub kind: EventKind,
+}
+
+impl Event {
+    /// The id with a number, which is no less than the time of its making in microseconds since 1970.
+    pub fn id_of(number: u64) -> String {
+        format!("{number:018}")
+    }
+}
+
+/// The kinds of event.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type")]
+pub enum EventKind {
+    /// A camera's first pictures have come.
+    #[serde(rename = "call.started")]
+    Started { record: bool },
+    /// They have stopped, and the call waits for the camera.
+    #[serde(rename = "camera.lost")]
+    CameraLost,
+    /// They come again.
+    #[serde(rename = "camera.returned")]
+    CameraReturned,
+    /// Some have begun to watch.
+    #[serde(rename = "participants.joined")]
+    Joined { participants: Vec<Arrival> },
+    /// Some have gone.
+    #[serde(rename = "participants.left")]
+    Left { participants: Vec<Departure> },
+    /// The call is over, and everyone has left.
+    #[serde(rename = "call.ended")]
+    Ended { usage: CallUsage },
+    /// A recording has ended. If the camera goes on with it later, this comes again.
+    #[serde(rename = "recording.finished")]
+    Recorded { recording: FinishedRecording },
+}
+
+/// Someone who has begun to watch.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Arrival {
+    /// As in the list of participants.
+    pub id: u64,
+    /// The viewer that its token names.
+    pub viewer: Option<String>,
+    /// The name that it gives.
+    pub name: String,
+    /// When it began, in milliseconds since 1970.
+    pub joined_ms: u64,
+}
+
+/// One stay in a call, through however many relays.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Departure {
+    #[serde(flatten)]
+    pub arrival: Arrival,
+    /// How long it lasted.
+    pub seconds: f64,
+    /// Whether the viewer fell silent, and did not leave or see the call end.
+    pub timed_out: bool,
+    /// `websocket` if any of it went that way, and otherwise `quic`.
+    pub transport: String,
+    /// The relays that served it, in order.
+    pub relays: Vec<u32>,
+    #[serde(flatten)]
+    pub traffic: Traffic,
+}
+
+/// What a call has used between its start and its end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CallUsage {
+    /// The `time_ms` of its start.
+    pub started_ms: u64,
+    /// For how long its camera was sending.
+    pub live_seconds: f64,
+    /// How many stays it had.
+    pub participants: u64,
+    /// The sum of their `seconds`.
+    pub participant_seconds: f64,
+    #[serde(flatten)]
+    pub traffic: Traffic,
+}
+
+/// What viewers were sent, and how that looked. Freezes and turns are by their own word.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Traffic {
+    /// The camera's pictures and sound.
+    pub bytes: u64,
+    /// The share of their packets that was lost, from 0 to 1. TCP hides its losses.
+    pub loss: f64,
+    /// How often a viewer turned to another relay.
+    pub relay_changes: u64,
+    /// Waits of over 500 ms for a picture. One ends when the viewer is told that the camera is away.
+    pub freezes: u64,
+    /// How long they took in all.
+    pub frozen_ms: u64,
+    /// Turns of the view.
+    pub turns: u64,
+    /// How many of them were sharp within 150 ms.
+    pub turns_in_time: u64,
+}
+
+impl From<Counts> for Traffic {
+    fn from(counts: Counts) -> Self {
+        let Counts { bytes, relay_changes, freezes, frozen_ms, turns, turns_in_time, .. } = counts;
+        let loss = counts.lost_packets as f64 / counts.packets.max(1) as f64;
+        Self { bytes, loss, relay_changes, freezes, frozen_ms, turns, turns_in_time }
+    }
+}
+
+/// A recording, with the fields that its listing gives it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FinishedRecording {
+    pub id: u64,
+    pub began_ms: u64,
+    pub end_ms: u64,
+    pub seconds: f64,
+    pub whole: bool,
+}

@@ -1,0 +1,119 @@
+//! The events in the catalog: `events/ID`, and an empty `call-events/CALL/ID` by which a call's are found.
+
+use std::io;
+
+use panorelay_node::clock;
+use panorelay_node::store::StoreClient;
+use panorelay_proto::call::CallName;
+use panorelay_store::{List, MAX_OPS, MAX_REQUEST_BYTES, Op};
+use serde::{Deserialize, Serialize};
+
+use super::event::Event;
+use super::lease::Lease;
+use crate::stored;
+
+const PREFIX: &str = "events/";
+const SPAN: &str = "ledger/span";
+/// Events are kept for 30 days, unless they take more room than this.
+const KEEP_MS: u64 = 30 * 86_400_000;
+const MAX_BYTES: usize = 256 << 20;
+
+/// Which events the log has.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Span {
+    /// The id of the last that has been removed, and of the last that has been added.
+    pub removed: String,
+    pub last: String,
+    bytes: usize,
+}
+
+impl Span {
+    pub async fn read(store: &StoreClient) -> io::Result<Self> {
+        Ok(stored::value(stored::get(store, SPAN).await?.as_ref())?.unwrap_or_default())
+    }
+
+    /// Adds those of the events that an earlier keeper has not.
+    pub(super) async fn append(
+        &mut self,
+        store: &StoreClient,
+        lease: &Lease,
+        events: &[Event],
+    ) -> io::Result<()> {
+        let mut events =
+            events[events.partition_point(|it| it.id <= self.last)..].iter().peekable();
+        while events.peek().is_some() {
+            let (mut ops, before) = (Vec::new(), self.bytes);
+            while ops.len() + 4 < MAX_OPS
+                && self.bytes - before < MAX_REQUEST_BYTES / 4
+                && let Some(event) = events.next()
+            {
+                let ([key, index], value) = (keys(event), serde_json::to_vec(event)?);
+                (self.last, self.bytes) = (event.id.clone(), self.bytes + value.len());
+                ops.extend([Op::Put(key, value), Op::Put(index, Vec::new())]);
+            }
+            ops.push(stored::put(SPAN, self));
+            lease.write(store, ops).await?;
+        }
+        Ok(())
+    }
+
+    /// Removes the events that are too old or too many.
+    pub(super) async fn trim(&mut self, store: &StoreClient, lease: &Lease) -> io::Result<()> {
+        let oldest_id = Event::id_of(clock::calendar_ms().saturating_sub(KEEP_MS) * 1000);
+        loop {
+            let mut ops = Vec::new();
+            for entry in stored::page(store, List::under(PREFIX, MAX_OPS / 8)).await?.entries {
+                let event: Event = serde_json::from_slice(&entry.value)?;
+                if event.id < oldest_id || self.bytes > MAX_BYTES {
+                    ops.extend(keys(&event).map(Op::Delete));
+                    (self.removed, self.bytes) =
+                        (event.id, self.bytes.saturating_sub(entry.value.len()));
+                }
+            }
+            if ops.is_empty() {
+                return Ok(());
+            }
+            ops.push(stored::put(SPAN, self));
+            lease.write(store, ops).await?;
+        }
+    }
+}
+
+fn keys(event: &Event) -> [String; 2] {
+    [PREFIX.into(), index(&event.call)].map(|prefix: String| prefix + &event.id)
+}
+
+fn index(call: &CallName) -> String {
+    format!("call-events/{call}/")
+}
+
+/// Up to `limit` events that follow the one with the id `after`, of one call or of all. It stops early
+/// at about a megabyte.
+pub async fn read(
+    store: &StoreClient,
+    call: Option<&CallName>,
+    after: &str,
+    limit: usize,
+) -> io::Result<Vec<Event>> {
+    let (prefix, mut events, mut bytes) =
+        (call.map_or(PREFIX.into(), index), Vec::<Event>::new(), 0);
+    loop {
+        let after = Some(format!("{prefix}{}", events.last().map_or(after, |last| &last.id)));
+        let list = List { after, ..List::under(&prefix, (limit - events.len()).min(MAX_OPS / 8)) };
+        let mut page = stored::page(store, list).await?;
+        if call.is_some() {
+            let keys = page.entries.iter().map(|it| it.key.replacen(&prefix, PREFIX, 1)).collect();
+            page.entries = stored::get_all(store, keys).await?.into_iter().flatten().collect();
+        }
+        for entry in page.entries {
+            bytes += entry.value.len();
+            if bytes > MAX_REQUEST_BYTES {
+                return Ok(events);
+            }
+            events.push(serde_json::from_slice(&entry.value)?);
+        }
+        if !page.has_more || events.len() == limit {
+            return Ok(events);
+        }
+    }
+}

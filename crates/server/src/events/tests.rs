@@ -1,0 +1,158 @@
+use std::sync::Arc;
+
+use panorelay_node::store::{StoreClient, StoreServer};
+use panorelay_proto::room::ParticipantId;
+use panorelay_proto::unit::TakeId;
+use panorelay_relay::{Counts, Reading};
+use panorelay_store::Revision;
+use serde_json::{Value, json};
+
+use super::keeper::Keeper;
+use super::ledger::Ledger;
+use super::reports::{self, KEEPER, Report, Row};
+use super::{Event, log};
+use crate::stored;
+
+const LIVE: Row = Row::Live { take: TakeId(1), record: false };
+const ENDED: Row = Row::Ended(TakeId(1));
+
+fn viewer(id: u64, next_s: u64, left: bool, bytes: u64) -> Row {
+    let counts = Counts { bytes, packets: 100, lost_packets: 35, ..Counts::default() };
+    Row::Viewer(Reading { id: ParticipantId(id), next_s, left, counts, ..Reading::default() })
+}
+
+fn report(relay: u32, time_ms: u64, rows: &[Row]) -> Report {
+    Report { time_ms, relay: Some(relay), calls: [("hall".parse().unwrap(), rows.into())].into() }
+}
+
+#[derive(Default)]
+struct Story {
+    ledger: Ledger,
+    time_ms: u64,
+    events: Vec<Event>,
+}
+
+impl Story {
+    fn says(&mut self, relay: u32, rows: &[Row]) -> &mut Self {
+        self.events.extend(self.ledger.apply(report(relay, self.time_ms, rows)));
+        self
+    }
+
+    fn waits(&mut self, seconds: u64) -> &mut Self {
+        for _ in 0..seconds {
+            self.time_ms += 1000;
+            self.events
+                .extend(self.ledger.apply(Report { time_ms: self.time_ms, ..Report::default() }));
+        }
+        self
+    }
+}
+
+fn types(events: &[Event]) -> Vec<Value> {
+    events.iter().map(|event| json!(event)["type"].clone()).collect()
+}
+
+const USUAL: [&str; 4] = ["call.started", "participants.joined", "participants.left", "call.ended"];
+
+#[test]
+fn a_viewer_and_a_camera_whose_relay_dies_make_no_event_and_are_counted_once() {
+    let mut story = Story::default();
+    story.says(1, &[LIVE, viewer(7, 5, false, 10)]).waits(3);
+    for _ in 0..8 {
+        story.says(2, &[LIVE, viewer(7, 5, false, 100)]).waits(5);
+    }
+    story
+        .says(2, &[ENDED, viewer(7, 0, true, 1)])
+        .says(3, &[LIVE, viewer(7, 0, false, 1000)])
+        .waits(20);
+    assert_eq!(types(&story.events), USUAL);
+    let (stay, usage) =
+        (&json!(story.events[2])["participants"][0], &json!(story.events[3])["usage"]);
+    assert_eq!(
+        [&stay["relays"], &stay["loss"], &stay["timed_out"]],
+        [&json!([1, 2, 3]), &json!(0.35), &json!(false)]
+    );
+    assert!(
+        usage["bytes"] == 1811
+            && usage["participant_seconds"] == 43.0
+            && usage["live_seconds"] == 43.0
+    );
+    assert!(story.ledger.is_idle());
+}
+
+#[test]
+fn a_viewer_and_a_camera_that_die_with_their_relay_are_missed_and_not_billed_for_the_wait() {
+    let mut story = Story::default();
+    story
+        .says(1, &[LIVE, viewer(7, 5, false, 0)])
+        .waits(5)
+        .says(1, &[LIVE, viewer(7, 5, false, 0)])
+        .waits(200);
+    assert_eq!(types(&story.events), [USUAL[0], USUAL[1], "camera.lost", USUAL[2], USUAL[3]]);
+    let (stay, usage) =
+        (&json!(story.events[3])["participants"][0], &json!(story.events[4])["usage"]);
+    assert!(stay["timed_out"] == true && stay["seconds"] == 5.0 && usage["live_seconds"] == 5.0);
+}
+
+#[test]
+fn the_time_for_which_a_camera_is_lost_is_not_live() {
+    let mut story = Story::default();
+    story.says(1, &[LIVE]).waits(4).says(1, &[Row::Silent]).waits(60).says(2, &[LIVE]).waits(3);
+    story.says(2, &[ENDED]).waits(5);
+    assert_eq!(types(&story.events), [USUAL[0], "camera.lost", "camera.returned", USUAL[3]]);
+    assert_eq!(json!(story.events[3])["usage"]["live_seconds"], 7.0);
+}
+
+#[tokio::test]
+async fn a_tour_is_counted_once_in_batches_through_changes_of_keeper_and_repeated_reports() {
+    let folder = tempfile::tempdir().unwrap();
+    let _server = StoreServer::start(folder.path()).unwrap();
+    let store = StoreClient::local(folder.path(), || ()).unwrap();
+    let new_keeper = || Keeper::new(store.clone(), Arc::new(|_, _| Box::pin(async { None })));
+    let mut keepers = vec![new_keeper()];
+    for round in 0..80 {
+        let (first, left) = (round % 40 * 250, round >= 40);
+        let mut rows = vec![if round < 79 { LIVE } else { ENDED }];
+        rows.extend((first..first + 250).map(|id| viewer(id, if left { 0 } else { 60 }, left, 1)));
+        let report = report(1, panorelay_node::clock::calendar_ms(), &rows);
+        for _ in 0..2 {
+            reports::append(&store, round, &report).await.unwrap();
+        }
+        if round % 23 == 22 {
+            keepers.push(new_keeper());
+            while !has_turn(keepers.last_mut().unwrap(), &store).await {
+                tokio::time::sleep(super::lease::PERIOD).await;
+            }
+        }
+        // Those that have been replaced wake up as if from a pause.
+        for keeper in keepers.iter_mut().rev() {
+            keeper.turn().await.unwrap();
+        }
+    }
+    while !stored::list(&store, reports::PREFIX, Revision::ABSENT).await.unwrap().is_empty() {
+        keepers.last_mut().unwrap().turn().await.unwrap();
+    }
+
+    let mut events = Vec::<Event>::new();
+    while events.last().is_none_or(|last| json!(last)["type"] != "call.ended") {
+        let (call, after) = ("hall".parse().unwrap(), events.last().map_or("", |it| &it.id));
+        let page = log::read(&store, Some(&call), after, 100).await.unwrap();
+        assert!(!page.is_empty());
+        events.extend(page);
+    }
+    let events = Vec::from_iter(events.iter().map(|it| json!(it)));
+    for kind in &USUAL[1..3] {
+        let lists = events
+            .iter()
+            .filter(|it| it["type"] == *kind)
+            .map(|it| it["participants"].as_array().unwrap());
+        assert!(lists.flatten().map(|it| it["id"].as_u64().unwrap()).eq(0..10_000), "{kind}");
+    }
+    assert_eq!(events.last().unwrap()["usage"]["bytes"], 20_000);
+}
+
+async fn has_turn(keeper: &mut Keeper, store: &StoreClient) -> bool {
+    let before = stored::get(store, KEEPER).await.unwrap();
+    keeper.turn().await.unwrap();
+    stored::get(store, KEEPER).await.unwrap() != before
+}

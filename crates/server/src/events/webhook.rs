@@ -1,0 +1,132 @@
+//! Posts the events to a back end, in order and at least once, from one node at a time.
+//!
+//! Requests are signed as Standard Webhooks specifies, so its libraries can check them.
+
+use std::convert::Infallible;
+use std::io;
+use std::path::Path;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use aws_lc_rs::hmac;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use panorelay_node::store::StoreClient;
+use panorelay_node::{clock, typed_file};
+use reqwest::header::CONTENT_TYPE;
+use reqwest::redirect::Policy;
+use reqwest::{Client, Url};
+use tokio::time::{sleep, timeout};
+
+use super::event::Event;
+use super::lease::{Lease, PERIOD};
+use super::log::{self, Span};
+use crate::stored;
+
+/// The id of the last event that the back end has accepted.
+const DELIVERED: &str = "webhook/delivered";
+const EVENTS_A_REQUEST: usize = 100;
+/// How long a request may take, and the longest pause before it is sent again.
+const TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Where events are posted.
+#[derive(Clone)]
+pub struct Webhook {
+    url: Url,
+    key: hmac::Key,
+    client: Client,
+}
+
+impl Webhook {
+    /// The errors are for whoever gave the URL and wrote the secret's file.
+    pub fn new(url: &str, secret_file: &Path) -> anyhow::Result<Self> {
+        let url = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+        let url = url.context("--webhook takes a URL such as https://example.com/events")?;
+        let path = secret_file.display();
+        let text = typed_file::read(secret_file).with_context(|| format!("cannot read {path}"))?;
+        let lines =
+            Vec::from_iter(typed_file::lines(&text).map(|it| typed_file::without_comment(it.1)));
+        ensure!(lines.len() == 1, "{path} has {} secrets, and should have one", lines.len());
+        let secret = BASE64_STANDARD.decode(lines[0].trim().trim_start_matches("whsec_"));
+        let secret = secret.ok().filter(|secret| secret.len() >= 24).with_context(|| {
+            format!(
+                "{path} should hold 24 bytes or more in base 64, as from `openssl rand -base64 32`"
+            )
+        })?;
+        let client = Client::builder().timeout(TIMEOUT).redirect(Policy::none()).build()?;
+        Ok(Self { url, key: hmac::Key::new(hmac::HMAC_SHA256, &secret), client })
+    }
+
+    /// Runs for ever.
+    pub async fn run(self, store: StoreClient) -> Infallible {
+        let mut lease = Lease::new("webhook/sender", 3 * PERIOD);
+        loop {
+            // The store's client logs its outages.
+            if !self.send_next(&store, &mut lease).await.unwrap_or(false) {
+                sleep(PERIOD).await;
+            }
+        }
+    }
+
+    /// Returns whether it has delivered any events.
+    async fn send_next(&self, store: &StoreClient, lease: &mut Lease) -> io::Result<bool> {
+        let is_available = lease.is_available(store).await?;
+        let delivered: Option<String> =
+            stored::value(stored::get(store, DELIVERED).await?.as_ref())?;
+        let (span, after) = (Span::read(store).await?, delivered.as_deref().unwrap_or_default());
+        if *span.last <= *after {
+            lease.rest();
+            return Ok(false);
+        }
+        if !is_available || !(lease.is_held || lease.renew(store, Vec::new()).await?) {
+            return Ok(false);
+        }
+        if delivered.is_some() && *span.removed > *after {
+            tracing::error!(
+                after,
+                through = span.removed,
+                "events expired before the webhook accepted them"
+            );
+        }
+        let events = log::read(store, None, after, EVENTS_A_REQUEST).await?;
+        let mut delivery = pin!(self.deliver(&events));
+        while timeout(PERIOD, &mut delivery).await.is_err() {
+            if !lease.renew(store, Vec::new()).await? {
+                return Ok(false);
+            }
+        }
+        let through = events.last().map_or(&span.last, |event| &event.id);
+        lease.renew(store, vec![stored::put(DELIVERED, through)]).await
+    }
+
+    /// Tries until the back end accepts.
+    async fn deliver(&self, events: &[Event]) {
+        let mut pause = PERIOD;
+        while let Err(error) = self.post(events).await {
+            tracing::warn!(
+                error = format!("{error:#}"),
+                "the webhook has failed, and is tried again"
+            );
+            sleep(pause).await;
+            pause = TIMEOUT.min(2 * pause);
+        }
+    }
+
+    async fn post(&self, events: &[Event]) -> anyhow::Result<()> {
+        let Some((first, last)) = events.first().zip(events.last()) else { return Ok(()) };
+        let (id, time_s) = (format!("{}-{}", first.id, last.id), clock::calendar_ms() / 1000);
+        let body = serde_json::json!({ "events": events }).to_string();
+        let signature = hmac::sign(&self.key, format!("{id}.{time_s}.{body}").as_bytes());
+        let request = self
+            .client
+            .post(self.url.clone())
+            .header(CONTENT_TYPE, "application/json")
+            .header("webhook-id", id)
+            .header("webhook-timestamp", time_s)
+            .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(signature)));
+        // The URL may hold a secret.
+        let status = request.body(body).send().await.map_err(reqwest::Error::without_url)?.status();
+        ensure!(status.is_success(), "it answers {status}");
+        Ok(())
+    }
+}
