@@ -18,7 +18,7 @@ NEXTEST := $(if $(shell command -v cargo-nextest),,target/tools/bin/cargo-nextes
 export PATH := $(PATH):$(abspath target/tools/bin)
 
 .DELETE_ON_ERROR:
-.PHONY: build plain package audit-browsers microbench serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages measure-snapshot measure-voice test check lint style test-binaries test-rust test-web tools s3-server
+.PHONY: build plain package install audit-browsers microbench serve measure-latency page demo measure-browser measure-delay measure-devices measure-outages measure-snapshot measure-voice test check lint style test-binaries test-rust test-web tools s3-server
 
 ## The binary, with the viewer's page inside it, optimised by a profile of a short run: see docs/dev/cost.md.
 build: tools web/dist/index.html
@@ -32,6 +32,11 @@ plain: tools web/dist/index.html
 package: build
 	scripts/need.sh dpkg-shlibdeps:dpkg-dev
 	scripts/package.sh $(PANORELAY) target/packages
+
+## Builds the program and installs it. `cargo install --git` cannot, since it reads no .cargo/config.toml and builds no player.
+install: PREFIX ?= /usr/local
+install: build
+	install -D $(PANORELAY) $(DESTDIR)$(PREFIX)/bin/panorelay
 
 ## Everything on this machine, for real cameras. With a name in DNS: make serve DOMAIN=calls.example.com
 serve: plain

@@ -79,13 +79,22 @@ impl Site {
         self.cluster.recordings().split_at(move |name| ends_ms(name).unwrap_or_default())
     }
 
+    /// What ingests' spools have of one call, or of all. Read it before the recordings, so that no frame slips
+    /// from one to the other.
+    pub(crate) async fn spooled(&self, call: Option<&CallName>) -> io::Result<Spooled> {
+        match self.ingest.as_ref().and_then(|(ingest, _)| ingest.spool()) {
+            Some(spool) => Ok(Spooled::of(spool)),
+            None => Spooled::read(&self.directory.store, call).await,
+        }
+    }
+
     /// A call's recordings, as the API tells of them.
     pub(crate) async fn recordings_of(&self, name: &CallName) -> io::Result<Vec<Recording>> {
         // Its record says where one recording ends and the next begins.
         self.directory.read(name).await?;
-        let spooled = Spooled::read(self, Some(name)).await?;
+        let spooled = self.spooled(Some(name)).await?;
         let mut recordings = block_in_place(|| self.recordings().of_call(name))?;
-        spooled.mark(self, &mut recordings);
+        spooled.mark(&self.directory, &mut recordings);
         Ok(recordings)
     }
 

@@ -12,8 +12,8 @@ use panorelay_proto::call::CallName;
 use panorelay_store::{Op, Revision};
 use tokio::task::block_in_place;
 
+use crate::directory::Directory;
 use crate::recordings::Recording;
-use crate::site::Site;
 use crate::{data, stored};
 
 const PREFIX: &str = "spools/";
@@ -82,16 +82,16 @@ fn id_of(spool: &Spool) -> io::Result<String> {
 pub struct Spooled(BTreeMap<CallName, Vec<u64>>);
 
 impl Spooled {
-    /// Of one call, or of all. Read it before the recordings, so that no frame slips from one to the other.
-    pub async fn read(site: &Site, call: Option<&CallName>) -> io::Result<Self> {
-        if let Some(spool) = site.ingest.as_ref().and_then(|(ingest, _)| ingest.spool()) {
-            let with_times = |call: CallName| (call.clone(), spool.beginnings_ms(&call));
-            return Ok(block_in_place(|| {
-                Self(spool.calls().into_iter().map(with_times).collect())
-            }));
-        }
+    /// Of the only spool that there is.
+    pub fn of(spool: &Spool) -> Self {
+        let with_times = |call: CallName| (call.clone(), spool.beginnings_ms(&call));
+        block_in_place(|| Self(spool.calls().into_iter().map(with_times).collect()))
+    }
+
+    /// What the catalog says of one call, or of all.
+    pub async fn read(store: &StoreClient, call: Option<&CallName>) -> io::Result<Self> {
         let (prefix, mut calls) = (call.map_or(PREFIX.into(), key), BTreeMap::new());
-        for entry in stored::list(&site.directory.store, &prefix, Revision::ABSENT).await? {
+        for entry in stored::list(store, &prefix, Revision::ABSENT).await? {
             let unsaved: Unsaved = stored::value(Some(&entry))?.unwrap_or_default();
             let call = entry.key[PREFIX.len()..].parse().ok();
             calls.extend(call.map(|call| (call, unsaved.into_values().flatten().collect())));
@@ -100,10 +100,10 @@ impl Spooled {
     }
 
     /// Marks the recordings that have input in a spool.
-    pub fn mark(&self, site: &Site, recordings: &mut [Recording]) {
+    pub fn mark(&self, directory: &Directory, recordings: &mut [Recording]) {
         for recording in recordings {
             let Some(times) = self.0.get(&recording.call) else { continue };
-            let ends_ms = site.directory.cached(&recording.call).map(|it| it.ends_ms.clone());
+            let ends_ms = directory.cached(&recording.call).map(|it| it.ends_ms.clone());
             recording.expect_input(times, &ends_ms.unwrap_or_default());
         }
     }

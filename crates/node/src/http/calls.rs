@@ -22,7 +22,7 @@ use crate::runner::Stopped;
 /// How long an answer waits for the relay to find the call, and for a decision to be confirmed.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How often the call's router is asked meanwhile.
-const ASK_EVERY: Duration = Duration::from_millis(20);
+const ASK_EVERY: Duration = Duration::from_millis(5);
 
 #[derive(Deserialize)]
 struct Target {

@@ -27,7 +27,6 @@ use crate::export_jobs;
 use crate::exports::Export;
 use crate::recordings::{Page, Recording};
 use crate::site::Site;
-use crate::spools::Spooled;
 
 /// Relays stamp a take each second while its camera is there. An early MP4 can be made again.
 const QUIET_TO_EXPORT: Duration = Duration::from_secs(5);
@@ -105,7 +104,7 @@ async fn list_recordings(
     query.call.iter().chain(&query.after).try_for_each(|name| owner.check(name))?;
     site.directory.sync().await?;
     let scope = query.call.clone().map_or(owner.scope, Scope::Call);
-    let spooled = Spooled::read(&site, query.call.as_ref()).await?;
+    let spooled = site.spooled(query.call.as_ref()).await?;
     let Page { mut recordings, may_be_short, next } =
         block_in_place(|| find(&site, &scope, &query))?;
     recordings.retain(|it| {
@@ -113,7 +112,7 @@ async fn list_recordings(
             && Some(it.end_ms) >= query.from_ms
             && query.to_ms.is_none_or(|to_ms| it.began_ms < to_ms)
     });
-    spooled.mark(&site, &mut recordings);
+    spooled.mark(&site.directory, &mut recordings);
     recordings.sort_by_key(|recording| Reverse(recording.began_ms));
     let exports = export_jobs::states(&site, &recordings).await?;
     let describe = |(recording, export): (Recording, _)| {
