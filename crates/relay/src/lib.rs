@@ -81,7 +81,7 @@ use self::egress::{Accounts, MaxLevel, Usage};
 use self::hello::Identity;
 use self::replay::Replays;
 use self::room_sweeper::Sweeper;
-use self::router::{CallRouter, Origin};
+use self::router::Origin;
 use self::shard_message::ShardMessage;
 use self::viewers::Viewers;
 pub use counters::Counters;
@@ -226,7 +226,7 @@ impl Shard {
             |session: &session::ViewerSession| session.admitted && session.is_present(self.tick_at);
         !self.viewers.sessions.values().any(needs_it)
             && !self.replays.is_playing(self.tick_at)
-            && !self.calls.routers.values().any(CallRouter::has_camera)
+            && !self.calls.routers.values().any(|router| router.has_camera() || router.forwards())
     }
 
     /// The bandwidth estimate of the viewer on `conn`, if it is being sent media.

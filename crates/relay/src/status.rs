@@ -41,6 +41,9 @@ pub struct CallStatus {
     pub ingest: Option<RelayId>,
     /// The other home.
     pub second: Option<RelayId>,
+    /// The paths by which the call reaches this shard from other relays, each from a home to a parent.
+    #[serde(default)]
+    pub paths: Vec<Vec<RelayId>>,
     /// Whether it is recorded.
     pub record: bool,
     /// Whether its camera is connected to this shard.
@@ -89,6 +92,7 @@ impl Shard {
             take: homes.map(|homes| homes.take.id),
             ingest: homes.map(|homes| homes.ingest),
             second: homes.and_then(|homes| homes.second),
+            paths: router.map(|router| router.paths(self.tick_at)).unwrap_or_default(),
             record: homes.is_some_and(|homes| homes.record.is_on()),
             camera: router.is_some_and(|router| router.has_camera()),
             uplink: catalog.and_then(|it| it.summary()),

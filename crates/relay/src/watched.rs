@@ -13,10 +13,16 @@ pub(crate) struct Watched {
 }
 
 impl Watched {
-    /// From the fields of a [`Message::Watched`].
-    pub fn new(tracks: Vec<Track>, mut viewers: Vec<u32>) -> Self {
+    /// What a [`Message::Watched`] says. Any other message says that nothing is watched.
+    pub fn from_message(message: Message) -> Self {
+        let Message::Watched { tracks, mut viewers } = message else { return Self::default() };
         viewers.truncate(Layout::MAX_TILES);
         Self { tracks: tracks.into_iter().collect(), viewers }
+    }
+
+    /// Whether it has a track that `told` lacks. That goes upstream at once.
+    pub fn has_outgrown(&self, told: &Self) -> bool {
+        self.tracks.without(&told.tracks) != Tracks::default()
     }
 
     /// Counts one viewer, which is being sent `tracks`.

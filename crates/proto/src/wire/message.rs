@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::bytes::{Malformed, VERSION};
 use super::{
-    Block, Census, MigrationCause, Newcomer, Piece, Refusal, SeatChange, SeatPage, SeatQuery,
-    SwitchCause, Verdict,
+    Block, Census, MigrationCause, Newcomer, Piece, Pull, Refusal, Route, SeatChange, SeatPage,
+    SeatQuery, SwitchCause, Verdict,
 };
 use crate::access::Ticket;
 use crate::call::{CallName, Homes};
@@ -143,8 +143,8 @@ pub enum Message {
     /// that relay by another, once the other answers. The viewer may decline.
     #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     Migrate(Migration),
-    /// From a home to a relay of another region, and from there to its viewers: how long media
-    /// takes to cross. They shorten their playout delay by it.
+    /// To a viewer: how long media takes to reach its edge from the camera's region. It shortens its
+    /// playout delay by that.
     #[cfg_attr(target_family = "wasm", serde(skip_serializing))]
     InterRegionDelay {
         /// One way, in milliseconds.
@@ -362,12 +362,10 @@ pub enum Message {
     Pong,
     /// From the relay that dialled: what to send it from now on.
     #[cfg_attr(target_family = "wasm", serde(skip))]
-    Pull {
-        /// Of which take.
-        take: TakeId,
-        /// Which tracks.
-        want: Want,
-    },
+    Pull(Pull),
+    /// To a relay that pulls: how media reaches it, and where it should pull instead.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Route(Route),
     /// To a home: asks for an edge and a standby for a viewer. Answered by `Assigned`.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Assign {
@@ -502,21 +500,6 @@ pub struct Constraints {
 impl Constraints {
     /// The most relays that a viewer may rule out.
     pub const MAX_AVOIDED: usize = 4;
-}
-
-/// Which tracks one relay pulls from another. Each includes the one before.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Want {
-    /// No track.
-    #[default]
-    Nothing,
-    /// The base and the sound.
-    Base,
-    /// The base, the sound, and the levels that may be recorded.
-    Recorded,
-    /// Every track.
-    All,
 }
 
 impl Message {

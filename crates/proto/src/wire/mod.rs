@@ -13,18 +13,20 @@ mod report;
 mod seats;
 mod signal;
 pub mod small_json;
+mod tree;
 mod whole;
 
 pub use crate::cause::{MigrationCause, SwitchCause};
 pub use datagram::{Datagram, Fec, Fragment, Media, Parity};
 pub use heartbeat::RelayHeartbeat;
 pub use message::{
-    Constraints, Hello, Holds, MAX_MESSAGE_BYTES, Message, Migration, SnapshotRequest, Want,
+    Constraints, Hello, Holds, MAX_MESSAGE_BYTES, Message, Migration, SnapshotRequest,
 };
 pub use refusal::{Reason, Refusal, misbehaved};
 pub use report::{Due, Limits, Partial, Report, Start, Stop, TransportFeedback, View};
 pub use seats::{Block, Census, Newcomer, SeatChange, SeatPage, SeatQuery, SeatUse, Verdict};
 pub use signal::{DuplicateFilter, Signal, SignalBody};
+pub use tree::{Pull, Route, Want};
 pub use whole::Piece;
 
 pub use self::bytes::{Malformed, VERSION};

@@ -5,7 +5,11 @@ use panorelay_proto::units::TimeDelta;
 panorelay_proto::params! {
     /// How relays that share a call watch each other.
     "peers" {
-        /// With no feedback on any trunk for this long, a relay pings its peers.
+        /// The most relays of its own region that one relay feeds with a call. Each takes about 1.3% of
+        /// a core at 8K, and each further level of the tree a few milliseconds.
+        children: usize = 8,
+        /// With no feedback on any trunk for this long, a relay pings its peers. One that has had the base
+        /// from only one parent for this long takes its tiles from that one too.
         ping_after: TimeDelta = TimeDelta::ms(80),
         /// How long beyond one RTT the answer to a ping is awaited: enough for one retransmission.
         pong_margin: TimeDelta = TimeDelta::ms(100),

@@ -9,11 +9,11 @@ use panorelay_proto::catalog::CatalogSender;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::load::Load;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::member::RelayId;
+use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, Time};
-use panorelay_proto::wire::{Hello, Holds, Message, Want};
+use panorelay_proto::wire::{Hello, Holds, Message, Pull, Route, Want};
 
 use super::allowance::OPENING_STEP_COST;
 use crate::clock::CallClock;
@@ -28,11 +28,35 @@ use crate::watched::Watched;
 const FIRST_RATE: f64 = 3.0;
 /// It always takes it to carry this many times the base, so that a keyframe never crawls.
 const LEAST_RATE: f64 = 8.0;
-/// Every viewer beyond is told of a new inter-region delay, so smaller changes than this are not passed on.
-const INTER_REGION_DELAY_STEP_MS: u16 = 5;
 
-pub(super) struct Link {
+/// Where another relay is, seen from this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Distance {
+    SameZone,
+    SameRegion,
+    Far,
+}
+
+impl Distance {
+    pub fn between(one: &Member, other: &Member) -> Self {
+        match (one.shares_region_with(other), one.shares_zone_with(other)) {
+            (_, true) => Self::SameZone,
+            (true, _) => Self::SameRegion,
+            _ => Self::Far,
+        }
+    }
+
+    /// The distance by the member list. A relay that is not on it is taken to be in another zone.
+    pub fn to(relay: RelayId, cx: &Context<'_>) -> Self {
+        let other = cx.shard.member(relay);
+        other.map_or(Self::SameRegion, |other| Self::between(&cx.shard.config.member, other))
+    }
+}
+
+pub(crate) struct Link {
     pub relay: RelayId,
+    /// By what the far end has said of itself.
+    pub distance: Distance,
     pub dialled: bool,
     pub since: Time,
     /// When its last heartbeat came.
@@ -59,17 +83,18 @@ pub(super) struct Link {
     pub holds: Option<Holds>,
     /// The far end's, once it has said.
     pub region: Option<String>,
-    /// The last inter-region delay, whichever end sent it.
-    pub inter_region_delay_ms: u16,
+    /// The last route, whichever end sent it.
+    pub route: Route,
+    /// Where the far end has been referred to, and when it first was.
+    pub referral: Option<(RelayId, Time)>,
+    /// The far end's descendants, and those that have been referred to it since it counted them.
+    pub weight: u32,
+    /// When the base first came by another link, since this one last brought any media.
+    pub behind_since: Option<Time>,
+    /// When it last brought a tile.
+    pub tiles_at: Option<Time>,
     pub receiver: TrunkReceiver,
     pub filter: Option<TrunkFilter>,
-}
-
-/// Which tracks of which take cross a link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Pull {
-    pub take: TakeId,
-    pub want: Want,
 }
 
 /// Sends decisions in as many messages as it takes. The clock goes last, as it says that all have gone.
@@ -90,6 +115,7 @@ impl Link {
     pub fn new(now: Time, relay: RelayId, dialled: bool) -> Self {
         Self {
             relay,
+            distance: Distance::SameRegion,
             dialled,
             since: now,
             heard: (!dialled).then_some(now),
@@ -105,7 +131,11 @@ impl Link {
             watched: Watched::default(),
             holds: None,
             region: None,
-            inter_region_delay_ms: 0,
+            route: Route::default(),
+            referral: None,
+            weight: 0,
+            behind_since: None,
+            tiles_at: None,
             receiver: TrunkReceiver::default(),
             filter: None,
         }
@@ -141,9 +171,28 @@ impl Link {
         now - self.heard.unwrap_or(self.since) > params().suspect_after * 2.0
     }
 
-    /// Whether media is going along it, or has been.
+    /// Whether the far end pulls from this relay.
+    pub fn is_child(&self) -> bool {
+        !self.dialled && self.pull.want > Want::Nothing
+    }
+
+    /// Whether it brings nothing, although another link brings the base.
+    pub fn is_behind(&self, now: Time) -> bool {
+        self.behind_since.is_some_and(|since| now - since > params().ping_after)
+    }
+
+    /// Whether media is going along it, or has only just stopped.
     pub fn flows(&self) -> bool {
-        self.filter.is_some() || self.pull.want > Want::Nothing || self.deadline() != Time::NEVER
+        self.pull.want > Want::Nothing || self.deadline() != Time::NEVER
+    }
+
+    /// Whether the far end is about to pull from another parent, so that its tiles need not start here.
+    pub fn is_passing_through(&self, now: Time) -> bool {
+        !self.sends_tiles() && self.referral.is_some_and(|it| now - it.1 < params().suspect_after)
+    }
+
+    fn sends_tiles(&self) -> bool {
+        self.filter.as_ref().is_some_and(|it| it.selection().levels.contains(&true))
     }
 
     /// Sends a load, if it is time.
@@ -160,7 +209,7 @@ impl Link {
 
     /// What it would be sent under a level cap.
     pub fn selection(&self, homes: &Homes, max_level: MaxLevel) -> Selection {
-        let Pull { take, want } = self.pull;
+        let Pull { take, want, .. } = self.pull;
         let is_other_take = take != homes.take.id || self.rival == Some(take);
         let want = if self.dialled || is_other_take { Want::Nothing } else { want };
         let is_recorder = homes.second == Some(self.relay);
@@ -201,15 +250,14 @@ impl Link {
             cx.shard.counters.steps += steps;
         }
         self.send_catalog(conn, cache, cx);
-        self.tell_inter_region_delay(conn, cx);
     }
 
     /// Sends the catalog, if tiles flow to the far end and it lacks this version. With many tiles a
     /// catalog is as large as a keyframe of the base, so a relay that gets only the base goes without.
     pub fn send_catalog(&mut self, conn: ConnId, cache: &Cache, cx: &mut Context<'_>) {
-        let has_tiles =
-            self.filter.as_ref().is_some_and(|it| it.selection().levels.contains(&true));
-        if has_tiles && let Some(update) = self.catalog_sent.update(cache.catalog(), cache.take()) {
+        if self.sends_tiles()
+            && let Some(update) = self.catalog_sent.update(cache.catalog(), cache.take())
+        {
             cx.net.send(conn, Message::Catalog(Box::new(update)));
         }
     }
@@ -221,28 +269,30 @@ impl Link {
         }
     }
 
-    fn tell_inter_region_delay(&mut self, conn: ConnId, cx: &mut Context<'_>) {
-        let is_far = self.region.as_ref().is_some_and(|it| *it != cx.shard.config.member.region);
-        let filter = self.filter.as_ref().filter(|_| is_far);
-        let Some(rtt) = filter.and_then(|filter| filter.trunk.rtt()) else { return };
-        let ms = (rtt.as_ms() / 2.0) as u16;
-        if ms.abs_diff(self.inter_region_delay_ms) >= INTER_REGION_DELAY_STEP_MS {
-            self.inter_region_delay_ms = ms;
-            cx.net.send(conn, Message::InterRegionDelay { ms });
-        }
+    /// How long media takes to reach the far end, if that is in another region.
+    pub fn inter_region_delay_ms(&self) -> u16 {
+        let filter = self.filter.as_ref().filter(|_| self.distance == Distance::Far);
+        filter.and_then(|filter| filter.trunk.rtt()).map_or(0, |rtt| (rtt.as_ms() / 2.0) as u16)
     }
 
-    /// Asks the far end for other tracks, unless these are what it was last asked for.
-    pub fn ask_for(&mut self, conn: ConnId, want: Want, cache: &Cache, cx: &mut Context<'_>) {
-        let take = cache.take().id;
-        let pull = Pull { take, want };
-        let idle = want == Want::Nothing && self.pull.want == Want::Nothing;
-        if !idle && std::mem::replace(&mut self.pull, pull) != pull {
-            if want > Want::Nothing && cache.newest().is_some() {
-                cx.net.send(conn, Message::Holds(holds(cache)));
-            }
-            cx.net.send(conn, Message::Pull { take, want });
+    /// Notes a new pull, at either end.
+    pub fn set_pull(&mut self, pull: Pull) {
+        if self.pull.want == Want::Nothing || pull.want == Want::Nothing {
+            (self.route, self.referral, self.behind_since) = Default::default();
         }
+        (self.pull, self.weight) = (pull, pull.descendants);
+    }
+
+    /// Sends a pull, unless it is the same as the last.
+    pub fn ask_for(&mut self, conn: ConnId, pull: Pull, cache: &Cache, cx: &mut Context<'_>) {
+        if pull == self.pull {
+            return;
+        }
+        if pull.want > self.pull.want && cache.newest().is_some() {
+            cx.net.send(conn, Message::Holds(holds(cache)));
+        }
+        self.set_pull(pull);
+        cx.net.send(conn, Message::Pull(pull));
     }
 
     /// Sends what is due. Returns how many bytes of units that was.

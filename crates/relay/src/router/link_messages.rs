@@ -4,9 +4,10 @@ use panorelay_proto::access::Right;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::wire::{Message, Refusal};
 
+use super::CallRouter;
+use super::link::Distance;
 use super::partition::PartitionDetector;
 use super::room::Origin;
-use super::{CallRouter, link};
 use crate::context::Context;
 use crate::credentials::denial;
 use crate::watched::Watched;
@@ -23,6 +24,7 @@ impl CallRouter {
             Message::Load(load) if load.is_valid() && load.member.id == link.relay => {
                 link.heard = Some(cx.now);
                 link.region = Some(load.member.region.clone());
+                link.distance = Distance::between(&cx.shard.config.member, &load.member);
                 self.on_load(load, cx);
             }
             Message::Link { hello, .. } if !link.dialled => {
@@ -43,18 +45,27 @@ impl CallRouter {
                 self.dismiss_old_cameras(cx);
             }
             Message::Catalog(catalog) if link.dialled => self.on_catalog(*catalog, cx)?,
-            Message::Pull { take, want } if !link.dialled => {
-                link.pull = link::Pull { take, want };
-                self.reconcile(cx);
+            Message::Pull(pull) if !link.dialled => {
+                link.set_pull(pull);
+                if !link.is_child() {
+                    self.room.forget_child(conn);
+                }
+                self.reconcile_at = Some(cx.now);
             }
-            Message::Watched { tracks, viewers } if !link.dialled => {
-                link.watched = Watched::new(tracks, viewers);
+            Message::Route(mut route) if link.dialled => {
+                if route.path.contains(&cx.shard.id()) {
+                    route.path.clear();
+                }
+                link.route = route;
+                self.reconcile_at = Some(cx.now);
+            }
+            message @ Message::Watched { .. } if !link.dialled => {
+                link.watched = Watched::from_message(message);
+                self.send_watched(Watched::has_outgrown, cx);
             }
             Message::Holds(holds) if !link.dialled => link.on_holds(holds),
-            Message::InterRegionDelay { ms } if link.dialled => link.inter_region_delay_ms = ms,
             Message::RoomState(state) if state.is_valid() => {
-                let origin = if link.dialled { Origin::Home(conn) } else { Origin::Edge(conn) };
-                self.on_room_state(cx.now, origin, state.into());
+                self.room.on_state(cx.now, Origin::Link(conn), Some(link), state.into());
             }
             Message::Briefing { decisions, clock } => {
                 self.on_briefing(conn, (&decisions, clock), cx)

@@ -21,7 +21,7 @@ pub(super) const MAX_WIDTH: usize = 64;
 /// While a tour fills, every relay of the cluster may be linked with its ingest to ask for assignments.
 /// So nothing that is done for each packet or each request looks at all links.
 #[derive(Default)]
-pub(super) struct Links {
+pub(crate) struct Links {
     /// Links come and go only by the methods here, which keep `by_relay` in step.
     pub open: BTreeMap<ConnId, Link>,
     by_relay: BTreeSet<(RelayId, ConnId)>,
@@ -182,6 +182,16 @@ impl Links {
     /// The link that was dialled to a relay.
     pub fn to(&self, relay: RelayId) -> Option<ConnId> {
         self.with(relay).find(|(_, link)| link.dialled).map(|(conn, _)| conn)
+    }
+
+    pub fn dialled(&self, relay: RelayId) -> Option<&Link> {
+        self.with(relay).map(|(_, link)| link).find(|link| link.dialled)
+    }
+
+    /// The links of the living relays that pull from this one.
+    pub fn children(&self, now: Time) -> impl Iterator<Item = (ConnId, &Link)> {
+        let all = self.open.iter().map(|(&conn, link)| (conn, link));
+        all.filter(move |(_, link)| link.is_child() && link.is_alive(now))
     }
 
     pub fn meet(&mut self, member: &Member) {

@@ -6,7 +6,7 @@ use panorelay_cc::filter::holds_of_base;
 use panorelay_proto::cache::Cache;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::unit::{Header, Track, Unit};
-use panorelay_proto::units::TimeDelta;
+use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Media, Message, Refusal, Want, misbehaved};
 
 use super::CallRouter;
@@ -49,11 +49,34 @@ impl CallRouter {
                 (_, Some(link)) if link.rival.is_some() && link.rival == take => return Ok(()),
                 (Some(source), _) if source.take.is_some() && source.take != take => return Ok(()),
                 (Some(source), _) => (&mut source.receiver, true),
-                (_, Some(link)) if link.dialled => (&mut link.receiver, false),
+                (_, Some(link)) if link.dialled => {
+                    link.behind_since = None;
+                    if media.fragments.iter().any(|it| !it.header.track.is_essential()) {
+                        link.tiles_at = Some(cx.now);
+                    }
+                    (&mut link.receiver, false)
+                }
                 _ => return Err(misbehaved("media that was not pulled")),
             };
         let units = receiver.on_media(cx.now, media, conn, cx.net).map_err(misbehaved)?;
-        units.into_iter().try_for_each(|unit| self.on_unit(Arc::new(unit), from_camera, cx))
+        let newest = self.cache.as_ref().and_then(Cache::newest);
+        units.into_iter().try_for_each(|unit| self.on_unit(Arc::new(unit), from_camera, cx))?;
+        if !from_camera && self.cache.as_ref().and_then(Cache::newest) > newest {
+            self.note_lead(conn, cx.now);
+        }
+        Ok(())
+    }
+
+    /// Notes that one link has brought a frame of the base before the others.
+    fn note_lead(&mut self, leader: ConnId, now: Time) {
+        self.links.each_flowing(|conn, link| {
+            if conn != leader && link.dialled && link.relay != link.pull.home {
+                link.behind_since.get_or_insert(now);
+                if link.is_behind(now) && link.pull.want > Want::Base {
+                    self.reconcile_at = Some(now);
+                }
+            }
+        });
     }
 
     fn on_unit(

@@ -2,7 +2,7 @@
 //!
 //! Every relay that has anything to do with a call runs the same router. It learns the call's
 //! [`Homes`] from the camera or from any link, and passes them on. It pulls what its viewers
-//! need from the homes, and serves whatever others pull from it.
+//! need from its parents in the call's [`tree`]s, and serves whatever others pull from it.
 
 mod absence;
 mod admission_hooks;
@@ -30,6 +30,7 @@ mod seats;
 mod source;
 mod stored;
 mod tap;
+mod tree;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,12 +61,14 @@ use self::room_state::{Absence, Censuses, Confirmation, Runs, Stored};
 use self::seat_state::Seats;
 use self::source::Source;
 use self::tap::Tap;
+use self::tree::Parents;
 use super::clock::CallClock;
 use super::context::Context;
 use super::events::{EventKind, RelayEvent};
 use super::limits::RateLimit;
 use super::shard_message::{Interest, ShardMessage};
 use super::timers::Alarm;
+use super::watched::Watched;
 use crate::params::egress::params as egress_params;
 use crate::params::peers::params as peer_params;
 use crate::params::room::params as room_params;
@@ -106,6 +109,9 @@ pub(super) struct CallRouter {
     home_since: Option<Time>,
     sources: BTreeMap<ConnId, Source>,
     links: Links,
+    parents: Parents,
+    /// When its links are next brought into line, if that cannot wait for the tick.
+    reconcile_at: Option<Time>,
     absence: Absence,
     seats: Seats,
     censuses: Censuses,
@@ -157,6 +163,8 @@ impl CallRouter {
             home_since: None,
             sources: BTreeMap::new(),
             links: Links::default(),
+            parents: Parents::default(),
+            reconcile_at: None,
             absence: Absence::new(now),
             seats: Seats::default(),
             censuses: Censuses::default(),
@@ -203,6 +211,9 @@ impl CallRouter {
 
     pub fn forget(&mut self, conn: ConnId) {
         self.sources.remove(&conn);
+        if self.links.open.get(&conn).is_some_and(Link::is_child) {
+            self.room.forget_child(conn);
+        }
         self.links.remove(conn);
     }
 
@@ -221,6 +232,7 @@ impl CallRouter {
         if before.is_none_or(|before| before.viewers == 0) {
             self.reconcile(cx);
         }
+        self.send_watched(Watched::has_outgrown, cx);
     }
 
     pub fn handle(&mut self, conn: ConnId, event: Event<'_>, cx: &mut Context<'_>) {
@@ -255,9 +267,11 @@ impl CallRouter {
         if self.flush_at.is_some_and(|at| at <= cx.now) {
             self.flush(cx);
         }
+        if self.reconcile_at.is_some() {
+            self.reconcile(cx);
+        }
         self.review(cx);
         self.sources.iter_mut().for_each(|(&conn, it)| it.receiver.wake(cx.now, conn, cx.net));
-        let is_spare = self.homes.as_ref().is_some_and(|homes| homes.ingest != cx.shard.id());
         let keyframe = self.cache.as_ref().map_or(0, Cache::base_keyframe_bytes);
         let is_small = cx.shard.config.member.capacity.time_for(keyframe)
             > egress_params().small_keyframe_time;
@@ -266,7 +280,7 @@ impl CallRouter {
             let is_home = self.homes.as_ref().is_some_and(|homes| homes.include(link.relay));
             // The other home has the base from the camera, unless that has no room for two copies.
             let can_wait = is_small && link.pull.want == Want::Base && !(is_home && is_uplink_thin);
-            if link.wake(conn, is_spare || can_wait, cx) > 0 {
+            if link.wake(conn, link.pull.is_second || can_wait, cx) > 0 {
                 self.partition.on_sent(cx.now);
             }
         });
@@ -277,7 +291,7 @@ impl CallRouter {
         let sources = self.sources.values().map(|source| source.receiver.deadline());
         let soonest =
             self.admissions.deadline().min(self.links.deadline()).min(self.partition.deadline());
-        sources.chain(self.flush_at).fold(soonest, Time::min)
+        sources.chain(self.flush_at).chain(self.reconcile_at).fold(soonest, Time::min)
     }
 
     pub fn drain(&mut self, cx: &mut Context<'_>) {
@@ -287,7 +301,7 @@ impl CallRouter {
     }
 
     pub fn on_room_state(&mut self, now: Time, origin: Origin, state: Arc<RoomState>) {
-        self.room.on_state(now, origin, state);
+        self.room.on_state(now, origin, None, state);
     }
 
     /// Passes on a signal from a viewer of this relay, or from another relay on the link `from`.
@@ -305,8 +319,20 @@ impl CallRouter {
         let cameras = self.sources.iter().filter(|(_, it)| is_recorded && it.take.is_some());
         // A camera that reconnects leaves a silent connection behind.
         let recording_camera = cameras.max_by_key(|(_, it)| it.heard).map(|(&conn, _)| conn);
-        let Self { call, links, decisions, shards, room, .. } = self;
-        (room, Destinations { call, links, decisions, shards, recording_camera })
+        let Self { call, links, parents, decisions, shards, room, .. } = self;
+        (room, Destinations { call, links, parents, decisions, shards, recording_camera })
+    }
+
+    /// The paths by which media is reaching it, each from a home to a parent.
+    pub fn paths(&self, now: Time) -> Vec<Vec<RelayId>> {
+        let homes = self.homes.iter().flat_map(|homes| homes.relays());
+        let routes = homes.filter_map(|home| self.parents.route(home, &self.links, now));
+        routes.map(|route| route.path.clone()).collect()
+    }
+
+    /// Whether other relays get the call through it, although it is not a home.
+    pub fn forwards(&self) -> bool {
+        self.parents.forwards().is_some()
     }
 
     /// Whether it has a camera that has not come only to send a backlog.

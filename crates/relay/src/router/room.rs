@@ -1,5 +1,5 @@
-//! A router's part in a call's room. Signals and each relay's part of the state go up to both homes,
-//! and from each home down to every relay that pulls the call, as the base does.
+//! A router's part in a call's room. Each relay's part of the state goes up both trees and is summed
+//! on the way, and the sum comes down again as the base does. Signals spread along every link of both.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,12 +7,14 @@ use std::sync::Arc;
 use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
 use panorelay_proto::room::{MAX_LISTED, Participant, ParticipantId, Role, RoomState};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Signal, SignalBody, Want};
 
 use super::link::Link;
 use super::links::Links;
+use super::tree::Parents;
 use crate::context::Context;
 use crate::limits::RateLimit;
 use crate::params::room::params;
@@ -24,10 +26,23 @@ use crate::signals::OVERHEAD_BYTES;
 pub(crate) enum Origin {
     /// A shard of this relay, about its own viewers.
     Shard(usize),
-    /// A relay that has dialled this home, about its own viewers.
-    Edge(ConnId),
-    /// A home that this relay has dialled, about everyone.
-    Home(ConnId),
+    /// A child, about itself and all below it; or a parent, about everyone.
+    Link(ConnId),
+}
+
+/// The last that one [`Origin`] has said.
+struct Account {
+    source: Source,
+    at: Time,
+    state: Arc<RoomState>,
+}
+
+#[derive(Clone, Copy)]
+enum Source {
+    Shard,
+    Child,
+    /// In the tree of this home.
+    Parent(RelayId),
 }
 
 /// A participant who has the floor.
@@ -68,6 +83,7 @@ impl ActiveSpeakers {
 pub(super) struct Destinations<'a> {
     pub call: &'a CallName,
     pub links: &'a mut Links,
+    pub parents: &'a Parents,
     pub decisions: &'a Decisions,
     /// The shards of this relay that have viewers of the call.
     pub shards: &'a BTreeMap<usize, Interest>,
@@ -77,11 +93,13 @@ pub(super) struct Destinations<'a> {
 
 #[derive(Default)]
 pub(super) struct RoomRouter {
-    accounts: BTreeMap<Origin, (Time, Arc<RoomState>)>,
-    /// What was last sent to the homes: this relay's own viewers.
+    accounts: BTreeMap<Origin, Account>,
+    /// What was last sent up the tree in which it has no children: its own viewers.
     own: Arc<RoomState>,
-    /// What was last sent to the relays that pull from here: their viewers and this relay's.
+    /// What was last sent up the other: the viewers of all below it too.
     gathered: Arc<RoomState>,
+    /// What was last sent to its children: everyone, as their tree knows them.
+    passed_down: Arc<RoomState>,
     /// What was last sent to the shards: everyone in the call.
     pub everyone: Arc<RoomState>,
     /// Who has lately had the floor, and when last.
@@ -139,8 +157,25 @@ impl RoomRouter {
         room.list(&missing);
     }
 
-    pub fn on_state(&mut self, now: Time, origin: Origin, state: Arc<RoomState>) {
-        self.accounts.insert(origin, (now, state));
+    /// Takes an account of the room, which has come by `link` unless it is a shard's.
+    pub fn on_state(
+        &mut self,
+        at: Time,
+        origin: Origin,
+        link: Option<&Link>,
+        state: Arc<RoomState>,
+    ) {
+        let source = match link {
+            None => Source::Shard,
+            Some(link) if link.dialled => Source::Parent(link.pull.home),
+            Some(_) => Source::Child,
+        };
+        self.accounts.insert(origin, Account { source, at, state });
+    }
+
+    /// Stops counting a child that has gone to another parent.
+    pub fn forget_child(&mut self, conn: ConnId) {
+        self.accounts.remove(&Origin::Link(conn));
     }
 
     /// Passes on a signal from a viewer of this relay, or from another relay on the link `from`.
@@ -154,9 +189,11 @@ impl RoomRouter {
         if !self.admit(cx.now, &signal) {
             return;
         }
+        let sender = from.and_then(|conn| to.links.open.get(&conn));
+        let is_from_home = sender.is_some_and(|it| it.dialled && it.relay == it.pull.home);
         to.links.each_flowing(|conn, link| {
             // What comes from a home has been to both already.
-            let is_onward = !link.dialled || from.is_none();
+            let is_onward = !link.dialled || !is_from_home;
             // A relay that is not heard may still hear, and its viewers have no reason to leave it.
             if link.pull.want > Want::Nothing && is_onward && Some(conn) != from {
                 cx.net.send_datagram(conn, Datagram::Signal(signal.clone()));
@@ -171,24 +208,36 @@ impl RoomRouter {
         }
     }
 
+    /// The new values of `own`, `gathered`, `passed_down` and `everyone`. What comes down one tree is
+    /// never passed down the other, where it would circle for ever.
+    fn merge_accounts(&self, to: &Destinations<'_>) -> [RoomState; 4] {
+        let [mut own, mut gathered, mut passed_down, mut everyone] =
+            [(); 4].map(|()| RoomState::default());
+        for Account { state, source, .. } in self.accounts.values() {
+            match *source {
+                Source::Shard => own.add(state),
+                Source::Child => gathered.add(state),
+                Source::Parent(home) if to.parents.forwards() == Some(home) => {
+                    passed_down.union(state)
+                }
+                Source::Parent(_) => everyone.union(state),
+            }
+        }
+        gathered.add(&own);
+        passed_down.union(&gathered);
+        everyone.union(&passed_down);
+        [own, gathered, passed_down, everyone]
+    }
+
     /// Merges the accounts of the room, and sends on what has changed or is due to be repeated.
     pub fn tick(&mut self, to: Destinations<'_>, cx: &mut Context<'_>) {
-        self.accounts.retain(|_, (at, _)| cx.now - *at < params().refresh_interval * 3.0);
+        self.accounts.retain(|_, account| cx.now - account.at < params().refresh_interval * 3.0);
         if self.accounts.is_empty() && !self.everyone.is_in_use() && self.heard.is_empty() {
             return;
         }
-        let [mut own, mut edges, mut homes] = [(); 3].map(|()| RoomState::default());
-        for (origin, (_, state)) in &self.accounts {
-            match origin {
-                Origin::Shard(_) => own.add(state),
-                Origin::Edge(_) => edges.add(state),
-                Origin::Home(_) => homes.union(state),
-            }
-        }
-        edges.add(&own);
-        homes.union(&edges);
-        self.list_heard(cx.now, &mut homes, to.decisions);
-        let is_due = self.refresh_at.is_none_or(|at| cx.now >= at) && homes.is_in_use();
+        let [own, gathered, passed_down, mut everyone] = self.merge_accounts(&to);
+        self.list_heard(cx.now, &mut everyone, to.decisions);
+        let is_due = self.refresh_at.is_none_or(|at| cx.now >= at) && everyone.is_in_use();
         if is_due {
             self.refresh_at = Some(cx.now + params().refresh_interval);
         }
@@ -197,11 +246,17 @@ impl RoomRouter {
             *sent = Arc::new(state);
             is_news.then(|| sent.clone())
         };
-        let up = news(&mut self.own, own);
-        let down = news(&mut self.gathered, edges);
-        let local = news(&mut self.everyone, homes);
+        let own = news(&mut self.own, own);
+        let gathered = news(&mut self.gathered, gathered);
+        let down = news(&mut self.passed_down, passed_down);
+        let local = news(&mut self.everyone, everyone);
         to.links.each_flowing(|conn, link| {
-            let state = if link.dialled { &up } else { &down };
+            let state = match link.dialled {
+                false => &down,
+                true if !to.parents.includes(link.relay) => &None,
+                true if to.parents.forwards() == Some(link.pull.home) => &gathered,
+                true => &own,
+            };
             if let Some(state) = state
                 && carries_room(cx.now, link)
             {

@@ -9,9 +9,12 @@ use panorelay_proto::call::Homes;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_proto::wire::{Message, Want};
+use smallvec::SmallVec;
 
 use super::CallRouter;
 use super::admissions::DIRECTORY_WIDTH;
+use super::link::Link;
+use super::tree::{self, Need};
 use crate::admission::params::params as admission_params;
 use crate::admission::{base_reservation, voice_reservation};
 use crate::context::Context;
@@ -61,7 +64,7 @@ impl CallRouter {
         self.give_tiles(cx);
         if cx.now - self.watched_sent >= WATCHED_EVERY {
             self.watched_sent = cx.now;
-            self.send_watched(cx);
+            self.send_watched(Watched::ne, cx);
             self.send_holds(cx);
             self.send_inter_region_delay(cx);
         }
@@ -104,7 +107,7 @@ impl CallRouter {
             |want, declared| MaxLevel::Top.select(want, homes.record).bitrate(cache, declared);
         let incoming = |declared| match homes.ingest == cx.shard.id() {
             true => cpu::ingesting_cost(rate_of(Want::All, declared)),
-            false => cpu::sending_cost(rate_of(self.wants(homes, cx).0, declared)),
+            false => cpu::sending_cost(rate_of(self.need(homes, cx).tracks, declared)),
         };
         usage.firm_bytes += incoming(declared);
         usage.bytes += incoming(Rate::ZERO);
@@ -154,12 +157,21 @@ impl CallRouter {
         if self.shards.values().any(|subscribers| subscribers.viewers > 0) {
             self.watched_at = Some(cx.now);
         }
+        self.reconcile_at = None;
+        if let Some(homes) = &self.homes {
+            self.parents.review(homes, self.need(homes, cx).is_own, &self.links, cx);
+        }
         let wanted = self.wanted(cx);
         self.links.seek(&self.call, &wanted, cx);
         self.tend_briefings(cx);
         self.send_loads(cx);
+        self.serve_children(cx);
+        self.pull_from_parents(cx);
+    }
+
+    fn serve_children(&mut self, cx: &mut Context<'_>) {
         let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
-        let (from_ingest, from_second) = self.wants(homes, cx);
+        tree::refer(&mut self.links, &self.parents, homes, cx);
         let (mut trunks, max_level) = cx
             .shard
             .curb(&self.call)
@@ -167,10 +179,9 @@ impl CallRouter {
         let max_level = max_level.min(cx.shard.summary.max_level);
         let mut with_tiles = self.fanout.most(cx.now);
         for (&conn, link) in &mut self.links.open {
-            let max_level =
-                if with_tiles > 0 { max_level } else { max_level.min(MaxLevel::Recording) };
-            with_tiles -=
-                usize::from(with_tiles > 0 && !link.dialled && link.pull.want == Want::All);
+            let has_tiles = with_tiles > 0 && !link.is_passing_through(cx.now);
+            let max_level = if has_tiles { max_level } else { max_level.min(MaxLevel::Recording) };
+            with_tiles -= usize::from(has_tiles && !link.dialled && link.pull.want == Want::All);
             link.update(
                 conn,
                 (homes, cache),
@@ -180,25 +191,34 @@ impl CallRouter {
             );
             let pulls = link.is_alive(cx.now) && link.selection(homes, MaxLevel::Base).essentials;
             trunks = trunks.saturating_sub(pulls.into());
-            if link.dialled {
-                let want = match link.relay {
-                    relay if relay == homes.ingest => from_ingest,
-                    relay if Some(relay) == homes.second => from_second,
-                    _ => Want::Nothing,
-                };
-                link.ask_for(conn, want, cache, cx);
-            }
         }
-        self.links.note_flows(homes.ingest != cx.shard.id());
+        tree::tell_routes(&mut self.links, &self.parents, cx);
     }
 
-    /// The relays to have dialled: the homes, and as many of the call's best members as it takes
+    fn pull_from_parents(&mut self, cx: &mut Context<'_>) {
+        let (Some(homes), Some(cache)) = (&self.homes, &self.cache) else { return };
+        let (need, links) = (self.need(homes, cx), &self.links);
+        let mut pulls = SmallVec::<[_; 4]>::new();
+        for (&conn, link) in links.open.iter().filter(|(_, link)| link.dialled) {
+            let mut pull = self.parents.pull(link, (homes, need), links, cx);
+            if pull.want > Want::Nothing {
+                pull.descendants = tree::descendants(links, pull.home, cx.now);
+            }
+            pulls.extend((pull != link.pull).then_some((conn, pull)));
+        }
+        for (conn, pull) in pulls {
+            self.links.open.entry(conn).and_modify(|link| link.ask_for(conn, pull, cache, cx));
+        }
+        self.links.note_flows(self.parents.forwards().unwrap_or(cx.shard.id()) != homes.ingest);
+    }
+
+    /// The relays to have dialled: its parents, the homes, and as many of the call's best members as it takes
     /// to be found, to find the homes, or to assign viewers.
     fn wanted(&mut self, cx: &Context<'_>) -> Vec<RelayId> {
         let has_subscribers = !self.shards.is_empty();
         let seeks_call = has_subscribers || self.has_owner(cx.now);
         if self.sources.is_empty() && !seeks_call && !self.admissions.is_busy(cx.now) {
-            return Vec::new();
+            return self.parents.relays().collect();
         }
         let mut wanted: Vec<_> = self.homes.iter().flat_map(|homes| homes.relays()).collect();
         let frame =
@@ -218,6 +238,7 @@ impl CallRouter {
             0
         };
         wanted.extend(self.links.best(&self.call, width, cx));
+        wanted.extend(self.parents.relays());
         wanted.extend(self.admission_peers(cx));
         // Hanging up on a silent relay and dialling it again would begin the wait for its briefing anew.
         if self.clock.is_none() {
@@ -226,25 +247,31 @@ impl CallRouter {
         wanted
     }
 
-    /// What to pull from the ingest, and from the other home.
-    fn wants(&self, homes: &Homes, cx: &Context<'_>) -> (Want, Want) {
+    fn need(&self, homes: &Homes, cx: &Context<'_>) -> Need {
         let is_home = self.is_home(cx) && !self.sources.is_empty();
-        let base = if is_home || !self.shards.is_empty() { Want::Base } else { Want::Nothing };
         // A camera's uplink is slow to carry every chain, so the next ingest gets them from the last.
         let is_next_ingest = is_home && self.links.is_draining(homes.ingest);
-        if is_next_ingest || self.watched_at.is_some_and(|at| cx.now - at < params().tiles_linger) {
-            (Want::All, base)
+        let is_watched = self.watched_at.is_some_and(|at| cx.now - at < params().tiles_linger);
+        // A child that has yet to hear of a change of ingest is about to ask for less.
+        let is_pulled = self.links.children(cx.now).any(|(_, Link { pull, .. })| {
+            pull.want == Want::All && pull.is_second == (pull.home != homes.ingest)
+        });
+        let tracks = if self.is_ingest(cx) {
+            Want::Base
+        } else if is_next_ingest || is_watched || is_pulled {
+            Want::All
         } else if is_home && homes.record.is_on() {
-            (Want::Recorded, base)
+            Want::Recorded
         } else {
-            (base, base)
-        }
+            Want::Base
+        };
+        Need { is_own: is_home || !self.shards.is_empty(), tracks }
     }
 
     /// Tells the shards with viewers how far the ingest is, if that has changed.
     fn send_inter_region_delay(&mut self, cx: &mut Context<'_>) {
-        let conn = self.homes.as_ref().and_then(|homes| self.links.to(homes.ingest));
-        let ms = conn.map_or(0, |conn| self.links.open[&conn].inter_region_delay_ms);
+        let source = self.parents.tile_source().and_then(|relay| self.links.dialled(relay));
+        let ms = source.map_or(0, |link| link.route.inter_region_delay_ms);
         if std::mem::replace(&mut self.inter_region_delay_ms, ms) != ms {
             for &shard in self.shards.keys() {
                 cx.shard.post(shard, ShardMessage::InterRegionDelay(self.call.clone(), ms));
@@ -273,8 +300,12 @@ impl CallRouter {
         }
     }
 
-    /// Tells the camera, or the ingest, what is watched here and beyond.
-    fn send_watched(&mut self, cx: &mut Context<'_>) {
+    /// Tells the camera, or the parent that sends it tiles, what is watched here and beyond.
+    pub(super) fn send_watched(
+        &mut self,
+        is_news: fn(&Watched, &Watched) -> bool,
+        cx: &mut Context<'_>,
+    ) {
         let mut watched = Watched::default();
         self.shards.values().for_each(|subscribers| watched.merge(&subscribers.watched));
         let beyond = self.links.open.values().filter(|it| !it.dialled && it.pull.want == Want::All);
@@ -282,10 +313,13 @@ impl CallRouter {
         let is_ingest = self.is_ingest(cx);
         let cameras = self.sources.iter_mut().filter(|_| is_ingest);
         let cameras = cameras.map(|(conn, source)| (conn, &mut source.watched));
+        let source = self.parents.tile_source();
         let pulls =
-            self.links.open.iter_mut().filter(|(_, it)| it.dialled && it.pull.want == Want::All);
+            self.links.open.iter_mut().filter(|(_, it)| {
+                it.dialled && it.pull.want == Want::All && Some(it.relay) == source
+            });
         for (&conn, told) in cameras.chain(pulls.map(|(conn, link)| (conn, &mut link.watched))) {
-            if *told != watched {
+            if is_news(&watched, told) {
                 told.clone_from(&watched);
                 cx.net.send(conn, watched.to_message());
             }

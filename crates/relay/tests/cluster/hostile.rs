@@ -12,8 +12,8 @@ use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Header, MAX_UNIT_BYTES, TakeId, Track, UnitId, checksum};
 use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_proto::wire::{
-    Constraints, Datagram, Fragment, Hello, Media, Message, Reason, Report, SnapshotRequest, Start,
-    Stop, TransportFeedback, VERSION, View, Want,
+    Constraints, Datagram, Fragment, Hello, Media, Message, Pull, Reason, Report, SnapshotRequest,
+    Start, Stop, TransportFeedback, VERSION, View, Want,
 };
 
 use crate::calls::running;
@@ -38,6 +38,10 @@ fn withstand(most_mib: u64, attack: impl FnOnce(&mut World)) {
 
 fn address(world: &World, call: &str) -> SocketAddr {
     router(&call.parse().unwrap(), &world.members[0]).address
+}
+
+pub fn pull(want: Want) -> Message {
+    Message::Pull(Pull { take: TakeId(1), want, ..Pull::default() })
 }
 
 pub fn hello(call: &str) -> Hello {
@@ -186,7 +190,7 @@ fn pull_as_relay_of(world: &mut World, secret: TakeSecret) -> (usize, ConnId) {
         camera: Some(CameraId::of(Some(secret), TOKEN)),
     };
     world.wires.send(conn, Message::Homes(Box::new(homes)));
-    world.wires.send(conn, Message::Pull { take: TakeId(1), want: Want::Base });
+    world.wires.send(conn, pull(Want::Base));
     world.run(300);
     (puppet, conn)
 }

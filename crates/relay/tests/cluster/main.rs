@@ -35,5 +35,6 @@ mod stale_homes;
 mod status;
 mod tickets;
 mod tours;
+mod trees;
 mod work;
 mod world;

@@ -26,7 +26,7 @@ pub const NEXT_KEY: u8 = 8;
 /// One connection that the test speaks for.
 #[derive(Clone, Copy)]
 pub struct Puppet {
-    node: usize,
+    pub node: usize,
     pub conn: ConnId,
 }
 

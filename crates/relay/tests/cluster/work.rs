@@ -11,7 +11,7 @@ use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_proto::wire::{Datagram, Due, Hello, Message, Report, Start, View, Want};
 use panorelay_relay::Counters;
 
-use crate::hostile::{hello, report};
+use crate::hostile::{hello, pull, report};
 use crate::hostile_cameras::{crowd, declare, send, unit};
 use crate::world::{TOKEN, World, take};
 
@@ -82,7 +82,7 @@ fn pulls_that_keep_starting_afresh_take_a_bounded_share_of_the_core_and_are_serv
     let hello = Hello { token: "peer".into(), ..hello("other") };
     let (_, link) = world.add_puppet(address, Message::Link { hello, relay: RelayId(7) });
     for want in [Want::Base, Want::All].repeat(30) {
-        world.wires.send(link, Message::Pull { take: TakeId(1), want });
+        world.wires.send(link, pull(want));
         world.run(2);
     }
     world.run(20);
@@ -112,7 +112,7 @@ fn tiny_units_go_to_fewer_relays_only_while_other_calls_are_short_of_the_core() 
             for relay in (1..=10).map(RelayId).filter(|_| frame == FRAMES + 100) {
                 let (_, link) =
                     world.add_puppet(address, Message::Link { hello: hello.clone(), relay });
-                world.wires.send(link, Message::Pull { take: TakeId(1), want: Want::All });
+                world.wires.send(link, pull(Want::All));
             }
             if frame == FRAMES + 120 {
                 before = counted(&mut world, |it| it.steps);
@@ -131,7 +131,7 @@ fn a_shard_is_given_the_cached_tiles_only_once_the_call_can_afford_that() {
     let hello = Hello { token: "peer".into(), ..hello("other") };
     let (_, link) = world.add_puppet(address, Message::Link { hello, relay: RelayId(7) });
     for want in [Want::Base, Want::All].repeat(30) {
-        world.wires.send(link, Message::Pull { take: TakeId(1), want });
+        world.wires.send(link, pull(want));
         world.run(2);
     }
     // The last pull starts at the next tick, and overdraws the call's allowance by half a second.

@@ -18,7 +18,7 @@ use panorelay_proto::sphere::{Gaze, Layout, Projection};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId, Track, Unit, UnitId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
-use panorelay_proto::wire::{Datagram, Message};
+use panorelay_proto::wire::{Datagram, Message, Signal};
 use panorelay_relay as relay;
 use panorelay_relay::admission::Floor;
 use panorelay_relay::{CallStatus, EgressBucket, Shard};
@@ -113,6 +113,8 @@ pub struct Wires {
     packets: VecDeque<(Time, ConnId, Packet)>,
     /// By shard, its handle on its relay's egress and the datagram bytes that it has sent.
     egress: BTreeMap<usize, (EgressBucket, u64)>,
+    /// By puppet, the signals that it got, and when.
+    pub signals: BTreeMap<usize, Vec<(Time, Signal)>>,
     /// A relay that does not run, and the messages that wait for it.
     paused: Option<(RelayId, Vec<(ConnId, Packet)>)>,
 }
@@ -536,7 +538,12 @@ impl World {
             (Node::Camera(camera, ..), _) => camera.handle(now, conn, event, net),
             (Node::Viewer(viewer, _), _) => viewer.handle(now, conn, event, net),
             (Node::Puppet(got, _), Packet::Message(message)) => got.push((**message).clone()),
-            (Node::Puppet(_, total), Packet::Datagram(bytes)) => *total += bytes.len(),
+            (Node::Puppet(_, total), Packet::Datagram(bytes)) => {
+                *total += bytes.len();
+                if let Event::Datagram(Datagram::Signal(signal)) = event {
+                    net.signals.entry(owner).or_default().push((now, signal));
+                }
+            }
             (Node::Puppet(..) | Node::Dead, _) => {}
         }
     }
