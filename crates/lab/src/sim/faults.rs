@@ -3,7 +3,7 @@
 use panorelay_proto::units::{Rate, TimeDelta};
 
 use crate::actor::CameraFault;
-use crate::scenario::Target;
+use crate::scenario::{FaultKind, Target};
 
 /// A fault that a scenario file cannot ask for.
 #[derive(Clone, Debug, PartialEq)]
@@ -23,6 +23,20 @@ pub enum InjectedFault {
         relay: Target,
         /// How.
         ailment: Ailment,
+        /// For how long.
+        span: TimeDelta,
+    },
+    /// Something happens to a relay that forwards a call to others, and is not one of its homes.
+    /// Nothing does if there is none.
+    Forwarder {
+        /// The call.
+        call: usize,
+        /// Which of them, from 0 to 1. Each has a share of that range by how many relays are below it.
+        pick: f64,
+        /// Whether it happens to that relay's whole zone.
+        whole_zone: bool,
+        /// What happens.
+        harm: Harm,
         /// For how long.
         span: TimeDelta,
     },
@@ -69,6 +83,17 @@ pub enum InjectedFault {
         /// How much later.
         span: TimeDelta,
     },
+}
+
+/// Any way in which a relay fails.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Harm {
+    /// As a scenario can ask for.
+    Fault(FaultKind),
+    /// As in [`InjectedFault::Partition`].
+    Cut(Cut),
+    /// As in [`InjectedFault::Ail`].
+    Ail(Ailment),
 }
 
 /// A way in which a relay fails in part.

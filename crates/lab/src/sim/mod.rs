@@ -30,7 +30,7 @@ mod world;
 use panorelay_proto::units::Time;
 
 pub use self::archive::ArchiveAudit;
-pub use self::faults::{Ailment, ArchiveFault, Cut, InjectedFault, Peers};
+pub use self::faults::{Ailment, ArchiveFault, Cut, Harm, InjectedFault, Peers};
 pub use self::options::{ArchiveOptions, Options, Sabotage};
 pub use self::reader::EarlyRead;
 use self::script::Script;

@@ -9,7 +9,7 @@ use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_recorder::ArchiveEvent;
-use panorelay_relay::{CpuLoad, EgressBucket, Shard, ShardEnvelope};
+use panorelay_relay::{CallStatus, CpuLoad, EgressBucket, Shard, ShardEnvelope};
 use panorelay_store::{Reply, Request};
 
 use super::packet::Packet;
@@ -136,6 +136,14 @@ impl Program {
         let Role::Shard(shard) = &mut self.role else { return 0 };
         shard.set_cpu_load(load);
         shard.status().calls.len()
+    }
+
+    /// A shard's part in each of its calls.
+    pub fn calls(&self) -> Vec<CallStatus> {
+        match &self.role {
+            Role::Shard(shard) => shard.status().calls,
+            Role::Recorder(_) => Vec::new(),
+        }
     }
 
     /// Whether nobody depends on it any longer.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use panorelay_proto::access::Open;
+use panorelay_proto::call::CallName;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::recording::DiskId;
 use panorelay_proto::units::{Rate, Time};
@@ -144,6 +145,12 @@ impl Relay {
     /// Its disk.
     pub fn drive(&mut self) -> &mut Drive {
         &mut self.recording().drive
+    }
+
+    /// The paths by which a call reaches it, each from a home to a parent.
+    pub fn paths(&self, call: &CallName) -> Vec<Vec<RelayId>> {
+        let calls = self.threads.iter().flat_map(|thread| thread.host.machine.calls());
+        calls.filter(|it| it.call == *call).flat_map(|it| it.paths).collect()
     }
 
     /// Whether its process runs.

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
 
-use super::faults::{Cut, InjectedFault, Peers};
+use super::faults::{Cut, Harm, InjectedFault, Peers};
 use super::world::{World, camera};
+use crate::actor::call_name;
 use crate::history::Struck;
 use crate::scenario::{Fault, FaultKind, Target};
 
@@ -138,6 +139,19 @@ impl Script {
                     self.add(world.now + span, Action::Heal(relay));
                 }
             }
+            InjectedFault::Forwarder { call, pick, whole_zone, harm, span } => {
+                let Some(index) = forwarder(call, pick, world) else { return };
+                let zone = world.population.scenario.cluster.zone_of(index);
+                let relay = if whole_zone { Target::Zone(zone) } else { Target::Index(index) };
+                match harm {
+                    Harm::Fault(kind) => drop(self.strike(kind, relay, Some(span), world)),
+                    Harm::Cut(cut) => self
+                        .befall(InjectedFault::Partition { relay, cut, span: Some(span) }, world),
+                    Harm::Ail(ailment) => {
+                        self.befall(InjectedFault::Ail { relay, ailment, span }, world)
+                    }
+                }
+            }
             InjectedFault::RollBack { relay, span, .. } => {
                 self.strike_relay(FaultKind::Kill, relay, Some(span), world);
                 let drive = world.relays[relay].drive();
@@ -163,6 +177,15 @@ impl Script {
             }
         }
     }
+}
+
+/// The relay that [`InjectedFault::Forwarder`] strikes.
+fn forwarder(call: usize, pick: f64, world: &World<'_>) -> Option<usize> {
+    let name = &call_name(call);
+    let running = world.relays.iter().filter(|relay| relay.is_running());
+    let paths = running.flat_map(|relay| relay.paths(name));
+    let inner: Vec<_> = paths.flat_map(|path| path.into_iter().skip(1)).collect();
+    inner.get((pick * inner.len() as f64) as usize).map(|relay| relay.0 as usize)
 }
 
 fn recover(kind: FaultKind, relay: usize, world: &mut World<'_>) {
