@@ -113,6 +113,11 @@ impl Decisions {
         Some(self.named.get(&self.lock()?)?.seats())
     }
 
+    /// Whether it has seats of any lock, even of one that it lacks.
+    pub fn has_seats(&self) -> bool {
+        !self.named.is_empty()
+    }
+
     /// Whether the call has been ended, and not opened again.
     pub fn is_ended(&self) -> bool {
         self.standing(Subject::End).is_some()

@@ -366,6 +366,19 @@ pub enum Message {
     /// To a relay that pulls: how media reaches it, and where it should pull instead.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Route(Route),
+    /// To a home, from a relay that is not its child: neither need send heartbeats from now on.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Quiet {
+        /// The [`Route::path`] by which that home's media reaches the sender. If empty, heartbeats resume.
+        path: Vec<RelayId>,
+    },
+    /// To a home: one of the sender's children has fallen silent. From a home, to that relay and each
+    /// below it: asks for another `Quiet`.
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    Suspect {
+        /// The relay that may have died.
+        relay: RelayId,
+    },
     /// To a home: asks for an edge and a standby for a viewer. Answered by `Assigned`.
     #[cfg_attr(target_family = "wasm", serde(skip))]
     Assign {

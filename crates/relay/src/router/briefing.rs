@@ -67,8 +67,12 @@ impl CallRouter {
         (self.saved_at, self.stored.is_behind, self.censuses.is_outdated) = (None, true, true);
         self.confirmation.await_since(cx.now);
         self.sources.values_mut().for_each(|source| source.credentials.on_new_decisions(&news));
-        for (&conn, link) in &self.links.open {
-            if link.is_briefed && Some(conn) != from {
+        // The seats that a lock names may take a megabyte, and come by the trees too.
+        let is_large = news.has_seats();
+        for (&conn, link) in self.links.open.iter_mut().filter(|(conn, _)| Some(**conn) != from) {
+            if link.is_quiet() && is_large && (from.is_some() || !link.dialled) {
+                link.owes_briefing = true;
+            } else if link.is_briefed {
                 brief(conn, &news, None, cx);
             }
         }
@@ -132,7 +136,9 @@ impl CallRouter {
         if has_guide && self.clock.is_some() && cx.now - self.clock_sent >= params().clock_interval
         {
             self.clock_sent = cx.now;
-            for (&conn, _) in self.links.open.iter().filter(|(_, it)| it.is_briefed) {
+            for (&conn, _) in
+                self.links.open.iter().filter(|(_, it)| it.is_briefed && !it.is_quiet())
+            {
                 brief(conn, &Decisions::default(), self.clock, cx);
             }
         }

@@ -28,6 +28,10 @@ use crate::watched::Watched;
 const FIRST_RATE: f64 = 3.0;
 /// It always takes it to carry this many times the base, so that a keyframe never crawls.
 const LEAST_RATE: f64 = 8.0;
+/// The share of its egress, or of its viewers, by which a relay's load may drift before a quiet link carries a new one.
+const LOAD_TOLERANCE: f64 = 0.01;
+/// The same for its spare CPU, which is measured far less exactly.
+const CPU_TOLERANCE: f64 = 0.25;
 
 /// Where another relay is, seen from this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +79,12 @@ pub(crate) struct Link {
     /// Whether the far end is the second home of a recorded take.
     pub records: bool,
     pub load_sent: Option<Time>,
+    /// While the link is [quiet](super::quiet), the path that shows both ends to be alive.
+    pub quiet_path: Vec<RelayId>,
+    /// The last load that was sent while it was.
+    pub quiet_load: Option<Box<Load>>,
+    /// Whether decisions have been left to the tree that the far end may lack.
+    pub owes_briefing: bool,
     /// The last pull, whichever end sent it.
     pub pull: Pull,
     /// The last watched tracks, likewise.
@@ -127,6 +137,9 @@ impl Link {
             catalog_sent: Default::default(),
             records: false,
             load_sent: None,
+            quiet_path: Vec::new(),
+            quiet_load: None,
+            owes_briefing: false,
             pull: Default::default(),
             watched: Watched::default(),
             holds: None,
@@ -164,11 +177,25 @@ impl Link {
     }
 
     pub fn is_alive(&self, now: Time) -> bool {
-        self.heard.is_some_and(|heard| now - heard < params().suspect_after)
+        self.is_quiet() || self.heard.is_some_and(|heard| now - heard < params().suspect_after)
     }
 
     pub fn is_dead(&self, now: Time) -> bool {
-        now - self.heard.unwrap_or(self.since) > params().suspect_after * 2.0
+        !self.is_quiet() && now - self.heard.unwrap_or(self.since) > params().suspect_after * 2.0
+    }
+
+    pub fn is_quiet(&self) -> bool {
+        !self.quiet_path.is_empty()
+    }
+
+    /// Makes the link quiet, or with an empty path gives the far end one interval to be heard again.
+    pub fn set_quiet_path(&mut self, now: Time, path: Vec<RelayId>) {
+        if self.is_quiet() && path.is_empty() {
+            self.heard =
+                self.heard.max(Some(now + params().load_interval - params().suspect_after));
+            (self.load_sent, self.quiet_load) = (None, None);
+        }
+        self.quiet_path = path;
     }
 
     /// Whether the far end pulls from this relay.
@@ -198,11 +225,12 @@ impl Link {
     /// Sends a load, if it is time.
     pub fn send_heartbeat(&mut self, conn: ConnId, load: &Load, cx: &mut Context<'_>) {
         // A relay that is not heard gets no heartbeat, and so learns of a cut that goes one way.
-        if self
-            .load_sent
-            .is_none_or(|sent| cx.now - sent >= params().load_interval && self.is_alive(cx.now))
-        {
+        let is_due = |sent| cx.now - sent >= params().load_interval && self.is_alive(cx.now);
+        let is_news =
+            || self.dialled && self.quiet_load.as_ref().is_none_or(|told| differs(load, told));
+        if self.load_sent.is_none_or(is_due) && (!self.is_quiet() || is_news()) {
             self.load_sent = Some(cx.now);
+            self.quiet_load = self.is_quiet().then(|| Box::new(load.clone()));
             cx.net.send(conn, Message::Load(load.clone()));
         }
     }
@@ -275,12 +303,16 @@ impl Link {
         filter.and_then(|filter| filter.trunk.rtt()).map_or(0, |rtt| (rtt.as_ms() / 2.0) as u16)
     }
 
-    /// Notes a new pull, at either end.
-    pub fn set_pull(&mut self, pull: Pull) {
+    /// Notes a new pull from `parent`, at either end. The route from a home itself goes without saying.
+    pub fn set_pull(&mut self, pull: Pull, parent: RelayId) {
         if self.pull.want == Want::Nothing || pull.want == Want::Nothing {
             (self.route, self.referral, self.behind_since) = Default::default();
+            self.route
+                .path
+                .extend((pull.want > Want::Nothing && parent == pull.home).then_some(parent));
         }
         (self.pull, self.weight) = (pull, pull.descendants);
+        self.is_briefed &= !std::mem::take(&mut self.owes_briefing);
     }
 
     /// Sends a pull, unless it is the same as the last.
@@ -291,7 +323,7 @@ impl Link {
         if pull.want > self.pull.want && cache.newest().is_some() {
             cx.net.send(conn, Message::Holds(holds(cache)));
         }
-        self.set_pull(pull);
+        self.set_pull(pull, self.relay);
         cx.net.send(conn, Message::Pull(pull));
     }
 
@@ -311,6 +343,20 @@ impl Link {
         let filter = self.filter.as_ref().map_or(Time::NEVER, |filter| filter.trunk.deadline());
         filter.min(self.receiver.deadline())
     }
+}
+
+/// Whether a load is so unlike the one that a home was `told` that it might assign viewers otherwise.
+fn differs(load: &Load, told: &Load) -> bool {
+    let rates = |load: &Load| [load.committed, load.firm, load.reserved, load.demand];
+    let viewers = |load: &Load| load.viewers.iter().sum::<u32>();
+    let spare_cpu = |load: &Load| load.cpu.map_or(0.0, |cpu| cpu.spare);
+    let moved =
+        viewers(load).abs_diff(viewers(told)).max(load.arrivals.wrapping_sub(told.arrivals));
+    let mut drifts = rates(load).into_iter().zip(rates(told)).map(|(new, old)| new - old);
+    load.member != told.member
+        || f64::from(moved) > f64::from(viewers(told)) * LOAD_TOLERANCE
+        || drifts.any(|drift| (drift / load.member.capacity).abs() > LOAD_TOLERANCE)
+        || (spare_cpu(load) - spare_cpu(told)).abs() > spare_cpu(told).abs() * CPU_TOLERANCE
 }
 
 fn first_rate(homes: &Homes, cx: &Context<'_>) -> Rate {

@@ -4,10 +4,10 @@ use panorelay_proto::access::Right;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::wire::{Message, Refusal};
 
-use super::CallRouter;
 use super::link::Distance;
 use super::partition::PartitionDetector;
 use super::room::Origin;
+use super::{CallRouter, quiet};
 use crate::context::Context;
 use crate::credentials::denial;
 use crate::watched::Watched;
@@ -46,7 +46,7 @@ impl CallRouter {
             }
             Message::Catalog(catalog) if link.dialled => self.on_catalog(*catalog, cx)?,
             Message::Pull(pull) if !link.dialled => {
-                link.set_pull(pull);
+                link.set_pull(pull, cx.shard.id());
                 if !link.is_child() {
                     self.room.forget_child(conn);
                 }
@@ -59,6 +59,12 @@ impl CallRouter {
                 link.route = route;
                 self.reconcile_at = Some(cx.now);
             }
+            Message::Quiet { path } if !link.dialled => {
+                link.heard = Some(cx.now);
+                link.set_quiet_path(cx.now, path);
+                self.reconcile_at = Some(cx.now);
+            }
+            Message::Suspect { relay } => quiet::on_suspect(&mut self.links, conn, relay, cx),
             message @ Message::Watched { .. } if !link.dialled => {
                 link.watched = Watched::from_message(message);
                 self.send_watched(Watched::has_outgrown, cx);

@@ -103,8 +103,14 @@ impl Links {
         self.with(relay).find(|(_, link)| link.is_alive(now)).map(|(conn, _)| conn)
     }
 
-    /// Records an event for each relay that has fallen silent or come back since the last call.
-    pub fn report_silence(&mut self, call: &CallName, cx: &mut Context<'_>) {
+    /// Records an event for each relay that has fallen silent or come back since the last call. Returns
+    /// the children among the silent, each with the home of its tree.
+    pub fn report_silence(
+        &mut self,
+        call: &CallName,
+        cx: &mut Context<'_>,
+    ) -> Vec<(RelayId, RelayId)> {
+        let mut children = Vec::new();
         for link in self.open.values() {
             let kind = if link.is_alive(cx.now) {
                 self.silent.remove(&link.relay).then_some(EventKind::PeerBack)
@@ -116,7 +122,12 @@ impl Links {
             if let Some(kind) = kind {
                 cx.shard.events.push(RelayEvent::of_call(kind, call, Some(link.relay)));
             }
+            if kind == Some(EventKind::PeerSilent) {
+                let as_child = self.with(link.relay).filter(|(_, it)| it.is_child());
+                children.extend(as_child.map(|(_, it)| (it.relay, it.pull.home)));
+            }
         }
+        children
     }
 
     /// Whether a relay has had time to answer, and has not.

@@ -21,6 +21,7 @@ mod links;
 mod media;
 mod migration;
 mod partition;
+mod quiet;
 mod reach;
 mod room;
 mod room_state;
@@ -205,6 +206,10 @@ impl CallRouter {
         link.send_heartbeat(conn, &self.load(cx), cx);
         if let (Some(homes), Some(cache)) = (&self.homes, &self.cache) {
             link.update(conn, (homes, cache), None, &mut self.openings, cx);
+        }
+        // A relay that dials again may have restarted.
+        if self.links.with(relay).any(|(_, old)| old.is_quiet()) {
+            quiet::check_below(&mut self.links, relay, cx);
         }
         self.links.add(conn, link);
     }

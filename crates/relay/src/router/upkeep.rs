@@ -11,10 +11,10 @@ use panorelay_proto::units::{Rate, TimeDelta};
 use panorelay_proto::wire::{Message, Want};
 use smallvec::SmallVec;
 
-use super::CallRouter;
 use super::admissions::DIRECTORY_WIDTH;
 use super::link::Link;
 use super::tree::{self, Need};
+use super::{CallRouter, quiet};
 use crate::admission::params::params as admission_params;
 use crate::admission::{base_reservation, voice_reservation};
 use crate::context::Context;
@@ -44,7 +44,9 @@ impl CallRouter {
     pub(crate) fn tick(&mut self, usage: &mut Usage, cx: &mut Context<'_>) {
         usage.has_live_peer |= self.links.hears(cx.now);
         usage.has_unreachable_peer |= self.links.has_tried(cx.now);
-        self.links.report_silence(&self.call, cx);
+        for child in self.links.report_silence(&self.call, cx) {
+            quiet::report_silent_child(&mut self.links, child, cx);
+        }
         let mut homes = self.homes.iter().flat_map(|homes| homes.relays());
         let is_apart = homes.any(|home| self.links.is_missing(cx.now, home));
         for (&conn, source) in &mut self.sources {
@@ -167,6 +169,7 @@ impl CallRouter {
         self.send_loads(cx);
         self.serve_children(cx);
         self.pull_from_parents(cx);
+        quiet::tell_paths(&mut self.links, &self.parents, cx);
     }
 
     fn serve_children(&mut self, cx: &mut Context<'_>) {

@@ -8,7 +8,7 @@ use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::room::{Presence, Role, RoomUpdate};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::wire::{Datagram, Message, Signal, SignalBody};
-use panorelay_relay::Counters;
+use panorelay_relay::{Counters, EventKind};
 
 use crate::calls::ingest;
 use crate::locks::{GUS, lock, stay};
@@ -229,6 +229,35 @@ fn relays_that_forward_to_each_other_let_go_of_the_call_when_their_viewers_have_
     assert_eq!(pulling.count(), 2);
 }
 
+#[test]
+fn no_shard_handles_more_messages_among_two_hundred_relays_than_its_ten_neighbours_bring() {
+    let mut tour = Tour::new(200, 1, 3);
+    tour.run(8000);
+    tour.world.wires.messages.clear();
+    tour.run(3000);
+    let busiest = tour.world.wires.messages.values().max().unwrap() / 3;
+    assert!(busiest < 200, "{busiest} a second");
+}
+
+#[test]
+fn a_home_learns_of_the_death_of_relays_that_send_it_no_heartbeats() {
+    let mut tour = Tour::new(60, 3, 3);
+    let home = ingest(&tour.world);
+    let paths = tour.paths();
+    let is_leaf = |relay| paths.values().flatten().flatten().all(|it| it != relay);
+    let leaf = paths.iter().find(|&(it, above)| it.0 % 3 == 0 && above[0].len() > 1 && is_leaf(it));
+    let dead = BTreeSet::from_iter((1..60).step_by(3).map(RelayId).chain([*leaf.unwrap().0]));
+    dead.iter().for_each(|&relay| tour.kill(relay));
+    tour.run(1400);
+    let mut silent = BTreeSet::new();
+    tour.world.each_shard(home, |_, shard, _| {
+        let events = shard.take_events().into_iter();
+        silent
+            .extend(events.filter(|it| it.kind == EventKind::PeerSilent).filter_map(|it| it.peer));
+    });
+    assert_eq!(silent, dead);
+}
+
 fn last_room(world: &World, viewer: Puppet) -> &RoomUpdate {
     let room = viewer.messages(world).iter().rev().find_map(|message| match message {
         Message::Room(update) => Some(update),
@@ -258,9 +287,10 @@ fn a_guide_deep_in_the_trees_sees_everyone_and_is_heard_by_everyone_as_inner_rel
         }
         let body = match number % 2 {
             0 => SignalBody::LookHere { request: number, spot: Gaze::default() },
+            // Puppets acknowledge nothing, so their links seem to have room only for a faint voice.
             _ => SignalBody::Voice {
                 index: number,
-                packet: vec![7; 40].into(),
+                packet: vec![7; 4].into(),
                 previous: [].to_vec().into(),
             },
         };

@@ -113,6 +113,8 @@ pub struct Wires {
     packets: VecDeque<(Time, ConnId, Packet)>,
     /// By shard, its handle on its relay's egress and the datagram bytes that it has sent.
     egress: BTreeMap<usize, (EgressBucket, u64)>,
+    /// By node, how many messages it has sent and been sent.
+    pub messages: BTreeMap<usize, usize>,
     /// By puppet, the signals that it got, and when.
     pub signals: BTreeMap<usize, Vec<(Time, Signal)>>,
     /// A relay that does not run, and the messages that wait for it.
@@ -176,6 +178,9 @@ impl Net for Wires {
         self.owners[conn.0 as usize] = None;
     }
     fn send(&mut self, conn: ConnId, message: Message) {
+        for node in [conn.0, conn.0 ^ 1].into_iter().filter_map(|end| self.owners[end as usize]) {
+            *self.messages.entry(node).or_default() += 1;
+        }
         self.post(conn, Packet::Message(Box::new(message)));
     }
     fn send_datagram(&mut self, conn: ConnId, datagram: Datagram<'_>) {
