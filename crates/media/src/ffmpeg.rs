@@ -97,7 +97,10 @@ impl Ffmpeg {
                 // A decoder's copy of the packets fails on purpose for any codec but H.264.
                 let is_of_copy = line.starts_with("[tee @")
                     || (line.starts_with("[flv @") && text.contains("compatible with"));
-                if is_of_copy || echoes.iter().any(|echo| text.starts_with(echo)) {
+                // The search for a hardware decoder tries kinds that the machine lacks.
+                let is_of_search =
+                    line.starts_with("[AVHWDeviceContext @") || text.starts_with("Device creation");
+                if is_of_copy || is_of_search || echoes.iter().any(|echo| text.starts_with(echo)) {
                     continue;
                 }
                 let last = &mut *kept.lock().expect("nothing panics with it");

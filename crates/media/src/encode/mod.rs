@@ -198,6 +198,10 @@ impl SphereEncoder {
     /// From the next frame on, has the source painted at another width. Each track follows at its
     /// next keyframe.
     pub(crate) fn set_width(&mut self, width: usize, source: &mut dyn Source) {
+        let area = (width as f64 / self.format.width as f64).powi(2);
+        for slot in self.slots.iter_mut().filter(|slot| !slot.is_allowed) {
+            slot.work_s.value *= area;
+        }
         self.format.width = width;
         source.prepare(&self.format);
     }
@@ -382,10 +386,14 @@ impl SphereEncoder {
         for slot in &mut self.slots {
             let info = &mut self.catalog.tracks[slot.track.index()];
             let Some(done) = find(slot.track).map(|index| &done[index]) else {
-                let rate = Some(self.ladder[slot.rung]).filter(|&rate| rate > Rate::ZERO);
-                info.bitrate = rate.unwrap_or(nominal[slot.rung]) * slot.share;
+                // A track that the uplink has room for may be back at any moment, so its costs still count.
+                if self.ladder[slot.rung] == Rate::ZERO {
+                    (info.bitrate, slot.work_s) =
+                        (nominal[slot.rung] * slot.share, Mean::default());
+                } else {
+                    info.bitrate = info.bitrate.min(self.ladder[slot.rung] * slot.share);
+                }
                 info.frames.end = info.frames.end.min(frame);
-                slot.work_s = Mean::default();
                 continue;
             };
             let [_, bytes, share] = sums[slot.rung];

@@ -107,6 +107,11 @@ impl Input {
         self.playback.as_ref().is_some_and(|it| it.jitter_buffer.is_some())
     }
 
+    /// Whether its pictures must be recoloured or reprojected, which takes more CPU than decoding them.
+    pub fn is_converted(&self) -> bool {
+        self.process().is_some_and(|it| it.is_converted)
+    }
+
     /// Whether its decoder has had no room for a picture.
     pub fn lacks_memory(&self) -> bool {
         self.process().is_some_and(Process::lacks_memory)

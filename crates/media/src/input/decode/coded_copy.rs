@@ -8,6 +8,7 @@ use std::io::{self, BufReader, Read};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
+use super::description::Description;
 use crate::ffmpeg::Ffmpeg;
 use crate::input::demux::{CodedPicture, ColourStatement, Orientation, coded_pictures};
 
@@ -77,7 +78,8 @@ impl CodedCopy {
     }
 
     /// What is wrong with the next picture, which has this timestamp.
-    pub fn correction(&mut self, time_s: f64, is_key: bool) -> Correction {
+    pub fn correction(&mut self, time_s: f64, said: &Description) -> Correction {
+        let is_key = said.is_key;
         self.receive(self.next + 1 + usize::from(is_key && self.has_orientation));
         let at = self.find(time_s, is_key);
         let Some(&packet) = self.packets.get(at).or(self.packets.back()) else {
@@ -96,7 +98,7 @@ impl CodedCopy {
             orientation,
             applied_orientation: packet
                 .last_seen_orientation
-                .filter(|_| packet.follows_orientation || Ffmpeg::keeps_orientation()),
+                .filter(|_| said.has_orientation || Ffmpeg::keeps_orientation()),
         }
     }
 

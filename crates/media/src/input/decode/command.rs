@@ -1,6 +1,8 @@
 //! What ffmpeg and ffprobe are told.
 
+use std::ffi::OsString;
 use std::io::{self, PipeReader};
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use command_fds::{CommandFdExt, FdMapping};
@@ -58,7 +60,7 @@ pub fn named(name: &str, options: &[String], ambisonic_order: Option<usize>) -> 
         command.args(["-f", "live_flv"]);
     }
     // A threaded sound decoder lags by seconds, and the pictures would leave without their sound.
-    command.args(["-threads:a", "1"]).args(options).args(["-i", name]);
+    command.args(hardware_options()).args(["-threads:a", "1"]).args(options).args(["-i", name]);
     add_output(&mut command, "", ambisonic_order);
     command
 }
@@ -88,9 +90,20 @@ pub fn pushed(stream: &Pushed, threads: usize, ambisonic_order: Option<usize>) -
     if stream.container.needs_no_parser(stream.start) {
         command.args(["-fflags", "+noparse"]);
     }
+    command.args(hardware_options());
     command.args(["-threads:a", "1", "-threads:v", &threads.to_string(), "-i", "pipe:0"]);
     add_output(command.stdin(Stdio::piped()), stream.thinning, ambisonic_order);
     command
+}
+
+/// Has a graphics card decode, if the machine has one and `PANORELAY_HWACCEL` says nothing else. ffmpeg decodes
+/// in software whatever the card cannot.
+fn hardware_options() -> impl Iterator<Item = OsString> {
+    let has_card = cfg!(target_os = "macos")
+        || ["/dev/nvidiactl", "/dev/dri/renderD128"].iter().any(|it| Path::new(it).exists());
+    let chosen = std::env::var_os("PANORELAY_HWACCEL").filter(|it| !it.is_empty());
+    let method = chosen.or(has_card.then(|| "auto".into()));
+    method.into_iter().flat_map(|method| ["-hwaccel".into(), method])
 }
 
 /// How ffmpeg or ffprobe is to open a pushed stream, of which it may study `analysis_s`.

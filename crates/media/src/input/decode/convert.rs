@@ -57,6 +57,13 @@ impl Converter {
         self.resembles_fisheye.then_some(action)
     }
 
+    /// Whether the last picture had to be recoloured or reprojected, pixel by pixel.
+    pub fn is_converting(&self) -> bool {
+        self.recolour.as_ref().is_some_and(|(_, it)| !it.is_bt709())
+            || matches!(self.geometry, Some((_, Geometry::Warp(_))))
+            || self.fisheye() == Some(Fisheye::Stitched)
+    }
+
     /// Has `read` give the `len` bytes of a picture, and converts it, into `spare` if that fits.
     pub fn convert(
         &mut self,

@@ -19,7 +19,7 @@ pub fn picture(
     if coded.has_orientation() {
         from.read_to_end(&mut samples)?;
     }
-    let correction = coded.correction(time_s, said.is_key);
+    let correction = coded.correction(time_s, said);
     if correction.colours.is_some() {
         said.colours = ColourTags::unstated();
     }

@@ -21,6 +21,8 @@ pub struct Description {
     pub is_full_range: bool,
     /// Whether the container says how pictures are turned, which ffmpeg follows.
     pub is_turned: bool,
+    /// Whether the decoder has given this picture an orientation, which ffmpeg then follows.
+    pub has_orientation: bool,
 }
 
 /// How a picture lies on the sphere.
@@ -172,6 +174,7 @@ impl LogReader {
             is_key,
             is_full_range: field(" color_range:").starts_with("pc"),
             is_turned: self.is_container_turned,
+            has_orientation: text.contains("displaymatrix: "),
         })
     }
 }

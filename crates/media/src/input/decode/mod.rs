@@ -67,6 +67,8 @@ pub enum Packet {
 pub struct Process {
     ffmpeg: Ffmpeg,
     input_name: String,
+    /// Whether its first picture had to be recoloured or reprojected.
+    pub is_converted: bool,
     fisheye: Arc<Mutex<Option<Fisheye>>>,
 }
 
@@ -247,7 +249,12 @@ impl Decoder {
         // The command holds the other end, which must close when ffmpeg ends.
         drop(command);
         on_spawn(&mut ffmpeg);
-        let mut process = Process { ffmpeg, input_name: name.into(), fisheye: Arc::default() };
+        let mut process = Process {
+            ffmpeg,
+            input_name: name.into(),
+            is_converted: false,
+            fisheye: Arc::default(),
+        };
 
         let stalled = |error| stall_or(error, timeout);
         let frames = nut::Reader::new(socket.try_clone()?).map_err(stalled)?;
@@ -272,6 +279,7 @@ impl Decoder {
         }
         // The log has been read up to the first picture's description.
         decoder.streams.has_length = has_length.get() != Some(&false);
+        process.is_converted = decoder.converter.is_converting();
         Ok((process, decoder))
     }
 

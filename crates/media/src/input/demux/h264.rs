@@ -54,9 +54,7 @@ pub struct CodedPicture {
     pub is_key: bool,
     pub colours: ColourStatement,
     pub orientation: Option<Orientation>,
-    /// Whether an orientation message precedes its slices. A decoder sees no other.
-    pub follows_orientation: bool,
-    /// What the last such message said.
+    /// What the last orientation message said that preceded a picture's slices. A decoder sees no other.
     pub last_seen_orientation: Option<Orientation>,
 }
 
@@ -101,13 +99,12 @@ impl Statements {
         if is_key {
             self.update(units.iter().copied());
         }
-        let (mut follows_orientation, mut has_begun) = (false, false);
+        let mut has_begun = false;
         for unit in units {
             has_begun |= is_first_slice(false, unit);
             let Some(message) = orientation_in(unit) else { continue };
             if !has_begun {
-                (follows_orientation, self.last_seen_orientation) =
-                    (true, Orientation::of(&message));
+                self.last_seen_orientation = Orientation::of(&message);
             }
             self.orientation = Some(message);
         }
@@ -116,7 +113,6 @@ impl Statements {
             is_key,
             colours: self.colours.unwrap_or_default(),
             orientation: self.orientation.as_deref().and_then(Orientation::of),
-            follows_orientation,
             last_seen_orientation: self.last_seen_orientation,
         }
     }
