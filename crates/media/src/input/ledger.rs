@@ -21,6 +21,13 @@ const LATE_SPEED: f64 = 3.0;
 /// While more late sound than this waits, frames are made for it alone.
 const MAX_LATE_S: f64 = 60.0;
 
+/// Where another input takes over: the time of its first picture, and that of its first sample.
+#[derive(Clone, Copy)]
+pub struct Handover {
+    pub picture_s: f64,
+    pub sound_s: f64,
+}
+
 /// The frames so far, and the sound that they lack.
 #[derive(Default)]
 pub struct Ledger {

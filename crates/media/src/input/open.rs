@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use super::clock::MAX_DRIFT;
 use super::decode::{Decoder, Probe, Process, Pushed, is_live, stall_or};
 use super::demux::{Container, Kind};
-use super::ledger::Ledger;
+use super::ledger::{Handover, Ledger};
 use super::playback::Playback;
 use super::pull::Pull;
 use super::push::{Pump, Queue, Remainder, Study, TimedPieces, Window, decoded_s};
@@ -16,7 +16,7 @@ use super::reader::Timing;
 use super::retime::Retimer;
 use super::stream_log::{Backlog, StreamLog};
 use super::take::{Input, Sequel};
-use super::timeline::{Handover, Plan};
+use super::timeline::Plan;
 use crate::{Error, Lineage, Picture};
 
 /// How long ffmpeg may take over the first picture, which ffprobe has already found.

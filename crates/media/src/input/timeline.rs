@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use super::clock::{MAX_DRIFT, MAX_GAP_S};
 use super::decode::{Packet, Streams};
-use super::ledger::{Ledger, ROUNDING_S};
+use super::ledger::{Handover, Ledger, ROUNDING_S};
 use super::soundtrack::Soundtrack;
 use crate::sound::{self, LOOKAHEAD_SAMPLES, SAMPLE_RATE, Sample};
 use crate::{Jump, Losses, Origin, Picture, Reading};
@@ -55,13 +55,6 @@ pub struct Plan {
     pub looks_ahead: bool,
     /// Earlier pictures are left out.
     pub from_s: f64,
-}
-
-/// Where another input takes over: the time of its first picture, and that of its first sample.
-#[derive(Clone, Copy)]
-pub struct Handover {
-    pub picture_s: f64,
-    pub sound_s: f64,
 }
 
 /// The pictures and the sound that are not yet in frames.

@@ -55,7 +55,7 @@ fn scale(
     Scratch { rows, columns, scaled }: &mut Scratch,
 ) -> bool {
     let (width, height, span) = (across.starts.len(), down.starts.len(), across.span());
-    if span.len() < LANES || width < SIDE || height < LANES {
+    if span.len() < LANES || width < SIDE {
         return false;
     }
     let from = &from[span.start..];
@@ -66,8 +66,9 @@ fn scale(
     rows.resize(LANES * span.len(), 0);
     columns.resize(span.len(), _mm256_setzero_si256());
     scaled.resize(width, _mm256_setzero_si256());
-    for top in steps(height, LANES) {
-        filter_down(from, stride, down, top, rows, span.len());
+    for (top, band) in (0..height).step_by(LANES).zip(to.chunks_mut(LANES * width)) {
+        let filled = &mut rows[..band.len() / width * span.len()];
+        filter_down(from, stride, down, top, filled, span.len());
         to_columns(rows, columns);
         let runs = across.starts.iter().zip(across.weights.chunks_exact(across.pairs));
         for (column, (start, weights)) in scaled.iter_mut().zip(runs) {
@@ -76,7 +77,7 @@ fn scale(
             pairs.iter().zip(weights).for_each(|(&pair, &weights)| sum.add(pair, weights));
             *column = sum.samples(across.bits);
         }
-        to_rows(scaled, &mut to[top * width..][..LANES * width]);
+        to_rows(scaled, band);
     }
     true
 }
@@ -161,8 +162,12 @@ fn to_rows(columns: &[__m256i], rows: &mut [u8]) {
         let square = transposed(*columns[left..].first_chunk().expect("a step fits"));
         for (row, vector) in square.into_iter().enumerate() {
             let [upper, lower]: [[u8; SIDE]; 2] = cast(vector);
-            rows[row * width + left..][..SIDE].copy_from_slice(&upper);
-            rows[(row + SIDE) * width + left..][..SIDE].copy_from_slice(&lower);
+            for (row, samples) in [(row, upper), (row + SIDE, lower)] {
+                // The last band may have fewer rows.
+                if let Some(to) = rows.get_mut(row * width + left..row * width + left + SIDE) {
+                    to.copy_from_slice(&samples);
+                }
+            }
         }
     }
 }

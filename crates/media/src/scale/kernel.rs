@@ -76,9 +76,12 @@ fn rounded(run: &[f64], bits: u32) -> impl Iterator<Item = Option<[i8; 4]>> {
     })
 }
 
+/// An [`Axis`], with its edges as bits, and a filter.
+type Key = (usize, usize, [u64; 2], Filter);
+
 /// The kernels that a thread has used.
 #[derive(Default)]
-pub struct Kernels(HashMap<(usize, usize, [u64; 2], Filter), Option<Rc<Kernel>>>);
+pub struct Kernels(HashMap<Key, Option<Rc<Kernel>>>);
 
 impl Kernels {
     pub fn get(&mut self, axis: Axis, filter: Filter) -> Option<Rc<Kernel>> {

@@ -74,7 +74,8 @@ mod tests {
             let filters = [Filter::Bilinear, Filter::CatmullRom, Filter::SharpCubic];
             let filter = rng.choice(filters).unwrap();
             // Hard edges between black and white make the largest sums.
-            let is_white = |at: usize| (at % across.from / 7 + at / across.from / 11) % 3 == 0;
+            let is_white =
+                |at: usize| (at % across.from / 7 + at / across.from / 11).is_multiple_of(3);
             let from =
                 Vec::from_iter((0..across.from * down.from).map(|at| 255 * u8::from(is_white(at))));
             let [ours, theirs] = [plane, portably].map(|scale| {

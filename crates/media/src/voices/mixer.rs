@@ -12,7 +12,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use bytes::Buf;
 use opus_rs::OpusDecoder;
 
-use super::{HEADER_BYTES, MAX_APART_S};
+use super::queue::HEADER_BYTES;
 use crate::Error;
 use crate::sound::{self, PACKET_S, PACKET_SAMPLES, SAMPLE_RATE};
 
@@ -23,6 +23,8 @@ const MAX_JITTER_S: f64 = 0.3;
 /// Late packets are watched for this long. If they come faster than they were spoken, they were held up.
 /// Otherwise it is the speaker's clock that has fallen behind.
 const WATCH_S: f64 = 2.0;
+/// A speaker starts afresh after a silence of this length, or once its voice is this far behind its packets.
+const MEMORY_S: f64 = 60.0;
 
 /// A file of raw samples, and the places in it that take no voice.
 #[derive(Clone, Copy)]
@@ -55,7 +57,7 @@ impl Mixer {
         // A packet is complete, and can be sent, only after the 20 ms that it holds.
         let arrived_s = frame_s + f64::from(entry.get_i16()) / 1000.0 - PACKET_S;
         let arrived_s = arrived_s.max(self.start_s.min(frame_s));
-        self.retire(|it| (arrived_s - it.arrived_s).abs() > MAX_APART_S, out)?;
+        self.retire(|it| (arrived_s - it.arrived_s).abs() > MEMORY_S, out)?;
         let packet = Packet { index, arrived_s, opus: entry.into() };
         self.speakers.entry(id).or_insert_with(|| Speaker::new(&packet)).add(packet, out)
     }
@@ -177,7 +179,7 @@ impl Speaker {
             // It was overtaken, and has been concealed already.
             return Ok(());
         }
-        if self.end_s - packet.arrived_s > MAX_APART_S {
+        if self.end_s - packet.arrived_s > MEMORY_S {
             // Whoever sends faster than time passes must not make the file ever longer.
             self.end_s = at_s;
         } else if (0..=MAX_CONCEALED.into()).contains(&missing) && at_s - self.end_s <= MAX_JITTER_S

@@ -23,8 +23,6 @@ use crate::Error;
 use crate::note::Note;
 use crate::sound::{self, LATE_FLAG, PACKET_S, PACKET_SAMPLES, SAMPLE_RATE, VOICE_FLAG};
 
-/// The bytes of an entry that come before its Opus packet.
-const HEADER_BYTES: usize = 10;
 /// The camera's sound lies no farther than this from its frame, which may itself last 10 s.
 const MAX_APART_S: f64 = 60.0;
 /// A voice lies no farther than this from the frame that carries it.

@@ -8,11 +8,12 @@ use panorelay_proto::room::Voice;
 use panorelay_proto::unit::{Track, Unit, UnitId};
 use panorelay_proto::units::{Time, TimeDelta};
 
-use super::HEADER_BYTES;
 use crate::note::Note;
 use crate::origin::Mark;
 use crate::sound::{self, VOICE_FLAG};
 
+/// The bytes of an entry that come before its Opus packet.
+pub(super) const HEADER_BYTES: usize = 10;
 /// The packets in a second of four voices, with room to spare. Frames carry no more, since relays limit sound.
 const PACKETS_A_SECOND: f64 = 250.0;
 /// The most that is kept for frames yet to come: an hour of one voice.

@@ -70,6 +70,8 @@ fn record(clip: &[Tag], padding: usize) -> (Recording, usize) {
             next = successor.try_recv().ok();
         }
     });
+    // On a slow machine viewers jump again, and the stream may end before that take has had a frame.
+    takes.pop_if(|(_, frames)| frames.is_empty());
     (takes, (end_ms.into_inner() / CLIP_MS) as usize)
 }
 

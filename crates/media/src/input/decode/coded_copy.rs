@@ -72,8 +72,14 @@ impl CodedCopy {
 
     /// Whether any packet up to the next picture's says that pictures are turned. If so, ffmpeg must be
     /// free to go on before `correction` is called, since that also waits for the packet after.
-    pub fn has_orientation(&mut self) -> bool {
+    pub fn has_orientation(&mut self, is_key: bool) -> bool {
+        let is_first = self.next == 0;
         self.receive(self.next + 1);
+        // Any number of packets may come before a stream's first keyframe, and give no picture.
+        while is_first && is_key && self.packets.get(self.next).is_some_and(|it| !it.is_key) {
+            self.next += 1;
+            self.receive(self.next + 1);
+        }
         self.has_orientation
     }
 
@@ -131,5 +137,31 @@ impl CodedCopy {
                 None => self.arrivals = None,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_keyframes_packet_is_awaited_however_far_the_copy_is_behind() {
+        let (sender, arrivals) = mpsc::channel();
+        let mut copy = CodedCopy { arrivals: Some(arrivals), ..CodedCopy::start(io::empty()).0 };
+        std::thread::spawn(move || {
+            for is_key in [false, false, true] {
+                let (time_s, colours, orientation, last_seen_orientation) = Default::default();
+                _ = sender.send(Some(CodedPicture {
+                    time_s,
+                    is_key,
+                    colours,
+                    orientation,
+                    last_seen_orientation,
+                }));
+                std::thread::sleep(Duration::from_millis(50));
+            }
+        });
+        copy.has_orientation(true);
+        assert!(copy.packets[copy.find(0.0, true)].is_key);
     }
 }

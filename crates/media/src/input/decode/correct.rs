@@ -16,7 +16,7 @@ pub fn picture(
     mut from: impl Read,
 ) -> Result<Vec<u8>, Error> {
     let mut samples = Vec::new();
-    if coded.has_orientation() {
+    if coded.has_orientation(said.is_key) {
         from.read_to_end(&mut samples)?;
     }
     let correction = coded.correction(time_s, said);

@@ -15,8 +15,7 @@ use super::window::Window;
 use crate::Jump;
 use crate::input::decode::{Packet, TIME_OFFSET_S};
 use crate::input::demux::{Container, Kind, Piece, SECOND};
-use crate::input::ledger::Ledger;
-use crate::input::timeline::Handover;
+use crate::input::ledger::{Handover, Ledger};
 
 /// How far back a sequel starts to join the sound that has been heard. Earlier sound had stopped.
 const MAX_REWIND: i64 = 2 * SECOND;
