@@ -12,7 +12,7 @@ mod keyframes;
 mod knapsack;
 mod lens;
 mod link;
-mod offers;
+pub(super) mod offers;
 pub mod params;
 mod precedence;
 mod request;

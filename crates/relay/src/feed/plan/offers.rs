@@ -107,13 +107,13 @@ pub fn is_usable(track: Track, it: &Situation<'_>) -> bool {
 
 /// Whether a track no longer reaches this relay, although the one `below` it does. A relay that is
 /// short of egress passes on only the lower levels.
-fn has_stopped(track: Track, below: Track, cache: &Cache) -> bool {
+pub fn has_stopped(track: Track, below: Track, cache: &Cache) -> bool {
     cache.end_of(track) + cache.reach() / 3 < cache.end_of(below)
 }
 
 /// Whether the track `below` has all the detail that the viewer's window can show. Between two of
 /// one size the higher has less noise, which shows until the picture is scaled down by half.
-fn is_too_fine(track: Track, below: Track, cache: &Cache, limits: Limits) -> bool {
+pub fn is_too_fine(track: Track, below: Track, cache: &Cache, limits: Limits) -> bool {
     let size = |track| cache.catalog().track(track).size.filter(|_| limits.pixels_per_deg > 0.0);
     let (Some([_, height]), Some([_, lower]), Some((tile, _))) =
         (size(track), size(below), track.tile())
