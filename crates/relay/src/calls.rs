@@ -43,8 +43,9 @@ impl Remembered {
 }
 
 fn camera_reading(call: &CallName, router: &CallRouter) -> Option<CameraReading> {
-    let (homes, frame) = (router.homes.clone()?, router.cache.as_ref().and_then(|it| it.newest()));
-    let ended = homes.ended || router.decisions.is_ended();
+    let (homes, frame) =
+        (router.call.homes.clone()?, router.call.cache.as_ref().and_then(|it| it.newest()));
+    let ended = homes.ended || router.keeper.decisions.is_ended();
     Some(CameraReading { call: call.clone(), homes, frame, ended })
 }
 
@@ -82,7 +83,10 @@ impl Calls {
 
     /// The calls that have a router, but for those in which that only waits for the run to end.
     pub fn in_use(&self) -> impl Iterator<Item = &CallName> {
-        self.routers.iter().filter(|(_, router)| !router.is_dormant()).map(|(call, _)| call)
+        self.routers
+            .iter()
+            .filter(|(_, router)| !router.keeper.is_dormant(&router.call))
+            .map(|(call, _)| call)
     }
 
     /// How the camera of each call stands, and how it stood in those that have been dropped since the last time.
@@ -107,8 +111,8 @@ impl Calls {
             if let Some(dropped) = &mut self.dropped {
                 dropped.extend(camera_reading(&call, &router));
             }
-            let awaits_next_take = router.awaits_next_take(now);
-            self.remember(call.clone(), router.into_memory(), now);
+            let awaits_next_take = router.keeper.awaits_next_take(now);
+            self.remember(call.clone(), router.keeper.into_memory(), now);
             if awaits_next_take {
                 self.with(now, &call, |_| {});
             }
@@ -119,7 +123,7 @@ impl Calls {
     pub fn drop_all(&mut self, since: Time) {
         (self.calls, self.timers) = (FxHashMap::default(), Timers::new());
         for (call, router) in std::mem::take(&mut self.routers) {
-            self.remember(call, router.into_memory(), since);
+            self.remember(call, router.keeper.into_memory(), since);
         }
     }
 

@@ -226,7 +226,11 @@ impl Shard {
             |session: &session::ViewerSession| session.admitted && session.is_present(self.tick_at);
         !self.viewers.sessions.values().any(needs_it)
             && !self.replays.is_playing(self.tick_at)
-            && !self.calls.routers.values().any(|router| router.has_camera() || router.forwards())
+            && !self
+                .calls
+                .routers
+                .values()
+                .any(|router| router.call.has_camera() || router.forwards())
     }
 
     /// The bandwidth estimate of the viewer on `conn`, if it is being sent media.
@@ -267,7 +271,7 @@ impl Shard {
             Ok(identified) => identified,
             Err(refusal) => return cx.refuse(conn, refusal),
         };
-        let is_known = self.calls.routers.get(&call).is_some_and(|it| it.homes.is_some());
+        let is_known = self.calls.routers.get(&call).is_some_and(|it| it.call.homes.is_some());
         match identity {
             Identity::Newcomer(credentials, presence) => {
                 self.viewers.receive((conn, call), credentials, presence, cx)
@@ -406,7 +410,7 @@ impl Shard {
             }
             ShardMessage::AssignRequest(call, ask)
                 if ask.newcomer.is_some()
-                    && self.calls.routers.get(&call).is_none_or(|it| it.homes.is_none())
+                    && self.calls.routers.get(&call).is_none_or(|it| it.call.homes.is_none())
                     && !cx.shard.may_seek_call(now) =>
             {
                 cx.shard.post(ask.shard, ShardMessage::NoRoom(ask.conn));

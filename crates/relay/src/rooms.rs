@@ -106,7 +106,9 @@ impl Shard {
     /// have changed, or were last taken long ago.
     pub fn take_decisions(&mut self, now: Time) -> Vec<(CallName, Arc<Decisions>)> {
         let routers = self.calls.routers.iter_mut();
-        routers.filter_map(|(call, it)| Some((call.clone(), it.take_decisions(now)?))).collect()
+        routers
+            .filter_map(|(call, it)| Some((call.clone(), it.keeper.take_decisions(now)?)))
+            .collect()
     }
 
     /// Gives a new shard a call's decisions that were saved `age` ago. Every shard should be given them.

@@ -79,8 +79,8 @@ impl Shard {
 
     fn call_status(&self, call: &CallName) -> CallStatus {
         let (router, subscribers) = (self.calls.routers.get(call), self.viewers.by_call.get(call));
-        let homes = router.map(|it| &it.homes).or(subscribers.map(|it| &it.homes));
-        let cache = router.map(|it| &it.cache).or(subscribers.map(|it| &it.cache));
+        let homes = router.map(|it| &it.call.homes).or(subscribers.map(|it| &it.homes));
+        let cache = router.map(|it| &it.call.cache).or(subscribers.map(|it| &it.cache));
         let homes = homes.and_then(Option::as_deref);
         let conns = subscribers.into_iter().flat_map(|subscribers| &subscribers.conns);
         let sessions = conns.filter_map(|(_, conn)| self.viewers.sessions.get(conn));
@@ -94,7 +94,7 @@ impl Shard {
             second: homes.and_then(|homes| homes.second),
             paths: router.map(|router| router.paths(self.tick_at)).unwrap_or_default(),
             record: homes.is_some_and(|homes| homes.record.is_on()),
-            camera: router.is_some_and(|router| router.has_camera()),
+            camera: router.is_some_and(|router| router.call.has_camera()),
             uplink: catalog.and_then(|it| it.summary()),
             viewers,
             standbys: present.count() - viewers,

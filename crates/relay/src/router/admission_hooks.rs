@@ -20,11 +20,15 @@ impl CallRouter {
     /// The relays to have dialled for admission. Everyone reports to the homes, and a home hears from
     /// as many of the call's best members as it takes to assign viewers.
     pub(super) fn admission_peers(&mut self, cx: &Context<'_>) -> Vec<RelayId> {
-        let mut peers: Vec<_> = self.homes.iter().flat_map(|homes| homes.relays()).collect();
-        if self.is_home(cx) {
-            peers.extend(self.links.best(&self.call, self.admissions.widened(cx.now), cx));
+        let mut peers: Vec<_> = self.call.homes.iter().flat_map(|homes| homes.relays()).collect();
+        if self.call.is_home(cx) {
+            peers.extend(self.call.links.best(
+                &self.call.name,
+                self.admissions.widened(cx.now),
+                cx,
+            ));
             for (region, width) in self.admissions.widths(cx.now) {
-                peers.extend(self.links.best_in(cx.now, &self.call, region, width));
+                peers.extend(self.call.links.best_in(cx.now, &self.call.name, region, width));
             }
         }
         peers
@@ -57,7 +61,7 @@ impl CallRouter {
                 cx.net.send(conn, Message::Found { asker, page: Box::new(page) });
             }
             Message::Found { asker: (shard, guide), page } => {
-                if self.shards.contains_key(&shard) {
+                if self.call.shards.contains_key(&shard) {
                     cx.shard.post(shard, ShardMessage::Found(ConnId(guide), page));
                 }
             }
@@ -78,23 +82,28 @@ impl CallRouter {
             Some(cpu) => cx.shard.prompt_peers.insert(load.member.id, (cx.now, cpu.spare > 0.0)),
             None => cx.shard.prompt_peers.remove(&load.member.id),
         };
-        self.links.meet(&load.member);
-        if self.links.is_sought(load.member.id) || self.admissions.load_table.has_use_for(&load) {
+        self.call.links.meet(&load.member);
+        if self.call.links.is_sought(load.member.id)
+            || self.admissions.load_table.has_use_for(&load)
+        {
             self.admissions.load_table.update(cx.now, load);
             self.nudge_admissions(cx.now);
         }
-        if self.clock.is_none() {
+        if self.keeper.clock.is_none() {
             self.tend_briefings(cx);
         }
     }
 
     pub(super) fn load(&self, cx: &Context<'_>) -> Load {
         let summary = &cx.shard.summary;
-        let viewers = |shard| self.shards.get(&shard).map_or(0, |subscribers| subscribers.viewers);
-        let [committed, firm] = cx.shard.excess_beside(Some(&self.call));
+        let viewers =
+            |shard| self.call.shards.get(&shard).map_or(0, |subscribers| subscribers.viewers);
+        let [committed, firm] = cx.shard.excess_beside(Some(&self.call.name));
         let is_safe = |cache| base_stake(cache, &cx.shard.members) < Stake::Base;
         let (reserved_for, reserved) = match summary.ordinary_handover {
-            Some((edge, rate)) if self.cache.as_ref().is_none_or(is_safe) => (Some(edge), rate),
+            Some((edge, rate)) if self.call.cache.as_ref().is_none_or(is_safe) => {
+                (Some(edge), rate)
+            }
             _ => (summary.reserved_for, summary.reserved),
         };
         Load {
@@ -115,8 +124,12 @@ impl CallRouter {
 
     pub(super) fn send_loads(&mut self, cx: &mut Context<'_>) {
         let load = self.load(cx);
-        self.links.open.iter_mut().for_each(|(&conn, link)| link.send_heartbeat(conn, &load, cx));
-        let (me, links) = (cx.shard.id(), &self.links);
+        self.call
+            .links
+            .open
+            .iter_mut()
+            .for_each(|(&conn, link)| link.send_heartbeat(conn, &load, cx));
+        let (me, links) = (cx.shard.id(), &self.call.links);
         self.admissions.load_table.update(cx.now, load);
         self.admissions.load_table.retain(|relay| relay == me || links.is_alive(cx.now, relay));
     }

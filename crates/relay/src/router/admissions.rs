@@ -48,7 +48,7 @@ impl CallRouter {
     ) {
         if self.admissions.waiting.len() < MAX_WAITING
             && constraints.avoid.len() <= Constraints::MAX_AVOIDED
-            && let Some(link) = self.links.open.get(&conn)
+            && let Some(link) = self.call.links.open.get(&conn)
         {
             let near = (link.relay, link.region.clone().unwrap_or_default());
             let from = (Asker::Relay(conn, request_id), near);
@@ -116,7 +116,8 @@ impl CallRouter {
         let is_overdue = cx.now - request.since >= params().answer_timeout;
         if let Some(outcome) = self.bar(&request) {
             // A briefing may yet lift the bar, and a new lock may yet name the seat.
-            let is_briefed = self.clock.is_some() || self.links.have_answered(cx.now, None);
+            let is_briefed =
+                self.keeper.clock.is_some() || self.call.links.have_answered(cx.now, None);
             let is_decided = !matches!(outcome, AssignOutcome::Barred(Entry::Undecided))
                 || request.newcomer.is_some_and(|it| !it.keeps_seat);
             if is_overdue || (is_briefed && is_decided) {
@@ -154,7 +155,7 @@ impl CallRouter {
     /// The answer to a newcomer whom the decisions keep out.
     fn bar(&self, request: &Request) -> Option<AssignOutcome> {
         let Newcomer { seat, keeps_seat, passes_lock, .. } = request.newcomer?;
-        match self.decisions.entry(seat, passes_lock) {
+        match self.keeper.decisions.entry(seat, passes_lock) {
             Entry::Open => None,
             Entry::Named if keeps_seat => None,
             entry => Some(AssignOutcome::Barred(entry)),
@@ -170,53 +171,58 @@ impl CallRouter {
         let guide =
             request.newcomer.filter(|_| request.presence.as_ref().is_some_and(|it| it.guide))?;
         let is_heard =
-            |&relay: &RelayId| relay == cx.shard.id() || self.links.is_alive(cx.now, relay);
+            |&relay: &RelayId| relay == cx.shard.id() || self.call.links.is_alive(cx.now, relay);
         let member = |id| cx.shard.member(id);
-        let best = self.links.listed().filter(is_heard).filter_map(member).take(2);
-        let endpoints: Vec<_> = best.map(|member| placement::router(&self.call, member)).collect();
+        let best = self.call.links.listed().filter(is_heard).filter_map(member).take(2);
+        let endpoints: Vec<_> =
+            best.map(|member| placement::router(&self.call.name, member)).collect();
         (!endpoints.is_empty()).then(|| AssignOutcome::Early(endpoints, self.give_seat(guide, cx)))
     }
 
     /// Whether it is for this relay to give the assignments: as a home, or for want of one that answers.
     fn decides(&self, request: &Request, cx: &Context<'_>) -> bool {
         let (age, is_mover) = (cx.now - request.since, !request.applicant.newcomer);
-        let ingest = self.homes.as_ref().map(|homes| homes.ingest);
+        let ingest = self.call.homes.as_ref().map(|homes| homes.ingest);
         // Neither home sees the other's assignments until they are taken, so the second gives few.
-        let hears_ingest = || ingest.is_some_and(|it| self.links.is_alive(cx.now, it));
+        let hears_ingest = || ingest.is_some_and(|it| self.call.links.is_alive(cx.now, it));
         let defers = request.is_local() && age < params().home_timeout && hears_ingest();
         // A new second home has yet to hear from the edges, which may know more of the room.
-        let is_settled =
-            self.home_since.is_some_and(|at| cx.now - at > room_params().refresh_interval * 2.0);
+        let is_settled = self
+            .call
+            .home_since
+            .is_some_and(|at| cx.now - at > room_params().refresh_interval * 2.0);
         // A home without the camera may have been replaced while it was cut off. One that is
         // partitioned soon will be, unless the camera finds none better.
         let is_trusted = !cx.shard.summary.partitioned || age >= params().answer_timeout;
-        let is_sure = self.is_sure(cx) && (self.is_ingest(cx) || (is_settled && is_trusted));
-        (self.is_home(cx) && !defers && (is_sure || is_mover))
+        let is_sure = self.is_sure(cx) && (self.call.is_ingest(cx) || (is_settled && is_trusted));
+        (self.call.is_home(cx) && !defers && (is_sure || is_mover))
             || (request.is_local() && is_mover && age >= params().answer_timeout)
     }
 
     /// Whether it has the camera, and has heard all decisions.
     pub(super) fn is_sure(&self, cx: &Context<'_>) -> bool {
-        self.has_camera() && self.clock.is_some() && !self.may_be_behind(cx)
+        self.call.has_camera()
+            && self.keeper.clock.is_some()
+            && !self.reach.absence.may_be_behind(&self.call, cx)
     }
 
     /// Whether the call should have more edges in a region, and relays that could be those are about to answer.
     pub(super) fn awaits_choices(&self, region: &str, cx: &Context<'_>) -> bool {
         let table = &self.admissions.load_table;
-        table.choices() <= table.spread(region) && self.links.is_settling(cx.now)
+        table.choices() <= table.spread(region) && self.call.links.is_settling(cx.now)
     }
 
     /// Whether a newcomer would be one more than the call's owner allows.
     fn is_over_cap(&self, request: &Request, cx: &Context<'_>) -> bool {
         let Some(newcomer) = request.newcomer.filter(|it| !it.is_guide) else { return false };
-        let cap = cx.shard.config.authority.max_viewers(&self.call);
+        let cap = cx.shard.config.authority.max_viewers(&self.call.name);
         let left = cap.map(|cap| (cap as usize).saturating_sub(self.seats.ledger.in_blocks()));
         left.is_some_and(|left| self.seats.ledger.has_others(cx.now, newcomer.seat, left))
     }
 
     /// Assignments from the load table, unless it is worth waiting for the load table to grow.
     fn choose(&mut self, request: &Request, cx: &mut Context<'_>) -> Option<Vec<Endpoint>> {
-        let Some(homes) = self.homes.clone().filter(|_| !self.is_over_cap(request, cx)) else {
+        let Some(homes) = self.call.homes.clone().filter(|_| !self.is_over_cap(request, cx)) else {
             return Some(Vec::new());
         };
         let may_wait = cx.now - request.since < params().dial_wait;
@@ -229,9 +235,10 @@ impl CallRouter {
         if may_wait && (half_named || self.awaits_choices(&request.applicant.region, cx)) {
             return None;
         }
-        let call = self.call.clone();
+        let call = self.call.name.clone();
         let context = self.context(&call, &homes, &request.applicant.region, cx);
-        let is_secondary = request.applicant.newcomer && self.links.is_alive(cx.now, homes.ingest);
+        let is_secondary =
+            request.applicant.newcomer && self.call.links.is_alive(cx.now, homes.ingest);
         let context = context.counting(if is_secondary { params().secondary_weight } else { 1.0 });
         let endpoints = self.admissions.load_table.assign(
             cx.now,
@@ -244,7 +251,7 @@ impl CallRouter {
             self.widen(MAX_WIDTH, cx);
             let is_guess = is_secondary || self.known_reservation(cx).is_none();
             let may_shrink = is_guess && cx.now - request.since < params().answer_timeout;
-            if may_shrink || self.links.is_settling(cx.now) {
+            if may_shrink || self.call.links.is_settling(cx.now) {
                 return None;
             }
             self.admissions.refused_at = Some(cx.now);
@@ -254,7 +261,8 @@ impl CallRouter {
 
     /// A well-placed relay for a viewer that has a badly placed one. Only a home knows enough loads.
     fn choose_better(&mut self, request: &Request, cx: &mut Context<'_>) -> Option<Endpoint> {
-        let (call, homes) = (self.call.clone(), self.homes.clone().filter(|_| self.is_home(cx))?);
+        let (call, homes) =
+            (self.call.name.clone(), self.call.homes.clone().filter(|_| self.call.is_home(cx))?);
         let applicant = &request.applicant;
         let context = self.context(&call, &homes, &applicant.region, cx);
         let edge = applicant
@@ -277,7 +285,7 @@ impl CallRouter {
         region: &str,
         cx: &Context<'_>,
     ) -> AdmissionContext<'a> {
-        let threshold = threshold(&cx.shard.members, region, &self.links.lost(cx.now));
+        let threshold = threshold(&cx.shard.members, region, &self.call.links.lost(cx.now));
         let reservation = self.known_reservation(cx).unwrap_or_else(|| {
             let tiles = cx.shard.config.floor.tile_reservation(&Catalog::nominal(&homes.take));
             homes.take.base_rate * params().unknown_bases + tiles
@@ -288,7 +296,7 @@ impl CallRouter {
 
     /// What one viewer needs, once a keyframe has shown how still the picture is.
     fn known_reservation(&self, cx: &Context<'_>) -> Option<Rate> {
-        let cache = self.cache.as_ref().filter(|cache| cache.knows_base_keyframes())?;
+        let cache = self.call.cache.as_ref().filter(|cache| cache.knows_base_keyframes())?;
         Some(cx.shard.config.floor.reservation(cache))
     }
 
@@ -300,11 +308,12 @@ impl CallRouter {
         constraints: &Constraints,
         cx: &Context<'_>,
     ) -> Option<Endpoint> {
-        let others = self.links.listed().filter(|&relay| relay != edge && relay != cx.shard.id());
+        let others =
+            self.call.links.listed().filter(|&relay| relay != edge && relay != cx.shard.id());
         let relay = others.min_by_key(|relay| constraints.avoid.contains(relay))?;
         let member = cx.shard.member(relay)?;
-        let unheard = !self.links.is_alive(cx.now, relay);
-        Some(Endpoint { unheard, ..placement::router(&self.call, member) })
+        let unheard = !self.call.links.is_alive(cx.now, relay);
+        Some(Endpoint { unheard, ..placement::router(&self.call.name, member) })
     }
 
     pub(super) fn widen(&mut self, width: usize, cx: &mut Context<'_>) {
@@ -322,9 +331,9 @@ impl CallRouter {
         if request.passes > 0 && cx.now - request.passed_at < params().home_timeout {
             return;
         }
-        let mut homes: Vec<_> = self.homes.iter().flat_map(|homes| homes.relays()).collect();
-        homes.sort_by_key(|&home| !self.links.is_alive(cx.now, home));
-        let mut conns = homes.into_iter().filter_map(|home| self.links.to(home));
+        let mut homes: Vec<_> = self.call.homes.iter().flat_map(|homes| homes.relays()).collect();
+        homes.sort_by_key(|&home| !self.call.links.is_alive(cx.now, home));
+        let mut conns = homes.into_iter().filter_map(|home| self.call.links.to(home));
         if let Some(conn) = conns.nth(request.passes) {
             let (newcomer, constraints) = (request.newcomer, request.applicant.constraints.clone());
             cx.net.send(conn, Message::Assign { request_id, newcomer, constraints });
@@ -335,8 +344,8 @@ impl CallRouter {
     fn answer(&mut self, request: &Request, outcome: AssignOutcome, cx: &mut Context<'_>) {
         if let (AssignOutcome::Nobody(Some(_)), Asker::Shard(shard, conn)) =
             (&outcome, request.from)
-            && self.homes.is_none()
-            && cx.shard.refused_cameras.contains_key(&self.call)
+            && self.call.homes.is_none()
+            && cx.shard.refused_cameras.contains_key(&self.call.name)
         {
             return cx.shard.post(shard, ShardMessage::NoRoom(conn));
         }
@@ -352,11 +361,11 @@ impl CallRouter {
         }
         match request.from {
             Asker::Shard(shard, conn) => {
-                let (homes, decisions) = (self.homes.clone(), self.decisions.clone());
+                let (homes, decisions) = (self.call.homes.clone(), self.keeper.decisions.clone());
                 let response = AssignResponse { outcome, homes, decisions };
                 cx.shard.post(shard, ShardMessage::AssignResponse(conn, response));
             }
-            Asker::Relay(conn, request_id) if self.links.open.contains_key(&conn) => {
+            Asker::Relay(conn, request_id) if self.call.links.open.contains_key(&conn) => {
                 let (endpoints, seat) = match outcome {
                     AssignOutcome::Assigned(endpoints, seat) => (endpoints, seat),
                     // The decisions have gone ahead on this link, so the asker knows why.

@@ -29,10 +29,11 @@ impl CallRouter {
         cx: &mut Context<'_>,
     ) -> Option<AssignOutcome> {
         // Decisions come ahead of media, so a relay that is behind with neither has heard of any lock.
-        let is_in_touch = self.clock.is_some() && (self.shards.is_empty() || self.is_live(cx.now));
+        let is_in_touch = self.keeper.clock.is_some()
+            && (self.call.shards.is_empty() || self.call.is_live(cx.now));
         let is_here = request.is_local() && request.passes == 0;
         let newcomer = request.newcomer.filter(|it| !it.is_guide && is_here && is_in_touch)?;
-        let ingest = self.links.to(self.homes.as_ref()?.ingest)?;
+        let ingest = self.call.links.to(self.call.homes.as_ref()?.ingest)?;
         let stock = &mut self.admissions.stock;
         let endpoints = stock.take(cx.now);
         if let Some(count) = stock.ask(cx.now, self.admissions.waiting.len()) {
@@ -57,10 +58,10 @@ impl CallRouter {
 
     /// Answers another relay's request for so many assignments.
     pub(super) fn on_reserve(&mut self, conn: ConnId, count: u32, cx: &mut Context<'_>) {
-        let Some(link) = self.links.open.get(&conn) else { return };
+        let Some(link) = self.call.links.open.get(&conn) else { return };
         let (region, entry) = (link.region.clone().unwrap_or_default(), Some(link.relay));
         let applicant = Applicant { newcomer: true, region, entry, ..Applicant::default() };
-        let decides = self.is_ingest(cx) && self.is_sure(cx);
+        let decides = self.call.is_ingest(cx) && self.is_sure(cx);
         let blocks = if decides { self.reserve(&applicant, count, cx) } else { Vec::new() };
         let is_full = decides && blocks.is_empty() && self.is_still_full(&applicant, cx);
         self.seats.ledger.reserve(cx.now, conn, blocks.iter().map(|block| block.count).sum());
@@ -69,10 +70,10 @@ impl CallRouter {
 
     /// Blocks for up to so many newcomers. A small call gets none, and so its seats are all numbered by its homes.
     fn reserve(&mut self, applicant: &Applicant, count: u32, cx: &mut Context<'_>) -> Vec<Block> {
-        let (call, table) = (self.call.clone(), &self.admissions.load_table);
+        let (call, table) = (self.call.name.clone(), &self.admissions.load_table);
         let is_large = table.viewers() >= params().viewers_per_edge && table.choices() > 1;
         let is_ready = is_large && !self.awaits_choices(&applicant.region, cx);
-        let Some(homes) = self.homes.clone().filter(|_| is_ready) else { return Vec::new() };
+        let Some(homes) = self.call.homes.clone().filter(|_| is_ready) else { return Vec::new() };
         let taken = self.seats.ledger.count() as u32;
         let cap = cx.shard.config.authority.max_viewers(&call);
         let mut left = cap.map_or(count, |cap| count.min(cap.saturating_sub(taken) / 2));
@@ -91,9 +92,9 @@ impl CallRouter {
     fn is_still_full(&mut self, applicant: &Applicant, cx: &mut Context<'_>) -> bool {
         let is_recent = |at| cx.now - at < params().answer_timeout;
         let homes =
-            self.homes.clone().filter(|_| self.admissions.refused_at.is_some_and(is_recent));
+            self.call.homes.clone().filter(|_| self.admissions.refused_at.is_some_and(is_recent));
         let is_full = homes.is_some_and(|homes| {
-            let context = self.context(&self.call, &homes, &applicant.region, cx);
+            let context = self.context(&self.call.name, &homes, &applicant.region, cx);
             !self.admissions.load_table.has_room(context, applicant, &mut cx.shard.random)
         });
         if is_full {

@@ -20,19 +20,20 @@ impl CallRouter {
         camera: CameraId,
         cx: &mut Context<'_>,
     ) {
-        if self.sources.len() >= MAX_SOURCES {
-            let stalest = self.sources.iter().min_by_key(|(_, it)| (it.take.is_some(), it.heard));
+        if self.call.sources.len() >= MAX_SOURCES {
+            let stalest =
+                self.call.sources.iter().min_by_key(|(_, it)| (it.take.is_some(), it.heard));
             if let Some((&stalest, _)) = stalest {
                 cx.close(stalest);
             }
         }
-        self.on_decisions(None, &credentials.take_decisions(), cx);
+        self.on_decisions(false, &credentials.take_decisions(), cx);
         let mut source = Source::new(credentials, camera, cx);
-        source.send_partitioned(conn, self.is_partitioned(cx), cx);
+        source.send_partitioned(conn, self.reach.is_partitioned(cx), cx);
         if source.credentials.overdue.is_none() {
             cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
         }
-        self.sources.insert(conn, source);
+        self.call.sources.insert(conn, source);
         self.admit_overdue_cameras(cx);
         self.reconcile(cx);
         self.tend_stored(cx);
@@ -41,8 +42,8 @@ impl CallRouter {
     /// Welcomes each camera whose token and ticket are both past their date, if another relay says that
     /// its take is live. It refuses the others, once no relay is left to say so.
     pub(super) fn admit_overdue_cameras(&mut self, cx: &mut Context<'_>) {
-        let live = self.homes.as_ref().filter(|homes| !homes.ended).map(|homes| homes.take.id);
-        for (&conn, source) in &mut self.sources {
+        let live = self.call.homes.as_ref().filter(|homes| !homes.ended).map(|homes| homes.take.id);
+        for (&conn, source) in &mut self.call.sources {
             let Some(refusal) = &source.credentials.overdue else { continue };
             if source.take == live {
                 source.credentials.overdue = None;
@@ -59,7 +60,7 @@ impl CallRouter {
         message: Message,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
-        let Some(source) = self.sources.get_mut(&conn) else { return Ok(()) };
+        let Some(source) = self.call.sources.get_mut(&conn) else { return Ok(()) };
         if !source.allows_message(cx.now) {
             return Err(source::too_many_messages());
         }
@@ -67,10 +68,10 @@ impl CallRouter {
             return Err(*refusal.clone());
         }
         let homes = match message {
-            Message::Homes(_) if self.decisions.is_ended() => return Err(ended()),
+            Message::Homes(_) if self.keeper.decisions.is_ended() => return Err(ended()),
             Message::Homes(homes) => Homes { camera: Some(source.camera), ..*homes },
             Message::Catalog(catalog) if source.take == Some(catalog.take) => {
-                return self.on_catalog(*catalog, cx);
+                return self.forwarder.on_catalog(&mut self.call, *catalog, cx);
             }
             Message::Backlog { take, secret } => {
                 source.backlog = Some((take, CameraId::of(Some(secret), "")));
@@ -78,7 +79,7 @@ impl CallRouter {
             }
             _ => return Err(misbehaved("a camera may not send that")),
         };
-        if self.homes.as_ref().is_some_and(|known| known.is_rival_of(&homes)) {
+        if self.call.homes.as_ref().is_some_and(|known| known.is_rival_of(&homes)) {
             return Err(Refusal::new(Reason::Denied, "another camera began a take of this number"));
         }
         if *source.take.get_or_insert(homes.take.id) != homes.take.id {
@@ -88,9 +89,9 @@ impl CallRouter {
         afford(&homes, &cx.shard.members)?;
         source.homes = Some(homes.clone());
         self.learn(homes, cx).inspect_err(|_| {
-            self.sources.entry(conn).and_modify(|source| source.homes = None);
+            self.call.sources.entry(conn).and_modify(|source| source.homes = None);
         })?;
-        self.dismiss_old_cameras(cx);
+        self.call.dismiss_old_cameras(cx);
         Ok(())
     }
 }

@@ -13,7 +13,7 @@ use panorelay_proto::wire::{Census, Message};
 
 use super::CallRouter;
 use super::blocks::may_lack_seats;
-use super::room_state::Naming;
+use super::census_state::Naming;
 use crate::context::Context;
 use crate::params::room::params;
 use crate::params::session::params as session_params;
@@ -25,8 +25,8 @@ impl CallRouter {
         let (held, (knocking, knocks)) = self.with_ledger(cx.now, |ledger, setting| {
             (with_seats.then(|| ledger.held(cx.now)), ledger.knocks(setting))
         });
-        let has_camera = self.has_heard_camera_since(cx.now - params().absent_after, cx);
-        let (digest, lock) = (self.decisions.digest(), self.decisions.lock());
+        let has_camera = self.call.has_heard_camera_since(cx.now - params().absent_after, cx);
+        let (digest, lock) = (self.keeper.decisions.digest(), self.keeper.decisions.lock());
         Census { digest, has_camera, lock, held, knocking, knocks }
     }
 
@@ -45,7 +45,8 @@ impl CallRouter {
 
     /// Notes a lock that has yet to name its seats, if that is what has just been decided.
     pub(super) fn begin_naming(&mut self, is_own: bool, cx: &mut Context<'_>) {
-        let unnamed = self.decisions.lock().filter(|_| self.decisions.named_seats().is_none());
+        let unnamed =
+            self.keeper.decisions.lock().filter(|_| self.keeper.decisions.named_seats().is_none());
         if unnamed != self.censuses.naming.as_ref().map(|naming| naming.lock) {
             self.censuses.naming = unnamed.map(|lock| Naming { lock, since: cx.now, is_own });
             self.report_issued_seats(cx);
@@ -61,7 +62,7 @@ impl CallRouter {
         self.name_seats(cx);
         let is_due = self.censuses.naming.as_ref().is_some_and(|naming| naming.is_own)
             || self.censuses.asked_at.is_none_or(|at| cx.now - at >= params().census_interval);
-        if !self.is_directed(cx.now) || !(is_due || self.censuses.is_outdated) {
+        if !self.keeper.is_directed(&self.call, cx.now) || !(is_due || self.keeper.have_changed) {
             return;
         }
         self.ask_for_census(is_due, cx);
@@ -71,19 +72,19 @@ impl CallRouter {
         let (knocking, knocks) = (most.knocking.clone(), most.knocks);
         let held = is_due.then(|| self.held_seats(cx)).flatten();
         let census = Arc::new(Census { held, knocking, knocks, ..Census::default() });
-        let hears_catalog = self.stored.has_answered == Some(true);
-        for (&shard, _) in self.shards.iter().filter(|(_, interest)| interest.has_guide) {
+        let hears_catalog = self.keeper.hears_catalog();
+        for (&shard, _) in self.call.shards.iter().filter(|(_, interest)| interest.has_guide) {
             cx.shard.post(
                 shard,
-                ShardMessage::Census(self.call.clone(), census.clone(), hears_catalog),
+                ShardMessage::Census(self.call.name.clone(), census.clone(), hears_catalog),
             );
         }
     }
 
     fn ask_for_census(&mut self, with_seats: bool, cx: &mut Context<'_>) {
-        self.censuses.is_outdated = false;
+        self.keeper.have_changed = false;
         self.censuses.asked_at = Some(cx.now).filter(|_| with_seats).or(self.censuses.asked_at);
-        for conn in self.ledger_keepers(cx).into_iter().filter_map(|it| self.links.to(it)) {
+        for conn in self.ledger_keepers(cx).into_iter().filter_map(|it| self.call.links.to(it)) {
             cx.net.send(conn, Message::AskCensus { with_seats });
         }
     }
@@ -93,8 +94,9 @@ impl CallRouter {
         let own = self.with_ledger(cx.now, |ledger, _| ledger.held(cx.now));
         let mut others =
             self.censuses.latest.values().filter_map(|(it, _)| it.held.as_ref()).peekable();
-        let knows_call = others.peek().is_some() || self.homes.is_none() || self.is_home(cx);
-        (knows_call && !self.may_miss_homes(cx.now))
+        let knows_call =
+            others.peek().is_some() || self.call.homes.is_none() || self.call.is_home(cx);
+        (knows_call && !self.call.may_miss_homes(cx.now))
             .then(|| others.fold(own, |all, other| all.union(other)))
     }
 
@@ -113,14 +115,14 @@ impl CallRouter {
         let is_time = if is_own {
             keepers.iter().all(has_answered) || cx.now - since >= params().census_interval
         } else {
-            let is_keeper = self.is_home(cx) || self.homes.is_none();
+            let is_keeper = self.call.is_home(cx) || self.call.homes.is_none();
             is_keeper && cx.now - since >= params().census_interval + params().catch_up
         };
         if is_time
             && let Some(held) = self.held_seats(cx)
             && !may_lack_seats(&held, cx.now - since)
         {
-            self.on_decisions(None, &Decisions::naming(lock, held), cx);
+            self.on_decisions(false, &Decisions::naming(lock, held), cx);
         }
     }
 }

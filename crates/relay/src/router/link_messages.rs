@@ -4,10 +4,10 @@ use panorelay_proto::access::Right;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::wire::{Message, Refusal};
 
-use super::link::Distance;
-use super::partition::PartitionDetector;
+use super::CallRouter;
+use super::links::Distance;
 use super::room::Origin;
-use super::{CallRouter, quiet};
+use super::tree::quiet;
 use crate::context::Context;
 use crate::credentials::denial;
 use crate::watched::Watched;
@@ -19,7 +19,7 @@ impl CallRouter {
         message: Message,
         cx: &mut Context<'_>,
     ) -> Result<(), Refusal> {
-        let Some(link) = self.links.open.get_mut(&conn) else { return Ok(()) };
+        let Some(link) = self.call.links.open.get_mut(&conn) else { return Ok(()) };
         match message {
             Message::Load(load) if load.is_valid() && load.member.id == link.relay => {
                 link.heard = Some(cx.now);
@@ -29,53 +29,55 @@ impl CallRouter {
             }
             Message::Link { hello, .. } if !link.dialled => {
                 let authority = &cx.shard.config.authority;
-                authority.check(&hello.token, &self.call, Right::Peer).map_err(denial)?;
+                authority.check(&hello.token, &self.call.name, Right::Peer).map_err(denial)?;
                 link.token = Some((hello.token, cx.shard.key_generation));
             }
             Message::Ping => cx.net.send(conn, Message::Pong),
-            Message::Pong => self.set_reachable(PartitionDetector::Answered, cx),
+            Message::Pong => self.reach.on_answer(&mut self.call, cx),
             Message::Homes(homes)
-                if self.homes.as_ref().is_some_and(|it| it.is_rival_of(&homes)) =>
+                if self.call.homes.as_ref().is_some_and(|it| it.is_rival_of(&homes)) =>
             {
                 link.rival = Some(homes.take.id);
             }
             Message::Homes(homes) => {
                 link.knows = link.knows.max(Some(homes.stamp()));
                 self.learn(*homes, cx)?;
-                self.dismiss_old_cameras(cx);
+                self.call.dismiss_old_cameras(cx);
             }
-            Message::Catalog(catalog) if link.dialled => self.on_catalog(*catalog, cx)?,
+            Message::Catalog(catalog) if link.dialled => {
+                self.forwarder.on_catalog(&mut self.call, *catalog, cx)?
+            }
             Message::Pull(pull) if !link.dialled => {
                 link.set_pull(pull, cx.shard.id());
                 if !link.is_child() {
                     self.room.forget_child(conn);
                 }
-                self.reconcile_at = Some(cx.now);
+                self.call.links.reconcile_at = Some(cx.now);
             }
             Message::Route(mut route) if link.dialled => {
                 if route.path.contains(&cx.shard.id()) {
                     route.path.clear();
                 }
                 link.route = route;
-                self.reconcile_at = Some(cx.now);
+                self.call.links.reconcile_at = Some(cx.now);
             }
             Message::Quiet { path } if !link.dialled => {
                 link.heard = Some(cx.now);
                 link.set_quiet_path(cx.now, path);
-                self.reconcile_at = Some(cx.now);
+                self.call.links.reconcile_at = Some(cx.now);
             }
-            Message::Suspect { relay } => quiet::on_suspect(&mut self.links, conn, relay, cx),
+            Message::Suspect { relay } => quiet::on_suspect(&mut self.call.links, conn, relay, cx),
             message @ Message::Watched { .. } if !link.dialled => {
                 link.watched = Watched::from_message(message);
-                self.send_watched(Watched::has_outgrown, cx);
+                self.tree.send_watched(&mut self.call, Watched::has_outgrown, cx);
             }
             Message::Holds(holds) if !link.dialled => link.on_holds(holds),
             Message::RoomState(state) if state.is_valid() => {
                 self.room.on_state(cx.now, Origin::Link(conn), Some(link), state.into());
             }
-            Message::Briefing { decisions, clock } => {
-                self.on_briefing(conn, (&decisions, clock), cx)
-            }
+            Message::Briefing { decisions, clock } => self.with_keeper(cx, |keeper, call, cx| {
+                keeper.on_briefing(call, conn, (&decisions, clock), cx)
+            }),
             Message::Refused(_) => cx.close(conn),
             Message::AskCensus { with_seats } => {
                 let census = self.own_census(with_seats, cx);

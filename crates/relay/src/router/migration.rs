@@ -11,13 +11,13 @@ use crate::shard_message::{Interest, ShardMessage};
 impl CallRouter {
     /// Starts a round of moves, if this is the ingest and one is due.
     pub(super) fn rebalance(&mut self, cx: &mut Context<'_>) {
-        let leads = self.has_camera() && cx.now >= self.admissions.migrate_at;
-        let Some(homes) = self.homes.clone().filter(|it| leads && it.ingest == cx.shard.id())
+        let leads = self.call.has_camera() && cx.now >= self.admissions.migrate_at;
+        let Some(homes) = self.call.homes.clone().filter(|it| leads && it.ingest == cx.shard.id())
         else {
             return;
         };
 
-        let call = self.call.clone();
+        let call = self.call.name.clone();
         let context = self.context(&call, &homes, &cx.shard.config.member.region, cx);
         let migrations =
             self.admissions.load_table.migrations(cx.now, context, &mut cx.shard.random);
@@ -29,10 +29,10 @@ impl CallRouter {
         self.admissions.migrate_at = cx.now + pause * (1.0 + cx.shard.random.f64());
         for (from, migration) in migrations {
             let kind = EventKind::Migration(migration.cause);
-            cx.shard.events.push(RelayEvent::of_call(kind, &self.call, Some(from)));
+            cx.shard.events.push(RelayEvent::of_call(kind, &self.call.name, Some(from)));
             if from == cx.shard.id() {
                 self.on_migration(migration, cx);
-            } else if let Some(conn) = self.links.living(cx.now, from) {
+            } else if let Some(conn) = self.call.links.living(cx.now, from) {
                 cx.net.send(conn, Message::Migrate(migration));
             }
         }
@@ -43,14 +43,15 @@ impl CallRouter {
         let weight = |subscribers: &Interest| {
             if migration.beside.is_some() { 1 } else { subscribers.viewers }
         };
-        let mut left = cx.shard.random.u32(..self.shards.values().map(weight).sum::<u32>().max(1));
-        for (&shard, subscribers) in &self.shards {
+        let mut left =
+            cx.shard.random.u32(..self.call.shards.values().map(weight).sum::<u32>().max(1));
+        for (&shard, subscribers) in &self.call.shards {
             match left.checked_sub(weight(subscribers)) {
                 Some(rest) => left = rest,
                 None => {
                     return cx
                         .shard
-                        .post(shard, ShardMessage::Migrate(self.call.clone(), migration));
+                        .post(shard, ShardMessage::Migrate(self.call.name.clone(), migration));
                 }
             }
         }

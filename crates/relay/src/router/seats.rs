@@ -29,7 +29,7 @@ impl CallRouter {
         newcomer: Newcomer,
         cx: &mut Context<'_>,
     ) -> ParticipantId {
-        if newcomer.keeps_seat || self.decisions.is_ruled_on(newcomer.seat) {
+        if newcomer.keeps_seat || self.keeper.decisions.is_ruled_on(newcomer.seat) {
             return newcomer.seat;
         }
         let start = || cx.shard.seat_numbers.u64(..ParticipantId::MAX.0 / 2);
@@ -85,8 +85,10 @@ impl CallRouter {
         for (shard, seat, verdict) in verdicts {
             by_shard.entry(shard).or_default().push((seat, verdict));
         }
-        for (shard, verdicts) in by_shard.into_iter().filter(|it| self.shards.contains_key(&it.0)) {
-            cx.shard.post(shard, ShardMessage::Verdicts(self.call.clone(), verdicts));
+        for (shard, verdicts) in
+            by_shard.into_iter().filter(|it| self.call.shards.contains_key(&it.0))
+        {
+            cx.shard.post(shard, ShardMessage::Verdicts(self.call.name.clone(), verdicts));
         }
     }
 
@@ -100,11 +102,12 @@ impl CallRouter {
     ) {
         let me = cx.shard.id();
         let mut keepers = self.ledger_keepers(cx);
-        if self.hears_home(cx) {
+        if self.call.hears_home(cx) {
             keepers.reverse();
         }
-        let keeper = keepers.into_iter().find(|&it| it == me || self.links.is_alive(cx.now, it));
-        if let Some(conn) = keeper.and_then(|keeper| self.links.to(keeper)) {
+        let keeper =
+            keepers.into_iter().find(|&it| it == me || self.call.links.is_alive(cx.now, it));
+        if let Some(conn) = keeper.and_then(|keeper| self.call.links.to(keeper)) {
             return cx.net.send(conn, Message::Find { asker, query });
         }
         let page = self.with_ledger(cx.now, |ledger, setting| ledger.find(query, setting));
@@ -117,7 +120,7 @@ impl CallRouter {
             self.seats.note(cx.now, SeatChange { seat, shard: NO_SHARD, ..SeatChange::default() });
         }
         self.report_issued_seats(cx);
-        self.seats.ledger.expire_reporters(cx.now, |conn| self.links.open.contains_key(&conn));
+        self.seats.ledger.expire_reporters(cx.now, |conn| self.call.links.open.contains_key(&conn));
         self.report_seats(cx);
         self.review_seats(cx);
     }
@@ -125,11 +128,11 @@ impl CallRouter {
     /// The relays that keep a ledger of the whole call: the homes or, while none of those is heard,
     /// the call's best relays, which everyone then dials.
     pub(super) fn ledger_keepers(&self, cx: &Context<'_>) -> Vec<RelayId> {
-        match self.homes.as_ref().filter(|_| self.hears_home(cx)) {
+        match self.call.homes.as_ref().filter(|_| self.call.hears_home(cx)) {
             Some(homes) => homes.relays().collect(),
             None => {
-                let is_asked = |&it: &RelayId| it == cx.shard.id() || self.links.is_sought(it);
-                self.links.listed().filter(is_asked).collect()
+                let is_asked = |&it: &RelayId| it == cx.shard.id() || self.call.links.is_sought(it);
+                self.call.links.listed().filter(is_asked).collect()
             }
         }
     }
@@ -140,19 +143,21 @@ impl CallRouter {
         act: impl FnOnce(&mut Ledger, &Setting<'_>) -> T,
     ) -> T {
         let is_heard = |reporter: Reporter| {
-            reporter
-                .is_none_or(|conn| self.links.open.get(&conn).is_some_and(|it| it.is_alive(now)))
+            reporter.is_none_or(|conn| {
+                self.call.links.open.get(&conn).is_some_and(|it| it.is_alive(now))
+            })
         };
         act(
             &mut self.seats.ledger,
-            &Setting { now, decisions: &self.decisions, is_heard: &is_heard },
+            &Setting { now, decisions: &self.keeper.decisions, is_heard: &is_heard },
         )
     }
 
     /// Tells the homes of the seats that this relay has given from its blocks.
     pub(super) fn report_issued_seats(&mut self, cx: &mut Context<'_>) {
         for changes in std::mem::take(&mut self.seats.issued).chunks(MAX_CHANGES) {
-            for conn in self.ledger_keepers(cx).into_iter().filter_map(|it| self.links.to(it)) {
+            for conn in self.ledger_keepers(cx).into_iter().filter_map(|it| self.call.links.to(it))
+            {
                 cx.net.send(conn, Message::Seats { changes: changes.to_vec() });
             }
         }
@@ -161,9 +166,9 @@ impl CallRouter {
     fn report_seats(&mut self, cx: &mut Context<'_>) {
         let keepers = if self.seats.own.is_empty() { Vec::new() } else { self.ledger_keepers(cx) };
         let Seats { own, unsent, .. } = &mut self.seats;
-        unsent.retain(|conn, _| self.links.open.contains_key(conn));
-        let heard = keepers.into_iter().filter(|&keeper| self.links.is_alive(cx.now, keeper));
-        for conn in heard.filter_map(|keeper| self.links.to(keeper)) {
+        unsent.retain(|conn, _| self.call.links.open.contains_key(conn));
+        let heard = keepers.into_iter().filter(|&keeper| self.call.links.is_alive(cx.now, keeper));
+        for conn in heard.filter_map(|keeper| self.call.links.to(keeper)) {
             unsent.entry(conn).or_insert_with(|| own.keys().copied().collect());
         }
         let describe = |key @ (seat, shard): SeatKey| {
@@ -178,7 +183,7 @@ impl CallRouter {
     /// Reviews the ledger, and sends its verdicts. Ledgers differ for a moment, so only the ingest's
     /// gives or takes anything but the word that a seat is held.
     fn review_seats(&mut self, cx: &mut Context<'_>) {
-        let state @ (_, is_ingest) = (self.decisions.lock(), self.is_ingest(cx));
+        let state @ (_, is_ingest) = (self.keeper.decisions.lock(), self.call.is_ingest(cx));
         if std::mem::replace(&mut self.seats.reviewed, state) != state {
             self.with_ledger(cx.now, Ledger::reconsider);
         }
@@ -187,7 +192,7 @@ impl CallRouter {
             verdicts.retain(|&(.., verdict)| is_ingest || verdict == Verdict::Held);
             match reporter {
                 None => self.on_verdicts(verdicts, cx),
-                Some(conn) if self.links.open.contains_key(&conn) => {
+                Some(conn) if self.call.links.open.contains_key(&conn) => {
                     for part in verdicts.chunks(MAX_CHANGES) {
                         cx.net.send(conn, Message::Verdicts { verdicts: part.to_vec() });
                     }

@@ -13,8 +13,7 @@ use super::parents::Parents;
 use crate::context::Context;
 use crate::params::egress::params as egress_params;
 use crate::params::peers::params;
-use crate::router::link::{Distance, Link};
-use crate::router::links::Links;
+use crate::router::links::{Distance, Link, Links};
 
 /// Only the relays of one zone in three forward in each tree, so with fewer children they would not suffice.
 const LEAST_CHILDREN: usize = 3;

@@ -8,8 +8,7 @@ use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::params::peers::params;
-use crate::router::link::{Distance, Link};
-use crate::router::links::Links;
+use crate::router::links::{Distance, Link, Links};
 
 /// What a relay needs of a call, for itself and for its children.
 #[derive(Clone, Copy)]

@@ -8,55 +8,57 @@ use std::sync::Arc;
 use panorelay_proto::units::Time;
 use panorelay_store::{Applied, Op, Outcome, RequestId};
 
-use super::CallRouter;
-use super::room_state::Exchange;
+use super::DecisionKeeper;
+use super::state::{Exchange, Newcomers};
 use crate::context::Context;
 use crate::params::room::params;
 use crate::room_store::{self, Asker, state_key};
+use crate::router::call::Call;
 
-impl CallRouter {
+impl DecisionKeeper {
     /// Reads or writes the room, if that is due. Most routers never do, since the ingest briefs them.
-    pub(super) fn tend_stored(&mut self, cx: &mut Context<'_>) {
+    pub fn tend_stored(&mut self, call: &Call, newcomers: Newcomers, cx: &mut Context<'_>) {
         let ends_run = self.stored.is_behind && self.awaits_next_take(cx.now);
-        let is_concerned =
-            ends_run || self.is_ingest(cx) || self.is_directed(cx.now) || self.lacks_home(cx);
+        let is_concerned = ends_run
+            || call.is_ingest(cx)
+            || self.is_directed(call, cx.now)
+            || self.lacks_home(call, newcomers, cx);
         if cx.shard.catalog.is_none() || self.stored.under_way.is_some() || !is_concerned {
             return;
         }
         let is_due = |last: Option<Time>, interval| last.is_none_or(|at| cx.now - at >= interval);
         // While a relay is not heard, the catalog may bring what a guide has decided beyond the cut.
-        let is_urgent = self.stored.has_answered == Some(false) || self.links.misses_any();
+        let is_urgent = self.stored.has_answered == Some(false) || call.links.misses_any();
         let interval = if is_urgent { params().census_interval } else { params().save_interval };
         let marks = self.stored.is_behind
             || (!self.decisions.is_empty()
-                && self.is_active(cx.now)
+                && self.is_active(call, newcomers, cx.now)
                 && is_due(self.stored.marked_at, params().save_interval));
-        if is_due(self.stored.asked_at, interval)
-            || (marks && self.stored.has_answered == Some(true))
-        {
+        if is_due(self.stored.asked_at, interval) || (marks && self.hears_catalog()) {
             let writes = self.stored.is_behind.then(|| self.decisions.clone());
-            self.ask_catalog(Exchange { writes, marks }, cx);
+            self.ask_catalog(call, Exchange { writes, marks }, cx);
         }
     }
 
-    fn ask_catalog(&mut self, exchange: Exchange, cx: &mut Context<'_>) {
+    fn ask_catalog(&mut self, call: &Call, exchange: Exchange, cx: &mut Context<'_>) {
         let Some(requests) = &mut cx.shard.catalog else { return };
-        let (call, mut then) = (self.call.as_str(), Vec::new());
+        let (name, mut then) = (call.name.as_str(), Vec::new());
         if let Some(decisions) = &exchange.writes {
-            then = room_store::puts(call, decisions, &self.stored.decisions);
+            then = room_store::puts(name, decisions, &self.stored.decisions);
         }
         if exchange.marks {
-            then.extend(room_store::marks(call));
+            then.extend(room_store::marks(name));
         }
-        let unchanged = vec![(state_key(call), self.stored.revision)];
-        let op = Op::If { unchanged, then, otherwise: room_store::gets(call) };
-        let id = requests.ask(Asker::Router(self.call.clone()), op);
+        let unchanged = vec![(state_key(name), self.stored.revision)];
+        let op = Op::If { unchanged, then, otherwise: room_store::gets(name) };
+        let id = requests.ask(Asker::Router(call.name.clone()), op);
         (self.stored.under_way, self.stored.asked_at) = (Some((id, exchange)), Some(cx.now));
     }
 
     /// Takes the catalog's reply, or none if it was out of reach.
-    pub(crate) fn on_stored(
+    pub fn on_stored(
         &mut self,
+        call: &mut Call,
         id: RequestId,
         applied: Option<Applied>,
         cx: &mut Context<'_>,
@@ -67,7 +69,7 @@ impl CallRouter {
         let Some(Applied { revision, outcomes }) = applied else { return };
         if let [Outcome::Otherwise(room)] = &outcomes[..] {
             let (decisions, revision) = room_store::read(room);
-            self.on_decisions(None, &decisions, cx);
+            self.on_decisions(call, None, &decisions, cx);
             (self.stored.decisions, self.stored.revision) = (Arc::new(decisions), revision);
         } else {
             self.stored.marked_at =
@@ -78,17 +80,21 @@ impl CallRouter {
         }
         let stored = &self.stored.decisions;
         self.stored.is_behind = !self.decisions.essence().iter().all(|part| stored.includes(part));
-        self.tend_stored(cx);
+    }
+
+    /// Whether the catalog answered the last request.
+    pub fn hears_catalog(&self) -> bool {
+        self.stored.has_answered == Some(true)
     }
 
     /// Whether a reply of the catalog is on its way to this router.
-    pub(super) fn awaits_catalog(&self) -> bool {
+    pub fn awaits_catalog(&self) -> bool {
         self.stored.under_way.is_some()
     }
 
     /// Whether it has clients, and no home to brief it.
-    fn lacks_home(&self, cx: &Context<'_>) -> bool {
-        let is_asked = !self.shards.is_empty() || self.admissions.is_busy(cx.now);
-        !self.hears_home(cx) && (self.has_camera() || (is_asked && !self.links.is_settling(cx.now)))
+    fn lacks_home(&self, call: &Call, newcomers: Newcomers, cx: &Context<'_>) -> bool {
+        let is_asked = !call.shards.is_empty() || newcomers.are_asking;
+        !call.hears_home(cx) && (call.has_camera() || (is_asked && !call.links.is_settling(cx.now)))
     }
 }

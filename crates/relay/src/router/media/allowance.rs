@@ -26,9 +26,7 @@ const TILE_BURST: TimeDelta = TimeDelta::ms(2000);
 const MAX_ARREARS: TimeDelta = TimeDelta::ms(80_000);
 const ARREARS_EXCESS: f64 = 1.5;
 
-/// What a call is charged for each step along the chains with which tiles start on a trunk, and for
-/// each cached unit that a shard is given. Each is over ten times what that takes.
-pub(super) const OPENING_STEP_COST: TimeDelta = TimeDelta(5);
+/// What a call is charged for each cached unit that a shard is given: over ten times what that takes.
 pub(super) const CACHED_UNIT_COST: TimeDelta = TimeDelta(2);
 /// Enough for 8K to start on 64 trunks at once, after a failover.
 pub(super) const OPENING_BURST: TimeDelta = TimeDelta::ms(5000);
@@ -41,7 +39,7 @@ const UNIT_RATE_SPAN: TimeDelta = TimeDelta::ms(1000);
 
 /// How many trunks a call's units can be sent on. Each is work, however small it is.
 #[derive(Default)]
-pub(super) struct Fanout {
+pub(crate) struct Fanout {
     /// The units of late, fading over [`UNIT_RATE_SPAN`].
     units: f64,
     faded_at: Time,

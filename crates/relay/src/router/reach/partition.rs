@@ -9,7 +9,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use crate::params::peers::params;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum PartitionDetector {
+pub(crate) enum PartitionDetector {
     /// All that was sent has been followed by an answer.
     #[default]
     Answered,

@@ -1,28 +1,11 @@
-//! What a router keeps about the call's room beside its decisions, one type for each of its tasks.
+//! What is kept beside a call's decisions, one type for each task.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use panorelay_proto::decisions::{Decisions, Finish, LockId};
-use panorelay_proto::member::RelayId;
+use panorelay_proto::decisions::{Decisions, Finish};
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::Census;
 use panorelay_store::{RequestId, Revision};
-
-/// Whether the router may have missed a decision.
-pub(super) struct Absence {
-    /// When a camera or a relay was last heard.
-    pub heard: Time,
-    /// When the last silence of them all ended.
-    pub ended: Option<Time>,
-}
-
-impl Absence {
-    pub fn new(now: Time) -> Self {
-        Self { heard: now, ended: None }
-    }
-}
 
 /// Which decisions are known to hold.
 #[derive(Default)]
@@ -47,33 +30,6 @@ impl Confirmation {
 
     pub fn is_awaited(&self) -> bool {
         self.since.is_some()
-    }
-}
-
-/// What the homes have told a guide's relay.
-#[derive(Default)]
-pub(super) struct Censuses {
-    /// The last of each relay that has answered, with the last seats that it has told of, and when it came.
-    pub latest: BTreeMap<RelayId, (Census, Time)>,
-    /// When seats were last asked for.
-    pub asked_at: Option<Time>,
-    /// Whether the decisions have changed since the homes were last asked.
-    pub is_outdated: bool,
-    pub naming: Option<Naming>,
-}
-
-/// A lock that names no seats yet.
-pub(super) struct Naming {
-    pub lock: LockId,
-    pub since: Time,
-    /// Whether it was made at this relay. If not, this one names them only if that fails to.
-    pub is_own: bool,
-}
-
-impl Censuses {
-    /// The answers that have come since then.
-    pub fn since(&self, since: Time) -> impl Iterator<Item = &Census> {
-        self.latest.values().filter(move |&&(_, at)| at >= since).map(|(census, _)| census)
     }
 }
 
@@ -109,4 +65,13 @@ pub(super) struct Stored {
 pub(super) struct Exchange {
     pub writes: Option<Arc<Decisions>>,
     pub marks: bool,
+}
+
+/// What those who are not in the call yet are doing at this relay.
+#[derive(Clone, Copy)]
+pub(crate) struct Newcomers {
+    /// Whether any has lately asked to be admitted.
+    pub are_asking: bool,
+    /// Whether any waits for the camera, or knocks.
+    pub are_waiting: bool,
 }

@@ -24,7 +24,7 @@ const BURST: TimeDelta = TimeDelta::ms(80_000);
 const PENALTY: TimeDelta = TimeDelta::ms(10_000);
 const RATE_SPAN: TimeDelta = TimeDelta::ms(2000);
 
-pub(super) struct Tap {
+pub(crate) struct Tap {
     limit: RateLimit,
     excessive_until: Time,
     /// The bytes of late, fading over [`RATE_SPAN`].

@@ -1,5 +1,7 @@
 //! The relays that a router is linked with, and whom it dials.
 
+mod link;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -9,8 +11,9 @@ use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement;
 use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wire::Want;
 
-use super::link::Link;
+pub(super) use self::link::{Distance, Link, brief};
 use crate::context::Context;
 use crate::events::{EventKind, RelayEvent};
 use crate::params::peers::params;
@@ -34,6 +37,8 @@ pub(crate) struct Links {
     /// The relays that have been reported as silent, and have not been heard since.
     silent: BTreeSet<RelayId>,
     ranking: Ranking,
+    /// When they are next brought into line with what the router knows, if that cannot wait for the tick.
+    pub reconcile_at: Option<Time>,
 }
 
 struct Sought {
@@ -76,9 +81,21 @@ impl Links {
         }
     }
 
+    /// Notes that one link has brought a frame of the base before the others.
+    pub fn note_lead(&mut self, leader: ConnId, now: Time) {
+        let mut lacks_tiles = false;
+        self.each_flowing(|conn, link| {
+            if conn != leader && link.dialled && link.relay != link.pull.home {
+                link.behind_since.get_or_insert(now);
+                lacks_tiles |= link.is_behind(now) && link.pull.want > Want::Base;
+            }
+        });
+        self.reconcile_at = self.reconcile_at.or(lacks_tiles.then_some(now));
+    }
+
     pub fn deadline(&self) -> Time {
         let flowing = self.flowing.iter().filter_map(|conn| self.open.get(conn));
-        flowing.map(Link::deadline).fold(Time::NEVER, Time::min)
+        flowing.map(Link::deadline).chain(self.reconcile_at).fold(Time::NEVER, Time::min)
     }
 
     pub fn with(&self, relay: RelayId) -> impl Iterator<Item = (ConnId, &Link)> {

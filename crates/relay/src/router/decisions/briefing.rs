@@ -8,55 +8,50 @@ use std::sync::Arc;
 
 use panorelay_proto::decisions::Decisions;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::room::{ClockReading, Role};
+use panorelay_proto::room::{ClockReading, Role, RoomState};
 use panorelay_proto::units::Time;
 
-use super::CallRouter;
-use super::link::brief;
+use super::DecisionKeeper;
 use crate::clock::CallClock;
 use crate::context::Context;
 use crate::credentials::ended;
 use crate::params::room::params;
+use crate::router::call::Call;
+use crate::router::links::brief;
 use crate::shard_message::ShardMessage;
 
-impl CallRouter {
-    /// Takes in decisions that have been made at this relay, or that a viewer's ticket has brought.
-    pub(crate) fn on_own_decisions(&mut self, decisions: &Decisions, cx: &mut Context<'_>) {
-        if !self.disputes(decisions, cx.now) {
-            self.adopt(None, decisions, cx);
-            self.begin_naming(true, cx);
-        }
-    }
-
-    /// Takes in decisions from the catalog or a camera's ticket, or from the relay on the link `from`.
-    pub(super) fn on_decisions(
+impl DecisionKeeper {
+    /// Takes in decisions from this relay, the catalog or a ticket, or from the relay on the link `from`.
+    pub fn on_decisions(
         &mut self,
+        call: &mut Call,
         from: Option<ConnId>,
         decisions: &Decisions,
         cx: &mut Context<'_>,
     ) {
-        if !self.disputes(decisions, cx.now) {
-            self.adopt(from, decisions, cx);
-            self.begin_naming(false, cx);
+        if !self.disputes(call, decisions, cx.now) {
+            self.adopt(call, from, decisions, cx);
         }
     }
 
-    pub(super) fn adopt(
+    pub fn adopt(
         &mut self,
+        call: &mut Call,
         from: Option<ConnId>,
         decisions: &Decisions,
         cx: &mut Context<'_>,
     ) {
         if !self.decisions.includes(decisions) {
             let news = Arc::make_mut(&mut self.decisions).adopt(decisions);
-            self.spread(from, Arc::new(news), cx);
-            self.void_tickets_of_finished_take(cx);
+            self.spread(call, from, Arc::new(news), cx);
+            self.void_tickets_of_finished_take(call, cx);
         }
     }
 
     /// Tells everyone but the relay on the link `from` what is new.
-    pub(super) fn spread(
+    pub fn spread(
         &mut self,
+        call: &mut Call,
         from: Option<ConnId>,
         news: Arc<Decisions>,
         cx: &mut Context<'_>,
@@ -64,29 +59,27 @@ impl CallRouter {
         if news.is_empty() {
             return;
         }
-        (self.saved_at, self.stored.is_behind, self.censuses.is_outdated) = (None, true, true);
+        (self.saved_at, self.stored.is_behind, self.have_changed) = (None, true, true);
         self.confirmation.await_since(cx.now);
-        self.sources.values_mut().for_each(|source| source.credentials.on_new_decisions(&news));
+        call.sources.values_mut().for_each(|source| source.credentials.on_new_decisions(&news));
         // The seats that a lock names may take a megabyte, and come by the trees too.
         let is_large = news.has_seats();
-        for (&conn, link) in self.links.open.iter_mut().filter(|(conn, _)| Some(**conn) != from) {
+        for (&conn, link) in call.links.open.iter_mut().filter(|(conn, _)| Some(**conn) != from) {
             if link.is_quiet() && is_large && (from.is_some() || !link.dialled) {
                 link.owes_briefing = true;
             } else if link.is_briefed {
                 brief(conn, &news, None, cx);
             }
         }
-        for &shard in self.shards.keys() {
-            cx.shard.post(shard, ShardMessage::Briefing(self.call.clone(), news.clone(), None));
-        }
+        call.post(|name| ShardMessage::Briefing(name, news.clone(), None), cx);
         if self.decisions.is_ended() {
-            let live = self.sources.iter().filter(|(_, source)| source.homes.is_some());
+            let live = call.sources.iter().filter(|(_, source)| source.homes.is_some());
             live.for_each(|(&conn, _)| cx.refuse(conn, ended()));
         }
     }
 
     /// The decisions, if it is time to save them.
-    pub(crate) fn take_decisions(&mut self, now: Time) -> Option<Arc<Decisions>> {
+    pub fn take_decisions(&mut self, now: Time) -> Option<Arc<Decisions>> {
         let is_due = self.saved_at.is_none_or(|at| now - at >= params().save_interval);
         (is_due && !self.decisions.is_empty()).then(|| {
             self.saved_at = Some(now);
@@ -95,22 +88,23 @@ impl CallRouter {
     }
 
     /// Takes in the decisions and the clock of the relay on a link.
-    pub(super) fn on_briefing(
+    pub fn on_briefing(
         &mut self,
+        call: &mut Call,
         conn: ConnId,
         (decisions, clock): (&Decisions, Option<ClockReading>),
         cx: &mut Context<'_>,
     ) {
-        self.on_decisions(Some(conn), decisions, cx);
+        self.on_decisions(call, Some(conn), decisions, cx);
         if let Some(other) = clock.map(|reading| CallClock::of(cx.now, reading)) {
-            self.set_clock(self.clock.map_or(other, |own| own.merge(other)), cx);
+            self.set_clock(call, self.clock.map_or(other, |own| own.merge(other)), cx);
         }
     }
 
     /// Briefs the new links, and stops waiting to be briefed if no relay knows more. A relay that hears
     /// nobody may just be cut off from the call, so it gives up on the silent only if it is a home.
-    pub(super) fn tend_briefings(&mut self, cx: &mut Context<'_>) {
-        for (&conn, link) in &mut self.links.open {
+    pub fn tend_briefings(&mut self, call: &mut Call, cx: &mut Context<'_>) {
+        for (&conn, link) in &mut call.links.open {
             if !std::mem::replace(&mut link.is_briefed, true) {
                 brief(conn, &self.decisions, self.clock, cx);
             }
@@ -118,26 +112,30 @@ impl CallRouter {
         if self.clock.is_some() {
             return;
         }
-        let is_home = self.is_home(cx) && self.has_camera();
-        let is_in_touch = self.links.hears(cx.now) || self.stored.has_answered == Some(true);
+        let is_home = call.is_home(cx) && call.has_camera();
+        let is_in_touch = call.links.hears(cx.now) || self.hears_catalog();
         let seeks_call =
-            (self.homes.is_none() && !self.shards.is_empty()) || self.has_owner(cx.now);
-        let gives_up = is_home || (is_in_touch && self.is_directed(cx.now));
+            (call.homes.is_none() && !call.shards.is_empty()) || self.has_owner(cx.now);
+        let gives_up = is_home || (is_in_touch && self.is_directed(call, cx.now));
         let timeout = gives_up.then(|| params().briefing_timeout);
-        if (is_home || seeks_call) && self.links.have_answered(cx.now, timeout) {
-            self.set_clock(CallClock::start(cx.now, cx.shard.config.authority.calendar_ms()), cx);
+        if (is_home || seeks_call) && call.links.have_answered(cx.now, timeout) {
+            self.set_clock(
+                call,
+                CallClock::start(cx.now, cx.shard.config.authority.calendar_ms()),
+                cx,
+            );
         }
     }
 
     /// Repeats the clock while there is a guide. A link's first reading may have been held up.
-    pub(super) fn repeat_clock(&mut self, cx: &mut Context<'_>) {
-        let first = self.room.everyone.participants.first();
+    pub fn repeat_clock(&mut self, call: &Call, room: &RoomState, cx: &mut Context<'_>) {
+        let first = room.participants.first();
         let has_guide = first.is_some_and(|it| it.role == Role::Guide);
         if has_guide && self.clock.is_some() && cx.now - self.clock_sent >= params().clock_interval
         {
             self.clock_sent = cx.now;
             for (&conn, _) in
-                self.links.open.iter().filter(|(_, it)| it.is_briefed && !it.is_quiet())
+                call.links.open.iter().filter(|(_, it)| it.is_briefed && !it.is_quiet())
             {
                 brief(conn, &Decisions::default(), self.clock, cx);
             }
@@ -146,27 +144,26 @@ impl CallRouter {
 
     /// Tells a shard all the decisions. The clock goes only with all, since a shard may have forgotten
     /// the call and begun anew without the router knowing yet.
-    pub(super) fn brief_shard(&self, shard: usize, cx: &mut Context<'_>) {
+    pub fn brief_shard(&self, call: &Call, shard: usize, cx: &mut Context<'_>) {
         let briefing =
-            ShardMessage::Briefing(self.call.clone(), self.decisions.clone(), self.clock);
+            ShardMessage::Briefing(call.name.clone(), self.decisions.clone(), self.clock);
         cx.shard.post(shard, briefing);
-        self.confirm_to(shard, cx);
+        self.confirm_to(call, shard, cx);
     }
 
-    fn set_clock(&mut self, clock: CallClock, cx: &mut Context<'_>) {
+    fn set_clock(&mut self, call: &mut Call, clock: CallClock, cx: &mut Context<'_>) {
         let before = self.clock.replace(clock);
         if before == Some(clock) {
             return;
         }
         if before.is_none() {
-            self.sources
+            call.sources
                 .values_mut()
                 .for_each(|it| it.credentials.on_new_decisions(&self.decisions));
         }
-        self.shards.keys().for_each(|&shard| self.brief_shard(shard, cx));
-        for (&conn, _) in self.links.open.iter().filter(|(_, link)| link.is_briefed) {
+        call.shards.keys().for_each(|&shard| self.brief_shard(call, shard, cx));
+        for (&conn, _) in call.links.open.iter().filter(|(_, link)| link.is_briefed) {
             brief(conn, &Decisions::default(), self.clock, cx);
         }
-        self.nudge_admissions(cx.now);
     }
 }

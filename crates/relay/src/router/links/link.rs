@@ -12,10 +12,9 @@ use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::unit::TakeId;
-use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Hello, Holds, Message, Pull, Route, Want};
 
-use super::allowance::OPENING_STEP_COST;
 use crate::clock::CallClock;
 use crate::context::Context;
 use crate::credentials::denial;
@@ -24,6 +23,9 @@ use crate::limits::RateLimit;
 use crate::params::peers::params;
 use crate::watched::Watched;
 
+/// What a call is charged for each step along the chains with which tiles start on a trunk: over ten
+/// times what that takes.
+const OPENING_STEP_COST: TimeDelta = TimeDelta(5);
 /// A new trunk between relays takes its link to carry this many times the whole call.
 const FIRST_RATE: f64 = 3.0;
 /// It always takes it to carry this many times the base, so that a keyframe never crawls.
@@ -79,7 +81,7 @@ pub(crate) struct Link {
     /// Whether the far end is the second home of a recorded take.
     pub records: bool,
     pub load_sent: Option<Time>,
-    /// While the link is [quiet](super::quiet), the path that shows both ends to be alive.
+    /// While the link is [quiet](crate::router::tree::quiet), the path that shows both ends to be alive.
     pub quiet_path: Vec<RelayId>,
     /// The last load that was sent while it was.
     pub quiet_load: Option<Box<Load>>,
@@ -108,7 +110,7 @@ pub(crate) struct Link {
 }
 
 /// Sends decisions in as many messages as it takes. The clock goes last, as it says that all have gone.
-pub(super) fn brief(
+pub(crate) fn brief(
     conn: ConnId,
     decisions: &Decisions,
     clock: Option<CallClock>,

@@ -9,12 +9,12 @@ use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::wire::{Message, Want};
 
-use super::links::Links;
-use super::tree::Parents;
+use super::parents::Parents;
 use crate::context::Context;
+use crate::router::links::Links;
 
 /// Tells each home by which path its media comes, if that is through others and has changed.
-pub(super) fn tell_paths(links: &mut Links, parents: &Parents, cx: &mut Context<'_>) {
+pub(crate) fn tell_paths(links: &mut Links, parents: &Parents, cx: &mut Context<'_>) {
     let mut changes = Vec::new();
     for (&conn, link) in links.open.iter().filter(|(_, link)| link.dialled) {
         let may_be_quiet = link.pull.want == Want::Nothing && link.is_alive(cx.now);
@@ -31,7 +31,7 @@ pub(super) fn tell_paths(links: &mut Links, parents: &Parents, cx: &mut Context<
 }
 
 /// Has the home of a child's tree check on it, and on all below it.
-pub(super) fn report_silent_child(
+pub(crate) fn report_silent_child(
     links: &mut Links,
     (relay, home): (RelayId, RelayId),
     cx: &mut Context<'_>,
@@ -43,7 +43,7 @@ pub(super) fn report_silent_child(
 }
 
 /// Answers a home that checks on this relay, or takes a parent's word of a silent child.
-pub(super) fn on_suspect(links: &mut Links, conn: ConnId, relay: RelayId, cx: &mut Context<'_>) {
+pub(crate) fn on_suspect(links: &mut Links, conn: ConnId, relay: RelayId, cx: &mut Context<'_>) {
     match links.open.get(&conn).filter(|link| link.dialled) {
         Some(link) => cx.net.send(conn, Message::Quiet { path: link.quiet_path.clone() }),
         None => check_below(links, relay, cx),
@@ -51,7 +51,7 @@ pub(super) fn on_suspect(links: &mut Links, conn: ConnId, relay: RelayId, cx: &m
 }
 
 /// Asks a relay that may have died, and each below it, to show that it lives.
-pub(super) fn check_below(links: &mut Links, suspect: RelayId, cx: &mut Context<'_>) {
+pub(crate) fn check_below(links: &mut Links, suspect: RelayId, cx: &mut Context<'_>) {
     for (&conn, link) in links.open.iter_mut().filter(|(_, it)| !it.dialled && it.is_quiet()) {
         if link.relay == suspect || link.quiet_path.contains(&suspect) {
             link.set_quiet_path(cx.now, Vec::new());

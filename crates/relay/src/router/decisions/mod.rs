@@ -1,0 +1,70 @@
+//! A router's part in what the guides and the owner decide: it learns the decisions and passes them on
+//! ([`briefing`]), keeps them in the catalog ([`stored`]), finds out when they hold ([`confirmation`]), and
+//! ends their run ([`runs`]).
+
+mod briefing;
+mod confirmation;
+mod runs;
+mod state;
+mod stored;
+
+use std::sync::Arc;
+
+use panorelay_proto::decisions::{Decisions, Finish};
+use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Time;
+
+pub(super) use self::state::Newcomers;
+use self::state::{Confirmation, Runs, Stored};
+use crate::clock::CallClock;
+
+/// What a relay remembers of a call once it has no router for it.
+#[derive(Default)]
+pub(crate) struct Memory {
+    pub decisions: Arc<Decisions>,
+    /// The last take, if its camera has finished it, and when that was heard.
+    pub finished: Option<(Finish, Time)>,
+    /// The last take whose finish this relay saw as it happened.
+    pub seen_finishing: Option<TakeId>,
+}
+
+pub(crate) struct DecisionKeeper {
+    /// What the guides have decided, as far as this relay has heard.
+    pub decisions: Arc<Decisions>,
+    /// The call's clock, once this relay knows that it has heard all decisions.
+    pub clock: Option<CallClock>,
+    /// Whether the decisions have changed since the homes were last asked what they know.
+    pub have_changed: bool,
+    /// When they were last handed over to be saved, unless they have changed since.
+    saved_at: Option<Time>,
+    /// When the clock was last repeated on the links.
+    clock_sent: Time,
+    confirmation: Confirmation,
+    stored: Stored,
+    runs: Runs,
+}
+
+impl DecisionKeeper {
+    pub fn new(now: Time, Memory { decisions, finished, seen_finishing }: Memory) -> Self {
+        Self {
+            clock: None,
+            have_changed: false,
+            saved_at: None,
+            clock_sent: now,
+            confirmation: Confirmation::new(now, &decisions),
+            stored: Stored::default(),
+            runs: Runs { finished, seen_finishing, ..Runs::default() },
+            decisions,
+        }
+    }
+
+    pub fn into_memory(self) -> Memory {
+        let Runs { finished, seen_finishing, .. } = self.runs;
+        Memory { decisions: self.decisions, finished, seen_finishing }
+    }
+
+    /// Whether a decision is not yet known to hold.
+    pub fn is_pending(&self) -> bool {
+        self.confirmation.is_awaited()
+    }
+}

@@ -1,0 +1,88 @@
+//! Where decisions come into a router, and what its other jobs then do about them.
+
+use panorelay_proto::decisions::Decisions;
+use panorelay_proto::room::{CallState, Order};
+use panorelay_store::{Applied, RequestId};
+
+use super::CallRouter;
+use super::call::Call;
+use super::decisions::{DecisionKeeper, Newcomers};
+use crate::context::Context;
+
+impl CallRouter {
+    /// Carries out an order of the owner's, if there is one, and says how the call stands. It does
+    /// neither until it knows the call's decisions, and should then be asked again.
+    pub(crate) fn order(
+        &mut self,
+        order: Option<Order>,
+        cx: &mut Context<'_>,
+    ) -> Option<CallState> {
+        self.keeper.note_owner(cx.now);
+        self.reconcile(cx);
+        self.tend_stored(cx);
+        let news = self.keeper.decide(&self.call, order, cx)?;
+        let saturated = matches!(order, Some(Order::Rule(..))) && !news.has_any();
+        self.on_own_decisions(&news, cx);
+        self.tend_decisions(cx);
+        let (locked, ended) = (self.keeper.decisions.is_locked(), self.keeper.decisions.is_ended());
+        Some(CallState { locked, ended, pending: self.keeper.is_pending(), saturated })
+    }
+
+    /// Takes in decisions that have been made at this relay, or that a viewer's ticket has brought.
+    pub(crate) fn on_own_decisions(&mut self, decisions: &Decisions, cx: &mut Context<'_>) {
+        self.on_decisions(true, decisions, cx);
+    }
+
+    /// Takes the catalog's reply, or none if it was out of reach.
+    pub(crate) fn on_stored(
+        &mut self,
+        id: RequestId,
+        applied: Option<Applied>,
+        cx: &mut Context<'_>,
+    ) {
+        self.with_keeper(cx, |keeper, call, cx| keeper.on_stored(call, id, applied, cx));
+        self.tend_stored(cx);
+    }
+
+    /// Takes in decisions that have not come by a link. This relay names the seats of a lock that `is_own`.
+    pub(super) fn on_decisions(
+        &mut self,
+        is_own: bool,
+        decisions: &Decisions,
+        cx: &mut Context<'_>,
+    ) {
+        self.keeper.on_decisions(&mut self.call, None, decisions, cx);
+        self.begin_naming(is_own, cx);
+    }
+
+    pub(super) fn tend_briefings(&mut self, cx: &mut Context<'_>) {
+        self.with_keeper(cx, DecisionKeeper::tend_briefings);
+    }
+
+    /// Has the keeper do something that may bring a new lock, or the clock that newcomers wait for.
+    pub(super) fn with_keeper(
+        &mut self,
+        cx: &mut Context<'_>,
+        act: impl FnOnce(&mut DecisionKeeper, &mut Call, &mut Context<'_>),
+    ) {
+        let clock = self.keeper.clock;
+        act(&mut self.keeper, &mut self.call, cx);
+        self.begin_naming(false, cx);
+        if self.keeper.clock != clock {
+            self.nudge_admissions(cx.now);
+        }
+    }
+
+    /// Sees that the homes and the catalog have the decisions.
+    pub(super) fn tend_decisions(&mut self, cx: &mut Context<'_>) {
+        self.tend_census(cx);
+        self.tend_stored(cx);
+        self.keeper.confirm_decisions(&self.call, &self.censuses, cx);
+    }
+
+    pub(super) fn tend_stored(&mut self, cx: &mut Context<'_>) {
+        let (are_asking, are_waiting) =
+            (self.admissions.is_busy(cx.now), self.seats.has_newcomers());
+        self.keeper.tend_stored(&self.call, Newcomers { are_asking, are_waiting }, cx);
+    }
+}

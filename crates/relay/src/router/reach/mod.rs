@@ -1,0 +1,88 @@
+//! Tells cameras, viewers and the operator when a router is cut off from the rest of its call.
+
+mod absence;
+mod partition;
+
+use panorelay_proto::units::Time;
+use panorelay_proto::wire::Message;
+
+use self::absence::Absence;
+use self::partition::PartitionDetector;
+use super::call::Call;
+use crate::context::Context;
+use crate::events::{EventKind, RelayEvent};
+use crate::params::peers::params;
+use crate::shard_message::ShardMessage;
+
+pub(super) struct Reach {
+    pub absence: Absence,
+    pub partition: PartitionDetector,
+    /// Whether it last reported itself as partitioned.
+    was_partitioned: bool,
+    /// Whether neither home answered, at the last tick.
+    misses_homes: bool,
+}
+
+impl Reach {
+    pub fn new(now: Time) -> Self {
+        let (absence, partition) = (Absence::new(now), PartitionDetector::default());
+        Self { absence, partition, was_partitioned: false, misses_homes: false }
+    }
+
+    /// Notes that another relay has answered.
+    pub fn on_answer(&mut self, call: &mut Call, cx: &mut Context<'_>) {
+        self.set_reachable(call, PartitionDetector::Answered, cx);
+    }
+
+    /// Whether it reaches no other relay, as far as this call or any other has shown.
+    pub fn is_partitioned(&self, cx: &Context<'_>) -> bool {
+        self.partition.is_lost() || cx.shard.summary.partitioned
+    }
+
+    /// Pings every link, if that is due.
+    pub fn check_partition(&mut self, call: &mut Call, cx: &mut Context<'_>) {
+        if cx.now >= self.partition.deadline() {
+            let filters = call.links.open.values().filter_map(|link| link.filter.as_ref());
+            let rtt = filters.filter_map(|filter| filter.trunk.rtt()).min();
+            let pinged = self.partition.pinged(cx.now, rtt.unwrap_or(params().initial_rtt));
+            call.links.open.keys().for_each(|&conn| cx.net.send(conn, Message::Ping));
+            self.set_reachable(call, pinged, cx);
+        }
+    }
+
+    /// Tells the camera and the shards at once if a partition has begun or ended.
+    fn set_reachable(
+        &mut self,
+        call: &mut Call,
+        partition: PartitionDetector,
+        cx: &mut Context<'_>,
+    ) {
+        if std::mem::replace(&mut self.partition, partition).is_lost() != partition.is_lost() {
+            self.report_partition(call, cx);
+            call.post(|name| ShardMessage::Partitioned(name, partition.is_lost()), cx);
+        }
+    }
+
+    /// Has viewers look elsewhere while neither home answers. Relays that are cut off together still
+    /// hear each other, and their viewers would take the camera to be away.
+    pub fn report_missing_homes(&mut self, call: &Call, cx: &mut Context<'_>) {
+        let is_missing = |home| call.links.is_missing(cx.now, home);
+        let live = call.homes.as_ref().filter(|homes| !homes.ended);
+        let misses_homes = live.is_some_and(|homes| homes.relays().all(is_missing));
+        if std::mem::replace(&mut self.misses_homes, misses_homes) || misses_homes {
+            call.post(|name| ShardMessage::MissesHomes(name, misses_homes), cx);
+        }
+    }
+
+    /// Tells the cameras and the operator whether it is partitioned, if that has changed.
+    pub fn report_partition(&mut self, call: &mut Call, cx: &mut Context<'_>) {
+        let partitioned = self.is_partitioned(cx);
+        if std::mem::replace(&mut self.was_partitioned, partitioned) != partitioned {
+            let kind = if partitioned { EventKind::Partitioned } else { EventKind::Rejoined };
+            cx.shard.events.push(RelayEvent::of_call(kind, &call.name, None));
+        }
+        call.sources
+            .iter_mut()
+            .for_each(|(&conn, source)| source.send_partitioned(conn, partitioned, cx));
+    }
+}

@@ -1,0 +1,191 @@
+//! A router's part in a call's room. Each relay's part of the state goes up both trees and is summed
+//! on the way, and the sum comes down again as the base does. Signals spread along every link of both.
+
+mod floor;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use panorelay_proto::decisions::Decisions;
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::member::RelayId;
+use panorelay_proto::room::RoomState;
+use panorelay_proto::units::Time;
+use panorelay_proto::wire::{Datagram, Message, Signal, SignalBody, Want};
+
+use self::floor::Floor;
+use super::call::Call;
+use super::links::Link;
+use super::tree::Parents;
+use crate::context::Context;
+use crate::params::room::params;
+use crate::shard_message::ShardMessage;
+
+/// Where an account of the room has come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Origin {
+    /// A shard of this relay, about its own viewers.
+    Shard(usize),
+    /// A child, about itself and all below it; or a parent, about everyone.
+    Link(ConnId),
+}
+
+/// The last that one [`Origin`] has said.
+struct Account {
+    source: Source,
+    at: Time,
+    state: Arc<RoomState>,
+}
+
+#[derive(Clone, Copy)]
+enum Source {
+    Shard,
+    Child,
+    /// In the tree of this home.
+    Parent(RelayId),
+}
+
+#[derive(Default)]
+pub(super) struct RoomRouter {
+    accounts: BTreeMap<Origin, Account>,
+    /// What was last sent up the tree in which it has no children: its own viewers.
+    own: Arc<RoomState>,
+    /// What was last sent up the other: the viewers of all below it too.
+    gathered: Arc<RoomState>,
+    /// What was last sent to its children: everyone, as their tree knows them.
+    passed_down: Arc<RoomState>,
+    /// What was last sent to the shards: everyone in the call.
+    pub everyone: Arc<RoomState>,
+    refresh_at: Option<Time>,
+    floor: Floor,
+}
+
+impl RoomRouter {
+    /// Takes an account of the room, which has come by `link` unless it is a shard's.
+    pub fn on_state(
+        &mut self,
+        at: Time,
+        origin: Origin,
+        link: Option<&Link>,
+        state: Arc<RoomState>,
+    ) {
+        let source = match link {
+            None => Source::Shard,
+            Some(link) if link.dialled => Source::Parent(link.pull.home),
+            Some(_) => Source::Child,
+        };
+        self.accounts.insert(origin, Account { source, at, state });
+    }
+
+    /// Stops counting a child that has gone to another parent.
+    pub fn forget_child(&mut self, conn: ConnId) {
+        self.accounts.remove(&Origin::Link(conn));
+    }
+
+    /// Passes on a signal from a viewer of this relay, or from another relay on the link `from`.
+    pub fn on_signal(
+        &mut self,
+        from: Option<ConnId>,
+        signal: Signal,
+        call: &mut Call,
+        cx: &mut Context<'_>,
+    ) {
+        if !self.floor.admit(cx.now, &self.everyone, &signal) {
+            return;
+        }
+        let sender = from.and_then(|conn| call.links.open.get(&conn));
+        let is_from_home = sender.is_some_and(|it| it.dialled && it.relay == it.pull.home);
+        call.links.each_flowing(|conn, link| {
+            // What comes from a home has been to both already.
+            let is_onward = !link.dialled || !is_from_home;
+            // A relay that is not heard may still hear, and its viewers have no reason to leave it.
+            if link.pull.want > Want::Nothing && is_onward && Some(conn) != from {
+                cx.net.send_datagram(conn, Datagram::Signal(signal.clone()));
+            }
+        });
+        // The camera puts voices into its frames, which is how they are recorded.
+        if let (Some(camera), SignalBody::Voice { .. }) = (recording_camera(call), &signal.body) {
+            cx.net.send_datagram(camera, Datagram::Signal(signal.clone()));
+        }
+        call.post(|name| ShardMessage::SignalDown(name, signal.clone()), cx);
+    }
+
+    /// The new values of `own`, `gathered`, `passed_down` and `everyone`. What comes down one tree is
+    /// never passed down the other, where it would circle for ever.
+    fn merge_accounts(&self, parents: &Parents) -> [RoomState; 4] {
+        let [mut own, mut gathered, mut passed_down, mut everyone] =
+            [(); 4].map(|()| RoomState::default());
+        for Account { state, source, .. } in self.accounts.values() {
+            match *source {
+                Source::Shard => own.add(state),
+                Source::Child => gathered.add(state),
+                Source::Parent(home) if parents.forwards() == Some(home) => {
+                    passed_down.union(state)
+                }
+                Source::Parent(_) => everyone.union(state),
+            }
+        }
+        gathered.add(&own);
+        passed_down.union(&gathered);
+        everyone.union(&passed_down);
+        [own, gathered, passed_down, everyone]
+    }
+
+    /// Merges the accounts of the room, and sends on what has changed or is due to be repeated.
+    pub fn tick(
+        &mut self,
+        call: &mut Call,
+        parents: &Parents,
+        decisions: &Decisions,
+        cx: &mut Context<'_>,
+    ) {
+        self.accounts.retain(|_, account| cx.now - account.at < params().refresh_interval * 3.0);
+        if self.accounts.is_empty() && !self.everyone.is_in_use() && self.floor.is_silent() {
+            return;
+        }
+        let [own, gathered, passed_down, mut everyone] = self.merge_accounts(parents);
+        self.floor.list_heard(cx.now, &self.everyone, &mut everyone, decisions);
+        let is_due = self.refresh_at.is_none_or(|at| cx.now >= at) && everyone.is_in_use();
+        if is_due {
+            self.refresh_at = Some(cx.now + params().refresh_interval);
+        }
+        let news = |sent: &mut Arc<RoomState>, state: RoomState| {
+            let is_news = is_due || **sent != state;
+            *sent = Arc::new(state);
+            is_news.then(|| sent.clone())
+        };
+        let own = news(&mut self.own, own);
+        let gathered = news(&mut self.gathered, gathered);
+        let down = news(&mut self.passed_down, passed_down);
+        let local = news(&mut self.everyone, everyone);
+        call.links.each_flowing(|conn, link| {
+            let state = match link.dialled {
+                false => &down,
+                true if !parents.includes(link.relay) => &None,
+                true if parents.forwards() == Some(link.pull.home) => &gathered,
+                true => &own,
+            };
+            if let Some(state) = state
+                && carries_room(cx.now, link)
+            {
+                cx.net.send(conn, Message::RoomState(Box::new(RoomState::clone(state))));
+            }
+        });
+        if let Some(state) = local {
+            call.post(|name| ShardMessage::RoomDown(name, state.clone()), cx);
+        }
+    }
+}
+
+/// Whether the base flows on a link, in either direction.
+fn carries_room(now: Time, link: &Link) -> bool {
+    link.pull.want > Want::Nothing && link.is_alive(now)
+}
+
+/// The camera, if this relay is a home and the take is recorded.
+fn recording_camera(call: &Call) -> Option<ConnId> {
+    let is_recorded = call.homes.as_ref().is_some_and(|homes| homes.record.is_on());
+    let cameras = call.sources.iter().filter(|(_, it)| is_recorded && it.take.is_some());
+    // A camera that reconnects leaves a silent connection behind.
+    cameras.max_by_key(|(_, it)| it.heard).map(|(&conn, _)| conn)
+}
