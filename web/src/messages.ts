@@ -1,6 +1,6 @@
 /** What the three threads tell each other: the network's, the decoders' and the page's. */
 
-import type { LivePicture } from "./decode/pipeline";
+import type { LateTile, LivePicture } from "./decode/pipeline";
 import type { Limits, Picture, Take, Unit } from "./media";
 import type { ReplayCommand, ReplayEvent, Subject } from "./replay/types";
 import type { RoomInput, RoomOutput } from "./room/types";
@@ -165,4 +165,5 @@ export type DecodeCommand =
 /** From the decoders' thread to the page. A take comes this way to stay ahead of its pictures. */
 export type DecodeEvent =
   | { type: "take"; take: Take }
-  | { type: "decoded"; decoded: LivePicture; limits: Omit<Limits, "pixelsPerDeg"> };
+  | { type: "decoded"; decoded: LivePicture; limits: Omit<Limits, "pixelsPerDeg"> }
+  | { type: "late"; late: LateTile };

@@ -2,7 +2,7 @@
 
 import { areFinite, cleanLimits, complain } from "./clean";
 import { release } from "./decode/image";
-import { imagesOf, type LivePicture } from "./decode/pipeline";
+import { imagesOf, type LivePicture, withTile } from "./decode/pipeline";
 import { RenderQueue, sharedNowMs } from "./draw/queue";
 import { Surface } from "./draw/surface";
 import { bindControls } from "./input/controls";
@@ -248,6 +248,12 @@ export class Viewer {
         this.decoded.push(event.decoded, sharedNowMs());
         this.learned = event.limits;
         break;
+      case "late": {
+        const { late } = event;
+        if (!this.decoded.amend(late.frame, (picture) => withTile(picture, late)))
+          release(late.image);
+        break;
+      }
       case "room":
         this.room.hear(event.output);
         break;

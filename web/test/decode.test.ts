@@ -99,6 +99,8 @@ function stock(units: UnitBuffer, frame: number, best: Level = 2): void {
   }
 }
 
+const nameOf = (image: object) => (image as { name?: string }).name ?? "";
+
 /** Plays a call through a pipeline. */
 class Player {
   readonly device: Device = { decoders: NO_DECODER_LIMIT, speed: NO_SPEED_LIMIT };
@@ -109,6 +111,8 @@ class Player {
   far: number[] = [];
   /** How many frames arrive before they are due. */
   lead = 0;
+  /** How long a picture waits to be drawn. */
+  drawMs = 10;
   private wanted: number[] = [];
   private frame = 0;
   private readonly pipeline = new Pipeline(
@@ -117,9 +121,10 @@ class Player {
     this.device,
     () => ({ inView: this.wanted, near: this.near, far: this.far }),
     (decoded) => {
-      this.shown.push(imagesOf(decoded).map((image) => (image as { name?: string }).name ?? ""));
-      queueMicrotask(() => this.pipeline.onTaken());
+      this.shown.push(imagesOf(decoded).map(nameOf));
+      setTimeout(() => this.pipeline.onTaken(), this.drawMs);
     },
+    ({ image }) => this.shown.at(-1)?.push(nameOf(image)),
   );
 
   /** The tiles of the last picture delivered. */
@@ -163,7 +168,7 @@ test("a tile is entered by its chain, and then costs only the units that its dec
   expect((await player.play(2, [1])).at(-1)).toEqual(["0/8", `${TOP_OF_1}/8`]);
   player.skip(2);
   await player.play(1, [1]);
-  expect(fedOf(TOP_OF_1)).toEqual([0, 4, 6, 8, 10, 11]);
+  expect(fedOf(TOP_OF_1)).toEqual([0, 4, 6, 7, 8, 10, 11]);
   expect(fedOf(trackOf(2, 2))).toEqual([]);
 });
 
@@ -185,8 +190,8 @@ test.each([1, 8])(
     await player.play(7, []);
     player.near = [0];
     await player.play(2, [6, 5, 4, 1, 2, 3]);
-    const caughtUp = platform.fed.filter((name) => name.endsWith("/6")).slice(1);
-    expect(caughtUp).toEqual([6, 5, 4, 1, 2, 3, 0].map((tile) => `${trackOf(tile, 2)}/6`));
+    const order = [6, 5, 4, 1, 2, 3, 0].map((tile) => `${trackOf(tile, 2)}/6`);
+    expect(platform.fed.filter((name) => order.includes(name))).toEqual(order);
     expect(player.tiles).toEqual(TILES.slice(0, 7));
   },
 );
@@ -208,6 +213,22 @@ test("a tile is entered at the level that is being sent, and not at a better one
   await player.play(4, []);
   expect((await player.play(2, [1])).at(-1)).toEqual(["0/10", `${trackOf(1, 0)}/10`]);
 });
+
+test.each([8, 9])(
+  "frame %i does not wait for a new tile, which joins it until it is drawn",
+  async (frame) => {
+    const player = new Player();
+    [player.lead, player.drawMs] = [2, 25];
+    player.skip(2);
+    await player.play(frame, []);
+    platform.frameMs = 4;
+    const playing = player.play(2, [1]);
+    expect(player.shown.at(-1)).toEqual([`0/${frame}`]);
+    const pictures = [frame, frame + 1].map((it) => [`0/${it}`, `${TOP_OF_1}/${it}`]);
+    expect(await playing).toEqual(pictures);
+    expect(fedOf(TOP_OF_1)).toEqual([0, 4, 8, 9, 10, 11].filter((it) => it <= frame + 2));
+  },
+);
 
 test("a picture whose units came early is ready when it is due", async () => {
   const player = new Player();

@@ -9,7 +9,8 @@ function delays(maxHoldMs: number, tookMs: (frame: number) => number): number[] 
   const queue = new RenderQueue(maxHoldMs);
   const drawn = [];
   for (let [nowMs, frame] = [0, 0]; drawn.length < 300; nowMs++) {
-    if (nowMs >= frame * FRAME_MS + tookMs(frame)) queue.push({ dueMs: frame++ * FRAME_MS }, nowMs);
+    if (nowMs >= frame * FRAME_MS + tookMs(frame))
+      queue.push({ frame, dueMs: frame++ * FRAME_MS }, nowMs);
     if (nowMs % REDRAW_MS === 0) drawn.push(...queue.take(nowMs).map(({ dueMs }) => nowMs - dueMs));
   }
   return drawn;

@@ -76,6 +76,12 @@ export class Decoder {
     return new Promise((finish) => this.begin(missing(chain, this.fed), true, finish));
   }
 
+  /** Whether it has been fed this frame of a track, or a later one. */
+  hasReached(track: number, frame: number): boolean {
+    const last = this.fed.at(-1);
+    return last?.track === track && last.frame >= frame;
+  }
+
   /** How many units it must be fed to have had all of a chain. */
   lacking(chain: readonly Unit[]): number {
     return chain.at(-1) === this.fed.at(-1) ? 0 : missing(chain, this.fed).length;

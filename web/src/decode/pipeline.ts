@@ -2,8 +2,9 @@
  * Decodes whole pictures: the base and the tiles in sight, all of one frame.
  *
  * A picture is begun as soon as the one before it has left, and takes in each tile that arrives or comes
- * into view until it is due. So it is mostly ready by then. Meanwhile other decoders catch up
- * with the tracks that it will need next, as their chains arrive.
+ * into view. So it is mostly ready when it is due. It then leaves without waiting for any new tile, since
+ * one can still join it until the page has drawn it. Meanwhile other decoders catch up with the tracks
+ * that it will need next, as their chains arrive.
  */
 
 import { BASE, type Level, type Picture, type Take, type Unit } from "../media";
@@ -18,8 +19,6 @@ import type { Wanted } from "./wanted";
 
 /** How long after it is due a picture waits for a tile that is showing, which would else flicker. */
 const TILE_TIMEOUT_MS = 150;
-/** For any other tile it waits only this share of a frame interval. */
-const ENTRY_TIMEOUT_FRAMES = 0.25;
 /** How many chains are decoded at once. More would take the cores from the tiles that are showing. */
 const maxEntering = () => Math.ceil(navigator.hardwareConcurrency / 2);
 /**
@@ -47,11 +46,25 @@ type Due = Pick<Picture, "frame" | "dueMs">;
 /** A decoded picture of the live call. */
 export type LivePicture = Decoded & Due;
 
+/** A tile for a picture that has been delivered, in place of what that has there. */
+export interface LateTile {
+  readonly frame: number;
+  readonly tile: number;
+  readonly level: Level;
+  readonly image: Image;
+}
+
 /** All of a picture's images. */
 export const imagesOf = ({ base, tiles }: Decoded) => [
   base,
   ...[...tiles.values()].map((it) => it.image),
 ];
+
+/** The picture with a late tile in it. The image that this replaces is released. */
+export function withTile(picture: LivePicture, late: LateTile): LivePicture {
+  release(picture.tiles.get(late.tile)?.image);
+  return { ...picture, tiles: new Map(picture.tiles).set(late.tile, late) };
+}
 
 /** A picture that is being decoded. */
 interface Job {
@@ -65,8 +78,8 @@ interface Job {
   /** The tracks that have been given to decoders, and those of them that have not come back. */
   readonly begun: Set<number>;
   readonly awaited: Set<Choice>;
-  /** Which of those it still waits for. */
-  patience: "all" | "showing" | "none";
+  /** Whether it has stopped waiting for those. */
+  isOverdue?: boolean;
 }
 
 /** Takes the newest picture whenever it has room, so a slow device skips frames. */
@@ -79,6 +92,8 @@ export class Pipeline {
   private begunFrame = -1;
   private wanted: Wanted = { inView: [], near: [], far: [] };
   private jobs: Job[] = [];
+  /** The last picture that has left, until the page has taken it. */
+  private delivered: Job | undefined;
   private depth = DEPTH.least;
   private undrawn = 0;
   /** The tiles of the last picture, and those that have been decoded since. */
@@ -96,6 +111,7 @@ export class Pipeline {
     private readonly device: Device,
     private readonly look: () => Wanted,
     private readonly deliver: (decoded: LivePicture) => void,
+    private readonly deliverLate: (late: LateTile) => void,
   ) {
     this.units = new UnitBuffer(take.maxChainFrames);
     this.pool = new Pool(codec, device);
@@ -121,21 +137,21 @@ export class Pipeline {
 
   /** Notes that units have come which the next picture may need. */
   reconsider(): void {
-    const newest = this.jobs.at(-1);
-    if (newest?.patience === "all") this.fill(newest);
+    const newest = this.jobs.at(-1) ?? this.delivered;
+    if (newest) this.fill(newest);
     this.advance();
   }
 
   /** Notes that the page is done with a picture. */
   onTaken(): void {
-    this.undrawn--;
+    if (--this.undrawn === 0) this.delivered = undefined;
     this.advance();
   }
 
   /** Drops the pictures under way and closes the decoders, until the next offer. */
   rest(): void {
     for (const job of this.jobs) this.drop(job);
-    this.due = undefined;
+    this.due = this.delivered = undefined;
     this.entries.clear();
     this.showing.clear();
     this.pool.close();
@@ -163,7 +179,7 @@ export class Pipeline {
     for (let job = this.jobs[0]; job?.dueMs !== undefined && this.isDone(job); job = this.jobs[0]) {
       const { frame, dueMs, base, tiles } = job;
       if (base) {
-        this.jobs.shift();
+        this.delivered = this.jobs.shift();
         this.undrawn++;
         this.showing = new Set(tiles.keys());
         this.deliver({ frame, dueMs, base, tiles });
@@ -181,19 +197,17 @@ export class Pipeline {
     this.catchUp();
   }
 
-  private isDone({ base, tiles, awaited, patience }: Job): boolean {
+  private isDone({ base, tiles, awaited, isOverdue }: Job): boolean {
     if (!base) return base === null;
     const wouldFlicker = ({ tile }: Choice) => this.showing.has(tile) && !tiles.has(tile);
-    return patience === "all"
-      ? awaited.size === 0
-      : patience === "none" || ![...awaited].some(wouldFlicker);
+    return isOverdue || ![...awaited].some(wouldFlicker);
   }
 
   private begin(frame: number, due?: Due): void {
     const chain = this.units.chain(BASE, frame);
     if (!chain) return;
     const [tiles, begun, awaited] = [new Map(), new Set<number>(), new Set<Choice>()];
-    const job: Job = { frame, beganMs: performance.now(), tiles, begun, awaited, patience: "all" };
+    const job: Job = { frame, beganMs: performance.now(), tiles, begun, awaited };
     this.begunFrame = frame;
     this.jobs.push(job);
     const { base } = this.pool;
@@ -211,16 +225,13 @@ export class Pipeline {
   private startWaiting(job: Job): void {
     const leavesNow = job === this.jobs[0] && job.awaited.size === 0;
     if (job.dueMs === undefined || !job.base || leavesNow) return;
-    const lessen = (patience: Job["patience"]) => () => {
-      job.patience = patience;
+    setTimeout(() => {
+      job.isOverdue = true;
       this.advance();
-    };
-    const entryMs = Math.min((1000 / this.take.fps) * ENTRY_TIMEOUT_FRAMES, TILE_TIMEOUT_MS);
-    setTimeout(lessen("showing"), entryMs);
-    setTimeout(lessen("none"), TILE_TIMEOUT_MS);
+    }, TILE_TIMEOUT_MS);
   }
 
-  /** Begins each track that a picture should have by now, and has not begun. */
+  /** Begins each track that a picture should have by now, and that the undrawn one before it should. */
   private fill(job: Job): void {
     const situation: Situation = {
       frame: job.frame,
@@ -233,14 +244,18 @@ export class Pipeline {
     const chosen = chooseTracks(situation);
     const entries = entriesOf(situation, chosen);
     const decoders = this.pool.assign([...chosen, ...entries].map((it) => it.track));
-    for (const choice of chosen) {
-      const decoder = decoders.get(choice.track);
-      if (decoder && !job.begun.has(choice.track)) this.beginTile(job, choice, decoder);
+    const { delivered } = this;
+    if (delivered) {
+      const choices = chooseTracks({ ...situation, frame: delivered.frame });
+      for (const choice of choices) this.beginTile(delivered, choice, decoders.get(choice.track));
     }
+    for (const choice of chosen) this.beginTile(job, choice, decoders.get(choice.track));
     this.entries.clear();
     for (const entry of entries) {
       const decoder = decoders.get(entry.track);
-      if (decoder) this.entries.set(decoder, entry);
+      // Catching up gives no image, so it stops short of a frame that can still be shown.
+      const ancestors = entry.ancestors.filter((unit) => unit.frame < (delivered ?? job).frame);
+      if (decoder && ancestors.length > 0) this.entries.set(decoder, { ...entry, ancestors });
     }
   }
 
@@ -270,16 +285,20 @@ export class Pipeline {
   }
 
   /** A tile that is slow or broken is left out, so that a lower level or the base shows there. */
-  private beginTile(job: Job, choice: Choice, decoder: Decoder): void {
+  private beginTile(job: Job, choice: Choice, decoder: Decoder | undefined): void {
     const { tile, level, track, chain } = choice;
-    if (decoder.pending >= this.depth) return;
+    const isBetter = () => level > (job.tiles.get(tile)?.level ?? -1);
+    if (!decoder || decoder.pending >= this.depth || job.begun.has(track) || !isBetter()) return;
+    if (job === this.delivered && decoder.hasReached(track, job.frame)) return;
     job.begun.add(track);
     job.awaited.add(choice);
     void decoder.decode(chain).then((image) => {
       if (image) this.showing.add(tile);
-      const other = job.tiles.get(tile);
-      if (image && this.jobs.includes(job) && level > (other?.level ?? -1)) {
-        release(other?.image);
+      if (image && isBetter() && job === this.delivered) {
+        job.tiles.set(tile, { level, image });
+        this.deliverLate({ frame: job.frame, tile, level, image });
+      } else if (image && isBetter() && this.jobs.includes(job)) {
+        release(job.tiles.get(tile)?.image);
         job.tiles.set(tile, { level, image });
       } else {
         release(image);

@@ -9,7 +9,7 @@ import type { DecodeCommand, DecodeEvent } from "../messages";
 import { gaze, type Viewport } from "../sphere";
 import { recycle, transferable } from "./image";
 import { type Device, limitsOf, NO_DECODER_LIMIT, NO_SPEED_LIMIT } from "./limits";
-import { imagesOf, type LivePicture, type Pipeline } from "./pipeline";
+import { imagesOf, type LateTile, type LivePicture, type Pipeline } from "./pipeline";
 import { plugIn } from "./plug-in";
 import { tileChooser } from "./wanted";
 
@@ -27,6 +27,11 @@ function deliver(decoded: LivePicture): void {
   postMessage(event, { transfer: imagesOf(decoded).map(transferable) });
 }
 
+function deliverLate(late: LateTile): void {
+  const event: DecodeEvent = { type: "late", late };
+  postMessage(event, { transfer: [transferable(late.image)] });
+}
+
 async function checkHardware(codec: string): Promise<boolean> {
   const isWrong = await isHardwareWrong(relay, codec);
   // The check may have held a decoder that the pool was refused.
@@ -40,7 +45,14 @@ function begin(take: Take): void {
   postMessage({ type: "take", take } satisfies DecodeEvent);
   if (!take.codec) return;
   const choose = tileChooser(take.layout);
-  pipeline = new plugIn.Pipeline(take, take.codec, device, () => choose(viewport), deliver);
+  pipeline = new plugIn.Pipeline(
+    take,
+    take.codec,
+    device,
+    () => choose(viewport),
+    deliver,
+    deliverLate,
+  );
   const [{ pool }, check] = [pipeline, checks.get(take.codec) ?? checkHardware(take.codec)];
   checks.set(take.codec, check);
   void check.then((isWrong) => (isWrong ? pool.avoidHardware() : undefined));

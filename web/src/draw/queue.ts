@@ -15,7 +15,7 @@ const CADENCE_MS = 4;
 export const sharedNowMs = () => performance.timeOrigin + performance.now();
 
 /** The pictures between the decoders and the canvas. */
-export class RenderQueue<Picture extends { readonly dueMs: number }> {
+export class RenderQueue<Picture extends { readonly frame: number; readonly dueMs: number }> {
   private readonly pictures: Picture[] = [];
   /** The least and the most time that recent pictures took from being due to being decoded. */
   private leastMs = Number.POSITIVE_INFINITY;
@@ -33,6 +33,14 @@ export class RenderQueue<Picture extends { readonly dueMs: number }> {
     const mostMs = Math.max(this.delayMs - SLEW_MS, tookMs);
     this.delayMs = Math.min(mostMs, this.leastMs + this.maxHoldMs);
     this.pictures.push(picture);
+  }
+
+  /** Changes the picture of a frame, and says whether that was still waiting. */
+  amend(frame: number, change: (picture: Picture) => Picture): boolean {
+    const index = this.pictures.findIndex((it) => it.frame === frame);
+    const picture = this.pictures[index];
+    if (picture) this.pictures[index] = change(picture);
+    return picture !== undefined;
   }
 
   /** Takes out the pictures whose time has come by `nowMs`, the oldest first. */
