@@ -9,6 +9,7 @@ It needs root, or a user namespace as in `make measure-browser`.
 """
 
 import argparse
+import gzip
 import json
 import shlex
 import subprocess
@@ -36,6 +37,15 @@ HEADING = [
 ]
 
 
+def judge_with_uplink(program: Path, out: Path, mbps: int) -> None:
+    """Judges a run again as if its camera had had this uplink, which caps the owed level."""
+    path = out / "history/cameras/0.json.gz"
+    camera = json.loads(gzip.decompress(path.read_bytes())) | {"uplink": [[0, mbps * 10**6]]}
+    path.write_bytes(gzip.compress(json.dumps(camera).encode()))
+    (out / "report.json").unlink()
+    subprocess.run([program, "check", out], capture_output=True, check=False)
+
+
 def measure(args: argparse.Namespace, viewer: str) -> dict[str, Any]:
     out = args.out / args.scenario.stem / viewer.replace("/", "-")
     command = [
@@ -61,6 +71,8 @@ def measure(args: argparse.Namespace, viewer: str) -> dict[str, Any]:
     ran = subprocess.run(command, capture_output=True, text=True, check=False)
     if not (out / "report.json").exists():
         sys.exit(f"{viewer}: {ran.stderr}")
+    if args.owed_uplink:
+        judge_with_uplink(args.program, out, args.owed_uplink)
     report: dict[str, Any] = json.loads((out / "report.json").read_text())
     return report
 
@@ -93,6 +105,12 @@ def main() -> None:
         "--only", nargs="+", choices=["native", *BROWSERS], default=["native", *BROWSERS]
     )
     parser.add_argument("--traces", type=Path, help="without it, modelled heads stand in")
+    parser.add_argument(
+        "--owed-uplink",
+        type=int,
+        metavar="MBPS",
+        help="owe no higher level than such an uplink would: 40 for the hall's middle level",
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument(
         "--footage",

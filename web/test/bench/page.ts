@@ -138,10 +138,10 @@ export async function play(Player: typeof Viewer, part: Assignment, settings: Se
     channel.onmessage = ({ data }) => resolve(data);
     channel.postMessage("ask");
   });
-  const { limits } = viewer;
+  const { limits, status } = viewer;
   viewer.close();
   const received = handed.received.map((unit) => ({ ...unit, at: ofRun(unit.at) }));
   const composed = handed.composed.map(([at, ...rest]): Shown => [ofRun(at), ...rest]);
   const shown = (settings.composed ? composed : drawn).filter(([at]) => at < part.leave);
-  return { notes, estimates, received, shown, composed, limits };
+  return { notes, estimates, received, shown, composed, limits, status };
 }

@@ -72,9 +72,17 @@ async function answer(request: IncomingMessage): Promise<string | Buffer> {
     case "/start":
       console.log("ready");
       return (await lines.next()).value;
-    case "/seen":
-      console.log(await text(request));
+    case "/seen": {
+      const seen = await text(request);
+      const { status } = JSON.parse(seen);
+      if (["codec", "unsupported"].includes(status)) {
+        console.error(
+          `${options.browser} cannot play the call (${status}). Firefox needs ffmpeg for H.264.`,
+        );
+        input.close();
+      } else console.log(seen);
       return "";
+    }
     default:
       return readFile(`${options.player}/${basename(request.url ?? "")}`).catch(() => "");
   }
