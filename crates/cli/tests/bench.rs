@@ -49,6 +49,25 @@ fn judged(folder: &Path, output: &Output) -> Value {
 }
 
 #[test]
+fn viewers_on_real_tcp_behind_shaped_links_outlive_their_relay() {
+    let in_namespace = |script: &str| {
+        let mut command = Command::new("unshare");
+        command.args(["-rn", "sh", "-c", script]);
+        command
+    };
+    if !in_namespace("ip tuntap add mode tun").status().is_ok_and(|it| it.success()) {
+        return eprintln!("skipped: this machine allows no TUN device in a user namespace");
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let scenario = SCENARIO.replace("link =", "transport = 'websocket', link =");
+    let kill = "[[events]]\nat_s = 4\nfault = { kind = 'kill', relay = 'busiest' }";
+    std::fs::write(folder.path().join("tcp.toml"), scenario + kill).unwrap();
+    let mut bench = in_namespace("ip link set lo up && exec \"$0\" bench tcp.toml --out .");
+    let output = bench.arg(PROGRAM).current_dir(&folder).output().unwrap();
+    assert_eq!(judged(folder.path(), &output)["faults"].as_array().unwrap().len(), 1);
+}
+
+#[test]
 fn no_kind_of_fault_breaks_a_promise() {
     let faults = [
         ("kill", "busiest"),

@@ -4,6 +4,7 @@
 //! between the two passes its client's [`Link`], so TCP meets the same queue, delay and loss as UDP.
 //! All addresses are of loopback, since relays without keys serve no others and browsers trust these.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::net::Ipv4Addr;
@@ -25,7 +26,7 @@ const DESTINATION: Range<usize> = 16..20;
 /// How many packets a device holds for a gateway that is late. It drops any more, unknown to the model.
 const DEVICE_QUEUE: u32 = 100_000;
 /// At most so many packets are read before those that are due are sent.
-const READ_BATCH: usize = 64;
+const READ_BATCH: usize = 1024;
 /// How often an idle gateway asks whether it should go on.
 const IDLE_WAKE: TimeDelta = TimeDelta::ms(50);
 
@@ -79,48 +80,28 @@ impl Gateway {
         })
     }
 
-    /// Carries packets over each client's link for as long as `clock` gives the run's time, and returns
-    /// how late they were handed over. `on_shaped` is told how long each packet for a client queued.
-    /// `share` says when such a packet, of so many bytes, leaves a bottleneck that the client shares with others.
+    /// Begins to carry packets over each client's link.
+    pub fn traffic(&self, links: &[Link]) -> Traffic<'_> {
+        let ways = links.iter().map(|link| [link.forward(), link.backward()]).collect();
+        Traffic { gateway: self, ways, in_flight: BTreeMap::new(), count: 0 }
+    }
+
+    /// Carries the packets of one client for as long as `clock` gives the run's time, and returns how late
+    /// they were handed over. `on_shaped` is told how long each packet for the client queued.
     pub fn run(
         &self,
-        links: &[Link],
-        mut share: impl FnMut(usize, Time, usize) -> Option<Result<Time, Dropped>>,
+        link: Link,
         clock: impl Fn() -> Option<Time>,
-        mut on_shaped: impl FnMut(usize, Time, Result<TimeDelta, Dropped>),
+        mut on_shaped: impl FnMut(Time, Result<TimeDelta, Dropped>),
     ) -> io::Result<Histogram> {
-        let mut ways: Vec<[LinkDirection; 2]> =
-            links.iter().map(|link| [link.forward(), link.backward()]).collect();
-        // By time of arrival and then of reading: the side that a packet is for, and its bytes.
-        let mut in_flight = std::collections::BTreeMap::new();
-        let (mut lateness, mut buffer, mut count) = (Histogram::default(), [0; MTU_BYTES], 0_u64);
+        let (mut traffic, mut lateness) = (self.traffic(&[link]), Histogram::default());
         while let Some(now) = clock() {
-            for (side, field) in [DESTINATION, SOURCE].into_iter().enumerate() {
-                for _ in 0..READ_BATCH {
-                    let Some(packet) = read(&self.devices[side], &mut buffer)? else { break };
-                    let client = self.client_at(packet, field.clone());
-                    let Some(client) = client.filter(|&it| it < ways.len()) else { continue };
-                    let way = &mut ways[client][side];
-                    let bytes = packet.len().saturating_sub(HEADER_BYTES);
-                    let shared =
-                        (field == DESTINATION).then(|| share(client, now, bytes)).flatten();
-                    let wait = shared.unwrap_or_else(|| way.admit(now, bytes)).and_then(|leaves| {
-                        count += 1;
-                        in_flight.insert((way.carry(leaves)?, count), (1 - side, packet.to_vec()));
-                        Ok(leaves - now)
-                    });
-                    if field == DESTINATION {
-                        on_shaped(client, now, wait);
-                    }
-                }
+            traffic.take_in(now, |_, _| None, |_, fate| on_shaped(now, fate))?;
+            while traffic.deadline() <= now {
+                lateness.record(now - traffic.deadline());
+                traffic.hand_over()?;
             }
-            while let Some(first) = in_flight.first_entry().filter(|it| it.key().0 <= now) {
-                let ((due, _), (side, packet)) = first.remove_entry();
-                lateness.record(now - due);
-                self.devices[side].send(&packet)?;
-            }
-            let next = in_flight.keys().next().map(|&(due, _)| due - clock().unwrap_or(due));
-            self.wait(next.unwrap_or(IDLE_WAKE).min(IDLE_WAKE));
+            self.wait(traffic.deadline().min(now + IDLE_WAKE) - clock().unwrap_or(now));
         }
         Ok(lateness)
     }
@@ -132,9 +113,62 @@ impl Gateway {
     }
 
     /// Waits for a packet from either side. A signal only ends the wait early.
-    fn wait(&self, at_most: TimeDelta) {
+    pub fn wait(&self, at_most: TimeDelta) {
         let mut devices = self.devices.each_ref().map(|it| PollFd::new(it, PollFlags::IN));
         _ = poll(&mut devices, clock::duration(at_most).try_into().ok().as_ref());
+    }
+}
+
+/// The packets that are on a gateway's links.
+pub struct Traffic<'a> {
+    gateway: &'a Gateway,
+    ways: Vec<[LinkDirection; 2]>,
+    /// By time of arrival and then of reading: the client that a packet is for, if any, and its bytes.
+    in_flight: BTreeMap<(Time, u64), (Option<usize>, Vec<u8>)>,
+    count: u64,
+}
+
+impl Traffic<'_> {
+    /// Puts what either side has sent on the links. `on_shaped` is told how long each packet for a client queues.
+    /// `share` says when such a packet, of so many bytes, leaves a bottleneck that the client shares with others.
+    pub fn take_in(
+        &mut self,
+        now: Time,
+        mut share: impl FnMut(usize, usize) -> Option<Result<Time, Dropped>>,
+        mut on_shaped: impl FnMut(usize, Result<TimeDelta, Dropped>),
+    ) -> io::Result<()> {
+        let mut buffer = [0; MTU_BYTES];
+        for (side, field) in [DESTINATION, SOURCE].into_iter().enumerate() {
+            for _ in 0..READ_BATCH {
+                let Some(packet) = read(&self.gateway.devices[side], &mut buffer)? else { break };
+                let client = self.gateway.client_at(packet, field.clone());
+                let Some(client) = client.filter(|&it| it < self.ways.len()) else { continue };
+                let (way, to) =
+                    (&mut self.ways[client][side], (field == DESTINATION).then_some(client));
+                let bytes = packet.len().saturating_sub(HEADER_BYTES);
+                let shared = to.and_then(|client| share(client, bytes));
+                let wait = shared.unwrap_or_else(|| way.admit(now, bytes)).and_then(|leaves| {
+                    self.count += 1;
+                    self.in_flight.insert((way.carry(leaves)?, self.count), (to, packet.to_vec()));
+                    Ok(leaves - now)
+                });
+                to.into_iter().for_each(|client| on_shaped(client, wait));
+            }
+        }
+        Ok(())
+    }
+
+    /// When the next packet arrives.
+    pub fn deadline(&self) -> Time {
+        self.in_flight.first_key_value().map_or(Time::NEVER, |(&(due, _), _)| due)
+    }
+
+    /// Gives the kernel the next packet to arrive. If it is for a client, that and the packet are returned,
+    /// and the client's socket has it by then.
+    pub fn hand_over(&mut self) -> io::Result<Option<(usize, Vec<u8>)>> {
+        let Some((_, (to, packet))) = self.in_flight.pop_first() else { return Ok(None) };
+        self.gateway.devices[usize::from(to.is_some())].send(&packet)?;
+        Ok(to.map(|client| (client, packet)))
     }
 }
 

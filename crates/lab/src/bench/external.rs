@@ -133,9 +133,8 @@ impl ExternalViewer {
         run_state.sleep_until(Time(0));
         let (mut log, end) = (ViewerLog::new(population, self.viewer), population.scenario.end());
         let clock = || Some(run_state.now()).filter(|&now| now < end && !run_state.is_abandoned());
-        let links = [population.link(self.viewer)];
-        let lateness =
-            self.gateway.run(&links, |_, _, _| None, clock, |_, at, fate| log.shaped(at, fate))?;
+        let link = population.link(self.viewer);
+        let lateness = self.gateway.run(link, clock, |at, fate| log.shaped(at, fate))?;
         if !run_state.is_abandoned() {
             serde_json::from_str::<Seen>(&self.read_line()?)?.enter_into(&mut log);
         }

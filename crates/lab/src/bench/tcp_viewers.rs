@@ -1,16 +1,14 @@
 //! Viewers whose transport is a WebSocket. TCP runs in the kernel, so they run on the wall clock behind a
-//! [`Gateway`]. Each group has one thread for its viewers and one for their links.
+//! [`Gateway`]. Each group has one thread, for its viewers and their links. As by QUIC, a viewer is told
+//! the time at which the link delivers each packet, and not that at which the thread gets round to it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 use std::{io, thread};
 
-use mio::{Events, Poll, Token};
 use panorelay_client::viewer;
-use panorelay_node::clock;
 use panorelay_node::http::{Client, Entry};
 use panorelay_node::tls::Trust;
 use panorelay_proto::machine::Machine;
@@ -24,18 +22,16 @@ use super::run_state::RunState;
 use super::websocket::{Dialer, WebSockets};
 use crate::actor::{Clock, ViewerActor};
 use crate::gateway::Gateway;
-use crate::histogram::Histogram;
-use crate::link::{Bottleneck, Dropped};
+use crate::link::Bottleneck;
 use crate::population::Population;
 
-/// A group's threads keep up with this many viewers on fast links.
+/// A group's thread keeps up with this many viewers on fast links.
 const GROUP_VIEWERS: usize = 30;
 /// How long after the end the viewers get to leave, and the longest that a thread sleeps.
 const CLOSE_TIME: TimeDelta = TimeDelta::ms(100);
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// A viewer's place in its group, when a packet for it met the link, and how long that queued.
-type Shaped = (usize, Time, Result<TimeDelta, Dropped>);
+/// A thread wakes no more often, so that it serves several packets each time.
+const TICK: TimeDelta = TimeDelta(250);
 
 /// Opens a gateway for each group. Viewers that share a link stay together.
 pub(super) fn start_tcp_viewers<'a>(
@@ -53,7 +49,7 @@ pub(super) fn start_tcp_viewers<'a>(
     }
     panorelay_node::http::allow_all_files();
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let mut groups = vec![Vec::new(); viewers.len().div_ceil(GROUP_VIEWERS).min(cores.div_ceil(3))];
+    let mut groups = vec![Vec::new(); viewers.len().div_ceil(GROUP_VIEWERS).min(cores.div_ceil(2))];
     for (dealt, viewer) in viewers.into_iter().enumerate() {
         let group = population.viewers[viewer].shared_link.unwrap_or(dealt) % groups.len();
         groups[group].push(viewer);
@@ -104,16 +100,7 @@ struct Group<'a> {
 impl Group<'_> {
     fn run(&self, run_state: &RunState) -> io::Result<Part> {
         run_state.sleep_until(Time(0));
-        let (sender, shaped) = mpsc::channel();
-        thread::scope(|scope| {
-            let viewers =
-                scope.spawn(|| self.gateway.inside(move || self.watch(run_state, &shaped)));
-            let lateness = self.carry(run_state, &sender)?;
-            let mut part =
-                viewers.join().map_err(|_| io::Error::other("a viewer has failed"))??;
-            part.lateness.merge(&lateness);
-            Ok(part)
-        })
+        self.gateway.inside(|| self.watch(run_state))
     }
 
     /// The run's time, until it is over.
@@ -122,71 +109,86 @@ impl Group<'_> {
         Some(run_state.now()).filter(|&now| now < end && !run_state.is_abandoned())
     }
 
-    fn carry(&self, run_state: &RunState, shaped: &Sender<Shaped>) -> io::Result<Histogram> {
-        let links = Vec::from_iter(self.viewers.iter().map(|&it| self.population.link(it)));
-        let mut bottlenecks = BTreeMap::new();
-        let share = |client: usize, now, bytes| {
-            let link = self.population.viewers[self.viewers[client]].shared_link?;
-            let new = || Bottleneck::new(&self.population.shared_link(link));
-            Some(bottlenecks.entry(link).or_insert_with(new).admit(now, bytes))
-        };
-        let on_shaped = |client, at, fate| _ = shaped.send((client, at, fate));
-        self.gateway.run(&links, share, || self.now(run_state), on_shaped)
-    }
-
     fn actor(&self, viewer: usize) -> ViewerActor {
         let config = ViewerActor::config(self.population, viewer, &self.members);
         let config = viewer::Config { token: self.token.clone(), ..config };
         ViewerActor::new(self.population, viewer, config, Clock::CRYSTAL_DRIFT)
     }
 
-    fn watch(&self, run_state: &RunState, shaped: &Receiver<Shaped>) -> io::Result<Part> {
-        let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1024));
+    fn watch(&self, run_state: &RunState) -> io::Result<Part> {
         let tls = Arc::new(panorelay_node::http::client_tls(self.trust.clone()));
-        let dialer = Dialer { entries: &self.entries, tls, registry: poll.registry().try_clone()? };
-        let client = |(place, &viewer)| {
-            let net = WebSockets::new(&dialer, self.gateway.address(place), Token(place));
-            (self.actor(viewer), net, Time(0))
+        let dialer = Dialer { entries: &self.entries, tls };
+        let client = |(place, &viewer)| Viewer {
+            actor: self.actor(viewer),
+            net: WebSockets::new(&dialer, self.gateway.address(place)),
+            alarm: Time(0),
         };
-        // Each has the time of the one entry of `alarms` that is not stale.
-        let mut clients = Vec::from_iter(self.viewers.iter().enumerate().map(client));
-        let mut alarms = BinaryHeap::from_iter((0..clients.len()).map(|it| Reverse((Time(0), it))));
-        let (mut part, mut due, mut busy) = (Part::default(), Vec::new(), TimeDelta::ZERO);
-        while let Some(started) = self.now(run_state) {
-            due.extend(events.iter().map(|event| (event.token().0, true)));
-            while let Some(&Reverse((at, place))) = alarms.peek().filter(|it| it.0.0 <= started) {
-                alarms.pop();
-                if clients[place].2 == at {
-                    part.lateness.record(started - at);
-                    clients[place].2 = Time::NEVER;
-                    due.push((place, false));
+        let mut viewers = Vec::from_iter(self.viewers.iter().enumerate().map(client));
+        let mut alarms = BinaryHeap::from_iter((0..viewers.len()).map(|it| Reverse((Time(0), it))));
+        let links = Vec::from_iter(self.viewers.iter().map(|&it| self.population.link(it)));
+        let (mut traffic, mut bottlenecks) = (self.gateway.traffic(&links), BTreeMap::new());
+        let (mut part, mut busy) = (Part::default(), TimeDelta::ZERO);
+        while let Some(now) = self.now(run_state) {
+            let share = |place: usize, bytes| {
+                let link = self.population.viewers[self.viewers[place]].shared_link?;
+                let new = || Bottleneck::new(&self.population.shared_link(link));
+                Some(bottlenecks.entry(link).or_insert_with(new).admit(now, bytes))
+            };
+            traffic
+                .take_in(now, share, |place, fate| viewers[place].actor.log.shaped(now, fate))?;
+            let next = loop {
+                let Reverse((alarm, place)) = *alarms.peek().unwrap_or(&Reverse((Time::NEVER, 0)));
+                let at = alarm.min(traffic.deadline());
+                if at > now {
+                    break at;
                 }
+                part.lateness.record(run_state.now() - at);
+                let event = if at == alarm {
+                    alarms.pop();
+                    (viewers[place].alarm == at).then_some((place, None))
+                } else {
+                    traffic.hand_over()?.map(|(place, packet)| (place, Some(packet)))
+                };
+                let Some((place, packet)) = event else { continue };
+                let alarm = viewers[place].step(at, packet.as_deref(), run_state);
+                alarms.extend(alarm.map(|at| Reverse((at, place))));
+            };
+            busy += run_state.now() - now;
+            run_state.sleep_until(now + TICK);
+            if next > now + TICK {
+                self.gateway.wait(next.min(now + CLOSE_TIME) - run_state.now());
             }
-            for (place, has_news) in due.drain(..) {
-                let ((actor, net, alarm), now) = (&mut clients[place], run_state.now());
-                let edge = actor.edge();
-                if has_news {
-                    net.receive(now, actor);
-                }
-                if actor.deadline() <= now {
-                    actor.wake(now, net);
-                }
-                net.flush();
-                if actor.edge() != edge {
-                    run_state.note_edge(actor.log.viewer(), actor.edge());
-                }
-                if actor.deadline() < *alarm {
-                    *alarm = actor.deadline();
-                    alarms.push(Reverse((*alarm, place)));
-                }
-            }
-            shaped.try_iter().for_each(|(place, at, fate)| clients[place].0.log.shaped(at, fate));
-            let (next, now) = (alarms.peek().map_or(Time::NEVER, |it| it.0.0), run_state.now());
-            busy += now - started;
-            // A signal only ends the wait early.
-            _ = poll.poll(&mut events, Some(clock::duration(next.min(now + CLOSE_TIME) - now)));
         }
-        part.viewers.extend(clients.into_iter().map(|(actor, ..)| actor.log));
+        part.viewers.extend(viewers.into_iter().map(|viewer| viewer.actor.log));
         Ok(Part { load: busy / (run_state.now() - Time(0)), ..part })
+    }
+}
+
+/// One viewer of a group.
+struct Viewer<'a> {
+    actor: ViewerActor,
+    net: WebSockets<'a>,
+    /// The time of its one alarm that is not stale.
+    alarm: Time,
+}
+
+impl Viewer<'_> {
+    /// Takes in a packet that its socket has just been given, or else its alarm. Returns any new alarm.
+    fn step(&mut self, now: Time, packet: Option<&[u8]>, run_state: &RunState) -> Option<Time> {
+        let Self { actor, net, alarm } = self;
+        let edge = actor.edge();
+        match packet {
+            Some(packet) => net.receive(now, packet, actor),
+            None => *alarm = Time::NEVER,
+        }
+        if actor.deadline() <= now {
+            actor.wake(now, net);
+        }
+        net.flush();
+        if actor.edge() != edge {
+            run_state.note_edge(actor.log.viewer(), actor.edge());
+        }
+        let deadline = actor.deadline().max(now + TICK);
+        (deadline < *alarm).then_some(deadline).inspect(|&at| *alarm = at)
     }
 }

@@ -1,11 +1,9 @@
 //! One viewer's WebSockets, over TLS and the kernel's own TCP. They share no code with a relay's.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::sync::Arc;
 
-use mio::net::TcpStream;
-use mio::{Interest, Registry, Token};
 use panorelay_proto::machine::{ConnId, Event, Machine, Net, StreamState};
 use panorelay_proto::member::Endpoint;
 use panorelay_proto::units::Time;
@@ -34,6 +32,8 @@ enum State {
 
 struct Connection {
     id: ConnId,
+    /// Its own TCP port.
+    port: u16,
     state: State,
     /// The frames that have yet to be written.
     unsent: Vec<Vec<u8>>,
@@ -82,41 +82,41 @@ pub(super) struct Dialer<'a> {
     /// Those that a viewer may dial by their addresses alone. There is at least one.
     pub entries: &'a [Endpoint],
     pub tls: Arc<ClientConfig>,
-    pub registry: Registry,
 }
 
 /// The network of one viewer.
 pub(super) struct WebSockets<'a> {
     dialer: &'a Dialer<'a>,
     address: Ipv4Addr,
-    /// What its sockets are registered under.
-    token: Token,
     connections: Vec<Connection>,
     dialled: u64,
 }
 
 impl<'a> WebSockets<'a> {
-    pub fn new(dialer: &'a Dialer<'a>, address: Ipv4Addr, token: Token) -> Self {
-        Self { dialer, address, token, connections: Vec::new(), dialled: 0 }
+    pub fn new(dialer: &'a Dialer<'a>, address: Ipv4Addr) -> Self {
+        Self { dialer, address, connections: Vec::new(), dialled: 0 }
     }
 
-    /// Gives the viewer all that has arrived.
-    pub fn receive(&mut self, now: Time, viewer: &mut impl Machine) {
-        for id in Vec::from_iter(self.connections.iter().map(|it| it.id)) {
-            if self.find(id).is_some_and(Connection::finishes_opening) {
-                viewer.handle(now, id, Event::Opened, self);
+    /// Gives the viewer all that can be read now that the kernel has been given this IP packet.
+    pub fn receive(&mut self, now: Time, packet: &[u8], viewer: &mut impl Machine) {
+        let Some((port, has_data)) = segment_of(packet) else { return };
+        let Some(connection) = self.connections.iter_mut().find(|it| it.port == port) else {
+            return;
+        };
+        let id = connection.id;
+        if connection.finishes_opening() {
+            viewer.handle(now, id, Event::Opened, self);
+        }
+        while has_data && let Some(message) = self.find(id).and_then(Connection::read) {
+            let event = match &message {
+                tungstenite::Message::Binary(frame) => decode(frame).unwrap_or(Event::Closed),
+                tungstenite::Message::Close(_) => Event::Closed,
+                _ => continue,
+            };
+            if matches!(event, Event::Closed) {
+                self.close(id);
             }
-            while let Some(message) = self.find(id).and_then(Connection::read) {
-                let event = match &message {
-                    tungstenite::Message::Binary(frame) => decode(frame).unwrap_or(Event::Closed),
-                    tungstenite::Message::Close(_) => Event::Closed,
-                    _ => continue,
-                };
-                if matches!(event, Event::Closed) {
-                    self.close(id);
-                }
-                viewer.handle(now, id, event, self);
-            }
+            viewer.handle(now, id, event, self);
         }
     }
 
@@ -129,7 +129,7 @@ impl<'a> WebSockets<'a> {
         self.connections.iter_mut().find(|it| it.id == id)
     }
 
-    fn connect(&self, endpoint: &Endpoint) -> io::Result<State> {
+    fn connect(&self, endpoint: &Endpoint) -> io::Result<(u16, State)> {
         let (shard, web) = (endpoint.address, endpoint.web.as_ref());
         let query = endpoint.shard.map(|index| format!("&index={index}")).unwrap_or_default();
         let relay = SocketAddr::new(shard.ip(), web.ok_or(io::ErrorKind::NotFound)?.http_port);
@@ -140,18 +140,22 @@ impl<'a> WebSockets<'a> {
         socket.bind(&SocketAddr::from((self.address, 0)).into())?;
         // It is in progress, and any failure shows in the handshake.
         _ = socket.connect(&relay.into());
-        let mut tcp = TcpStream::from_std(socket.into());
-        self.dialer.registry.register(
-            &mut tcp,
-            self.token,
-            Interest::READABLE | Interest::WRITABLE,
-        )?;
+        let tcp = TcpStream::from(socket);
+        let port = tcp.local_addr()?.port();
         let tls = ClientConnection::new(self.dialer.tls.clone(), relay.ip().into());
         let stream = StreamOwned::new(tls.map_err(io::Error::other)?, tcp);
         let config = Some(WebSocketConfig::default().read_buffer_size(READ_BYTES));
         let url = format!("wss://{relay}/ws?shard={shard}{query}");
-        Ok(State::after(tungstenite::client::client_with_config(url, stream, config)))
+        Ok((port, State::after(tungstenite::client::client_with_config(url, stream, config))))
     }
+}
+
+/// The port that an IPv4 packet's TCP segment is for, and whether that has data.
+fn segment_of(packet: &[u8]) -> Option<(u16, bool)> {
+    // Each header states its length in words of four bytes.
+    let segment = packet.get(usize::from(packet.first()? & 15) * 4..)?;
+    let header_bytes = usize::from(segment.get(12)? >> 4) * 4;
+    Some((u16::from_be_bytes([segment[2], segment[3]]), segment.len() > header_bytes))
 }
 
 fn decode(frame: &[u8]) -> Option<Event<'_>> {
@@ -169,12 +173,17 @@ impl Net for WebSockets<'_> {
     }
 
     fn dial_endpoint(&mut self, endpoint: &Endpoint) -> ConnId {
-        let state = self.connect(endpoint).unwrap_or_else(|error| {
+        let (port, state) = self.connect(endpoint).unwrap_or_else(|error| {
             tracing::warn!(address = %endpoint.address, %error, "cannot dial");
-            State::Silent
+            (0, State::Silent)
         });
         self.dialled += 1;
-        self.connections.push(Connection { id: ConnId(self.dialled), state, unsent: Vec::new() });
+        self.connections.push(Connection {
+            id: ConnId(self.dialled),
+            port,
+            state,
+            unsent: Vec::new(),
+        });
         ConnId(self.dialled)
     }
 
