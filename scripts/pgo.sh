@@ -40,6 +40,12 @@ train() {
   LLVM_PROFILE_FILE=$folder/%p.profraw "$folder/instrumented" bench "$scenario" &>"$folder/training.log" || true
   local profiles=("$folder"/*.profraw)
   [ ${#profiles[@]} -gt 1 ] || fail "no relay left a profile: see $folder/training.log"
+  # Real TCP needs a network namespace and a TUN device, which a container may not have.
+  sed 's/share = 0.4,/& transport = "websocket",/' "$scenario" >"$folder/tcp.toml"
+  LLVM_PROFILE_FILE=$folder/%p.profraw unshare -rn sh -c 'ip link set lo up && exec "$@"' - \
+    "$folder/instrumented" bench "$folder/tcp.toml" &>"$folder/tcp.log" || true
+  grep -q 'viewers admitted' "$folder/tcp.log" ||
+    echo "WARNING: trained without WebSockets, so those take more CPU: see $folder/tcp.log" >&2
   LLVM_PROFILE_FILE=$folder/sim.profraw "$folder/instrumented" sim "$scenario" &>>"$folder/training.log" || true
   "$tools/llvm-profdata" merge -o "$folder/profile" "$folder"/*.profraw
   rm "$folder"/*.profraw

@@ -6,7 +6,7 @@ use panorelay_lab::sim;
 use panorelay_proto::units::Rate;
 
 use crate::experiment::{Experiment, progress_bar};
-use crate::failure::{Outcome, bad_input};
+use crate::failure::Outcome;
 
 /// Run a scenario in virtual time and judge it. One seed always gives the same report
 #[derive(clap::Args)]
@@ -17,9 +17,6 @@ pub struct Args {
 
 pub fn run(Args { experiment }: Args) -> Outcome {
     let (population, started) = (experiment.population()?, Instant::now());
-    if (0..population.viewers.len()).any(|it| population.cohort(it).transport.is_tcp()) {
-        return Err(bad_input("`sim` has no model of TCP: use `bench` for viewers by WebSocket"));
-    }
     let (strategy, structure) = (experiment.strategy(), experiment.structure());
     let options = sim::Options { strategy, structure, ..sim::Options::default() };
     let bar = progress_bar(&population.scenario.name, population.scenario.end().0 as u64);

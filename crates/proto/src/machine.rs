@@ -51,11 +51,13 @@ pub enum Listener {
 pub struct StreamState {
     /// How long a packet that is written now would at least wait, in the socket and in the link.
     pub backlog: TimeDelta,
+    /// How many packets have crossed the link, and wait at the receiver for an earlier one.
+    pub held: usize,
 }
 
 impl StreamState {
     /// That of a socket which says nothing.
-    pub const UNKNOWN: Self = Self { backlog: TimeDelta::ZERO };
+    pub const UNKNOWN: Self = Self { backlog: TimeDelta::ZERO, held: 0 };
 
     /// For how long one lost packet may silence a connection: until a later burst has shown the loss, and
     /// then a round trip and the time that TCP allows for reordering.

@@ -2,36 +2,57 @@
 //!
 //! TCP loses nothing. When the link loses a packet, all later ones wait at the receiver until that has been
 //! sent again, and are then handed over at once. Neither that silence nor those times say anything of the
-//! link. The socket still hears of each packet that crosses it, and so tells of a queue meanwhile.
+//! link. The socket still hears of each packet that crosses it, and so tells meanwhile how many have, and
+//! of any queue.
 
 use panorelay_proto::machine::StreamState;
 use panorelay_proto::units::Time;
 use panorelay_proto::wire::TransportFeedback;
 
 use super::Sender;
+use super::stream_arrivals::StreamArrivals;
 use crate::MIN_FULL_PACKET_BYTES;
 use crate::history::{Fate, SentPacket};
+use crate::params::params;
 
 /// TCP cannot repair a loss in less than a round trip, of which jitter may hide some.
 const LEAST_REPAIR_RTTS: f64 = 0.8;
-
-/// What is known of a connection over TCP.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Stream {
-    /// When the last packet arrived, and the last that followed a repair, on the receiver's clock.
-    last_arrival: Option<Time>,
-    repaired: Option<Time>,
-    /// Whether the last packet was handed over together with the next.
-    was_held: bool,
-}
 
 impl<T: Clone> Sender<T> {
     /// Takes in what the connection's socket says, if it goes over TCP. What waits there can no longer be
     /// reordered or dropped, so nothing should be added to it.
     pub fn follow_stream(&mut self, now: Time, socket: Option<StreamState>) {
-        let Some(StreamState { backlog }) = socket else { return };
+        let Some(StreamState { backlog, held }) = socket else { return };
         self.stream.get_or_insert_default();
-        self.busy_until = self.busy_until.max(now + backlog);
+        if held > 0
+            && let Some(until) = self.busy_through_repair(now, held)
+        {
+            self.busy_until = until;
+        }
+        // A link that is kept busy always has the queue of one burst.
+        if backlog > self.burst_length() + params().jitter {
+            self.busy_until = self.busy_until.max(now + backlog);
+        }
+    }
+
+    /// When the link will have passed on all that was sent, if so many packets are `held` behind a lost one.
+    /// Feedback alone would take them for queued, and leave the link idle until the repair is over.
+    fn busy_through_repair(&self, now: Time, held: usize) -> Option<Time> {
+        let rate = self.link_rate();
+        let serve = |until: Time, packet: &SentPacket, slowness: f64| {
+            until.max(packet.sent) + rate.time_for(packet.bytes.into()) * slowness
+        };
+        let began = self.link.confirmed_until()?.max(self.oldest_in_flight()?);
+        let mut packets = self.history.in_flight.iter();
+        // Besides those held there are the lost one, and the first of which the socket has not heard.
+        let crossed =
+            packets.by_ref().take(held + 2).fold(began, |until, it| serve(until, it, 1.0));
+        // The socket would have heard of that one too, had it left the link before this.
+        let not_before = now - self.rtt()? - params().jitter - self.link.jitter();
+        // If it is overdue the link has fallen, which the times of held packets will not show.
+        let slowness = ((not_before - began) / (crossed - began)).max(1.0);
+        let until = packets.fold(crossed.max(not_before), |until, it| serve(until, it, slowness));
+        Some(until.min(now + params().stall_timeout))
     }
 
     /// The fate of a packet that `feedback` has just decided, without its time if TCP has held it up.
@@ -54,7 +75,8 @@ impl<T: Clone> Sender<T> {
         let next = self.history.next_number() - self.history.in_flight.len() as u64;
         let next_arrival = feedback.times.get((next - feedback.first) as usize).copied().flatten();
         let is_held = is_suspect && next_arrival.is_some_and(|next| next - arrived < service * 0.5);
-        self.stream = Some(Stream { last_arrival: Some(arrived), repaired, was_held: is_held });
+        self.stream =
+            Some(StreamArrivals { last_arrival: Some(arrived), repaired, was_held: is_held });
         let is_early = before.last_arrival.is_some_and(|last| arrived - last < service * 0.5);
         // Two long gaps in a row are no repairs, but a slower link.
         if is_held
@@ -115,7 +137,7 @@ mod tests {
     fn nothing_is_added_to_a_sockets_backlog() {
         let mut sender = Sender::<()>::new(Time(0), LINK);
         assert!(sender.room(Time(0)) > 0);
-        sender.follow_stream(Time(0), Some(StreamState { backlog: TimeDelta::ms(100) }));
+        sender.follow_stream(Time(0), Some(StreamState { backlog: TimeDelta::ms(100), held: 0 }));
         assert_eq!((sender.room(Time(0)), sender.essential_room(Time(0))), (0, 0));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use panorelay_proto::machine::{ConnId, Event, Machine, Net};
+use panorelay_proto::machine::{ConnId, Event, Machine, Net, StreamState};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message, Refusal};
 use rustc_hash::FxHashMap;
@@ -11,6 +11,7 @@ use super::packet::{
     ACCEPTED, Address, Body, HEADER_BYTES, MAX_PAYLOAD_BYTES, NEWCOMER, Packet, Segment,
 };
 use super::stream::Stream;
+use super::tcp::Tcp;
 
 /// A connection ends when nothing has been heard on it for this long.
 const IDLE_TIMEOUT: TimeDelta = TimeDelta::ms(30_000);
@@ -34,6 +35,8 @@ struct Connection {
     heard: Time,
     spoke: Time,
     stream: Stream,
+    /// What carries its datagrams, if it stands for a WebSocket.
+    tcp: Option<Box<Tcp>>,
 }
 
 impl Connection {
@@ -51,6 +54,8 @@ pub struct Endpoint {
     dialled: u32,
     deadline: Time,
     scratch: Vec<u8>,
+    /// Whether the connections that it dials stand for WebSockets.
+    pub dials_tcp: bool,
     /// What it has sent, in order, for its owner to put on the network.
     pub sent: Vec<Packet>,
 }
@@ -65,6 +70,7 @@ impl Endpoint {
             dialled: 0,
             deadline: Time::NEVER,
             scratch: Vec::new(),
+            dials_tcp: false,
             sent: Vec::new(),
         }
     }
@@ -106,6 +112,18 @@ impl Endpoint {
             Body::Ack { number, received } => {
                 connection.stream.on_ack(self.now, number, received);
                 self.transmit(conn);
+            }
+            Body::Tcp { number, sent, datagram } => {
+                let tcp = connection.tcp.get_or_insert_default();
+                let (ack, released) = tcp.on_segment(number, sent, *datagram);
+                self.emit(conn, 0, ack);
+                for body in released {
+                    self.receive(Packet { body, ..packet }, machine);
+                }
+            }
+            Body::TcpAck { number, sent, received } => {
+                connection.tcp.get_or_insert_default().on_ack(self.now, number, sent, received);
+                self.transmit_tcp(conn);
             }
             Body::Close => self.end(conn, machine),
             Body::Refusal if !connection.open => {
@@ -154,8 +172,9 @@ impl Endpoint {
     fn add(&mut self, conn: ConnId, peer: Address) -> &mut Connection {
         let (now, stream) = (self.now, Stream::default());
         self.deadline = self.deadline.min(now + SWEEP);
+        let tcp = self.dials_tcp.then(Box::default);
         let connection =
-            Connection { peer, open: false, closed: None, heard: now, spoke: now, stream };
+            Connection { peer, open: false, closed: None, heard: now, spoke: now, stream, tcp };
         self.connections.entry(conn).or_insert(connection)
     }
 
@@ -195,6 +214,7 @@ impl Endpoint {
         self.deadline = if self.connections.is_empty() { Time::NEVER } else { now + SWEEP };
         let needs_care = |connection: &Connection| {
             !connection.stream.is_flushed()
+                || connection.tcp.as_ref().is_some_and(|tcp| tcp.deadline() < now + SWEEP)
                 || now - connection.spoke >= KEEP_ALIVE
                 || connection.has_timed_out(now)
         };
@@ -208,6 +228,7 @@ impl Endpoint {
             if connection.open && now - connection.spoke >= KEEP_ALIVE {
                 self.emit(conn, CONTROL_BYTES, Body::Ping);
             }
+            self.transmit_tcp(conn);
             self.transmit(conn);
         }
     }
@@ -230,18 +251,29 @@ impl Endpoint {
         }
     }
 
+    fn transmit_tcp(&mut self, conn: ConnId) {
+        let Some(tcp) = self.connections.get_mut(&conn).and_then(|it| it.tcp.as_mut()) else {
+            return;
+        };
+        let segments = tcp.transmit(self.now);
+        self.deadline = self.deadline.min(tcp.deadline());
+        segments.into_iter().for_each(|(bytes, body)| self.emit(conn, bytes, body));
+    }
+
     fn emit(&mut self, conn: ConnId, payload_bytes: usize, body: Body) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
         if !connection.open && matches!(body, Body::Media(_) | Body::Feedback(_)) {
             return;
         }
         connection.spoke = self.now;
+        // Most of TCP's acknowledgements ride on other packets.
+        let header_bytes = if matches!(body, Body::TcpAck { .. }) { 0 } else { HEADER_BYTES };
         self.sent.push(Packet {
             at: self.now,
             from: self.address,
             to: connection.peer,
             conn: ConnId(conn.0 ^ ACCEPTED),
-            bytes: (HEADER_BYTES + payload_bytes) as u32,
+            bytes: (header_bytes + payload_bytes) as u32,
             body,
             estimate: None,
         });
@@ -283,7 +315,17 @@ impl Net for Endpoint {
             (self.scratch.len(), Body::Feedback(self.scratch.as_slice().into()))
         };
         assert!(bytes <= MAX_PAYLOAD_BYTES, "a datagram of {bytes} bytes fits no packet");
-        self.emit(conn, bytes, body);
+        match self.connections.get_mut(&conn).filter(|it| it.open).and_then(|it| it.tcp.as_mut()) {
+            Some(tcp) => {
+                tcp.write(self.now, body, bytes);
+                self.transmit_tcp(conn);
+            }
+            None => self.emit(conn, bytes, body),
+        }
+    }
+
+    fn stream(&self, conn: ConnId) -> Option<StreamState> {
+        self.connections.get(&conn)?.tcp.as_deref().map(Tcp::state)
     }
 
     fn max_datagram(&self, _: ConnId) -> usize {

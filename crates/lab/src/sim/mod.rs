@@ -24,6 +24,7 @@ mod relay;
 mod script;
 mod store;
 mod stream;
+mod tcp;
 mod thread;
 mod world;
 

@@ -80,7 +80,7 @@ impl Packet {
 }
 
 /// What a packet carries.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Body {
     /// A media datagram, whose fragments have sizes and no bytes.
     Media(Media<'static>),
@@ -95,6 +95,10 @@ pub enum Body {
         /// How many have come in order.
         received: u64,
     },
+    /// A datagram in a segment of TCP, with that segment's place in its stream and when it was sent.
+    Tcp { number: u64, sent: Time, datagram: Box<Body> },
+    /// Confirms one such segment, and every one before `received`.
+    TcpAck { number: u64, sent: Time, received: u64 },
     /// Keeps the connection from timing out.
     Ping,
     /// Ends the connection.

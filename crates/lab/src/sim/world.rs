@@ -199,10 +199,10 @@ fn viewer_client(
     actor.stale = (options.sabotage == Some(Sabotage::StaleTile)).then(Vec::new);
     let link = at_least_a_step(population.link(viewer));
     let directions = [link.forward(), link.backward()];
-    (
-        Client::new(host, actor, directions, population.outage(ClientId::Viewer(viewer))),
-        link.min_rtt(),
-    )
+    let outage = population.outage(ClientId::Viewer(viewer));
+    let mut client = Client::new(host, actor, directions, outage);
+    client.host.endpoint.dials_tcp = population.cohort(viewer).transport.is_tcp();
+    (client, link.min_rtt())
 }
 
 /// Raises a link's RTT to one step, the shortest that the simulator can represent.

@@ -2,6 +2,8 @@
 //!
 //! Each frame is a byte for its kind, then a datagram, or a message without its length.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use panorelay_proto::machine::{ConnId, Event, StreamState};
 use panorelay_proto::wire::{Datagram, Malformed, Message};
@@ -25,7 +27,9 @@ struct Tunnel {
 pub struct Tunnels {
     open: FxHashMap<ConnId, Tunnel>,
     opened: u64,
-    output: Vec<(ConnId, Option<Bytes>)>,
+    /// The frames that wait to be sent, one after another, and where each lies.
+    frames: Vec<u8>,
+    output: Vec<(ConnId, Option<Range<usize>>)>,
 }
 
 impl Tunnels {
@@ -34,8 +38,9 @@ impl Tunnels {
     pub const FRAME_BYTES: usize = 1422;
 
     /// The frames that the host has sent since this was last asked, in order. None ends a tunnel.
-    pub fn output(&mut self) -> impl Iterator<Item = (ConnId, Option<Bytes>)> + '_ {
-        self.output.drain(..)
+    pub fn output(&mut self) -> impl Iterator<Item = (ConnId, Option<&[u8]>)> {
+        let frames = &self.frames;
+        self.output.drain(..).map(move |(conn, place)| (conn, place.map(|it| &frames[it])))
     }
 
     /// Notes what the socket that carries a tunnel says of itself.
@@ -75,17 +80,24 @@ impl Tunnels {
     }
 
     pub(super) fn send(&mut self, conn: ConnId, message: &Message) {
-        if self.open.contains_key(&conn) {
-            self.output.push((conn, Some(Self::frame_of(message))));
-        }
+        self.push(conn, |frames| frames.extend_from_slice(&Self::frame_of(message)));
     }
 
     pub(super) fn send_datagram(&mut self, conn: ConnId, datagram: &Datagram<'_>) {
+        self.push(conn, |frames| {
+            frames.push(DATAGRAM);
+            datagram.encode(frames);
+        });
+    }
+
+    fn push(&mut self, conn: ConnId, append_frame: impl FnOnce(&mut Vec<u8>)) {
+        if self.output.is_empty() {
+            self.frames.clear();
+        }
         if self.open.contains_key(&conn) {
-            let mut frame = Vec::with_capacity(Self::FRAME_BYTES);
-            frame.push(DATAGRAM);
-            datagram.encode(&mut frame);
-            self.output.push((conn, Some(frame.into())));
+            let start = self.frames.len();
+            append_frame(&mut self.frames);
+            self.output.push((conn, Some(start..self.frames.len())));
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod peer;
 mod pipe;
+mod system;
 mod tcp;
 
 use std::collections::VecDeque;
@@ -12,12 +13,10 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use bytes::Bytes;
 use mio::{Events, Interest, Poll, Token};
 use panorelay_proto::machine::{ConnId, Machine};
 use panorelay_proto::units::{Time, TimeDelta};
 use rustc_hash::FxHashMap;
-use tungstenite::Message;
 
 use self::peer::Peer;
 pub use self::pipe::Pipe;
@@ -120,7 +119,9 @@ impl WebSockets {
         while let Some(frame) = peer.next_frame(now) {
             host.receive_frame(now, conn, &frame, sink);
         }
-        self.flush(conn);
+        if peer.has_unsent() {
+            self.flush(conn);
+        }
     }
 
     /// Sends what a host has for its tunnels, each burst by one system call.
@@ -128,7 +129,7 @@ impl WebSockets {
         let mut output = tunnels.output().peekable();
         while let Some((conn, frame)) = output.next() {
             match (self.peers.get_mut(&conn), frame) {
-                (Some(peer), Some(frame)) => peer.write(Message::Binary(frame)),
+                (Some(peer), Some(frame)) => peer.write(frame),
                 (Some(peer), None) => peer.close(now, None),
                 (None, _) => {}
             }
@@ -143,7 +144,7 @@ impl WebSockets {
             match self.peers.get_mut(&conn) {
                 Some(peer) if peer.has_expired(now) => self.gone.push(conn),
                 Some(peer) => {
-                    peer.write(Message::Ping(Bytes::new()));
+                    peer.ping();
                     self.pings.push_back((now + PING_INTERVAL, conn));
                     self.flush(conn);
                 }

@@ -1,13 +1,14 @@
 //! One viewer's WebSocket, and the limits on what it may cost.
 
-use std::io;
+use std::io::{self, IoSlice, Write};
 
 use bytes::Bytes;
 use panorelay_proto::machine::StreamState;
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_relay::RateLimit;
-use tungstenite::protocol::frame::coding::CloseCode;
+use tungstenite::protocol::frame::FrameHeader;
+use tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
 use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
 use tungstenite::{Error, Message, WebSocket};
 
@@ -107,9 +108,26 @@ impl Peer {
         self.socket.get_ref().tls.as_deref().into_iter().for_each(prefetch);
     }
 
-    pub fn write(&mut self, message: Message) {
+    /// Queues a binary frame. It bypasses the library's buffer, which would copy it and is cold.
+    pub fn write(&mut self, frame: &[u8]) {
+        if self.socket.can_write() {
+            let header =
+                FrameHeader { opcode: OpCode::Data(Data::Binary), ..FrameHeader::default() };
+            let mut start = io::Cursor::new([0; 2 + size_of::<u64>()]);
+            header.format(frame.len() as u64, &mut start).expect("an unmasked header fits");
+            let start = &start.get_ref()[..start.position() as usize];
+            // It fails only once TLS has, which the next read shows.
+            _ = self.socket.get_mut().write_vectored(&[start, frame].map(IoSlice::new));
+        }
+    }
+
+    pub fn ping(&mut self) {
         // It fails only once the peer has been closed.
-        _ = self.socket.write(message);
+        _ = self.socket.write(Message::Ping(Bytes::new()));
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.socket.get_ref().unsent_bytes() > 0
     }
 
     pub fn close(&mut self, now: Time, offence: Option<CloseFrame>) {
@@ -189,7 +207,7 @@ mod tests {
         let (mut peer, _client) = flooded(&Message::binary(""), 0);
         socket2::SockRef::from(&peer.socket.get_ref().tcp).set_nonblocking(true).unwrap();
         let mut burst = |_| {
-            peer.write(Message::binary(vec![1; 100_000]));
+            peer.write(&[1; 100_000]);
             peer.send().map(drop)
         };
         assert!((0..200).try_for_each(&mut burst).is_err());

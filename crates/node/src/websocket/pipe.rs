@@ -1,7 +1,7 @@
 //! A TCP socket with or without TLS, which makes a system call only when it is told to.
 
 use std::cell::Cell;
-use std::io::{self, Read, Write};
+use std::io::{self, IoSlice, Read, Write};
 
 use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
@@ -87,15 +87,20 @@ impl Read for Pipe {
 /// Each write is a record of its own, since a record cannot be read until all of it has come.
 impl Write for Pipe {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    /// It takes all that it is given, since neither buffer has a limit.
+    fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
         if self.unsent.capacity() == 0 {
             self.unsent = SPARE.take();
         }
-        let Some(tls) = &mut self.tls else { return self.unsent.write(bytes) };
-        tls.writer().write_all(bytes)?;
+        let Some(tls) = &mut self.tls else { return self.unsent.write_vectored(parts) };
+        let len = tls.writer().write_vectored(parts)?;
         while tls.wants_write() {
             tls.write_tls(&mut self.unsent)?;
         }
-        Ok(bytes.len())
+        Ok(len)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -4,13 +4,14 @@
 //! keep a queue that cannot be reordered or dropped. So the socket gets BBR, which takes random loss for no
 //! sign of congestion, and that is kept in its first phase. There it allows about three times the measured rate,
 //! and never pauses to measure the round trip. See journal/websocket-path.md.
-#![allow(unsafe_code, reason = "no library that is kept up reads TCP_INFO")]
 
 use std::os::fd::AsFd;
 
 use panorelay_proto::machine::StreamState;
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use socket2::SockRef;
+
+use super::system;
 
 /// BBR pauses for 200 ms once its least round trip is 10 s old.
 const RESTART_AFTER: TimeDelta = TimeDelta::ms(5000);
@@ -26,16 +27,6 @@ pub struct Congestion {
     written_bytes: usize,
     /// It falls only once BBR has left its first phase.
     pacing_rate: Rate,
-}
-
-/// What the kernel says of a socket.
-struct Info {
-    unsent_bytes: usize,
-    /// By how much the round trip is longer than its least.
-    queue: TimeDelta,
-    delivery_rate: Rate,
-    pacing_rate: Rate,
-    is_recovering: bool,
 }
 
 impl Congestion {
@@ -66,67 +57,10 @@ impl Congestion {
         // Outside a repair, a viewer's own reports tell of the queue sooner than TCP's smoothed round trip.
         let queue = if info.is_recovering { info.queue } else { TimeDelta::ZERO };
         let backlog = queue + info.delivery_rate.time_for(info.unsent_bytes);
-        self.review_at = if backlog > TimeDelta::ZERO { now } else { now + REVIEW_INTERVAL };
+        self.review_at =
+            if info.is_recovering || info.unsent_bytes > 0 { now } else { now + REVIEW_INTERVAL };
         self.written_bytes = 0;
-        Some(StreamState { backlog })
-    }
-}
-
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
-mod system {
-    use std::os::fd::AsRawFd;
-    use std::sync::Once;
-
-    use super::{Info, Rate, SockRef, TimeDelta};
-
-    /// What the kernel may hold unsent: the largest burst.
-    const UNSENT_BYTES: u32 = 256 << 10;
-    /// A lower rate is that of a socket which has had little to send, and not its link's.
-    const LEAST_RATE: Rate = Rate::mbps(0.2);
-
-    /// Gives a socket a new BBR, and says whether the system allows that.
-    pub fn prepare(socket: &SockRef<'_>) -> bool {
-        static WARNED: Once = Once::new();
-        _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);
-        // Choosing the controller that a socket has already changes nothing. Reno is always allowed.
-        let names = [&b"bbr"[..], b"reno", b"bbr"];
-        let chosen = names.into_iter().try_for_each(|name| socket.set_tcp_congestion(name));
-        let advice = "TCP's BBR is not allowed, so viewers by WebSocket are less sharp on lossy links: \
-            run `modprobe tcp_bbr`, and add it to net.ipv4.tcp_allowed_congestion_control";
-        chosen.inspect_err(|error| WARNED.call_once(|| tracing::warn!(%error, "{advice}"))).is_ok()
-    }
-
-    pub fn info(socket: &SockRef<'_>) -> Option<Info> {
-        // SAFETY: `tcp_info` has only integers, for which any bytes are valid, and the kernel writes at most
-        // `len` of them. The socket is borrowed, and so open.
-        let (status, info) = unsafe {
-            let mut info = std::mem::zeroed::<libc::tcp_info>();
-            let mut len = size_of_val(&info) as libc::socklen_t;
-            let (fd, out) = (socket.as_raw_fd(), (&raw mut info).cast());
-            (libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, out, &mut len), info)
-        };
-        let rate = |bytes_a_second: u64| Rate::mbps(bytes_a_second as f64 * 8e-6);
-        (status == 0).then(|| Info {
-            unsent_bytes: info.tcpi_notsent_bytes as usize,
-            queue: TimeDelta(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
-            delivery_rate: rate(info.tcpi_delivery_rate).max(LEAST_RATE),
-            pacing_rate: rate(info.tcpi_pacing_rate),
-            is_recovering: info.tcpi_ca_state != 0,
-        })
-    }
-}
-
-/// Other systems keep their own controller, and a feed goes by its viewer's reports alone.
-#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
-mod system {
-    use super::{Info, SockRef};
-
-    pub fn prepare(_: &SockRef<'_>) -> bool {
-        false
-    }
-
-    pub fn info(_: &SockRef<'_>) -> Option<Info> {
-        None
+        Some(StreamState { backlog, held: info.held })
     }
 }
 
