@@ -1,9 +1,10 @@
 /** Chromium against real relays, as far as the units. */
 
+import { randomInt } from "node:crypto";
 import type { Browser } from "playwright-core";
-import { afterAll, beforeAll, expect, test } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { keepUnits } from "./devices";
-import { Cluster, launch, openPage } from "./harness";
+import { Cluster, launch, openPage, Program, SMALL } from "./harness";
 
 let browser: Browser;
 let cluster: Cluster;
@@ -36,3 +37,31 @@ test("WebTransport opens, sends a gaze, and gets that gaze's units", async () =>
     );
   }
 });
+
+/** Starts a relay with `--one-port`, which takes no port 0. The kernel's own choices lie above these. */
+async function startOnOnePort(): Promise<number> {
+  const port = randomInt(22_000, 32_000);
+  const relay = new Program(
+    `relay --one-port --threads 4 --port ${port} --http-port ${port}`.split(" "),
+  );
+  onTestFinished(() => relay.stop());
+  return relay.printed(/"http_port"/).then(
+    () => port,
+    (error) => (/in use/.test(String(error)) ? startOnOnePort() : Promise.reject(error)),
+  );
+}
+
+test.runIf(process.platform === "linux")(
+  "shards that share a port serve by both transports",
+  async () => {
+    const host = `127.0.0.1:${await startOnOnePort()}`;
+    const camera = new Program(["publish", "--relay", host, "--call", "shared", ...SMALL]);
+    onTestFinished(() => camera.stop());
+    for (const transport of ["webtransport", "webtransport", "webtransport", "websocket"]) {
+      const page = await openPage(browser, `http://${host}/?call=shared&transport=${transport}`);
+      await page.waitForFunction(() => viewer.link.transport && viewer.levels.size > 0);
+      expect(await page.evaluate(() => viewer.link.transport)).toBe(transport);
+      await page.context().close();
+    }
+  },
+);
