@@ -57,3 +57,11 @@ acknowledgements, which runs in the shaper's thread. The excess is spread over a
 Those two runs had 1,200 viewers of `tour-tcp` with three relays of one shard, all on eight cores, and both were void, with the driver 6 ms late. The relays admitted 847 and 906, and
 every QUIC viewer. Only 79% and 63% of turns were in time, against 92% and 94%. The killed relay froze nobody for over 234 ms, but one run had a freeze of 899 ms at another moment.
 `tour-tcp` has not been run at its full size.
+
+## A model of TCP
+
+With real footage the loss was far greater than with the synthetic source, whose turns have time to spare. Chromium had 57.3% of 1,114 turns in time by WebSocket, and the native viewer by QUIC 67.6%.
+We suspected the browser, but a native viewer by WebSocket lost eight of those ten points.
+
+Runs of real TCP were too few and too noisy to compare designs, so `sim` got a model: in-order delivery, RACK, a timeout, and a window only during a repair. It was written from one trace of `TCP_INFO`, and not tuned.
+On the 8K hall and `swing`'s links it gave 65.0% of 3,040 turns, a stall of 92 and a flicker of 9.8. Real TCP gave 65.6% of 637, 103 and 10.2.
