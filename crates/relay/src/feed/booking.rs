@@ -18,8 +18,6 @@ use super::window::PlayoutWindow;
 
 /// A tile stays on a higher level while this much of that costs less than the chain into its own.
 const STAY_FOR: TimeDelta = TimeDelta::ms(60);
-/// A tile that is to fall a level waits this long for a keyframe of that level.
-const FALL_WAIT: TimeDelta = TimeDelta::ms(400);
 /// A unit that is more than this many frames from its parent is one that long chains are made of.
 const SHORT_STEP: Frame = 2;
 
@@ -103,9 +101,7 @@ impl<'a> Booker<'a> {
                 entries.push(entry);
             }
         }
-        if requests[..focus].iter().any(|it| it.may_fall_back) {
-            self.fall_back(&mut entries);
-        }
+        self.bridge(&entries);
         self.enter(&entries);
         for request in &requests[focus..] {
             if self.timeline.bytes_before(request.deadline_offset) > room as f32 {
@@ -117,31 +113,39 @@ impl<'a> Booker<'a> {
         }
     }
 
-    /// Enters tiles one level lower if they cannot all be entered in time at their own, which then
-    /// becomes less urgent.
-    fn fall_back(&mut self, entries: &mut [Entry]) {
+    /// Enters a lower level first for each tile whose own would keep it waiting long.
+    fn bridge(&mut self, entries: &[Entry]) {
         let newest = self.window.newest;
         let earliest = entries.iter().map(|entry| entry.needed).min().filter(|&it| it <= newest);
         if earliest.is_none_or(|earliest| self.can_enter(entries, earliest)) {
             return;
         }
-        let mut lower_entries: SmallVec<[Entry; 16]> = SmallVec::new();
-        for Entry { booking, needed } in entries.iter_mut().filter(|it| it.needed <= newest) {
+        let patience = self.timeline.bytes_in(params().bridge_saving.as_secs() as f32) as usize;
+        let mut bridges: SmallVec<[Entry; 16]> = SmallVec::new();
+        for &Entry { booking, needed } in entries.iter().filter(|it| it.needed <= newest) {
             let Some((tile, level)) = booking.track.tile() else { continue };
-            let Some(&lower) = Level::ALL[..level.index()].last() else { continue };
-            let frames = booking.frames & !self.coverage(tile).frames[lower.index()];
-            let lower = Booking { track: Track::of(tile, lower), frames, ..*booking };
-            let [cost, own_cost] = [lower, *booking]
-                .map(|it| self.cost(Booking { frames: 0, ..it }, *needed).unwrap_or(0.0));
-            if frames != 0 && cost >= own_cost {
+            let lacking = |level| {
+                self.history.lacking_bytes(
+                    UnitId { track: Track::of(tile, level), frame: needed },
+                    self.cache,
+                )
+            };
+            let Some(most) = lacking(level).checked_sub(patience) else { continue };
+            let is_quick = |&lower: &Level| {
+                self.cache.end_of(Track::of(tile, lower)) > needed && 2 * lacking(lower) <= most
+            };
+            let Some(lower) = Level::ALL[..level.index()].iter().copied().rfind(is_quick) else {
                 continue;
-            }
-            booking.deadline_offset += params().offset_per_halving * 2.0;
+            };
+            let frames = booking.frames & !self.coverage(tile).frames[lower.index()];
             if frames != 0 {
-                lower_entries.push(Entry { booking: lower, needed: *needed });
+                bridges.push(Entry {
+                    booking: Booking { track: Track::of(tile, lower), frames, ..booking },
+                    needed,
+                });
             }
         }
-        self.enter(&lower_entries);
+        self.enter(&bridges);
     }
 
     /// Books a request as far as tracks that the viewer is on can serve it. Returns the rest.
@@ -165,6 +169,9 @@ impl<'a> Booker<'a> {
         }
         let mut needed = window.frame_at(needed_after);
         let mut lacking = window.bits_from(needed) & !self.coverage(tile).frames[level.index()];
+        if let Some(until) = request.needed_until {
+            lacking &= !window.bits_from(window.frame_at(until) + 1);
+        }
         if needed <= window.newest {
             if window.frames_of(lacking).next().is_none_or(|next| self.is_warm(own.track, next)) {
                 self.book(own, lacking);
@@ -207,18 +214,10 @@ impl<'a> Booker<'a> {
         {
             return 0;
         }
-        let [[own_last, own_next], [last, higher_next]] =
-            [own.track, track].map(|it| self.cache.entry_points(it));
-        let end = [own_last, last].into_iter().filter(|&keyframe| keyframe > next).min();
+        let keyframes = [own.track, track].map(|it| self.cache.entry_points(it)[0]);
+        let end = keyframes.into_iter().filter(|&keyframe| keyframe > next).min();
         let frames = lacking & !end.map_or(0, |end| window.bits_from(end));
         self.book(higher, frames);
-        let soon = higher_next.min(window.newest + window.frames_in(FALL_WAIT));
-        if frames == lacking && !is_begun && !(window.newest + 1..=soon).contains(&own_next) {
-            self.prepare(Booking {
-                deadline_offset: own.deadline_offset + params().offset_per_halving,
-                ..own
-            });
-        }
         frames
     }
 

@@ -123,11 +123,11 @@ impl Feed {
         } else {
             usize::MAX
         };
-        let is_out_of_room = scheduler.fill(&flow.plan.requests, room, essential_room.min(most));
-        let is_idle = is_roomy && !is_out_of_room && cap >= self.sender.rate();
-        if is_idle && self.strategy == Strategy::Chain {
-            scheduler.add_keyframes(&flow.plan.keyframes, room);
-        }
+        let may_prefetch =
+            is_roomy && cap >= self.sender.rate() && self.strategy == Strategy::Chain;
+        let keyframes = if may_prefetch { &flow.plan.keyframes[..] } else { &[] };
+        let is_out_of_room =
+            scheduler.fill(&flow.plan.requests, keyframes, room, essential_room.min(most));
         (burst, is_out_of_room)
     }
 

@@ -32,7 +32,7 @@ impl Timeline {
     }
 
     /// The bytes that the link carries in so many seconds.
-    fn bytes_in(&self, seconds: f32) -> f32 {
+    pub fn bytes_in(&self, seconds: f32) -> f32 {
         seconds * self.bytes_a_second
     }
 

@@ -20,10 +20,6 @@ const NEGLIGIBLE_CHANCE: f32 = 0.025;
 const JUMP_CHANCE: f32 = 0.2;
 /// A view is narrow if its edge is within this many radians of the focus.
 const NARROW: f32 = 0.15;
-/// A tile counts as farther from the gaze by this factor for each unit by which the sine of its pitch
-/// exceeds the gaze's, beyond the second.
-const CLIMB_COST: f32 = 5.0;
-const FREE_CLIMB: f32 = 0.4;
 /// The most layouts whose points are kept for sharing.
 const MAX_SHARED: usize = 16;
 
@@ -50,7 +46,8 @@ pub struct TilePoints {
     patches: Vec<Patch>,
     /// The x, y, z and solid angle of four points at a time.
     points: Vec<[Vec4; 4]>,
-    like_horizon: Vec<Tile>,
+    /// The share of the whole picture that a tile on the horizon has. People mostly look there.
+    pub picture_share: f32,
     /// The width of a tile on the horizon.
     tile_deg: f32,
 }
@@ -75,7 +72,12 @@ impl TilePoints {
             let centre = samples.iter().map(|&(point, area)| point * area).sum::<Vec3>();
             let centre = centre.normalize_or(Vec3::Y);
             let cosine = samples.iter().map(|(point, _)| point.dot(centre)).fold(1.0, f32::min);
+            let middle = gaze_along(centre);
+            let offsets = samples.iter().map(|&(point, _)| middle.offset_deg(gaze_along(point)));
+            let extent = |axis: usize| offsets.clone().map(|it| it[axis].abs()).fold(0.0, f32::max);
             patches.push(Patch {
+                middle,
+                extent_deg: [0, 1].map(extent),
                 points: [&samples, &coarse].map(|samples| pack(samples, &mut points)),
                 solid_angle: samples.iter().map(|&(_, area)| area).sum(),
                 centre,
@@ -85,13 +87,9 @@ impl TilePoints {
         let around = (0..720).map(|step| Gaze::new(step as f32 / 2.0 - 179.9, 0.1).direction());
         let mut horizon: Vec<Tile> = around.map(|direction| layout.tile_at(direction)).collect();
         horizon.dedup();
-        let area = |tile| {
-            let [left, top, right, bottom] = layout.rect(tile);
-            (right - left) * (bottom - top)
-        };
-        let is_like = |&tile: &Tile| (area(tile) / area(horizon[0]) - 1.0).abs() < 1e-3;
-        let like_horizon = layout.tiles().filter(is_like).collect();
-        Self { layout, patches, points, like_horizon, tile_deg: 360.0 / horizon.len() as f32 }
+        let [left, top, right, bottom] = layout.rect(horizon[0]);
+        let picture_share = ((right - left) * (bottom - top)) as f32;
+        Self { layout, patches, points, picture_share, tile_deg: 360.0 / horizon.len() as f32 }
     }
 
     /// The tiles that matter to a viewer with this forecast and field of view.
@@ -155,33 +153,18 @@ impl TilePoints {
         let lens = Lens::new(&estimate, &outline);
         self.layout.tiles().zip(&self.patches).filter_map(move |(tile, patch)| {
             let [noticed, _] = lens.measure(patch, &self.points, &outline)?;
-            Some((tile, noticed / (noticed + 1.0)))
+            Some((tile, (0.5 * noticed).min(1.0)))
         })
     }
 
-    /// Each tile, and about how far a view must turn from `gaze` for its focus to reach it. People
-    /// seldom look far up or down, so the way from the horizon counts several times.
-    pub fn distances_deg(&self, gaze: Gaze) -> impl Iterator<Item = (Tile, f32)> {
-        let forward = gaze.direction();
+    /// Each tile, and about how far a view must turn from `gaze`, in yaw and in pitch, for it to be a
+    /// noticeable part of the focus.
+    pub fn gaps_deg(&self, gaze: Gaze) -> impl Iterator<Item = (Tile, [f32; 2])> {
+        let reach_deg = FOCUS_RADIUS_DEG - SPACINGS_DEG[0] / 2.0;
         self.layout.tiles().zip(&self.patches).map(move |(tile, patch)| {
-            let chord = patch.centre.distance(forward);
-            // A cheap arcsine, which is close up to 130 degrees.
-            let angle = chord + chord * chord * chord * 0.1;
-            let climb = (patch.centre.y.abs() - forward.y.abs() - FREE_CLIMB).max(0.0);
-            let gap_deg = angle.to_degrees() - FOCUS_RADIUS_DEG - self.tile_deg / 3.0;
-            (tile, gap_deg.max(0.0) * (1.0 + CLIMB_COST * climb))
+            let offset_deg = gaze.offset_deg(patch.middle);
+            (tile, [0, 1].map(|axis| offset_deg[axis].abs() - patch.extent_deg[axis] - reach_deg))
         })
-    }
-
-    /// The tiles of the same size as those on the horizon, where people mostly look.
-    pub fn like_horizon(&self) -> &[Tile] {
-        &self.like_horizon
-    }
-
-    /// The share of the whole picture that one such tile has.
-    pub fn picture_share(&self) -> f32 {
-        let [left, top, right, bottom] = self.layout.rect(self.like_horizon[0]);
-        ((right - left) * (bottom - top)) as f32
     }
 
     /// The most tiles that the focus overlaps as the view turns along the horizon.
@@ -209,6 +192,10 @@ impl TilePoints {
 pub fn is_narrow(fov_deg: [u8; 2]) -> bool {
     let least = FOCUS_RADIUS_DEG.to_radians() + NARROW;
     fov_deg.iter().any(|&fov| (f32::from(fov) / 2.0).to_radians() < least)
+}
+
+fn gaze_along(Vec3 { x, y, z }: Vec3) -> Gaze {
+    Gaze::new(x.atan2(z).to_degrees(), y.clamp(-1.0, 1.0).asin().to_degrees())
 }
 
 /// Appends samples to `points`, four at a time, and returns where they are.

@@ -3,7 +3,7 @@
 //! It goes by the bitrates that the camera declares, and by the widest focus on the horizon. A level that
 //! fitted only while the scene stood still, or only four tiles of six, would be given up in mid-turn.
 
-use panorelay_proto::unit::{Level, Track};
+use panorelay_proto::unit::{Level, Track, UnitId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::attention::TilePoints;
@@ -11,21 +11,17 @@ use super::knapsack::{Budget, Item};
 use super::params::params;
 use super::situation::Situation;
 
-/// For each tile of the focus, this many others are counted at the lowest level, for the viewport.
-const SURROUND: f32 = 1.0 / 3.0;
-/// The time constant of the mean number of tiles that are looked at.
-const LOOKED_SPAN: TimeDelta = TimeDelta::ms(500);
-
 /// The focus's level, and what is remembered to choose the next.
 #[derive(Debug)]
 pub struct Focus {
     pub level: Level,
-    /// Whether that level leaves too little of the link for the chains of a turn.
-    pub is_tight: bool,
     /// About what the viewer would take of a link without limit.
     pub appetite: Rate,
+    began: Time,
     /// The level before it last rose, and until when that is still sent first.
     before_rise: (Level, Time),
+    /// For each level, since when the link has afforded it.
+    affordable_since: [Time; 3],
     /// A field of view, and the most tiles that its focus has on the horizon.
     widest: Option<([u8; 2], usize)>,
     /// How many tiles have lately been looked at, and when that was counted. Toward a pole it is more.
@@ -34,12 +30,12 @@ pub struct Focus {
 
 impl Focus {
     pub fn new(now: Time, appetite: Rate) -> Self {
-        let level = Level::Low;
         Self {
-            level,
-            is_tight: false,
+            level: Level::Low,
             appetite,
-            before_rise: (level, now),
+            began: now,
+            before_rise: (Level::Low, now),
+            affordable_since: [now; 3],
             widest: None,
             looked: None,
         }
@@ -53,36 +49,42 @@ impl Focus {
         items: &[Item],
         budget: &Budget,
     ) {
-        let (params, is_first) = (params(), self.looked.is_none());
-        let tiles = self.count_tiles(it, points, items);
-        let of_tile = |level: Level| {
-            it.cache.take().level_rates[level.index()].0 as f32 * points.picture_share()
+        let params = params();
+        // A new feed's rate grows by slow start, which is no rise of the link.
+        let is_young = it.now - self.began < params.rise_takes;
+        let [widest, looked] = self.count_tiles(it, points, items);
+        let (take, Budget { link, weights, .. }) = (it.cache.take(), *budget);
+        let base = budget.bitrate.max(take.base_rate.0 as f32);
+        let bitrate = |tiles: f32, level: Level| {
+            base + tiles * take.level_rates[level.index()].0 as f32 * points.picture_share
         };
-        let bitrate =
-            |level| budget.bitrate + tiles * (of_tile(level) + SURROUND * of_tile(Level::Low));
-        let Budget { link, weights, .. } = *budget;
-        let fits = |&level: &Level| {
-            let (bandwidth, hysteresis) = match level <= self.level {
-                true => (link.present, params.hysteresis),
-                false => (link.lasting, 0.0),
-            };
-            // The estimate of a bandwidth is far steadier than the load of a turn.
-            level <= weights.highest_focus.min(it.view.limits.highest_level())
-                && bitrate(level) <= bandwidth * (weights.focus_fill + hysteresis / 5.0)
-        };
-        let level = [Level::Middle, Level::Top].into_iter().rfind(fits).unwrap_or(Level::Low);
-        if level > self.level && !is_first {
+        let mut chosen = Level::Low;
+        for level in [Level::Middle, Level::Top] {
+            let is_held = level <= self.level;
+            // The estimate of a bandwidth is far steadier than the number of tiles that are looked at.
+            let (bandwidth, hysteresis) =
+                if is_held { (link.present, params.hysteresis) } else { (link.lasting, 0.0) };
+            let [all_bits, lacking_bits] = keyframe_bits(it, items, level);
+            // Only the top level must leave room for entering it. A fall from the middle is too plain to see.
+            let entering = if level == Level::Top { all_bits * params.entry_rate } else { 0.0 };
+            let is_affordable = level <= weights.highest_focus.min(it.view.limits.highest_level())
+                && bitrate(widest, level) <= bandwidth * (weights.focus_fill + hysteresis / 5.0)
+                && bitrate(looked, level) + entering
+                    <= bandwidth * (weights.focus_fill * params.crowded_gain + hysteresis / 2.0);
+            let since = &mut self.affordable_since[level.index()];
+            *since = if is_affordable { it.now.min(*since) } else { Time::NEVER };
+            // As in the ski rental problem, a rise waits as long as its keyframes would take.
+            let takes = TimeDelta::secs(f64::from(lacking_bits / bandwidth.max(1.0)));
+            let wait = (takes * params.rise_wait).max(params.rise_takes * 0.5);
+            if is_affordable && (is_held || is_young || it.now - *since >= wait) {
+                chosen = level;
+            }
+        }
+        if chosen > self.level && !is_young {
             self.before_rise = (self.urgent_level(it.now), it.now + params.rise_takes);
         }
-        self.level = level;
-        self.appetite = Rate((budget.bitrate + 2.0 * tiles * of_tile(Level::Top)) as i64);
-        let typical = points.like_horizon().iter().map(|&tile| Track::of(tile, level));
-        let keyframe_bits =
-            typical.map(|track| 8.0 * it.cache.keyframe_bytes(track) as f32).sum::<f32>()
-                / points.like_horizon().len() as f32;
-        let entering = tiles * params.entry_rate * keyframe_bits;
-        self.is_tight =
-            weights.prefers_cover || bitrate(level) + entering > link.present * weights.focus_fill;
+        self.level = chosen;
+        self.appetite = Rate(bitrate(2.0 * widest.max(looked), Level::Top) as i64);
     }
 
     /// The focus's level, or the one before while a rise has yet to prove lasting.
@@ -91,19 +93,30 @@ impl Focus {
         if now < until { before.min(self.level) } else { self.level }
     }
 
-    /// How many tiles the focus must have room for.
-    fn count_tiles(&mut self, it: &Situation<'_>, points: &TilePoints, items: &[Item]) -> f32 {
+    /// The most tiles that the focus has on the horizon, and how many it has lately had.
+    fn count_tiles(&mut self, it: &Situation<'_>, points: &TilePoints, items: &[Item]) -> [f32; 2] {
         let fov_deg = it.view.fov_deg;
         let widest = match self.widest {
             Some((fov, tiles)) if fov == fov_deg => tiles,
             _ => self.widest.insert((fov_deg, points.widest_focus(fov_deg))).1,
         };
-        let present: f32 =
-            items.iter().map(|item| item.attention.look[0].max(item.attention.look[1])).sum();
+        let present: f32 = items.iter().map(|item| item.attention.look[0]).sum();
         let looked = self.looked.map_or(present, |(mean, at)| {
-            mean + (present - mean) * ((it.now - at) / (it.now - at + LOOKED_SPAN)) as f32
+            mean + (present - mean) * ((it.now - at) / (it.now - at + params().rise_takes)) as f32
         });
         self.looked = Some((looked, it.now));
-        (widest as f32).max(looked * params().looked_gain).min(it.view.limits.tiles() as f32)
+        [widest as f32, looked].map(|tiles| tiles.min(it.view.limits.tiles() as f32))
     }
+}
+
+/// The size of the focus's last keyframes at a level, and of what the viewer lacks of them.
+fn keyframe_bits(it: &Situation<'_>, items: &[Item], level: Level) -> [f32; 2] {
+    let mut sums = [0.0; 2];
+    for item in items.iter().filter(|item| item.attention.look[0] >= params().least_chance) {
+        let track = Track::of(item.attention.tile, level);
+        let bits = item.attention.look[0] * 8.0 * it.cache.keyframe_bytes(track) as f32;
+        let is_held = it.history.has(UnitId { track, frame: it.cache.keyframes(track)[0] });
+        sums = [sums[0] + bits, sums[1] + if is_held { 0.0 } else { bits }];
+    }
+    sums
 }

@@ -1,28 +1,34 @@
 //! The keyframes that a link's idle moments carry, so that a later turn needs only the rest of a chain.
 //!
 //! A keyframe is worth the chance that its tile is looked at before the next one comes. That is
-//! high all round the sphere on still footage, whose keyframes last long, and for a viewer who turns fast.
+//! high all round the horizon on still footage, whose keyframes last long, and for a viewer who turns fast.
 
 use panorelay_proto::unit::{Level, Track, UnitId};
+use panorelay_proto::units::TimeDelta;
 use smallvec::SmallVec;
 
 use super::attention::TilePoints;
 use super::offers::is_usable;
 use super::params::params;
+use super::request::deadline_offset;
 use super::situation::Situation;
 
 /// Few links send more between two plans.
 const MOST: usize = 6;
-/// Even a view that has long rested is expected to move this fast.
-const LEAST_DEG_S: f32 = 5.0;
-/// A jumpy viewer's speed counts this many times, since its turns leave no time to fetch anything.
-const JUMPY_GAIN: f32 = 4.0;
-/// An unsteady link is as likely as not to bring the focus to a given other level within this long.
-const LEVEL_CHANGE_S: f32 = 4.0;
-/// What is added to the chance of a keyframe that has been begun, so that it is finished.
-const BEGUN: f32 = 0.1;
+/// A link that carries a keyframe in much less than this can wait until it is needed.
+const QUICK: TimeDelta = TimeDelta::ms(20);
 
-pub type Keyframes = SmallVec<[UnitId; MOST]>;
+/// A keyframe that is worth sending ahead.
+#[derive(Clone, Copy, Debug)]
+pub struct Keyframe {
+    pub id: UnitId,
+    /// It counts as due this much later than the newest frame.
+    pub deadline_offset: TimeDelta,
+    /// If not, it only fills up bursts that go anyway.
+    pub is_worth_a_burst: bool,
+}
+
+pub type Keyframes = SmallVec<[Keyframe; MOST]>;
 
 /// The keyframes that the viewer lacks and is most likely to need, the likeliest first.
 pub fn likeliest(
@@ -31,35 +37,54 @@ pub fn likeliest(
     focus: Level,
     is_unsteady: bool,
 ) -> Keyframes {
-    let (newest, fps) = (it.cache.newest().unwrap_or(0), it.cache.take().fps as f32);
-    let gain = if it.forecast.is_jumpy { JUMPY_GAIN } else { 1.0 };
-    let speed_deg_s = LEAST_DEG_S + gain * it.forecast.activity_deg_s;
+    let params = params();
+    let shown = it.cache.newest().unwrap_or(0).saturating_sub(it.cache.reach() / 3);
+    let fps = it.cache.take().fps as f32;
+    let gain = if it.forecast.is_jumpy { params.jumpy_gain } else { 1.0 };
+    let speed_deg_s = params.stray_deg_s + gain * it.forecast.activity_deg_s;
     let levels = match is_unsteady {
-        // A slow device pays for each packet.
-        _ if it.view.limits.tiles() == 0 || it.view.limits.highest_level() < Level::Top => &[],
-        true => &Level::ALL[..Level::ALL.len().min(focus.index() + 2)],
+        _ if it.is_slow_device() => &[],
+        true => &Level::ALL[..=focus.index()],
         false => std::slice::from_ref(&focus),
     };
-    let mut chances: SmallVec<[(f32, UnitId); 32]> = SmallVec::new();
-    for (tile, distance_deg) in points.distances_deg(it.forecast.estimates[2].gaze) {
+    let mut found: SmallVec<[Keyframe; 32]> = SmallVec::new();
+    for (tile, [aside_deg, above_deg]) in points.gaps_deg(it.forecast.estimates[2].gaze) {
+        let in_reach = chance_beyond(above_deg, params.stray_deg_s);
+        if in_reach < params.keyframe_chance {
+            continue;
+        }
         for &level in levels {
             let track = Track::of(tile, level);
             let [last, next] = it.cache.keyframes(track);
-            let life_s = next.saturating_sub(newest) as f32 / fps;
-            let reach_deg = speed_deg_s * life_s;
-            let mut chance = (reach_deg / (reach_deg + distance_deg + 1.0)).powi(2);
-            if level != focus {
-                chance *= life_s / (life_s + LEVEL_CHANGE_S);
+            let life_s = next.saturating_sub(shown) as f32 / fps;
+            // The view strays like a random walk.
+            let mut worth = in_reach * chance_beyond(aside_deg, speed_deg_s * life_s.sqrt());
+            if level == focus {
+                let takes = it.bandwidth.time_for(it.cache.keyframe_bytes(track) as usize);
+                worth *= (takes / QUICK).min(1.0).powi(2) as f32;
+            } else {
+                worth *= life_s / (life_s + params.level_change_s);
             }
             let id = UnitId { track, frame: last };
-            if chance >= params().keyframe_chance
+            if worth >= params.keyframe_chance
                 && it.history.lacking_bytes(id, it.cache) > 0
                 && is_usable(track, it)
             {
-                chances.push((chance + if it.history.has(id) { BEGUN } else { 0.0 }, id));
+                // One that has been begun is of no use until it is finished.
+                let worth = if it.history.has(id) { 2.0 * worth } else { worth };
+                found.push(Keyframe {
+                    id,
+                    deadline_offset: deadline_offset(worth * params.optional_worth),
+                    is_worth_a_burst: worth > params.keyframe_burst_chance,
+                });
             }
         }
     }
-    chances.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
-    chances.iter().take(MOST).map(|&(_, id)| id).collect()
+    found.sort_unstable_by_key(|it| it.deadline_offset);
+    found.into_iter().take(MOST).collect()
+}
+
+/// The chance of an error of over `gap` in one direction, by Student's t with two degrees of freedom.
+fn chance_beyond(gap: f32, spread: f32) -> f32 {
+    0.5 - 0.5 * gap / (gap * gap + spread * spread).sqrt()
 }

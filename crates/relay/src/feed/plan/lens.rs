@@ -33,6 +33,9 @@ pub struct Patch {
     pub points: [Range<usize>; 2],
     pub solid_angle: f32,
     pub centre: Vec3,
+    /// The yaw and pitch of that centre, and how far its points lie from those.
+    pub middle: Gaze,
+    pub extent_deg: [f32; 2],
     /// The cosine and sine of the cone's half angle.
     pub cone: [f32; 2],
 }

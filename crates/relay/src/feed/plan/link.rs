@@ -16,7 +16,7 @@ const UNSTEADY_FOR: TimeDelta = TimeDelta::ms(20_000);
 #[derive(Clone, Copy, Debug)]
 pub struct Bandwidth {
     pub present: f32,
-    /// The least over `rise_after`.
+    /// The least since the last plan.
     pub lasting: f32,
     /// The least over `trust_after`, and 0 just after a fall.
     pub trusted: f32,
@@ -27,7 +27,7 @@ pub struct Bandwidth {
 /// The recent history of a link's bandwidth.
 #[derive(Debug)]
 pub struct LinkHistory {
-    lasting: WindowedMin<Rate>,
+    lasting: Rate,
     least: WindowedMin<Rate>,
     most: WindowedMin<Reverse<Rate>>,
     unsteady_until: Time,
@@ -38,7 +38,7 @@ pub struct LinkHistory {
 impl LinkHistory {
     pub fn new(now: Time, ample: Rate) -> Self {
         Self {
-            lasting: WindowedMin::new(params().rise_after),
+            lasting: Rate::UNLIMITED,
             least: WindowedMin::new(params().trust_after),
             most: WindowedMin::new(params().trust_after),
             unsteady_until: now,
@@ -46,11 +46,15 @@ impl LinkHistory {
         }
     }
 
+    /// Takes in a bandwidth for which no new plan is made.
+    pub fn note(&mut self, bandwidth: Rate) {
+        self.lasting = self.lasting.min(bandwidth);
+    }
+
     /// Takes in the present bandwidth. One that is only a guess is not held against the link, and is
     /// trusted: a link that no burst has filled is never measured, and no tile would rise on it.
     pub fn observe(&mut self, now: Time, bandwidth: Rate, is_measured: bool) -> Bandwidth {
         if is_measured {
-            self.lasting.push(now, bandwidth);
             self.least.push(now, bandwidth);
             self.most.push(now, Reverse(bandwidth));
         }
@@ -59,11 +63,11 @@ impl LinkHistory {
         if has_fallen {
             self.unsteady_until = now + UNSTEADY_FOR;
         }
-        let least = |window: &WindowedMin<Rate>| window.get().unwrap_or(bandwidth).0 as f32;
+        let least = self.least.get().unwrap_or(bandwidth).0 as f32;
         Bandwidth {
             present: bandwidth.0 as f32,
-            lasting: least(&self.lasting),
-            trusted: if has_fallen { 0.0 } else { least(&self.least) },
+            lasting: std::mem::replace(&mut self.lasting, Rate::UNLIMITED).min(bandwidth).0 as f32,
+            trusted: if has_fallen { 0.0 } else { least },
             is_unsteady: now < self.unsteady_until,
         }
     }

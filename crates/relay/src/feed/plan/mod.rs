@@ -32,6 +32,7 @@ use self::focus::Focus;
 pub use self::gaze::CommonTarget;
 use self::gaze::Forecast;
 pub(super) use self::gaze::Predictor;
+pub(super) use self::keyframes::Keyframe;
 use self::keyframes::Keyframes;
 use self::knapsack::{Budget, Item};
 use self::link::{Bandwidth, LinkHistory};
@@ -122,7 +123,7 @@ impl Plan {
                 && it.forecast.is_like(&forecast)
                 && (steady - bandwidth).0.abs() <= (bandwidth * SAME_BANDWIDTH).0
         }) {
-            return;
+            return self.link.note(steady);
         }
         let mut link = self.link.observe(it.now, steady, it.is_measured);
         link.present = it.bandwidth.min(it.cap * f64::from(params().share_keep)).0 as f32;
@@ -140,9 +141,7 @@ impl Plan {
         self.levels.extend(items.iter().filter_map(|it| Some((it.attention.tile, it.level?))));
 
         let urgent = self.focus.urgent_level(it.now);
-        let is_tight = self.focus.is_tight && urgent == self.focus.level;
-        let context =
-            request::Context { situation: it, urgent, is_tight, is_unsteady: link.is_unsteady };
+        let context = request::Context { situation: it, urgent, is_unsteady: link.is_unsteady };
         self.requests.clear();
         for item in &items {
             request::add(item, &context, &mut self.requests);
@@ -175,11 +174,14 @@ impl Plan {
     fn items(&self, it: &Situation<'_>) -> SmallVec<[Item; 32]> {
         let (limits, model) = (it.view.limits, self.errors);
         let mut items: SmallVec<[Item; 32]> = SmallVec::new();
+        let assured = (!it.has_errors()).then_some(self.focus.level);
         let later = (it.weights().later > 0.0).then(|| it.forecast.later());
         for attention in self.points.attend(&it.forecast, it.view.fov_deg, later) {
             let held = self.levels.iter().find(|&&(tile, _)| tile == attention.tile).map(|it| it.1);
             let mut offers = Offers::of(attention.tile, it, model);
-            offers.limit_keyframes(held, |level| it.largest_keyframe(attention.tile, level));
+            offers.limit_keyframes(held.max(assured), |level| {
+                it.largest_keyframe(attention.tile, level)
+            });
             items.push(Item { attention, offers, held, level: None });
         }
         if items.len() > limits.tiles() {

@@ -17,8 +17,6 @@ use super::situation::Situation;
 /// With this share of itself in the viewport, a tile has its full worth as cover. Its share of the
 /// viewport does not count, since a small tile takes as small a share of the link.
 const WELL_SEEN: f32 = 0.25;
-/// A tile is fetched for a target if a view that goes there is at least this likely to look at it.
-const LEAST_TARGET_LOOK: f32 = 0.3;
 
 /// What a request is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,24 +41,27 @@ pub struct TileRequest {
     pub deadline_offset: TimeDelta,
     /// How long after the burst's arrival it is first needed.
     pub needed_after: TimeDelta,
-    /// Whether the level below stands in if this one cannot be entered in time.
-    pub may_fall_back: bool,
+    /// How long after the burst's arrival it is last needed, if the view is leaving it.
+    pub needed_until: Option<TimeDelta>,
 }
 
 impl TileRequest {
     /// A request for every frame. Its `worth` is 1 for a tile that is surely looked at.
     pub fn new(tile: Tile, level: Level, purpose: Purpose, worth: f32) -> Self {
-        let deadline_offset =
-            params().offset_per_halving * f64::from(-worth.clamp(1e-6, 1.0).log2());
         Self {
             tile,
             level,
             purpose,
-            deadline_offset,
+            deadline_offset: deadline_offset(worth),
             needed_after: TimeDelta::ZERO,
-            may_fall_back: false,
+            needed_until: None,
         }
     }
+}
+
+/// How much later than they are units of this worth count as due.
+pub fn deadline_offset(worth: f32) -> TimeDelta {
+    params().offset_per_halving * f64::from(-worth.clamp(1e-6, 1.0).log2())
 }
 
 /// What the requests of all tiles have in common.
@@ -68,8 +69,6 @@ pub struct Context<'a> {
     pub situation: &'a Situation<'a>,
     /// The level at which a tile that is looked at goes before all else.
     pub urgent: Level,
-    /// Whether the link carries that level with too little to spare for the chains of a turn.
-    pub is_tight: bool,
     /// Whether the link may well fall.
     pub is_unsteady: bool,
 }
@@ -77,34 +76,21 @@ pub struct Context<'a> {
 /// Adds a tile's requests: for the focus, for the viewport, and for whatever it gets beyond those.
 pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) {
     let (params, it) = (params(), context.situation);
-    let Attention { tile, look, share, later, .. } = item.attention;
+    let Attention { tile, share, seen, later, .. } = item.attention;
     let Some(level) = item.level.and_then(|level| item.offers.nearest(level)) else { return };
     let request = |level, purpose, worth| TileRequest::new(tile, level, purpose, worth);
+    // The base is only a blur anyway to a view that is passing through.
+    let dwell = it.forecast.estimates[0].dwell.max(0.1);
+    if it.is_slow_device() && (!item.is_in_view() || dwell < 0.5 && seen[2] < WELL_SEEN) {
+        return;
+    }
     if !item.is_in_view() {
         let worth = (share[2] + later) * params.optional_worth / 2.0;
         return requests.push(request(level, Purpose::Prefetch, worth));
     }
-    let view = share[0].max(share[1]);
-    // The base is only a blur anyway to a view that is passing through.
-    let dwell = it.forecast.estimates[0].dwell.max(0.1);
+    let optional = share[0].max(share[1]) * params.optional_worth;
     let cover = it.weights().cover * (item.seen() / WELL_SEEN).min(1.0) * dwell;
-
-    // The focus is as sharp as its softest part, so a small tile of it is worth as much as a large one.
-    // What lies farthest ahead can wait for a later plan, unless the view is rushing there.
-    let farthest = look[2] * (1.0 - it.forecast.estimates[1].dwell / 2.0);
-    let looked_at = look[0].max(look[1]).max(farthest);
-    let mut is_served = false;
-    if looked_at >= params.least_chance / 2.0 {
-        let urgent = item.offers.nearest(level.min(context.urgent)).unwrap_or(level);
-        if level > urgent {
-            // A higher level that is being sent takes its place.
-            requests.push(request(level, Purpose::Continue, looked_at));
-        }
-        let needed_after = needed_after(look, &it.forecast);
-        let enter = request(urgent, Purpose::Enter, looked_at);
-        requests.push(TileRequest { needed_after, may_fall_back: context.is_tight, ..enter });
-        is_served = level == urgent && needed_after == TimeDelta::ZERO && looked_at >= cover;
-    }
+    let is_served = add_for_focus(item, level, context, requests) >= cover.max(f32::MIN_POSITIVE);
 
     let lowest = item.offers.nearest(Level::Low).unwrap_or(level);
     let first = if context.is_unsteady { lowest } else { quickest(item, level, it) };
@@ -115,25 +101,58 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) 
         requests.push(request(first, Purpose::Enter, cover));
     }
     if level > first && !is_served {
-        requests.push(request(level, Purpose::Improve, view * params.optional_worth));
+        requests.push(request(level, Purpose::Improve, optional));
     }
     if level > lowest && context.is_unsteady {
-        requests.push(request(lowest, Purpose::Prefetch, view * params.optional_worth));
+        requests.push(request(lowest, Purpose::Prefetch, optional));
     }
+}
+
+/// Adds the requests for as long as a tile may be looked at. Returns their worth if they ask for
+/// every frame at its planned `level`, and otherwise 0.
+fn add_for_focus(
+    item: &Item,
+    level: Level,
+    context: &Context<'_>,
+    requests: &mut Vec<TileRequest>,
+) -> f32 {
+    let (Attention { tile, look, share, .. }, forecast) =
+        (item.attention, &context.situation.forecast);
+    // What lies farthest ahead can wait for a later plan, unless the view is rushing there.
+    let soon = forecast.estimates[1];
+    let ahead = look[1].max(look[2] * (1.0 - soon.dwell / 2.0));
+    // The focus is as sharp as its softest part, so a tile's size only settles ties.
+    let worth = look[0].max(ahead) * (1.0 - params().least_chance * (1.0 - share[1]));
+    if worth < params().least_chance / 2.0 {
+        return 0.0;
+    }
+    let is_leaving = ahead < look[0] / 2.0;
+    let needed_until = is_leaving.then(|| TimeDelta::secs(f64::from(soon.after_s / 2.0)));
+    let needed_after = needed_after(look, forecast);
+    let request = |level, purpose| TileRequest {
+        needed_until,
+        ..TileRequest::new(tile, level, purpose, worth)
+    };
+    let urgent = item.offers.nearest(level.min(context.urgent)).unwrap_or(level);
+    if level > urgent {
+        // A higher level that is being sent takes its place.
+        requests.push(request(level, Purpose::Continue));
+    }
+    requests.push(TileRequest { needed_after, ..request(urgent, Purpose::Enter) });
+    if level == urgent && needed_after == TimeDelta::ZERO && !is_leaving { worth } else { 0.0 }
 }
 
 /// Adds requests for the chains into a place that the view may turn to, as others are doing.
 pub fn add_target(points: &TilePoints, context: &Context<'_>, requests: &mut Vec<TileRequest>) {
-    let it = context.situation;
+    let (it, level) = (context.situation, context.urgent);
     let Some(target) = it.forecast.target.filter(|_| it.view.limits.tiles() > 0) else { return };
     for (tile, look) in points.around(target, it.view.fov_deg) {
-        if look > LEAST_TARGET_LOOK && is_usable(Track::of(tile, context.urgent), it) {
-            requests.push(TileRequest::new(
-                tile,
-                context.urgent,
-                Purpose::Prefetch,
-                look * target.chance,
-            ));
+        if look > params().ready_share && is_usable(Track::of(tile, level), it) {
+            let mut request =
+                TileRequest::new(tile, level, Purpose::Prefetch, look * target.chance);
+            // The present focus will be left, so its newest frames count for less than they seem to.
+            request.deadline_offset -= params().offset_per_halving;
+            requests.push(request);
         }
     }
 }

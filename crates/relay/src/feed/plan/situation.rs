@@ -37,15 +37,17 @@ pub struct Weights {
     pub cover: f32,
     /// What the view a second or two from now counts for, beside the view over the forecast.
     pub later: f32,
-    /// Whether a turn's chains into the focus's level always give way if they would be late, so that
-    /// the rest of the viewport keeps its tiles. Otherwise they do only on a tight link.
-    pub prefers_cover: bool,
 }
 
 impl Situation<'_> {
     /// Whether the camera measures each track's error. Every real encoder does.
     pub fn has_errors(&self) -> bool {
         !self.cache.catalog().base_mse.is_empty()
+    }
+
+    /// Whether the viewer is short of CPU, and so pays for each packet and each chain.
+    pub fn is_slow_device(&self) -> bool {
+        self.view.limits.tiles() == 0 || self.view.limits.highest_level() < Level::Top
     }
 
     /// The most bytes that a track's keyframes may have for this viewer to be given it. The base
@@ -69,7 +71,6 @@ impl Situation<'_> {
                 spare_fill: params.measured_fill,
                 cover: params.measured_cover_worth,
                 later: params.later_weight,
-                prefers_cover: true,
             }
         } else {
             Weights {
@@ -78,7 +79,6 @@ impl Situation<'_> {
                 spare_fill: params.spare_fill,
                 cover: params.cover_worth,
                 later: 0.0,
-                prefers_cover: false,
             }
         }
     }

@@ -296,20 +296,23 @@ fn a_still_scene_does_not_raise_the_focus_beyond_what_its_declared_bitrates_allo
 
 #[test]
 fn keyframes_are_fetched_the_farther_from_the_view_the_longer_they_last() {
-    let fetched = |interval| {
+    let fetched = |interval, mbps| {
         let (mut viewer, mut tiles) = (Viewer::new(Limits::default()), BTreeSet::new());
         for track in sample::take().tracks() {
-            assert!(viewer.cache.insert(Arc::new(sample::unit(track, interval))));
+            let mut keyframe = sample::unit(track, interval);
+            keyframe.header.size = 80_000;
+            assert!(viewer.cache.insert(Arc::new(keyframe)));
         }
         for _ in 0..10 {
-            for id in viewer.watch(25.0, 300).plan.keyframes.clone() {
+            for Keyframe { id, .. } in viewer.watch(mbps, 300).plan.keyframes.clone() {
                 viewer.history.mark(id);
                 assert!(id.frame == interval && tiles.insert(id.track.tile().unwrap()));
             }
         }
         tiles
     };
-    let [brief, lasting] = [32, 128].map(fetched);
+    let [brief, lasting] = [32, 128].map(|interval| fetched(interval, 25.0));
+    assert!(fetched(128, 500.0).is_empty(), "so fast a link can wait until they are needed");
     assert!(brief.is_subset(&lasting) && brief.len() < lasting.len(), "{brief:?} {lasting:?}");
     assert!(lasting.iter().all(|&(tile, level)| tile != Tile(8) && level == Top));
 }

@@ -21,10 +21,6 @@ use super::params::params;
 const FAST_TURN: TimeDelta = TimeDelta::ms(200);
 /// The network's answer for this far ahead is taken for such a turn's end.
 const TURN_OVER_S: f32 = 0.275;
-/// The crowd's target replaces a turn's own end if its spread is below the first, unless that of the
-/// end is below the second.
-const CLEAR_TARGET_DEG: f32 = 12.0;
-const CLEAR_END_DEG: f32 = 3.0;
 /// A longer gap between two reports counts as this long.
 const LONGEST_GAP_S: f32 = 0.2;
 /// No movement is taken to last longer than this, whatever a viewer says.
@@ -34,7 +30,7 @@ const RESTING_DEG_S: f32 = 25.0;
 /// Below this speed it may well be at rest by the time that what is sent now is shown.
 const DRIFTING_DEG_S: f32 = 50.0;
 /// The moments that are forecast, as shares of the horizon.
-const MOMENTS: [f32; 3] = [0.0, 0.35, 1.0];
+const MOMENTS: [f32; 3] = [0.0, 0.65, 1.0];
 /// Two estimates are alike if they are within `alike_deg` and this share of their spread.
 const ALIKE_SPREADS: f32 = 0.4;
 /// How long a viewer who has made a fast turn is expected to make more.
@@ -112,6 +108,8 @@ pub struct Predictor {
     view: View,
     motion: Motion,
     speed_deg_s: f32,
+    /// The same without a sensor's noise, and so a little out of date.
+    smooth_deg_s: f32,
     /// The network's answer for the newest view, once it has been asked.
     course: Option<Course>,
     /// The time between the last two views, until the crowd has counted it.
@@ -139,6 +137,7 @@ impl Predictor {
         let [reported, smooth] =
             [view.velocity_deg_s, self.motion.smooth_velocity()].map(|it| view.gaze.length_deg(it));
         self.speed_deg_s = if reported > MOVING_DEG_S { reported } else { reported.min(smooth) };
+        self.smooth_deg_s = smooth;
         let renew = |left: TimeDelta, above_deg_s, span| match reported > above_deg_s {
             true => span,
             false => (left - elapsed).max(TimeDelta::ZERO),
@@ -162,7 +161,10 @@ impl Predictor {
 
     /// Whether the view moves so slowly that one forecast holds for a frame or two.
     pub fn is_slow(&self) -> bool {
-        self.speed_deg_s < params().slow_deg_s && self.target.is_none_or(|it| it.chance < 0.5)
+        // A fast turn shows first in its acceleration.
+        let gained_deg_s = self.speed_deg_s - self.smooth_deg_s;
+        self.speed_deg_s + 2.0 * gained_deg_s.max(0.0) < BLUR_DEG_S
+            && self.target.is_none_or(|it| it.chance < 0.5)
     }
 
     /// The forecast for a burst that arrives `lead` after the newest sample.
@@ -191,9 +193,10 @@ impl Predictor {
     /// Where and when a turn toward the crowd's target will stop, and the spread of that place.
     fn stop_at_target(&mut self) -> Option<(Stop, f32)> {
         let (speed, View { gaze, at, velocity_deg_s, .. }) = (self.speed_deg_s, self.view);
-        let target =
-            self.target.filter(|it| speed > BLUR_DEG_S && it.spread_deg < CLEAR_TARGET_DEG)?;
-        if self.turn_end().spread_deg < target.spread_deg.max(CLEAR_END_DEG) {
+        let target = self.target.filter(|_| speed > BLUR_DEG_S)?;
+        let end = self.turn_end();
+        let apart_deg = end.gaze.length_deg(end.gaze.offset_deg(target.gaze));
+        if end.spread_deg < target.spread_deg || apart_deg > 2.0 * end.width_deg() {
             return None;
         }
         let offset = gaze.offset_deg(target.gaze);

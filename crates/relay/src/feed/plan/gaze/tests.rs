@@ -108,3 +108,17 @@ fn a_stop_that_the_viewer_names_is_believed_until_its_time_has_passed() {
     };
     assert_eq!([end_deg(900), end_deg(10)], [140.0, 0.0]);
 }
+
+#[test]
+fn one_sure_turn_to_another_place_does_not_move_the_crowds_target() {
+    let end = |yaw_deg, spread_deg| TurnEnd { gaze: Gaze::new(yaw_deg, 20.0), spread_deg };
+    let rough = (0..10).map(|it| end(150.0 + 5.0 * it as f32, 18.0));
+    let (mut common, mut target) = (CommonTarget::default(), None);
+    for ms in (0..100).step_by(16) {
+        for end in [end(60.0, 1.0)].into_iter().chain(rough.clone()) {
+            target = common.note(Time(ms * 1000), 0.016, Some(end));
+        }
+    }
+    let gaze = target.unwrap().gaze;
+    assert!((gaze.yaw_deg - 172.5).abs() < 3.0 && (gaze.pitch_deg - 20.0).abs() < 1.0, "{gaze:?}");
+}
