@@ -50,12 +50,14 @@ if ! has_target && [ ! -d "$debian" ]; then
 fi
 exec 9>&-
 
+# The module imports nothing, so a panic's text and place can never be seen. Leaving them out takes unstable flags.
+export RUSTC_BOOTSTRAP=1 RUSTFLAGS="-Zlocation-detail=none -Zfmt-debug=none"
 flags=()
 if ! has_target; then
   CARGO_TARGET_WASM32_UNKNOWN_UNKNOWN_LINKER=$(echo "$(rustc --print sysroot)"/lib/rustlib/*/bin/rust-lld)
   LD_LIBRARY_PATH=$(echo "$debian"/usr/lib/*-linux-gnu*)
   export CARGO_TARGET_WASM32_UNKNOWN_UNKNOWN_LINKER LD_LIBRARY_PATH
-  export RUSTC=$debian/usr/bin/rustc RUSTC_BOOTSTRAP=1
+  export RUSTC=$debian/usr/bin/rustc
   flags=("-Zbuild-std=std,panic_abort")
 fi
 

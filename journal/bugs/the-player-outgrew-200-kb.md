@@ -1,6 +1,6 @@
 # The player outgrew 200 kB
 
-Reports: none; found while reading which tests the fixes had changed. **Open.**
+Reports: none; found while reading which tests the fixes had changed.
 
 **How it showed.** The embedding guide said that the player is under 200 kB gzipped, and a test held it to that. The fixes to the viewer, which the page runs as WebAssembly, took it to 224 kB, and later ones to 227.
 The test's limit was raised to 230 kB, and so nothing showed any more that the first limit was missed.
@@ -37,3 +37,5 @@ Giving each kind of number a method of its own saved 0.2 more, and was dropped. 
 **Test.** `known issue: the player is at most 200 kB gzipped` in web/test/package.test.ts has the first limit again, and is expected to fail. The test beside it keeps the player from growing past 230 kB.
 
 It then measured 199.3 kB, built with Debian's compiler, so the limit of 200 is an ordinary test again.
+
+**Later: 4 kB less.** The module imports nothing, so a panic only traps. `-Zlocation-detail=none` and `-Zfmt-debug=none` leave out its file names, line numbers and `Debug` code.
