@@ -16,7 +16,7 @@ const UNSTEADY_FOR: TimeDelta = TimeDelta::ms(20_000);
 #[derive(Clone, Copy, Debug)]
 pub struct Bandwidth {
     pub present: f32,
-    /// The least since the last plan.
+    /// The least since the last plan, or since a rise that is more than noise.
     pub lasting: f32,
     /// The least over `trust_after`, and 0 just after a fall.
     pub trusted: f32,
@@ -63,10 +63,11 @@ impl LinkHistory {
         if has_fallen {
             self.unsteady_until = now + UNSTEADY_FOR;
         }
+        let noted = std::mem::replace(&mut self.lasting, Rate::UNLIMITED).min(bandwidth);
         let least = self.least.get().unwrap_or(bandwidth).0 as f32;
         Bandwidth {
             present: bandwidth.0 as f32,
-            lasting: std::mem::replace(&mut self.lasting, Rate::UNLIMITED).min(bandwidth).0 as f32,
+            lasting: if noted * FALL < bandwidth { bandwidth } else { noted }.0 as f32,
             trusted: if has_fallen { 0.0 } else { least },
             is_unsteady: now < self.unsteady_until,
         }
