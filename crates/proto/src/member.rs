@@ -24,8 +24,11 @@ impl fmt::Display for RelayId {
 pub struct Member {
     /// The relay's id.
     pub id: RelayId,
-    /// Where cameras, viewers and other relays reach it.
+    /// Where other relays and operators reach it.
     pub host: IpAddr,
+    /// Where cameras and viewers do, if that differs, as behind NAT.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub public_host: Option<IpAddr>,
     /// The UDP port of each of its shards. Either all differ, or all are its recorder's too.
     pub ports: Vec<u16>,
     /// The UDP port of its recorder.
@@ -80,6 +83,7 @@ impl Member {
         Self {
             id,
             host,
+            public_host: None,
             ports,
             recorder_port,
             capacity,
@@ -113,8 +117,15 @@ impl Member {
         SocketAddr::new(self.host, self.recorder_port)
     }
 
-    /// The endpoint of shard `shard`, modulo the number of shards. Panics if there are none.
+    /// What cameras and viewers dial for shard `shard`, modulo the number of shards. Panics if there are none.
     pub fn endpoint(&self, shard: usize) -> Endpoint {
+        let mut endpoint = self.peer_endpoint(shard);
+        endpoint.address.set_ip(self.public_host.unwrap_or(self.host));
+        endpoint
+    }
+
+    /// What other relays dial for it.
+    pub fn peer_endpoint(&self, shard: usize) -> Endpoint {
         let shard = shard % self.ports.len();
         let address = SocketAddr::new(self.host, self.ports[shard]);
         let shard = self.has_one_port().then_some(shard as u16);

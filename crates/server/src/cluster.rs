@@ -45,7 +45,7 @@ impl Cluster {
     /// The recordings, by a token of the present key.
     pub(crate) fn recordings(&self) -> Recordings {
         let token = self.keys.issue(None, &[Right::Administer], EXPORT_TOKEN_LIFE);
-        let entries = self.entries().iter().map(|it| it.endpoint(0).address).collect();
+        let entries = self.entries().iter().map(|it| it.peer_endpoint(0).address).collect();
         Recordings::new(entries, self.trust.clone(), token)
     }
 
@@ -53,7 +53,7 @@ impl Cluster {
     pub(crate) fn flags(&self) -> Vec<OsString> {
         let mut flags = self.trust_flags.clone();
         for member in self.entries() {
-            flags.push(format!("--relay={}", member.endpoint(0).address).into());
+            flags.push(format!("--relay={}", member.peer_endpoint(0).address).into());
             let pin = member.web.and_then(|web| web.certificate_hash);
             flags.extend(pin.map(|pin| format!("--pin={pin}").into()));
         }

@@ -56,8 +56,10 @@ impl Site {
         let (name, port) =
             member.web.clone().map(|web| (web.name, web.http_port)).unwrap_or_default();
         let is_self_signed = name.is_none();
-        let own_origin =
-            origin(&name.unwrap_or_else(|| host(member.host)), member.proxy_port.unwrap_or(port));
+        let own_origin = origin(
+            &name.unwrap_or_else(|| host(member.public_host.unwrap_or(member.host))),
+            member.proxy_port.unwrap_or(port),
+        );
         Ok(Self {
             origin: links_origin.unwrap_or_else(|| own_origin.clone()),
             own_origin,

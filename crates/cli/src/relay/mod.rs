@@ -58,6 +58,9 @@ pub struct Args {
     /// The address at which others reach it [default: the one it listens on]
     #[arg(long, value_name = "IP")]
     advertise: Option<IpAddr>,
+    /// The address that cameras and viewers dial instead, if it is behind NAT that forwards the same ports
+    #[arg(long, value_name = "IP")]
+    public_address: Option<IpAddr>,
     /// The first shard's UDP port; the other shards' follow, then the recorder's. 0: as in the member list, or any
     #[arg(long, default_value_t = 4433)]
     port: u16,
@@ -191,6 +194,9 @@ impl Args {
         if host.is_unspecified() {
             return Err(bad_input(format!("others cannot dial {host}: give --advertise")));
         }
+        if self.public_address.is_some_and(|it| it.is_unspecified()) {
+            return Err(bad_input("--public-address must be one that viewers can dial"));
+        }
         let listed = self.membership.listed(RelayId(self.id))?;
         let (ports, recorder_port) = self.ports(listed.as_ref())?;
         let member = Member::new(RelayId(self.id), host, ports, self.egress_mbps);
@@ -208,6 +214,7 @@ impl Args {
                 zone: self.zone.clone(),
                 region: self.region.clone(),
                 recorder_port,
+                public_host: self.public_address,
                 proxy_port: self.proxy_port,
                 ..member
             },

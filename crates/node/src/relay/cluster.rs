@@ -219,7 +219,7 @@ impl RelayLine {
     fn listed(member: &Member, health: Health) -> Self {
         Self {
             id: member.id,
-            address: member.endpoint(0).address,
+            address: member.peer_endpoint(0).address,
             zone: member.zone.clone(),
             region: member.region.clone(),
             health,

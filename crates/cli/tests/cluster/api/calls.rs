@@ -171,3 +171,23 @@ fn a_relay_that_missed_changes_does_not_undo_them_in_an_empty_etcd() {
     let call = service.ask(2, "PATCH calls/site", change);
     assert_eq!([&call["stream_key"], &call["keep_s"]], [&key, &NONE]);
 }
+
+#[test]
+fn relays_behind_nat_send_only_their_clients_to_the_public_address() {
+    let service = Service::with(" --public-address 127.0.0.77");
+    let ports = service.cluster.members().iter().flat_map(|it| [it.ports[0], it.recorder_port]);
+    let outside =
+        Vec::from_iter(ports.map(|port| std::net::UdpSocket::bind(("127.0.0.77", port)).unwrap()));
+    outside.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
+    let is_dialled = || outside.iter().any(|socket| socket.peek(&mut [0]).is_ok());
+
+    let call = service.ask(0, "POST calls", json!({ "name": "site" }));
+    assert!(text(&call["viewer_link"]).starts_with("https://127.0.0.77:"));
+    for relay in 0..3 {
+        service.ask(relay, "POST calls/site/unlock", NONE);
+        service.ask(relay, "GET recordings", NONE);
+    }
+    assert!(!is_dialled());
+    let _camera = service.publish("site", "");
+    eventually("the camera is sent there", is_dialled);
+}

@@ -314,7 +314,8 @@ impl Links {
         // A relay that is talking knows its address best. One that is not may have a new one.
         let member = if self.is_alive(cx.now, relay) { met.or(listed) } else { listed.or(met) };
         let Some(member) = member else { return };
-        let conn = cx.net.dial_endpoint(&placement::router(call, member));
+        let conn =
+            cx.net.dial_endpoint(&member.peer_endpoint(placement::router_shard(call, member)));
         let mut link = Link::new(cx.now, relay, true);
         link.greet(call, conn, cx);
         cx.shard.dialled.push((conn, call.clone()));
