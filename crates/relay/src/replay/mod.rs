@@ -230,10 +230,10 @@ fn inform(
     if (recording.takes.is_empty() && !is_in_call)
         || earlier_takes.any(|it| recording.take(it.manifest.take.id).is_none())
     {
-        return Err(Refusal::new(
-            Reason::Ended,
-            "the recording has been deleted, or never existed",
-        ));
+        // A newcomer believes one relay alone only if it is told when to ask again.
+        let retry_ms = Some(params().idle_timeout.as_ms() as u32);
+        let gone = Refusal::new(Reason::Ended, "the recording has been deleted, or never existed");
+        return Err(Refusal { retry_ms, ..gone });
     }
     if !session.applicant.is_newcomer {
         if before.is_none() && !is_in_call {
