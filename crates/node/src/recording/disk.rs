@@ -187,7 +187,12 @@ fn serve(store: &mut Store, request: DiskRequest, tell: impl Fn(DiskEvent)) {
                 tell(DiskEvent::Refused(key, frame, error.to_string()));
             }
         }
-        DiskRequest::Sync => tell(DiskEvent::Synced(store.sync().map_err(|it| it.to_string()))),
+        DiskRequest::Sync => {
+            let index = store.index();
+            *index.sync_began() = Some(Instant::now());
+            tell(DiskEvent::Synced(store.sync().map_err(|it| it.to_string())));
+            *index.sync_began() = None;
+        }
         DiskRequest::Remember(memory) => {
             if let Err(error) = identity::remember(store.folder(), &memory) {
                 tracing::debug!("cannot note how far the catalog has come: {error}");

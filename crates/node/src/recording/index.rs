@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
 
 use panorelay_proto::recording::Key;
 use panorelay_proto::unit::Frame;
@@ -31,11 +32,17 @@ pub(super) struct Index {
     pub directory: Arc<Path>,
     offsets: Arc<Mutex<BTreeMap<Key, Offsets>>>,
     numbered: Arc<Mutex<BTreeSet<Key>>>,
+    sync_began: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Index {
     pub fn new(directory: &Path) -> Self {
-        Self { directory: directory.into(), offsets: Arc::default(), numbered: Arc::default() }
+        Self {
+            directory: directory.into(),
+            offsets: Arc::default(),
+            numbered: Arc::default(),
+            sync_began: Arc::default(),
+        }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, BTreeMap<Key, Offsets>> {
@@ -45,6 +52,11 @@ impl Index {
     /// The takes whose logs are named by their numbers alone.
     pub fn numbered(&self) -> MutexGuard<'_, BTreeSet<Key>> {
         self.numbered.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// When the sync began that is under way, if one is.
+    pub fn sync_began(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.sync_began.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// The file of one segment of a take's log.

@@ -13,6 +13,7 @@ mod replay;
 mod scan;
 mod service;
 mod sorted_map;
+mod spare_reads;
 mod store;
 mod sync_log;
 #[cfg(test)]

@@ -10,13 +10,13 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::recording::{FrameSet, Key, RecordedFrame};
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_reader::{Copies, Finding, Listing, Request, Task};
-use panorelay_recorder::DiskEvent;
+use panorelay_relay::params::replay::params;
 use panorelay_relay::{RecordingName, ReplayAnswer, ReplayRequest, Shard, StoredTake};
 use tokio::task::block_in_place;
 
 use super::archive::{Archive, Threads};
 use super::client::operate;
-use super::index::Index;
+use super::spare_reads::SpareReads;
 use super::store::Store;
 use crate::clock;
 use crate::keys::{Keys, PEER_TOKEN_LIFE};
@@ -42,7 +42,7 @@ pub(crate) struct ReplayService {
 }
 
 struct Sources {
-    disk: Option<Index>,
+    disk: Option<SpareReads>,
     archive: Option<Archive>,
     cluster: ClusterAccess,
 }
@@ -53,7 +53,11 @@ impl ReplayService {
         archive: Option<Archive>,
         cluster: ClusterAccess,
     ) -> io::Result<Self> {
-        let sources = Arc::new(Sources { disk: store.map(Store::index), archive, cluster });
+        let sources = Arc::new(Sources {
+            disk: store.map(|it| SpareReads::new(it.index())),
+            archive,
+            cluster,
+        });
         Ok(Self { sources, threads: Arc::new(Threads::start()?) })
     }
 
@@ -93,7 +97,8 @@ impl Sources {
         // Only a read of the whole cluster compares copies.
         let is_trusted = !take.is_doubtful && manifest.archived.differing.is_empty();
         if let Some(disk) = self.disk.as_ref().filter(|_| is_trusted) {
-            hand_on(block_in_place(|| read_disk(disk, &key, &sought)), &mut sought);
+            let patience = clock::duration(params().refresh_interval);
+            hand_on(disk.read(key.clone(), sought.clone(), patience).await, &mut sought);
         }
         if let Some(archive) = self.archive.as_ref().filter(|_| is_trusted && is_lacking(&sought)) {
             match archive.read_stretch(&key, &sought).await {
@@ -111,14 +116,6 @@ impl Sources {
         }
         tell(ReplayAnswer::Read(key, frames.start, is_lost));
     }
-}
-
-fn read_disk(disk: &Index, key: &Key, sought: &FrameSet) -> Vec<RecordedFrame> {
-    let read = |frame| match disk.read(key.clone(), frame) {
-        DiskEvent::Read(_, found) => Some(found),
-        _ => None,
-    };
-    sought.iter().filter_map(read).collect()
 }
 
 impl ClusterAccess {
