@@ -36,6 +36,8 @@ pub struct Survey {
     pub on_disk_of: BTreeSet<RelayId>,
     /// The machine that serves it, if it is a share, or a bucket at an address.
     pub server: Option<IpAddr>,
+    /// Whether it is a bucket, in which each request has a price.
+    pub is_bucket: bool,
     /// Whether it is a bucket, or a folder that the operator has said to rely on.
     pub is_vouched_for: bool,
     /// Whether it is a cloud provider's own, or the operator has said that no relay's machine serves it.
@@ -80,6 +82,9 @@ pub struct Upload {
     pub manifest: Option<Box<Manifest>>,
     /// The frames; there may be none.
     pub frames: Range<Frame>,
+    /// Whether the relay has just stored the frames before these in a bucket, and nothing has failed since.
+    /// Then no other has been there, and one request will do.
+    pub continues: bool,
 }
 
 impl Upload {

@@ -107,7 +107,7 @@ impl MemoryArchive {
     }
 
     fn upload(&mut self, upload: Upload, disk: &MemoryDisk) -> ArchiveEvent {
-        let (outcome, Upload { key, manifest, frames }) = (upload.outcome(), upload);
+        let (outcome, Upload { key, manifest, frames, .. }) = (upload.outcome(), upload);
         if self.manifests.get(&key).is_some_and(|manifest| manifest.deleted) {
             return ArchiveEvent::Stored(key, Ok(Archived::erased()));
         }

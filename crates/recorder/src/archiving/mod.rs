@@ -2,8 +2,9 @@
 //!
 //! Holders do not agree on who uploads. Each has a rank, and waits that many turns for the others.
 //! What the archive holds spreads with the manifest, so every holder learns what it need not upload.
-//! Before it drops any of that, each reads it back from the archive that it has itself.
+//! Before it drops any of that, each makes sure of the archive that it has itself (`dropping`).
 
+mod dropping;
 mod reliance;
 mod retirement;
 mod segments;
@@ -19,13 +20,11 @@ use panorelay_proto::units::{Time, TimeDelta};
 use self::reliance::Reliance;
 use self::retirement::{CatalogPages, Retirements, Step};
 pub use self::segments::stretch_frames;
-use self::segments::{droppable, next_stretch, rank};
+use self::segments::{next_stretch, rank};
 use crate::archive::{ArchiveMode, ArchiveRequest, Upload};
 use crate::params::params;
 use crate::takes::{TakeState, Takes};
 
-/// The most stretches that one check reads back, so that a backlog frees the disk as it goes.
-const STRETCHES_PER_CHECK: Frame = 4;
 /// The wait before frames that the archive has otherwise are offered again. Each try downloads them.
 const CONFLICT_RETRY: TimeDelta = TimeDelta::ms(600_000);
 
@@ -77,6 +76,8 @@ struct Progress {
     conflict: Option<(FrameSet, String, Time)>,
     retry_at: Time,
     trim_at: Time,
+    /// Since when frames have been ready to be read back.
+    checkable_since: Option<Time>,
 }
 
 /// How far the archive is with a deletion.
@@ -279,7 +280,17 @@ impl Archiver {
                     whole.archived.frames.add(&take.held.since(manifest.settled));
                 }
                 let is_needed = lacks.end || lacks.reopening || lacks.opening || is_past_end;
-                ArchiveRequest::Upload(Upload { key, manifest: is_needed.then_some(whole), frames })
+                let continues = progress.has_turn
+                    && !is_needed
+                    && progress.check_error.is_none()
+                    && self.mode == ArchiveMode::Durable
+                    && self.reliance.is_sound_bucket();
+                ArchiveRequest::Upload(Upload {
+                    key,
+                    manifest: is_needed.then_some(whole),
+                    frames,
+                    continues,
+                })
             });
         }
         true
@@ -338,33 +349,6 @@ impl Archiver {
         self.next_check = now;
     }
 
-    /// Drops the frames that the archive has given back unaltered. Only here is any dropped.
-    pub fn on_checked(
-        &mut self,
-        now: Time,
-        key: &Key,
-        found: Result<FrameSet, String>,
-        takes: &mut Takes,
-    ) {
-        let (Some(sought), Some(progress), Some(take)) =
-            (self.checking.remove(key), self.pending.get_mut(key), takes.get(key))
-        else {
-            return;
-        };
-        progress.check_error = found.as_ref().err().cloned();
-        let Ok(found) = found else { return };
-        progress.refuted.add(&sought.without(&found));
-        if found == sought && !droppable(take, &progress.refuted).without(&sought).is_empty() {
-            (progress.trim_at, self.next_check) = (now, now);
-        }
-        let frames = droppable(take, &progress.refuted).common(&sought);
-        // An upload of frames that another holder has meanwhile archived is still reading them.
-        let frames = frames.without(&self.uploading.get(key).cloned().unwrap_or_default().into());
-        if !frames.is_empty() && self.mode == ArchiveMode::Durable {
-            takes.trim(key, frames);
-        }
-    }
-
     /// Begins the uploads that are due, and looks for what may be dropped.
     pub fn tick(&mut self, now: Time, takes: &mut Takes) {
         let is_settling = self.reliance.is_settling(now) && self.mode == ArchiveMode::Mirror;
@@ -376,7 +360,8 @@ impl Archiver {
         let served = keys.partition_point(|key| Some(key) <= self.served.as_ref());
         keys.rotate_left(served);
         for key in keys {
-            let is_unfinished = |take| self.upload(now, takes.me, take) | self.check(now, take);
+            let is_unfinished =
+                |take| self.upload(now, takes.me, take) | self.check(now, take, takes);
             if !takes.get(&key).is_some_and(is_unfinished) {
                 self.pending.remove(&key);
                 if self.is_finished(takes.get(&key)) {
@@ -384,30 +369,5 @@ impl Archiver {
                 }
             }
         }
-    }
-
-    /// Reads back the frames of a take that it could drop. Returns whether it must be asked again.
-    fn check(&mut self, now: Time, take: &TakeState) -> bool {
-        let key = take.manifest().key();
-        let Some(progress) = self.pending.get_mut(&key) else { return false };
-        if self.checking.contains_key(&key) {
-            return true;
-        }
-        let frames =
-            (self.mode == ArchiveMode::Durable).then(|| droppable(take, &progress.refuted));
-        let frames = frames.unwrap_or_default();
-        let Some(first) = frames.first() else {
-            progress.check_error = None;
-            return false;
-        };
-        if now >= progress.trim_at && self.checking.len() < params().archive_uploads {
-            progress.trim_at = now + params().archive_stretch * 0.25;
-            let stretch = stretch_frames(take.manifest());
-            let end = (first / stretch).saturating_add(STRETCHES_PER_CHECK).saturating_mul(stretch);
-            let sought = frames.before(end);
-            self.requests.push(ArchiveRequest::Check(key.clone(), sought.clone()));
-            self.checking.insert(key, sought);
-        }
-        true
     }
 }

@@ -42,6 +42,11 @@ impl Reliance {
         self.survey.as_ref().map_or("", |survey| &survey.identity)
     }
 
+    /// Whether it is a bucket, and the latest survey has found it as it was.
+    pub fn is_sound_bucket(&self) -> bool {
+        self.error.is_none() && self.survey.as_ref().is_some_and(|survey| survey.is_bucket)
+    }
+
     /// Whether the relay has only just started, so that the others may be about to sign in.
     pub fn is_settling(&mut self, now: Time) -> bool {
         self.started.get_or_insert(now);

@@ -66,6 +66,7 @@ impl Retirements {
                 key: key.clone(),
                 manifest: Some(last),
                 frames: 0..0,
+                continues: false,
             }),
         }))
     }

@@ -2,8 +2,9 @@
 
 use panorelay_proto::recording::FrameSet;
 use panorelay_reader::{AdminError, ArchiveAnswer, Finding, Task};
-use panorelay_recorder::ArchiveMode;
+use panorelay_recorder::{ArchiveMode, Survey};
 
+use crate::doubt::folder;
 use crate::old_disks::{backup, restore};
 use crate::site::{FPS, Site};
 
@@ -21,6 +22,24 @@ fn disks_stay_flat_and_one_holder_uploads() {
     }
     site.finish();
     site.run(3.0);
+    assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
+    assert_eq!(site.uploaded_frames, site.frames as usize);
+    assert_eq!(site.verify().present, (0..site.frames).into());
+}
+
+#[test]
+fn a_bucket_is_read_back_in_batches_and_disks_still_empty() {
+    let mut site = Site::with_archive(3);
+    for _ in 0..120 {
+        for relay in 0..3 {
+            site.survey(relay, Survey { is_bucket: true, ..folder(&[0, 1, 2], &[]) });
+        }
+        site.run(1.0);
+        assert!((0..3).all(|relay| site.on_disk(relay).len() < 45 * FPS));
+    }
+    assert!(site.checks.len() <= 3 * 5, "{:?}", site.checks);
+    site.finish();
+    site.run(12.0);
     assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
     assert_eq!(site.uploaded_frames, site.frames as usize);
     assert_eq!(site.verify().present, (0..site.frames).into());

@@ -212,7 +212,8 @@ fn unmark_end(site: &mut Site) {
     }
     disk.serve(DiskRequest::Sync);
     (site.archive, site.key) = (MemoryArchive::default(), manifest.key());
-    let upload = Upload { key: site.key.clone(), manifest: Some(manifest.into()), frames };
+    let upload =
+        Upload { key: site.key.clone(), manifest: Some(manifest.into()), frames, continues: false };
     site.archive.serve(ArchiveRequest::Upload(upload), &disk);
 }
 

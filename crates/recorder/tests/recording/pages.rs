@@ -17,7 +17,12 @@ fn plant(site: &mut Site, call: &str, number: u64, is_retired: bool) -> Key {
     let manifest = Manifest::new(call.parse().unwrap(), Take { id: TakeId(number), ..take() });
     let (key, disk) = (manifest.key(), &site.relays[0].disk);
     if is_retired {
-        let upload = Upload { key: key.clone(), manifest: Some(manifest.into()), frames: 0..0 };
+        let upload = Upload {
+            key: key.clone(),
+            manifest: Some(manifest.into()),
+            frames: 0..0,
+            continues: false,
+        };
         site.archive.serve(ArchiveRequest::Upload(upload), disk);
     } else {
         store(site, 0, manifest);

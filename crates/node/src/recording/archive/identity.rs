@@ -124,6 +124,11 @@ impl Archive {
         self.binding.as_ref().is_some_and(|binding| binding.known().is_pinned)
     }
 
+    /// The identity that its relay knows it by.
+    pub(super) fn known_identity(&self) -> Option<String> {
+        self.binding.as_ref()?.known().identity.clone()
+    }
+
     async fn read_identity(&self) -> Result<Option<String>> {
         let bytes = self.get(&IDENTITY.into()).await?;
         Ok(bytes.map(|bytes| String::from_utf8_lossy(&bytes).trim().to_owned()))
@@ -220,6 +225,7 @@ impl Archive {
             apart_from: signed(APART),
             on_disk_of: signed(OWN_DISK),
             server,
+            is_bucket: self.folder.is_none(),
             is_vouched_for,
             is_said_apart: is_providers || trusts_folder || says_apart,
         })

@@ -4,6 +4,7 @@
 //! manifests/CALL/TAKE/SETTLED-CHECKSUM.json   a manifest as it once was; readers merge them all
 //! manifests/CALL/TAKE/deleted.json            the tombstone
 //! manifests/CALL/TAKE/FIRST-END.differs       a relay has other frames there than the archive
+//! manifests/CALL/TAKE/read-back               what a relay has last read back, in a bucket
 //! frames/CALL/TAKE/FIRST-END.panorec          the records of exactly these frames
 //! ```
 //!
@@ -78,6 +79,10 @@ impl Folders {
 
     pub fn tombstone(&self) -> Path {
         self.manifests().join(TOMBSTONE)
+    }
+
+    pub fn receipt(&self) -> Path {
+        self.manifests().join("read-back")
     }
 
     pub fn object(&self, frames: &Range<Frame>) -> Object {

@@ -24,6 +24,9 @@ mod mount;
 #[cfg(test)]
 mod old_layout_tests;
 mod reader;
+mod receipt;
+#[cfg(test)]
+mod receipt_tests;
 mod requests;
 mod service;
 mod stretch;
@@ -50,6 +53,8 @@ pub(super) use self::service::{ArchiveService, Threads};
 
 /// What the error of an upload says, if the archive has a different frame of the same number.
 const OTHER_FRAME: &str = "has another frame";
+/// An object is in memory as a whole, and ends with the frame that makes it this large.
+const MAX_OBJECT_BYTES: usize = 48 << 20;
 /// No object has more frames, so one that has a frame is found without listing the whole take.
 const MAX_OBJECT_FRAMES: Frame = 4096;
 

@@ -97,15 +97,16 @@ impl ArchiveReader {
 pub(super) fn intact_frames(
     key: &Key,
     named: &Range<Frame>,
-    mut object: &[u8],
+    whole: &Bytes,
 ) -> BTreeMap<Frame, RecordedFrame> {
+    let mut object = &whole[..];
     let mut frames = BTreeMap::new();
     while let Some(head) =
         Head::decode(object).filter(|it| it.record_bytes() <= object.len() as u64)
     {
         let record;
         (record, object) = object.split_at(head.record_bytes() as usize);
-        let body = Bytes::copy_from_slice(&record[HEAD_BYTES..]);
+        let body = whole.slice_ref(&record[HEAD_BYTES..]);
         if let Some(Record::Frame(whole)) = Record::decode(&head, body)
             && named.contains(&whole.frame)
             && whole.units.iter().all(|unit| unit.header.take == key.take)

@@ -1,15 +1,18 @@
 //! Single requests to the store, each with a deadline: a hung mount or server must not hang a relay.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{Error, ObjectMeta, ObjectStoreExt, PutMode, PutPayload, Result};
+use object_store::{
+    Error, GetOptions, GetResult, ObjectMeta, ObjectStoreExt, PutMode, PutPayload, Result,
+};
 
-use super::{Archive, failure};
+use super::{Archive, MAX_OBJECT_BYTES, failure};
 
 /// How long a folder may take over a request that moves little data, and how long a bucket.
 const FOLDER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -24,6 +27,8 @@ const FOLDER_BYTES_PER_S: u64 = 1 << 20;
 pub(super) const MAX_FOLDER_CALLS: usize = 128;
 /// A write counts as so many calls, since it keeps its object in memory too.
 const CALLS_PER_WRITE: u32 = 4;
+/// What one connection to a cloud's bucket brings in about 50 ms.
+const PART_BYTES: usize = 4 << 20;
 /// How many names must be listed, or removed, within one timeout.
 const BATCH: usize = 1000;
 
@@ -81,8 +86,33 @@ impl Archive {
         }
     }
 
-    /// Relays drop their replicas on the strength of this, so the store's word is checked.
+    /// As [`Self::put`] in one request, which takes the store's word.
+    pub(super) async fn put_unchecked(&self, path: &Path, payload: PutPayload) -> Result<()> {
+        self.send(path, payload, PutMode::Overwrite).await
+    }
+
+    /// As [`Self::create`] in one request, which takes the store's word. It does nothing if one is not enough.
+    pub(super) async fn create_unchecked(&self, path: &Path, payload: PutPayload) -> Result<bool> {
+        match self.send(path, payload, PutMode::Create).await {
+            Err(error)
+                if matches!(error, Error::AlreadyExists { .. }) || is_unconditional(&error) =>
+            {
+                Ok(false)
+            }
+            outcome => outcome.map(|()| true),
+        }
+    }
+
     async fn write(&self, path: &Path, payload: PutPayload, mode: PutMode) -> Result<()> {
+        let bytes = payload.content_length() as u64;
+        self.send(path, payload, mode).await?;
+        match self.size(path).await?.unwrap_or(0) {
+            size if size == bytes => Ok(()),
+            size => Err(failure(format!("{path} has {size} of its {bytes} bytes"))),
+        }
+    }
+
+    async fn send(&self, path: &Path, payload: PutPayload, mode: PutMode) -> Result<()> {
         let (store, name, bytes) =
             (self.store.clone(), path.clone(), payload.content_length() as u64);
         let (doublings, began) = (self.doublings.load(Relaxed), tokio::time::Instant::now());
@@ -95,11 +125,7 @@ impl Archive {
             Some(Ok(_)) if began.elapsed() < transfer / 2 => self.doublings.store(0, Relaxed),
             Some(_) => {}
         }
-        outcome.ok_or_else(no_answer)??;
-        match self.size(path).await?.unwrap_or(0) {
-            size if size == bytes => Ok(()),
-            size => Err(failure(format!("{path} has {size} of its {bytes} bytes"))),
-        }
+        outcome.ok_or_else(no_answer)?.map(drop)
     }
 
     pub(super) async fn size(&self, path: &Path) -> Result<Option<u64>> {
@@ -129,14 +155,31 @@ impl Archive {
                 FOLDER_TIMEOUT + Duration::from_secs(object.meta.size / FOLDER_BYTES_PER_S);
             return self.until((timeout, 1), object.bytes()).await.ok_or_else(no_answer)?.map(Some);
         }
-        let (mut chunks, mut bytes) = (object.into_stream(), Vec::new());
-        loop {
-            let chunk = tokio::time::timeout(BUCKET_TIMEOUT, chunks.try_next()).await;
-            match chunk.map_err(|_| no_answer())?? {
-                Some(chunk) => bytes.extend_from_slice(&chunk),
-                None => return Ok(Some(bytes.into())),
-            }
+        Ok(Some(download(object, BytesMut::new()).await?.freeze()))
+    }
+
+    /// As [`Self::get`], but a large object comes from a bucket on several connections, since one is slow.
+    pub(super) async fn get_quickly(&self, path: &Path) -> Result<Option<Bytes>> {
+        let request = |range: Range<usize>| {
+            let (archive, store, path) = (self.clone(), self.store.clone(), path.clone());
+            let options = GetOptions::new().with_range(Some(range.start as u64..range.end as u64));
+            async move { archive.promptly(async move { store.get_opts(&path, options).await }).await }
+        };
+        let size = if self.folder.is_none() { self.size(path).await? } else { Some(0) };
+        let Some(size) = size.map(|it| it as usize) else { return Ok(None) };
+        if !(PART_BYTES..=2 * MAX_OBJECT_BYTES).contains(&size) {
+            return self.get(path).await;
         }
+        let (mut whole, mut parts) = (BytesMut::with_capacity(size), Vec::new());
+        for start in (0..size).step_by(PART_BYTES).rev() {
+            let (room, answer) =
+                (whole.split_off(start), request(start..size.min(start + PART_BYTES)));
+            parts.push(tokio::spawn(async move { download(answer.await?, room).await }));
+        }
+        for part in parts.into_iter().rev() {
+            whole.unsplit(part.await??);
+        }
+        Ok(Some(whole.freeze()))
     }
 
     pub(super) async fn paths(&self, prefix: &Path) -> Result<Vec<Path>> {
@@ -191,6 +234,18 @@ impl Archive {
             self.promptly(all).await?;
         }
         Ok(())
+    }
+}
+
+/// Appends an answer's body to `bytes`, for as long as it keeps coming.
+async fn download(answer: GetResult, mut bytes: BytesMut) -> Result<BytesMut> {
+    let mut chunks = answer.into_stream();
+    loop {
+        let chunk = tokio::time::timeout(BUCKET_TIMEOUT, chunks.try_next()).await;
+        match chunk.map_err(|_| no_answer())?? {
+            Some(chunk) => bytes.extend_from_slice(&chunk),
+            None => return Ok(bytes),
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
-use super::{Archive, ArchiveReader, MAX_OBJECT_FRAMES, OTHER_FRAME};
+use super::{Archive, ArchiveReader, MAX_OBJECT_BYTES, MAX_OBJECT_FRAMES, OTHER_FRAME};
 use crate::recording::Record;
 use crate::recording::index::Index;
 
@@ -25,8 +25,6 @@ const READER_IDLE: Duration = Duration::from_secs(5);
 const MAX_READERS: usize = 32;
 /// While some are waiting, a reader goes after this long without a read.
 const READER_YIELD: Duration = Duration::from_millis(50);
-/// An object is in memory as a whole, and ends with the frame that makes it this large.
-pub(super) const MAX_OBJECT_BYTES: usize = 32 << 20;
 /// How often the archive is surveyed, and how often a bucket that answers and is known to be shared.
 const SURVEY_EVERY: Duration = Duration::from_secs(1);
 const SURVEY_BUCKET_EVERY: Duration = Duration::from_secs(10);

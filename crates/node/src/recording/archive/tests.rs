@@ -29,7 +29,8 @@ pub(super) async fn upload_as(
 ) -> Result<Archived> {
     let record = |number| Bytes::from(Record::Frame(make(number)).encode(0).to_vec());
     let records = frames.clone().map(record).collect();
-    let upload = Upload { key: manifest.key(), manifest: Some(manifest.into()), frames };
+    let upload =
+        Upload { key: manifest.key(), manifest: Some(manifest.into()), frames, continues: false };
     archive.upload(&upload, records).await
 }
 
@@ -401,11 +402,16 @@ fn an_upload_ends_with_the_frame_that_fills_an_object() {
         StoreConfig { directory: site.path().join("0"), limit_bytes: None, sync_log: None };
     let mut store = Store::open(&config).unwrap();
     store.write_manifest(manifest());
-    (0..20).for_each(|number| store.write(&key(), filler(number, 2 << 20)).unwrap());
+    (0..20).for_each(|number| store.write(&key(), filler(number, 3 << 20)).unwrap());
     store.sync().unwrap();
     let tell = move |event| drop(tell.send(event));
     let service = ArchiveService::start(open(&site), Some(store.index()), tell).unwrap();
-    service.ask(ArchiveRequest::Upload(Upload { key: key(), manifest: None, frames: 0..20 }));
+    service.ask(ArchiveRequest::Upload(Upload {
+        key: key(),
+        manifest: None,
+        frames: 0..20,
+        continues: false,
+    }));
     let ArchiveEvent::Stored(_, stored) = events.recv().unwrap() else { panic!("not stored") };
     assert_eq!(stored.unwrap().frames, (0..16).into());
 }

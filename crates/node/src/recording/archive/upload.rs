@@ -22,9 +22,18 @@ impl Archive {
     /// Stores a manifest and a record for each frame, and makes sure that they are there. The
     /// answer may leave out the last frames.
     pub(super) async fn upload(&self, upload: &Upload, records: Vec<Bytes>) -> Result<Archived> {
-        self.identify().await?;
-        let Upload { key, manifest, frames } = upload;
+        let Upload { key, manifest, frames, continues } = upload;
         let folders = Folders::of(key);
+        // All else is looked at before these frames are dropped. If the take has been deleted meanwhile,
+        // this relay erases it once more when it hears of that.
+        if *continues
+            && self
+                .create_unchecked(&folders.object(frames).path, records.iter().cloned().collect())
+                .await?
+        {
+            return Ok(upload.outcome());
+        }
+        self.identify().await?;
         let objects = self.objects_with(&folders, frames).await?;
         let mut frames = frames.clone();
         let same = self.compare(key, &objects, &frames, &records).await?;
