@@ -170,7 +170,10 @@ function cardOf(api: Api, call: Call, open: boolean): CallCard {
 
 function rowOf(api: Api, recording: Recording): RecordingRow {
   const question = `Delete this recording of "${recording.title}" for good?`;
-  const [shares, revoke] = [`${pathOf(recording)}/shares`, "Revoke this link? It stops working at once."];
+  const [shares, revoke] = [
+    `${pathOf(recording)}/shares`,
+    "Revoke this link? It stops working at once.",
+  ];
   return new RecordingRow({
     share: (valid_s) => act(api.request("POST", shares, { body: { valid_s } })),
     revoke: ({ id }) => confirm(revoke) && act(api.request("DELETE", `${shares}/${id}`)),

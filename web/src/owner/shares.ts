@@ -30,7 +30,11 @@ function viewOf(share: Share, actions: ShareActions): View<Share> {
   find(element, ".revoke").onclick = () => actions.revoke(share);
   const show = ({ link, expires_s }: Share) => {
     const format = { dateStyle: "medium", timeStyle: "short" } as const;
-    setText(element, "span", `Until ${new Date(1000 * expires_s).toLocaleString(undefined, format)}`);
+    setText(
+      element,
+      "span",
+      `Until ${new Date(1000 * expires_s).toLocaleString(undefined, format)}`,
+    );
     setText(element, "code", link);
   };
   return { element, show };

@@ -34,7 +34,8 @@ export function followServer(player: ViewerElement): void {
     } catch (error) {
       isElsewhere = error instanceof NotFound;
       // Its recordings stay.
-      if ((error as Error).message === DELETED && !player.hasAttribute("recording")) player.notices = WHEN_DELETED;
+      if ((error as Error).message === DELETED && !player.hasAttribute("recording"))
+        player.notices = WHEN_DELETED;
     }
   };
   player.addEventListener("status", refresh);

@@ -28,6 +28,14 @@ export async function recordingOf(cluster: Cluster, call: string) {
   return recordings[0];
 }
 
+/** Waits until a call's recording is at least so long, and returns its length. */
+export async function recordedFor(cluster: Cluster, call: string, seconds: number) {
+  for (; ; await sleep(300)) {
+    const lengthS: number = (await recordingOf(cluster, call))?.seconds;
+    if (lengthS >= seconds) return lengthS;
+  }
+}
+
 /** Makes a request of the API, as the owner. */
 export async function ask(cluster: Cluster, method: string, path: string, body?: object) {
   const { origin, hash } = new URL(cluster.link(""));

@@ -4,7 +4,9 @@ mod playback;
 
 use std::fs;
 
+use panorelay_client::viewer::Output;
 use panorelay_client::viewer::replay::Command::{Paused, Seek, Speed};
+use panorelay_client::viewer::replay::ReplayEvent;
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_proto::replay::Subject;
 use panorelay_proto::unit::TakeId;
@@ -23,12 +25,19 @@ struct Site {
 impl Site {
     /// Relays that read and archive a second of a take at a time. In `flags`, `ARCHIVE` stands for a folder.
     fn new(flags: &str) -> Self {
+        Self::of(3, flags)
+    }
+
+    fn of(relays: usize, flags: &str) -> Self {
         let folder = TempDir::new().unwrap();
         let flags = flags.replace("ARCHIVE", folder.path().join("archive").to_str().unwrap());
         let flags = format!("--set recorder.archive_stretch=1000ms {flags}");
         let arguments = flags.split_whitespace().map(Into::into).collect();
-        let plan =
-            Plan { threads: 1, arguments, ..Plan::new(PROGRAM.into(), folder.path().into(), 3) };
+        let plan = Plan {
+            threads: 1,
+            arguments,
+            ..Plan::new(PROGRAM.into(), folder.path().into(), relays)
+        };
         Self { cluster: LocalCluster::start(plan).unwrap(), folder }
     }
 
@@ -127,6 +136,30 @@ fn frames_that_the_archive_lacks_stop_the_replay_aloud_until_they_are_back() {
     assert_eq!(playback.picture(|it| it.frame >= stop.frame).frame, stop.frame);
     playback.position(|it| it.is_at_end);
     playback.sharp_at(-100.0);
+}
+
+#[test]
+fn a_replay_has_only_the_egress_that_live_viewers_leave() {
+    let site = Site::of(1, "--egress-mbps 5");
+    let id = site.record(2);
+    let mut playback = site.open(id);
+    playback.control(Paused(true));
+    playback.control(Seek(id, 0));
+    playback.sharp_at(0.0);
+
+    let _camera = site.start(&CAMERA.replace(CALL, "yard"));
+    let live = [(); 4].map(|()| site.start("watch --call yard --json"));
+    eventually("a new replay is turned away", || {
+        let mut newcomer = Playback::start(&site.cluster, CALL, Subject::Recording(id), "");
+        newcomer.until(|output| match output {
+            Output::Refused(it) => Some(it.detail.contains("live calls leave no room")),
+            Output::Replay(ReplayEvent::Outline(_)) => Some(false),
+            _ => None,
+        })
+    });
+    playback.control(Seek(id, 45));
+    drop(live);
+    playback.picture(|it| it.frame == 45);
 }
 
 #[test]

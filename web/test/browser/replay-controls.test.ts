@@ -1,0 +1,140 @@
+/** What one hears of a recording, and its controls on a desk and on a phone. */
+
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Browser, Page } from "playwright-core";
+import { afterAll, afterEach, beforeAll, expect, test } from "vitest";
+import {
+  Cluster,
+  FAKE_MICROPHONE,
+  isUncovered,
+  launch,
+  openPage,
+  PHONE,
+  SMALL,
+  settled,
+  stopTimers,
+} from "./harness";
+import {
+  closePages,
+  FPS,
+  openReplay,
+  record,
+  recordedFor,
+  recordingOf,
+  showsSharp,
+} from "./replays";
+
+declare global {
+  /** Each piece of sound that a page has played. */
+  var pieces: { channels: number; peak: number; startS: number; spanS: number }[];
+}
+
+let browser: Browser;
+let cluster: Cluster;
+let id: number;
+const link = (settings = "") => cluster.link("hall", `recording=${id}&${settings}`);
+
+beforeAll(async () => {
+  [browser, cluster] = await Promise.all([launch(undefined, FAKE_MICROPHONE), Cluster.start()]);
+  id = await record(cluster, "hall", 14);
+});
+afterEach(() => closePages(browser));
+afterAll(() => Promise.all([browser.close(), cluster.stop()]));
+
+/** Runs in the page. */
+function notePieces(): void {
+  globalThis.pieces = [];
+  const { start } = AudioBufferSourceNode.prototype;
+  AudioBufferSourceNode.prototype.start = function (startS = 0) {
+    const { numberOfChannels: channels = 0, duration: spanS = 0 } = this.buffer ?? {};
+    const peak = Math.max(...(this.buffer?.getChannelData(0) ?? []));
+    pieces.push({ channels, peak, startS, spanS });
+    start.call(this, startS);
+  };
+}
+
+/** Plays a paused recording to its end, with the sound on. */
+async function listenTo(page: Page) {
+  await page.getByTitle("Sound").click();
+  await page.getByTitle("Play or pause").click();
+  await page.waitForFunction(() => replay.ended);
+  return page.evaluate(() => pieces);
+}
+
+test.each([1, 2])("at speed %d it plays sound, each piece joined to the last", async (speed) => {
+  const page = await openReplay(browser, link("paused&at=6"), { prepare: notePieces });
+  await showsSharp(page, 6 * FPS);
+  if (speed === 2) await page.keyboard.press("x");
+  const heard = await listenTo(page);
+  const endOf = (nth: number) => (heard[nth]?.startS ?? 0) + (heard[nth]?.spanS ?? 0);
+  const joined = heard.filter((it, nth) => Math.abs(it.startS - endOf(nth - 1)) < 1e-6);
+  expect(joined.length).toBeGreaterThan(50);
+  expect(joined.some(({ peak }) => peak > 0.01)).toBe(true);
+  expect(heard.reduce((sum, it) => sum + it.spanS, 0)).toBeLessThan(8.5 / speed);
+});
+
+test("what a viewer said in the call is heard in its recording", async () => {
+  const camera = cluster.publish("talk", "--record=top", "--stamp", ...SMALL);
+  const speaker = await openPage(browser, cluster.link("talk", "name=Ann"));
+  await settled(speaker);
+  await speaker.getByTitle("Microphone").click();
+  const fromS = await recordedFor(cluster, "talk", 1);
+  await recordedFor(cluster, "talk", fromS + 6);
+  await Promise.all([camera.stop(), speaker.close()]);
+  const settings = `recording=${(await recordingOf(cluster, "talk")).id}&paused&at=${fromS}`;
+  const page = await openReplay(browser, cluster.link("talk", settings), { prepare: notePieces });
+  const voices = (await listenTo(page)).filter(({ channels }) => channels === 1);
+  expect(voices.some(({ peak }) => peak > 0.01)).toBe(true);
+});
+
+test("a link to a moment opens at its frame and in its direction", async () => {
+  const page = await openReplay(browser, link("paused"));
+  await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+  await showsSharp(page, 0);
+  await page.keyboard.press("l");
+  await page.keyboard.press(".");
+  await page.evaluate(() => viewer.eye.turn(130, 3));
+  await showsSharp(page, 101);
+  await page.keyboard.press("c");
+  await page.getByText("A link to 0:10 and this direction is copied.").waitFor();
+  const other = await openReplay(
+    browser,
+    await page.evaluate(() => navigator.clipboard.readText()),
+  );
+  await showsSharp(other, 101);
+  const { yawDeg, pitchDeg } = await other.evaluate(() => viewer.eye.gaze);
+  expect([yawDeg, pitchDeg].map(Math.round)).toEqual([130, 3]);
+});
+
+test("on a phone every control is in reach, and a tap on the time line seeks", async () => {
+  const page = await openReplay(browser, link("paused"), { hasTouch: true, viewport: PHONE });
+  await showsSharp(page, 0);
+  await stopTimers(page);
+  await page.locator("canvas").first().tap();
+  for (const control of await page.locator("button:visible, input:visible").all())
+    await expect.poll(() => isUncovered(control)).toBe(true);
+  await page.getByRole("slider", { name: "Time" }).tap();
+  const frame = Math.round(FPS * (await page.evaluate(() => replay.currentTime)));
+  expect(Math.abs(frame - 7 * FPS)).toBeLessThan(5);
+  await showsSharp(page, frame);
+});
+
+test("takes follow one another on the time line, with a mark between them", async () => {
+  const first = cluster.publish("twice", "--record=top", "--stamp", ...SMALL);
+  const firstS = await recordedFor(cluster, "twice", 3);
+  first.signal("SIGKILL");
+  await sleep(1000);
+  const second = cluster.publish("twice", "--record=top", "--stamp", ...SMALL);
+  await recordedFor(cluster, "twice", firstS + 4);
+  await second.stop();
+  const settings = `recording=${(await recordingOf(cluster, "twice")).id}&paused`;
+  const page = await openReplay(browser, cluster.link("twice", settings));
+  await showsSharp(page, 0);
+  expect(await page.locator(".marks .take").count()).toBe(1);
+  await stopTimers(page);
+  await page.keyboard.press("Space");
+  await page.waitForFunction(() => replay.currentTime > Number(replay.takes[1]?.startS));
+  await page.keyboard.press("Space");
+  await page.evaluate("replay.currentTime = replay.takes[1].startS + 1");
+  await showsSharp(page, FPS);
+});

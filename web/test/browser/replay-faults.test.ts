@@ -1,0 +1,73 @@
+/** Replay beside a live call, and when relays or recordings go away. */
+
+import type { Browser } from "playwright-core";
+import { afterAll, afterEach, beforeAll, beforeEach, expect, test } from "vitest";
+import { Cluster, launch, SMALL, settled } from "./harness";
+import { startProbe } from "./probe";
+import {
+  ask,
+  closePages,
+  FPS,
+  framesShown,
+  openReplay,
+  record,
+  recordedFor,
+  seek,
+  showsSharp,
+} from "./replays";
+
+let browser: Browser;
+let cluster: Cluster;
+
+beforeAll(async () => {
+  browser = await launch();
+});
+beforeEach(async () => {
+  cluster = await Cluster.start();
+});
+afterEach(() => Promise.all([closePages(browser), cluster.stop()]));
+afterAll(() => browser.close());
+
+test("a viewer goes back in a live call, and returns to it", async () => {
+  cluster.publish("hall", "--record=top", "--stamp", ...SMALL);
+  const page = await openReplay(browser, cluster.link("hall", "", cluster.sharedToken));
+  await recordedFor(cluster, "hall", 5);
+  await page.locator("#back").click();
+  await page.waitForFunction(() => replay?.duration >= 4 && !replay.loading);
+  await startProbe(page);
+  await page.keyboard.press("Space");
+  await seek(page, 13);
+  await showsSharp(page, 13);
+
+  const grownS = 3 + (await page.evaluate(() => replay.duration));
+  await page.waitForFunction((grownS) => replay.duration > grownS, grownS);
+  await page.keyboard.press("b");
+  await page.waitForFunction(() => viewer?.status === "live" && !("duration" in viewer));
+  await startProbe(page);
+  await page.waitForFunction(() => shots.length > 3);
+  expect(Math.min(...(await framesShown(page)))).toBeGreaterThan((grownS - 1) * FPS);
+});
+
+test("when its relay dies it goes on from where it was, by another", async () => {
+  const id = await record(cluster, "hall", 12);
+  const page = await openReplay(browser, cluster.link("hall", `recording=${id}&paused`));
+  const dead = await settled(page);
+  await page.keyboard.press("Space");
+  await page.waitForFunction(() => replay.currentTime > 1);
+  process.kill(cluster.relays[dead]?.pid ?? Number.NaN, "SIGKILL");
+  await page.waitForFunction(() => replay.ended);
+  expect(await page.evaluate(() => viewer.link.relay?.id)).not.toBe(dead);
+  const frames = await framesShown(page);
+  expect(frames).toEqual(frames.toSorted((a, b) => a - b));
+  await page.evaluate("replay.paused = true");
+  await seek(page, 37);
+  await showsSharp(page, 37);
+});
+
+test("deleting a recording ends its replays", async () => {
+  const id = await record(cluster, "hall", 3);
+  const page = await openReplay(browser, cluster.link("hall", `recording=${id}&paused`));
+  await showsSharp(page, 0);
+  await ask(cluster, "DELETE", `recordings/hall/${id}`);
+  await page.getByText("This recording is gone").waitFor();
+});
