@@ -41,9 +41,11 @@ impl Archiver {
         let sought = frames.before(end);
         progress.checkable_since =
             progress.checkable_since.or(Some(now)).filter(|_| !sought.is_empty());
+        // A turn lasts two stretches, which is enough to download a batch.
         let turn = if may_wait { rank(manifest, takes.me) } else { 0 };
-        let turn_at =
-            progress.checkable_since.map(|since| since + params().archive_stretch * turn as f64);
+        let turn_at = progress
+            .checkable_since
+            .map(|since| since + params().archive_stretch * (2 * turn) as f64);
         if turn_at.is_some_and(|at| now >= at.max(progress.trim_at))
             && self.checking.len() < params().archive_uploads
         {

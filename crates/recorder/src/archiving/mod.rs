@@ -67,6 +67,8 @@ struct Progress {
     waiting: Option<(Frame, Time)>,
     /// Whether the last upload was this relay's, which then goes on without waiting its turn.
     has_turn: bool,
+    /// Where this relay's last upload ended, unless that failed.
+    stored_to: Option<Frame>,
     /// Frames that are said to be archived, and that this relay's archive did not give back.
     refuted: FrameSet,
     /// Why the last upload failed, and why the last check did.
@@ -280,7 +282,8 @@ impl Archiver {
                     whole.archived.frames.add(&take.held.since(manifest.settled));
                 }
                 let is_needed = lacks.end || lacks.reopening || lacks.opening || is_past_end;
-                let continues = progress.has_turn
+                let continues = progress.stored_to.take() == Some(frames.start)
+                    && !frames.is_empty()
                     && !is_needed
                     && progress.check_error.is_none()
                     && self.mode == ArchiveMode::Durable
@@ -331,6 +334,7 @@ impl Archiver {
         };
         // Every holder reports a reopening, so that gives none the turn.
         progress.has_turn |= !archived.frames.is_empty();
+        progress.stored_to = archived.frames.first().map(|_| archived.frames.end());
         progress.refuted = progress.refuted.without(&archived.frames);
         let mut news = Manifest { deleted: archived.erased, ..take.manifest().clone() };
         match self.mode {

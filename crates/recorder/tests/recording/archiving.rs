@@ -28,20 +28,21 @@ fn disks_stay_flat_and_one_holder_uploads() {
 }
 
 #[test]
-fn a_bucket_is_read_back_in_batches_and_disks_still_empty() {
+fn a_bucket_is_written_without_looking_and_read_back_in_batches() {
     let mut site = Site::with_archive(3);
     for _ in 0..120 {
         for relay in 0..3 {
             site.survey(relay, Survey { is_bucket: true, ..folder(&[0, 1, 2], &[]) });
         }
         site.run(1.0);
-        assert!((0..3).all(|relay| site.on_disk(relay).len() < 45 * FPS));
+        assert!((0..3).all(|relay| site.on_disk(relay).len() < 50 * FPS));
     }
     assert!(site.checks.len() <= 3 * 5, "{:?}", site.checks);
     site.finish();
-    site.run(12.0);
+    site.run(20.0);
     assert!((0..3).all(|relay| site.on_disk(relay).is_empty()));
     assert_eq!(site.uploaded_frames, site.frames as usize);
+    assert!(site.continued_uploads >= 28, "{}", site.continued_uploads);
     assert_eq!(site.verify().present, (0..site.frames).into());
 }
 

@@ -3,22 +3,15 @@
 
 mod clock;
 mod player;
+mod showing;
 
-use panorelay_proto::machine::{ConnId, Net};
-use panorelay_proto::replay::{self, Outline, ReplayMessage, Subject};
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::machine::ConnId;
+use panorelay_proto::replay::Outline;
+use panorelay_proto::units::Time;
 use serde::Serialize;
 
-use self::clock::Clock;
 use self::player::Player;
 pub use self::player::{Command, Position};
-use super::Viewer;
-use super::output::Output;
-use super::params::params;
-use super::select::{Role, State};
-
-/// How often a picture that stands is shown again, with the tiles that have come meanwhile.
-const REPEAT_INTERVAL: TimeDelta = TimeDelta::ms(30);
 
 /// What a viewer tells its program of the recording that it plays.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -38,105 +31,4 @@ pub(super) struct Replay {
     /// What the program was last told.
     position: Option<Position>,
     shown_at: Time,
-}
-
-impl Viewer {
-    /// Has a viewer that has not yet been woken play a recording of its call.
-    pub fn play_recording(&mut self, subject: Subject) {
-        (self.signaling.hello.replay, self.replay) = (Some(subject), Some(Box::default()));
-    }
-
-    /// Carries out what the user does to the replay. A seek needs the [`ReplayEvent::Outline`].
-    pub fn control(&mut self, now: Time, command: Command) {
-        if let Some(replay) = self.replay.as_mut().filter(|_| self.review_at != Time::NEVER) {
-            replay.player.obey(now, command);
-            self.review_at = now;
-        }
-    }
-
-    pub(super) fn is_replaying(&self) -> bool {
-        replay::IS_BUILT && self.replay.is_some()
-    }
-
-    pub(super) fn on_replay_message(&mut self, message: ReplayMessage) {
-        let Some(Replay { player, .. }) = self.replay.as_deref_mut() else { return };
-        match message {
-            ReplayMessage::Outline(outline) if player.on_outline(&outline) => {
-                self.outputs.push(Output::Replay(ReplayEvent::Outline(outline)));
-            }
-            ReplayMessage::Missing(missing) => player.missing = Some(missing),
-            ReplayMessage::Outline(_) | ReplayMessage::Cue(_) => {}
-        }
-    }
-
-    /// Shows what is due, and tells the relays what is next. Returns when that is.
-    pub(super) fn advance_replay(&mut self, now: Time, net: &mut dyn Net) -> Time {
-        let Some(mut replay) = self.replay.take() else { return Time::NEVER };
-        self.follow_cue(now, &mut replay, net);
-        self.show_recorded(now, &mut replay);
-        self.follow_cue(now, &mut replay, net);
-        self.excuse_relays(now, &replay, net);
-        let playing = self.replay.insert(replay).player.playing.as_ref();
-        self.playout.drive(playing.map(|it| it.clock.due(now, it.cue.number)));
-        match playing.map(|it| it.clock) {
-            Some(Clock::Running(_, at)) if at > now => at,
-            _ => Time::NEVER,
-        }
-    }
-
-    /// Begins the take of a new cue, and sends that to each relay.
-    fn follow_cue(&mut self, now: Time, replay: &mut Replay, net: &mut dyn Net) {
-        let Some(playing) = &replay.player.playing else { return };
-        if self.playout.take().is_none_or(|take| take.id != playing.cue.number) {
-            self.switch_take(now, playing.take.clone());
-            self.pool.link.excuse(now);
-            replay.cued.clear();
-        }
-        replay.cued.retain(|&conn| self.pool.index_of(conn).is_some());
-        for candidate in self.pool.candidates.iter_mut().filter(|it| it.welcomed_at.is_some()) {
-            let allowance = &mut candidate.allowance;
-            if !replay.cued.contains(&candidate.conn)
-                && allowance.has_spare(now)
-                && allowance.take(now)
-            {
-                net.send(candidate.conn, ReplayMessage::Cue(playing.cue).into());
-                candidate.reporter.report_by(now);
-                replay.cued.push(candidate.conn);
-            }
-        }
-    }
-
-    fn show_recorded(&mut self, now: Time, replay: &mut Replay) {
-        let frame = replay.player.poll(now, |frame| self.playout.picture(frame).is_some());
-        let is_repeat_due = now - replay.shown_at >= REPEAT_INTERVAL && self.is_served();
-        if let Some(picture) = frame.and_then(|frame| self.playout.picture(frame))
-            && (self.takes.on_picture(&picture) || is_repeat_due)
-        {
-            replay.shown_at = now;
-            self.signaling.on_picture();
-            self.outputs.push(Output::Picture(picture));
-        }
-        let position =
-            replay.player.position().map(|it| Position { is_served: self.is_served(), ..it });
-        if std::mem::replace(&mut replay.position, position.clone()) != position {
-            self.outputs.extend(position.map(|it| Output::Replay(ReplayEvent::Position(it))));
-        }
-    }
-
-    /// A relay is suspected when its base stops. That is no fault while no more of it is wanted, nor while
-    /// the tiles of a first picture go ahead. No other relay can then prove better, so a dead edge is closed.
-    fn excuse_relays(&mut self, now: Time, replay: &Replay, net: &mut dyn Net) {
-        let still_since = replay.player.playing.as_ref().and_then(|it| it.still_since());
-        if replay.position.as_ref().is_none_or(|it| it.missing.is_some())
-            || still_since.is_some_and(|since| {
-                now - since < params().failure_timeout
-                    || replay.position.as_ref().is_some_and(|it| !it.is_loading)
-            })
-        {
-            self.pool.link.excuse(now);
-            if self.is_served() {
-                self.pool.close_where(|it| it.role == Role::Edge && it.state == State::Failed, net);
-            }
-        }
-    }
 }

@@ -1,20 +1,15 @@
 //! Finding the next few calls in the archive, without going through all that it has.
 
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::{fmt, fs};
 
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::Result;
+use object_store::list::PaginatedListOptions;
 use object_store::path::Path;
-use object_store::{ObjectStore, Result};
 use panorelay_proto::call::CallName;
 
-use super::Archive;
-
-/// A store that lists folders page by page, from any name on.
-pub(super) trait Bucket: ObjectStore + PaginatedListStore + fmt::Debug {}
-
-impl<T: ObjectStore + PaginatedListStore> Bucket for T {}
+use super::{Archive, Bucket};
 
 impl Archive {
     /// The first `most` calls that have a folder under `kind` and come after one, in any order. Calls

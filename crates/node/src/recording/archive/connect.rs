@@ -13,9 +13,8 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreScheme, RetryConfig};
 use url::Url;
 
-use super::calls::Bucket;
-use super::identity::Mismatch;
-use super::{Archive, Threads, requests};
+use super::binding::Mismatch;
+use super::{Archive, ArchiveError, Bucket, Threads, requests};
 
 /// The recorder tries again by itself, and says meanwhile what is wrong. So the client gives up soon.
 const RETRIES: usize = 2;
@@ -24,17 +23,6 @@ const RETRY_FOR: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The client's limit on a whole request would cut off large objects. `requests` has the real ones.
 const CLIENT_TIMEOUT: &str = "1day";
-
-/// Why an archive cannot be used.
-#[derive(Debug, thiserror::Error)]
-pub enum ArchiveError {
-    /// The setting or the credentials are wrong, which waiting will not mend.
-    #[error("{0}")]
-    Unusable(String),
-    /// It may answer later.
-    #[error("{0}")]
-    Unreachable(String),
-}
 
 fn unusable(why: impl ToString) -> ArchiveError {
     ArchiveError::Unusable(why.to_string())

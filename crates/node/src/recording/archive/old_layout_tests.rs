@@ -1,10 +1,14 @@
 //! Takes in the folders of releases without a catalog, beside new ones of the same number.
 
+use std::ops::Range;
+
 use panorelay_proto::recording::{Archived, CameraId, FrameSet, RecordedFrame};
+use panorelay_proto::unit::checksum;
 use panorelay_proto::unit::{Track, Unit, UnitId};
 use panorelay_proto::units::Time;
 use tempfile::TempDir;
 
+use super::layout::is_tombstone;
 use super::tests::{every_call, open, upload_as};
 use super::*;
 use crate::recording::Record;

@@ -23,9 +23,7 @@ const SLOW_BYTES_PER_S: u64 = 32_000;
 const MAX_DOUBLINGS: u32 = 5;
 /// A folder is expected to be read at least this fast.
 const FOLDER_BYTES_PER_S: u64 = 1 << 20;
-/// A call into a hung folder keeps its thread. With so many under way, no more is begun.
-pub(super) const MAX_FOLDER_CALLS: usize = 128;
-/// A write counts as so many calls, since it keeps its object in memory too.
+/// A write counts as so many calls into a folder, since it keeps its object in memory too.
 const CALLS_PER_WRITE: u32 = 4;
 /// What one connection to a cloud's bucket brings in about 50 ms.
 const PART_BYTES: usize = 4 << 20;

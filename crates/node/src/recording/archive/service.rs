@@ -27,7 +27,7 @@ const MAX_READERS: usize = 32;
 const READER_YIELD: Duration = Duration::from_millis(50);
 /// How often the archive is surveyed, and how often a bucket that answers and is known to be shared.
 const SURVEY_EVERY: Duration = Duration::from_secs(1);
-const SURVEY_BUCKET_EVERY: Duration = Duration::from_secs(10);
+const SURVEY_BUCKET_EVERY: Duration = Duration::from_secs(60);
 /// Far less than the shortest lifecycle rule, of a day.
 const RENEW_IDENTITY_EVERY: Duration = Duration::from_secs(3600);
 

@@ -1,9 +1,11 @@
 //! The archive in a folder.
 
+use std::ops::Range;
 use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
+use object_store::Result;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use panorelay_proto::member::RelayId;
@@ -12,11 +14,11 @@ use panorelay_proto::recording::{
 };
 use panorelay_proto::unit::{TakeId, Track, Unit, UnitId};
 use panorelay_proto::units::Time;
-use panorelay_reader::{Request, Task};
+use panorelay_reader::{Request, TakeName, Task};
 use panorelay_recorder::{ArchiveEvent, ArchiveRequest, ArchivedTakes, Upload};
 use tempfile::TempDir;
 
-use super::layout::{FRAMES, MANIFESTS, TOMBSTONE};
+use super::layout::{FRAMES, Folders, MANIFESTS, TOMBSTONE};
 use super::*;
 use crate::recording::tests::{frame, key, manifest};
 use crate::recording::{Record, Store, StoreConfig, operate_on_archive};
@@ -371,7 +373,7 @@ async fn every_request_to_a_store_that_hangs_ends() {
 async fn a_hung_folder_is_given_only_so_many_calls() {
     let folder = TempDir::new().unwrap();
     let (archive, begun) = (open(&folder), Arc::new(AtomicU32::new(0)));
-    for _ in 0..2 * requests::MAX_FOLDER_CALLS {
+    for _ in 0..2 * MAX_FOLDER_CALLS {
         let begun = begun.clone();
         let hang = async move {
             begun.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
@@ -380,7 +382,7 @@ async fn a_hung_folder_is_given_only_so_many_calls() {
         assert!(archive.promptly(hang).await.is_err());
     }
     let begun = begun.load(std::sync::atomic::Ordering::Relaxed);
-    assert_eq!(begun as usize, requests::MAX_FOLDER_CALLS);
+    assert_eq!(begun as usize, MAX_FOLDER_CALLS);
     assert!(archive.list(&every_call()).await.is_err());
 }
 

@@ -94,6 +94,7 @@ pub struct Site {
     pub archive: MemoryArchive,
     pub archive_down: bool,
     pub uploaded_frames: usize,
+    pub continued_uploads: usize,
     /// The first frame of each check before a drop, and how many it has read back.
     pub checks: Vec<(Frame, usize)>,
     /// How each relay uses the archive from its next start.
@@ -205,6 +206,7 @@ impl Site {
             archive: MemoryArchive::default(),
             archive_down: false,
             uploaded_frames: 0,
+            continued_uploads: 0,
             checks: Vec::new(),
             archive_mode: ArchiveMode::Off,
             pestering: false,

@@ -83,6 +83,7 @@ impl Site {
         for request in Vec::from_iter(recorder.archive_requests()) {
             if let ArchiveRequest::Upload(upload) = &request {
                 self.uploaded_frames += upload.frames.len();
+                self.continued_uploads += usize::from(upload.continues);
             }
             if let ArchiveRequest::Check(_, frames) = &request {
                 self.checks.extend(frames.first().map(|first| (first, frames.len())));
