@@ -4,6 +4,7 @@
  */
 
 import type { Page } from "playwright-core";
+import type { Replay } from "../../src";
 import type { Level, Take } from "../../src/media";
 import { cachedCoverage, type Gaze } from "../../src/sphere";
 import { FOCUS_RADIUS_DEG } from "../../src/turns";
@@ -89,7 +90,7 @@ async function measureSeeks(page: Page): Promise<void> {
   for (let nth = 0, start = 1000 * Math.random(); nth < Number(SEEKS); nth++) {
     const [fromMs, first, fps] = await page.evaluate(
       (share) => {
-        const fps = Number(viewer.take?.fps);
+        const [replay, fps] = [viewer as Replay, Number(viewer.take?.fps)];
         replay.currentTime = share * (replay.duration - 5);
         return [performance.now(), Math.round(replay.currentTime * fps), fps] as const;
       },
