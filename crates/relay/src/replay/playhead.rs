@@ -109,6 +109,11 @@ impl Playhead {
                 info.bitrate = Rate::of(bytes, take.frame_interval() * units.len() as f64);
             }
         }
+        // Errors are not recorded. Told that pictures have some, the planner weighs them as it does live,
+        // and estimates them from the bitrates.
+        if take.coded_pictures().is_some() {
+            catalog.base_mse = take.layout.tiles().map(|_| 0.0).collect();
+        }
         self.described = Some(first);
         self.cache.set_catalog(Arc::new(catalog));
     }
