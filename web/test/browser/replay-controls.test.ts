@@ -1,8 +1,11 @@
 /** What one hears of a recording, and its controls on a desk and on a phone. */
 
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
-import { afterAll, afterEach, beforeAll, expect, test } from "vitest";
+import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
 import {
   Cluster,
   FAKE_MICROPHONE,
@@ -15,6 +18,7 @@ import {
   stopTimers,
 } from "./harness";
 import {
+  ask,
   closePages,
   FPS,
   openReplay,
@@ -104,6 +108,26 @@ test("a link to a moment opens at its frame and in its direction", async () => {
   await showsSharp(other, 101);
   const { yawDeg, pitchDeg } = await other.evaluate(() => viewer.eye.gaze);
   expect([yawDeg, pitchDeg].map(Math.round)).toEqual([130, 3]);
+});
+
+test("another site plays it by the attribute and a shared token, under the guide's policy", async () => {
+  const relay = new URL(link()).origin;
+  const { token } = await ask(cluster, "POST", `recordings/hall/${id}/shares`, {});
+  const html = `<script type="module" src="${relay}/panorelay.js"></script>
+    <panorelay-viewer relay="${relay}" call="hall" token="${token}" recording="${id}" at="4.2" paused>`;
+  const relays = ["http", "https", "ws"].map((scheme) => `${scheme}://127.0.0.1:*`).join(" ");
+  const policy = `default-src 'none'; script-src ${relay} 'wasm-unsafe-eval'; worker-src blob:; connect-src ${relays}; require-trusted-types-for 'script'; trusted-types panorelay`;
+  const headers = { "content-type": "text/html", "content-security-policy": policy };
+  const site = createServer((_, answer) => answer.writeHead(200, headers).end(html));
+  onTestFinished(() => void site.close());
+  await once(site.listen(0, "127.0.0.1"), "listening");
+  const page = await openReplay(
+    browser,
+    `http://localhost:${(site.address() as AddressInfo).port}`,
+  );
+  await showsSharp(page, 42);
+  await page.getByTitle("One frame on").click();
+  await showsSharp(page, 43);
 });
 
 test("on a phone every control is in reach, and a tap on the time line seeks", async () => {

@@ -1,0 +1,36 @@
+import { expect, test } from "vitest";
+import { Timeline } from "../src/replay/timeline";
+
+const timeline = new Timeline({
+  takes: [
+    {
+      take: { id: 7, fps: 30 },
+      saved: [
+        [0, 30],
+        [60, 90],
+      ],
+      began_ms: 0,
+    },
+    { take: { id: 9, fps: 10 }, saved: [[5, 20]], began_ms: 0 },
+  ],
+  ended: true,
+});
+
+test("takes follow one another, and what was never saved is a gap", () => {
+  expect(timeline.durationS).toBe(5);
+  expect(timeline.gaps.map((it) => `${it.startS} to ${it.endS}`)).toEqual(["1 to 2", "3 to 3.5"]);
+});
+
+test("a step passes over gaps and into other takes, but not beyond the ends", () => {
+  expect(timeline.beside({ take: 7, frame: 29 }, 1)).toEqual({ take: 7, frame: 60 });
+  expect(timeline.beside({ take: 9, frame: 5 }, -1)).toEqual({ take: 7, frame: 89 });
+  expect(timeline.beside({ take: 7, frame: 0 }, -1)).toBeUndefined();
+  expect(timeline.beside({ take: 9, frame: 19 }, 1)).toBeUndefined();
+});
+
+test("a frame's time names that frame, even as a link rounds it", () => {
+  for (let frame = 0; frame < 90; frame++) {
+    const timeS = Number(timeline.timeOf({ take: 7, frame }).toFixed(3));
+    expect(timeline.placeAt(timeS)).toEqual({ take: 7, frame });
+  }
+});
