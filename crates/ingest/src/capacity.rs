@@ -8,6 +8,9 @@ use crate::params::params;
 const WIDTH_STEP: usize = 96;
 /// The narrowest that a running call is tiled at.
 const LEAST_WIDTH: usize = 4 * WIDTH_STEP;
+/// Beyond one core, tiling grows with this power of the pixels, as bitrates do: larger pictures have less
+/// detail in each. See journal/tiler-cpu.md.
+const TILING_EXPONENT: f64 = 0.75;
 
 /// What a stream is given.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -30,14 +33,20 @@ fn frame_rate(input_fps: f64) -> f64 {
 pub fn grant(
     input: Size,
     input_fps: f64,
+    is_converted: bool,
     max_width: usize,
     free_cores: f64,
     is_running: bool,
 ) -> Result<Grant, String> {
     let fps = frame_rate(input_fps);
     let decoding = input.area() as f64 * input_fps / params().decoded_pixel_rate;
-    let cost =
-        |width: usize| decoding + (width * width / 2) as f64 * fps / params().tiled_pixel_rate;
+    let converted = if is_converted { input.area() as f64 * fps } else { 0.0 };
+    let cost = |width: usize| {
+        let tiling = (width * width / 2) as f64 * fps / params().tiled_pixel_rate;
+        decoding
+            + converted / params().converted_pixel_rate
+            + tiling.min(tiling.powf(TILING_EXPONENT))
+    };
     let widest = input.width.min(max_width);
     let usual = widest.min(params().min_width as usize);
     let narrowest = if is_running { usual.min(LEAST_WIDTH) } else { usual };
@@ -62,17 +71,27 @@ mod tests {
 
     #[test]
     fn a_stream_is_narrowed_to_the_free_cores_and_then_refused() {
-        let given =
-            |fps, free| grant(Size { width: 3840, height: 1920 }, fps, usize::MAX, free, false);
+        let given = |fps, free| {
+            grant(Size { width: 3840, height: 1920 }, fps, false, usize::MAX, free, false)
+        };
         assert!(matches!(given(30.0, 32.0), Ok(Grant { width: 3840, fps: 30.0, .. })));
         assert!(matches!(given(60.0, 32.0), Ok(Grant { width: 3840, fps: 30.0, .. })));
-        assert!(matches!(given(30.0, 6.0), Ok(Grant { width: 1281..3840, cores: 5.0..=6.0, .. })));
+        assert!(matches!(given(30.0, 4.0), Ok(Grant { width: 1281..3840, cores: 3.5..=4.0, .. })));
         assert!(given(30.0, 1.0).unwrap_err().contains("and 1.0 are free"));
     }
 
     #[test]
+    fn all_of_8k_fits_24_cores_unless_its_colours_must_be_converted() {
+        let size = Size { width: 7680, height: 3840 };
+        let given = |is_converted| grant(size, 30.0, is_converted, usize::MAX, 24.0, false);
+        assert!(matches!(given(false), Ok(Grant { width: 7680, cores: ..18.0, .. })));
+        assert!(matches!(given(true), Ok(Grant { width: 3840..7680, cores: 23.0..=24.0, .. })));
+    }
+
+    #[test]
     fn a_running_stream_is_narrowed_further_and_keeps_its_rate_and_its_cores() {
-        let given = |free| grant(Size { width: 1920, height: 960 }, 30.0, usize::MAX, free, true);
+        let given =
+            |free| grant(Size { width: 1920, height: 960 }, 30.0, false, usize::MAX, free, true);
         assert!(matches!(given(1.0), Ok(Grant { width: 385..1280, fps: 30.0, cores: ..=1.0 })));
         assert_eq!(given(0.1), Ok(Grant { width: 384, fps: 30.0, cores: 0.1 }));
     }

@@ -9,9 +9,11 @@ panorelay_proto::params! {
         /// that a camera takes to notice and to connect again.
         reconnect_timeout: TimeDelta = TimeDelta::secs(75.0),
         /// Pixels a second that one core tiles, with room for busy footage.
-        tiled_pixel_rate: f64 = 16e6,
+        tiled_pixel_rate: f64 = 30e6,
         /// Pixels a second that one core decodes.
         decoded_pixel_rate: f64 = 200e6,
+        /// Pixels a second that one core recolours or reprojects.
+        converted_pixel_rate: f64 = 70e6,
         /// A stream is narrowed to fit the free cores, but is refused rather than go below this width.
         min_width: u32 = 1280,
         /// A faster stream is thinned to a whole fraction of its frame rate.

@@ -57,6 +57,8 @@ impl TrackInfo {
     pub const ALWAYS: Range<Frame> = 0..Frame::MAX;
     /// The [`Self::frames`] of a track that has never been sent.
     pub const NEVER: Range<Frame> = 0..0;
+    /// The [`Self::frames`] of a track that is left out only because nobody wants it.
+    pub const IDLE: Range<Frame> = Frame::MAX - 1..Frame::MAX - 1;
 
     /// Whether the camera is sending the track, with no end announced.
     pub fn is_sent(&self) -> bool {
@@ -151,7 +153,8 @@ impl Catalog {
 
     /// The summary that is shown to people, once the uplink has been measured.
     pub fn summary(&self) -> Option<UplinkSummary> {
-        let coverage = |level| match self.level(level).filter(|info| info.is_sent()).count() {
+        let has_room = |info: &&TrackInfo| info.is_sent() || info.frames == TrackInfo::IDLE;
+        let coverage = |level| match self.level(level).filter(has_room).count() {
             0 => Coverage::None,
             sent if sent < self.level(level).count() => Coverage::Partial,
             _ => Coverage::Whole,

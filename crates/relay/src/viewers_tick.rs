@@ -32,6 +32,8 @@ struct Tally {
     standbys: u32,
     /// The room on which the shard may still give leases.
     unleased: Rate,
+    /// Each viewer's share of the egress, as of the last tick.
+    cap: Rate,
 }
 
 impl Viewers {
@@ -123,8 +125,13 @@ impl Viewers {
 
     fn count(&mut self, cx: &mut Context<'_>) -> Tally {
         let unleased = capacity::unleased(cx.shard);
-        let mut tally =
-            Tally { usage: Usage::default(), demands: Vec::new(), standbys: 0, unleased };
+        let mut tally = Tally {
+            usage: Usage::default(),
+            demands: Vec::new(),
+            standbys: 0,
+            unleased,
+            cap: self.cap,
+        };
         for (call, subscribers) in &self.by_call {
             let cache = subscribers.cache.as_ref();
             let stake = cache.map_or(Stake::Tiles, |it| base_stake(it, &cx.shard.members));
@@ -232,6 +239,9 @@ impl Tally {
         usage.demand += demand;
         counted.viewers += 1;
         counted.watched.add_viewer(feed.watched());
+        if let Some(cache) = cache {
+            feed.add_wanted(cache, self.cap, &mut counted.watched.wanted);
+        }
     }
 }
 

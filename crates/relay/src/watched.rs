@@ -1,4 +1,4 @@
-//! What a call's viewers are being sent, summed from shards and relays on its way to the camera.
+//! What a call's viewers are being sent and may want, summed from shards and relays on its way to the camera.
 
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::{Track, Tracks};
@@ -10,19 +10,24 @@ pub(crate) struct Watched {
     pub tracks: Tracks,
     /// By tile, how many viewers are being sent it at any level. Zeros at the end are left out.
     viewers: Vec<u32>,
+    /// The tracks above the low level that any viewer may soon want. The camera need not encode others.
+    pub wanted: Tracks,
 }
 
 impl Watched {
     /// What a [`Message::Watched`] says. Any other message says that nothing is watched.
     pub fn from_message(message: Message) -> Self {
-        let Message::Watched { tracks, mut viewers } = message else { return Self::default() };
+        let Message::Watched { tracks, mut viewers, wanted } = message else {
+            return Self::default();
+        };
         viewers.truncate(Layout::MAX_TILES);
-        Self { tracks: tracks.into_iter().collect(), viewers }
+        Self { tracks: tracks.into_iter().collect(), viewers, wanted: wanted.into_iter().collect() }
     }
 
     /// Whether it has a track that `told` lacks. That goes upstream at once.
     pub fn has_outgrown(&self, told: &Self) -> bool {
         self.tracks.without(&told.tracks) != Tracks::default()
+            || self.wanted.without(&told.wanted) != Tracks::default()
     }
 
     /// Counts one viewer, which is being sent `tracks`.
@@ -40,13 +45,18 @@ impl Watched {
 
     pub fn merge(&mut self, other: &Self) {
         self.tracks.merge(&other.tracks);
+        self.wanted.merge(&other.wanted);
         for (tile, &viewers) in other.viewers.iter().enumerate() {
             self.add(tile, viewers);
         }
     }
 
     pub fn to_message(&self) -> Message {
-        Message::Watched { tracks: self.tracks.to_vec(), viewers: self.viewers.clone() }
+        Message::Watched {
+            tracks: self.tracks.to_vec(),
+            viewers: self.viewers.clone(),
+            wanted: self.wanted.to_vec(),
+        }
     }
 
     fn add(&mut self, tile: usize, viewers: u32) {

@@ -85,6 +85,16 @@ impl CatalogWriter {
         }
     }
 
+    /// Notes whether a track is left out only because nobody wants it.
+    pub fn set_idle(&mut self, track: Track, is_idle: bool) {
+        let frames = &mut self.current.tracks[track.index()].frames;
+        if is_idle {
+            *frames = TrackInfo::IDLE;
+        } else if *frames == TrackInfo::IDLE {
+            *frames = TrackInfo::NEVER;
+        }
+    }
+
     /// Makes a new version if enough has changed since the last, and says whether it did.
     pub fn publish(&mut self, now: Time) -> bool {
         if now - self.published_at < params().catalog_interval {

@@ -222,7 +222,8 @@ impl Camera {
                 let voices = self.voices.new_voices(signal);
                 self.outputs.extend(voices.map(|voice| Output::Voice(now, voice)));
             }
-            Event::Message(Message::Watched { tracks, viewers, .. }) => {
+            Event::Message(Message::Watched { tracks, viewers, wanted }) => {
+                self.tracks.demand.of_viewers = wanted.into_iter().collect();
                 self.tracks.popularity.viewers = viewers;
                 self.watched = tracks.into_iter().collect();
                 self.homes.iter_mut().for_each(|home| home.filter.watch(self.watched));

@@ -11,6 +11,7 @@ mod audition;
 mod backoff;
 mod burst;
 mod catalog;
+mod demand;
 mod earlier;
 mod home;
 mod homes;

@@ -10,6 +10,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::allocator::Allocator;
 use super::catalog::CatalogWriter;
+use super::demand::Demand;
 use super::params::params;
 use super::uplink::{Bandwidth, Popularity};
 
@@ -26,6 +27,7 @@ pub(super) struct Backpressure {
 pub(super) struct TrackSelector {
     pub catalog: CatalogWriter,
     pub popularity: Popularity,
+    pub demand: Demand,
     pub backpressure: Backpressure,
     /// The tile tracks that are not being sent, for whatever reason.
     pub left_out: Tracks,
@@ -43,6 +45,7 @@ impl TrackSelector {
         Self {
             catalog: CatalogWriter::new(now, take),
             popularity: Popularity::new(now, take.layout),
+            demand: Demand::new(now, take.track_count()),
             backpressure: Backpressure::default(),
             left_out: Tracks::default(),
             bandwidth: Bandwidth::new(now),
@@ -53,9 +56,11 @@ impl TrackSelector {
         }
     }
 
-    /// What the encoder should make. A recording of the top level needs every track in full.
+    /// What the encoder should make. A recording of the top level needs that in full.
     pub fn budget(&self) -> Budget {
-        let tracks = (0..self.vetoed_until.len() as u16).map(Track);
+        let tracks = (0..self.vetoed_until.len() as u16)
+            .map(Track)
+            .filter(|&it| !self.demand.idle.contains(it));
         let Some(bandwidth) = self.bandwidth.get().filter(|_| self.record != RecordMode::Top)
         else {
             return Budget { bitrate: Rate::UNLIMITED, tracks: tracks.collect() };
@@ -91,7 +96,9 @@ impl TrackSelector {
         self.catalog.current.uplink = bandwidth * (trunk.rate() / trunk.payload_rate());
         // A base whose mean is low still needs the whole of a thin uplink for its keyframes.
         let has_room = trunk.capacity() >= cache.take().base_rate * params().tileless_bases;
-        let encoded = if has_room { self.encoded } else { Tracks::default() };
+        self.demand.update(now, self.record, &self.catalog.current);
+        let wanted = self.encoded.without(&self.demand.idle);
+        let encoded = if has_room { wanted } else { Tracks::default() };
         let allocator = Allocator {
             catalog: &self.catalog.current,
             available: encoded.without(&self.backpressure.paused),
@@ -114,7 +121,7 @@ impl TrackSelector {
                 sent.insert(track);
             }
         }
-        for track in self.encoded.without(&chosen.into_iter().collect()).to_vec() {
+        for track in wanted.without(&chosen.into_iter().collect()).to_vec() {
             self.vetoed_until[track.index()] = now + params().veto_for;
         }
         self.send_only(sent, cache);
@@ -127,6 +134,7 @@ impl TrackSelector {
         for track in cache.take().tracks().filter(|track| !track.is_essential()) {
             self.catalog.set_sent(track, sent.contains(track), next);
             if !sent.contains(track) {
+                self.catalog.set_idle(track, self.demand.was_lately_idle(self.updated, track));
                 self.left_out.insert(track);
             }
         }

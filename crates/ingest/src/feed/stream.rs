@@ -175,8 +175,9 @@ struct Opening<'a> {
 }
 
 impl Opening<'_> {
-    fn reserve(&self, size: Size, camera_fps: f64) -> Result<Grant, Failure> {
-        let grant = self.registry.reserve(self.call, size, camera_fps, self.fit == Fit::Any);
+    fn reserve(&self, size: Size, camera_fps: f64, is_converted: bool) -> Result<Grant, Failure> {
+        let grant =
+            self.registry.reserve(self.call, size, camera_fps, is_converted, self.fit == Fit::Any);
         let full_width = size.width.min(self.registry.config.tiling.max_width);
         if self.fit == Fit::Full && !grant.as_ref().is_ok_and(|it| it.width >= full_width) {
             return Err(("passed_on", NO_ROOM.into()));
@@ -192,7 +193,7 @@ impl Opening<'_> {
     ) -> Result<(Input, f64), Failure> {
         let mut push = push.map_err(unusable)?;
         let camera_fps = push.found().fps;
-        let fps = self.reserve(push.found().size, camera_fps)?.fps;
+        let fps = self.reserve(push.found().size, camera_fps, false)?.fps;
         let is_near =
             |&it: &f64| (it / fps - 1.0).abs() < MAX_SLOWDOWN && push.fits(it) == push.fits(fps);
         let fps = take_fps.filter(is_near).unwrap_or(fps);
@@ -204,7 +205,8 @@ impl Opening<'_> {
     /// Reserves cores for the size that pictures have turned out to have, or closes the connection.
     fn finish(self, opened: Result<(Input, f64), Failure>) -> Option<Stream> {
         let granted = opened.and_then(|(input, camera_fps)| {
-            let grant = Grant { fps: input.fps(), ..self.reserve(input.size(), camera_fps)? };
+            let grant = self.reserve(input.size(), camera_fps, input.is_converted())?;
+            let grant = Grant { fps: input.fps(), ..grant };
             Ok((input, camera_fps, grant))
         });
         let Self { registry, call, closer, admission, is_sequel, .. } = self;

@@ -297,14 +297,21 @@ impl Registry {
         call: &CallName,
         size: Size,
         fps: f64,
+        is_converted: bool,
         is_running: bool,
     ) -> Result<Grant, String> {
         let state = &mut *self.state.lock();
         let free = state.status.cores - state.status.busy_cores();
         let own = state.status.calls.entry(call.clone()).or_default();
         own.input = Some(Incoming { size, fps });
-        let grant =
-            capacity::grant(size, fps, self.config.tiling.max_width, free + own.cores, is_running)?;
+        let grant = capacity::grant(
+            size,
+            fps,
+            is_converted,
+            self.config.tiling.max_width,
+            free + own.cores,
+            is_running,
+        )?;
         state.set_grant(call, grant);
         Ok(grant)
     }

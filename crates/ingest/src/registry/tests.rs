@@ -34,7 +34,7 @@ async fn a_warning_about_saving_stands_until_a_frame_is_saved() {
 async fn the_width_is_the_encoders_and_is_a_problem_while_it_is_lowered() {
     let ((registry, key), call) = (testing::registry(), "site".parse().unwrap());
     flap(&registry, &key, 1).await;
-    registry.reserve(&call, Size { width: 1280, height: 640 }, 10.0, false).unwrap();
+    registry.reserve(&call, Size { width: 1280, height: 640 }, 10.0, false, false).unwrap();
     let lowered = "the picture is lowered from 768 to 384 wide, because encoding cannot keep up";
     for (width, problem) in [(384, Some(lowered)), (768, None)] {
         registry.set_width(&call, width);

@@ -343,6 +343,8 @@ pub enum Message {
         tracks: Vec<Track>,
         /// By tile, how many viewers are being sent it at any level. Zeros at the end are left out.
         viewers: Vec<u32>,
+        /// The tracks above the low level that any viewer may soon want. The camera need not encode others.
+        wanted: Vec<Track>,
     },
 
     /// From a relay that is about to pull, and from the second home to the camera: the frames that
