@@ -93,7 +93,6 @@ pub struct SphereEncoder {
     sound: Option<sound::Encoder>,
     /// None unless the take is recorded.
     origins: Option<origin::Writer>,
-    is_in_background: bool,
     catalog: Catalog,
     base_mse: Vec<Mean>,
     pending: VecDeque<Pending>,
@@ -159,7 +158,6 @@ impl SphereEncoder {
             controllers: std::array::from_fn(|rung| RateController::new(guess(rung))),
             sound: take.sound.then(sound::Encoder::new),
             origins: None,
-            is_in_background: false,
             catalog: Catalog::nominal(&take),
             base_mse: vec![Mean::default(); take.layout.tile_count()],
             pending: VecDeque::new(),
@@ -216,7 +214,6 @@ impl SphereEncoder {
     /// From now on, does all its work at a low priority.
     pub(crate) fn move_to_background(&mut self) {
         self.pool.broadcast(|_| child::lower_priority());
-        self.is_in_background = true;
     }
 
     /// Whether a recording lacks the end of some late sound, unless a still is submitted of a source that has stopped.
@@ -350,10 +347,7 @@ impl SphereEncoder {
             cell.scale_from(picture);
             (cell, corner)
         });
-        let cells: Vec<_> = match self.is_in_background {
-            true => self.pool.install(|| cells.collect()),
-            false => cells.collect(),
-        };
+        let cells: Vec<_> = self.pool.install(|| cells.collect());
         for (cell, corner) in cells {
             raw.whole.paste(&cell, corner);
         }
