@@ -12,9 +12,6 @@ use panorelay_proto::units::Rate;
 use super::Feed;
 use super::plan::offers::{has_stopped, is_too_fine};
 
-/// The top level is wanted only of the tiles whose centres are this near to the gaze.
-const WANTED_WITHIN_DEG: f32 = 70.0;
-
 impl Feed {
     /// Adds the tracks above the low level that it may want, whether or not they are being sent. `cap` is
     /// its share of the relay's egress.
@@ -39,12 +36,7 @@ impl Feed {
                 continue;
             }
             let [carries_low, carries_top] = *carries;
-            let [left, upper, right, lower] = cache.take().layout.rect(tile).map(|it| it as f32);
-            let middle_point = [(left + right) / 2.0, (upper + lower) / 2.0];
-            let centre = cache.take().layout.projection.direction(middle_point);
-            let away = centre.angle_between(self.predictor.view().gaze.direction());
             let wants_top = carries_low
-                && away.to_degrees() <= WANTED_WITHIN_DEG
                 && limits.highest_level() == Level::Top
                 && !is_too_fine(top, middle, cache, limits);
             if wants_top {
