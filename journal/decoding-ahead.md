@@ -30,3 +30,17 @@ That row's bare share was worse. One cause was a tile that caught up with a bett
 - **A wrong turn.** We capped the owed level by a camera's uplink of 64 Mbit/s, to judge the middle level. That changes what the camera sends. The figures above instead judge the stored history again with such an uplink written into it.
 - **No valid run of 500 turns.** Fourteen browsers on a machine whose host gave it twelve cores' worth made void runs: 3% of 523 turns by WebTransport and 6% by WebSocket, beside the native viewer's 55%. Fourteen Firefoxes there never finished, for a cause that was not found; two do on another machine.
   So the scenarios have six viewers, for longer.
+
+## Tiles that join late
+
+The first valid figure had 1,114 turns, on three fresh seeds: 67.6% in time for the native viewer, and 64.3% for Chromium by WebTransport.
+Judging one run both as composed and as drawn showed which turns decoding lost. A relay aims a new chain at a frame's due time, so its end comes just before that. The picture waited 8 ms for the tile, left without it,
+and then waited 19 ms more for its redraw.
+
+Now a picture waits for no new tile, and a tile joins it on the page until it is drawn. That also takes in units that arrive just after their frame is due.
+
+## A phone is flooded
+
+At the middle level one core is 79% busy: 35 to decode, 21 for packets, 11 to feed the decoders and 12 for the page. A packet costs Chromium about 150 µs.
+On a link of 100 Mbit/s each drag was sent 1.2 to 2 MB, of which 0.4 were shown, so packets took the whole core just when it had chains to decode.
+The same 46 drags on a link of 20 Mbit/s had a median of 217 ms in place of 306. So a device that limits its levels is no longer sent tiles that a drag only passes.

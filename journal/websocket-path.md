@@ -49,7 +49,7 @@ in time and a stall of 64, against 98.7% and 5 by QUIC. Through `serve`'s proxy 
 The first rule took a repair to last a round trip. After a link falls and overflows, repairs follow each other within milliseconds. Their packets then raised the estimate from 3 to
 114 Mbit/s, and the feed wrote 250 kB that TCP had to deliver before any more of the base.
 
-## What is missed
+## What was missed at first
 
 A light viewer costs 1.4 to 1.5 times a QUIC viewer: 507 and 557 viewers for each core, against 747 and 783. That counts the relays' processes, and so leaves out the kernel's work on
 acknowledgements, which runs in the shaper's thread. The excess is spread over a system call for each report, TCP's sending, and the TLS and WebSocket libraries.
@@ -65,3 +65,46 @@ We suspected the browser, but a native viewer by WebSocket lost eight of those t
 
 Runs of real TCP were too few and too noisy to compare designs, so `sim` got a model: in-order delivery, RACK, a timeout, and a window only during a repair. It was written from one trace of `TCP_INFO`, and not tuned.
 On the 8K hall and `swing`'s links it gave 65.0% of 3,040 turns, a stall of 92 and a flicker of 9.8. Real TCP gave 65.6% of 637, 103 and 10.2.
+
+## Sending through a repair
+
+A repair silences the viewer's feedback, and the sender took that for a queue. The socket's backlog stopped it as well, since the smoothed round trip always holds the queue of one burst.
+So the link idled for a round trip after every loss: 7% of its time. Mending either cause alone gains little, which is why the first attempt above showed nothing.
+
+Each row is one simulated run of 150 viewers on the hall, with the seed that was tuned on. Half a point is noise, and so is 20 in stall.
+
+| | Turns in time | Stall, ms/min | Gbit | Longest freeze, ms |
+|---|---|---|---|---|
+| QUIC | 71.9% | 5 | 73.1 | 160 |
+| WebSocket as it was | 65.0% | 92 | 68.4 | 234 |
+| The socket's queue is ignored | 66.4% | 108 | 69.1 | 234 |
+| Silence is excused for 2.5 round trips | 66.5% | 97 | 69.2 | 325 |
+| Both | 70.1% | 67 | 71.7 | 214 |
+| Both, but only after six packets' time of silence | 70.7% | 108 | 71.9 | 614 |
+| The queue is ignored, and only packets that the socket counts as held are excused | 69.4% | 96 | 71.4 | 234 |
+| That, with tiles planned to arrive 0.4 round trips earlier | 69.4% | 86 | 71.5 | 376 |
+| Four connections, a burst on each in turn | 68.1% | 119 | 72.3 | 328 |
+| Four connections, a packet on each in turn | 69.7% | 72 | 71.9 | 234 |
+
+- **Excusing silence blindly** needs no socket, so it works behind any proxy. But when a link falls during a repair, the feed writes on at the old rate, and TCP must deliver all of that. It froze viewers for over 500 ms, on thin links too.
+- **Several connections** were the design that we expected to win, since a loss holds up only one. They gain no more, even on top of the others, and need four times the sockets. They were tried in the model only.
+  They remain the one known answer to a kernel without BBR, where a loss of 0.2% holds one connection to about 8 Mbit/s at 40 ms.
+- **Chosen: the socket's count of held packets.** If fewer have crossed than should have, the link is taken to be slower by that much, and the socket's queue counts once it is longer than a burst.
+
+Falls are what a wrong rule pays for, so the choice was made on links that change every 1 to 2 s.
+
+| | Turns in time | Stall, ms/min | Longest freeze, ms |
+|---|---|---|---|
+| QUIC | 68.8% | 17 | 176 |
+| WebSocket as it was | 61.1% | 172 | 275 |
+| Held packets are counted, and all of the queue | 62.9% | 185 | 234 |
+| The queue only beyond 1 to 2 bursts: four runs, on two seeds | 65.8 to 66.9% | 161 to 201 | 234 to 870 |
+| **And the link's slowness:** five runs | 65.5 to 66.9% | 150 to 181 | 234 to 452 |
+
+Real TCP agreed: 65.6% of 637 turns before and 70.6% after (a void run, with the driver 6.7 ms late), beside 73.7% for simulated QUIC.
+On `tour-tcp`'s thin links it changes nothing: 90 to 91% against QUIC's 95%. Few packets are lost there.
+
+**Behind a proxy** the relay's socket knows nothing of the link. So `serve`'s proxy passes its own socket's state on, in a frame between the viewer's. Other proxies get the old behaviour.
+
+**The stall stays.** Nearly all of it follows a fall to a fifth of the rate or less. What was under way then takes longer than the playout delay, and TCP can drop none of it.
+More head start for the base (90 ms a minute), shorter bursts (100) and more probes (105) did not help.

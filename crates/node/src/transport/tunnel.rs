@@ -1,11 +1,13 @@
 //! Connections that something other than QUIC carries, as sequences of frames.
 //!
-//! Each frame is a byte for its kind, then a datagram, or a message without its length.
+//! Each frame is a byte for its kind, then a datagram, a message without its length, or a proxy's
+//! account of its socket to the viewer.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use panorelay_proto::machine::{ConnId, Event, StreamState};
+use panorelay_proto::units::TimeDelta;
 use panorelay_proto::wire::{Datagram, Malformed, Message};
 use rustc_hash::FxHashMap;
 
@@ -13,6 +15,7 @@ use super::standing::Standing;
 
 const MESSAGE: u8 = 0;
 const DATAGRAM: u8 = 1;
+const SOCKET_STATE: u8 = 2;
 
 /// Sets tunnels apart from QUIC connections.
 const FIRST_CONN: u64 = 1 << 62;
@@ -20,6 +23,8 @@ const FIRST_CONN: u64 = 1 << 62;
 struct Tunnel {
     peer: Standing,
     stream: StreamState,
+    /// Whether that comes from a proxy, whose socket crosses the viewer's link as ours does not.
+    is_proxied: bool,
 }
 
 /// A host's ends of its tunnels.
@@ -45,7 +50,16 @@ impl Tunnels {
 
     /// Notes what the socket that carries a tunnel says of itself.
     pub fn set_stream(&mut self, conn: ConnId, stream: StreamState) {
-        self.open.entry(conn).and_modify(|tunnel| tunnel.stream = stream);
+        if let Some(tunnel) = self.open.get_mut(&conn).filter(|it| !it.is_proxied) {
+            tunnel.stream = stream;
+        }
+    }
+
+    /// The frame by which a proxy passes on what its socket to the viewer says of itself.
+    pub fn frame_of_state(StreamState { backlog, held }: StreamState) -> [u8; 5] {
+        let field = |value: f64| (value as u16).to_be_bytes();
+        let ([a, b], [c, d]) = (field(backlog.as_ms()), field(held as f64));
+        [SOCKET_STATE, a, b, c, d]
     }
 
     /// The frame that holds a message.
@@ -67,7 +81,10 @@ impl Tunnels {
     pub(super) fn open(&mut self) -> ConnId {
         self.opened += 1;
         let conn = ConnId(FIRST_CONN + self.opened);
-        self.open.insert(conn, Tunnel { peer: Standing::Stranger, stream: StreamState::UNKNOWN });
+        self.open.insert(
+            conn,
+            Tunnel { peer: Standing::Stranger, stream: StreamState::UNKNOWN, is_proxied: false },
+        );
         conn
     }
 
@@ -107,7 +124,9 @@ impl Tunnels {
         conn: ConnId,
         frame: &'a [u8],
     ) -> Result<Option<Event<'a>>, Malformed> {
-        let Some(Tunnel { peer, .. }) = self.open.get_mut(&conn) else { return Ok(None) };
+        let Some(Tunnel { peer, stream, is_proxied }) = self.open.get_mut(&conn) else {
+            return Ok(None);
+        };
         match frame {
             [MESSAGE, json @ ..] => {
                 let whole = peer.decode(&[&(json.len() as u32).to_be_bytes(), json].concat())?;
@@ -115,7 +134,28 @@ impl Tunnels {
             }
             [DATAGRAM, _, ..] if *peer == Standing::Stranger => Ok(None),
             [DATAGRAM, bytes @ ..] => Datagram::decode(bytes).map(Event::Datagram).map(Some),
+            &[SOCKET_STATE, a, b, c, d] => {
+                let [backlog_ms, held] = [[a, b], [c, d]].map(u16::from_be_bytes);
+                *stream =
+                    StreamState { backlog: TimeDelta::ms(backlog_ms.into()), held: held.into() };
+                *is_proxied = true;
+                Ok(None)
+            }
             _ => Err(Malformed("kind of frame")),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proxys_account_of_its_socket_outranks_that_of_our_own() {
+        let mut tunnels = Tunnels::default();
+        let (conn, state) = (tunnels.open(), StreamState { backlog: TimeDelta::ms(300), held: 7 });
+        assert!(tunnels.decode(conn, &Tunnels::frame_of_state(state)).unwrap().is_none());
+        tunnels.set_stream(conn, StreamState::UNKNOWN);
+        assert_eq!(tunnels.stream(conn), Some(state));
     }
 }
