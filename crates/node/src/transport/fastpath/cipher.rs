@@ -1,11 +1,17 @@
 //! The keys of one direction of a connection, from its TLS secret: RFC 9001, sections 5.1 to 5.4.
 //!
 //! rustls makes the same keys, but behind three pointers, the last of them private. A relay finds
-//! them cold for each packet, and cannot ask for them ahead. These are plain values.
+//! them cold for each packet, and cannot ask for them ahead. ring's are plain values.
+//! Only jumbo frames go through aws-lc, whose 512-bit AES-GCM is twice as fast once it has been set up.
 
+use std::cell::OnceCell;
+
+use aws_lc_rs::aead as bulk;
 use ring::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey, quic};
 use ring::hkdf::{HKDF_SHA256, KeyType, Prk};
 use zeroize::Zeroizing;
+
+use crate::transport::config::MAX_PACKET_BYTES;
 
 /// The length of the authentication tag in every QUIC cipher, and of the header protection sample.
 pub const TAG_BYTES: usize = 16;
@@ -14,12 +20,14 @@ pub const NUMBER_BYTES: usize = 4;
 /// The bits of a short header's first byte that are hidden.
 const PROTECTED_BITS: u8 = 0x1f;
 
-/// A cipher for payloads, and the one that goes with it for headers.
-pub type Suite = (&'static aead::Algorithm, &'static quic::Algorithm);
+/// A cipher for payloads, the one that goes with it for headers, and the first again for jumbo frames.
+pub type Suite = (&'static aead::Algorithm, &'static quic::Algorithm, &'static bulk::Algorithm);
 
 /// All that [`crate::tls::provider`] offers. Both derive their keys with SHA-256.
-pub static SUITES: [Suite; 2] =
-    [(&aead::AES_128_GCM, &quic::AES_128), (&aead::CHACHA20_POLY1305, &quic::CHACHA20)];
+pub static SUITES: [Suite; 2] = [
+    (&aead::AES_128_GCM, &quic::AES_128, &bulk::AES_128_GCM),
+    (&aead::CHACHA20_POLY1305, &quic::CHACHA20, &bulk::CHACHA20_POLY1305),
+];
 
 /// What one side's keys of one generation are made from.
 #[derive(Clone)]
@@ -47,10 +55,11 @@ impl Secret {
     }
 
     pub fn packet_key(&self) -> PacketKey {
-        let key = UnboundKey::new(self.suite.0, &self.expand("quic key", self.suite.0.key_len()));
+        let bytes = self.expand("quic key", self.suite.0.key_len());
+        let key = LessSafeKey::new(UnboundKey::new(self.suite.0, &bytes).expect(SIZED));
         let iv = self.expand("quic iv", aead::NONCE_LEN);
         let iv = iv.iter().fold(0, |iv, &byte| iv << 8 | u128::from(byte)) << u32::BITS;
-        PacketKey { key: LessSafeKey::new(key.expect(SIZED)), iv }
+        PacketKey { key, iv, bulk: OnceCell::new(), bytes, algorithm: self.suite.2 }
     }
 
     /// Only the first generation's is used.
@@ -78,6 +87,10 @@ pub struct PacketKey {
     key: LessSafeKey,
     /// In the highest twelve bytes. A nonce that is put together byte by byte is slow to read.
     iv: u128,
+    /// The same key for jumbo frames, and what it is made from when the first of them comes.
+    bulk: OnceCell<bulk::LessSafeKey>,
+    bytes: Zeroizing<Vec<u8>>,
+    algorithm: &'static bulk::Algorithm,
 }
 
 impl PacketKey {
@@ -85,22 +98,43 @@ impl PacketKey {
     pub fn seal(&self, number: u64, packet: &mut [u8], header_bytes: usize) {
         let (header, rest) = packet.split_at_mut(header_bytes);
         let (payload, buffer) = rest.split_at_mut(rest.len() - TAG_BYTES);
-        let tag =
-            self.key.seal_in_place_separate_tag(self.nonce(number), Aad::from(header), payload);
+        if let Some((key, nonce)) = self.for_jumbo(number, payload) {
+            let tag = key.seal_in_place_separate_tag(nonce, bulk::Aad::from(header), payload);
+            return buffer.copy_from_slice(tag.expect(SIZED).as_ref());
+        }
+        let nonce = Nonce::assume_unique_for_key(self.nonce(number));
+        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(header), payload);
         buffer.copy_from_slice(tag.expect(SIZED).as_ref());
     }
 
-    /// Decrypts a payload and removes its tag, if it is genuine.
-    pub fn open(&self, number: u64, header: &[u8], payload: &mut Vec<u8>) -> Option<()> {
-        let len =
-            self.key.open_in_place(self.nonce(number), Aad::from(header), payload).ok()?.len();
-        payload.truncate(len);
+    /// Decrypts a `sealed` payload that ends in its tag, if it is genuine.
+    pub fn open(&self, number: u64, header: &[u8], sealed: &[u8], out: &mut Vec<u8>) -> Option<()> {
+        let (payload, tag) = sealed.split_last_chunk::<TAG_BYTES>()?;
+        if let Some((key, nonce)) = self.for_jumbo(number, payload) {
+            out.resize(payload.len(), 0);
+            return key
+                .open_separate_gather(nonce, bulk::Aad::from(header), payload, tag, out)
+                .ok();
+        }
+        out.clear();
+        out.extend_from_slice(sealed);
+        let nonce = Nonce::assume_unique_for_key(self.nonce(number));
+        self.key.open_in_place(nonce, Aad::from(header), out).ok()?;
+        out.truncate(payload.len());
         Some(())
     }
 
-    fn nonce(&self, number: u64) -> Nonce {
+    fn for_jumbo(&self, number: u64, payload: &[u8]) -> Option<(&bulk::LessSafeKey, bulk::Nonce)> {
+        let make = || bulk::UnboundKey::new(self.algorithm, &self.bytes).expect(SIZED);
+        (payload.len() > MAX_PACKET_BYTES.into()).then(|| {
+            let key = self.bulk.get_or_init(|| bulk::LessSafeKey::new(make()));
+            (key, bulk::Nonce::assume_unique_for_key(self.nonce(number)))
+        })
+    }
+
+    fn nonce(&self, number: u64) -> [u8; aead::NONCE_LEN] {
         let bytes = (self.iv ^ u128::from(number) << u32::BITS).to_be_bytes();
-        Nonce::assume_unique_for_key(*bytes.first_chunk().expect(SIZED))
+        *bytes.first_chunk().expect(SIZED)
     }
 }
 
@@ -146,13 +180,33 @@ mod tests {
         assert_eq!(hex::encode(&packet), "4cfe4189655e5cd55c41f69080575d7999c25a5bfb");
 
         secret.header_key().unprotect(&mut packet, 1);
-        let mut payload = packet.split_off(4);
-        assert_eq!(secret.packet_key().open(number + 1, &packet, &mut payload.clone()), None);
-        secret.packet_key().open(number, &packet, &mut payload).unwrap();
+        let (sealed, mut payload) = (packet.split_off(4), Vec::new());
+        assert_eq!(
+            secret.packet_key().open(number + 1, &packet, &sealed, &mut payload.clone()),
+            None
+        );
+        secret.packet_key().open(number, &packet, &sealed, &mut payload).unwrap();
         assert_eq!([packet, payload].concat(), plain[..5]);
         assert_eq!(
             hex::encode(&*secret.next().bytes),
             "1223504755036d556342ee9361d253421a826c9ecdf3c7148684b36b714881f9"
         );
+    }
+
+    #[test]
+    fn both_libraries_agree_on_a_jumbo_frame_and_an_altered_one_is_refused() {
+        for suite in SUITES {
+            let key = Secret::new(&[7; 32], suite).packet_key();
+            let plain = Vec::from_iter((0..8952).map(|at| at as u8));
+            let (mut packet, mut opened) = (plain.clone(), vec![1; 20]);
+            key.seal(9, &mut packet, 15);
+            let (header, sealed) = packet.split_at_mut(15);
+            key.open(9, header, sealed, &mut opened).unwrap();
+            assert_eq!(opened, plain[15..8952 - TAG_BYTES]);
+            let (nonce, copy) = (Nonce::assume_unique_for_key(key.nonce(9)), &mut sealed.to_vec());
+            assert_eq!(key.key.open_in_place(nonce, Aad::from(&*header), copy).unwrap(), opened);
+            sealed[5000] ^= 1;
+            assert_eq!(key.open(9, header, sealed, &mut opened), None);
+        }
     }
 }

@@ -153,17 +153,16 @@ impl Keys {
         self.remote.header.unprotect(&mut head, NUMBER_AT);
         let header = &head[..=NUMBER_AT + usize::from(head[0] & 0x03)];
         let number = expand(&header[NUMBER_AT..], expected);
-        payload.clear();
-        payload.extend_from_slice(&packet[header.len()..]);
+        let sealed = &packet[header.len()..];
 
         if head[0] & KEY_PHASE == self.phase {
-            self.remote.packet.open(number, header, payload)?;
+            self.remote.packet.open(number, header, sealed, payload)?;
         } else if let Some(previous) = &self.others.previous
             && self.first_received.is_none_or(|first| number < first)
         {
-            return previous.open(number, header, payload).map(|()| (head[0], number));
+            return previous.open(number, header, sealed, payload).map(|()| (head[0], number));
         } else {
-            self.others.next.open(number, header, payload)?;
+            self.others.next.open(number, header, sealed, payload)?;
             self.change();
         }
         self.first_received.get_or_insert(number);
