@@ -131,6 +131,10 @@ pub trait Machine {
     fn is_full(&self, _now: Time) -> bool {
         false
     }
+    /// How far apart it keeps a peer's bursts to save CPU. Acknowledgements of datagrams wait for those.
+    fn burst_gap(&self) -> TimeDelta {
+        TimeDelta::ZERO
+    }
     /// A hint to prefetch into the CPU cache the state that the machine's next calls will use.
     fn prefetch(&self) {}
     /// A hint to prefetch the state that a datagram on each of `conns` will use.

@@ -23,6 +23,7 @@ use super::pacer::Pacer;
 use super::room_store::Requests;
 use super::shard_message::{ShardEnvelope, ShardMessage};
 use super::shares::Curb;
+use super::throttle::Gaps;
 use crate::admission::params::params as admission_params;
 use crate::admission::threshold;
 use crate::params::cpu::params as cpu_params;
@@ -64,7 +65,7 @@ pub(super) struct ShardState {
     /// Limits how fast the shard's viewers are found new standbys.
     pub moves: RateLimit,
     /// The least time between two bursts to one viewer.
-    pub gap: TimeDelta,
+    pub gaps: Gaps,
     /// Whether it had viewers or routers of several calls at the last tick.
     pub is_shared: bool,
     pub random: fastrand::Rng,
@@ -115,7 +116,7 @@ impl ShardState {
             refused_cameras: BTreeMap::new(),
             room_elsewhere_at: None,
             prompt_peers: BTreeMap::new(),
-            gap: TimeDelta::ZERO,
+            gaps: Gaps::default(),
             is_shared: false,
             random: fastrand::Rng::with_seed(config.seed),
             seat_numbers: fastrand::Rng::with_seed(!config.seed ^ (now.0 as u64).rotate_left(32)),
@@ -221,7 +222,7 @@ impl ShardState {
 
     /// Whether several calls are short of its core.
     pub fn is_contended(&self) -> bool {
-        self.is_shared && self.gap > TimeDelta::ZERO
+        self.is_shared && self.gaps.steady > TimeDelta::ZERO
     }
 
     pub fn routers(&self, call: &CallName) -> bool {

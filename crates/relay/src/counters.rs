@@ -27,4 +27,7 @@ pub struct Counters {
     /// The work of choosing units for viewers and for trunks, in steps along chains.
     #[serde(skip)]
     pub steps: u64,
+    /// The bursts to viewers that the widest gaps would have saved.
+    #[serde(skip)]
+    pub spare_bursts: f64,
 }

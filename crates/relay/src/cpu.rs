@@ -62,7 +62,7 @@ pub(super) struct CpuUsage {
     /// The bytes that cannot be shed: viewers' floors, all that comes in, and bases and recorded
     /// tracks to other relays.
     pub firm_bytes: f64,
-    /// All the bytes of the last tick, and its handshakes.
+    /// All the bytes of the last tick, with the bursts that wider gaps would have saved; and its handshakes.
     pub bytes: f64,
     pub handshakes: f64,
     /// Its calls that have no camera yet. Their viewers are sent away when the relay is full.
@@ -93,7 +93,8 @@ impl CpuMeter {
     /// Notes in `usage` what has been done since the last call.
     pub fn read(&mut self, now: Time, counters: &Counters, usage: &mut CpuUsage) {
         let sent = counters.bytes_to_viewers + counters.bytes_to_relays;
-        let spent_s = sending_cost(Rate(sent as i64 * 8));
+        let spent_s =
+            sending_cost(Rate(sent as i64 * 8)) + counters.spare_bursts * params().burst.as_secs();
         let span = (now - self.read_at).max(TICK);
         usage.bytes += (spent_s - self.spent_s) / span.as_secs();
         usage.handshakes =

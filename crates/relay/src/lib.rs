@@ -224,7 +224,7 @@ impl Shard {
     pub fn is_drained(&self) -> bool {
         let needs_it =
             |session: &session::ViewerSession| session.admitted && session.is_present(self.tick_at);
-        !self.viewers.sessions.values().any(needs_it)
+        !self.viewers.sessions.values().any(|session| needs_it(session))
             && !self.replays.is_playing(self.tick_at)
             && !self
                 .calls
@@ -552,6 +552,10 @@ impl Machine for Shard {
 
     fn is_full(&self, now: Time) -> bool {
         self.state.is_full(now)
+    }
+
+    fn burst_gap(&self) -> TimeDelta {
+        self.state.gaps.steady
     }
 
     fn prefetch_for(&self, conns: &[ConnId]) {

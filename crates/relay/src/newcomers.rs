@@ -93,7 +93,7 @@ impl Viewers {
         let mut session = ViewerSession::new(cx.now, call, credentials, false);
         presence.into_iter().for_each(|presence| session.introduce(*presence));
         session.ask(conn, Constraints::default(), cx);
-        self.sessions.insert(conn, session);
+        self.sessions.insert(conn, Box::new(session));
     }
 
     /// Refuses a newcomer to a call that the relay has no room for.

@@ -68,7 +68,7 @@ impl Shard {
             })
         };
         let mut ended = viewers.ended.replace(Vec::new()).unwrap_or_default();
-        let open = viewers.sessions.iter_mut().map(|(&conn, session)| (Some(conn), session));
+        let open = viewers.sessions.iter_mut().map(|(&conn, session)| (Some(conn), &mut **session));
         let sessions = ended.iter_mut().map(|session| (None, session)).chain(open);
         sessions.filter_map(|(conn, session)| read(conn, session)).collect()
     }

@@ -99,7 +99,7 @@ impl Shard {
                 is_fed: session.active_feed(now).is_some(),
             }
         };
-        sessions.into_iter().take(limit).map(describe).collect()
+        sessions.into_iter().take(limit).map(|(conn, session)| describe((conn, session))).collect()
     }
 
     /// Takes the decisions that should be saved, so that they outlast a restart: those of each call that

@@ -7,7 +7,7 @@ use panorelay_proto::machine::ConnId;
 use panorelay_proto::member::RelayId;
 use panorelay_proto::room::Presence;
 use panorelay_proto::sphere::Gaze;
-use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{
     Constraints, Datagram, Message, Refusal, RelayHeartbeat, Report, SeatUse, misbehaved,
 };
@@ -22,12 +22,15 @@ use super::seats::capacity;
 use super::shard_message::{AssignRequest, ShardMessage};
 use super::snapshot::SnapshotSender;
 use super::subscribers::Subscribers;
-use super::throttle::Gaps;
 use super::timers::Alarm;
 use super::work::ViewerWork;
 use crate::admission::base_reservation;
 use crate::feed::Feed;
+use crate::params::egress::params as egress_params;
 use crate::params::session::params;
+
+/// After its gap a burst waits this long for a report. The last burst was sized to last until then.
+const REPORT_WAIT: TimeDelta = TimeDelta::ms(10);
 
 pub(super) struct ViewerSession {
     pub call: CallName,
@@ -72,9 +75,12 @@ pub(super) struct ViewerSession {
     freshness: Freshness,
     /// When the viewer last sent a report without a start.
     last_plain_report_at: Time,
-    /// When the viewer was last sent anything, and when it was last sent a heartbeat.
+    /// When the viewer was last sent anything, a burst, and a heartbeat.
     last_sent_at: Time,
+    last_burst_at: Time,
     last_heartbeat_at: Time,
+    /// The gap for which the last burst was sized. A longer one would leave the link idle.
+    last_gap: TimeDelta,
     /// Whether the last heartbeat said that this relay is partitioned.
     told_partitioned: bool,
     /// Whether a request for an assignment is pending at the router. A session may have only one.
@@ -118,7 +124,9 @@ impl ViewerSession {
             freshness: Freshness::default(),
             last_plain_report_at: now,
             last_sent_at: now,
+            last_burst_at: now - egress_params().max_gap,
             last_heartbeat_at: now,
+            last_gap: TimeDelta::ZERO,
             told_partitioned: false,
             assign_pending: false,
             migration_asked_at: now,
@@ -269,7 +277,7 @@ impl ViewerSession {
         cx: &mut Context<'_>,
     ) {
         let partitioned = subscribers.is_partitioned(cx) || subscribers.misses_homes;
-        let timeout = params().heartbeat_interval.max(cx.shard.gap * 1.5);
+        let timeout = params().heartbeat_interval.max(cx.shard.gaps.steady + REPORT_WAIT * 2.0);
         let is_news = std::mem::replace(&mut self.told_partitioned, partitioned) != partitioned;
         let crowded = self.active_feed(cx.now).is_some_and(|feed| feed.is_crowded(cx.now));
         let is_reminder_due = cx.now - self.last_heartbeat_at >= params().partitioned_interval;
@@ -316,10 +324,16 @@ impl ViewerSession {
         }
     }
 
-    /// When the viewer's next burst is due.
-    pub fn deadline(&self, now: Time) -> Time {
+    /// When the viewer's next burst is due. A turn, or a loss of the base, cuts a steady head's gap short.
+    pub fn deadline(&self, cx: &Context<'_>) -> Time {
+        let Some(feed) = self.active_feed(cx.now) else { return Time::NEVER };
+        let gaps = cx.shard.gaps;
+        let gap = if feed.has_lost_base() { gaps.turning } else { gaps.at(self.velocity_deg_s) };
         let allowed = self.bytes.free_at().max(self.work.resumes);
-        self.active_feed(now).map_or(Time::NEVER, Feed::deadline).max(allowed)
+        // A burst that follows a report finds the viewer's state in the CPU's cache.
+        let resumes = self.last_burst_at + gap.min(self.last_gap);
+        let due = if feed.deadline() < resumes { resumes + REPORT_WAIT } else { feed.deadline() };
+        due.max(allowed)
     }
 
     /// Queues the session in the pacer, ahead of all who are further from a freeze. If it is queued
@@ -339,7 +353,7 @@ impl ViewerSession {
         &mut self,
         conn: ConnId,
         subscribers: &mut Subscribers,
-        (cap, gaps, is_cpu_scarce): (Rate, Gaps, bool),
+        (cap, is_cpu_scarce): (Rate, bool),
         cx: &mut Context<'_>,
     ) -> usize {
         let has_waited = self.turn.take().is_some();
@@ -353,7 +367,8 @@ impl ViewerSession {
         if is_short {
             feed.yield_tiles();
         }
-        feed.space_bursts(gaps.at(self.velocity_deg_s));
+        let gap = cx.shard.gaps.at(self.velocity_deg_s);
+        feed.space_bursts(gap);
         feed.expect_signals(subscribers.room.signal_rate(cx.now));
         feed.allow_tiles(subscribers.work.allows_tiles(cx.now, &self.work));
         let mut sent = feed.wake(cx.now, cache, cap, conn, cx.net);
@@ -370,7 +385,9 @@ impl ViewerSession {
             let most =
                 (cap * params().cap_excess).max(base_reservation(cache) * params().base_excess);
             self.bytes.spend(cx.now, most.time_for(sent));
-            self.last_sent_at = cx.now;
+            let gap_share = (cx.now - self.last_burst_at) / egress_params().max_gap;
+            cx.shard.counters.spare_bursts += (1.0 - gap_share).max(0.0);
+            (self.last_sent_at, self.last_burst_at, self.last_gap) = (cx.now, cx.now, gap);
             cx.shard.counters.bytes_to_viewers += sent as u64;
             self.meter.counts.bytes += sent as u64;
         }

@@ -74,7 +74,7 @@ impl ViewerSession {
         };
         match message {
             Message::Move(constraints) if constraints.avoid.len() <= Constraints::MAX_AVOIDED => {
-                let cost = if cx.shard.gap > TimeDelta::ZERO {
+                let cost = if cx.shard.gaps.steady > TimeDelta::ZERO {
                     params().move_interval * 2.0
                 } else {
                     params().move_interval

@@ -5,26 +5,21 @@ use panorelay_proto::units::{Rate, TimeDelta};
 use super::egress::Usage;
 use crate::params::egress::params;
 
-/// The gaps from no shortage to the worst. They allow a burst for each report, every second one, or
-/// every third. A burst costs more CPU than its bytes do, so bursts are thinned before tiles are, and
-/// those of a turning head last. With a longer gap, one lost burst would look like a failure to the
-/// viewer. A gap just short of a frame would fall in step with the camera, and age the picture.
-const GAPS: [Gaps; 4] = [Gaps::ms(0, 0), Gaps::ms(20, 0), Gaps::ms(45, 0), Gaps::ms(45, 45)];
+/// In one tick a gap widens by this much for each whole core of excess load. It narrows by at most the second.
+const WIDENING: TimeDelta = TimeDelta::ms(100);
+const NARROWING: TimeDelta = TimeDelta::ms(2);
 /// A head that moves faster than this, in degrees a second, is turning.
 const TURNING_DEG_S: f32 = 40.0;
 
-/// The least time between two bursts to one viewer.
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// The least time between two bursts to one viewer. A burst costs more CPU than its bytes do, so bursts
+/// are thinned before tiles are, and those of a turning head last.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Gaps {
     pub steady: TimeDelta,
     pub turning: TimeDelta,
 }
 
 impl Gaps {
-    const fn ms(steady: i64, turning: i64) -> Self {
-        Self { steady: TimeDelta::ms(steady), turning: TimeDelta::ms(turning) }
-    }
-
     /// The gap for a viewer whose yaw and pitch change so fast.
     pub fn at(self, [yaw_deg_s, pitch_deg_s]: [f32; 2]) -> TimeDelta {
         let is_turning = yaw_deg_s.abs().max(pitch_deg_s.abs()) > TURNING_DEG_S;
@@ -39,10 +34,7 @@ pub(super) struct Throttle {
     budget: Option<Rate>,
     /// How many viewers have been served since the last step, and their lateness in all.
     served: (u32, TimeDelta),
-    /// How many ticks of low load it takes until bursts need no gap.
-    pressure: usize,
-    /// The shard's viewers at the last step.
-    viewers: u32,
+    gaps: Gaps,
 }
 
 impl Throttle {
@@ -56,7 +48,9 @@ impl Throttle {
     pub fn step(&mut self, usage: &Usage) -> Rate {
         let present = self.budget.unwrap_or(usage.demand).min(usage.demand);
         let (served, lateness) = std::mem::take(&mut self.served);
-        let tolerated = params().shed_after * f64::from(served);
+        // Gaps that can still widen will absorb as much lateness.
+        let widening_left = params().max_gap - self.gaps.steady;
+        let tolerated = (params().shed_after + widening_left) * f64::from(served);
         if self.busy <= params().shed_above_cpu || lateness < tolerated * 0.5 {
             let raised = self.budget.map(|_| present + usage.demand * 0.02);
             self.budget = raised.filter(|&raised| raised < usage.demand);
@@ -66,23 +60,19 @@ impl Throttle {
         self.budget.unwrap_or(Rate::UNLIMITED)
     }
 
-    /// Adjusts the gaps toward what the core affords. A relay admits viewers by their present cost, so
-    /// the gaps also widen as its CPU `fullness` nears 1, and all the way while the shard gains viewers.
-    pub fn step_gaps(&mut self, fullness: f64, usage: &Usage) {
-        let is_filling = std::mem::replace(&mut self.viewers, usage.viewers) < usage.viewers;
-        let (load, step) = (self.busy.max(fullness), params().narrow_ticks);
-        let is_severe = self.busy > params().shed_above_cpu
-            || is_filling && fullness > params().widen_above_cpu;
-        let most = step * (GAPS.len() - if is_severe { 1 } else { 2 });
-        if load < params().narrow_below_cpu.min(params().widen_above_cpu) || self.pressure > most {
-            self.pressure = self.pressure.saturating_sub(1);
-        } else if load > params().widen_above_cpu {
-            self.pressure = (self.pressure + params().widen_ticks).min(most);
-        }
-    }
-
-    pub fn gaps(&self) -> Gaps {
-        GAPS[self.pressure.div_ceil(params().narrow_ticks)]
+    /// Adjusts the gaps toward what the core affords, and returns them. A relay is unsure how much
+    /// wider gaps would save, so that of steady heads also widens as its CPU `fullness` nears 1.
+    pub fn step_gaps(&mut self, fullness: f64) -> Gaps {
+        let (params, Gaps { steady, turning }) = (params(), self.gaps);
+        let step = |gap: TimeDelta, excess: f64, most: TimeDelta| {
+            (gap + (WIDENING * excess).max(-NARROWING)).clamp(TimeDelta::ZERO, most)
+        };
+        let most = if steady < params.gap { turning } else { params.gap };
+        let turning = step(turning, self.busy - params.shed_above_cpu, most);
+        let most = (params.gap + turning).min(params.max_gap);
+        let steady = step(steady, self.busy.max(fullness) - params.widen_above_cpu, most);
+        self.gaps = Gaps { steady, turning };
+        self.gaps
     }
 
     /// Whether it holds tiles back.
@@ -105,6 +95,7 @@ mod tests {
                 throttle.busy = busy;
                 let step = |_| {
                     throttle.on_served(TimeDelta::ms(late_ms));
+                    throttle.step_gaps(0.0);
                     throttle.step(&usage)
                 };
                 (0..100).map(step).last().unwrap()
@@ -113,40 +104,28 @@ mod tests {
         assert_eq!(budgets, [all, bases, all, bases, all]);
     }
 
-    /// The gaps in milliseconds after so many ticks at a load.
-    fn after(throttle: &mut Throttle, busy: f64, ticks: usize) -> (i64, i64) {
-        throttle.busy = busy;
-        (0..ticks).for_each(|_| throttle.step_gaps(0.0, &Usage::default()));
-        let [steady, turning] = [0.0, -90.0].map(|speed| throttle.gaps().at([speed, 0.0]).0 / 1000);
-        (steady, turning)
+    /// The gaps in milliseconds after 10 s on a core whose `load` follows from them.
+    fn settled(throttle: &mut Throttle, fullness: f64, load: impl Fn(f64, f64) -> f64) -> [i64; 2] {
+        let ms = |gaps: Gaps| [0.0, -90.0].map(|speed| gaps.at([speed, 0.0]).as_ms());
+        for _ in 0..100 {
+            let [steady, turning] = ms(throttle.gaps);
+            throttle.busy = load(steady, turning).min(1.0);
+            throttle.step_gaps(fullness);
+        }
+        ms(throttle.gaps).map(|it| it.round() as i64)
     }
 
     #[test]
-    fn the_gap_widens_at_once_holds_at_a_fair_load_and_narrows_slowly() {
+    fn the_gaps_are_as_wide_as_the_load_needs_and_turning_heads_get_one_last() {
         let mut throttle = Throttle::default();
-        let loads =
-            [(0.7, 50), (0.8, 1), (0.8, 2), (0.8, 50), (0.7, 50), (0.5, 10), (0.5, 10), (0.5, 20)];
-        let gaps = loads.map(|(busy, ticks)| after(&mut throttle, busy, ticks).0);
-        assert_eq!(gaps, [0, 20, 45, 45, 45, 45, 20, 0]);
-    }
-
-    #[test]
-    fn turning_heads_get_a_gap_only_while_the_shortage_is_severe() {
-        let mut throttle = Throttle::default();
-        let gaps = [(0.9, 50), (1.0, 2), (0.9, 10), (0.9, 10)]
-            .map(|(busy, ticks)| after(&mut throttle, busy, ticks));
-        assert_eq!(gaps, [(45, 0), (45, 45), (45, 45), (45, 0)]);
-    }
-
-    #[test]
-    fn bursts_are_thinned_before_newcomers_are_refused() {
-        let gaps = [0, 1].map(|joining| {
-            let mut throttle = Throttle { busy: 0.4, ..Throttle::default() };
-            for tick in 0..10 {
-                throttle.step_gaps(0.8, &Usage { viewers: tick * joining, ..Usage::default() });
-            }
-            throttle.gaps()
+        let gaps = [0.7, 0.98, 1.3, 1.67, 2.5, 1.3, 0.7].map(|load| {
+            settled(&mut throttle, 0.0, |steady, turning| load - steady / 100.0 - turning / 200.0)
         });
-        assert_eq!(gaps, [Gaps::ms(45, 0), Gaps::ms(45, 45)]);
+        assert_eq!(gaps, [[0, 0], [20, 0], [45, 0], [65, 20], [78, 45], [45, 0], [0, 0]]);
+    }
+
+    #[test]
+    fn steady_heads_get_a_gap_before_newcomers_are_refused() {
+        assert_eq!(settled(&mut Throttle::default(), 0.95, |_, _| 0.4), [45, 0]);
     }
 }

@@ -31,7 +31,7 @@ const MIGRATION_TRIES: usize = 64;
 
 /// The viewer sessions of a shard. They reach the routers only by shard messages.
 pub(super) struct Viewers {
-    pub sessions: FxHashMap<ConnId, ViewerSession>,
+    pub sessions: FxHashMap<ConnId, Box<ViewerSession>>,
     pub by_call: FxHashMap<CallName, Subscribers>,
     pub throttle: Throttle,
     /// The bitrate cap for each viewer, and whether it holds any of them back.
@@ -100,7 +100,7 @@ impl Viewers {
             cx.net.send(conn, Message::Leave);
         }
         subscribers.work.on_join(session.credentials.viewer, &mut session.work);
-        self.sessions.insert(conn, session);
+        self.sessions.insert(conn, Box::new(session));
     }
 
     /// Handles an event. It is handed back if the connection is not a viewer's, or if a newcomer who
@@ -124,7 +124,7 @@ impl Viewers {
                 if session.turn.is_some() {
                     session.wait(conn, Some(subscribers), cx);
                 }
-                let next = session.deadline(cx.now);
+                let next = session.deadline(cx);
                 self.timers.set(&conn, &mut session.alarm, next);
             }
             (Event::Datagram(Datagram::Signal(signal)), Some(subscribers)) => {
@@ -247,7 +247,7 @@ impl Viewers {
             }
         }
         if let Some(ended) = &mut self.ended {
-            ended.push(session);
+            ended.push(*session);
         }
     }
 
@@ -264,7 +264,7 @@ impl Viewers {
             if !session.alarm.rings(at) || session.turn.is_some() {
                 continue;
             }
-            let due = session.deadline(cx.now);
+            let due = session.deadline(cx);
             if due > cx.now {
                 self.timers.set(&conn, &mut session.alarm, due);
             } else if cx.shard.pacer.has_room(cx.now) {
@@ -280,7 +280,7 @@ impl Viewers {
     /// their cache misses overlap.
     pub fn prefetch_for_reports(&self, conns: &[ConnId]) {
         let sessions: Batch<&ViewerSession> =
-            conns.iter().filter_map(|it| self.sessions.get(it)).collect();
+            conns.iter().filter_map(|it| Some(&**self.sessions.get(it)?)).collect();
         sessions.iter().copied().for_each(prefetch);
         let feeds = || sessions.iter().filter_map(|session| session.feed.as_deref());
         feeds().for_each(prefetch);
@@ -303,10 +303,9 @@ impl Viewers {
         let Some(session) = self.sessions.get_mut(&conn) else { return };
         let is_cpu_scarce = self.throttle.sheds() || cx.shard.is_contended();
         let Some(subscribers) = self.by_call.get_mut(&session.call) else { return };
-        let sent =
-            session.serve(conn, subscribers, (self.cap, self.throttle.gaps(), is_cpu_scarce), cx);
+        let sent = session.serve(conn, subscribers, (self.cap, is_cpu_scarce), cx);
         cx.shard.pacer.spend(cx.now, sent);
-        let due = session.deadline(cx.now);
+        let due = session.deadline(cx);
         self.timers.set(&conn, &mut session.alarm, due);
     }
 

@@ -49,8 +49,7 @@ impl Viewers {
         let budget = egress.min(self.throttle.step(&usage));
         // A relay with little to do refuses nobody, however full a busy machine makes it seem.
         let cpu = cx.shard.summary.cpu.filter(|_| usage.cpu.peers > cpu_params().assured);
-        self.throttle.step_gaps(cpu.map_or(0.0, |cpu| cpu.fullness), &usage);
-        cx.shard.gap = self.throttle.gaps().steady;
+        cx.shard.gaps = self.throttle.step_gaps(cpu.map_or(0.0, |cpu| cpu.fullness));
         self.cap = water_level(demands.into_iter().map(|demand| (demand, 1)), budget);
         let scarce = if budget < egress { Resource::Cpu } else { Resource::Egress };
         self.set_short(usage.demand > budget, scarce, cx);
@@ -117,7 +116,7 @@ impl Viewers {
             self.sessions.entry(conn).and_modify(|session| session.started = None);
         }
         for conn in capacity::beyond_leases(cx.now, &feeds, cx.shard) {
-            let ViewerSession { call, credentials, .. } = &self.sessions[&conn];
+            let ViewerSession { call, credentials, .. } = &*self.sessions[&conn];
             let leases = &mut self.by_call.get_mut(call).expect("it is being fed").leases;
             leases.end_lease(cx.now, credentials.seat());
         }

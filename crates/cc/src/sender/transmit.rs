@@ -57,10 +57,12 @@ impl<T: Clone> Sender<T> {
         if self.history.runs.is_empty() {
             self.last_progress = now;
         }
-        let mut runs = runs.into_iter().filter(|(_, run)| run.len > 0);
+        let runs = runs.into_iter();
+        let (count, mut runs) = (runs.size_hint().0, runs.filter(|(_, run)| run.len > 0));
         let Some((mut unit, mut rest)) = runs.next() else { return };
         let (max_bytes, pace) = (net.max_datagram(conn).clamp(256, JUMBO_MTU_BYTES), self.pace());
         let mut media = Media::empty(0);
+        media.fragments.reserve(count);
         while rest.len > 0 {
             let take = rest.header.take;
             media.fragments.clear();

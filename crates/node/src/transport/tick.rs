@@ -98,7 +98,7 @@ impl<'a> Tick<'a> {
         let (peer, is_over) = (connection.path.peer, connection.phase == Phase::Over);
         let fast = connection.path.fast.as_mut()?;
         let is_settled = packet.from == peer && peer == fast.validated && !is_over;
-        match fast.open(self.now, packet.bytes, is_settled, opened) {
+        match fast.open(self.now, packet.bytes, is_settled, machine.burst_gap(), opened) {
             Ok(genuine) => genuine.then_some(())?,
             Err(malformed) => {
                 self.reject(slot, malformed);

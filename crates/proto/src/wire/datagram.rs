@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::bytes::{Malformed, Reader, parent_of, put, put_fields, width};
+use super::bytes::{Malformed, Reader, parent_of, put_fields, width};
 use super::{RelayHeartbeat, Report, Signal, TransportFeedback, signal};
 use crate::prefetch::prefetch;
 use crate::room::Voice;
@@ -261,7 +261,7 @@ impl<'a> Media<'a> {
 
     /// Appends its *payload*, which is what parity protects: the take and the fragments.
     pub fn encode_payload(&self, out: &mut Vec<u8>) {
-        put(out, self.take().0);
+        put_fields(out, |fields| fields.unsigned(self.take().0));
         let mut previous = None;
         for fragment in &self.fragments {
             fragment.encode(previous.replace(fragment), out);
@@ -302,12 +302,15 @@ impl<'a> Media<'a> {
 
     /// Appends its bytes, as those of a [`Datagram`].
     pub fn encode(&self, out: &mut Vec<u8>) {
-        out.push(match self.fec {
+        let kind = match self.fec {
             Fec::None => MEDIA,
             Fec::Source => FEC_SOURCE,
             Fec::Parity(_) => FEC_PARITY,
+        };
+        put_fields(out, |fields| {
+            fields.fixed([kind]);
+            fields.unsigned(self.number);
         });
-        put(out, self.number);
         if let Fec::Parity(parity) = &self.fec {
             out.extend(parity.groups);
             out.push(parity.power);

@@ -2,7 +2,7 @@
 
 use panorelay_cc::Run;
 use panorelay_proto::prefetch::prefetch;
-use panorelay_proto::unit::{Unit, UnitId};
+use panorelay_proto::unit::{Track, Unit, UnitId};
 use panorelay_proto::wire::Fragment;
 use smallvec::SmallVec;
 
@@ -28,6 +28,12 @@ impl<'c> Burst<'c> {
 
     pub fn bytes(&self) -> usize {
         self.0.iter().map(|(run, _)| run.len as usize).sum()
+    }
+
+    /// Whether it has the last bytes of a unit of the base.
+    pub fn ends_base(&self) -> bool {
+        let mut of_base = self.0.iter().filter(|(run, _)| run.unit.track == Track::BASE);
+        of_base.any(|(run, unit)| run.offset + run.len == unit.header.size)
     }
 
     /// Asks the processor for the bytes themselves.

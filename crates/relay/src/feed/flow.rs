@@ -35,9 +35,8 @@ pub(super) struct Flow {
     pub crowded_at: Option<Time>,
     /// Since when the link has been crowded, if it is.
     pub crowded_since: Option<Time>,
-    /// When the last burst left, and when the gap after it ends.
+    /// When the last burst left.
     pub sent_at: Time,
-    pub resumes: Time,
     /// No tiles go before this.
     pub tiles_from: Time,
     pub settled: Option<Settled>,
@@ -68,7 +67,6 @@ impl Flow {
             crowded_at: None,
             crowded_since: None,
             sent_at: now,
-            resumes: now,
             tiles_from: now,
             settled: None,
             is_late: false,

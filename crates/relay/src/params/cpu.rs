@@ -5,8 +5,10 @@ use panorelay_proto::units::TimeDelta;
 panorelay_proto::params! {
     /// What work costs a relay, in cores of one AMD EPYC, and how much of its own it may commit.
     "cpu" {
-        /// A viewer's reports and bursts, without their bytes.
-        viewer: f64 = 0.000_6,
+        /// A viewer's reports and its fewest bursts, without their bytes.
+        viewer: f64 = 0.000_5,
+        /// What a shard counts on saving by each burst that it leaves out: about half of what was measured.
+        burst: TimeDelta = TimeDelta(10),
         /// A viewer that only stands by.
         standby: f64 = 0.000_05,
         /// A call's router, without its links or its bytes.

@@ -57,11 +57,11 @@ panorelay_proto::params! {
         shed_after: TimeDelta = TimeDelta::ms(20),
         /// A shard sends fewer and larger bursts above this share of its core.
         widen_above_cpu: f64 = 0.78,
-        /// A shard returns to more frequent bursts below this share of its core.
-        narrow_below_cpu: f64 = 0.62,
-        /// How many ticks of low load shorten the interval between bursts by one step.
-        narrow_ticks: usize = 20,
-        /// How many of `narrow_ticks` one tick of high load undoes.
-        widen_ticks: usize = 10,
+        /// The gap between a viewer's bursts that steady heads then get, and turning heads above
+        /// `shed_above_cpu`. It allows a burst for every third report.
+        gap: TimeDelta = TimeDelta::ms(45),
+        /// The gap for steady heads above `shed_above_cpu`. It allows a burst for every fifth report.
+        /// A longer one would look like a failure to the viewer.
+        max_gap: TimeDelta = TimeDelta::ms(78),
     }
 }

@@ -11,6 +11,7 @@ mod catalog;
 mod cpu;
 mod cuts;
 mod decisions;
+mod gaps;
 mod hidden;
 mod hoards;
 mod honest_takes;

@@ -30,7 +30,7 @@ fn chained(mut world: World) -> (World, ConnId) {
     (world, camera)
 }
 
-fn counted(world: &mut World, counter: fn(&Counters) -> u64) -> u64 {
+pub fn counted(world: &mut World, counter: fn(&Counters) -> u64) -> u64 {
     let mut sum = 0;
     world.each_shard(RelayId(0), |_, shard, _| sum += counter(&shard.status().counters));
     sum

@@ -103,11 +103,14 @@ impl FastPath {
 
     /// Opens a packet, and says whether it was genuine. A repeat yields nothing. Stream data is set
     /// apart only if the connection `is_settled`: it is open, and its address is not changing.
+    /// A datagram's acknowledgement waits longer by the machine's `burst_gap`: sent alone, it would cost a
+    /// third of the burst that the gap has saved.
     pub fn open(
         &mut self,
         now: Time,
         packet: &[u8],
         is_settled: bool,
+        burst_gap: TimeDelta,
         out: &mut Opened,
     ) -> Result<bool, Malformed> {
         out.datagrams.clear();
@@ -131,7 +134,7 @@ impl FastPath {
                     self.quinn_packets.translate(ack, &mut out.inner);
                 }
                 (Frame::Datagram(bytes), _) => {
-                    self.received.schedule_ack(now, DATAGRAM_ACK_DELAY);
+                    self.received.schedule_ack(now, DATAGRAM_ACK_DELAY + burst_gap);
                     out.datagrams.push(bytes);
                 }
                 (Frame::Stream(frame), whole)

@@ -33,7 +33,7 @@ fn packet(first_byte: u8, id: u8, number: u32, frames: &[u8]) -> Vec<u8> {
 }
 
 fn open(fast: &mut FastPath, packet: &[u8]) -> Result<bool, Malformed> {
-    fast.open(Time(0), packet, true, &mut Opened::default())
+    fast.open(Time(0), packet, true, TimeDelta::ZERO, &mut Opened::default())
 }
 
 fn acknowledge(fast: &mut FastPath, number: u32, largest: u64) -> Result<bool, Malformed> {
@@ -132,4 +132,15 @@ fn an_authentic_packet_with_a_connection_id_that_was_never_issued_is_dropped() {
     client.header[ID_BYTES] ^= 1;
     exchange(&mut hosts, send);
     assert_eq!(hosts[1].machine().0, 1);
+}
+
+#[test]
+fn only_a_datagrams_acknowledgement_waits_out_a_gap_between_bursts() {
+    let gap = TimeDelta::ms(90);
+    let due = [&[frames::DATAGRAM, 1, 0][..], &[PING]].map(|frames| {
+        let (mut fast, packet) = (fast(), packet(SHORT_HEADER, 0, 0, frames));
+        fast.open(Time(0), &packet, true, gap, &mut Opened::default()).unwrap();
+        fast.ack_due() - Time(0)
+    });
+    assert!(due[0] > gap && due[1] == TimeDelta::ZERO, "{due:?}");
 }
