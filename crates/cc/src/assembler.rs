@@ -12,6 +12,7 @@ use panorelay_proto::wire::Fragment;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+pub use self::payload::BadUnit;
 use self::payload::{ExtendChecksum, Payload};
 
 /// A sender may leave a unit half sent and finish it for as long as a chain can need it.
@@ -23,17 +24,6 @@ const MAX_BYTES: usize = 32 << 20;
 const MAX_PIECES: usize = 1024;
 /// A viewer seldom has more unfinished units than this.
 const PREFETCHED_UNITS: usize = 8;
-
-/// Fragments that cannot all be true.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BadUnit {
-    /// The bytes do not match the checksum.
-    #[error("a unit has a bad checksum")]
-    Checksum,
-    /// Two fragments of one unit have different headers, or there are absurdly many.
-    #[error("the fragments of a unit do not fit together")]
-    Fragments,
-}
 
 #[derive(Debug)]
 struct Unfinished {

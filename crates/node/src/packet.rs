@@ -5,6 +5,10 @@ use std::net::{IpAddr, SocketAddr};
 use quinn_udp::BATCH_SIZE;
 use smallvec::SmallVec;
 
+/// The largest UDP payload for cameras and viewers: 1,500 bytes with IPv6 headers, or with IPv4 over PPPoE. Connections
+/// start at 1,200 bytes and probe this size at once, so that they know before media flows.
+pub const MAX_PACKET_BYTES: u16 = 1452;
+
 /// Something for each packet of one system call, which as a rule stays off the heap.
 pub(crate) type Batch<T> = SmallVec<[T; 2 * BATCH_SIZE]>;
 

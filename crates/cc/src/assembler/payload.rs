@@ -7,11 +7,20 @@ use panorelay_proto::unit::{Header, Unit, checksum};
 use panorelay_proto::wire::Fragment;
 use smallvec::SmallVec;
 
-use super::BadUnit;
-
 /// Room is made for a whole unit only once one part in so many of it has come. Its size is only
 /// the sender's word, and making room takes time.
 const ROOM_PER_BYTE: usize = 32;
+
+/// Fragments that cannot all be true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadUnit {
+    /// The bytes do not match the checksum.
+    #[error("a unit has a bad checksum")]
+    Checksum,
+    /// Two fragments of one unit have different headers, or there are absurdly many.
+    #[error("the fragments of a unit do not fit together")]
+    Fragments,
+}
 
 pub(super) type ExtendChecksum = fn(u32, &[u8]) -> u32;
 

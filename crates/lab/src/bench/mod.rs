@@ -148,15 +148,12 @@ pub fn run(
     Ok(Some(History { run, viewers, driver_load, overdue, clock_error, errors }))
 }
 
-/// Plays viewers that are behind a gateway, on a thread of its own.
-type Program<'a> = Box<dyn FnOnce(&RunState) -> io::Result<Part> + Send + 'a>;
-
 #[cfg(not(target_os = "linux"))]
 fn start_programs<'a>(
     _: &Population,
     _: &str,
     _: &[panorelay_proto::member::Member],
-) -> io::Result<Vec<Program<'a>>> {
+) -> io::Result<Vec<part::Program<'a>>> {
     Err(io::Error::new(io::ErrorKind::Unsupported, "only on Linux can programs play viewers"))
 }
 

@@ -15,9 +15,8 @@ use panorelay_proto::machine::Machine;
 use panorelay_proto::member::{Endpoint, Member};
 use panorelay_proto::units::{Time, TimeDelta};
 
-use super::Program;
 use super::options::{Options, Relays};
-use super::part::Part;
+use super::part::{Part, Program};
 use super::run_state::RunState;
 use super::websocket::{Dialer, WebSockets};
 use crate::actor::{Clock, ViewerActor};

@@ -15,7 +15,6 @@ use panorelay_proto::recording::{FrameSet, Key, Manifest, RecordedFrame};
 
 use self::direct::Tail;
 use self::dirty::{Buffers, Dirty, write_and_sync};
-use self::load::UnreadTake;
 use super::identity;
 use super::index::{Index, Position};
 use super::record::{Mark, Record, write_records};
@@ -40,6 +39,17 @@ pub struct StoreConfig {
     pub sync_log: Option<PathBuf>,
 }
 
+/// What the marks of a directory's logs follow from.
+type Secret = [u8; 16];
+
+/// The part of a take's log that has yet to be read.
+#[derive(Default)]
+struct UnreadTake {
+    segments: BTreeSet<u32>,
+    /// What the rest of the log says.
+    manifest: Option<Box<Manifest>>,
+}
+
 /// The directory of a relay's recordings. One thread gives it work.
 pub struct Store {
     index: Index,
@@ -56,7 +66,7 @@ pub struct Store {
     segments: BTreeMap<Key, SortedMap<u64>>,
     /// The segment of each take that may be added to, if one may, and its mark.
     marks: BTreeMap<Key, (u32, Mark)>,
-    secret: Option<marks::Secret>,
+    secret: Option<Secret>,
     /// What could not be read. Nothing but a tombstone changes or removes it.
     unread: BTreeMap<Key, UnreadTake>,
     /// The takes of which manifests were found that cannot be believed.

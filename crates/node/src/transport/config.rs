@@ -17,14 +17,11 @@ use super::standing::MAX_HELLO_BYTES;
 use super::stream::StreamLimits;
 use super::webtransport;
 use crate::clock;
+use crate::packet::MAX_PACKET_BYTES;
 use crate::tls::{BROWSER_PROTOCOL, Identity, Trust};
 
 /// What cameras, native viewers and relays offer in ALPN.
 pub const NATIVE_PROTOCOL: &[u8] = b"panorelay";
-
-/// The largest UDP payload for cameras and viewers: 1,500 bytes with IPv6 headers, or with IPv4 over PPPoE. Connections
-/// start at 1,200 bytes and probe this size at once, so that they know before media flows.
-pub const MAX_PACKET_BYTES: u16 = 1452;
 
 /// The UDP payload of the largest jumbo frame.
 const MAX_JUMBO_BYTES: u16 = 9168;

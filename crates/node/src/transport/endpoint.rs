@@ -21,7 +21,7 @@ use super::ids::{self, Greeting, ID_BYTES, Ids};
 use super::pace::Budgets;
 use super::path::Path;
 use super::stream::{Stream, StreamLimits};
-use super::timers::Timers;
+use super::timers::{Timers, VIEWER_SLOTS};
 use super::tunnel::Tunnels;
 use crate::clock;
 use crate::packet::{Burst, Packet, Sink};
@@ -29,8 +29,6 @@ use crate::tls::Trust;
 
 /// A [`ConnId`] is a serial number, then so many bits of slot.
 const SLOT_BITS: u32 = u16::BITS;
-/// How many slots lie in the endpoint itself: a viewer's entry, edge and standby, and a spare.
-pub(super) const VIEWER_SLOTS: usize = 4;
 
 pub(super) struct Endpoint {
     pub quic: Box<quinn_proto::Endpoint>,

@@ -30,7 +30,7 @@ mod webtransport;
 use std::net::SocketAddr;
 
 use accept_queue::AcceptQueue;
-pub use config::{Config, MAX_PACKET_BYTES, NATIVE_PROTOCOL, PacketPath};
+pub use config::{Config, NATIVE_PROTOCOL, PacketPath};
 use connection::Connection;
 use endpoint::Endpoint;
 pub(crate) use handshake_limiter::network;
@@ -42,7 +42,7 @@ use tick::Tick;
 pub use tunnel::Tunnels;
 
 use crate::packet::Batch;
-pub use crate::packet::{Burst, Packet, Sink};
+pub use crate::packet::{Burst, MAX_PACKET_BYTES, Packet, Sink};
 
 /// A machine and its connections. Times are never negative and never go back.
 pub struct Host<M> {

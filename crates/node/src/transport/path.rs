@@ -6,11 +6,11 @@ use bytes::Bytes;
 use panorelay_proto::units::Time;
 use quinn_proto::crypto::rustls::HandshakeData;
 
-use super::config::{MAX_PACKET_BYTES, PacketPath};
+use super::config::PacketPath;
 use super::fastpath::{FastPath, HandshakeResult, short_packet_start};
 use super::unproven::Unproven;
 use crate::clock;
-use crate::packet::{Burst, Sink};
+use crate::packet::{Burst, MAX_PACKET_BYTES, Sink};
 
 /// The most that one system call sends with segmentation offload: in bytes, and in packets.
 const BURST_BYTES: usize = 65_000;

@@ -9,7 +9,8 @@ use std::collections::{BinaryHeap, VecDeque};
 use panorelay_proto::units::Time;
 use smallvec::SmallVec;
 
-use super::endpoint::VIEWER_SLOTS;
+/// How many slots lie in the endpoint itself: a viewer's entry, edge and standby, and a spare.
+pub(super) const VIEWER_SLOTS: usize = 4;
 
 struct Slot {
     /// When its entry in the heap goes off, and when it needs one, which may be later.

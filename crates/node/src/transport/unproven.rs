@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use super::config::MAX_PACKET_BYTES;
+use crate::packet::MAX_PACKET_BYTES;
 
 const PACKET_BYTES: usize = MAX_PACKET_BYTES as usize;
 /// What each byte from the peer earns. It is under QUIC's three, whichever headers are counted.

@@ -7,18 +7,10 @@ use panorelay_proto::recording::{CameraId, FrameSet, Key, Manifest};
 use panorelay_proto::unit::Frame;
 use panorelay_recorder::{DiskEvent, Unread};
 
-use super::Store;
+use super::{Store, UnreadTake};
 use crate::recording::index::Position;
 use crate::recording::record::Mark;
 use crate::recording::{identity, log};
-
-/// The part of a take's log that has yet to be read.
-#[derive(Default)]
-pub(super) struct UnreadTake {
-    segments: BTreeSet<u32>,
-    /// What the rest of the log says.
-    manifest: Option<Box<Manifest>>,
-}
 
 type Positions = BTreeMap<Frame, Position>;
 

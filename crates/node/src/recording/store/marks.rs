@@ -7,13 +7,11 @@ use std::path::Path;
 use panorelay_proto::recording::Key;
 use ring::digest;
 
-use super::{Store, new_mark};
+use super::{Secret, Store, new_mark};
 use crate::recording::identity;
 use crate::recording::record::Mark;
 
 const NAME: &str = "marks";
-
-pub(super) type Secret = [u8; 16];
 
 impl Store {
     /// Reads or makes the secret. Call it before [`Self::load`]. Without one, marks are random.

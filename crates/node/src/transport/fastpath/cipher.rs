@@ -11,7 +11,7 @@ use ring::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey, quic};
 use ring::hkdf::{HKDF_SHA256, KeyType, Prk};
 use zeroize::Zeroizing;
 
-use crate::transport::config::MAX_PACKET_BYTES;
+use crate::packet::MAX_PACKET_BYTES;
 
 /// The length of the authentication tag in every QUIC cipher, and of the header protection sample.
 pub const TAG_BYTES: usize = 16;
