@@ -87,8 +87,14 @@ impl Footage {
             fps: self.fps,
             base_rate: self.top_rate * BASE_SHARE,
             level_rates: LEVEL_SHARES.map(|share| self.top_rate * share),
-            pictures: (self.motion == Motion::Still && longest > USUAL_CHAIN_FRAMES)
-                .then(|| Pictures { codec: String::new(), width: 0, chain_frames: Some(longest) }),
+            pictures: (self.motion == Motion::Still && longest > USUAL_CHAIN_FRAMES).then(|| {
+                Pictures {
+                    records_low: false,
+                    codec: String::new(),
+                    width: 0,
+                    chain_frames: Some(longest),
+                }
+            }),
             sound: false,
         }
     }

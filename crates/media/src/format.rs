@@ -75,6 +75,7 @@ impl Format {
             params.top_bitrate * (pixel_rate / (7680.0 * 3840.0 * 30.0)).powf(RATE_EXPONENT);
         let top_rate = self.top_rate.unwrap_or(usual);
         let pictures = Pictures {
+            records_low: false,
             codec: codec.webcodecs_name().into(),
             width: self.width as u16,
             chain_frames: Some(longest_keyframe_interval(self.fps))

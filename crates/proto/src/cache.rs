@@ -436,7 +436,12 @@ mod tests {
 
     #[test]
     fn a_long_lived_keyframe_stays_without_the_frames_that_a_refresh_frame_has_bypassed() {
-        let pictures = Pictures { codec: String::new(), width: 0, chain_frames: Some(450) };
+        let pictures = Pictures {
+            records_low: false,
+            codec: String::new(),
+            width: 0,
+            chain_frames: Some(450),
+        };
         let mut cache = Cache::new(Take { pictures: Some(pictures), ..sample::take() });
         for frame in 0..=400 {
             cache.insert(Arc::new(sample::unit(Track::BASE, frame)));

@@ -37,12 +37,29 @@ pub struct Pictures {
     /// The farthest that a unit lies from its keyframe, if that is beyond [`USUAL_CHAIN_FRAMES`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub chain_frames: Option<Frame>,
+    /// Whether a frame that is recorded at a higher level has every tile at the low level too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(target_family = "wasm", serde(skip))]
+    pub records_low: bool,
 }
 
 impl Take {
     /// Its pictures, if its units can be decoded. A synthetic take may declare its chains, and no codec.
     pub fn coded_pictures(&self) -> Option<&Pictures> {
         self.pictures.as_ref().filter(|pictures| !pictures.codec.is_empty())
+    }
+
+    /// The take as a camera declares it if it records. Pictures get the low level recorded too, without
+    /// which a replay has next to no tiles on a thin link (`journal/replay-low-level.md`).
+    pub fn for_recording(&self) -> Self {
+        let recorded = |it: Pictures| Pictures { records_low: !it.codec.is_empty(), ..it };
+        Self { pictures: self.pictures.clone().map(recorded), ..self.clone() }
+    }
+
+    /// Whether a frame that is recorded at `level` has its tiles at `other`.
+    pub fn records(&self, level: Option<Level>, other: Level) -> bool {
+        let has_low = self.pictures.as_ref().is_some_and(|it| it.records_low);
+        level.is_some_and(|level| level == other || (has_low && other == Level::Low))
     }
 
     /// Whether the take is within a relay's limits. Checked wherever one arrives from the network.

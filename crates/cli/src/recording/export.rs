@@ -115,7 +115,7 @@ fn takes(mut fetched: &File, reading: &Reading) -> anyhow::Result<Vec<Take>> {
         }
         let Record::Frame(frame) = record? else { continue };
         for check in &mut checks {
-            frame.units.iter().for_each(|unit| check.see(unit));
+            frame.best_units().for_each(|unit| check.see(unit));
         }
     }
     fetched.rewind()?;
@@ -142,7 +142,7 @@ fn export(fetched: File, reading: &Reading, args: &Args, out: &Path) -> anyhow::
                 spoiled.push(FrameSet::default());
             }
             Record::Frame(frame) => {
-                if !export.push(frame.units.iter().map(|unit| &**unit))?
+                if !export.push(frame.best_units())?
                     && let Some(of_take) = spoiled.last_mut()
                 {
                     of_take.insert(frame.frame);

@@ -112,12 +112,15 @@ pub struct Camera {
 
 impl Camera {
     /// A camera that dials when first woken.
-    pub fn new(now: Time, config: Config) -> Self {
+    pub fn new(now: Time, mut config: Config) -> Self {
+        if config.record.is_on() {
+            config.take = config.take.for_recording();
+        }
         let recording = || Recording::new(Uploader::new(now, &config), config.record);
         Self {
             stage: Stage::Live,
             began: now,
-            record: config.record,
+            record: config.record.for_relays(&config.take),
             recording: config.record.is_on().then(recording),
             earlier: EarlierTakes::default(),
             tracks: TrackSelector::new(now, &config.take, config.record),

@@ -175,6 +175,7 @@ impl Recording {
             _ if !self.is_rescuing && !is_late => &[],
             RecordMode::Fit => &[Level::Middle, Level::Top],
             _ if is_late => &Level::ALL,
+            _ if take.records(Some(Level::Top), Level::Low) => &[Level::Middle],
             _ => &[Level::Low, Level::Middle],
         };
         let pauses = |&track: &Track| {

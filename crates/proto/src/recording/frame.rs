@@ -8,12 +8,13 @@ use crate::take::Take;
 use crate::unit::{Frame, Level, Track, Unit};
 
 /// The tracks of a frame that is recorded at `level`, in ascending order: the base, the sound, and
-/// every tile at that level.
+/// every tile at that level and [perhaps the low one](Take::records).
 pub fn recorded_tracks(
     take: &Take,
     level: Option<Level>,
 ) -> impl DoubleEndedIterator<Item = Track> + use<> {
-    take.tracks().filter(move |track| track.tile().is_none_or(|(_, it)| Some(it) == level))
+    let is_recorded = Level::ALL.map(|other| take.records(level, other));
+    take.tracks().filter(move |track| track.tile().is_none_or(|(_, it)| is_recorded[it.index()]))
 }
 
 /// The BLAKE3 hash of a recorded frame. Checksums would not do: a camera can make two of them agree.
@@ -48,9 +49,16 @@ impl RecordedFrame {
         FrameDigest(std::array::from_fn(|word| u32::from_be_bytes(words[word])))
     }
 
-    /// The level of its tiles; none if it has only the base and the sound.
+    /// The best level of its tiles; none if it has only the base and the sound.
     pub fn level(&self) -> Option<Level> {
         Some(self.units.last()?.header.track.tile()?.1)
+    }
+
+    /// Its units, without those of a low level that is recorded beside a better one.
+    pub fn best_units(&self) -> impl Iterator<Item = &Unit> + Clone {
+        let is_best =
+            |unit: &&Unit| unit.header.track.tile().is_none_or(|it| Some(it.1) == self.level());
+        self.units.iter().map(|unit| &**unit).filter(is_best)
     }
 
     /// Splits the units into the carried ancestors and the frame's own.

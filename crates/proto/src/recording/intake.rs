@@ -81,7 +81,8 @@ impl Intake {
         let (frame, track) = (unit.header.frame, unit.header.track);
         self.insert_ancestor(&unit);
         let run = self.levels.run_of(frame);
-        let is_other_level = run.zip(track.tile()).is_some_and(|(run, it)| run.level != Some(it.1));
+        let is_other_level =
+            run.zip(track.tile()).is_some_and(|(run, it)| !self.take.records(run.level, it.1));
         if is_other_level || track.index() >= self.take.track_count() {
             return None;
         }
@@ -162,7 +163,7 @@ impl Intake {
                 recorded_tracks(&self.take, Some(level)).filter(|it| !it.is_essential());
             tiles.all(|track| match &slots[track.index()] {
                 Some(unit) => self.carried(unit, run_start).is_some(),
-                None => Some(level) == wanted,
+                None => track.tile().map(|it| it.1) == wanted,
             })
         };
         Level::ALL.into_iter().filter(|&level| Some(level) <= wanted).rfind(is_feasible)
@@ -251,6 +252,26 @@ mod tests {
         assert_eq!(frames[..4].iter().map(carried).collect::<Vec<_>>(), expected);
         assert!(frames.iter().all(|it| it.is_whole(&sample::take())));
         assert!(frames.iter().all(|it| it.level() == Some(Level::Low)));
+    }
+
+    #[test]
+    fn pictures_are_recorded_at_the_low_level_too_whatever_the_level() {
+        let pictures = serde_json::from_str(r#"{"codec": "avc1", "width": 3840}"#).unwrap();
+        let take = Take { pictures, ..sample::take() }.for_recording();
+        let mut levels = Levels::new(RecordMode::Fit);
+        let mut intake = Intake::new(&take, levels.clone());
+        for (frame, track) in (0..12).flat_map(|frame| take.tracks().map(move |it| (frame, it))) {
+            intake.insert(Arc::new(sample::unit(track, frame)));
+        }
+        levels.decide(3, Some(Level::Top));
+        levels.decide(7, Some(Level::Middle));
+        levels.decide(11, Some(Level::Low));
+        let frames = intake.set_levels(levels);
+        assert!(frames.iter().all(|it| it.is_whole(&take)));
+        let tiles = take.track_count() / Level::ALL.len();
+        let kinds = [0, 5, 9].map(|it| (frames[it].level(), frames[it].units.len() / tiles));
+        assert_eq!(kinds, [(Some(Level::Top), 2), (Some(Level::Middle), 2), (Some(Level::Low), 1)]);
+        assert_eq!(frames[0].best_units().count(), frames[0].units.len() - tiles);
     }
 
     #[test]

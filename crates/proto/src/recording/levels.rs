@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::FrameSet;
+use crate::take::Take;
 use crate::unit::{Frame, Level, Track};
 
 /// Whether a take is recorded, and at which level.
@@ -24,6 +25,11 @@ impl RecordMode {
     /// Whether the take is recorded at all.
     pub fn is_on(self) -> bool {
         self != Self::Off
+    }
+
+    /// The mode that relays are told of, by which they pass on all that is recorded of a take.
+    pub fn for_relays(self, take: &Take) -> Self {
+        if self.is_on() && take.records(Some(Level::Top), Level::Low) { Self::Fit } else { self }
     }
 
     /// Whether a recorder may need units of this track.

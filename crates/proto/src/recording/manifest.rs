@@ -279,7 +279,10 @@ impl Manifest {
 
     /// The mean nominal size of one recorded frame; that of the top level until any is saved.
     pub fn frame_bytes(&self) -> usize {
-        let rate_of = |level: Level| self.take.level_rates[level.index()];
+        let rate_of = |level: Level| -> Rate {
+            let recorded = Level::ALL.into_iter().filter(|&it| self.take.records(Some(level), it));
+            recorded.map(|it| self.take.level_rates[it.index()]).sum()
+        };
         let shares = self.level_shares().filter_map(|(level, share)| Some(rate_of(level?) * share));
         let tiles = if self.saved_by_level == [0; 4] { rate_of(Level::Top) } else { shares.sum() };
         (self.take.base_rate + tiles).bytes_in(self.take.frame_interval())

@@ -337,7 +337,12 @@ fn the_last_byte_of_a_huge_unit_takes_no_more_room_than_any_byte() {
 
 /// 256 tiles with the longest chains that a take may declare, and units of one byte.
 fn crowded_cache(fps: f64, frames: Frame, parent: impl Fn(Track, Frame) -> Option<Frame>) -> Cache {
-    let pictures = Some(Pictures { codec: String::new(), width: 0, chain_frames: Some(512) });
+    let pictures = Some(Pictures {
+        records_low: false,
+        codec: String::new(),
+        width: 0,
+        chain_frames: Some(512),
+    });
     let take = Take { fps, layout: Layout::grid(Projection::Erp, 16, 16), pictures, ..take(1) };
     let mut cache = Cache::new(take.clone());
     for frame in 0..frames {

@@ -19,7 +19,12 @@ const FRAMES: u32 = 250;
 
 /// One relay with the call `other`, whose 256 tiles have long chains.
 fn chained(mut world: World) -> (World, ConnId) {
-    let pictures = Some(Pictures { codec: String::new(), width: 7680, chain_frames: Some(512) });
+    let pictures = Some(Pictures {
+        records_low: false,
+        codec: String::new(),
+        width: 7680,
+        chain_frames: Some(512),
+    });
     let take = Take { layout: Layout::grid(Projection::Erp, 16, 16), pictures, ..take(1) };
     let (_, camera) = declare(&mut world, 0, &take);
     for frame in 0..FRAMES {

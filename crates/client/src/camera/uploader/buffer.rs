@@ -362,7 +362,12 @@ mod tests {
     /// Films 8K with staggered chains of 512 frames, and changes level at frame 400. Both homes sync
     /// every frame that the buffer makes. Returns the buffer, and the frames that it called saved.
     fn in_long_chains(levels: [Level; 2], lost: Option<Frame>) -> (Buffer, FrameSet) {
-        let pictures = Pictures { codec: "av01".into(), width: 7680, chain_frames: Some(512) };
+        let pictures = Pictures {
+            records_low: false,
+            codec: "av01".into(),
+            width: 7680,
+            chain_frames: Some(512),
+        };
         let take = Take { pictures: Some(pictures), ..sample::take() };
         let (mut buffer, mut saved) = (Buffer::new(&take, RecordMode::Fit), FrameSet::default());
         for frame in 0..410_u32 {

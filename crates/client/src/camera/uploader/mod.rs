@@ -88,6 +88,7 @@ impl Uploader {
     /// An uploader without homes.
     pub fn new(now: Time, config: &Config) -> Self {
         let Config { call, token, take, secret, record, .. } = config.clone();
+        let take = take.for_recording();
         let (buffer, camera) = (Buffer::new(&take, record), CameraId::of(Some(secret), &token));
         let manifest = Manifest { camera: Some(camera), ..Manifest::new(call, take) };
         Self { began: Some(now), ..Self::with(now, token, secret, manifest, buffer) }
