@@ -24,6 +24,8 @@ panorelay_proto::params! {
         /// A base unit that is late by at most this many frames is queued ahead of newer ones. An
         /// older one is part of a chain.
         reorder_frames: Frame = 32,
+        /// Tiles wait while any of the base is unconfirmed for this much longer than an RTT.
+        overdue_after: TimeDelta = TimeDelta::ms(100),
         /// On a path that loses this share of its packets at random, retransmissions of the base are repeated.
         repeat_loss: f64 = 0.03,
         /// How many times they are repeated.
