@@ -9,6 +9,9 @@ use smallvec::SmallVec;
 
 /// Each packet is described this many times, so that losing feedback seldom costs a resend.
 const REPEATS: usize = 3;
+/// How many times it is described on a path that loses runs of packets, and for how many feedbacks that goes on.
+const MOST_REPEATS: usize = 12;
+const WARY_FEEDBACKS: u16 = 600;
 /// The weight of one feedback in [`FeedbackGaps::share`].
 const GAP_WEIGHT: f64 = 0.1;
 
@@ -18,7 +21,9 @@ pub struct Receiver {
     first: u64,
     times: VecDeque<Option<Time>>,
     /// Where each of the last few [`TransportFeedback`] ended, newest first.
-    told: [u64; REPEATS],
+    told: [u64; MOST_REPEATS],
+    /// For how many more feedbacks it expects runs of them to be lost.
+    wary_feedbacks: u16,
 }
 
 impl Receiver {
@@ -43,6 +48,11 @@ impl Receiver {
         (media.number.wrapping_sub(self.end()) as i64).max(-1)
     }
 
+    /// Describes each packet more often for a while. The sender must take those that it never hears of for lost.
+    pub fn expect_lost_feedback(&mut self) {
+        self.wary_feedbacks = WARY_FEEDBACKS;
+    }
+
     /// How many packets the sender has not been told of.
     pub fn untold(&self) -> usize {
         (self.end() - self.told[0]) as usize
@@ -50,8 +60,10 @@ impl Receiver {
 
     /// The recent arrivals, to be sent now.
     pub fn arrivals(&mut self, now: Time) -> TransportFeedback {
+        self.wary_feedbacks = self.wary_feedbacks.saturating_sub(1);
+        let repeats = if self.wary_feedbacks > 0 { MOST_REPEATS } else { REPEATS };
         // The newest packet is never forgotten: it tells the sender how far the receiver has got.
-        self.forget_before(self.told[REPEATS - 1].min(self.end().saturating_sub(1)));
+        self.forget_before(self.told[repeats - 1].min(self.end().saturating_sub(1)));
         self.told.rotate_right(1);
         self.told[0] = self.end();
         TransportFeedback {
@@ -124,6 +136,17 @@ mod tests {
             most = gaps.share().max(most);
         }
         most
+    }
+
+    #[test]
+    fn a_wary_receiver_still_describes_a_packet_after_ten_feedbacks_were_lost() {
+        let mut receiver = Receiver::default();
+        receiver.expect_lost_feedback();
+        let firsts = Vec::from_iter((0..700).map(|number| {
+            receiver.on_media(Time(0), &Media::empty(number));
+            receiver.arrivals(Time(0)).first
+        }));
+        assert_eq!([firsts[111], firsts[699]], [100, 697]);
     }
 
     #[test]

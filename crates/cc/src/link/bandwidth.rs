@@ -22,6 +22,13 @@ const MIN_EVIDENCE_BYTES: f64 = 2000.0;
 /// After this much busy time the estimate owes nothing to the given rate, and little to jitter.
 const MEASURED_AFTER: TimeDelta = TimeDelta::ms(100);
 
+/// A step of the capacity, beyond what jitter explains.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Change {
+    Slower,
+    Faster,
+}
+
 /// Bytes, and how long the link was busy with them.
 #[derive(Clone, Copy, Debug, Default)]
 struct Work {
@@ -99,8 +106,8 @@ impl BandwidthEstimator {
     }
 
     /// Counts bytes that arrived `gap` after those they queued behind, on a path with so much `jitter`
-    /// beyond the usual. Returns whether they show that the link has become faster.
-    pub fn sample(&mut self, bytes: usize, gap: TimeDelta, jitter: TimeDelta) -> bool {
+    /// beyond the usual. Returns the change of the link that they show.
+    pub fn sample(&mut self, bytes: usize, gap: TimeDelta, jitter: TimeDelta) -> Option<Change> {
         let (params, jitter_us) = (params(), jitter.0 as f64);
         let sample = Work { bytes: bytes as f64, busy_us: gap.0 as f64 };
         self.sampled += gap;
@@ -129,7 +136,19 @@ impl BandwidthEstimator {
         // `clamp` would link the printing of floats into the player, for its panic.
         let [least, most] = [MAX_RATE, MIN_RATE].map(|rate| 8e6 / rate.0 as f64);
         self.micros_a_byte = (self.work.busy_us / self.work.bytes).max(least).min(most);
-        faster.is_some()
+        slower.map(|_| Change::Slower).or(faster.map(|_| Change::Faster))
+    }
+
+    /// Takes in that the bottleneck needed no longer than `busy` for so many bytes.
+    pub fn bound(&mut self, bytes: usize, busy: TimeDelta) -> Option<Change> {
+        let is_faster = busy < self.time_for(bytes);
+        if is_faster {
+            self.micros_a_byte = (busy.0 as f64 / bytes as f64).max(self.micros_a_byte / 3.0);
+            let busy_us = self.work.busy_us.min(MEASURED_AFTER.0 as f64);
+            self.work = Work { bytes: busy_us / self.micros_a_byte, busy_us };
+            (self.slower, self.faster) = Default::default();
+        }
+        is_faster.then_some(Change::Faster)
     }
 
     /// Begins the mean anew with the samples `since` a change. Jitter has helped them to show it.

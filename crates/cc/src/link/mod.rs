@@ -16,7 +16,7 @@ pub(crate) mod train;
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
-use self::bandwidth::BandwidthEstimator;
+use self::bandwidth::{BandwidthEstimator, Change};
 use self::delay::DelayTracker;
 use self::drops::DropDetector;
 pub(crate) use self::drops::Dropping;
@@ -24,7 +24,8 @@ use self::jitter::JitterEstimator;
 use self::policer::Policer;
 use self::receive_queue::ReceiveQueueDetector;
 use self::train::{Delivery, TrainSampler};
-use crate::history::SentPacket;
+use crate::MTU_BYTES;
+use crate::history::{LOST_RUN, SentPacket};
 use crate::params::params;
 
 /// The weight of one burst in the mean cross traffic, and the least time that a burst stands for there.
@@ -60,6 +61,8 @@ pub(crate) struct LinkModel {
     policer: Policer,
     /// The queue at which the buffer last dropped a packet, unless it has since held a longer one.
     pub buffer: Option<TimeDelta>,
+    /// When the capacity was last found to have fallen.
+    pub fell_at: Time,
     /// The share of the link's time that other flows have lately taken, between our bursts.
     cross_traffic: f64,
     /// The bytes that were lost or not timed since the last packet that was.
@@ -79,6 +82,7 @@ impl LinkModel {
             jitter: JitterEstimator::default(),
             policer: Policer::default(),
             buffer: None,
+            fell_at: Time(i64::MIN),
             cross_traffic: params().shared_from * 2.0,
             lost_bytes: 0,
             peak_queue: TimeDelta::ZERO,
@@ -126,9 +130,18 @@ impl LinkModel {
         self.receive_queue.on_packet(packet, true);
         self.trains.on_lost();
         self.lost_bytes += usize::from(packet.bytes);
-        let Some(tail) = self.drops.on_lost(packet) else { return };
-        let Some((last, left)) = self.trains.last.zip(self.confirmed_until()) else { return };
-        let (queue, shortest) = (left - last.sent, params().min_burst);
+        let queue =
+            self.trains.last.zip(self.confirmed_until()).map(|(last, left)| left - last.sent);
+        // What was sent before a fall was known shows the size of the buffer, and nothing else.
+        let is_of_fall = packet.sent <= self.fell_at && !self.is_shared();
+        if is_of_fall && queue > Some(params().overload_queue) {
+            if packet.is_tail && self.lost_bytes > LOST_RUN * MTU_BYTES {
+                self.buffer = queue;
+            }
+            return;
+        }
+        let Some((tail, queue)) = self.drops.on_lost(packet).zip(queue) else { return };
+        let shortest = params().min_burst;
         // A queue explains the loss, unless far less passes than the link seems to carry. So may bursts
         // that are too long, until shorter ones have been tried.
         let has_short_bursts = self.buffer.is_some_and(|it| it < shortest * 1.5);
@@ -147,15 +160,16 @@ impl LinkModel {
     }
 
     /// Takes in a packet that arrived in order.
-    pub fn on_delivered(&mut self, packet: &SentPacket, arrived: Time) -> Option<Passage> {
+    pub fn on_delivered(
+        &mut self,
+        now: Time,
+        packet: &SentPacket,
+        arrived: Time,
+    ) -> Option<Passage> {
         let (sent, bytes) = (packet.sent, usize::from(packet.bytes));
         let (before, base, jitter) = (self.trains.last, self.delays.base(), self.jitter());
         self.receive_queue.on_packet(packet, false);
-        let sample =
-            self.trains.add(Delivery { sent, arrived, bytes }, &self.capacity, jitter, base);
-        if sample.is_some_and(|(bytes, busy)| self.capacity.sample(bytes, busy, jitter)) {
-            self.jitter.on_rise();
-        }
+        self.measure(now, packet, arrived);
         let (service, lost_bytes) =
             (self.capacity.time_for(bytes), std::mem::take(&mut self.lost_bytes));
         let Some((before, base)) = before.zip(base) else {
@@ -179,6 +193,22 @@ impl LinkModel {
         Some(Passage { sent, delay, queue, occupied, service })
     }
 
+    /// Revises the capacity by a packet that has arrived.
+    fn measure(&mut self, now: Time, packet: &SentPacket, arrived: Time) {
+        let delivery = Delivery { sent: packet.sent, arrived, bytes: packet.bytes.into() };
+        let (base, jitter) = (self.delays.base(), self.jitter());
+        let sample = self.trains.add(delivery, &self.capacity, jitter, base);
+        let change = sample.and_then(|(bytes, busy)| self.capacity.sample(bytes, busy, jitter));
+        let bound = base
+            .filter(|_| packet.is_tail && jitter > params().jitter)
+            .and_then(|it| self.trains.longest_service(it));
+        match change.or_else(|| bound.and_then(|(bytes, busy)| self.capacity.bound(bytes, busy))) {
+            Some(Change::Faster) => self.jitter.on_rise(),
+            Some(Change::Slower) => self.fell_at = now,
+            None => {}
+        }
+    }
+
     /// Takes in the first packet of a burst, which was sent `spacing` after the last burst and met this `queue`.
     /// What it waited beyond our own packets went to other flows.
     fn on_burst(
@@ -196,7 +226,10 @@ impl LinkModel {
         let taken = (wait / spacing.max(MIN_BURST_SPACING)).clamp(-1.0, 1.0);
         self.cross_traffic += (taken - self.cross_traffic) * CROSS_WEIGHT;
         self.peak_queue = self.peak_queue * (1.0 - BUFFER_FADING);
-        let buffer = self.buffer.map(|it| it * (1.0 + BUFFER_FADING));
-        self.buffer = buffer.filter(|&it| it < params().stall_timeout);
+        // A deep buffer holds no burst back, so there is nothing to find out by doubting it.
+        self.buffer = self.buffer.and_then(|it| match it > params().strain_queue {
+            true => Some(it),
+            false => Some(it * (1.0 + BUFFER_FADING)).filter(|&it| it <= params().strain_queue),
+        });
     }
 }

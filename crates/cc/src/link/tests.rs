@@ -19,7 +19,7 @@ fn model_after(extra: impl Fn(i64) -> Option<TimeDelta>) -> LinkModel {
             continue;
         };
         arrived = arrived.max(sent + SERVICE * (number % 10 + 1) as f64 + extra);
-        model.on_delivered(&packet, arrived);
+        model.on_delivered(arrived, &packet, arrived);
     }
     model
 }
@@ -50,4 +50,22 @@ fn runs_of_random_loss_set_no_limit_and_lost_tails_do() {
     };
     assert_eq!(limit(|number| scattered(number / 3) < 0.08), Rate::UNLIMITED);
     assert!((3.9..4.1).contains(&limit(|number| number % 10 >= 8).as_mbps()));
+}
+
+#[test]
+fn a_rise_is_found_although_each_burst_arrives_in_one_batch() {
+    let mut model = LinkModel::new(Rate::mbps(3.0));
+    model.delays.on_delays(Time(0), TimeDelta::ZERO, TimeDelta::ZERO);
+    // Batches of 20 ms hold every packet but those of the last burst, which just catches one.
+    for number in 0..300 {
+        let (sent, is_tail) = (Time(number / 3 * 40_000), number % 3 == 2);
+        let role = Role::Unprotected;
+        let packet = SentPacket { sent, bytes: 1250, runs: 1, is_tail, is_expected: true, role };
+        if number == 297 {
+            model.capacity = BandwidthEstimator::new(Rate::mbps(3.0));
+        }
+        let arrived = sent + TimeDelta::ms(if number < 297 { 20 } else { 1 });
+        model.on_delivered(arrived, &packet, arrived);
+    }
+    assert!(model.capacity.rate().as_mbps() > 4.9, "{model:?}");
 }

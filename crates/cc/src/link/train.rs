@@ -42,6 +42,8 @@ pub(crate) struct TrainSampler {
     length: TimeDelta,
     /// When the first packet of that train arrived.
     began: Time,
+    /// The bytes of the newest burst that have arrived after its first packet, and when that arrived.
+    burst: (usize, Time),
     /// Whether a packet since `last` was lost. It may or may not have taken link time.
     has_hole: bool,
     /// The bytes since `last` that took their time on the link, but have no usable arrival time.
@@ -72,6 +74,9 @@ impl TrainSampler {
     ) -> Option<(usize, TimeDelta)> {
         let bytes = packet.bytes + std::mem::take(&mut self.untimed_bytes);
         let has_hole = std::mem::take(&mut self.has_hole);
+        let follows = self.last.is_some_and(|last| last.sent == packet.sent);
+        self.burst =
+            if follows { (self.burst.0 + bytes, self.burst.1) } else { (0, packet.arrived) };
         let Some(before) = self.last.replace(packet) else {
             self.began = packet.arrived;
             return None;
@@ -101,6 +106,13 @@ impl TrainSampler {
             let is_warm = weight > params().jitter_warm_up;
             is_warm.then_some(((bytes as f64 * weight) as usize, gap * weight))
         }
+    }
+
+    /// Some bytes of the newest burst, and the longest that the bottleneck can have taken over them on a path
+    /// with this `base` delay. Jitter only delays, so this holds even for a burst that came in one batch.
+    pub fn longest_service(&self, base: TimeDelta) -> Option<(usize, TimeDelta)> {
+        let (Delivery { sent, arrived, .. }, (bytes, began)) = (self.last?, self.burst);
+        Some((bytes, arrived - began.min(sent + base) + params().jitter))
     }
 
     fn is_outage(&mut self, arrived: Time, unexplained: TimeDelta, expected: TimeDelta) -> bool {

@@ -23,6 +23,9 @@ const MIN_FREE_SHARE: f64 = 0.25;
 impl<T: Clone> Sender<T> {
     /// How many bytes of units may be sent now.
     pub fn room(&self, now: Time) -> usize {
+        if now < self.held_until {
+            return 0;
+        }
         self.room_after(now, self.drained_at(), self.payload_rate())
     }
 
@@ -62,7 +65,8 @@ impl<T: Clone> Sender<T> {
         if self.is_stalled(now) {
             return Time::NEVER;
         }
-        (self.drained_at() - REFILL_AT.min(self.burst_length() * 0.5)).max(now + TimeDelta(250))
+        let earliest = self.held_until.max(now + TimeDelta(250));
+        (self.drained_at() - REFILL_AT.min(self.burst_length() * 0.5)).max(earliest)
     }
 
     /// When to come back for more [`Self::essential_room`], having used all there was.

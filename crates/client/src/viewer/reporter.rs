@@ -116,7 +116,16 @@ impl Reporter {
         let missing = self.receiver.missing_before(media);
         self.receiver.on_media(now, media);
         let is_filling = self.receiver.untold() >= TransportFeedback::MAX_PACKETS / 3;
-        self.report_by(if is_filling { now } else { now + params().max_feedback_delay });
+        // A path that loses runs of packets one way mostly does so the other way too.
+        let follows_run = missing > 1;
+        if follows_run {
+            self.receiver.expect_lost_feedback();
+        }
+        self.report_by(if is_filling || follows_run {
+            now
+        } else {
+            now + params().max_feedback_delay
+        });
         missing
     }
 
