@@ -52,6 +52,8 @@ pub struct CpuRoom {
     pub seeks_calls: bool,
     /// Whether packets hardly wait for its threads.
     pub is_prompt: bool,
+    /// Whether so many clients are connecting that one may take seconds to get through.
+    pub is_rushed: bool,
 }
 
 impl Load {

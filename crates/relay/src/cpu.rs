@@ -285,6 +285,7 @@ impl CpuAccount {
                 unused: at_least(capacity - committed, assured),
                 seeks_calls: for_calls(self.shards.hoped_speed)
                     > sum(|it| it.waiting) * params().waiting_weight,
+                is_rushed: self.shards.is_rushed(),
                 is_prompt: self.lag.is_prompt(),
             },
             is_too_slow: self.lag.should_make_way(prompt_peers),

@@ -65,7 +65,9 @@ impl Fallbacks {
         let firsts = ranked.iter().filter(|it| seen.insert(&it.region));
         let best_beside = |first: &&Member| {
             let near = ranked.iter().filter(|it| it.shares_region_with(first));
-            near.map(|it| it.id).take(params().max_edges as usize).collect()
+            near.map(|it| it.id)
+                .take((params().dense_above / params().viewers_per_edge) as usize)
+                .collect()
         };
         let regions = firsts.map(best_beside).collect();
         Self { members, regions }

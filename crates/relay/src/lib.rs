@@ -45,6 +45,7 @@ mod seats;
 mod session;
 mod session_messages;
 mod shard_message;
+mod shard_usage;
 mod shares;
 mod signals;
 mod snapshot;

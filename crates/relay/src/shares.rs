@@ -8,66 +8,15 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::call::CallName;
-use panorelay_proto::member::RelayId;
 use panorelay_proto::units::{Rate, Time};
 
 use crate::admission::params::params as admission_params;
-use crate::egress::{MaxLevel, Usage};
 use crate::excess::Stake;
 use crate::params::egress::params;
+use crate::shard_usage::{MaxLevel, Trunks, Usage, Viewing};
 
 /// The part of what a relay may commit that greedy calls keep, all together.
 const GREEDY_SHARE: f64 = 0.5;
-
-/// One call's part of a shard's [`Usage`].
-#[derive(Clone, Debug, Default)]
-pub(super) struct CallUsage {
-    pub stake: Stake,
-    pub viewers: Viewing,
-    /// The trunks on which other relays pull it, whether or not it has room for them.
-    pub trunks: Trunks,
-    /// What the shard hands to the recorder, which may have to send it on.
-    pub recorded: Rate,
-    /// The reservations of its standbys by their edges, if its base is at stake.
-    pub handovers: BTreeMap<RelayId, Rate>,
-}
-
-/// Some viewers that are being fed.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Viewing {
-    pub count: u32,
-    pub bases: Rate,
-    pub reservations: Rate,
-    pub demand: Rate,
-    /// What their bases take beyond their reservations.
-    pub uncounted: Rate,
-}
-
-impl Viewing {
-    pub fn add(&mut self, base: Rate, reservation: Rate, demand: Rate) {
-        self.count += 1;
-        self.bases += base;
-        self.reservations += reservation;
-        self.demand += demand;
-    }
-}
-
-/// The trunks of one call.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Trunks {
-    pub count: u32,
-    /// The room that their bases' keyframes need.
-    pub reservations: Rate,
-    /// What they would carry under each level cap, as far as that is counted, and what beyond.
-    pub counted: [Rate; MaxLevel::ALL.len()],
-    pub uncounted: [Rate; MaxLevel::ALL.len()],
-}
-
-impl Trunks {
-    fn real(&self, level: MaxLevel) -> Rate {
-        self.counted[level as usize] + self.uncounted[level as usize]
-    }
-}
 
 /// The most that a call may send.
 #[derive(Clone, Debug)]

@@ -357,7 +357,9 @@ impl Dialer {
             _ if self.is_probing() => params().blind_interval,
             Some(interval) => interval,
             None => {
-                let repeats = (self.turn + 1).saturating_sub(self.entries.len().min(MAX_ATTEMPTS));
+                // A radio loses several packets in a row, however far apart they are.
+                let prompt = self.entries.len().clamp(MAX_ATTEMPTS / 2, MAX_ATTEMPTS);
+                let repeats = (self.turn + 1).saturating_sub(prompt);
                 (params().interval * f64::from(1 << repeats.min(16))).min(params().idle_interval)
             }
         }

@@ -11,7 +11,7 @@ panorelay_proto::params! {
         /// The interval while a picture is waiting. It is out of step with QUIC's own
         /// retransmissions, so that those fill the gaps.
         urgent_interval: TimeDelta = TimeDelta::ms(65),
-        /// Once each address has been tried, the interval doubles up to this, unless a picture is
+        /// After six dials, once each address has been tried, the interval doubles up to this, unless a picture is
         /// waiting. Relays that all fail to answer may be overwhelmed by dials.
         idle_interval: TimeDelta = TimeDelta::ms(2000),
         /// How long a relay that has finished its handshake gets to answer, beyond an RTT. It is

@@ -264,7 +264,7 @@ impl Signaling {
         };
         // Handshakes would be in the picture's way when a thin link comes back.
         let is_waiting = is_outage
-            && (pool.is_thin || unanswered < params().stall_timeout)
+            && unanswered < params().stall_timeout * if pool.is_thin { 2.0 } else { 1.0 }
             && !edge.state.is_answering()
             && edge.state != State::Failed;
         !is_on_its_way && !is_waiting

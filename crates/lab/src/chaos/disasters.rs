@@ -98,7 +98,7 @@ impl Dice {
     }
 
     /// A light call whose viewers have all come within two seconds.
-    fn watched_calls(&mut self) -> Calls {
+    pub fn watched_calls(&mut self) -> Calls {
         let calls = self.light_calls(12.0);
         let camera = Camera {
             projection: Camera::default().projection,

@@ -10,6 +10,7 @@ mod disasters;
 mod draw;
 mod losses;
 mod networks;
+mod overloads;
 mod rarities;
 mod stalls;
 #[cfg(test)]
@@ -45,6 +46,8 @@ pub const FIRST_AILING_SEED: u64 = 10_000_000_000;
 pub const FIRST_CATALOG_SEED: u64 = 11_000_000_000;
 /// Seeds from this one on lose a zone, a region or both homes of a call, or have a slow relay.
 pub const FIRST_DISASTER_SEED: u64 = 14_000_000_000;
+/// Seeds from this one on offer more viewers or calls than the cores carry, and then lose a relay or a zone.
+pub const FIRST_OVERLOAD_SEED: u64 = 15_000_000_000;
 /// Seeds from this one on have a tour on many relays, and lose those that forward it, or their zones.
 pub const FIRST_TREE_SEED: u64 = 16_000_000_000;
 
@@ -67,7 +70,8 @@ impl Trial {
             FIRST_ARCHIVE_SEED..FIRST_AILING_SEED => archives::draw(seed),
             FIRST_AILING_SEED..FIRST_CATALOG_SEED => ailments::draw(seed),
             FIRST_CATALOG_SEED..FIRST_DISASTER_SEED => catalogs::draw(seed),
-            FIRST_DISASTER_SEED..FIRST_TREE_SEED => disasters::draw(seed),
+            FIRST_DISASTER_SEED..FIRST_OVERLOAD_SEED => disasters::draw(seed),
+            FIRST_OVERLOAD_SEED..FIRST_TREE_SEED => overloads::draw(seed),
             FIRST_TREE_SEED.. => trees::draw(seed),
         };
         Self { population, options: Options { sabotage, ..options } }
@@ -107,7 +111,7 @@ impl Trial {
         let ArchiveAudit { dropped, dropped_early, unarchived } = history.archive;
         let report = crate::judge::judge(&self.population, history.run, &history.viewers, folder)?;
         let mut violations = report.violations;
-        let is_disaster = (FIRST_DISASTER_SEED..FIRST_TREE_SEED).contains(&seed);
+        let is_disaster = (FIRST_DISASTER_SEED..FIRST_OVERLOAD_SEED).contains(&seed);
         let allowed_gap = is_disaster.then(|| disasters::allowed_gap(seed));
         if allowed_gap.flatten().is_some_and(|it| report.longest_freeze_ms as f64 <= it.as_ms()) {
             violations.freeze = 0;

@@ -143,6 +143,35 @@ impl Cluster {
     }
 }
 
+impl Target {
+    /// The relays that it names, given a call's homes by their rank, and each viewer's edge.
+    ///
+    /// A home that its call does not have yet is taken to be the busiest relay.
+    pub fn aim(
+        self,
+        cluster: &Cluster,
+        home: impl Fn(usize, usize) -> Option<usize>,
+        edges: impl Iterator<Item = usize>,
+    ) -> Vec<usize> {
+        let relays = 0..cluster.relays;
+        let named = match self {
+            Self::Index(index) => Some(index),
+            Self::Ingest(call) => home(call, 0),
+            Self::Recorder(call) => home(call, 1),
+            Self::Busiest => None,
+            Self::Zone(zone) => return relays.filter(|&it| cluster.zone_of(it) == zone).collect(),
+            Self::Region(region) => return relays.skip(region).step_by(cluster.regions).collect(),
+            Self::Homes(call) => return (0..2).filter_map(|rank| home(call, rank)).collect(),
+        };
+        let relay = named.unwrap_or_else(|| {
+            let mut viewers = std::collections::BTreeMap::<usize, usize>::new();
+            edges.for_each(|edge| *viewers.entry(edge).or_default() += 1);
+            viewers.into_iter().rev().max_by_key(|&(_, count)| count).map_or(0, |(relay, _)| relay)
+        });
+        vec![relay]
+    }
+}
+
 impl Default for Cluster {
     fn default() -> Self {
         Self {

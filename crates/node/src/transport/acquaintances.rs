@@ -5,8 +5,6 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crate::transport::network;
-
 /// A source is remembered until another takes its place.
 const PLACES: usize = 1 << 16;
 
@@ -31,5 +29,13 @@ impl Acquaintances {
     pub fn contains(&self, from: IpAddr) -> bool {
         let hash = self.hasher.hash_one(network(from));
         self.hashes[hash as usize % PLACES].load(Ordering::Relaxed) == hash
+    }
+}
+
+/// One customer has a whole /64 of IPv6.
+pub(crate) fn network(address: IpAddr) -> u64 {
+    match address.to_canonical() {
+        IpAddr::V4(address) => address.to_bits().into(),
+        IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
     }
 }

@@ -159,6 +159,7 @@ impl Endpoint {
                 Ok(slot)
             }
             Some(Decision::Retry) if incoming.may_retry() => {
+                self.ids.issue_for_retry(incoming.orig_dst_cid());
                 Err(self.quic.retry(incoming, reply).ok())
             }
             _ => {

@@ -10,6 +10,7 @@ use std::net::IpAddr;
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::acquaintances::Acquaintances;
+pub(crate) use super::acquaintances::network;
 
 /// With this many handshakes unfinished, a client must first prove its address by a Retry.
 const MAX_UNVALIDATED_HANDSHAKES: usize = 256;
@@ -24,8 +25,8 @@ const LEFT_FOR_EACH: usize = 8;
 const MAX_CONNECTIONS: usize = 30_000;
 /// Beginning a handshake takes about 0.15 ms, so one in this long takes under half of the core.
 const HANDSHAKE_SPACING: TimeDelta = TimeDelta(350);
-/// One source gets a quarter of that.
-const SOURCE_SPACING: TimeDelta = TimeDelta(1400);
+/// One source gets half of that.
+const SOURCE_SPACING: TimeDelta = TimeDelta(700);
 /// A proven source that has had no handshakes may go this much further ahead than [`BURST`]. Each
 /// doubling of those that it has had takes [`LEAD_STEP`] off that.
 const QUIET_LEAD: TimeDelta = TimeDelta::ms(130);
@@ -125,14 +126,6 @@ impl HandshakeLimiter {
     }
 }
 
-/// One customer has a whole /64 of IPv6.
-pub(crate) fn network(address: IpAddr) -> u64 {
-    match address.to_canonical() {
-        IpAddr::V4(address) => address.to_bits().into(),
-        IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -145,7 +138,7 @@ mod tests {
     fn one_flooding_source_leaves_room_for_others() {
         let mut limiter = HandshakeLimiter::new();
         let flood = (0..100_000).filter(|&n| accepted(&mut limiter, Time(n * 10), 1, true)).count();
-        assert!((700..1000).contains(&flood), "{flood} accepted in a second");
+        assert!((1400..2000).contains(&flood), "{flood} accepted in a second");
         let others = (2..52).filter(|&from| accepted(&mut limiter, Time(1_000_000), from, true));
         assert!(others.count() >= 45);
     }
@@ -154,7 +147,7 @@ mod tests {
     fn forged_addresses_leave_room_for_proven_ones() {
         let mut limiter = HandshakeLimiter::new();
         let flood = (0..100_000).filter(|&n| accepted(&mut limiter, Time(n * 10), n as u32, false));
-        assert!(flood.count() < 1700);
+        assert!(flood.count() < 3400);
         assert!(accepted(&mut limiter, Time(1_000_000), 7, true));
     }
 
@@ -202,7 +195,7 @@ mod tests {
             }
         }
         // A newcomer may share its bucket with a flooding source.
-        assert!(flood < 3300 && others >= 85, "{flood} and {others}");
+        assert!(flood < 6600 && others >= 85, "{flood} and {others}");
     }
 
     #[test]

@@ -13,6 +13,8 @@ use quinn_proto::{ConnectionId, ConnectionIdGenerator};
 pub(super) const ID_BYTES: usize = 10;
 /// How a newcomer's first connection ID ends.
 const NEWCOMER_MARK: [u8; 8] = *b"newcomer";
+/// The slot in the identifier that a Retry gives a newcomer in place of that. No connection has it.
+const NEWCOMER_SLOT: u16 = u16::MAX;
 
 /// What a client says in its first connection ID, which a relay reads without any key.
 #[derive(Clone, Copy)]
@@ -51,7 +53,12 @@ pub(super) fn first_id(greeting: Greeting) -> ConnectionId {
 
 /// Whether a packet begins the connection of a viewer that says that it has yet to be admitted.
 pub(super) fn is_from_newcomer(packet: &[u8]) -> bool {
-    initial_id(packet).is_some_and(|id| id.ends_with(&NEWCOMER_MARK))
+    initial_id(packet).is_some_and(is_of_newcomer)
+}
+
+fn is_of_newcomer(id: &[u8]) -> bool {
+    id.ends_with(&NEWCOMER_MARK)
+        || (id.len() == ID_BYTES && id[4..6] == NEWCOMER_SLOT.to_be_bytes())
 }
 
 /// The connection ID of a packet with a short header.
@@ -80,6 +87,11 @@ pub(super) struct Ids {
 impl Ids {
     pub fn new(tag: u32) -> Self {
         Self { tag, slot: Arc::default() }
+    }
+
+    /// Says that the next identifier is for a Retry, to the client that has chosen this `first` one.
+    pub fn issue_for_retry(&self, first: &[u8]) {
+        self.slot.store(if is_of_newcomer(first) { NEWCOMER_SLOT } else { 0 }, Relaxed);
     }
 
     /// Says whose the next identifiers are, which quinn does not.

@@ -241,9 +241,9 @@ fn a_relay_gets_its_link_while_others_take_every_handshake() {
     let (client, _) = world.dial(Trust::loopback());
     let server = world.peers[SERVER].address;
     // All of them come from the relay's own machine, and before it in each round.
-    world.act(client, |net| (0..600).for_each(|_| _ = net.dial(server)));
+    world.act(client, |net| (0..1200).for_each(|_| _ = net.dial(server)));
     let relay = world.add_relay(true);
     world.run(TimeDelta::ms(200));
-    assert!(world.probe(SERVER).opened.len() < 400, "the flood is too small");
+    assert!(world.probe(SERVER).opened.len() < 800, "the flood is too small");
     assert_eq!(world.probe(relay).opened.len(), 1);
 }

@@ -14,7 +14,9 @@ use panorelay_proto::unit::Level;
 use panorelay_proto::units::{Rate, Time};
 
 use crate::admission::params::params;
-use crate::cpu::viewer_cost;
+use crate::cpu::{USUAL_TAKE_RATE, ingesting_cost, viewer_cost};
+use crate::params::cpu::params as cpu_params;
+use crate::params::session::params as session_params;
 
 /// What the choice of assignments depends on, besides the loads.
 #[derive(Clone, Copy, Debug)]
@@ -27,11 +29,21 @@ pub struct AdmissionContext<'a> {
     pub reservation: Rate,
     /// How many times each assignment counts against a relay's CPU until its load shows it.
     pub weight: f64,
+    /// Whether the viewer costs so little beside its call that it may use the CPU that is kept in reserve.
+    pub comes_with_call: bool,
     /// The share of a relay's egress that may be committed, from [`super::threshold`].
     pub threshold: f64,
 }
 
 impl AdmissionContext<'_> {
+    /// The same, for a newcomer to a call of so many `viewers`. To take a camera and then refuse its few
+    /// viewers would waste far more CPU than it saves.
+    pub(super) fn among(self, viewers: u32) -> Self {
+        let of_call = ingesting_cost(self.homes.take.full_rate().min(USUAL_TAKE_RATE));
+        let of_viewers = viewer_cost(self.reservation) * f64::from(viewers + 1);
+        Self { comes_with_call: of_viewers <= of_call * cpu_params().call_growth, ..self }
+    }
+
     /// The same, with each assignment counted so many `times` until a load shows it.
     pub fn counting(self, times: f64) -> Self {
         Self { reservation: self.reservation * times, weight: self.weight * times, ..self }
@@ -57,22 +69,37 @@ pub(super) struct Candidate {
 }
 
 impl Candidate {
-    /// A relay with a new load, which keeps the promises made under the `earlier` one.
-    pub fn new(now: Time, load: Load, earlier: Option<Self>) -> Self {
-        let (mut promised, mut named, mut stands_by) = (VecDeque::new(), VecDeque::new(), false);
-        let avoided =
-            earlier.as_ref().and_then(|it| it.avoided).filter(|&at| now - at < params().avoid_time);
-        if let Some(earlier) = earlier.filter(|old| old.work.len() == load.work.len()) {
-            let came = load.arrivals.saturating_sub(earlier.load.arrivals);
-            (promised, named, stands_by) = (earlier.promised, earlier.named, earlier.stands_by);
-            named.retain(|&at| now - at < params().standby_lag);
-            promised.drain(..promised.len().min(came as usize));
-            promised.retain(|&(given, _)| now - given < params().assignment_timeout);
-        }
-        let mut work = load.work.clone();
-        promised.iter().for_each(|&(_, shard)| work[shard] += 1);
-        let viewers = load.viewers.iter().sum::<u32>() + promised.len() as u32;
-        Self { load, viewers, stands_by, avoided, named, promised, work }
+    pub fn new(load: Load) -> Self {
+        let (viewers, work) = (load.viewers.iter().sum(), load.work.clone());
+        let (named, promised) = Default::default();
+        Self { load, viewers, stands_by: false, avoided: None, named, promised, work }
+    }
+
+    /// Takes a new load of as many shards. Those who have arrived since the last are no longer only promised.
+    pub fn update(&mut self, load: Load) {
+        let came = load.arrivals.saturating_sub(self.load.arrivals) as usize;
+        self.promised.drain(..came.min(self.promised.len()));
+        self.load = load;
+        self.recount();
+    }
+
+    /// Forgets the assignments that should have shown by now, and old complaints.
+    pub fn expire(&mut self, now: Time) {
+        self.avoided.take_if(|at| now - *at >= params().avoid_time);
+        self.named.retain(|&at| now - at < params().standby_lag);
+        // Those who are held up by a crowd's handshakes will still come.
+        let timeout = match self.load.cpu.is_some_and(|cpu| cpu.is_rushed) {
+            true => session_params().arrival_time,
+            false => params().assignment_timeout,
+        };
+        self.promised.retain(|&(given, _)| now - given < timeout);
+        self.recount();
+    }
+
+    fn recount(&mut self) {
+        self.work.clone_from(&self.load.work);
+        self.promised.iter().for_each(|&(_, shard)| self.work[shard] += 1);
+        self.viewers = self.assigned() + self.promised.len() as u32;
     }
 
     pub fn id(&self) -> RelayId {
@@ -136,7 +163,11 @@ impl Candidate {
 
     /// The CPU that it has for newcomers, in nominal cores.
     pub fn spare_cpu(&self, context: AdmissionContext<'_>) -> f64 {
-        self.cpu_left(|cpu| cpu.spare, viewer_cost(context.reservation) * context.weight)
+        let each = viewer_cost(context.reservation) * context.weight;
+        match context.comes_with_call {
+            true => self.cpu_left(|cpu| cpu.spare.max(cpu.unused), each),
+            false => self.cpu_left(|cpu| cpu.spare, each),
+        }
     }
 
     fn can_take_over(&self, reservation: Rate) -> bool {

@@ -12,6 +12,7 @@ use panorelay_proto::wire::{Block, Constraints};
 
 use super::candidate::{AdmissionContext, Candidate, by_usage};
 use crate::admission::params::params;
+use crate::params::peers::params as peer_params;
 
 /// A relay that has taken over all of another's viewers is less full than this. Counting more would
 /// let one relay's load cancel the room of a whole cluster.
@@ -41,7 +42,11 @@ impl LoadTable {
     pub fn update(&mut self, now: Time, load: Load) {
         let earlier = self.relays.remove(&load.member.id);
         if !load.member.draining {
-            self.relays.insert(load.member.id, Candidate::new(now, load, earlier));
+            let earlier = earlier.filter(|it| it.load.work.len() == load.work.len());
+            let mut relay = earlier.unwrap_or_else(|| Candidate::new(load.clone()));
+            relay.update(load);
+            relay.expire(now);
+            self.relays.insert(relay.id(), relay);
         }
     }
 
@@ -49,12 +54,13 @@ impl LoadTable {
     pub fn has_use_for(&self, load: &Load) -> bool {
         self.relays.contains_key(&load.member.id)
             || load.viewers.iter().any(|&viewers| viewers > 0)
-            || self.within(&load.member.region).nth(params().enough_choices - 1).is_none()
+            || self.within(&load.member.region).nth(params().max_edges - 1).is_none()
     }
 
-    /// Forgets the relays that are no longer `alive`.
-    pub fn retain(&mut self, alive: impl Fn(RelayId) -> bool) {
+    /// Forgets the relays that are no longer `alive`, and the assignments that nobody has taken up.
+    pub fn retain(&mut self, now: Time, alive: impl Fn(RelayId) -> bool) {
         self.relays.retain(|&id, _| alive(id));
+        self.relays.values_mut().for_each(|relay| relay.expire(now));
     }
 
     /// How many relays it could assign viewers on.
@@ -74,9 +80,10 @@ impl LoadTable {
 
     /// How many edges the call should have in a region by now.
     pub fn spread(&self, region: &str) -> usize {
-        let all = self.viewers();
+        let density = (f64::from(self.viewers()) / f64::from(params().dense_above)).sqrt().max(1.0);
         let near: u32 = self.within(region).map(|relay| relay.viewers).sum();
-        1 + (near / params().viewers_per_edge.max(all.div_ceil(params().max_edges - 1))) as usize
+        let further = f64::from(near) / (f64::from(params().viewers_per_edge) * density);
+        (1 + further as usize).min(params().max_edges)
     }
 
     /// Whether its relays in a region are so busy that it is worth asking others.
@@ -96,7 +103,7 @@ impl LoadTable {
         for relay in &applicant.constraints.avoid {
             self.relays.entry(*relay).and_modify(|it| it.avoided = Some(now));
         }
-        let mut endpoints = Vec::new();
+        let (context, mut endpoints) = (context.among(self.viewers()), Vec::new());
         if applicant.newcomer && self.is_full(context) {
             return endpoints;
         }
@@ -307,7 +314,8 @@ impl LoadTable {
     pub(super) fn can_feed_another(&self, context: AdmissionContext<'_>) -> bool {
         let Some(ingest) = self.relays.get(&context.homes.ingest) else { return true };
         let most = ingest.load.member.capacity * params().fanout_share / context.reservation;
-        self.relays.len() as f64 <= most
+        // Twice its children, for the other home and for other regions.
+        self.relays.len().min(2 * peer_params().children) as f64 <= most
             || self.relays.values().filter(|it| it.carries(context)).count() as f64 <= most
     }
 

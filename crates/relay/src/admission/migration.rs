@@ -190,20 +190,9 @@ impl LoadTable {
         edges: &mut Vec<&'a Candidate>,
     ) {
         let take = &context.homes.take;
-        let mean = edges.iter().map(|edge| edge.usage(take)).sum::<f64>() / edges.len() as f64;
-        let assigned: u32 = edges.iter().map(|edge| edge.assigned()).sum();
-        let arriving = edges.iter().map(|edge| edge.viewers).sum::<u32>() - assigned;
-        let is_settled = f64::from(arriving) <= f64::from(assigned) * params().arriving_share;
         let others = self.within(region).filter(|it| !it.is_edge(context) && it.has_room(context));
         let mut others: Vec<_> = others.collect();
         others.sort_by(by_usage(take));
-        let spread = self.spread(region);
-        for other in others {
-            let is_idle = is_settled && other.usage(take) < mean * params().idle_share;
-            let spares = if is_idle { spread / params().edges_per_spare } else { 0 };
-            if edges.len() < spread + spares {
-                edges.push(other);
-            }
-        }
+        edges.extend(others.into_iter().take(self.spread(region).saturating_sub(edges.len())));
     }
 }

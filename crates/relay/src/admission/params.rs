@@ -51,30 +51,23 @@ panorelay_proto::params! {
         pull_viewers: u32 = 8,
         /// A call gains an edge for each so many viewers.
         viewers_per_edge: u32 = 64,
-        /// The most edges that a call uses unless they are crowded: one core of its ingest feeds
-        /// them all.
-        max_edges: u32 = 32,
-        /// The most relays of one region whose loads a home keeps track of.
-        enough_choices: usize = 100,
+        /// Beyond so many viewers, a call's edges grow only with the square root of its viewers, so
+        /// that pulling it takes an ever smaller part of their work.
+        dense_above: u32 = 2000,
+        /// The most edges that a call uses in a region unless they are crowded, and the most relays there
+        /// whose loads a home keeps track of.
+        max_edges: usize = 200,
         /// Above this share of its egress in use, a relay is crowded, and a call's next viewers go
         /// elsewhere.
         crowded_share: f64 = 0.5,
-        /// A call's base goes to no more relays than one home can feed with this share of its
-        /// egress.
+        /// If a home cannot feed all its children the base with this share of its egress, the call goes
+        /// to no more relays than it can.
         fanout_share: f64 = 0.4,
         /// When a relay is drawn at random by its load, an idle one counts as having this share of
         /// the mean load.
         idle_load_share: f64 = 0.3,
         /// Viewers migrate only to a relay with less than this share of their own relay's usage.
         migrate_below_share: f64 = 0.85,
-        /// A large call that has enough edges still takes one idle relay for each so many, or a new
-        /// relay would get none of it.
-        edges_per_spare: usize = 6,
-        /// A relay is idle below this share of the mean usage of a call's edges.
-        idle_share: f64 = 0.5,
-        /// A call takes no idle relays while more than this share of its viewers are arriving,
-        /// since many relays look idle then.
-        arriving_share: f64 = 0.02,
         /// The most viewers of a region that migrate in one round. Each costs a handshake and its
         /// chains.
         max_migrations: u32 = 256,

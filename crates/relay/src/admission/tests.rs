@@ -64,6 +64,7 @@ impl Home {
             homes,
             reservation: homes.take.base_rate,
             weight: 1.0,
+            comes_with_call: false,
             threshold,
         };
         self.loads.iter().for_each(|load| self.load_table.update(Time(0), load.clone()));
@@ -117,7 +118,7 @@ fn tally<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
 }
 
 const OUT_OF_CPU: CpuRoom =
-    CpuRoom { spare: -0.2, unused: 0.1, seeks_calls: false, is_prompt: true };
+    CpuRoom { spare: -0.2, unused: 0.0, seeks_calls: false, is_prompt: true, is_rushed: false };
 
 #[test]
 fn a_small_call_stays_on_one_shard_of_each_home() {
@@ -176,6 +177,19 @@ fn assignments_count_against_the_cpu_before_any_load_shows_them() {
     let spare = crate::cpu::viewer_cost(Rate::mbps(1.0)) * 49.5;
     home.loads[0].cpu = Some(CpuRoom { spare, ..OUT_OF_CPU });
     assert_eq!(home.admit(200).iter().filter(|endpoints| !endpoints.is_empty()).count(), 50);
+}
+
+#[test]
+fn assignments_that_a_rush_holds_up_go_on_counting() {
+    let admitted_later = |is_rushed| {
+        let mut home = Home::new(1, 10_000.0);
+        let spare = crate::cpu::viewer_cost(Rate::mbps(1.0)) * 49.5;
+        home.loads[0].cpu = Some(CpuRoom { spare, is_rushed, ..OUT_OF_CPU });
+        home.admit(50);
+        home.load_table.update(Time(3_000_000), home.loads[0].clone());
+        home.admit(50).iter().filter(|endpoints| !endpoints.is_empty()).count()
+    };
+    assert_eq!([true, false].map(admitted_later), [0, 50]);
 }
 
 #[test]
@@ -334,18 +348,25 @@ fn a_tour_closes_its_own_share_of_a_wide_gap_and_leaves_a_narrow_one() {
 }
 
 #[test]
-fn a_tour_that_has_all_its_edges_takes_on_a_few_idle_relays_but_no_others() {
-    let targets = |work, arriving| {
-        let mut home = Home::new(50, 80_000.0);
-        (0..32).for_each(|relay| home.fill(relay, 200, 200));
-        (32..50).for_each(|relay| home.fill(relay, 0, work));
-        home.admit(arriving);
+fn a_tour_takes_on_relays_until_it_has_all_its_edges() {
+    let targets = |edges| {
+        let mut home = Home::new(120, 80_000.0);
+        (0..edges).for_each(|relay| home.fill(relay, 6000 / edges as u32, 6000 / edges as u32));
         let migrations = home
             .ask(|home, context| home.load_table.migrations(Time(0), context, &mut home.random));
         tally(migrations.into_iter().map(|(_, migration)| migration.endpoint.relay)).len()
     };
-    assert!((1..=5).contains(&targets(0, 0)));
-    assert_eq!([targets(120, 0), targets(0, 1000)], [0, 0]);
+    assert_eq!([60, 100].map(targets), [34, 0], "18,000 viewers should have 94 edges");
+}
+
+#[test]
+fn the_first_viewers_of_a_heavy_call_are_admitted_although_cameras_have_taken_the_spare_cpu() {
+    let admitted = [0.1, -0.1].map(|unused| {
+        let mut home = Home::new(3, 10_000.0);
+        home.loads.iter_mut().for_each(|load| load.cpu = Some(CpuRoom { unused, ..OUT_OF_CPU }));
+        home.admit(50).iter().filter(|endpoints| !endpoints.is_empty()).count()
+    });
+    assert!((6..12).contains(&admitted[0]) && admitted[1] == 0, "{admitted:?}");
 }
 
 #[test]

@@ -131,6 +131,8 @@ impl CallRouter {
             .for_each(|(&conn, link)| link.send_heartbeat(conn, &load, cx));
         let (me, links) = (cx.shard.id(), &self.call.links);
         self.admissions.load_table.update(cx.now, load);
-        self.admissions.load_table.retain(|relay| relay == me || links.is_alive(cx.now, relay));
+        self.admissions
+            .load_table
+            .retain(cx.now, |relay| relay == me || links.is_alive(cx.now, relay));
     }
 }

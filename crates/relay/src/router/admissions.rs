@@ -291,7 +291,14 @@ impl CallRouter {
             homes.take.base_rate * params().unknown_bases + tiles
         });
         let reservation = reservation + voice_reservation(&self.room.everyone);
-        AdmissionContext { call, homes, reservation, weight: 1.0, threshold }
+        AdmissionContext {
+            call,
+            homes,
+            reservation,
+            weight: 1.0,
+            comes_with_call: false,
+            threshold,
+        }
     }
 
     /// What one viewer needs, once a keyframe has shown how still the picture is.

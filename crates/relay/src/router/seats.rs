@@ -12,6 +12,7 @@ use panorelay_proto::wire::{Message, Newcomer, SeatChange, SeatQuery, SeatUse, V
 use super::CallRouter;
 use super::admission_queue::Request;
 use super::seat_state::{SeatKey, Seats};
+use crate::admission::params::params as admission_params;
 use crate::context::Context;
 use crate::params::room::params;
 use crate::seats::ledger::{Ledger, Reporter, Setting};
@@ -46,8 +47,12 @@ impl CallRouter {
 
     /// Takes what a shard of this relay says of its seats.
     pub(crate) fn on_own_seats(&mut self, changes: Vec<SeatChange>, cx: &mut Context<'_>) {
+        let is_urgent = changes.iter().any(|change| change.usage == SeatUse::Asking);
         changes.into_iter().for_each(|change| self.seats.note(cx.now, change));
-        self.report_seats(cx);
+        // A large call's changes wait for the tick, so that all shards' go in one message.
+        if is_urgent || self.seats.own.len() < admission_params().viewers_per_edge as usize {
+            self.report_seats(cx);
+        }
         self.review_seats(cx);
     }
 

@@ -9,9 +9,11 @@ use std::collections::VecDeque;
 
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::recording::{FrameSet, RecorderMessage};
+use panorelay_proto::unit::Frame;
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::replica::Replica;
+use crate::camera::params::params;
 
 /// More rounds than fit in any RTT. With so many unanswered, no more are begun.
 const MAX_ROUNDS: usize = 32;
@@ -25,9 +27,13 @@ pub(super) struct Confirmations {
     serial: u32,
     asked: FrameSet,
     asked_at: Option<Time>,
+    /// The newest frame that each holder had then.
+    newest: [Option<Frame>; 2],
     /// The least time between two rounds, and whether one is waiting for that to pass.
     pub interval: TimeDelta,
     pub is_put_off: bool,
+    /// How long the last round took.
+    round_trip: Option<TimeDelta>,
     /// Whether no round may begin for now.
     pub gives_way: bool,
     /// Each unanswered round, with the frames that both recorders had acknowledged when it began.
@@ -35,6 +41,14 @@ pub(super) struct Confirmations {
 }
 
 impl Confirmations {
+    /// Two holders sync at different moments, and one round can serve both. So a near camera waits for the
+    /// second sync, in the time that a far one needs for its round trips.
+    fn spacing(&self, newest: [Option<Frame>; 2]) -> TimeDelta {
+        let awaits_sync = newest.iter().zip(&self.newest).any(|(new, old)| new == old);
+        let spare = self.round_trip.map(|it| params().manifest_interval - it * 2.0);
+        spare.filter(|_| awaits_sync).map_or(self.interval, |spare| spare.max(self.interval))
+    }
+
     /// Takes in the holders' latest reports, and begins a round if those have new frames in common.
     /// Returns the frames that both held at one moment, if a round has just shown that.
     pub fn update(
@@ -56,11 +70,16 @@ impl Confirmations {
         while let Some((_, frames)) = self.rounds.pop_front_if(|(serial, _)| *serial <= answered) {
             confirmed = Some(frames.common(&both));
         }
+        if confirmed.is_some() {
+            self.round_trip = self.asked_at.filter(|_| self.rounds.is_empty()).map(|at| now - at);
+        }
         self.asked = self.asked.common(&both);
-        let is_early = self.gives_way || self.asked_at.is_some_and(|at| now - at < self.interval);
+        let newest = [one, other].map(|status| status.held.last());
+        let is_early =
+            self.gives_way || self.asked_at.is_some_and(|at| now - at < self.spacing(newest));
         self.is_put_off = both != self.asked && is_early;
         if both != self.asked && self.rounds.len() < MAX_ROUNDS && !self.is_put_off {
-            self.asked_at = Some(now);
+            (self.asked_at, self.newest) = (Some(now), newest);
             self.serial += 1;
             self.asked = both.clone();
             self.rounds.push_back((self.serial, both));
