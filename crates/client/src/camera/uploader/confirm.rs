@@ -28,7 +28,7 @@ pub(super) struct Confirmations {
     asked: FrameSet,
     asked_at: Option<Time>,
     /// The newest frame that each holder had then.
-    newest: [Option<Frame>; 2],
+    newest: [Frame; 2],
     /// The least time between two rounds, and whether one is waiting for that to pass.
     pub interval: TimeDelta,
     pub is_put_off: bool,
@@ -43,7 +43,7 @@ pub(super) struct Confirmations {
 impl Confirmations {
     /// Two holders sync at different moments, and one round can serve both. So a near camera waits for the
     /// second sync, in the time that a far one needs for its round trips.
-    fn spacing(&self, newest: [Option<Frame>; 2]) -> TimeDelta {
+    fn spacing(&self, newest: [Frame; 2]) -> TimeDelta {
         let awaits_sync = newest.iter().zip(&self.newest).any(|(new, old)| new == old);
         let spare = self.round_trip.map(|it| params().manifest_interval - it * 2.0);
         spare.filter(|_| awaits_sync).map_or(self.interval, |spare| spare.max(self.interval))
@@ -74,7 +74,7 @@ impl Confirmations {
             self.round_trip = self.asked_at.filter(|_| self.rounds.is_empty()).map(|at| now - at);
         }
         self.asked = self.asked.common(&both);
-        let newest = [one, other].map(|status| status.held.last());
+        let newest = [one, other].map(|status| status.held.end());
         let is_early =
             self.gives_way || self.asked_at.is_some_and(|at| now - at < self.spacing(newest));
         self.is_put_off = both != self.asked && is_early;
