@@ -131,8 +131,8 @@ impl ViewerSession {
             assign_pending: false,
             migration_asked_at: now,
             start: 0,
-            starts: RateLimit::new(now, params().start_burst),
-            bytes: RateLimit::new(now, params().bytes_burst),
+            starts: RateLimit::new(now, params().burst),
+            bytes: RateLimit::new(now, params().burst),
             reports: RateLimit::new(now, params().report_burst),
             messages: RateLimit::new(now, params().message_burst),
         }

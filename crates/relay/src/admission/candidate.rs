@@ -85,7 +85,7 @@ impl Candidate {
 
     /// Forgets the assignments that should have shown by now, and old complaints.
     pub fn expire(&mut self, now: Time) {
-        self.avoided.take_if(|at| now - *at >= params().avoid_time);
+        self.avoided.take_if(|at| now - *at >= params().memory);
         self.named.retain(|&at| now - at < params().standby_lag);
         // Those who are held up by a crowd's handshakes will still come.
         let timeout = match self.load.cpu.is_some_and(|cpu| cpu.is_rushed) {

@@ -112,15 +112,21 @@ impl LoadTable {
         let (beside, viewers, region) = (edge.id(), edge.assigned(), exposed.region().to_owned());
         let (mut exposure, step) =
             (exposed.exposure(reservation), reservation / exposed.load.member.capacity);
+        let margin = params().overfull_share - params().committed_share;
+        let edge = edge.load.member.clone();
+        let was_apart = !edge.shares_zone_with(&exposed.load.member);
         // A standby gives up the room that it has, and may find none at a relay that is overfull already.
-        let is_third = |it: &Candidate| ![from, beside].contains(&it.id()) && !it.is_overfull();
+        let is_third = |it: &Candidate| {
+            let would_join_edge = was_apart && edge.shares_zone_with(&it.load.member);
+            ![from, beside].contains(&it.id()) && !it.is_overfull() && !would_join_edge
+        };
         for _ in 0..viewers.div_ceil(params().standby_rounds).min(params().max_migrations) {
             let Some(to) = self.lightest(context, &region, is_third, |it| it.exposure(reservation))
             else {
                 break;
             };
             exposure -= step;
-            if to.exposure(reservation) + step + params().standby_margin > exposure {
+            if to.exposure(reservation) + step + margin > exposure {
                 break;
             }
             let endpoint = to.name_as_standby(now, context.call, viewers, random);

@@ -43,8 +43,9 @@ panorelay_proto::params! {
         block_life: TimeDelta = TimeDelta::ms(1000),
         /// How long a newly assigned standby takes to show in its relay's load report.
         standby_lag: TimeDelta = TimeDelta::ms(600),
-        /// How long one viewer's failure to reach a relay counts against that relay.
-        avoid_time: TimeDelta = TimeDelta::ms(10_000),
+        /// How long a home remembers that a viewer could not reach a relay, or that it had to consider
+        /// more members than usual.
+        memory: TimeDelta = TimeDelta::ms(10_000),
         /// About what share of the top level's bitrate one viewer draws.
         viewer_share: f64 = 0.2,
         /// Pulling a call to one more relay costs about as much as so many viewers.
@@ -75,14 +76,9 @@ panorelay_proto::params! {
         relief_rounds: u32 = 4,
         /// One in so many of a relay's standbys may migrate in each round.
         standby_rounds: u32 = 2,
-        /// A standby migrates only to a relay that a failure would leave less full by this share of
-        /// its egress.
-        standby_margin: f64 = 0.05,
-        /// Rounds of migration are one to two times this apart: long enough for load reports to
-        /// show the last one, and at random so that calls do not act in step.
-        migration_interval: TimeDelta = TimeDelta::ms(1500),
-        /// What replaces `migration_interval` after a round in which nobody migrated.
-        migration_check_interval: TimeDelta = TimeDelta::ms(500),
+        /// Rounds of migration are one to two times this apart, at random so that calls do not act in
+        /// step. After a round that moved viewers it is `assignment_timeout`, so that loads show them.
+        migration_interval: TimeDelta = TimeDelta::ms(500),
         /// How often a home looks again at requests that wait for admission.
         review_interval: TimeDelta = TimeDelta::ms(20),
         /// A request for admission that one home has not answered within this time goes to the
@@ -96,8 +92,6 @@ panorelay_proto::params! {
         answer_timeout: TimeDelta = TimeDelta::ms(400),
         /// How many members a home considers once its usual ones are all crowded.
         crowded_width: usize = 8,
-        /// How long a home goes on considering more members than usual.
-        widened_time: TimeDelta = TimeDelta::ms(10_000),
         /// Until a keyframe of the base has come, each viewer is reserved this many times the
         /// base's bitrate, as for the stillest picture.
         unknown_bases: f64 = 4.0,

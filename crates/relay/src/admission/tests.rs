@@ -298,6 +298,15 @@ fn a_relay_that_returns_to_a_full_cluster_takes_standbys_and_no_newcomers() {
 }
 
 #[test]
+fn no_standby_is_moved_into_the_zone_of_its_edge() {
+    let mut home = after_a_return();
+    home.loads[1].member.zone = "other".into();
+    let migrations =
+        home.ask(|home, context| home.load_table.migrations(Time(0), context, &mut home.random));
+    assert_eq!(tally(migrations.iter().map(|(_, it)| it.beside)), [(Some(RelayId(1)), 256)].into());
+}
+
+#[test]
 fn no_standby_gives_up_its_room_for_a_relay_that_is_overfull() {
     let mut home = after_a_return();
     home.loads.iter_mut().for_each(|load| load.firm = Rate::mbps(880.0));

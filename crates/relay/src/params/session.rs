@@ -30,15 +30,13 @@ panorelay_proto::params! {
         /// The least mean interval between a viewer's starts, each of which resets its feed. The
         /// excess is dropped.
         start_interval: TimeDelta = TimeDelta::ms(200),
-        /// The size of the token bucket for a viewer's starts.
-        start_burst: TimeDelta = TimeDelta::ms(1000),
+        /// The size of the token buckets for a viewer's starts, and for the bytes sent to it.
+        burst: TimeDelta = TimeDelta::ms(1000),
         /// The most that a viewer is sent, as a multiple of its cap, however much of the base it
         /// says that it has lost.
         cap_excess: f64 = 1.2,
         /// A viewer may always be sent this multiple of its base's reservation, whatever its cap.
         base_excess: f64 = 3.0,
-        /// The size of the token bucket for the bytes sent to a viewer.
-        bytes_burst: TimeDelta = TimeDelta::ms(1000),
         /// The least mean interval between a viewer's messages. An excess ends the connection.
         message_interval: TimeDelta = TimeDelta::ms(100),
         /// The size of the token bucket for a viewer's messages. A viewer's own bursts are under half

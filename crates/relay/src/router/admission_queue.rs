@@ -87,17 +87,14 @@ impl AdmissionQueue {
         let widened = self.widened(now);
         let width = move |region| (2 * self.load_table.spread(region) + 1).max(widened);
         let mut regions = self.load_table.regions();
-        let awaited =
-            self.awaited_regions.iter().filter(|&(_, &at)| now - at < params().widened_time);
+        let awaited = self.awaited_regions.iter().filter(|&(_, &at)| now - at < params().memory);
         regions.extend(awaited.map(|(region, _)| region.as_str()));
         regions.into_iter().map(move |region| (region, width(region)))
     }
 
     /// How many it has lately needed to find room.
     pub fn widened(&self, now: Time) -> usize {
-        self.widened
-            .filter(|&(_, at)| now - at < params().widened_time)
-            .map_or(0, |(width, _)| width)
+        self.widened.filter(|&(_, at)| now - at < params().memory).map_or(0, |(width, _)| width)
     }
 
     pub fn deadline(&self) -> Time {

@@ -22,9 +22,9 @@ impl CallRouter {
         let migrations =
             self.admissions.load_table.migrations(cx.now, context, &mut cx.shard.random);
         let pause = if migrations.is_empty() {
-            params().migration_check_interval
-        } else {
             params().migration_interval
+        } else {
+            params().assignment_timeout
         };
         self.admissions.migrate_at = cx.now + pause * (1.0 + cx.shard.random.f64());
         for (from, migration) in migrations {
