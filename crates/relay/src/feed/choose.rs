@@ -52,6 +52,7 @@ impl Feed {
             view: self.predictor.view(),
             forecast,
             bandwidth: self.sender.payload_rate(),
+            gross_gain: (self.sender.rate() / self.sender.payload_rate().max(Rate(1))) as f32,
             cap,
             is_measured: self.sender.is_measured(),
         };

@@ -11,8 +11,8 @@ use crate::frames::RecentFrames;
 
 /// The most unsent or lost runs remembered. Beyond it, the oldest one's track starts over.
 const MAX_PENDING_RUNS: usize = 512;
-/// What is left of a unit that one more burst would finish.
-const LAST_BURST_BYTES: u32 = 2800;
+/// About what one packet carries.
+pub(super) const PACKET_BYTES: u32 = 1400;
 
 /// A unit counts as sent from its first byte on. The rest of it, and what was lost, is *pending*.
 #[derive(Debug)]
@@ -197,7 +197,7 @@ impl SendHistory {
         let most = match due.filter(|due| due.has_shown) {
             Some(due) if due.frame > id.frame => 0,
             Some(_) => header.size / 3 * 2,
-            None => LAST_BURST_BYTES.min(header.size / 2),
+            None => (2 * PACKET_BYTES).min(header.size / 2),
         };
         (header.parent.is_none() && rest <= most).then_some(id)
     }

@@ -1,14 +1,12 @@
 //! The frames that can still reach a viewer in time, and when each is due.
 
 use panorelay_proto::cache::Cache;
-use panorelay_proto::unit::Frame;
+use panorelay_proto::unit::{Frame, MAX_CHAIN_FRAMES};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Due;
 
 /// No more slack than this is counted on, whatever a viewer claims.
 const MAX_SLACK: TimeDelta = TimeDelta::ms(1000);
-/// No while counts as more frames than this. Frames are numbered below 2^31, so sums cannot overflow.
-const MAX_FRAMES_AHEAD: f64 = 1e6;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PlayoutWindow {
@@ -54,12 +52,12 @@ impl PlayoutWindow {
         self.first + self.frames_in(after - self.slack)
     }
 
-    /// How many whole frames fit in a while.
+    /// How many whole frames fit in a while, up to a chain's, so that sums of frames cannot overflow.
     pub fn frames_in(&self, span: TimeDelta) -> Frame {
         if span < self.frame_interval {
             return 0;
         }
-        (span / self.frame_interval).min(MAX_FRAMES_AHEAD) as Frame
+        (span / self.frame_interval).min(MAX_CHAIN_FRAMES.into()) as Frame
     }
 
     /// How many frames it has, up to the 64 that have a bit.

@@ -14,14 +14,10 @@ use super::gaze::{Estimate, Forecast, Target};
 use super::lens::{FOCUS_RADIUS_DEG, Lens, Outline, Patch, SPACINGS_DEG};
 use super::params::params;
 
-/// A tile that is no more likely than this to be seen is left out.
-const NEGLIGIBLE_CHANCE: f32 = 0.025;
 /// The chance that a jumpy viewer soon sees a given tile on the horizon.
 const JUMP_CHANCE: f32 = 0.2;
 /// A view is narrow if its edge is within this many radians of the focus.
 const NARROW: f32 = 0.15;
-/// The most layouts whose points are kept for sharing.
-const MAX_SHARED: usize = 16;
 
 /// What one tile is to one viewer.
 #[derive(Clone, Copy, Debug)]
@@ -60,7 +56,7 @@ impl TilePoints {
         if let Some(points) = shared.iter().find(|points| points.layout == layout) {
             return points.clone();
         }
-        shared.truncate(MAX_SHARED - 1);
+        shared.retain(|points| Arc::strong_count(points) > 1);
         shared.insert(0, Arc::new(Self::new(layout)));
         shared[0].clone()
     }
@@ -142,7 +138,7 @@ impl TilePoints {
             }
             let seen_later = it.later * outline.view_solid_angle / patch.solid_angle;
             let mut chances = it.look.into_iter().chain(it.seen).chain([seen_later]);
-            chances.any(|chance| chance > NEGLIGIBLE_CHANCE).then_some(it)
+            chances.any(|chance| chance > params().least_chance / 2.0).then_some(it)
         })
     }
 

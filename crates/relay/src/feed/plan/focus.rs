@@ -64,13 +64,15 @@ impl Focus {
             // The estimate of a bandwidth is far steadier than the number of tiles that are looked at.
             let (bandwidth, hysteresis) =
                 if is_held { (link.present, params.hysteresis) } else { (link.lasting, 0.0) };
+            // Parity comes and goes, and is no reason to change the level.
+            let bandwidth = bandwidth * it.gross_gain;
             let [all_bits, lacking_bits] = keyframe_bits(it, items, level);
             // Only the top level must leave room for entering it. A fall from the middle is too plain to see.
             let entering = if level == Level::Top { all_bits * params.entry_rate } else { 0.0 };
             let is_affordable = level <= weights.highest_focus.min(it.view.limits.highest_level())
-                && bitrate(widest, level) <= bandwidth * (weights.focus_fill + hysteresis / 5.0)
+                && bitrate(widest, level) <= bandwidth * (weights.focus_fill + hysteresis / 7.0)
                 && bitrate(looked, level) + entering
-                    <= bandwidth * (weights.focus_fill * params.crowded_gain + hysteresis / 2.0);
+                    <= bandwidth * (params.spare_fill + hysteresis * 0.7);
             let since = &mut self.affordable_since[level.index()];
             *since = if is_affordable { it.now.min(*since) } else { Time::NEVER };
             // As in the ski rental problem, a rise waits as long as its keyframes would take.
@@ -85,6 +87,11 @@ impl Focus {
         }
         self.level = chosen;
         self.appetite = Rate(bitrate(2.0 * widest.max(looked), Level::Top) as i64);
+    }
+
+    /// How many tiles have lately been looked at.
+    pub fn tiles(&self) -> f32 {
+        self.looked.map_or(0.0, |(tiles, _)| tiles)
     }
 
     /// The focus's level, or the one before while a rise has yet to prove lasting.

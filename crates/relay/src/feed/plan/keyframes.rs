@@ -8,6 +8,7 @@ use panorelay_proto::units::TimeDelta;
 use smallvec::SmallVec;
 
 use super::attention::TilePoints;
+use super::focus::Focus;
 use super::offers::is_usable;
 use super::params::params;
 use super::request::deadline_offset;
@@ -15,8 +16,6 @@ use super::situation::Situation;
 
 /// Few links send more between two plans.
 const MOST: usize = 6;
-/// A link that carries a keyframe in much less than this can wait until it is needed.
-const QUICK: TimeDelta = TimeDelta::ms(20);
 
 /// A keyframe that is worth sending ahead.
 #[derive(Clone, Copy, Debug)]
@@ -24,8 +23,6 @@ pub struct Keyframe {
     pub id: UnitId,
     /// It counts as due this much later than the newest frame.
     pub deadline_offset: TimeDelta,
-    /// If not, it only fills up bursts that go anyway.
-    pub is_worth_a_burst: bool,
 }
 
 pub type Keyframes = SmallVec<[Keyframe; MOST]>;
@@ -34,7 +31,7 @@ pub type Keyframes = SmallVec<[Keyframe; MOST]>;
 pub fn likeliest(
     it: &Situation<'_>,
     points: &TilePoints,
-    focus: Level,
+    focus: &Focus,
     is_unsteady: bool,
 ) -> Keyframes {
     let params = params();
@@ -44,8 +41,8 @@ pub fn likeliest(
     let speed_deg_s = params.stray_deg_s + gain * it.forecast.activity_deg_s;
     let levels = match is_unsteady {
         _ if it.is_slow_device() => &[],
-        true => &Level::ALL[..=focus.index()],
-        false => std::slice::from_ref(&focus),
+        true => &Level::ALL[..=focus.level.index()],
+        false => std::slice::from_ref(&focus.level),
     };
     let mut found: SmallVec<[Keyframe; 32]> = SmallVec::new();
     for (tile, [aside_deg, above_deg]) in points.gaps_deg(it.forecast.estimates[2].gaze) {
@@ -59,9 +56,10 @@ pub fn likeliest(
             let life_s = next.saturating_sub(shown) as f32 / fps;
             // The view strays like a random walk.
             let mut worth = in_reach * chance_beyond(aside_deg, speed_deg_s * life_s.sqrt());
-            if level == focus {
+            if level == focus.level {
+                // A link that carries a whole focus's keyframes quickly can wait until they are needed.
                 let takes = it.bandwidth.time_for(it.cache.keyframe_bytes(track) as usize);
-                worth *= (takes / QUICK).min(1.0).powi(2) as f32;
+                worth *= ((takes / params.quick_entry) as f32 * focus.tiles()).min(1.0).powi(2);
             } else {
                 worth *= life_s / (life_s + params.level_change_s);
             }
@@ -74,8 +72,7 @@ pub fn likeliest(
                 let worth = if it.history.has(id) { 2.0 * worth } else { worth };
                 found.push(Keyframe {
                     id,
-                    deadline_offset: deadline_offset(worth * params.optional_worth),
-                    is_worth_a_burst: worth > params.keyframe_burst_chance,
+                    deadline_offset: deadline_offset(worth * params.optional_worth / 2.0),
                 });
             }
         }

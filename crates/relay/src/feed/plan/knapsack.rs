@@ -14,8 +14,6 @@ use super::situation::{Situation, Weights};
 
 /// A tile with less than this share of itself in the viewport may be wholly outside it.
 pub const SURELY_SEEN: f32 = 0.125;
-/// One with less than this is most likely outside.
-const HARDLY_SEEN: f32 = 0.05;
 /// The keyframes and reference frames of a track are about this share of its bits.
 const REFERENCE_SHARE: f32 = 0.7;
 
@@ -176,8 +174,11 @@ pub fn fill(items: &mut [Item], focus: Level, mut budget: Budget) {
         let bandwidth = if step.from.is_none() { budget.peak } else { link.present };
         let room = match step.need {
             // Tiles that enter the focus may overfill the link: others are leaving it.
-            Need::Focus => bandwidth * (1.0 + params.hysteresis + hysteresis),
-            Need::Cover => bandwidth * (params.cover_fill + hysteresis),
+            Need::Focus | Need::Cover => {
+                let overfill = 1.0 + params.hysteresis - params.cover_fill;
+                let sureness = (2.0 * item.look()).min(1.0);
+                bandwidth * (params.cover_fill + overfill * sureness + hysteresis)
+            }
             Need::Spare if is_held => link.present * (spare_fill + hysteresis),
             Need::Spare => link.trusted * spare_fill,
         };
@@ -200,7 +201,7 @@ pub fn favour_focus(items: &mut [Item], it: &Situation<'_>) {
     // Not so where the best counts.
     let spares_nothing = is_narrow(it.view.fov_deg) && !it.has_errors();
     for item in items.iter_mut().filter(|item| !item.attention.touches_focus) {
-        if spares_nothing && item.attention.seen[0] < HARDLY_SEEN {
+        if spares_nothing && item.attention.seen[0] < params().least_chance {
             item.level = None;
         } else if item.attention.seen[0] < SURELY_SEEN {
             // With the lowest level outside, no lost packet in the focus leaves the outside the sharper.

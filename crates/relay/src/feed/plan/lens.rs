@@ -21,7 +21,7 @@ const LEAST_SPREAD: f32 = 0.2;
 /// A tile that is this many spreads beyond the viewport is not sampled.
 const NEGLIGIBLE_SPREADS: f32 = 2.0;
 /// The noticeable share of the focus grows by this much for each degree of spread.
-const NOTICEABLE_GROWTH: f32 = 0.002;
+const NOTICEABLE_GROWTH: f32 = 0.0028;
 /// The rim of a focus is traced with this many points on each side, this many radians outside it.
 const RIM_POINTS: u8 = 8;
 const RIM_MARGIN: f32 = 0.04;

@@ -38,14 +38,12 @@ use self::knapsack::{Budget, Item};
 use self::link::{Bandwidth, LinkHistory};
 use self::offers::{ErrorModel, Offers};
 use self::params::params;
-use self::precedence::GRAZED;
 pub(super) use self::precedence::Precedence;
 pub(super) use self::request::{Purpose, TileRequest};
 pub(super) use self::situation::Situation;
 
-/// A plan is kept while the forecast stays the same and the bandwidth within this share, but for no
+/// A plan is kept while the forecast stays the same and the bandwidth within `hysteresis`, but for no
 /// longer than this. It would cost as much as a burst to make one for each.
-const SAME_BANDWIDTH: f64 = 0.1;
 const LONGEST_KEPT: TimeDelta = TimeDelta::ms(200);
 /// About what a small unit takes on the wire beside its own bytes.
 const UNIT_HEADER_BYTES: usize = 16;
@@ -121,7 +119,7 @@ impl Plan {
         if self.made.is_some_and(|(at, forecast, bandwidth)| {
             it.now - at < LONGEST_KEPT
                 && it.forecast.is_like(&forecast)
-                && (steady - bandwidth).0.abs() <= (bandwidth * SAME_BANDWIDTH).0
+                && (steady - bandwidth).0.abs() <= (bandwidth * f64::from(params().hysteresis)).0
         }) {
             return self.link.note(steady);
         }
@@ -148,8 +146,7 @@ impl Plan {
         }
         request::add_target(&self.points, &context, &mut self.requests);
         if it.now >= self.keyframes_due {
-            self.keyframes =
-                keyframes::likeliest(it, &self.points, self.focus.level, link.is_unsteady);
+            self.keyframes = keyframes::likeliest(it, &self.points, &self.focus, link.is_unsteady);
             self.keyframes_due = it.now + LONGEST_KEPT * 0.5;
         }
         self.requests.sort_unstable_by_key(|request| (request.deadline_offset, request.purpose));
@@ -192,11 +189,12 @@ impl Plan {
                 && !it.has_errors()
                 && items[limits.tiles()..]
                     .iter()
-                    .any(|it| it.attention.look[0] >= GRAZED && it.is_in_view());
+                    .any(|it| it.attention.look[0] >= params().least_chance && it.is_in_view());
             let prefetches = limits.tiles() > 0 && !is_focus_short;
             let mut places = 0..limits.tiles();
-            let is_ahead =
-                |it: &Item| !it.is_in_view() || it.look() > it.attention.look[0] + GRAZED;
+            let is_ahead = |it: &Item| {
+                !it.is_in_view() || it.look() > it.attention.look[0] + params().least_chance
+            };
             items.retain(|it| places.next().is_some() || (is_ahead(it) && prefetches));
         }
         items

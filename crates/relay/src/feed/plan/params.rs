@@ -14,12 +14,8 @@ panorelay_proto::params! {
         alike_deg: f32 = 3.5,
         /// How fast the view strays sideways from its forecast, even from rest. Up and down it is half.
         stray_deg_s: f32 = 6.0,
-        /// The further error on the way to a known stop, as a share of the distance that is predicted.
-        stray_share: f32 = 0.15,
         /// How far the view may have strayed sideways by the time that a new chain has paid off.
         later_spread_deg: f32 = 30.0,
-        /// The logarithm of how much likelier a crowd's turns must be with a common target than without.
-        crowd_evidence: f32 = 4.0,
         /// With this much of that evidence for each viewer, any other is as likely as not to follow.
         crowd_share: f32 = 0.15,
         /// The share of the focus from which a tile counts as looked at.
@@ -31,23 +27,19 @@ panorelay_proto::params! {
         least_seen: f32 = 0.015,
         /// A tile is due once its chance of being looked at is this share of the highest to come.
         ready_share: f32 = 0.25,
-        /// How much of the link may go to one level for the whole focus, wherever the view turns.
-        focus_fill: f32 = 0.775,
-        /// How many times fuller the link may be while the focus has more tiles than on the horizon.
-        crowded_gain: f32 = 1.1,
+        /// How much of the link, headers and parity included, may go to one level for the whole focus,
+        /// wherever the view turns.
+        focus_fill: f32 = 0.725,
         /// How often each tile of the focus is replaced by one that must be entered, each second.
         entry_rate: f32 = 0.22,
         /// `focus_fill` where the camera measures errors. Tiles then rise above that level by their worth.
-        measured_focus_fill: f32 = 0.4,
+        measured_focus_fill: f32 = 0.39,
         /// How much of it may be filled once the viewport is covered too, and what may be looked at next.
         cover_fill: f32 = 0.9,
         /// How much of a link may be filled with higher levels. The rest is left for turns.
         spare_fill: f32 = 0.8,
-        /// `spare_fill` for a steady link where the camera measures errors. Tiles out of view then hold the
-        /// room for turns: they are the first to give way.
-        measured_fill: f32 = 0.9,
         /// `spare_fill` for a link that has lately fallen.
-        unsteady_fill: f32 = 0.65,
+        unsteady_fill: f32 = 0.68,
         /// How much of its share of a short relay a viewer counts on for levels above the lowest.
         /// A share, unlike a link, never has room for the peaks that keyframes make.
         share_fill: f32 = 0.6,
@@ -65,8 +57,9 @@ panorelay_proto::params! {
         later_weight: f32 = 0.7,
         /// What frames that only make a tile better are worth, beside those that it needs.
         optional_worth: f32 = 0.15,
-        /// On a steady link, a tile in view is entered at its planned level if that takes no longer.
-        quick_entry: TimeDelta = TimeDelta::ms(100),
+        /// A tile is entered at its planned level at once if that takes the link no longer. Otherwise
+        /// a lower level may come first.
+        quick_entry: TimeDelta = TimeDelta::ms(90),
         /// A level is not worth having if its keyframe takes the link longer: the base would show.
         longest_keyframe: TimeDelta = TimeDelta::ms(130),
         /// A rare keyframe may take up to three times as long, but no more than this share of the time until the next.
@@ -80,13 +73,6 @@ panorelay_proto::params! {
         trust_after: TimeDelta = TimeDelta::ms(1500),
         /// How much later a unit counts as due, for each halving of its worth.
         offset_per_halving: TimeDelta = TimeDelta::ms(80),
-        /// Tiles are entered together, as the focus, if their worth is within so many halvings of the most.
-        focus_halvings: f64 = 0.4,
-        /// How long an entry waits for a keyframe instead of sending a chain, for each halving of its worth.
-        keyframe_wait: TimeDelta = TimeDelta::ms(80),
-        /// A tile of the focus is first entered at a lower level if that takes the link this much less
-        /// time than its own, even counted twice.
-        bridge_saving: TimeDelta = TimeDelta::ms(80),
         /// How much earlier the base and the sound count as due.
         base_head_start: TimeDelta = TimeDelta::ms(80),
         /// `base_head_start` on a link that has room for the base, and that no other flow takes much of.
@@ -94,11 +80,9 @@ panorelay_proto::params! {
         /// On such a link, the tiles that go before a frame of the base leave it this long to spare.
         base_margin: TimeDelta = TimeDelta::ms(20),
         /// An idle link carries the keyframes that are at least this likely to be needed.
-        keyframe_chance: f32 = 0.04,
-        /// From this chance on, a keyframe gets bursts of its own.
-        keyframe_burst_chance: f32 = 0.1,
+        keyframe_chance: f32 = 0.09,
         /// A jumpy viewer's speed counts this many times in that chance: its turns leave no time to fetch anything.
-        jumpy_gain: f32 = 4.0,
+        jumpy_gain: f32 = 6.0,
         /// An unsteady link is as likely as not to bring the focus to a given lower level within this long.
         level_change_s: f32 = 4.0,
     }

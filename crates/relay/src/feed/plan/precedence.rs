@@ -8,12 +8,11 @@ use smallvec::SmallVec;
 
 use super::attention::{Attention, is_narrow};
 use super::knapsack::{Item, SURELY_SEEN};
+use super::params::params;
 use super::situation::Situation;
 
 /// A narrow view is never far from losing a tile, so one counts as outside until this much of it is seen.
 const SURELY_SEEN_IF_NARROW: f32 = 0.5;
-/// From this chance of being looked at, a tile may well touch the focus.
-pub const GRAZED: f32 = 0.04;
 
 /// Which tiles give way to which. Both lists are empty while the view turns.
 #[derive(Debug, Default)]
@@ -39,7 +38,7 @@ impl Precedence {
             // A tile at a narrow view's edge may be in the focus or outside, so those go together or not at all.
             let (in_focus, is_outside) = match is_narrow {
                 true => (touches_focus, look < 0.5 && seen < SURELY_SEEN_IF_NARROW),
-                false => (look >= GRAZED && seen >= SURELY_SEEN, seen < SURELY_SEEN),
+                false => (look >= params().least_chance && seen >= SURELY_SEEN, seen < SURELY_SEEN),
             };
             precedence.focus.extend(in_focus.then_some(tile));
             precedence.outside.extend((is_outside && item.level.is_some()).then_some(tile));

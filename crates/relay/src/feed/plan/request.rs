@@ -59,9 +59,11 @@ impl TileRequest {
     }
 }
 
-/// How much later than they are units of this worth count as due.
+/// How much later than they are units of this worth count as due. A slight doubt counts for little,
+/// since the focus is soft if any one of its likely tiles is lacking.
 pub fn deadline_offset(worth: f32) -> TimeDelta {
-    params().offset_per_halving * f64::from(-worth.clamp(1e-6, 1.0).log2())
+    let halvings = -worth.clamp(1e-6, 1.0).log2();
+    params().offset_per_halving * f64::from(halvings * (halvings / 2.0).min(1.0))
 }
 
 /// What the requests of all tiles have in common.

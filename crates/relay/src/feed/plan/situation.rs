@@ -20,6 +20,8 @@ pub struct Situation<'a> {
     /// The rate at which the link carries units, and whether that has been measured.
     pub bandwidth: Rate,
     pub is_measured: bool,
+    /// The link's whole rate over `bandwidth`. The rest goes to headers and parity.
+    pub gross_gain: f32,
     /// The viewer's share of its relay's egress.
     pub cap: Rate,
 }
@@ -68,7 +70,8 @@ impl Situation<'_> {
                 focus_fill: params.measured_focus_fill,
                 // Keyframes of the top level would crowd out the rest of the view.
                 highest_focus: Level::Middle,
-                spare_fill: params.measured_fill,
+                // Tiles out of view hold the room for turns: they are the first to give way.
+                spare_fill: params.cover_fill,
                 cover: params.measured_cover_worth,
                 later: params.later_weight,
             }

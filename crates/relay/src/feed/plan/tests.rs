@@ -4,7 +4,7 @@ use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::{Catalog, TrackInfo};
 use panorelay_proto::sample;
 use panorelay_proto::sphere::Gaze;
-use panorelay_proto::wire::{Limits, View};
+use panorelay_proto::wire::{Limits, Stop, View};
 
 use super::*;
 use crate::feed::history::SendHistory;
@@ -23,6 +23,7 @@ struct Viewer {
     view: View,
     now: Time,
     is_measured: bool,
+    gross_gain: f32,
     cap: Rate,
 }
 
@@ -37,6 +38,7 @@ impl Viewer {
             history,
             view,
             is_measured: true,
+            gross_gain: 1.06,
             now: Time(0),
             cap: Rate::UNLIMITED,
         };
@@ -62,6 +64,15 @@ impl Viewer {
         assert!(self.cache.set_catalog(Arc::new(catalog)));
     }
 
+    /// Gives every track a keyframe of so many bytes.
+    fn add_keyframes(&mut self, frame: u32, size: u32) {
+        for track in sample::take().tracks() {
+            let mut keyframe = sample::unit(track, frame);
+            keyframe.header.size = size;
+            assert!(self.cache.insert(Arc::new(keyframe)));
+        }
+    }
+
     /// Plans for so long on a link of this bandwidth.
     fn watch(&mut self, mbps: f64, ms: i64) -> &mut Self {
         for _ in 0..ms / 20 {
@@ -75,6 +86,7 @@ impl Viewer {
                 view: &view,
                 forecast: predictor.forecast(TimeDelta::ms(40)),
                 bandwidth: Rate::mbps(mbps),
+                gross_gain: self.gross_gain,
                 is_measured: self.is_measured,
                 cap: self.cap,
             });
@@ -295,14 +307,40 @@ fn a_still_scene_does_not_raise_the_focus_beyond_what_its_declared_bitrates_allo
 }
 
 #[test]
+fn parity_does_not_lower_the_focuss_level() {
+    let levels = [1.06, 1.2].map(|gross_gain| {
+        let mut viewer = Viewer { gross_gain, ..Viewer::new(Limits::default()) };
+        viewer.watch(15.0, 3000).plan.focus.level
+    });
+    assert_eq!(levels, [Middle, Top]);
+}
+
+#[test]
+fn a_rise_waits_the_longer_the_larger_its_keyframes_are() {
+    let levels = [20_000, 400_000].map(|size| {
+        let mut viewer = Viewer::new(Limits::default());
+        viewer.add_keyframes(32, size);
+        viewer.watch(12.0, 2000);
+        [600, 1000].map(|ms| viewer.watch(22.0, ms).plan.focus.level)
+    });
+    assert_eq!(levels, [[Top, Top], [Middle, Top]]);
+}
+
+#[test]
+fn a_tile_that_the_view_is_leaving_is_urgent_only_until_then() {
+    let mut viewer = Viewer::new(Limits::default());
+    let stop = Stop { gaze: Gaze::new(50.0, 0.0), at: Time(1_400_000) };
+    viewer.watch(25.0, 1000).view.stop = Some(stop);
+    let requests = &viewer.watch(25.0, 20).plan.requests;
+    let is_left = |tile| requests.iter().find(|it| it.tile == tile).unwrap().needed_until.is_some();
+    assert_eq!(FOCUS.map(is_left), [true, false, true, false]);
+}
+
+#[test]
 fn keyframes_are_fetched_the_farther_from_the_view_the_longer_they_last() {
     let fetched = |interval, mbps| {
         let (mut viewer, mut tiles) = (Viewer::new(Limits::default()), BTreeSet::new());
-        for track in sample::take().tracks() {
-            let mut keyframe = sample::unit(track, interval);
-            keyframe.header.size = 80_000;
-            assert!(viewer.cache.insert(Arc::new(keyframe)));
-        }
+        viewer.add_keyframes(interval, 80_000);
         for _ in 0..10 {
             for Keyframe { id, .. } in viewer.watch(mbps, 300).plan.keyframes.clone() {
                 viewer.history.mark(id);
@@ -311,8 +349,8 @@ fn keyframes_are_fetched_the_farther_from_the_view_the_longer_they_last() {
         }
         tiles
     };
-    let [brief, lasting] = [32, 128].map(|interval| fetched(interval, 25.0));
-    assert!(fetched(128, 500.0).is_empty(), "so fast a link can wait until they are needed");
+    let [brief, lasting] = [32, 512].map(|interval| fetched(interval, 25.0));
+    assert!(fetched(512, 500.0).is_empty(), "so fast a link can wait until they are needed");
     assert!(brief.is_subset(&lasting) && brief.len() < lasting.len(), "{brief:?} {lasting:?}");
     assert!(lasting.iter().all(|&(tile, level)| tile != Tile(8) && level == Top));
 }

@@ -126,7 +126,8 @@ impl CommonTarget {
         let best = (0..SECTORS).max_by(|&a, &b| self.evidence[a].total_cmp(&self.evidence[b]))?;
         let [left, peak, right] =
             [SECTORS - 1, 0, 1].map(|step| self.evidence[(best + step) % SECTORS]);
-        (peak > params().crowd_evidence).then(|| {
+        // One of so many sectors has this much by chance.
+        (peak > (SECTORS as f32).ln()).then(|| {
             // The top of the parabola through the three.
             let shift = (right - left) / (4.0 * peak - 2.0 * (left + right)).max(f32::EPSILON);
             let yaw_deg = (best as f32 + shift) * sector_deg() - 180.0;

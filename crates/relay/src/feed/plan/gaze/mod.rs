@@ -14,15 +14,11 @@ use panorelay_proto::wire::{Stop, View};
 use self::crowd::TurnEnd;
 pub use self::crowd::{CommonTarget, Target};
 use self::motion::{BLUR_DEG_S, MOVING_DEG_S, Motion};
-use self::network::{Course, Expectation};
+use self::network::{AHEAD_S, Course, Expectation};
 use super::params::params;
 
 /// A fast turn that has begun is over within about this long.
 const FAST_TURN: TimeDelta = TimeDelta::ms(200);
-/// The network's answer for this far ahead is taken for such a turn's end.
-const TURN_OVER_S: f32 = 0.275;
-/// A longer gap between two reports counts as this long.
-const LONGEST_GAP_S: f32 = 0.2;
 /// No movement is taken to last longer than this, whatever a viewer says.
 const LATEST_STOP: TimeDelta = TimeDelta::ms(10_000);
 /// The view rests while it is slower than this.
@@ -30,7 +26,7 @@ const RESTING_DEG_S: f32 = 25.0;
 /// Below this speed it may well be at rest by the time that what is sent now is shown.
 const DRIFTING_DEG_S: f32 = 50.0;
 /// The moments that are forecast, as shares of the horizon.
-const MOMENTS: [f32; 3] = [0.0, 0.65, 1.0];
+const MOMENTS: [f32; 3] = [0.17, 0.65, 1.0];
 /// Two estimates are alike if they are within `alike_deg` and this share of their spread.
 const ALIKE_SPREADS: f32 = 0.4;
 /// How long a viewer who has made a fast turn is expected to make more.
@@ -51,7 +47,7 @@ pub struct Estimate {
 /// Where the view is expected while what is sent now is on the screen.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Forecast {
-    /// As the next burst arrives, soon after, and by when a chain begun now is surely complete.
+    /// Just after the next burst arrives, when the newest frame is due, and by when a chain begun now is surely complete.
     pub estimates: [Estimate; 3],
     pub speed_deg_s: f32,
     /// Whether this viewer has lately made a turn too fast to follow, and so may make another.
@@ -132,7 +128,7 @@ impl Predictor {
         if elapsed <= TimeDelta::ZERO {
             return;
         }
-        (self.step_s, self.course) = ((elapsed.as_secs() as f32).min(LONGEST_GAP_S), None);
+        (self.step_s, self.course) = (elapsed.as_secs() as f32, None);
         self.motion.observe(&before, &view, self.step_s);
         let [reported, smooth] =
             [view.velocity_deg_s, self.motion.smooth_velocity()].map(|it| view.gaze.length_deg(it));
@@ -154,8 +150,9 @@ impl Predictor {
         self.target = target.filter(|it| it.chance >= 2.0 * params().least_chance);
     }
 
+    /// A fast turn is over by the middle one of the network's moments.
     fn turn_end(&mut self) -> TurnEnd {
-        let Estimate { gaze, spread_deg, .. } = self.learned(0.0, TURN_OVER_S);
+        let Estimate { gaze, spread_deg, .. } = self.learned(0.0, AHEAD_S[2]);
         TurnEnd { gaze, spread_deg: spread_deg[0] }
     }
 
@@ -225,8 +222,10 @@ impl Predictor {
         let whole_deg = self.view.gaze.offset_deg(stop.gaze);
         let left = (1.0 - ahead_s / takes_s).max(0.0);
         let speed_deg_s = 2.0 * left * self.view.gaze.length_deg(whole_deg) / takes_s.max(1e-3);
-        let error_deg =
-            spread_deg + (params().stray_deg_s + params().stray_share * speed_deg_s) * lead_s;
+        // The way there is far less sure than its end.
+        let error_deg = spread_deg
+            + params().stray_deg_s * lead_s
+            + params().spread_gain * left * left * speed_deg_s * lead_s;
         let expected = Expectation {
             moved_deg: whole_deg.map(|whole| whole * (1.0 - left * left)),
             spread_deg: [error_deg, error_deg / 2.0],

@@ -6,7 +6,7 @@
 pub const INPUTS: usize = 23;
 const HIDDEN: usize = 48;
 /// The moments that it forecasts.
-const AHEAD_S: [f32; 5] = [0.075, 0.15, 0.275, 0.5, 0.9];
+pub const AHEAD_S: [f32; 5] = [0.075, 0.15, 0.275, 0.5, 0.9];
 const OUTPUTS: usize = 5 * AHEAD_S.len();
 
 const WEIGHT_BYTES: &[u8] = include_bytes!("weights.f32");
