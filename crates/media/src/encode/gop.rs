@@ -30,8 +30,6 @@ pub(super) struct Gop {
     pub chain_bytes: f64,
     /// None unless the keyframe is a long-term reference.
     pub refreshes: Option<Refreshes>,
-    /// Frames between the refresh frames of a group that is not still; 0 if it has none.
-    pub moving_refresh: Frame,
     /// Whether the track started or resumed with this group.
     pub is_first: bool,
     pub next: Frame,
@@ -39,10 +37,7 @@ pub(super) struct Gop {
 
 impl Gop {
     pub fn is_refresh(&self, nth: Frame) -> bool {
-        match self.moving_refresh {
-            0 => self.refreshes.is_some() && is_refresh(nth),
-            every => nth > MOVING_LAYERS.period() && nth.is_multiple_of(every),
-        }
+        self.refreshes.is_some() && is_refresh(nth)
     }
 
     /// Whether its frames may be predicted from ones that are seconds old.
