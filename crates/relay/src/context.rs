@@ -1,5 +1,6 @@
 //! The state and the network that every part of a shard may use.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -34,6 +35,8 @@ use crate::params::session::params;
 pub(super) struct ShardState {
     pub config: Config,
     pub members: Arc<[Member]>,
+    /// What [`Self::threshold`] is with those members.
+    pub threshold: OnceCell<f64>,
     pub summary: Arc<Summary>,
     /// The secrets of tickets, the generation of the keys, and the expiry of a new ticket, as of this tick.
     pub secrets: Vec<Secret>,
@@ -99,6 +102,7 @@ impl ShardState {
         let budgets = vec![share; shards];
         Self {
             members: Arc::new([config.member.clone()]),
+            threshold: OnceCell::new(),
             summary: Arc::new(Summary { work: vec![0; shards], budgets, ..Summary::default() }),
             key_generation: config.authority.generation(),
             secrets: config.authority.secrets(),
@@ -143,7 +147,7 @@ impl ShardState {
 
     /// The share of its egress that this relay may commit, if all listed members live.
     pub fn threshold(&self) -> f64 {
-        threshold(&self.members, &self.config.member.region, &[])
+        *self.threshold.get_or_init(|| threshold(&self.members, &self.config.member.region, &[]))
     }
 
     pub fn is_draining(&self) -> bool {

@@ -114,6 +114,8 @@ pub struct Shard {
     /// Likewise, and only with a catalog.
     sweepers: Vec<Sweeper>,
     redundancy: Redundancy,
+    /// What follows from that and the members, until either changes.
+    shares: Option<Shares>,
     tick_at: Time,
     /// Whether the operator has asked for a drain. A slow relay also drains by itself, until it is well.
     is_told_to_drain: bool,
@@ -132,6 +134,7 @@ impl Shard {
                 .then(|| (Accounts::new(now, config.member.ports.len()), CpuAccount::new(now))),
             sweepers: Vec::new(),
             redundancy: Redundancy::default(),
+            shares: None,
             tick_at: now,
             is_told_to_drain: false,
             state: ShardState::new(now, config),
@@ -142,12 +145,13 @@ impl Shard {
     pub fn set_members(&mut self, now: Time, members: Arc<[Member]>) {
         if !members.is_empty() && members != self.state.members {
             (self.state.members, self.tick_at) = (members, self.tick_at.min(now));
+            (self.shares, self.state.threshold) = Default::default();
         }
     }
 
     /// Tells the first shard how many replicas the recorder makes.
     pub fn set_redundancy(&mut self, redundancy: Redundancy) {
-        self.redundancy = redundancy;
+        (self.redundancy, self.shares) = (redundancy, None);
     }
 
     /// Says how hard the threads have lately worked. Until then, the CPU is taken to have no limit.
@@ -356,7 +360,9 @@ impl Shard {
         accounts.shards[0] = usage;
         let mut summary = accounts.settle(now, state.config.member.capacity);
         let handover = handovers::settle(&accounts.shards, state, &mut summary);
-        let shares = Shares::among(&state.members, &state.config.member.region, self.redundancy);
+        let shares = *self.shares.get_or_insert_with(|| {
+            Shares::among(&state.members, &state.config.member.region, self.redundancy)
+        });
         summary.cpu = cpu.settle(now, accounts.shards.iter().map(|it| &it.cpu), shares, handover);
         let is_too_slow = summary.cpu.is_some_and(|cpu| cpu.is_too_slow);
         if is_too_slow != was_too_slow {

@@ -1,6 +1,6 @@
 //! The whole cluster at one moment. Any relay works it out, when asked, by asking all the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -107,6 +107,9 @@ pub struct CallLine {
     pub viewers: usize,
     /// The relays that send to them.
     pub edges: Vec<RelayId>,
+    /// The relays other than its homes that pass it on to further relays.
+    #[serde(default)]
+    pub forwarders: BTreeSet<RelayId>,
 }
 
 /// Frames of a take that lack a second copy.
@@ -178,6 +181,7 @@ impl ClusterStatus {
                     (call.take, call.recorded) = (part.take, part.record);
                     call.uplink = part.uplink;
                 }
+                call.forwarders.extend(part.paths.iter().flat_map(|path| path.iter().skip(1)));
                 call.live |= part.camera;
                 call.viewers += part.viewers;
                 if part.viewers > 0 && call.edges.last() != Some(&relay) {
@@ -210,8 +214,8 @@ impl ClusterStatus {
 
 impl CallLine {
     fn new(call: &CallName) -> Self {
-        let (take, homes, live, recorded, uplink, viewers, edges) = Default::default();
-        Self { call: call.clone(), take, homes, live, recorded, uplink, viewers, edges }
+        let (take, homes, live, recorded, uplink, viewers, edges, forwarders) = Default::default();
+        Self { call: call.clone(), take, homes, live, recorded, uplink, viewers, edges, forwarders }
     }
 }
 

@@ -72,8 +72,10 @@ impl CallRouter {
         let mut wanted: Vec<_> = self.call.homes.iter().flat_map(|homes| homes.relays()).collect();
         let frame =
             self.call.homes.as_ref().map_or(TimeDelta::ZERO, |homes| homes.take.frame_interval());
-        let stalled =
-            has_subscribers && cx.now - self.call.advanced > params().load_interval + frame;
+        // A relay deep in a tree leaves the search to those above it, which pass on what they find.
+        let stalled = has_subscribers
+            && cx.now - self.call.advanced > params().load_interval + frame
+            && !self.call.links.open.values().any(|link| link.dialled && link.is_quiet());
         let missing = wanted.iter().any(|&home| self.call.links.is_missing(cx.now, home));
         let width = if self.call.is_home(cx) {
             DIRECTORY_WIDTH

@@ -38,7 +38,8 @@ impl CallRouter {
         let records = !self.call.sources.is_empty()
             && self.call.homes.as_ref().is_none_or(|homes| homes.record.is_on());
         usage.recordings += if records { cpu_params().recording } else { 0.0 };
-        let conns = self.call.links.open.len() + self.call.sources.len();
+        let links = self.call.links.open.values().filter(|link| !link.is_quiet());
+        let conns = links.count() + self.call.sources.len();
         let of_peers = cpu_params().call + cpu_params().link * conns as f64;
         let (Some(homes), Some(cache)) = (&self.call.homes, &self.call.cache) else {
             usage.waiting += of_peers;
@@ -83,13 +84,12 @@ impl CallRouter {
         of_call.stake =
             base_stake(cache, members).max(recording_stake(homes, cache, members)).max(of_tap);
         of_call.recorded = self.forwarder.tap.rate();
-        for link in self.call.links.open.values().filter(|link| link.is_alive(cx.now)) {
+        let pulled = self.call.links.open.values().filter(|link| link.pull.want > Want::Nothing);
+        for link in pulled.filter(|link| link.is_alive(cx.now)) {
             usage.work += TRUNK_WORK * u32::from(link.pull.want > Want::Base);
-            if link.pull.want >= Want::Base {
-                usage.reservations += keyframes + voice_reservation(&self.room.everyone);
-                usage.base_reservations += base_reservation(cache);
-                of_call.trunks.reservations += keyframes;
-            }
+            usage.reservations += keyframes + voice_reservation(&self.room.everyone);
+            usage.base_reservations += base_reservation(cache);
+            of_call.trunks.reservations += keyframes;
             of_call.trunks.count += u32::from(link.selection(homes, MaxLevel::Base).essentials);
             for (index, max_level) in MaxLevel::ALL.into_iter().enumerate() {
                 let selection = link.selection(homes, max_level);

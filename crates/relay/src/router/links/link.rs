@@ -83,6 +83,8 @@ pub(crate) struct Link {
     pub load_sent: Option<Time>,
     /// While the link is [quiet](crate::router::tree::quiet), the path that shows both ends to be alive.
     pub quiet_path: Vec<RelayId>,
+    /// Whether it ever has been.
+    pub has_been_quiet: bool,
     /// The last load that was sent while it was.
     pub quiet_load: Option<Box<Load>>,
     /// Whether decisions have been left to the tree that the far end may lack.
@@ -140,6 +142,7 @@ impl Link {
             records: false,
             load_sent: None,
             quiet_path: Vec::new(),
+            has_been_quiet: false,
             quiet_load: None,
             owes_briefing: false,
             pull: Default::default(),
@@ -197,6 +200,7 @@ impl Link {
                 self.heard.max(Some(now + params().load_interval - params().suspect_after));
             (self.load_sent, self.quiet_load) = (None, None);
         }
+        self.has_been_quiet |= !path.is_empty();
         self.quiet_path = path;
     }
 

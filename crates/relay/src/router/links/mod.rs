@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::events::{EventKind, RelayEvent};
 use crate::params::peers::params;
 
-/// The most members that one call ever considers, however large the cluster.
+/// The most members of a region that a router dials beside those that take part in its call already.
 pub(super) const MAX_WIDTH: usize = 64;
 
 /// While a tour fills, every relay of the cluster may be linked with its ingest to ask for assignments.
@@ -239,7 +239,8 @@ impl Links {
         self.enough(cx.now, self.ranking.best.iter().copied(), width)
     }
 
-    /// The best relays within one region, from the list that [`Self::best`] last used.
+    /// The best relays within one region, from the list that [`Self::best`] last used. Those deep in
+    /// its tree are left out, since they send their loads unasked.
     pub fn best_in(
         &mut self,
         now: Time,
@@ -249,10 +250,13 @@ impl Links {
     ) -> Vec<RelayId> {
         let Ranking { members, regional, .. } = &mut self.ranking;
         regional.entry(region.to_owned()).or_insert_with(|| {
-            let best = placement::rank_from(region, call, members, MAX_WIDTH).into_iter();
+            let best = placement::rank_from(region, call, members, members.len()).into_iter();
             best.filter(|member| member.region == region).map(|member| member.id).collect()
         });
-        self.enough(now, self.ranking.regional[region].iter().copied(), width)
+        let mut best = self.enough(now, self.ranking.regional[region].iter().copied(), width);
+        best.retain(|&relay| !self.with(relay).any(|(_, link)| link.has_been_quiet));
+        best.truncate(MAX_WIDTH);
+        best
     }
 
     fn enough(
