@@ -19,6 +19,12 @@ fn viewers_survive_the_loss_of_a_zone_or_a_region() {
 }
 
 #[test]
+fn a_tour_survives_the_loss_of_the_relays_that_forward_it() {
+    let sweep = Sweep::run(FIRST_TREE_SEED..FIRST_TREE_SEED + 8, None, || {});
+    assert!(sweep.failures.is_empty() && sweep.faults >= 8, "{sweep:#?}");
+}
+
+#[test]
 fn random_faults_break_no_promise() {
     let sweep = Sweep::run(SEEDS, None, || {});
     assert!(sweep.failures.is_empty(), "try `panorelay chaos --replay SEED`: {sweep:#?}");

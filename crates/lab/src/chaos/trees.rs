@@ -1,7 +1,6 @@
 //! A tour on many relays, in which those that forward it fail one after another, alone or by the zone.
 //!
-//! The relays' egress is so small that each has only a few viewers and feeds only a few other relays.
-//! That makes the trees deep, and a trial cheap.
+//! The relays' egress is so small that each feeds only a few others, which makes the trees deep.
 
 use panorelay_proto::units::TimeDelta;
 
@@ -24,7 +23,7 @@ pub fn draw(seed: u64) -> (Population, Options) {
         regions,
         zones,
         threads: dice.pick([1, 1, 2]),
-        egress_mbps: tour.camera.top_mbps * dice.between(10.0, 16.0),
+        egress_mbps: tour.camera.top_mbps * dice.between(11.0, 16.0),
         region_rtt_ms: dice.between(20.0, 150.0),
         ..Cluster::default()
     };
@@ -56,7 +55,7 @@ impl Dice {
         };
         let camera = Camera {
             grid: [2, 1],
-            fps: self.pick([15.0, 15.0, 30.0]),
+            fps: self.pick([10.0, 15.0]),
             top_mbps,
             motion: self.pick([Motion::Still, Motion::Walk, Motion::Busy]),
             uplink: link(4.0 * top_mbps),
@@ -64,13 +63,13 @@ impl Dice {
         };
         let head = Head { model: Some(Model::Still), ..Head::default() };
         Calls {
-            viewers: Range::exactly((relays as f64 * self.between(6.0, 9.0)).round()),
+            viewers: Range::exactly((relays as f64 * self.between(45.0, 55.0)).round()),
             record: self.pick([Record::Off, Record::Top]),
-            join_over_s: self.between(0.0, 2.5),
+            join_over_s: self.between(0.0, 3.0),
             audience: vec![Cohort {
                 gaze_hz: 10.0,
                 head,
-                link: link(2.0 * top_mbps),
+                link: link(0.2 * top_mbps),
                 ..Cohort::default()
             }],
             camera,

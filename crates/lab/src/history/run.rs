@@ -56,7 +56,7 @@ impl Struck {
     }
 }
 
-/// What the relays used. Zero where nothing was measured, as in a simulation.
+/// What the relays used. Zero where nothing was measured, as in a simulation that models no cores.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cost {
     /// User and system time of all relay processes, from the warm-up to the end.

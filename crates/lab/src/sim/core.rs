@@ -36,6 +36,8 @@ pub(super) struct Core {
     speed: f64,
     /// How many calls the thread has a part in.
     pub calls: usize,
+    /// All the time that its work has taken.
+    pub used: TimeDelta,
     free_at: Time,
     /// The first packets of new clients, oldest first. Those of newcomers wait behind all others.
     unaccepted: VecDeque<Packet>,
@@ -54,8 +56,8 @@ struct Window {
 
 impl Core {
     pub fn new(speed: f64) -> Self {
-        let (unaccepted, newcomers, window) = Default::default();
-        Self { speed, calls: 0, free_at: Time(0), unaccepted, newcomers, window }
+        let (used, unaccepted, newcomers, window) = Default::default();
+        Self { speed, calls: 0, used, free_at: Time(0), unaccepted, newcomers, window }
     }
 
     /// Whether earlier work takes all of the step that begins now.
@@ -88,6 +90,7 @@ impl Core {
                 && let Some(packet) = queue.pop_back()
             {
                 self.free_at += handshake;
+                self.used += handshake;
                 packets.push(packet);
             }
         }
@@ -120,6 +123,7 @@ impl Core {
     fn work(&mut self, ns: f64) {
         let time = self.time_for(ns);
         self.free_at += time;
+        self.used += time;
         self.window.busy += time;
     }
 

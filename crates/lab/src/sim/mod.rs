@@ -59,13 +59,25 @@ pub fn run(
         let mut world = World::new(population, options);
         let mut script = Script::new(&mut world);
         let end = population.scenario.end();
+        let mut warm_cpu_s = 0.0;
         while world.now < end {
+            if world.now <= population.scenario.warm() {
+                warm_cpu_s = cpu_s(&world);
+            }
             script.play(&mut world);
             world.advance(script.deadline().min(end));
             progress(world.now);
         }
         world.advance(end);
+        let relay_cpu_s = cpu_s(&world) - warm_cpu_s;
         let cameras = world.read_back(&mut script);
-        world.into_history(cameras)
+        let mut history = world.into_history(cameras);
+        history.run.cost.relay_cpu_s = relay_cpu_s;
+        history
     })
+}
+
+/// The time that the relays' work has taken so far, if that is modelled.
+fn cpu_s(world: &World<'_>) -> f64 {
+    world.relays.iter().flat_map(|relay| relay.cpu_times()).map(|time| time.as_secs()).sum()
 }

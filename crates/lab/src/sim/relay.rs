@@ -8,7 +8,7 @@ use panorelay_proto::access::Open;
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::recording::DiskId;
-use panorelay_proto::units::{Rate, Time};
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_recorder::{ArchiveEvent, ArchiveMode, MemoryDisk, Recorder};
 use panorelay_relay::admission::Floor;
 use panorelay_relay::feed::Strategy;
@@ -151,6 +151,11 @@ impl Relay {
     pub fn paths(&self, call: &CallName) -> Vec<Vec<RelayId>> {
         let calls = self.threads.iter().flat_map(|thread| thread.host.machine.calls());
         calls.filter(|it| it.call == *call).flat_map(|it| it.paths).collect()
+    }
+
+    /// The time that the work of each of its threads has taken, if that is modelled.
+    pub fn cpu_times(&self) -> impl Iterator<Item = TimeDelta> {
+        self.threads.iter().filter_map(|thread| Some(thread.core.as_ref()?.used))
     }
 
     /// Whether its process runs.
