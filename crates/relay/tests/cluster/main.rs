@@ -36,6 +36,7 @@ mod stale_homes;
 mod status;
 mod tickets;
 mod tours;
+mod tree_rooms;
 mod trees;
 mod work;
 mod world;

@@ -5,26 +5,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use panorelay_proto::access::{Pass, Terms, Ticket, ViewerId};
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::{Member, RelayId};
-use panorelay_proto::room::{Presence, Role, RoomUpdate};
-use panorelay_proto::sphere::Gaze;
-use panorelay_proto::wire::{Datagram, Message, Signal, SignalBody};
+use panorelay_proto::room::{Presence, Role};
+use panorelay_proto::wire::Message;
 use panorelay_relay::{Counters, EventKind};
 
 use crate::calls::ingest;
-use crate::locks::{GUS, lock, stay};
+use crate::locks::stay;
 use crate::tickets::{LINK, Puppet, door};
 use crate::world::{World, take};
 
 const MOST_CHILDREN: usize = 8;
 
 /// A call with one viewer at every relay.
-struct Tour {
-    world: World,
-    viewers: BTreeMap<RelayId, Puppet>,
+pub struct Tour {
+    pub world: World,
+    pub viewers: BTreeMap<RelayId, Puppet>,
 }
 
 impl Tour {
-    fn new(relays: u32, regions: u32, zones: u32) -> Self {
+    pub fn new(relays: u32, regions: u32, zones: u32) -> Self {
         let mut world = World::with(relays, 1000.0, |member| {
             member.region = (member.id.0 % regions).to_string();
             member.zone = (member.id.0 / regions % zones).to_string();
@@ -40,12 +39,12 @@ impl Tour {
         tour
     }
 
-    fn add_viewer(&mut self, relay: RelayId, token: &str, presence: Presence) -> Puppet {
+    pub fn add_viewer(&mut self, relay: RelayId, token: &str, presence: Presence) -> Puppet {
         let world = &mut self.world;
         let role = if presence.guide { Role::Guide } else { Role::Listener };
         let pass = Pass::new(
             &*world.keys,
-            ViewerId(world.nodes.len() as u64),
+            ViewerId(2 * world.nodes.len() as u64),
             Terms { role, ..Terms::default() },
         );
         let ticket = Ticket::issue(&*world.keys, &"hall".parse().unwrap(), token, &pass);
@@ -54,11 +53,11 @@ impl Tour {
         viewer
     }
 
-    fn run(&mut self, ms: i64) {
+    pub fn run(&mut self, ms: i64) {
         stay(&mut self.world, &Vec::from_iter(self.viewers.values().copied()), ms);
     }
 
-    fn kill(&mut self, relay: RelayId) {
+    pub fn kill(&mut self, relay: RelayId) {
         self.world.kill(relay);
         self.viewers.remove(&relay);
     }
@@ -68,7 +67,7 @@ impl Tour {
     }
 
     /// The paths to each relay that is not a home, the ingest's first.
-    fn paths(&self) -> BTreeMap<RelayId, Vec<Vec<RelayId>>> {
+    pub fn paths(&self) -> BTreeMap<RelayId, Vec<Vec<RelayId>>> {
         let mut paths = BTreeMap::<_, Vec<_>>::new();
         for (relay, call) in self.world.hall() {
             if call.ingest != Some(relay) && call.second != Some(relay) {
@@ -256,59 +255,4 @@ fn a_home_learns_of_the_death_of_relays_that_send_it_no_heartbeats() {
             .extend(events.filter(|it| it.kind == EventKind::PeerSilent).filter_map(|it| it.peer));
     });
     assert_eq!(silent, dead);
-}
-
-fn last_room(world: &World, viewer: Puppet) -> &RoomUpdate {
-    let room = viewer.messages(world).iter().rev().find_map(|message| match message {
-        Message::Room(update) => Some(update),
-        _ => None,
-    });
-    room.expect("it has been told of the room")
-}
-
-#[test]
-fn a_guide_deep_in_the_trees_sees_everyone_and_is_heard_by_everyone_as_inner_relays_die() {
-    let mut tour = Tour::new(90, 3, 3);
-    let paths = tour.paths();
-    let (&deepest, above) =
-        paths.iter().max_by_key(|(_, it)| it[0].len().min(it[1].len())).unwrap();
-    let guide = tour.add_viewer(deepest, GUS, Presence { guide: true, ..Presence::default() });
-    let replaced = tour.viewers.insert(deepest, guide).unwrap();
-    tour.world.wires.close(replaced.conn);
-    let raised = Presence { hand: true, ..Presence::default() };
-    let others = tour.viewers.iter().filter(|&(it, _)| *it != deepest && !above[0].contains(it));
-    for (_, viewer) in others.take(30) {
-        tour.world.wires.send(viewer.conn, Message::Presence(raised.clone()));
-    }
-    tour.run(2000);
-    for number in 0..50 {
-        if number == 10 {
-            tour.kill(*above[0].last().unwrap());
-        }
-        let body = match number % 2 {
-            0 => SignalBody::LookHere { request: number, spot: Gaze::default() },
-            // Puppets acknowledge nothing, so their links seem to have room only for a faint voice.
-            _ => SignalBody::Voice {
-                index: number,
-                packet: vec![7; 4].into(),
-                previous: [].to_vec().into(),
-            },
-        };
-        let signal = Signal { from: Default::default(), number, body };
-        tour.world.wires.send_datagram(guide.conn, Datagram::Signal(signal));
-        tour.run(100);
-    }
-    lock(&mut tour.world, guide);
-    tour.run(1000);
-    for (relay, &viewer) in tour.viewers.iter().filter(|(relay, _)| **relay != deepest) {
-        assert_eq!(tour.world.wires.signals[&viewer.node].len(), 50, "at relay {relay}");
-        assert!(last_room(&tour.world, viewer).locked, "at relay {relay}");
-    }
-    let room = last_room(&tour.world, guide);
-    assert_eq!((room.audience, room.heat.iter().sum(), room.pending), (89, 89, false));
-    let list = guide.messages(&tour.world).iter().rev().find_map(|message| match message {
-        Message::Room(update) => update.participants.as_ref(),
-        _ => None,
-    });
-    assert_eq!(list.unwrap().iter().filter(|it| it.hand).count(), 30);
 }
