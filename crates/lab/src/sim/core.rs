@@ -34,10 +34,12 @@ const LOAD_WINDOW: TimeDelta = TimeDelta::ms(200);
 /// One thread's core. The thread takes no turn until the work of its last is done.
 pub(super) struct Core {
     speed: f64,
+    /// How many real threads share the work, as a recorder's do.
+    threads: f64,
     /// How many calls the thread has a part in.
     pub calls: usize,
-    /// All the time that its work has taken.
-    pub used: TimeDelta,
+    /// For how long it has been busy in all.
+    used: TimeDelta,
     free_at: Time,
     /// The first packets of new clients, oldest first. Those of newcomers wait behind all others.
     unaccepted: VecDeque<Packet>,
@@ -55,9 +57,23 @@ struct Window {
 }
 
 impl Core {
-    pub fn new(speed: f64) -> Self {
+    pub fn new(speed: f64, threads: usize) -> Self {
         let (used, unaccepted, newcomers, window) = Default::default();
-        Self { speed, calls: 0, used, free_at: Time(0), unaccepted, newcomers, window }
+        Self {
+            speed,
+            threads: threads as f64,
+            calls: 0,
+            used,
+            free_at: Time(0),
+            unaccepted,
+            newcomers,
+            window,
+        }
+    }
+
+    /// The CPU time that all its work has taken.
+    pub fn cpu_time(&self) -> TimeDelta {
+        self.used * self.threads
     }
 
     /// Whether earlier work takes all of the step that begins now.
@@ -128,7 +144,7 @@ impl Core {
     }
 
     fn time_for(&self, ns: f64) -> TimeDelta {
-        TimeDelta((ns / self.speed / 1000.0).round() as i64)
+        TimeDelta((ns / self.speed / self.threads / 1000.0).round() as i64)
     }
 }
 

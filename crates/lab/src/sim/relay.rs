@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use fastrand::Rng;
+use panorelay_node::recording;
 use panorelay_proto::access::Open;
 use panorelay_proto::call::CallName;
 use panorelay_proto::member::{Member, RelayId};
@@ -87,6 +88,8 @@ impl Relay {
             floor: scenario.cluster.floor,
             rng: stream(scenario.seed, "relay", index as u64),
         };
+        let shards = scenario.cluster.threads;
+        let threads_at = |port| if port == shards { recording::thread_count(shards) } else { 1 };
         let thread = |(port, program)| Thread {
             address: address(port),
             host: Host::new(address(port), program),
@@ -94,7 +97,7 @@ impl Relay {
             outputs: Vec::new(),
             unread: Vec::new(),
             ailing: Ailing::default(),
-            core: scenario.cluster.core_speed.map(Core::new),
+            core: scenario.cluster.core_speed.map(|speed| Core::new(speed, threads_at(port))),
             last_departure: Time(0),
             sent_bytes: 0,
             relayed_bytes: 0,
@@ -155,7 +158,7 @@ impl Relay {
 
     /// The time that the work of each of its threads has taken, if that is modelled.
     pub fn cpu_times(&self) -> impl Iterator<Item = TimeDelta> {
-        self.threads.iter().filter_map(|thread| Some(thread.core.as_ref()?.used))
+        self.threads.iter().filter_map(|thread| thread.core.as_ref().map(Core::cpu_time))
     }
 
     /// Whether its process runs.

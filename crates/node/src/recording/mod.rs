@@ -30,3 +30,4 @@ pub(crate) use service::{RecorderThreads, Tap, start};
 pub use store::{Store, StoreConfig};
 pub use sync_log::{SyncLogReply, Synced, read_sync_log};
 pub(crate) use workers::bind;
+pub use workers::thread_count;

@@ -20,6 +20,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Datagram, Message};
 
 pub(crate) use self::port::bind;
+pub use self::port::thread_count;
 use self::worker::{Action, Report, Worker};
 use crate::packet::Packet;
 use crate::runner::{Handle, Runner, Running};

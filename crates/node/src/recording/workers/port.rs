@@ -24,14 +24,19 @@ const MAX_THREADS: usize = 6;
 /// The most packets that wait for a thread to which others have passed them. More are lost.
 const MAX_PASSED_PACKETS: usize = 2048;
 
-/// The sockets of the recorder of a relay with so many shards.
-pub(crate) fn bind(address: SocketAddr, shards: usize) -> io::Result<Vec<Socket>> {
+/// How many threads the recorder of a relay with so many shards has.
+pub fn thread_count(shards: usize) -> usize {
     // Only Linux spreads senders over the sockets of one port.
     let most = if cfg!(target_os = "linux") { MAX_THREADS } else { 1 };
+    shards.div_ceil(SHARDS_PER_THREAD).min(most)
+}
+
+/// The sockets of the recorder of a relay with so many shards.
+pub(crate) fn bind(address: SocketAddr, shards: usize) -> io::Result<Vec<Socket>> {
     // The first is bound alone, so that a second relay on this port fails and does not join the group.
     let mut group = vec![UdpSocket::bind(address)?];
     let address = group[0].local_addr()?;
-    for _ in 1..shards.div_ceil(SHARDS_PER_THREAD).min(most) {
+    for _ in 1..thread_count(shards) {
         SockRef::from(&group[0]).set_reuse_port(true)?;
         let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         socket.set_reuse_port(true)?;
