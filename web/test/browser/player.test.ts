@@ -26,6 +26,20 @@ test("it says when it waits for the camera and when the call has ended, and foll
   }
 });
 
+test("while it waits it animates nothing that must be painted anew, which would block the page", async () => {
+  const page = await openPage(browser, cluster.link("never"));
+  await page.getByText("Waiting for the camera").waitFor();
+  const animated = await page.getByRole("status").evaluate((notice) =>
+    notice.getAnimations({ subtree: true }).flatMap(({ effect }) => {
+      const [{ offset, computedOffset, easing, composite, ...properties } = {}] = (
+        effect as KeyframeEffect
+      ).getKeyframes();
+      return Object.keys(properties);
+    }),
+  );
+  expect(animated).toEqual(["opacity"]);
+});
+
 test("it says when the link is lost, and heals by itself", async () => {
   const page = await openPage(browser, cluster.link("hall"));
   await settled(page);
