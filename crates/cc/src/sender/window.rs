@@ -57,7 +57,10 @@ impl<T: Clone> Sender<T> {
         }
         // Two packets from each of many senders are more than a shallow buffer holds.
         let is_shallow = self.is_crowded() && self.controller.has_overflowed(now);
-        rate.bytes_in(free).max(if is_shallow { MIN_BURST_BYTES / 2 } else { MIN_BURST_BYTES })
+        // With a gap most bursts have two packets anyway, and one that is rounded up lengthens a long queue.
+        let is_spaced = self.burst_gap > TimeDelta::ZERO && rate.bytes_in(length) > MIN_BURST_BYTES;
+        let least = if is_shallow || is_spaced { MIN_BURST_BYTES / 2 } else { MIN_BURST_BYTES };
+        rate.bytes_in(free).max(least)
     }
 
     /// When to come back for more [`Self::room`], having used all there was.

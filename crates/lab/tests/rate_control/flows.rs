@@ -38,6 +38,9 @@ pub struct Ours {
     pub declared_lost: usize,
     /// The bitrate of its essential data, which is all that it sends in an overload.
     base: Option<Rate>,
+    /// The time between its bursts, unless that is zero, and when the next then goes.
+    pub gap: TimeDelta,
+    resumes: Time,
 }
 
 impl Ours {
@@ -58,6 +61,8 @@ impl Ours {
             receive_queue: usize::MAX,
             declared_lost: 0,
             base: None,
+            gap: TimeDelta::ZERO,
+            resumes: Time(0),
         }
     }
 
@@ -88,7 +93,9 @@ impl Ours {
             }
         }
         let wire = &mut Wire { now, path, media: &mut self.media };
-        if now >= self.send_at {
+        if now >= if self.gap > TimeDelta::ZERO { self.resumes } else { self.send_at } {
+            self.sender.space_bursts(self.gap);
+            self.resumes = now + self.gap;
             let bytes = self.sender.room(now).min(self.waiting_bytes);
             self.waiting_bytes -= bytes;
             let (take, track, len) = (TakeId(1), Track::BASE, bytes as u32);

@@ -47,6 +47,17 @@ fn a_fall_is_seen_within_about_a_round_trip_of_the_news() {
 }
 
 #[test]
+fn bursts_that_are_sized_for_a_gap_are_not_taken_for_another_flows() {
+    let steps = Vec::from_iter((0..30).step_by(3).zip([1.2, 0.5, 0.8, 0.4].into_iter().cycle()));
+    for gap_ms in [45, 50, 80] {
+        let mut feed = Ours::feed(0.05);
+        feed.gap = TimeDelta::ms(gap_ms);
+        let low = alone(&link(&steps), &mut feed).target_mbps(3000..END_MS, 2);
+        assert!(low > 0.36, "with a gap of {gap_ms} ms the rate falls to {low:.2} Mbit/s");
+    }
+}
+
+#[test]
 fn a_rise_is_found_well_within_a_second() {
     let link = link(&[(0, 3.0), (10, 25.0)]);
     assert!(compare("ms to see 3 rise to 25", &link, |it| it.ms_until(10_000, 22.0..30.0)) < 300.0);
