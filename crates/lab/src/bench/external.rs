@@ -12,8 +12,8 @@ use panorelay_proto::unit::{Frame, Level, TakeId};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 
-use super::part::{Part, Program};
-use super::run_state::RunState;
+use super::part::Part;
+use super::run_state::{Program, RunState};
 use crate::actor::call_name;
 use crate::gateway::Gateway;
 use crate::head::Sensor;

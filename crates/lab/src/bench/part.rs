@@ -1,17 +1,12 @@
 //! What one thread or one driver has observed, and how such parts are merged.
 
 use std::collections::BTreeMap;
-use std::io;
 
 use panorelay_proto::units::TimeDelta;
 use serde::{Deserialize, Serialize};
 
-use super::run_state::RunState;
 use crate::histogram::Histogram;
 use crate::history::{CameraLog, ViewerLog};
-
-/// Plays viewers that are behind a gateway, on a thread of its own.
-pub(super) type Program<'a> = Box<dyn FnOnce(&RunState) -> io::Result<Part> + Send + 'a>;
 
 /// What some of the cameras and viewers saw: those of one thread, one driver or all drivers.
 #[derive(Default, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! What the threads of one load driver share: the run's clock, and who depends on which relay.
 
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -7,8 +8,12 @@ use panorelay_node::clock;
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::client::Actor;
+use super::part::Part;
 use crate::population::Population;
 use crate::scenario::{Cluster, Target};
+
+/// Plays viewers that are behind a gateway, on a thread of its own.
+pub(super) type Program<'a> = Box<dyn FnOnce(&RunState) -> io::Result<Part> + Send + 'a>;
 
 pub(super) struct RunState {
     /// This process's clock at the run's `Time(0)`.

@@ -16,8 +16,8 @@ use panorelay_proto::member::{Endpoint, Member};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use super::options::{Options, Relays};
-use super::part::{Part, Program};
-use super::run_state::RunState;
+use super::part::Part;
+use super::run_state::{Program, RunState};
 use super::websocket::{Dialer, WebSockets};
 use crate::actor::{Clock, ViewerActor};
 use crate::gateway::Gateway;
