@@ -2,7 +2,7 @@
 
 import type { Browser } from "playwright-core";
 import { afterAll, afterEach, beforeAll, beforeEach, expect, test } from "vitest";
-import { Cluster, launch, SMALL, settled } from "./harness";
+import { Cluster, launch, openPage, SMALL, settled } from "./harness";
 import { startProbe } from "./probe";
 import {
   ask,
@@ -46,6 +46,18 @@ test("a viewer goes back in a live call, and returns to it", async () => {
   await startProbe(page);
   await page.waitForFunction(() => shots.length > 3);
   expect(Math.min(...(await framesShown(page)))).toBeGreaterThan((grownS - 1) * FPS);
+});
+
+test("a viewer who has gone back is still in the call, and can be put out of it", async () => {
+  cluster.publish("hall", "--record=top", "--stamp", ...SMALL);
+  const guide = await openPage(browser, cluster.link("hall", "guide&video=off"));
+  const page = await openReplay(browser, cluster.link("hall", "name=Ann", cluster.sharedToken));
+  await recordedFor(cluster, "hall", 2);
+  const ann = await (await page.waitForFunction(() => viewer.room.view)).jsonValue();
+  await page.locator("#back").click();
+  await page.waitForFunction(() => replay?.duration > 0 && !replay.loading);
+  await guide.evaluate((id) => viewer.room.rule(id, "removed"), Number(ann?.you));
+  await page.waitForFunction(() => viewer.status === "removed");
 });
 
 test("when its relay dies it goes on from where it was, by another", async () => {
