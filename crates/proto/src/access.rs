@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::call::CallName;
 use crate::decisions::Decisions;
 use crate::room::{ParticipantId, Role, is_default};
-use crate::unit::TakeId;
+use crate::unit::{Frame, TakeId};
 
 /// What a token allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -199,6 +199,9 @@ pub struct Terms {
     /// The take during which it was issued. A camera's ticket is good for no other.
     #[serde(skip_serializing_if = "is_default")]
     pub take: Option<TakeId>,
+    /// The frame that was live when the bearer first saw the call being recorded. It may go back no further.
+    #[serde(skip_serializing_if = "is_default")]
+    pub since: Option<(TakeId, Frame)>,
     /// The run in which it was issued, and [some of its decisions](Decisions::for_ticket).
     #[serde(skip_serializing_if = "is_default")]
     pub decisions: Decisions,

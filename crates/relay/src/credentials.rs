@@ -8,7 +8,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::{Decisions, Entry, Run};
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::{ParticipantId, Role};
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Message, Newcomer, Reason, Refusal};
 
@@ -122,6 +122,18 @@ impl Credentials {
         self.terms.take
     }
 
+    /// The earliest frame of the call that its bearer may go back to.
+    pub fn since(&self) -> Option<(TakeId, Frame)> {
+        self.terms.since
+    }
+
+    /// Notes that its bearer is in the call while this recorded frame is the newest.
+    pub fn witness(&mut self, now: Time, newest: (TakeId, Frame)) {
+        if self.terms.since.is_none() {
+            (self.terms.since, self.renew_at) = (Some(newest), now);
+        }
+    }
+
     /// The bearer, as it asks to be admitted.
     pub fn newcomer(&self) -> Newcomer {
         let (keeps_seat, is_guide) = (self.has_seat(), self.terms.role == Role::Guide);
@@ -211,6 +223,7 @@ impl Credentials {
         if run.voids(self.run, self.terms.take) {
             cx.shard.config.authority.check(&self.token, call, Right::Watch).map_err(denial)?;
             (self.run, self.void_take, self.renew_at) = (run, self.terms.take.take(), cx.now);
+            self.terms.since = None;
         }
         Ok(())
     }
@@ -238,6 +251,7 @@ impl Credentials {
     ) {
         if self.is_due(cx) {
             self.terms.waiting = true;
+            self.terms.since.take_if(|_| decisions.is_locked());
             self.send(to, decisions, cx);
         }
     }

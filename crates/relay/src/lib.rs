@@ -230,7 +230,7 @@ impl Shard {
         let needs_it =
             |session: &session::ViewerSession| session.admitted && session.is_present(self.tick_at);
         !self.viewers.sessions.values().any(|session| needs_it(session))
-            && !self.replays.is_playing(self.tick_at)
+            && self.replays.playing(self.tick_at) == 0
             && !self
                 .calls
                 .routers
@@ -548,7 +548,7 @@ impl Machine for Shard {
         }
         self.settle(now, net);
         self.viewers.wake(&mut Context { now, net, shard: &mut self.state });
-        self.replays.wake(&mut Context { now, net, shard: &mut self.state });
+        self.replays.wake(&mut self.viewers, &mut Context { now, net, shard: &mut self.state });
     }
 
     fn deadline(&self) -> Time {

@@ -24,6 +24,9 @@ pub struct Status {
     pub cpu_fullness: f64,
     /// The bitrate to which a shortage of egress or CPU caps each viewer; none if neither is short.
     pub cap: Option<Rate>,
+    /// How many viewers it is sending a recording.
+    #[serde(default)]
+    pub replays: usize,
     /// Whether the relay is sending everyone away.
     pub draining: bool,
     /// Totals since the shard started.
@@ -72,6 +75,7 @@ impl Shard {
                 .cpu
                 .map_or(0.0, |cpu| cpu.fullness.max(cpu.recorder_fullness)),
             cap: viewers.is_short.then_some(viewers.cap),
+            replays: self.replays.playing(self.tick_at),
             draining: self.state.is_draining(),
             counters: self.state.counters.clone(),
         }

@@ -163,6 +163,13 @@ impl ViewerSession {
         if self.is_in {
             let homes = subscribers.homes.as_ref().filter(|_| !subscribers.early.contains(&conn));
             let take = homes.map(|homes| homes.take.id);
+            if let Some((homes, cache)) = homes.zip(subscribers.cache.as_ref())
+                && let Some(newest) = cache.newest()
+                && homes.record.is_on()
+                && cache.take().id == homes.take.id
+            {
+                self.credentials.witness(cx.now, (homes.take.id, newest));
+            }
             let decisions = &subscribers.room.decided.decisions;
             self.credentials.renew_viewer((&self.call, conn), take, decisions, cx);
         }

@@ -28,16 +28,34 @@ beforeEach(async () => {
 afterEach(() => Promise.all([closePages(browser), cluster.stop()]));
 afterAll(() => browser.close());
 
-test("a viewer goes back in a live call, and returns to it", async () => {
+/** Joins a call that has been recorded for 4 s, stays as long again, and goes back as far as it may. */
+async function goBack(token?: string) {
   cluster.publish("hall", "--record=top", "--stamp", ...SMALL);
-  const page = await openReplay(browser, cluster.link("hall", "", cluster.sharedToken));
-  await recordedFor(cluster, "hall", 5);
+  await recordedFor(cluster, "hall", 4);
+  const page = await openReplay(browser, cluster.link("hall", "", token));
+  await settled(page);
+  const joinedS = await recordedFor(cluster, "hall", 4);
+  await recordedFor(cluster, "hall", joinedS + 4);
   await page.locator("#back").click();
   await page.waitForFunction(() => replay?.duration >= 4 && !replay.loading);
   await startProbe(page);
   await page.keyboard.press("Space");
-  await seek(page, 13);
-  await showsSharp(page, 13);
+  await page.keyboard.press("Home");
+  return { page, joinedS };
+}
+
+test("a guide goes back to the start, and `status` counts it", async () => {
+  const { page } = await goBack();
+  await showsSharp(page, 0);
+  await cluster.run("status").printed(/Replays: \d/);
+});
+
+test("a viewer goes back in a live call to where it came in, and returns", async () => {
+  const { page, joinedS } = await goBack(cluster.sharedToken);
+  const earliestS = await page.evaluate(() => Number(replay.gaps[0]?.endS));
+  expect(earliestS).toBeGreaterThan(3.5);
+  expect(earliestS).toBeLessThan(joinedS + 3.5);
+  await showsSharp(page, Math.round(earliestS * FPS));
 
   const grownS = 3 + (await page.evaluate(() => replay.duration));
   await page.waitForFunction((grownS) => replay.duration > grownS, grownS);

@@ -63,8 +63,12 @@ fn describe(mut status: ClusterStatus, out: &mut impl Write) -> io::Result<()> {
     let ready = status.relays.iter().filter(|relay| relay.health == Health::Ready).count();
     let live = status.calls.iter().filter(|call| call.live).count();
     let (relays, viewers, room) = (status.relays.len(), status.viewers, status.room_mbps);
+    let replays = match status.relays.iter().map(|relay| relay.replays).sum() {
+        0_usize => String::new(),
+        replays => format!(" Replays: {replays}."),
+    };
     let headline = format!(
-        "Relays ready: {ready} of {relays}. Live calls: {live}. Viewers: {viewers}. \
+        "Relays ready: {ready} of {relays}. Live calls: {live}. Viewers: {viewers}.{replays} \
          Room for {room:.0} Mbit/s more of base layers."
     );
     writeln!(out, "{}\n", style(headline).bold())?;

@@ -10,6 +10,7 @@ use panorelay_client::viewer::replay::ReplayEvent;
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_proto::replay::Subject;
 use panorelay_proto::unit::TakeId;
+use panorelay_proto::units::Rate;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -25,10 +26,10 @@ struct Site {
 impl Site {
     /// Relays that read and archive a second of a take at a time. In `flags`, `ARCHIVE` stands for a folder.
     fn new(flags: &str) -> Self {
-        Self::of(3, flags)
+        Self::with(3, flags, |plan| plan)
     }
 
-    fn of(relays: usize, flags: &str) -> Self {
+    fn with(relays: usize, flags: &str, change: impl FnOnce(Plan) -> Plan) -> Self {
         let folder = TempDir::new().unwrap();
         let flags = flags.replace("ARCHIVE", folder.path().join("archive").to_str().unwrap());
         let flags = format!("--set recorder.archive_stretch=1000ms {flags}");
@@ -38,7 +39,7 @@ impl Site {
             arguments,
             ..Plan::new(PROGRAM.into(), folder.path().into(), relays)
         };
-        Self { cluster: LocalCluster::start(plan).unwrap(), folder }
+        Self { cluster: LocalCluster::start(change(plan)).unwrap(), folder }
     }
 
     fn start(&self, arguments: &str) -> Process {
@@ -140,7 +141,7 @@ fn frames_that_the_archive_lacks_stop_the_replay_aloud_until_they_are_back() {
 
 #[test]
 fn a_replay_has_only_the_egress_that_live_viewers_leave() {
-    let site = Site::of(1, "--egress-mbps 5");
+    let site = Site::with(1, "", |plan| Plan { egress: Rate::mbps(5.0), ..plan });
     let id = site.record(2);
     let mut playback = site.open(id);
     playback.control(Paused(true));

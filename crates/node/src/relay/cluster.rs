@@ -80,6 +80,9 @@ pub struct RelayLine {
     pub viewers: usize,
     /// The viewers whose standby it is.
     pub standbys: usize,
+    /// The viewers that it is sending a recording.
+    #[serde(default)]
+    pub replays: usize,
     /// How much more in bases it would admit.
     pub room_mbps: f64,
     /// Its egress limit.
@@ -230,6 +233,7 @@ impl RelayLine {
             version: String::new(),
             viewers: 0,
             standbys: 0,
+            replays: 0,
             room_mbps: 0.0,
             capacity_mbps: member.capacity.as_mbps(),
             troubles: Vec::new(),
@@ -270,6 +274,7 @@ impl RelayLine {
             version: status.version.clone(),
             viewers: status.viewers(),
             standbys: status.standbys(),
+            replays: status.replays(),
             room_mbps: status.room().as_mbps(),
             troubles: troubles.into_iter().flatten().collect(),
             ..Self::listed(&status.member, health)

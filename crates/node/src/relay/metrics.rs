@@ -88,6 +88,7 @@ impl Metrics {
         for (name, help, count) in [
             ("viewers", "Viewers that it sends to", status.viewers()),
             ("standbys", "Viewers whose standby it is", status.standbys()),
+            ("replays", "Viewers that it sends a recording", status.replays()),
             ("calls", "Calls in which it has any part", calls.len()),
             ("cameras", "Cameras for which it is a home", cameras),
             ("connections", "Connections of every kind to its shards", connections),

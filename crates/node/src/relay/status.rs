@@ -61,6 +61,11 @@ impl RelayStatus {
         self.calls().map(|call| call.standbys).sum()
     }
 
+    /// How many viewers it is sending a recording.
+    pub fn replays(&self) -> usize {
+        self.shards.iter().map(|status| status.shard.replays).sum()
+    }
+
     /// How much more in bases it would admit.
     pub fn room(&self) -> Rate {
         self.shards.first().map_or(Rate::ZERO, |status| status.shard.room)

@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::replay::{ReplayMessage, Subject};
+use panorelay_proto::room::Role;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Constraints, Datagram, Message, Reason, Refusal, misbehaved};
 
@@ -163,10 +164,13 @@ impl Replays {
         }
     }
 
-    pub fn wake(&mut self, cx: &mut Context<'_>) {
+    pub fn wake(&mut self, viewers: &mut Viewers, cx: &mut Context<'_>) {
         for (&conn, session) in &mut self.sessions {
-            if session.deadline() <= cx.now {
-                session.serve(conn, self.cap, &mut self.segments, cx);
+            if session.deadline() <= cx.now
+                && let Some(sent) = session.serve(conn, self.cap, &mut self.segments, cx)
+                && let Some(live) = viewers.sessions.get_mut(&conn)
+            {
+                live.meter.counts.bytes += sent as u64;
             }
         }
     }
@@ -175,9 +179,9 @@ impl Replays {
         self.sessions.values().map(ReplaySession::deadline).min().unwrap_or(Time::NEVER)
     }
 
-    /// Whether any viewer is being sent a recording.
-    pub fn is_playing(&self, now: Time) -> bool {
-        self.sessions.values().any(|session| session.is_active(now))
+    /// How many viewers are being sent a recording.
+    pub fn playing(&self, now: Time) -> usize {
+        self.sessions.values().filter(|session| session.is_active(now)).count()
     }
 }
 
@@ -191,9 +195,18 @@ fn check(
     let Applicant { call, subject, token, .. } = &session.applicant;
     let &Subject::Recording(take) = subject else {
         // Whoever is put out of the call loses this very connection.
-        let is_in = viewers.sessions.get(&conn).is_some_and(|live| live.is_in);
-        let homes = viewers.by_call.get(call).and_then(|it| it.homes.as_ref()).filter(|_| is_in);
-        session.take = session.take.or(homes.map(|homes| homes.take.id));
+        if session.take.is_none()
+            && let Some(live) = viewers.sessions.get(&conn).filter(|live| live.is_in)
+            && let Some(homes) = viewers.by_call.get(call).and_then(|it| it.homes.as_ref())
+            && let Some(since) = live.credentials.since()
+        {
+            session.take = Some(homes.take.id);
+            if live.credentials.role() != Role::Guide
+                && cx.shard.config.authority.check_replay(token, call, homes.take.id).is_err()
+            {
+                session.earliest = since;
+            }
+        }
         return Ok(());
     };
     if cx.now - session.heard_at > params().idle_timeout {
@@ -239,8 +252,8 @@ fn inform(
         if before.is_none() && !is_in_call {
             cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
         }
-        let outline = recording.outline();
-        if before.is_none_or(|it| it.outline() != outline) {
+        let outline = recording.outline(session.earliest);
+        if before.is_none_or(|it| it.outline(session.earliest) != outline) {
             cx.net.send(conn, ReplayMessage::Outline(outline).into());
         }
     } else if before.is_none() {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use panorelay_proto::replay::{Outline, SavedTake};
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::Time;
 
 use super::storage::{RecordingName, ReplayRequest, StoredTake};
@@ -21,13 +21,15 @@ impl Recording {
         self.takes.iter().find(|it| it.manifest.take.id == id)
     }
 
-    pub fn outline(&self) -> Outline {
+    /// Its time line from a frame on.
+    pub fn outline(&self, (take, frame): (TakeId, Frame)) -> Outline {
         let describe = |StoredTake { manifest, .. }: &StoredTake| SavedTake {
             take: manifest.take.clone(),
-            saved: manifest.saved.clone(),
+            saved: manifest.saved.since(if manifest.take.id == take { frame } else { 0 }),
             began_ms: manifest.began_ms.unwrap_or(manifest.take.id.0),
         };
-        let takes = self.takes.iter().map(|it| describe(it)).filter(|it| !it.saved.is_empty());
+        let takes = self.takes.iter().filter(|it| it.manifest.take.id >= take);
+        let takes = takes.map(|it| describe(it)).filter(|it| !it.saved.is_empty());
         Outline { takes: takes.collect(), ended: self.takes.iter().all(|it| it.is_over) }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::replay::{Cue, Missing, ReplayMessage, Subject};
-use panorelay_proto::unit::TakeId;
+use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Datagram, Due, RelayHeartbeat, Report, View};
 
@@ -34,6 +34,8 @@ pub(super) struct ReplaySession {
     pub take: Option<TakeId>,
     /// The recording, as the viewer was last told of it.
     pub recording: Option<Arc<Recording>>,
+    /// The earliest frame that it may play.
+    pub earliest: (TakeId, Frame),
     /// When its token was last checked.
     pub checked_at: Time,
     pub heard_at: Time,
@@ -57,6 +59,7 @@ impl ReplaySession {
             take: if let Subject::Recording(take) = applicant.subject { Some(take) } else { None },
             applicant,
             recording: None,
+            earliest: (TakeId(0), 0),
             checked_at: now,
             heard_at: now,
             is_told_to_leave: false,
@@ -109,18 +112,25 @@ impl ReplaySession {
     }
 
     /// Sends a burst. Unlike a live feed it keeps even its base within `cap`, and waits while any tile would.
+    /// Returns its bytes.
     pub fn serve(
         &mut self,
         conn: ConnId,
         cap: Rate,
         segments: &mut Segments,
         cx: &mut Context<'_>,
-    ) {
+    ) -> Option<usize> {
         let (now, is_active) = (cx.now, self.is_active(cx.now));
         self.feed.idle(now);
         let cued = self.cue.zip(self.due).filter(|(cue, due)| is_active && cue.number == due.take);
-        let Some((cue, due)) = cued else { return };
-        let Some(stored) = self.recording.as_ref().and_then(|it| it.take(cue.take)) else { return };
+        let (cue, due) = cued?;
+        if (cue.take, due.frame) < self.earliest {
+            // Another relay's outline may begin a little sooner.
+            let frames = due.frame..self.earliest.1.max(due.frame);
+            self.tell(conn, Some(Missing { take: cue.take, frames, is_lost: false }), cx);
+            return None;
+        }
+        let stored = self.recording.as_ref()?.take(cue.take)?;
         let before = self.playhead.take_if(|it| it.cue.number != cue.number);
         let playhead =
             self.playhead.get_or_insert_with(|| Playhead::new(cue, &stored.manifest.take));
@@ -128,13 +138,11 @@ impl ReplaySession {
             self.feed.renumber(now, playhead.cache.take());
         }
         let missing = playhead.advance(due.frame, &mut segments.of(now, stored));
-        if std::mem::replace(&mut self.missing, missing.clone()) != missing {
-            missing.into_iter().for_each(|it| cx.net.send(conn, ReplayMessage::Missing(it).into()));
-        }
         playhead.cache.tick(now);
-        let cache = &playhead.cache;
+        self.tell(conn, missing, cx);
+        let cache = &self.playhead.as_ref()?.cache;
         if cap < cache.base_rate() || !cx.shard.pacer.has_room_for_tiles(now) {
-            return;
+            return None;
         }
         let sent = if due.has_shown {
             self.feed.wake(now, cache, cap, conn, cx.net)
@@ -147,6 +155,13 @@ impl ReplaySession {
             self.bytes.spend(now, cap.time_for(sent));
             cx.shard.pacer.spend_on_trunk(now, sent);
             cx.shard.counters.bytes_to_viewers += sent as u64;
+        }
+        Some(sent)
+    }
+
+    fn tell(&mut self, conn: ConnId, missing: Option<Missing>, cx: &mut Context<'_>) {
+        if std::mem::replace(&mut self.missing, missing.clone()) != missing {
+            missing.into_iter().for_each(|it| cx.net.send(conn, ReplayMessage::Missing(it).into()));
         }
     }
 }
