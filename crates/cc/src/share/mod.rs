@@ -60,8 +60,6 @@ struct Congestion {
 #[derive(Debug)]
 pub(crate) struct Controller {
     share: f64,
-    /// Its rate in the last interval, if it has essential data.
-    feed_rate: Option<Rate>,
     /// The mean share of the capacity that our packets took, while there was no congestion.
     used_share: f64,
     /// The mean share while no queue has lasted, and the intervals since one did.
@@ -117,7 +115,6 @@ impl Controller {
     pub fn new(rate: Rate) -> Self {
         Self {
             share: 1.0,
-            feed_rate: None,
             used_share: 0.0,
             usual_share: 1.0,
             settled_intervals: 0,
@@ -192,22 +189,10 @@ impl Controller {
         now < self.overflow_until
     }
 
-    /// The queue that other flows' bursts are expected to make. On a crowded link the buffer is kept for
-    /// keyframes, which all the senders have at once.
-    fn others_queue(&self) -> TimeDelta {
-        let slope = params().target_delay_slope * if self.is_crowded { 0.5 } else { 1.0 };
-        -(slope * self.share.log2())
-    }
-
-    /// Short bursts underrate the capacity, so a slow feed takes its share for larger than it is. Its rate
-    /// has no such error, and may raise its target.
+    /// On a crowded link the buffer is kept for keyframes, which all the senders have at once.
     fn target(&self) -> TimeDelta {
-        let by_share = params().target_delay + self.others_queue();
-        let Some(rate) = self.feed_rate.filter(|_| !self.is_crowded) else { return by_share };
-        let by_rate = params().target_delay * (params().target_rate / rate).sqrt();
-        by_rate
-            .min(by_share + self.others_queue().min(params().target_delay_slope * 2.0))
-            .max(by_share)
+        let slope = params().target_delay_slope * if self.is_crowded { 0.5 } else { 1.0 };
+        params().target_delay - slope * self.share.log2()
     }
 
     /// The queue that may stand ahead of a burst without holding it back.
@@ -218,7 +203,7 @@ impl Controller {
         if self.drain_intervals > 0 {
             return -params().drain_depth;
         }
-        self.others_queue()
+        self.target() - params().target_delay
     }
 
     /// Takes in a packet that arrived in order. Returns whether the route has become longer.
@@ -292,7 +277,6 @@ impl Controller {
     fn observe(&mut self, interval: &Interval, path: &Path) {
         let trust = if path.is_shared { (1.0 - self.share) * MEAN_OVER_MIN } else { 0.0 };
         self.queue = interval.foreign_queue(trust);
-        self.feed_rate = path.has_essentials().then(|| path.capacity * self.share);
         self.peak_delay.push(interval.began, -interval.max_delay);
         self.recent_queues.rotate_right(1);
         self.recent_queues[0] = interval.min_queue;
