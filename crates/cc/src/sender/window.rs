@@ -43,6 +43,11 @@ impl<T: Clone> Sender<T> {
         self.is_borrowing() || (self.controller.is_starting(self.capacity()) && !self.is_limited())
     }
 
+    /// Whether it is a feed, which can hold back all else for its essential data.
+    pub(super) fn has_essentials(&self) -> bool {
+        self.heeds_overload && self.min_rate > Rate::ZERO
+    }
+
     fn is_borrowing(&self) -> bool {
         self.link_rate() > self.share_rate()
     }
@@ -53,6 +58,11 @@ impl<T: Clone> Sender<T> {
         if self.is_stalled(now)
             || free < (length * MIN_FREE_SHARE - self.burst_gap).max(TimeDelta::ZERO)
         {
+            return 0;
+        }
+        // On a thin link the least burst is longer than a burst should be, and must not queue behind another.
+        let is_thin = self.has_essentials() && rate.bytes_in(length) < MIN_BURST_BYTES;
+        if is_thin && drained_at - now > REFILL_AT + self.burst_gap {
             return 0;
         }
         // Two packets from each of many senders are more than a shallow buffer holds.
