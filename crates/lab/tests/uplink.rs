@@ -215,6 +215,7 @@ fn faultless(
     })
 }
 
+/// Stops at the first run with a freeze, so that a rare one shows whatever the timing.
 fn assert_nobody_freezes(runs: impl Iterator<Item = (CameraLog, Report)>) {
     for freeze in runs.map(|(_, report)| report.longest_freeze_ms) {
         assert!(freeze <= 500, "viewers froze for {freeze} ms");
@@ -228,7 +229,7 @@ fn known_issue_a_camera_whose_uplink_delivers_in_batches_floods_it_at_the_start(
     let camera = "top_mbps = 60
         motion = 'walk'
         uplink = { mbps = 8, rtt_ms = 140, buffer_ms = 200, loss = 0.005, jitter_ms = 30, batch_ms = 40, reorder = 0.02 }";
-    assert_nobody_freezes(faultless(50..350, (4, 4, "'fit'", 10), camera));
+    assert_nobody_freezes(faultless(50..5000, (4, 4, "'fit'", 10), camera));
 }
 
 #[test]
@@ -237,7 +238,7 @@ fn known_issue_viewers_now_and_then_freeze_when_a_cameras_uplink_jitters_and_reo
     let camera = "top_mbps = 60
         motion = 'still'
         uplink = { mbps = 20, rtt_ms = 90, buffer_ms = 60, loss = 0.005, jitter_ms = 30, batch_ms = 40, reorder = 0.1 }";
-    assert_nobody_freezes(faultless(30..330, (20, 4, "false", 10), camera));
+    assert_nobody_freezes(faultless(30..2000, (20, 4, "false", 10), camera));
 }
 
 #[test]
@@ -246,7 +247,7 @@ fn known_issue_viewers_freeze_when_a_far_cameras_uplink_loses_many_packets_in_bu
     let camera = "top_mbps = 30
         motion = 'walk'
         uplink = { mbps = 5, rtt_ms = 90, buffer_ms = 200, loss = 0.15, loss_burst = 5, jitter_ms = 10, batch_ms = 20 }";
-    assert_nobody_freezes(faultless(1..60, (20, 3, "'fit'", 5), camera));
+    assert_nobody_freezes(faultless(1..1500, (20, 3, "'fit'", 5), camera));
 }
 
 /// Every level fits, with nothing to spare for what the policer has dropped.

@@ -53,12 +53,12 @@ fn a_device_with_too_few_decoders_for_its_focus_gets_no_tiles_outside_the_view()
 }
 
 /// What is sent for a frame is chosen a third of a second before it is shown, and the view has moved by then.
-/// Nine seeds in ten miss the guard.
+/// One seed in three misses the guard, and it stops at the first.
 #[test]
 #[should_panic(expected = "tiles outside the view outshone the focus")]
 fn known_issue_far_phones_that_lose_many_packets_still_miss_the_order_of_sacrifice() {
     let far = PHONES.replace("[40, 150]", "150").replace("loss = 0.005", "loss = 0.04");
-    assert_the_focus_is_favoured(&[1, 2, 3, 4, 5, 6], &far);
+    (1..=60).for_each(|seed| assert_the_focus_is_favoured(&[seed], &far));
 }
 
 #[test]
