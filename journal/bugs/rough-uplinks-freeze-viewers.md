@@ -1,6 +1,6 @@
 # Rough uplinks freeze viewers
 
-Reports: none; found while testing [the fix for a throttled ingest](a-throttled-ingest-freezes-its-viewers.md). **Open.**
+Reports: none; found while testing [the fix for a throttled ingest](a-throttled-ingest-freezes-its-viewers.md). **Open,** though [far rarer since](../overdue-base.md#cameras).
 
 **How it shows.** With no relay failing, on uplinks of 5 to 80 Mbit/s, viewers froze in 2 runs of 150 with jitter, batches and reordering, and in 4 of 150 with 5 to 15% of loss.
 Three of those links were then run on other seeds. Release 0.1.0 freezes on all of them too.

@@ -19,6 +19,6 @@ Stalls rose by 9% in both. In Chromium, two voices played whole and in order thr
 **What is left.** Under 80 kbit/s beyond twice the base, four voices cannot fit without taking the base's room. And a feed cannot tell what it has of a link that others share: its share wavers
 about twice the base, which is its floor, so voices come and go. Eight viewers on 3.5 times their bases hear 18 to 29% more packets than they did, but every run has gaps of seconds. So it is on a link that loses 15%, which looks policed,
 and now and then when a full relay's own queue looks like the link's. Sending voices regardless is what [used to freeze such viewers](voices-took-a-thin-link-from-the-base.md).
-`known_issue_voices_stop_where_a_link_seems_to_have_no_room_beside_the_base` is expected to fail.
+[Shared links were mended later.](../overdue-base.md#voices)
 
 **Tests.** `four_voices_fit_beside_a_thin_base_on_a_thin_link` in `crates/lab/tests/freezes/voices.rs`, and those in `bundle.rs` and `signals.rs`.

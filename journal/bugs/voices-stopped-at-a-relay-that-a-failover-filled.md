@@ -16,8 +16,7 @@ No gap was then over 500 ms in 24 runs, and the longest freeze was the same, at 
 - The busy relay's pauses misled a viewer's meter, and [its next relay believed it](voices-stop-at-a-lossy-relay.md), for up to 16 s.
 
 Voices now go [in bundles](voices-do-not-fit-on-a-thin-link.md) before any is left out. Those may take 15% of the egress if the bases and recordings leave that, and 2% once bases have been queuing for 300 ms.
-Runs with a gap of over 500 ms fell from 81 of 100 to none with one or two voices, and from 15 of 50 to 3 with four. In those three, one listener's feed took its link for overloaded, which is a known issue
-(`known_issue_one_of_four_voices_now_and_then_stops_after_a_failure_in_a_full_cluster`).
+Runs with a gap of over 500 ms fell from 81 of 100 to none with one or two voices, and from 15 of 50 to 3 with four. In those three, one listener's feed took its link for overloaded, which was [mended later](../overdue-base.md#voices).
 On 40 other seeds each, it was 1 run with one voice, in which a whole relay's listeners had 579 ms, and 5 with four. Voices still give way to bases that have been queuing for that long.
 With real processes, a seed that had left five listeners gaps of up to 962 ms had none over 224.
 

@@ -116,6 +116,14 @@ fn voices_go_on_where_eight_listeners_share_a_thin_link() {
     }
 }
 
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_voices_that_do_not_fit_a_shared_link_now_and_then_freeze_its_viewers() {
+    let scenario = super::SHALLOW.replace("viewers = 16", "viewers = 16\nvoices = 4");
+    let scenario = scenario.replace("mbps = 3.7", "mbps = 2.5").replace("buffer_ms = 60, ", "");
+    super::assert_no_freeze_on_any(1..600, &scenario);
+}
+
 /// A feed may take the full relay's own queue for its link's.
 #[test]
 fn four_voices_go_on_after_a_failure_in_a_full_cluster() {
