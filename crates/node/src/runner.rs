@@ -13,7 +13,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::clock;
-use crate::socket::{RecvBuffer, Socket};
+use crate::socket::{RecvBuffer, SendQueue, Socket};
 use crate::thread_stats::{LoadMeter, ThreadStats};
 use crate::tls::Trust;
 use crate::transport::{Burst, Config, Host, Packet, Sink};
@@ -154,6 +154,7 @@ impl<M: Machine> Handle<M> {
 pub struct Runner<M> {
     host: Host<M>,
     socket: Socket,
+    unsent: SendQueue,
     websockets: WebSockets,
     handle: Handle<M>,
     commands: Receiver<Command<M>>,
@@ -188,6 +189,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
         Ok(Self {
             host,
             socket,
+            unsent: SendQueue::default(),
             websockets,
             handle,
             commands,
@@ -286,7 +288,8 @@ impl<M: Machine + Send + 'static> Runner<M> {
         let due = self.now;
         while self.host.deadline() <= due && self.now - due < budget {
             self.now = clock::now();
-            self.host.wake(self.now, &mut |burst| self.socket.send(burst));
+            self.host.wake(self.now, &mut |burst| self.unsent.push(&self.socket, burst));
+            self.unsent.flush(&self.socket);
             self.websockets.send(self.now, self.host.tunnels());
         }
     }

@@ -1,5 +1,7 @@
 //! A UDP socket that sends a burst, or receives many packets, in one system call.
 
+mod queue;
+
 use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -11,6 +13,7 @@ use panorelay_relay::SocketGate;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use rustix::io::Errno;
 
+pub(crate) use self::queue::SendQueue;
 use crate::clock;
 use crate::packet::{Batch, Burst, Packet};
 
@@ -121,8 +124,7 @@ impl Socket {
             let admitted = sizes.take_while(|size| gate.admits(now, size + HEADER_BYTES)).sum();
             burst.bytes = &burst.bytes[..admitted];
         }
-        let headers = burst.bytes.len().div_ceil(burst.packet_bytes) * HEADER_BYTES;
-        self.sent_bytes.fetch_add((burst.bytes.len() + headers) as u64, Ordering::Relaxed);
+        self.count(burst);
         for contents in
             burst.bytes.chunks(burst.packet_bytes * self.segments.load(Ordering::Relaxed))
         {
@@ -138,6 +140,11 @@ impl Socket {
                 self.check_offload(&error, Transmit { segment_size: None, ..transmit }, burst);
             }
         }
+    }
+
+    fn count(&self, burst: Burst<'_>) {
+        let headers = burst.bytes.len().div_ceil(burst.packet_bytes) * HEADER_BYTES;
+        self.sent_bytes.fetch_add((burst.bytes.len() + headers) as u64, Ordering::Relaxed);
     }
 
     /// Gives up segmentation offload, if packets that `failed` together can be sent one by one.
