@@ -48,3 +48,15 @@ With 200 calls of one viewer and six shards for each relay, the machine was over
   Their first form trusted a stranger as soon as its first message had left the connection open, which it always had. So a worker now pauses reading until the recorder has judged that message.
 - **Replicas stay on quinn's stream.** After the chunks, quinn's own code is about 1% of the profile, so a trunk could gain little.
 - **No arena for units.** It might save 3% (estimated), but a camera could then keep a whole chunk in memory with one byte.
+
+## A second search
+
+These profiles are of 6 to 14 calls on four cores of a busy VM, whose driver ran late.
+
+| Tried | Gain | Kept |
+|---|---|---|
+| aws-lc for packets over 1,500 bytes, opened without a copy | 522 ns for 8,900 bytes in a loop, where ring takes 1,110; with the core's other thread busy, 810 to 930 for 1,600. About 2% of a call, estimated from the profile | Yes |
+| mimalloc keeping its full pages | 2% in one run, with no change in the allocator's share of the profile | No |
+
+What is left on ext4: the kernel has 32%, the allocator 9%, copies 7 to 8%, the cipher 7 to 8% and the two caches 4%. The allocator's time is nearly all the first touch of a unit's memory, which is a second old when it is used again.
+Only fewer packets from the camera, or fewer replicas, would halve the whole.

@@ -130,6 +130,7 @@ packet sent, which would cost something for each.
   for that.
 - An ACK whose ranges run below zero is cut short there, and is not an error.
 - quinn offers the draft for ACK frequency. The fast path answers `IMMEDIATE_ACK`, but keeps its own delay.
+- A shard that is short of CPU lets a datagram's acknowledgement wait for its next burst, up to 75 ms beyond `max_ack_delay`.
 - A peer may change keys with every packet. RFC 9001 allows refusing that, and does not demand it.
 - The peer's last key is kept until the next change. It opens nothing older than 128 packets.
 - Datagrams obey `cc`'s congestion control, not QUIC's. RFC 9221 asks for the connection's.

@@ -61,6 +61,8 @@ Training uses other heads, rates and calls than any scenario that is measured. I
 
 ## A shard that is short
 
+[Gaps between bursts](gaps-between-bursts.md) goes on from here, and corrects what this says of heartbeats and of admission.
+
 **Gaps.** In `sim`, with 400 light viewers and the gaps forced:
 
 | Gap for a steady head, and a turning one | Turns in 150 ms |
@@ -103,3 +105,27 @@ Hollow units, as in `sim`, would have been cheaper still, but then most viewers 
 
 On loopback, a relay would get joined reports in one piece and look cheaper than it is. A veth that segments in software prevents that, but needs privileges.
 So `bench` starts a crowd's relays without receive offload, and the kernel parts the reports. That errs against the relays, on their trunks. Against a running cluster, reports still leave singly.
+
+## A second search
+
+The profile was as flat as before. A full viewer takes 56 sends a second, 38 of them one report after the last, since a burst fills only 22 ms of its link.
+Builds ran at once, taking turns on one core, and two of one build then agree within about 1%.
+
+| Tried | Gain | Kept |
+|---|---|---|
+| Holding a wake-up's bursts, and sending them one after another, so that the kernel's code and ours each stay in the cache | None | No |
+| The same by one `sendmmsg` | 3% for light viewers, and none for full ones, in one run of a prototype | For small bursts |
+| aws-lc for full packets | None. In a loop it takes 179 ns for ring's 240, but only while the core's other thread is idle | Only for [jumbo frames](cost-of-a-recorded-call.md#a-second-search) |
+| BoringSSL, with 512-bit VAES | 204 ns for ring's 257 in a loop, which would be 2.5% | No: it needs libclang, and five minutes of CPU to build |
+| Feedback by runs: packets in the middle of a burst are timed together, up to 4 ms of the link (ad54af59) | At most 4%, by the profile | No: 0.11 points of turns on average, over 13 pairs of `sim` runs |
+| Not draining an empty queue of repairs for each confirmed packet | 0.7%, by the profile | Yes |
+| Sessions behind a pointer, so that their table is small; a packet's header in one piece; room for a burst's fragments made once | Not told apart | Yes |
+| A gap for steady heads at all times | 5 to 12% | No: [0.3 points of turns](gaps-between-bursts.md#what-a-gap-costs-in-turns) |
+| BOLT, after the profile-guided build | Unknown: it had not finished after 100 s | No |
+
+So the loop that said `sendmmsg` gains nothing was wrong by a little, and our guess that the kernel evicts our code was wrong altogether.
+
+Not built: letting a frame's second burst go on with the first one's bookings (about 3%, estimated); sharing attention among viewers with one view (at most 3.5%, and views seldom agree in
+both gaze and spread); and putting off a paused viewer's reports (about 3% of a light viewer, and gaze lag would no longer mean what it says).
+
+**The aims of 1.5 and 2 times are still missed.** The kernel, the cipher and copies are 46% of a full viewer, and what would shorten the rest costs turns.
