@@ -26,9 +26,9 @@ impl Event {
         let mut tour = Tour::new(relays, 3, 3);
         let paths = tour.paths().into_iter();
         let (deepest, above) = paths.max_by_key(|(_, it)| it[0].len().min(it[1].len())).unwrap();
-        let guide = tour.add_viewer(deepest, GUS, Presence { guide: true, ..Presence::default() });
-        let replaced = tour.viewers.insert(deepest, guide).unwrap();
-        tour.world.wires.close(replaced.conn);
+        // As on the guide's page, it takes no video.
+        let presence = Presence { guide: true, listening: true, ..Presence::default() };
+        let guide = tour.add_viewer(deepest, GUS, presence);
         let parent = *above[0].last().unwrap();
         let mut event = Self { tour, guide, parent, crowd: Vec::new(), steps: 0 };
         for number in relays..viewers {
@@ -48,6 +48,7 @@ impl Event {
         for (_, viewer) in self.crowd.iter().skip(self.steps % 5).step_by(5) {
             viewer.report(&mut self.tour.world);
         }
+        self.guide.report_as(&mut self.tour.world, false);
         self.tour.run(100);
     }
 
@@ -127,8 +128,6 @@ fn guide_an_event(relays: u32, viewers: u32) {
         it.updates(it.guide).next().is_some_and(|room| room.locked && !room.pending)
     });
 
-    let last = format!("guest {}.", viewers - 1);
-    assert_eq!(find(&mut event.tour.world, event.guide, &last, None).total, 1);
     let raised = Presence { hand: true, ..Presence::default() };
     for (_, viewer) in event.crowd.iter().step_by(2) {
         event.tour.world.wires.send(viewer.conn, Message::Presence(raised.clone()));
@@ -144,6 +143,8 @@ fn guide_an_event(relays: u32, viewers: u32) {
 
     event.expect_within(2000, "nobody else has gone", Event::counts_everyone);
     assert!(event.crowd.iter().all(|(_, viewer)| viewer.refusal(&event.tour.world).is_none()));
+    let last = format!("guest {}.", viewers - 1);
+    assert_eq!(find(&mut event.tour.world, event.guide, &last, None).total, 1);
 }
 
 #[test]
