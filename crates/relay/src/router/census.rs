@@ -9,15 +9,19 @@ use std::sync::Arc;
 
 use panorelay_proto::decisions::{Decisions, SeatSet};
 use panorelay_proto::member::RelayId;
+use panorelay_proto::units::Time;
 use panorelay_proto::wire::{Census, Message};
 
 use super::CallRouter;
 use super::blocks::may_lack_seats;
-use super::census_state::Naming;
+use super::census_state::{Censuses, Naming};
 use crate::context::Context;
 use crate::params::room::params;
 use crate::params::session::params as session_params;
 use crate::shard_message::ShardMessage;
+
+/// A larger call's seats are asked for less often, since listing 100,000 takes a home 6 ms.
+const SEATS_PER_INTERVAL: u32 = 20_000;
 
 impl CallRouter {
     /// What this relay knows itself.
@@ -60,17 +64,24 @@ impl CallRouter {
     /// Keeps the guides here up to date.
     pub(super) fn tend_census(&mut self, cx: &mut Context<'_>) {
         self.name_seats(cx);
-        let is_due = self.censuses.naming.as_ref().is_some_and(|naming| naming.is_own)
-            || self.censuses.asked_at.is_none_or(|at| cx.now - at >= params().census_interval);
+        let Censuses { naming, asked_at, seats_asked_at, .. } = &self.censuses;
+        let is_time = |last: Option<Time>, intervals: u32| {
+            naming.as_ref().is_some_and(|naming| naming.is_own)
+                || last.is_none_or(|at| cx.now - at >= params().census_interval * intervals.into())
+        };
+        let is_due = is_time(*asked_at, 1);
+        let with_seats =
+            is_time(*seats_asked_at, 1 + self.room.everyone.audience / SEATS_PER_INTERVAL);
         if !self.keeper.is_directed(&self.call, cx.now) || !(is_due || self.keeper.have_changed) {
             return;
         }
-        self.ask_for_census(is_due, cx);
+        self.censuses.asked_at = is_due.then_some(cx.now).or(self.censuses.asked_at);
+        self.ask_for_census(with_seats, cx);
         let own = self.own_census(false, cx);
         let recent = self.censuses.since(cx.now - params().census_interval * 2.0);
         let most = recent.chain([&own]).max_by_key(|it| it.knocks).unwrap_or(&own);
         let (knocking, knocks) = (most.knocking.clone(), most.knocks);
-        let held = is_due.then(|| self.held_seats(cx)).flatten();
+        let held = with_seats.then(|| self.held_seats(cx)).flatten();
         let census = Arc::new(Census { held, knocking, knocks, ..Census::default() });
         let hears_catalog = self.keeper.hears_catalog();
         for (&shard, _) in self.call.shards.iter().filter(|(_, interest)| interest.has_guide) {
@@ -83,7 +94,9 @@ impl CallRouter {
 
     fn ask_for_census(&mut self, with_seats: bool, cx: &mut Context<'_>) {
         self.keeper.have_changed = false;
-        self.censuses.asked_at = Some(cx.now).filter(|_| with_seats).or(self.censuses.asked_at);
+        if with_seats {
+            (self.censuses.asked_at, self.censuses.seats_asked_at) = (Some(cx.now), Some(cx.now));
+        }
         for conn in self.ledger_keepers(cx).into_iter().filter_map(|it| self.call.links.to(it)) {
             cx.net.send(conn, Message::AskCensus { with_seats });
         }

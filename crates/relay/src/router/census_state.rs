@@ -12,8 +12,9 @@ use panorelay_proto::wire::Census;
 pub(crate) struct Censuses {
     /// The last of each relay that has answered, with the last seats that it has told of, and when it came.
     pub latest: BTreeMap<RelayId, (Census, Time)>,
-    /// When seats were last asked for.
+    /// When the homes were last asked in the regular way, and when for their seats too.
     pub asked_at: Option<Time>,
+    pub seats_asked_at: Option<Time>,
     pub naming: Option<Naming>,
 }
 
