@@ -13,7 +13,6 @@ import {
   launch,
   openPage,
   PHONE,
-  SMALL,
   settled,
   stopTimers,
 } from "./harness";
@@ -22,6 +21,7 @@ import {
   closePages,
   FPS,
   openReplay,
+  RECORDED,
   record,
   recordedFor,
   recordingOf,
@@ -74,11 +74,13 @@ test.each([1, 2])("at speed %d it plays sound, each piece joined to the last", a
   const joined = heard.filter((it, nth) => Math.abs(it.startS - endOf(nth - 1)) < 1e-6);
   expect(joined.length).toBeGreaterThan(50);
   expect(joined.some(({ peak }) => peak > 0.01)).toBe(true);
-  expect(heard.reduce((sum, it) => sum + it.spanS, 0)).toBeLessThan(8.5 / speed);
+  expect(heard.reduce((sum, it) => sum + it.spanS, 0)).toBeLessThan(
+    ((await page.evaluate(() => replay.duration)) - 5.5) / speed,
+  );
 });
 
 test("what a viewer said in the call is heard in its recording", async () => {
-  const camera = cluster.publish("talk", "--record=top", "--stamp", ...SMALL);
+  const camera = cluster.publish("talk", ...RECORDED);
   const speaker = await openPage(browser, cluster.link("talk", "name=Ann"));
   await settled(speaker);
   await speaker.getByTitle("Microphone").click();
@@ -139,16 +141,16 @@ test("on a phone every control is in reach, and a tap on the time line seeks", a
     await expect.poll(() => isUncovered(control)).toBe(true);
   await page.getByRole("slider", { name: "Time" }).tap();
   const frame = Math.round(FPS * (await page.evaluate(() => replay.currentTime)));
-  expect(Math.abs(frame - 7 * FPS)).toBeLessThan(5);
+  expect(await page.evaluate(() => replay.currentTime / replay.duration)).toBeCloseTo(0.5, 1);
   await showsSharp(page, frame);
 });
 
 test("takes follow one another on the time line, with a mark between them", async () => {
-  const first = cluster.publish("twice", "--record=top", "--stamp", ...SMALL);
+  const first = cluster.publish("twice", ...RECORDED);
   const firstS = await recordedFor(cluster, "twice", 3);
   first.signal("SIGKILL");
   await sleep(1000);
-  const second = cluster.publish("twice", "--record=top", "--stamp", ...SMALL);
+  const second = cluster.publish("twice", ...RECORDED);
   await recordedFor(cluster, "twice", firstS + 4);
   await second.stop();
   const settings = `recording=${(await recordingOf(cluster, "twice")).id}&paused`;

@@ -2,7 +2,7 @@
 
 import type { Browser } from "playwright-core";
 import { afterAll, afterEach, beforeAll, beforeEach, expect, test } from "vitest";
-import { Cluster, launch, openPage, SMALL, settled } from "./harness";
+import { Cluster, launch, openPage, settled } from "./harness";
 import { startProbe } from "./probe";
 import {
   ask,
@@ -10,6 +10,7 @@ import {
   FPS,
   framesShown,
   openReplay,
+  RECORDED,
   record,
   recordedFor,
   seek,
@@ -30,7 +31,7 @@ afterAll(() => browser.close());
 
 /** Joins a call that has been recorded for 4 s, stays as long again, and goes back as far as it may. */
 async function goBack(token?: string) {
-  cluster.publish("hall", "--record=top", "--stamp", ...SMALL);
+  cluster.publish("hall", ...RECORDED);
   await recordedFor(cluster, "hall", 4);
   const page = await openReplay(browser, cluster.link("hall", "", token));
   await settled(page);
@@ -67,7 +68,7 @@ test("a viewer goes back in a live call to where it came in, and returns", async
 });
 
 test("a viewer who has gone back is still in the call, and can be put out of it", async () => {
-  cluster.publish("hall", "--record=top", "--stamp", ...SMALL);
+  cluster.publish("hall", ...RECORDED);
   const guide = await openPage(browser, cluster.link("hall", "guide&video=off"));
   const page = await openReplay(browser, cluster.link("hall", "name=Ann", cluster.sharedToken));
   await recordedFor(cluster, "hall", 2);

@@ -4,10 +4,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
 import { expect } from "vitest";
 import type { Replay } from "../../src";
-import { type Cluster, openPage, PATIENCE_MS, SMALL } from "./harness";
+import { type Cluster, openPage, PATIENCE_MS } from "./harness";
 import { startProbe } from "./probe";
 
-/** The frame rate of {@link SMALL}. */
+/** A camera that records, and is just fine enough for the stamps of its base to be read. */
+export const RECORDED = "--record=top --stamp --width 1536 --keep-size --fps 10 --top-mbps 8".split(
+  " ",
+);
+/** Its frame rate. */
 export const FPS = 10;
 
 declare global {
@@ -15,10 +19,11 @@ declare global {
   const replay: Replay;
 }
 
-/** Records so many seconds with stamps, and returns the id of the call's recording. */
-export async function record(cluster: Cluster, call: string, seconds: number, ...more: string[]) {
-  const options = ["--record=top", "--stamp", "--duration-s", String(seconds), ...SMALL, ...more];
-  cluster.publish(call, ...options);
+/** Records at least so many seconds with stamps, and returns the id of the call's recording. */
+export async function record(cluster: Cluster, call: string, seconds: number) {
+  const camera = cluster.publish(call, ...RECORDED);
+  await recordedFor(cluster, call, seconds);
+  await camera.stop();
   while (!(await recordingOf(cluster, call))?.ended) await sleep(300);
   return (await recordingOf(cluster, call)).id as number;
 }

@@ -4,9 +4,7 @@ mod playback;
 
 use std::fs;
 
-use panorelay_client::viewer::Output;
 use panorelay_client::viewer::replay::Command::{Paused, Seek, Speed};
-use panorelay_client::viewer::replay::ReplayEvent;
 use panorelay_node::local::{LocalCluster, Plan};
 use panorelay_proto::replay::Subject;
 use panorelay_proto::unit::TakeId;
@@ -141,8 +139,9 @@ fn frames_that_the_archive_lacks_stop_the_replay_aloud_until_they_are_back() {
 
 #[test]
 fn a_replay_has_only_the_egress_that_live_viewers_leave() {
-    let site = Site::with(1, "", |plan| Plan { egress: Rate::mbps(5.0), ..plan });
+    let mut site = Site::with(2, "", |plan| Plan { egress: Rate::mbps(5.0), ..plan });
     let id = site.record(2);
+    site.cluster.kill(1).unwrap();
     let mut playback = site.open(id);
     playback.control(Paused(true));
     playback.control(Seek(id, 0));
@@ -150,14 +149,8 @@ fn a_replay_has_only_the_egress_that_live_viewers_leave() {
 
     let _camera = site.start(&CAMERA.replace(CALL, "yard"));
     let live = [(); 4].map(|()| site.start("watch --call yard --json"));
-    eventually("a new replay is turned away", || {
-        let mut newcomer = Playback::start(&site.cluster, CALL, Subject::Recording(id), "");
-        newcomer.until(|output| match output {
-            Output::Refused(it) => Some(it.detail.contains("live calls leave no room")),
-            Output::Replay(ReplayEvent::Outline(_)) => Some(false),
-            _ => None,
-        })
-    });
+    let mut frames = [10, 30].into_iter().cycle();
+    eventually("the replay has to wait", || !playback.finds_soon(id, frames.next().unwrap()));
     playback.control(Seek(id, 45));
     drop(live);
     playback.picture(|it| it.frame == 45);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::mpsc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use panorelay_client::playout::Picture;
 use panorelay_client::viewer::replay::{Command, Position, ReplayEvent};
@@ -134,6 +134,14 @@ impl Playback {
         self.until(
             |output| if let Output::Picture(it) = output { Some(it).filter(&holds) } else { None },
         )
+    }
+
+    /// Seeks, and returns whether that frame is shown within two seconds.
+    pub fn finds_soon(&mut self, take: TakeId, frame: Frame) -> bool {
+        self.control(Command::Seek(take, frame));
+        std::thread::sleep(Duration::from_secs(2));
+        Vec::from_iter(self.outputs.try_iter()).iter().for_each(|output| self.check(output));
+        self.shown == Some(frame)
     }
 
     /// Turns, and waits until the tile there is shown at the top level. Returns that picture's frame.
