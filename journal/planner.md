@@ -21,7 +21,7 @@ Each step is one file under `crates/relay/src/feed/`.
 4. **`plan/knapsack.rs`** raises tiles one level at a time, by error saved for each bit, within the link and the decoder. The
    focus rises together. A level that a tile has counts double, and may fill the link by a tenth more.
 5. **`plan/request.rs`** turns worth into an offset on the deadline: 60 ms for each halving.
-6. **`booking.rs` and `timeline.rs`** admit frames in that order against the bytes that the link carries by each deadline. What
+6. **`booking/` and `timeline.rs`** admit frames in that order against the bytes that the link carries by each deadline. What
    would be late is not sent, and a tile is entered only at a frame from which all later ones fit.
 
 ## What is kept of the old rule

@@ -112,6 +112,29 @@ Judged by levels, on the whole 8K hall with the links of `swing` and `snap`, bef
 | The same, with keyframes two steps finer | 33.93 | 72% | 59% |
 
 We allowed 0.2 dB. On another seed and with prefetching, 2.3 keyframes' bytes cost exactly that, and took real heads from 57 to 68% and snap turns from 40 to 72%.
-**The default is 2.5,** to be within the allowance, and was not measured by itself. `--set encoder.chain_keyframes=1` buys the rest for 0.6 dB more.
+The default became 2.5, to be within the allowance. `--set encoder.chain_keyframes=1` buys the rest for 0.6 dB more.
 
 The two changes of quantiser had each saved 1 to 2% of the bytes of three tiles, and lost on the whole sphere. OpenH264's higher complexity modes gained nothing at equal bytes.
+
+## On the whole sphere
+
+Refresh frames on moving tiles were then built into the encoder, in commit 1c483c6f, and removed in the next. The 8K hall was encoded at the ladder's bitrates, and watched in `sim` on two fresh seeds.
+Turns are judged by level, with the links of `swing` and `snap`.
+
+| Structure | Viewport PSNR | Recorded heads | Snap turns |
+|---|---|---|---|
+| Chains end at 2.5 keyframes' bytes, with the planner of d9e95959 | 34.06 | 69.5% | 75.7% |
+| The same, with [the present planner](turns-by-votes.md) | 34.29 | 71.2% | 89.0% |
+| **At 1.75: chosen** | 34.15 | 75.3% | 96.9% |
+| A keyframe every 32 frames, and a refresh frame every 16 | 33.52 | 82.3% | 99.9% |
+| A refresh frame every 4: every chain has two to four units | 32.12 | 84.8% | 100% |
+| At 2.5, with 8x4 tiles in place of 6, 12 and 6 | | 85.4% | |
+
+**No structure with short chains came near 0.2 dB.** The planner's 0.2 dB paid for shorter plain chains. It came from giving the focus the middle level at 6 Mbit/s, which costs 0.1 dB at the 5th percentile.
+
+**We had blamed the chains for all of the gap to the synthetic source, and about half of it is the grid.** The focus touches only three of the default tiles, so by level the top is owed from 8.3 Mbit/s
+and the middle from 3. Tiles on the horizon take more than their share of a level, so on such links they leave nothing for any chain. Before these changes, 3% of turns were late from 16 Mbit/s up, and over half at 8 to 12.
+A real camera's viewers are not planned for by level. Judged against the H.264 rival, 97.7% of turns on the hall at 2K were in time, and 97.9% before.
+
+**Entry tracks were again not built.** Making them only for wanted tiles cannot help those who are late in a storm: the first to turn are also the first to show what is wanted.
+For all tiles they do not fit the uplink of any scenario.
