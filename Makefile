@@ -110,6 +110,7 @@ lint: style $(DENY)
 
 style: tools web/dist/index.html
 	scripts/check_links.py
+	scripts/import_cycles.py
 	scripts/lint_python.sh
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
