@@ -33,7 +33,7 @@ In `sim`, `five-thousand` with 400 viewers, and a gap of 45 ms forced on steady 
 | That, and the gap taken off the queue that the congestion controller sees | 0.0 | 3 |
 | **The last two together** | **0.0**, and stalls of 36 ms a minute for 44 | 3 |
 
-These are the seeds that it was chosen on. With the widest gaps for all, the last row loses 2.4 points.
+These are the seeds that it was chosen on. With the widest gaps for all, the last row loses 2.4 points. On three fresh seeds the design loses 0.0, 0.6 and 0.0, and 1.7 to 2.6 with the widest gaps.
 
 **A sender backed off for its own queue.** We had put the whole loss down to the longer queue that a falling link finds. The judge's reasons showed a third of it as a rate that was too low for seconds.
 On a link of 0.4 Mbit/s the rate fell to half. On a link that is shared, all of the queue still counts.
