@@ -5,15 +5,9 @@ it showed. Every figure is from one run, and measured unless it is of `sim`.
 
 The runs are of the commits that they name, before the present planner and playout.
 
-## How load is spread
+## In the simulator
 
-- A call's homes follow from its name, within the region where its camera enters. A small call stays on them.
-- A tour gains an edge for every 64 viewers, up to 32, drawn from the lighter relays of its viewers' regions. Each newcomer goes to the lightest.
-- Every few seconds its ingest moves viewers from heavy edges to light ones, and to up to five idle relays beyond the 32.
-  So a relay that is added or restarted fills within seconds. Small calls are moved only off a relay that is over 70% full of bases.
-- Standbys are moved off a relay that another's failure would leave as full as that.
-- One core of the ingest feeds all of a tour's edges, about 3 Gbit/s at 8K. That, and not the size of the cluster, limits one
-  tour: to about 160,000 viewers at 5,000 an edge (extrapolated).
+These runs are from before tours were [distributed by trees](distribution-trees.md). One core of the ingest then fed up to 32 edges, and `fleet.toml` had neither its event of 100,000 nor [modelled CPU](a-fleet.md).
 
 | `panorelay sim scenarios/… --seed 4 --traces DIR`, on commit f5d7da4 | `fleet.toml` | `tour.toml` |
 |---|---|---|

@@ -156,6 +156,12 @@ fn every_relay_has_two_paths_that_share_no_relay_or_zone_and_each_region_is_ente
 }
 
 #[test]
+#[should_panic(expected = "children in region")]
+fn known_issue_homes_feed_every_relay_if_each_has_a_zone_of_its_own() {
+    Tour::new(20, 1, 20).assert_sound();
+}
+
+#[test]
 fn a_call_on_ten_relays_comes_straight_from_its_homes() {
     assert!(Tour::new(10, 1, 3).paths().values().flatten().all(|path| path.len() == 1));
 }
