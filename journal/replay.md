@@ -24,11 +24,17 @@ Chromium without a GPU played the built-in walk from MinIO on the same machine, 
 
 | Recording | A picture | Tiles | The top level | Turns in time | The same turns, live |
 |---|---|---|---|---|---|
-| Five minutes of 8K | 189 ms | 210 ms | 699 ms | 22 of 24 | 25 of 25 |
+| An hour of 4K | 128 ms | 148 ms | 333 ms | 16 of 25 | 23 of 25 |
+| Five minutes of 8K, with an earlier planner | 189 ms | 210 ms | 699 ms | 22 of 24 | 25 of 25 |
+
+Each row is one run, of 40 and of 20 seeks. **Turns miss the aim of being in time as often as live.** A live viewer had the middle level on 77% of screens. A recording
+lacks that, so the replay swung between the top and the low level, and a turn from the one to the other is late. With the top level forbidden, both had 30 of 30.
+Whether the planner or the browser's own limit on decoding causes the swings is not known. Recording the middle level too should end the difference.
 
 ## What went wrong
 
 - **Turns were late on a thin link:** 5 of 25 in time at 3 Mbit/s, against 24 of 25 live. The tiles' errors are not recorded, so the planner used its weights for synthetic
   sources, gave the focus the top level, and left nothing for a turn. Told that pictures have errors, which it then estimates from bitrates, it had 30 of 30.
+- **The weights for synthetic sources did not help on a wide link either:** 16 of 25 turns at 12 Mbit/s, as without them.
 - **A newcomer said nothing of a deleted recording.** It does not believe a single relay's refusal, unless that says when to ask again.
 - **The first figures measured the S3 server.** A debug build of `s3s-fs` took longer over a seek into 4K than MinIO over one into 8K.

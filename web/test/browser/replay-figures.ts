@@ -134,7 +134,7 @@ for (const [name, link] of Object.entries({ RECORDING, LIVE })) {
   const page = await openPage(browser, link, { viewport: { width: 960, height: 540 } });
   await page.waitForFunction(() => viewer?.status === "live");
   await page.evaluate(watch, [Number(MBPS), Number(ROUND_TRIP_MS)]);
-  // Such as `{levels: 2}`, lest a slow machine lower the level.
+  // Such as `{levels: 3}`, lest a slow machine lower the level.
   if (process.env.LIMITS) await page.evaluate(`viewer.fixedLimits = ${process.env.LIMITS}`);
   await page.waitForTimeout(4 * WATCH_MS);
   if (Number(TURNS)) await measureTurns(page);
