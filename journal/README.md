@@ -20,6 +20,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [One model of the link](link-model.md) | One estimate in place of seven detectors of overload |
 | [Forecasts](turns-by-forecast.md) | A learned forecast, the crowd's first movers, and prefetching on idle links |
 | [Refresh frames](refresh-frames.md) | Long-lived keyframes for still tiles, and shorter chains for moving ones |
+| [A crowd's votes](turns-by-votes.md) | Find where a crowd turns sooner, and spend idle time on keyframes |
 
 ## Through a failure
 
@@ -36,6 +37,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Change of ingest](change-of-ingest.md) | The second home takes over within 50 ms, and the missed frames are replayed |
 | *[Large keyframes of the base](base-keyframes.md)* | Halve them, and bound the frames that sharpen them |
 | [Membership](membership.md) | etcd advises, and a missing member fades |
+| [An overdue base](overdue-base.md) | Tiles and voices give way by what happens, not by an estimate |
 
 ## Room for everyone
 
@@ -48,6 +50,10 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [A lock names its seats](seats-and-locks.md) | Numbered seats in place of clocks |
 | [Runs of a call](runs-of-a-call.md) | The room is in the catalog, and no wall clock ends a run |
 | [Calls in the catalog](calls-in-the-catalog.md) | Every node follows all calls, and every relay serves the API |
+| [Distribution trees](distribution-trees.md) | Two trees, one below each home |
+| [A fleet](a-fleet.md) | What hundreds of relays cost, idle and restarting |
+| [Three thousand recorded calls](many-calls.md) | What a call costs, and a run on many machines |
+| [Events and usage](events-and-usage.md) | One node folds a log of relays' reports |
 
 ## Recording
 
@@ -65,6 +71,9 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Reading by the catalog](reading-by-the-catalog.md) | A read owes what the catalog says |
 | [Names on disk](names-on-disk.md) | Takes are named by their cameras, and old files stay where they are |
 | [Receipts and zones](camera-receipts-and-zones.md) | The camera carries receipts, and keeps its homes in two zones |
+| [Replay](replay.md) | A relay's feed, on the viewer's clock |
+| [Replay's low level](replay-low-level.md) | Record it, and do not make it on demand |
+| [The archive's requests](archive-requests.md) | Batches, receipts and uploads without a check before |
 
 ## The relay as a process
 
@@ -78,6 +87,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [One UDP port](one-udp-port.md) | Packets are steered to shards by connection ID |
 | [Tokens and keys](access.md) | Shared secrets, and certificates that never need renewing |
 | [Five crates, and `Params`](crates-and-params.md) | Split by role; constants that an experiment can set |
+| [Gaps between bursts](gaps-between-bursts.md) | A short shard thins its bursts by degrees |
 
 ## Cameras
 
@@ -96,6 +106,10 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [SRT's passphrase](srt-passphrase.md) | It is the end of the stream key |
 | [Ingest](ingest.md) | Libraries for RTMP and SRT, one take across a dropout, an adaptive jitter buffer |
 | [The built-in scene](built-in-scene.md) | Trace the rays once, and loop the encoded units |
+| [A pool of ingests](ingest-pool.md) | Offer a stream to one tiler after another |
+| [The tiler's CPU](tiler-cpu.md) | Vector scaling, and a faster loop in OpenH264 |
+| [Encoding on demand](encoding-on-demand.md) | Levels that nobody wants rest |
+| [A faster export](faster-export.md) | What makes an MP4 sooner at the same picture |
 
 ## Browsers
 
