@@ -136,13 +136,11 @@ impl Plan {
         }
         self.precedence = Precedence::new(&items, it);
         self.levels.clear();
-        self.levels.reserve(items.len());
         self.levels.extend(items.iter().filter_map(|it| Some((it.attention.tile, it.level?))));
 
         let urgent = self.focus.urgent_level(it.now);
         let context = request::Context { situation: it, urgent, is_unsteady: link.is_unsteady };
         self.requests.clear();
-        self.requests.reserve(items.len().next_power_of_two());
         for item in &items {
             request::add(item, &context, &mut self.requests);
         }
