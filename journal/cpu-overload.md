@@ -89,10 +89,22 @@ With the floor, a test's slow cores took 95 cameras where 65 fit, so cameras sti
 
 The simulator now charges for work (`crates/lab/src/sim/core.rs`). Its costs are those above, divided by estimate among reports, bursts and wake-ups. There, three relays at a quarter of the speed admit 811 of a flash of 8,000, and nobody's gap exceeds 127 ms.
 
+## Refusing with room
+
+With 90 recorded calls at 60 Mbit/s on three relays of four shards, a third to two thirds of the viewing was served. Four causes were found, the first two by calculation.
+
+- A recorder kept a third of its thread for a failure. Where each relay holds every take, a failure brings it nothing.
+- Its nominal cost for a byte was too high, and cameras that began together were refused before any measurement could say so. A camera now waits while the estimate of the speed is still rising.
+- With those mended, the shards were 56 to 59% busy, against a limit of 60%, and 97 and 249 of 360 viewers got in. So a call's first viewers may now use the reserve, while they cost under a quarter of its camera. That scenario was not run again.
+- An assignment was taken to be used when a relay's viewers grew. Where as many left as came, 1,318 of 3,360 were refused by shards that were 37% busy. Relays now count arrivals, and 117 were refused (void).
+
+## Random trials
+
+Seeds from 15000000000 offer up to three times what the cores carry, in viewers or in calls, and lose a relay or a zone 2 s later. Of the first 24, no tour froze, and one left viewers unanswered.
+Three of the eight floods of cameras froze one to five viewers. Two more count the cameras that were refused as unsaved.
+
 ## What remains
 
-- **A flash is not answered at once, and a relay is not itself again 2 s after it.** At twice the capacity, the last answers and standbys came 4 s after the last arrival. At four times, on a shared core, the 99th percentile of the wait was 15 s,
-  and at ten times, in the simulator, 13 s. Each refusal costs a handshake, and each admission three. On own cores the limit of 714 handshakes a second for one address also binds, since the driver has one address.
-- Admitted viewers' handshakes compete with the crowd's. A native client could mark its first packet, and a full relay could then refuse it without a handshake. That was not built, since a browser can do neither.
-- On own cores, a fifth of the room is given away only as those who were refused come back.
+- [The largest flashes are still not answered at once](joins.md#results).
+- A rush makes a core seem slow for about 2 s. Of a flash of 5,000 on three cores, 1,550 to 1,830 got in at once, and 2,300 to 2,900 as those who were refused came back.
 - Reading the recordings back failed on the shared core. [That is traced and mended](bugs/a-read-gave-up-on-slow-relays.md).

@@ -49,6 +49,11 @@ Twelve relays of one shard in three zones or regions, with etcd and TLS, on eigh
 | A region's relays are cut off for 10 s | 1,140 | 10,200 | 1,097 (void); 864 |
 | The ingest runs a tenth of the time | 1,140 | 127; it stayed ready, with cameras and standbys | 127; not ready, and with nobody |
 
+## Ten thousand trials
+
+At 3a9c8411, 25 of the 10,000 from seed 14001400000 froze a viewer for longer than their kind allows: 13 after both homes failed, and three each after a zone, a region, a cut and a slow relay. An earlier sweep had shown that a standby which was moved off an exposed relay
+could land in its edge's zone (seed 14001400450), which is mended.
+
 ## What remains
 
 - Far or thin links, above all with a fixed camera's large keyframes, take over a second after both homes die.

@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use panorelay_lab::chaos::{FIRST_OVERLOAD_SEED, Trial};
 use panorelay_lab::history::{Note, ViewerHistory};
 use panorelay_lab::judge::judge;
 use panorelay_lab::population::Population;
@@ -181,6 +182,15 @@ fn a_crowd_of_many_times_what_the_cores_carry_freezes_nobody() {
         (viewers.admitted + viewers.refused >= 2530, violations),
         (true, &Default::default())
     );
+}
+
+#[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_a_few_viewers_freeze_when_a_failure_follows_a_flood_of_cameras() {
+    for seed in (FIRST_OVERLOAD_SEED..).step_by(3).take(40) {
+        let wrong = Trial::new(seed, None).run(None).unwrap().wrong;
+        assert!(!wrong.iter().any(|it| it.starts_with("freeze")), "viewers froze in {seed}");
+    }
 }
 
 #[test]

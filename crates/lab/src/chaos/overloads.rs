@@ -16,7 +16,7 @@ const VIEWERS_A_CORE: f64 = 1400.0;
 pub fn draw(seed: u64) -> (Population, Options) {
     let dice = &mut Dice(stream(seed, "overloads", 0));
     let (zones, relays) = dice.pick([(1, 3), (1, 3), (1, 4), (3, 3), (2, 4), (3, 6)]);
-    let speed = dice.between(0.2, 0.3);
+    let speed = dice.between(0.2, 0.8);
     let cluster =
         Cluster { relays, zones, threads: 1, core_speed: Some(speed), ..Cluster::default() };
     let first = dice.watched_calls();
