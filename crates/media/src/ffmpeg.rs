@@ -46,11 +46,16 @@ impl Ffmpeg {
 
     /// The option that sets how frames are timed: `-fps_mode` came in ffmpeg 5.1, and `-vsync` went in 9.
     pub fn fps_mode() -> &'static str {
+        if Self::is_at_least_5_1() { "-fps_mode" } else { "-vsync" }
+    }
+
+    /// Whether it has the options that came in version 5.1.
+    pub fn is_at_least_5_1() -> bool {
         static HAS_FPS_MODE: LazyLock<bool> = LazyLock::new(|| {
             let help = Command::new("ffmpeg").args(["-h", "long"]).output();
             help.is_ok_and(|help| String::from_utf8_lossy(&help.stdout).contains("-fps_mode"))
         });
-        if *HAS_FPS_MODE { "-fps_mode" } else { "-vsync" }
+        *HAS_FPS_MODE
     }
 
     /// Whether it goes on turning pictures as the last one with an orientation said, as it does since 6.1.

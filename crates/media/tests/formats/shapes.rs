@@ -219,3 +219,12 @@ fn a_first_keyframe_is_found_behind_any_amount_of_side_data() {
     let stream = crate::chart::ffmpeg(&format!("-i {} -c copy", file.path().display()), "ts");
     shows_chart("copied", &stream, 10);
 }
+
+#[test]
+fn pushed_pictures_of_hundreds_of_kilobytes_are_decoded_whole() {
+    let filter = format!("{BT709},scale=768x384,noise=alls=40:allf=t");
+    let stream = clip(&filter, "-c:v libx264 -preset ultrafast -qp 1", "ts");
+    assert!(stream.len() > 10 * 250_000, "{} bytes", stream.len());
+    let [read, pushed] = [Way::File, Way::Push].map(|way| way.play(&stream).unwrap().pictures);
+    assert!(read.len() == 10 && pushed == read);
+}

@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 
 use command_fds::{CommandFdExt, FdMapping};
 
+use crate::Size;
 use crate::ffmpeg::Ffmpeg;
 use crate::input::demux::Container;
 
@@ -14,6 +15,9 @@ use crate::input::demux::Container;
 pub const TIME_OFFSET_S: f64 = 1000.0;
 /// Lets ffmpeg look through five minutes or 2 GB of an input for its first keyframe.
 pub const LONG_STUDY: [&str; 4] = ["-analyzeduration", "300M", "-probesize", "2G"];
+/// A pushed picture may have four bits for each pixel, or this many bytes. ffmpeg sets that much memory
+/// aside for each, and by default only 200 kB.
+const LEAST_PACKET_LIMIT: usize = 2_000_000;
 /// Streams whose scheme starts so, and devices whose path does, have a pace of their own.
 const LIVE_SCHEMES: [&str; 7] = ["rtsp", "rtmp", "srt", "rtp", "rist", "udp", "tcp"];
 const LIVE_DEVICES: [&str; 2] = ["/dev/video", "/dev/v4l/"];
@@ -82,13 +86,20 @@ pub fn add_coded_copy(command: &mut Command) -> io::Result<PipeReader> {
     Ok(copy)
 }
 
-/// Has ffmpeg decode a pushed stream from its standard input, with so many threads.
-pub fn pushed(stream: &Pushed, threads: usize, ambisonic_order: Option<usize>) -> Command {
+/// Has ffmpeg decode a pushed stream of this size from its standard input, with so many threads.
+pub fn pushed(
+    stream: &Pushed,
+    size: Size,
+    threads: usize,
+    ambisonic_order: Option<usize>,
+) -> Command {
     let mut command = Ffmpeg::command();
     command.args(["-filter_threads", &(2 * threads).to_string(), "-copyts"]);
     command.args(pushed_options(stream.container, stream.analysis_s)).args(["-fpsprobesize", "0"]);
-    if stream.container.needs_no_parser(stream.start) {
-        command.args(["-fflags", "+noparse"]);
+    if stream.container.needs_no_parser(stream.start) && Ffmpeg::is_at_least_5_1() {
+        // Without a parser, nothing joins the parts of a larger picture again.
+        let bytes = (size.area() / 2).max(LEAST_PACKET_LIMIT);
+        command.args(["-fflags", "+noparse", "-max_packet_size", &bytes.to_string()]);
     }
     command.args(hardware_options());
     command.args(["-threads:a", "1", "-threads:v", &threads.to_string(), "-i", "pipe:0"]);

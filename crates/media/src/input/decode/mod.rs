@@ -196,7 +196,7 @@ impl Decoder {
         timeout: Duration,
     ) -> Result<(Process, Self), Error> {
         let threads = (probe.size.area() as f64 * probe.fps / PIXELS_A_THREAD).ceil() as usize;
-        let command = command::pushed(stream, threads, probe.ambisonic_order);
+        let command = command::pushed(stream, probe.size, threads, probe.ambisonic_order);
         let confine_and_feed = |ffmpeg: &mut Ffmpeg| {
             let bytes_a_pixel = BYTES_A_PIXEL + BYTES_A_PIXEL_AND_THREAD * threads;
             ffmpeg.limit_memory(MEMORY_BYTES + probe.size.area() * bytes_a_pixel);
