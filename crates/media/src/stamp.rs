@@ -6,12 +6,15 @@
 
 use panorelay_proto::sphere::Layout;
 use panorelay_proto::unit::{Frame, Level, Track};
+use panorelay_proto::units::Rate;
 
 use crate::Picture;
 
 /// The least bitrate of a stamped base, as a share of the top level's. The base has every tile's
 /// stamp, and at its usual bitrate they could not be read.
 pub(crate) const BASE_SHARE: f64 = 0.02;
+/// Stamps cost the same however small the top level is, so a stamped base never has less than this.
+pub(crate) const MIN_BASE_RATE: Rate = Rate(160_000);
 
 const SHADES: [u8; 2] = [16, 235];
 const NO_COLOUR: u8 = 128;

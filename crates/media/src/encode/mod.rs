@@ -124,7 +124,8 @@ impl SphereEncoder {
         source.prepare(&Format { width, ..*format });
         let mut take = format.take(id, settings.codec, source.has_sound());
         if settings.stamped {
-            take.base_rate = take.base_rate.max(take.level_rates[2] * crate::stamp::BASE_SHARE);
+            let share = take.level_rates[2] * crate::stamp::BASE_SHARE;
+            take.base_rate = take.base_rate.max(share).max(crate::stamp::MIN_BASE_RATE);
         }
         let context = Context { take: id, layout: take.layout, stamped: settings.stamped };
         let slot = |track: Track| {
