@@ -27,4 +27,16 @@ the promise of 1.25. That alone bounds what gaze can save to a fifth of the byte
 
 The top level is wanted by a viewer whose link could carry the whole low level, and whose device can use it. The middle is wanted by all, but for those who get the top level and could carry all of it.
 
+| Turns within 150 ms, in %, on fresh seeds | All tracks | On demand |
+|---|---|---|
+| Four real heads on 3 to 25 Mbit/s | 98.64 | 98.64 |
+| The same with storms, two seeds | 94.93, 95.79 | 94.93, 95.50 |
+| Four that snap on 19 to 25 | 99.06 | 99.06 |
+| On 90 to 150, with storms, two seeds | 99.93, 100 | 99.93, 100 |
+| On 2 to 9, four seeds | 81.8, 81.1, 80.8, 82.5 | 81.2, 81.4, 80.8, 82.4 |
+| One that snaps on 10 to 150, three seeds | 99.36, 99.35, 99.49 | 99.36, 99.48, 99.62 |
+
+At first a level lingered for only 4 s, as in the first and fifth rows and each first seed of two. The lone viewer then lost 0.2 to 0.8 points, since the middle level had to start again at each fall.
+So a level that has been wanted for 2 s now stays for a minute.
+
 **What it does not save.** Four viewers on links of 3 to 25 Mbit/s want every track of an 8K camera. The saving comes while nobody watches, and while all links are wide or all are thin.

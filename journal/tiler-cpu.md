@@ -1,7 +1,23 @@
 # The tiler's CPU
 
-**Problem.** An 8K call took 15 to 18 cores and never held 30 frames/s. Of 06bdbae's profile, decoding was 16%, getting pictures out of ffmpeg 13%, scaling 22% and OpenH264 about 40%.
+**Problem.** An 8K call took 15 to 25 cores, by the machine, and never held 30 frames/s. Of 06bdbae's profile, decoding was 16%, getting pictures out of ffmpeg 13%, scaling 22% and OpenH264 about 40%.
 *Cores* are CPU seconds for each second of video. The clip is the hall as a camera would send it: H.264 at 100 Mbit/s for 8K, and 35 for 4K.
+
+## The whole
+
+Three alternating runs of 06bdbae and f0f80764 on a 32-thread AMD EPYC, whose host was busy in the last two. 8K had 24 threads, and 4K the other 8 at the same time. Calls lasted 20 s, and their four
+viewers were on loopback, so the middle level could rest after the first 4 s. Cores are medians, and ratios the range of the three pairs.
+
+| | 4K | Ratio | 8K | Ratio |
+|---|---|---|---|---|
+| Recorded, four viewers | 6.7 to 4.3 | 0.64 | 24.2 to 14.1 | 0.58 to 0.60 |
+| Unrecorded, four viewers | 6.7 to 4.1 | 0.61 to 0.65 | 22.9 to 14.0 | 0.58 to 0.64 |
+| No viewer, against 06bdbae's row above | 2.8 | 0.42 to 0.43 | 9.1 | 0.36 to 0.41 |
+| Every level: 4 s, with the start | 7.1 to 5.1 | 0.71 to 0.77 | 24.7 to 16.6 | 0.60 to 0.71 |
+| Export of 4 s: CPU | 10.6 to 4.0 | 0.35 to 0.38 | 40.3 to 14.0 | 0.31 to 0.38 |
+| The same: elapsed, for each second | 2.1 to 0.8 | 0.40 to 0.41 | 6.0 to 1.5 | 0.19 to 0.25 |
+
+The aim of 0.5 with four viewers is missed. Five minutes of 8K by SRT ran at 3 to 5 frames/s, which showed [a bug](bugs/large-srt-pictures-were-cut.md). That run was not repeated after the fix.
 
 ## What each change gains by itself
 
