@@ -146,8 +146,8 @@ pub fn config(registry: &Arc<Registry>, call: &CallName, record: RecordMode) -> 
         let is_new = std::mem::replace(&mut signer, newest) != newest;
         is_new.then(|| keys.issue(Some(&name), &[Right::Publish], TOKEN_LIFE))
     };
-    let [stopping, reporting, returning] = [(); 3].map(|()| (registry.clone(), call.clone()));
-    let draining = registry.clone();
+    let [stopping, reporting, returning, moving] =
+        [(); 4].map(|()| (registry.clone(), call.clone()));
     Config {
         entries: registry.config.entries.clone(),
         trust: registry.config.trust.clone(),
@@ -158,7 +158,7 @@ pub fn config(registry: &Arc<Registry>, call: &CallName, record: RecordMode) -> 
         saving: registry.config.saving.clone(),
         has_successor: Box::new(move || returning.0.has_connection(&returning.1)),
         should_stop: Box::new(move || stopping.0.stop_of(&stopping.1) == Some(Stop::End)),
-        is_draining: Box::new(move || draining.is_draining()),
+        is_draining: Box::new(move || moving.0.records_its_rest(&moving.1)),
         report: Box::new(move |news| report(&reporting.0, &reporting.1, news)),
     }
 }

@@ -1,8 +1,8 @@
 //! An admitted camera's bytes, on their way from its network task to its call's thread.
 
 use std::io::{self, Read};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
@@ -46,6 +46,7 @@ pub struct Writer {
     sent_bytes: Arc<AtomicUsize>,
     pub closer: Closer,
     reader_alive: watch::Sender<()>,
+    _alive: Arc<()>,
 }
 
 /// The call's end.
@@ -83,6 +84,7 @@ pub struct Reader {
 pub struct Closer {
     reason: watch::Sender<Option<String>>,
     progress: Arc<Mutex<Progress>>,
+    writer_alive: Weak<()>,
 }
 
 #[derive(Default)]
@@ -100,13 +102,19 @@ struct Progress {
 pub fn pipe() -> (Writer, Reader) {
     let ((sender, pieces), (reader_alive, _alive)) =
         (mpsc::unbounded_channel(), watch::channel(()));
+    let alive = Arc::new(());
     let writer = Writer {
         pieces: sender,
         reader_alive,
         began: Instant::now(),
         room: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
         sent_bytes: Arc::default(),
-        closer: Closer { reason: watch::Sender::new(None), progress: Arc::default() },
+        closer: Closer {
+            reason: watch::Sender::new(None),
+            progress: Arc::default(),
+            writer_alive: Arc::downgrade(&alive),
+        },
+        _alive: alive,
     };
     (writer, Reader { pieces, piece: Bytes::new(), _alive, arrived: Arc::default() })
 }
@@ -222,6 +230,11 @@ impl Closer {
         let mut reasons = self.reason.subscribe();
         let reason = reasons.wait_for(Option::is_some).await.expect("this is a sender");
         reason.clone().unwrap_or_default()
+    }
+
+    /// Whether nothing more will be written.
+    pub fn has_ended(&self) -> bool {
+        self.writer_alive.strong_count() == 0
     }
 
     /// Notes that the call will tile all that is written.

@@ -28,7 +28,7 @@ pub struct Config {
     pub saving: Saving,
     /// Asked between frames: whether to stop.
     pub should_stop: Box<dyn Fn() -> bool + Send>,
-    /// Asked several times a second: whether to go on recording even if a later take has begun elsewhere.
+    /// Asked once a later take has begun elsewhere: whether to go on recording all the same.
     pub is_draining: Box<dyn Fn() -> bool + Send>,
     /// Asked at the end: whether another publisher is about to take the spool over, and need not wait.
     pub has_successor: Box<dyn Fn() -> bool + Send>,

@@ -28,8 +28,9 @@ use crate::registry::{Protocol, Registry};
 pub const PATH: &str = "/streams/{key}/{protocol}/{fit}";
 /// Why a link closes if its tiler does not say.
 pub const LOST: &str = "the ingest that tiled the stream has stopped answering";
-/// A tiler is given up after this long without a word. It sends five in that time.
+/// A tiler is given up after this long without a word. It sends so many in that time.
 const TIMEOUT: Duration = Duration::from_secs(1);
+const WORDS: u32 = 5;
 
 /// How a stream stands at its tiler.
 #[derive(Serialize, Deserialize)]
@@ -76,8 +77,15 @@ async fn send_stream(reader: &mut Reader, mut stream: impl AsyncWrite + Unpin) -
 }
 
 async fn read_words(words: impl AsyncRead + Unpin, closer: &Closer) -> io::Result<()> {
-    let mut lines = BufReader::new(words).lines();
-    while let Some(line) = timeout(TIMEOUT, lines.next_line()).await?? {
+    let (mut lines, mut missed) = (BufReader::new(words).lines(), 0);
+    // Silence is counted word by word, so that a pause of this process is not taken for the tiler's.
+    while missed < WORDS {
+        let Ok(line) = timeout(TIMEOUT / WORDS, lines.next_line()).await else {
+            missed += 1;
+            continue;
+        };
+        let Some(line) = line? else { break };
+        missed = 0;
         let Word { taken_bytes, closed } = serde_json::from_str(&line)?;
         closer.set_taken_bytes(taken_bytes);
         closed.inspect(|reason| closer.close(reason));
@@ -115,7 +123,7 @@ pub async fn accept(
                 return words.shutdown().await;
             }
             tokio::select! {
-                () = sleep(TIMEOUT / 5) => {}
+                () = sleep(TIMEOUT / WORDS) => {}
                 _ = &mut receiving, if !is_whole => {}
                 _ = closer.closed(), if word.closed.is_none() => {}
             }

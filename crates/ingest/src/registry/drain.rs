@@ -1,5 +1,7 @@
 //! How an ingest lets go of its calls.
 
+use panorelay_proto::call::CallName;
+
 use super::{Refusal, Registry, Stop};
 use crate::connection::Closer;
 use crate::peers::Peer;
@@ -8,6 +10,14 @@ use crate::status::CallState;
 impl Registry {
     pub fn is_draining(&self) -> bool {
         self.state.lock().status.draining
+    }
+
+    /// For a call that a later take elsewhere has replaced: whether all that has arrived here is still recorded.
+    /// It is if its stream has ended, since the camera has then only moved.
+    pub fn records_its_rest(&self, call: &CallName) -> bool {
+        let state = &mut *self.state.lock();
+        let moved = state.running.get_mut(call).filter(|it| it.closer.has_ended());
+        moved.map(|it| it.stop.get_or_insert(Stop::HandOver)).is_some() || state.status.draining
     }
 
     pub fn drain(&self) {

@@ -65,6 +65,8 @@ struct Run {
 struct Stay {
     arrival: Arrival,
     heard_ms: u64,
+    /// For how long it had left, if it has come back.
+    away_ms: u64,
     /// When it is over, unless more is heard.
     ends_s: u64,
     has_left: bool,
@@ -159,12 +161,16 @@ impl Call {
             is_lost: false,
             ends_s: None,
         });
+        // While the catalog is down no seconds are counted, so only the reports' times show a pause.
+        let pause_ms = time_ms.saturating_sub(run.heard_ms);
+        if run.ends_s.is_some() || pause_ms > PATIENCE_S * 1000 {
+            run.lost_ms += pause_ms;
+        }
         if std::mem::take(&mut run.is_lost) {
-            run.lost_ms += time_ms.saturating_sub(run.heard_ms);
             kind = Some(EventKind::CameraReturned);
         }
-        (run.take, run.record, run.heard_ms, run.ends_s) =
-            (take, run.record || record, time_ms, None);
+        (run.take, run.record, run.ends_s) = (take, run.record || record, None);
+        run.heard_ms += pause_ms;
         run.homes.insert(relay, now_s + 2 * LIVE_EVERY_S);
         kind
     }
@@ -172,13 +178,14 @@ impl Call {
     fn on_silent(&mut self, Source { relay, now_s, time_ms }: Source) {
         if let Some(run) = self.run.as_mut().filter(|run| run.ends_s.is_none()) {
             run.homes.insert(relay, now_s + GRACE_S);
-            run.heard_ms = time_ms;
+            run.heard_ms = run.heard_ms.max(time_ms);
         }
     }
 
     fn on_ended(&mut self, take: TakeId, Source { now_s, time_ms, .. }: Source) {
         if let Some(run) = self.run.as_mut().filter(|run| run.take == take) {
-            run.heard_ms = if run.ends_s.is_none() { time_ms } else { run.heard_ms };
+            run.heard_ms =
+                if run.ends_s.is_none() { run.heard_ms.max(time_ms) } else { run.heard_ms };
             (run.ends_s, self.finished) = (Some(now_s + GRACE_S), Some((take, now_s + PATIENCE_S)));
         }
     }
@@ -191,6 +198,10 @@ impl Call {
     ) -> Option<Arrival> {
         let Reading { id, viewer, name, tcp, next_s, left, counts } = reading;
         let is_new = !self.stays.contains_key(&id.0);
+        // A relay that wakes from a pause still speaks of those who were in a call that is over.
+        if is_new && next_s == 0 && self.run.is_none() {
+            return None;
+        }
         let arrival = Arrival { id: id.0, viewer, name: String::new(), joined_ms: time_ms };
         let stay = self.stays.entry(id.0).or_insert(Stay { arrival, ..Stay::default() });
         if !name.is_empty() {
@@ -201,6 +212,9 @@ impl Call {
         }
         stay.counts += counts;
         stay.tcp |= tcp;
+        if stay.has_left && next_s > 0 {
+            stay.away_ms += time_ms.saturating_sub(stay.heard_ms);
+        }
         // The last word of a relay that it had moved away from may come after its farewell.
         if !stay.has_left || next_s > 0 {
             (stay.has_left, stay.heard_ms) = (left, stay.heard_ms.max(time_ms));
@@ -247,7 +261,7 @@ impl Call {
 
 impl Stay {
     fn length_ms(&self) -> u64 {
-        self.heard_ms.saturating_sub(self.arrival.joined_ms)
+        self.heard_ms.saturating_sub(self.arrival.joined_ms + self.away_ms)
     }
 
     fn into_departure(self) -> Departure {

@@ -103,6 +103,19 @@ fn the_time_for_which_a_camera_is_lost_is_not_live() {
     assert_eq!(json!(story.events[3])["usage"]["live_seconds"], 7.0);
 }
 
+#[test]
+fn a_pause_within_an_outage_of_the_catalog_is_not_billed_and_a_late_word_makes_no_stay() {
+    let mut story = Story::default();
+    for take in [TakeId(1), TakeId(2)] {
+        story.says(1, &[Row::Live { take, record: false }, viewer(7, 5, false, 0)]).time_ms += 3000;
+        story.says(1, &[Row::Ended(take), viewer(7, 0, true, 1)]).time_ms += 25_000;
+    }
+    story.waits(30).says(2, &[viewer(7, 0, false, 1)]).waits(30);
+    assert_eq!(types(&story.events), USUAL);
+    let usage = &json!(story.events[3])["usage"];
+    assert!(usage["live_seconds"] == 6.0 && usage["participant_seconds"] == 6.0, "{usage}");
+}
+
 #[tokio::test]
 async fn a_tour_is_counted_once_in_batches_through_changes_of_keeper_and_repeated_reports() {
     let folder = tempfile::tempdir().unwrap();

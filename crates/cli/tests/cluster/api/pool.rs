@@ -107,3 +107,20 @@ fn a_call_outlives_tilers_that_die_or_hang_on_one_connection_of_its_camera() {
     front.process.signal(Signal::STOP);
     eventually("the API says that the camera is away", || state() == "reconnecting");
 }
+
+#[test]
+fn a_front_that_wakes_from_a_pause_does_not_take_the_call_from_its_cameras_new_connection() {
+    let service = Service::new();
+    let ([old, new, tiler, spare], key) =
+        (service.pool([0, 0, 8, 4]), service.recorded_key("site"));
+    let stale = camera(PATTERN, &old.url("rtmp", &key));
+    tiler.saves_more("site");
+    old.process.signal(Signal::STOP);
+    let mut pushing = camera(PATTERN, &new.url("rtmp", &key));
+    eventually("it has reconnected", || tiler.status()["calls"]["site"]["reconnects"] == 1);
+    (0..3).for_each(|_| _ = tiler.saves_more("site"));
+    old.process.signal(Signal::CONT);
+    assert!(complaint(stale).contains("a newer connection"));
+    tiler.saves_more("site");
+    assert!(pushing.is_running() && spare.status()["calls"]["site"].is_null());
+}
