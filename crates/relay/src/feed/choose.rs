@@ -93,13 +93,7 @@ impl Feed {
             || self.is_out_of_step(now, due)
             || self.sender.is_overloaded();
         let room = if is_base_only { 0 } else { room };
-        let is_roomy = self.is_roomy(base_rate, cap);
-        // After a fall, frames of the base that have time to spare would only queue ahead of the focus.
-        let base_floor =
-            match is_roomy && flow.can_base_wait(&window, self.sender.rtt().unwrap_or(FIRST_RTT)) {
-                true => 0,
-                false => flow.base_floor(now, base_rate, self.sender.assured_rate()),
-            };
+        let base_floor = flow.base_floor(now, base_rate, self.sender.assured_rate());
         let essential_room = self.sender.essential_room(now).max(base_floor);
         if let Some(shown) =
             due.filter(|due| due.has_shown).and_then(|due| due.frame.checked_sub(1))
@@ -113,6 +107,7 @@ impl Feed {
             // seconds back.
             cache.get(id).inspect(|unit| burst.push(Run { unit: id, offset: 0, len: 1 }, unit));
         }
+        let is_roomy = self.is_roomy(base_rate, cap);
         let mut scheduler = Scheduler {
             cache,
             history: &mut flow.history,

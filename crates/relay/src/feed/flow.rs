@@ -7,7 +7,7 @@ use panorelay_proto::units::{Rate, Time, TimeDelta};
 
 use super::history::SendHistory;
 use super::plan::Plan;
-use super::recovery::{Recovery, params};
+use super::recovery::Recovery;
 use super::token_bucket::TokenBucket;
 use super::window::PlayoutWindow;
 
@@ -83,13 +83,6 @@ impl Flow {
             return 0;
         }
         earned.min(rate.bytes_in(FLOOR_SPAN).max(FLOOR_BYTES))
-    }
-
-    /// Whether the first frame of the base that the viewer lacks has more slack than a retransmission needs.
-    pub fn can_base_wait(&self, window: &PlayoutWindow, rtt: TimeDelta) -> bool {
-        let unsent = window.first + self.history.window(Track::BASE, window.first).trailing_ones();
-        let queued = self.history.pending(Track::BASE).map(|run| run.unit.frame);
-        window.slack_of(queued.fold(unsent, Ord::min)) > rtt + params().copy_gap
     }
 
     /// Whether what is queued of the base would miss its frame at this `rate`.
