@@ -197,10 +197,6 @@ impl SphereEncoder {
     /// From the next frame on, has the source painted at another width. Each track follows at its
     /// next keyframe.
     pub(crate) fn set_width(&mut self, width: usize, source: &mut dyn Source) {
-        let area = (width as f64 / self.format.width as f64).powi(2);
-        for slot in self.slots.iter_mut().filter(|slot| !slot.is_allowed) {
-            slot.work_s.value *= area;
-        }
         self.format.width = width;
         source.prepare(&self.format);
     }
@@ -381,13 +377,12 @@ impl SphereEncoder {
         for slot in &mut self.slots {
             let info = &mut self.catalog.tracks[slot.track.index()];
             let Some(done) = find(slot.track).map(|index| &done[index]) else {
-                // A track that the uplink has room for may be back at any moment, so its costs still count.
-                if self.ladder[slot.rung] == Rate::ZERO {
-                    (info.bitrate, slot.work_s) =
-                        (nominal[slot.rung] * slot.share, Mean::default());
-                } else {
-                    info.bitrate = info.bitrate.min(self.ladder[slot.rung] * slot.share);
-                }
+                info.bitrate = match self.ladder[slot.rung] {
+                    Rate::ZERO => nominal[slot.rung] * slot.share,
+                    // Easy footage takes far less than its share, and must not seem dearer for having rested.
+                    rate => info.bitrate.min(rate * slot.share),
+                };
+                slot.work_s = Mean::default();
                 info.frames.end = info.frames.end.min(frame);
                 continue;
             };
