@@ -38,9 +38,16 @@ Judging one run both as composed and as drawn showed which turns decoding lost. 
 and then waited 19 ms more for its redraw.
 
 Now a picture waits for no new tile, and a tile joins it on the page until it is drawn. That also takes in units that arrive just after their frame is due.
+On 756 turns of three other seeds Chromium was then 1.5 points behind the native viewer, where it had been 3.3. The relay changed in between too, and one run differs from the next by more than that.
 
 ## A phone is flooded
 
 At the middle level one core is 79% busy: 35 to decode, 21 for packets, 11 to feed the decoders and 12 for the page. A packet costs Chromium about 150 µs.
 On a link of 100 Mbit/s each drag was sent 1.2 to 2 MB, of which 0.4 were shown, so packets took the whole core just when it had chains to decode.
 The same 46 drags on a link of 20 Mbit/s had a median of 217 ms in place of 306. So a device that limits its levels is no longer sent tiles that a drag only passes.
+
+With that, 41% of those drags were in time in place of 13%, and the median was 175 ms. With the level left to the player it was 42% of 85.
+A later build, with the hall encoded anew from 65 frames and not 129, had only 19% of those 85, and 14% of 98 on a quiet machine and a fresh seed. Its devices spent longer at the top level, and its chains still had up to 20 frames.
+Whether the clip or the build made the difference was not found out.
+
+A keyframe takes about 20 ms whether or not its decoder was configured anew, so matching spare decoders by size was not built.

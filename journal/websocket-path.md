@@ -105,6 +105,15 @@ Real TCP agreed: 65.6% of 637 turns before and 70.6% after (a void run, with the
 On `tour-tcp`'s thin links it changes nothing: 90 to 91% against QUIC's 95%. Few packets are lost there.
 
 **Behind a proxy** the relay's socket knows nothing of the link. So `serve`'s proxy passes its own socket's state on, in a frame between the viewer's. Other proxies get the old behaviour.
+Through `serve`, real TCP then had 68.8% of 637 turns in time, and directly 70.5%. Both runs were at or over the limit for the driver's lateness.
 
 **The stall stays.** Nearly all of it follows a fall to a fifth of the rate or less. What was under way then takes longer than the playout delay, and TCP can drop none of it.
 More head start for the base (90 ms a minute), shorter bursts (100) and more probes (105) did not help.
+
+## Cost, and the full tour
+
+Frames now go from one shared buffer straight into TLS. The driver's links and viewers share a thread that wakes at most every 250 µs. That also spares the relay much waking of the TUN device's reader, which was 13% of its time, and no cost of a real network.
+With 250 light viewers on one shard, in the dev profile, a viewer by WebSocket cost 1.24 times one by QUIC with the new driver alone. With both changes it cost 1.13 and 1.29 times, so the buffer's own gain is within the noise. One of those runs had a freeze of 553 ms, with no fault.
+
+**`tour-tcp` has no valid run with real TCP.** On 32 cores, with five shards a relay, the old driver's 22 threads were 6.5 ms late at p99, with 1,329 viewers refused. The new one's 16 threads were 68 and 104 ms late, with all 6,000 admitted, and once ran out of files.
+All three had over a thousand freezes. The same tour by QUIC is valid, with none.
