@@ -19,6 +19,9 @@ const LEAST_BURST_BYTES: usize = 1200;
 const HEADER_SHARE: f64 = 0.06;
 /// The header of a burst's last, short packet.
 const BURST_OVERHEAD_BYTES: usize = 90;
+/// Once viewers have waited this long, other relays' bases no longer go before theirs. A small relay
+/// that owes several of those a whole chain would otherwise freeze its own viewers.
+const TRUNKS_FIRST_FOR: TimeDelta = TimeDelta::ms(250);
 
 #[derive(Debug)]
 pub(super) struct Pacer {
@@ -98,7 +101,11 @@ impl Pacer {
     /// The most that a trunk may send now. Its base `is_spare` if the far end gets that from the
     /// ingest too, and it `records` if the far end is a recording's second home.
     pub fn trunk_limits(&self, now: Time, is_spare: bool, records: bool) -> Limits {
-        let base = if is_spare { Priority::SpareBase } else { Priority::TrunkBase };
+        let base = match is_spare {
+            true => Priority::SpareBase,
+            false if self.are_bases_late(now, TRUNKS_FIRST_FOR) => Priority::Base,
+            false => Priority::TrunkBase,
+        };
         let tiles = if records { Priority::RecordedTiles } else { Priority::TrunkTiles };
         Limits { bytes: self.room(now, base), bytes_with_tiles: self.room(now, tiles) }
     }
@@ -162,6 +169,17 @@ mod tests {
         assert!(!pacer.are_bases_late(Time(1_150_000), most) && pacer.are_bases_late(late, most));
         while pacer.next(late).is_some() {}
         assert!(!pacer.are_bases_late(late, most));
+    }
+
+    #[test]
+    fn trunks_do_not_keep_waiting_viewers_from_their_bases_for_long() {
+        let mut pacer = Pacer::new(Time(0), BUDGET, 1);
+        pacer.enqueue(Time(0), ConnId(0), Time(0));
+        let overtakes = [Time(100_000), Time(300_000)].map(|now| {
+            pacer.set_drained_at(now + Priority::Base.depth());
+            pacer.trunk_limits(now, false, false).bytes > 0
+        });
+        assert_eq!(overtakes, [true, false]);
     }
 
     #[test]
