@@ -51,6 +51,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [Runs of a call](runs-of-a-call.md) | The room is in the catalog, and no wall clock ends a run |
 | [Calls in the catalog](calls-in-the-catalog.md) | Every node follows all calls, and every relay serves the API |
 | [Distribution trees](distribution-trees.md) | Two trees, one below each home |
+| [Joins](joins.md) | Seats by the block, and refusals without a handshake |
 | [A fleet](a-fleet.md) | What hundreds of relays cost, idle and restarting |
 | [Three thousand recorded calls](many-calls.md) | What a call costs, and a run on many machines |
 | [Events and usage](events-and-usage.md) | One node folds a log of relays' reports |
@@ -147,6 +148,7 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 | [A check of the cameras](check-of-the-cameras.md) | Odd streams, stalls and crashes |
 | [A check of the room](check-of-the-room.md) | Ways back into a locked or ended call |
 | [A check of the API and the recorder](check-of-the-api-and-recorder.md) | Retention, revocations and refresh frames, under faults |
+| [A check of the pool and the events](check-of-the-pool-and-events.md) | Frames and bills through pauses, kills and drains |
 
 ## Bugs
 

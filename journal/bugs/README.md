@@ -352,6 +352,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Viewers stayed at a relay that loses half of what it sends, and froze or fell a second behind](thin-links-freeze-at-a-lossy-relay.md)
 - [Voices between slow or late frames were not recorded](voices-between-slow-frames-were-not-recorded.md)
 - [Voices piled up in an export after an ingest's pause](voices-piled-up-after-a-pause.md)
+- [Large pictures that came by SRT were cut in two](large-srt-pictures-were-cut.md)
 - [Voices stopped at a relay that a failover had filled](voices-stopped-at-a-relay-that-a-failover-filled.md)
 - [Voices stopped at a relay that lost half of what it sent](voices-stop-at-a-lossy-relay.md)
 - [Voices stopped while a relay's packets to its peers came in bursts](voices-stopped-when-a-relay-stuttered.md)
