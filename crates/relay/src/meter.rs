@@ -91,6 +91,8 @@ pub struct CameraReading {
 
 #[derive(Default)]
 pub(crate) struct Meter {
+    /// The session's number in readings.
+    pub id: u64,
     /// Since the last reading.
     pub counts: Counts,
     /// Whether the viewer has said that it leaves, or has been put out.

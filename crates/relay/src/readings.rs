@@ -15,6 +15,8 @@ use super::session::ViewerSession;
 pub struct Reading {
     /// The viewer's seat.
     pub id: ParticipantId,
+    /// What tells this session from the others of that seat at its relay, as in two tabs.
+    pub session: u64,
     /// The viewer that its token names, if any.
     pub viewer: Option<String>,
     /// The name that it gives.
@@ -40,6 +42,7 @@ impl Shard {
     /// The readings that are due. Sessions that end are kept for it only once it has been called, so call it
     /// about once a second, or never.
     pub fn take_readings(&mut self, now: Time, net: &dyn Net) -> Vec<(CallName, Reading)> {
+        let shard = self.state.config.shard as u64;
         let (viewers, authority) = (&mut self.viewers, &self.state.config.authority);
         // So that a full shard writes about ten readings a second.
         let interval_s = (viewers.sessions.len() as u64 / 20).clamp(5, 60);
@@ -54,9 +57,11 @@ impl Shard {
             session.meter.begin_reading(now, interval).then(|| {
                 let (packets, lost) =
                     session.feed.as_mut().map(|feed| feed.take_packet_counts()).unwrap_or_default();
+                conn.inspect(|conn| session.meter.id = conn.0 << 8 | shard);
                 let counts = std::mem::take(&mut session.meter.counts);
                 let reading = Reading {
                     id: session.credentials.seat(),
+                    session: session.meter.id,
                     viewer: authority.viewer(session.credentials.token()),
                     name: session.meter.name.clone(),
                     tcp: conn.is_some_and(|conn| net.stream(conn).is_some()),

@@ -53,6 +53,8 @@ struct Run {
     record: bool,
     /// Until when each home's word holds that frames are coming.
     homes: BTreeMap<u32, u64>,
+    /// When it counts as lost if no home has said so by then.
+    awaited_s: u64,
     /// When they last came, and for how long they had stopped before that.
     heard_ms: u64,
     lost_ms: u64,
@@ -70,6 +72,8 @@ struct Stay {
     /// When it is over, unless more is heard.
     ends_s: u64,
     has_left: bool,
+    /// Its sessions that are watching, by relay and number, and when the next word of each is due.
+    sessions: Vec<((u32, u64), u64)>,
     tcp: bool,
     relays: Vec<u32>,
     counts: Counts,
@@ -156,6 +160,7 @@ impl Call {
             take,
             record,
             homes: BTreeMap::new(),
+            awaited_s: 0,
             heard_ms: time_ms,
             lost_ms: 0,
             is_lost: false,
@@ -163,7 +168,7 @@ impl Call {
         });
         // While the catalog is down no seconds are counted, so only the reports' times show a pause.
         let pause_ms = time_ms.saturating_sub(run.heard_ms);
-        if run.ends_s.is_some() || pause_ms > PATIENCE_S * 1000 {
+        if run.homes.is_empty() || run.ends_s.is_some() || pause_ms > PATIENCE_S * 1000 {
             run.lost_ms += pause_ms;
         }
         if std::mem::take(&mut run.is_lost) {
@@ -177,15 +182,18 @@ impl Call {
 
     fn on_silent(&mut self, Source { relay, now_s, time_ms }: Source) {
         if let Some(run) = self.run.as_mut().filter(|run| run.ends_s.is_none()) {
-            run.homes.insert(relay, now_s + GRACE_S);
-            run.heard_ms = run.heard_ms.max(time_ms);
+            run.homes.remove(&relay);
+            run.awaited_s = now_s + GRACE_S;
+            // A home says so after a second without any.
+            run.heard_ms = run.heard_ms.max(time_ms.saturating_sub(1000));
         }
     }
 
     fn on_ended(&mut self, take: TakeId, Source { now_s, time_ms, .. }: Source) {
         if let Some(run) = self.run.as_mut().filter(|run| run.take == take) {
-            run.heard_ms =
-                if run.ends_s.is_none() { run.heard_ms.max(time_ms) } else { run.heard_ms };
+            if run.ends_s.is_none() && !run.homes.is_empty() {
+                run.heard_ms = run.heard_ms.max(time_ms);
+            }
             (run.ends_s, self.finished) = (Some(now_s + GRACE_S), Some((take, now_s + PATIENCE_S)));
         }
     }
@@ -196,7 +204,7 @@ impl Call {
         reading: Reading,
         Source { relay, now_s, time_ms }: Source,
     ) -> Option<Arrival> {
-        let Reading { id, viewer, name, tcp, next_s, left, counts } = reading;
+        let Reading { id, session, viewer, name, tcp, next_s, left, counts } = reading;
         let is_new = !self.stays.contains_key(&id.0);
         // A relay that wakes from a pause still speaks of those who were in a call that is over.
         if is_new && next_s == 0 && self.run.is_none() {
@@ -212,14 +220,21 @@ impl Call {
         }
         stay.counts += counts;
         stay.tcp |= tcp;
-        if stay.has_left && next_s > 0 {
+        stay.sessions.retain(|(_, due_s)| now_s <= due_s + GRACE_S);
+        let was_watching = stay.sessions.extract_if(.., |it| it.0 == (relay, session)).count() > 0;
+        stay.sessions.extend((next_s > 0).then_some(((relay, session), now_s + next_s)));
+        if stay.has_left && next_s > 0 && !was_watching {
             stay.away_ms += time_ms.saturating_sub(stay.heard_ms);
         }
         // The last word of a relay that it had moved away from may come after its farewell.
-        if !stay.has_left || next_s > 0 {
+        if !stay.has_left || next_s > 0 || (left && was_watching) {
             (stay.has_left, stay.heard_ms) = (left, stay.heard_ms.max(time_ms));
-            stay.ends_s =
-                if left { now_s + GRACE_S } else { stay.ends_s.max(now_s + next_s + PATIENCE_S) };
+            // It may have closed only one of its tabs.
+            let last_due_s = stay.sessions.iter().map(|it| it.1).fold(now_s, u64::max);
+            stay.ends_s = match left {
+                true => last_due_s + GRACE_S,
+                false => stay.ends_s.max(now_s + next_s + PATIENCE_S),
+            };
         }
         is_new.then(|| stay.arrival.clone())
     }
@@ -240,7 +255,7 @@ impl Call {
         }
         let run = self.run.as_mut()?;
         run.homes.retain(|_, until_s| now_s <= *until_s);
-        if run.homes.is_empty() && run.ends_s.is_none() {
+        if run.homes.is_empty() && now_s > run.awaited_s && run.ends_s.is_none() {
             (run.is_lost, run.ends_s) = (true, Some(now_s + MAX_LOST_S));
             emit(run.heard_ms, EventKind::CameraLost);
         }

@@ -97,10 +97,37 @@ fn a_viewer_and_a_camera_that_die_with_their_relay_are_missed_and_not_billed_for
 #[test]
 fn the_time_for_which_a_camera_is_lost_is_not_live() {
     let mut story = Story::default();
-    story.says(1, &[LIVE]).waits(4).says(1, &[Row::Silent]).waits(60).says(2, &[LIVE]).waits(3);
+    story.says(1, &[LIVE]).waits(5).says(1, &[Row::Silent]).waits(60).says(2, &[LIVE]).waits(3);
     story.says(2, &[ENDED]).waits(5);
     assert_eq!(types(&story.events), [USUAL[0], "camera.lost", "camera.returned", USUAL[3]]);
     assert_eq!(json!(story.events[3])["usage"]["live_seconds"], 7.0);
+}
+
+#[test]
+fn nor_is_a_shorter_pause_such_as_before_the_last_frames_of_a_camera_that_hangs() {
+    let mut story = Story::default();
+    story.says(1, &[LIVE]).waits(7).says(1, &[Row::Silent]).waits(2).says(1, &[LIVE]).waits(1);
+    story.says(1, &[Row::Silent]).waits(2).says(1, &[ENDED]).waits(5);
+    assert_eq!(types(&story.events), [USUAL[0], USUAL[3]]);
+    assert_eq!(json!(story.events[1])["usage"]["live_seconds"], 6.0);
+}
+
+#[test]
+fn a_viewer_who_closes_one_of_two_tabs_stays() {
+    let tab = |session, next_s| {
+        Row::Viewer(Reading { session, next_s, left: next_s == 0, ..Reading::default() })
+    };
+    let mut story = Story::default();
+    for other in 1..4 {
+        story
+            .says(1, &[LIVE, tab(0, 5), tab(other, 5)])
+            .waits(1)
+            .says(1, &[tab(other, 0)])
+            .waits(4);
+    }
+    story.says(1, &[ENDED, tab(0, 0)]).waits(5);
+    assert_eq!(types(&story.events), USUAL);
+    assert_eq!(json!(story.events[3])["usage"]["participant_seconds"], 15.0);
 }
 
 #[test]
