@@ -18,8 +18,18 @@ The streams were 16 s of H.264 with B-frames or HEVC, with sound, by RTMP and SR
 | Finding | Cause | Outcome |
 |---|---|---|
 | A front that woke took the call back, and the live camera lost about 2 s | Its timer fired before it had read the socket, so it took a healthy tiler for lost | Silence is counted in five waits, of which its own pause uses up one |
-| A paused tiler lost seven frames, once | Probably that a tiler whose take is replaced dropped what it had yet to encode, unless it was draining | It now records the rest if its stream has ended. Eight tries to force the loss failed, so no test shows the cure |
+| A paused tiler lost seven frames, once | Probably that a tiler whose take is replaced dropped what it had yet to encode, unless it was draining | The first fix recorded the rest only if the stream had ended, which is a race for a tiler that wakes. Eight tries to force the loss by pauses failed. It is forced without a pool: send a backlog, keep the connection open, and connect to another ingest. Now a replaced call always closes its connection and records the rest |
 | Two calls of 6 s during one outage of etcd were billed as 37 s | The ledger counts no seconds in an outage, so the second call continued the first | Pauses are also taken from the reports' own times. The two still make one start and one end |
 | A relay that woke after a call's end made six viewers join and leave again | Its last readings found no stay, and began new ones | They are ignored, and their bytes are not billed |
+| A drain lost three pictures of an open group | They come after the keyframe and are shown before it, so neither tiler had both their references | The old tiler gets a postscript: those pictures, the keyframe, and the sound that is due before it. An overlap of a whole group would be simpler, but would repeat seconds in every drain |
+| A viewer who closed one of two tabs left and joined again | A farewell ended the seat's stay after 2 s, and the other tab spoke only every 5 s | Readings name their session, and a stay waits for the next word of its other sessions |
+| A camera that hung was billed 12 s for 6 | SRT's timeout flushed its last frames 5 s later, and a pause was taken off only once the camera counted as lost | Any time in which no home hears frames is taken off |
 
-The other findings are in [the known issues](../docs/known-issues.md). The whole cure for a stale front is to rank a moved stream by when its camera connected, which is not built.
+## A stale front
+
+A front that had lost its tiler could find another seconds later, when its camera had long connected elsewhere. Its take was then the later one, and put the camera out.
+
+- Ranking by when the camera connected would be exact, but a take's number is also its time in listings and exports.
+- Asking the pool who has the call fails beyond the 32 peers that an ingest knows, and for a front that tiles the stream itself while it is cut off.
+- **Chosen:** a moved stream's takes are numbered from the moment when its tiler was last heard, plus the time for which the camera has gone on sending. Any later connection outranks them.
+  That needs a new take for that connection, so one that follows a peer's stream no longer continues its take. A tiler that has both refuses the stale one.

@@ -67,7 +67,7 @@ fn publish_run(
     let outcome = publish_streams(registry, call, stream, &mut publisher).map(|it| *silent = it);
     // Whatever happened, what was sent must still be saved.
     let ending = match publisher {
-        Some(publisher) if registry.stop_of(call) == Some(Stop::HandOver) => publisher.hand_over(),
+        Some(publisher) if registry.is_leaving(call) => publisher.hand_over(),
         Some(publisher) => publisher.finish(),
         None => Ok(()),
     };
@@ -109,13 +109,7 @@ fn publish_streams(
         let record = if stream.is_recorded() { RecordMode::Fit } else { RecordMode::Off };
         let format =
             Format { layout: Layout::DEFAULT, width: grant.width, fps: grant.fps, top_rate: None };
-        let is_rest = registry.stop_of(call) == Some(Stop::HandOver)
-            || (stream.is_sequel && registry.is_draining());
-        let id = match last_id {
-            // The camera may be live elsewhere by now, and a later take would put it out.
-            Some(TakeId(id)) if is_rest => TakeId(id + 1),
-            _ => new_take_id(),
-        };
+        let id = take_id(registry, call, &stream, last_id);
         last_id = Some(id);
         let feed = Feed::new(registry.clone(), call.clone(), stream, successor.clone());
         // However hard its pictures are to encode, a call cannot take the cores of the others.
@@ -134,6 +128,17 @@ fn publish_streams(
         })?;
     }
     Ok(None)
+}
+
+/// The number of a stream's take, which ranks it against the takes of other ingests.
+fn take_id(registry: &Registry, call: &CallName, stream: &Stream, last: Option<TakeId>) -> TakeId {
+    let may_have_left = registry.is_draining() || stream.closer.is_abandoned();
+    let is_rest = registry.is_leaving(call) || (stream.is_sequel && may_have_left);
+    let next = last.map(|TakeId(id)| TakeId(id + 1));
+    // The camera may be live elsewhere by now, and a later take would put it out.
+    next.filter(|_| is_rest).unwrap_or_else(|| {
+        stream.closer.sent_until_ms().map_or_else(new_take_id, TakeId).max(next.unwrap_or_default())
+    })
 }
 
 /// How a call is published.
@@ -158,7 +163,7 @@ pub fn config(registry: &Arc<Registry>, call: &CallName, record: RecordMode) -> 
         saving: registry.config.saving.clone(),
         has_successor: Box::new(move || returning.0.has_connection(&returning.1)),
         should_stop: Box::new(move || stopping.0.stop_of(&stopping.1) == Some(Stop::End)),
-        is_draining: Box::new(move || moving.0.records_its_rest(&moving.1)),
+        on_superseded: Some(Box::new(move || moving.0.make_way(&moving.1))),
         report: Box::new(move |news| report(&reporting.0, &reporting.1, news)),
     }
 }

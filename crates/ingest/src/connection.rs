@@ -1,8 +1,8 @@
 //! An admitted camera's bytes, on their way from its network task to its call's thread.
 
 use std::io::{self, Read};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
@@ -10,6 +10,7 @@ use panorelay_media::{Container, Sequel, StreamLog};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
+pub use crate::closer::Closer;
 use crate::key::Admission;
 
 /// Why a drain closes a connection.
@@ -18,6 +19,8 @@ pub const DRAINING: &str = "the server is shutting down";
 pub const NO_ROOM: &str = "too few cores are free for its full width, so another ingest is tried";
 /// Why one is closed whose admission no longer holds.
 pub const WITHDRAWN: &str = "the stream key has been withdrawn";
+/// Why one is closed, or refused after a move, whose call has gone on with another.
+pub const REPLACED: &str = "a newer connection has taken over the call";
 /// What may wait for the decoder: seconds of the fastest camera. Beyond it the camera is held up.
 pub const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// What each piece counts for at least, so that tiny pieces cannot use up memory either.
@@ -36,6 +39,22 @@ pub enum Fit {
     Narrowed,
     /// As far as it takes, since its call is under way.
     Any,
+}
+
+/// The terms on which a stream comes to a tiler.
+#[derive(Clone, Copy, Debug)]
+pub struct Offer {
+    /// How far it may be narrowed.
+    pub fit: Fit,
+    /// When it lost its last tiler, if it has had one, in milliseconds since 1970. Its takes are numbered from
+    /// then on, so that a connection which its camera has made since then outranks it.
+    pub moved_ms: Option<u64>,
+}
+
+impl From<Fit> for Offer {
+    fn from(fit: Fit) -> Self {
+        Self { fit, moved_ms: None }
+    }
 }
 
 /// The network task's end. Dropping it ends the stream.
@@ -79,25 +98,6 @@ pub struct Reader {
     arrived: Arc<Mutex<Option<Duration>>>,
 }
 
-/// Cuts one connection off, and tells how it stands. Clones stand for the same one.
-#[derive(Clone)]
-pub struct Closer {
-    reason: watch::Sender<Option<String>>,
-    progress: Arc<Mutex<Progress>>,
-    writer_alive: Weak<()>,
-}
-
-#[derive(Default)]
-struct Progress {
-    written_bytes: u64,
-    /// Whether a call of this process has cores for it.
-    is_accepted: bool,
-    /// What a peer says that it has taken, if it goes there.
-    taken_bytes: Option<u64>,
-    /// Whether it comes from a peer, which takes it elsewhere if a drain closes it.
-    can_move: bool,
-}
-
 /// The two ends of a queue of bytes.
 pub fn pipe() -> (Writer, Reader) {
     let ((sender, pieces), (reader_alive, _alive)) =
@@ -109,19 +109,16 @@ pub fn pipe() -> (Writer, Reader) {
         began: Instant::now(),
         room: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
         sent_bytes: Arc::default(),
-        closer: Closer {
-            reason: watch::Sender::new(None),
-            progress: Arc::default(),
-            writer_alive: Arc::downgrade(&alive),
-        },
+        closer: Closer::new(Arc::downgrade(&alive)),
         _alive: alive,
     };
     (writer, Reader { pieces, piece: Bytes::new(), _alive, arrived: Arc::default() })
 }
 
 /// The two ends of a new connection.
-pub fn pair(container: Container, admission: Admission, fit: Fit) -> (Writer, Connection) {
-    let (writer, reader) = pipe();
+pub fn pair(container: Container, admission: Admission, offer: Offer) -> (Writer, Connection) {
+    let ((writer, reader), Offer { fit, moved_ms }) = (pipe(), offer);
+    writer.closer.set_moved_ms(moved_ms);
     let (closer, sent_bytes) = (writer.closer.clone(), writer.sent_bytes.clone());
     let (arrived, content) = (reader.arrived.clone(), Content::Unread(container, reader));
     (writer, Connection { admission, fit, content, closer, arrived, sent_bytes })
@@ -179,7 +176,7 @@ impl Writer {
     pub async fn write(&self, bytes: Bytes) {
         let size = bytes.len().clamp(MIN_PIECE_BYTES, MAX_QUEUED_BYTES) as u32;
         self.sent_bytes.fetch_add(size as usize, Ordering::Relaxed);
-        self.closer.progress.lock().written_bytes += bytes.len() as u64;
+        self.closer.note_written(bytes.len(), self.began.elapsed());
         let is_held_up = self.room.available_permits() < MAX_QUEUED_BYTES / 16;
         let arrived = (!is_held_up).then(|| self.began.elapsed());
         let permit = tokio::select! {
@@ -206,67 +203,6 @@ impl Writer {
         drop(pieces);
         reader_alive.closed().await;
         closer.closed().await
-    }
-}
-
-impl Closer {
-    /// Closes the connection. The first reason given is the one that the camera is told.
-    pub fn close(&self, reason: &str) {
-        self.reason.send_modify(|first| *first = first.take().or_else(|| Some(reason.into())));
-    }
-
-    /// Why it has been closed, if it has.
-    pub fn reason(&self) -> Option<String> {
-        self.reason.borrow().clone()
-    }
-
-    /// Whether `close` has been called.
-    pub fn is_closed(&self) -> bool {
-        self.reason.borrow().is_some()
-    }
-
-    /// Waits for that, and returns the reason.
-    pub async fn closed(&self) -> String {
-        let mut reasons = self.reason.subscribe();
-        let reason = reasons.wait_for(Option::is_some).await.expect("this is a sender");
-        reason.clone().unwrap_or_default()
-    }
-
-    /// Whether nothing more will be written.
-    pub fn has_ended(&self) -> bool {
-        self.writer_alive.strong_count() == 0
-    }
-
-    /// Notes that the call will tile all that is written.
-    pub fn accept(&self) {
-        self.progress.lock().is_accepted = true;
-    }
-
-    /// How much of the stream has reached its tiler. None until that has accepted it.
-    pub fn taken_bytes(&self) -> Option<u64> {
-        let progress = self.progress.lock();
-        progress.is_accepted.then_some(progress.written_bytes).or(progress.taken_bytes)
-    }
-
-    /// Notes what a peer says of that.
-    pub fn set_taken_bytes(&self, taken_bytes: Option<u64>) {
-        self.progress.lock().taken_bytes = taken_bytes;
-    }
-
-    /// Notes that a drain can close it without losing anything.
-    pub fn allow_moving(&self) {
-        self.progress.lock().can_move = true;
-    }
-
-    /// Whether that has been noted, and it is still open.
-    pub fn can_move(&self) -> bool {
-        self.progress.lock().can_move && !self.is_closed()
-    }
-}
-
-impl PartialEq for Closer {
-    fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.progress, &other.progress)
     }
 }
 

@@ -11,6 +11,7 @@
 
 mod call;
 mod capacity;
+mod closer;
 mod config;
 mod connection;
 mod feed;

@@ -28,8 +28,9 @@ pub struct Config {
     pub saving: Saving,
     /// Asked between frames: whether to stop.
     pub should_stop: Box<dyn Fn() -> bool + Send>,
-    /// Asked once a later take has begun elsewhere: whether to go on recording all the same.
-    pub is_draining: Box<dyn Fn() -> bool + Send>,
+    /// Is told when a later camera has the call, and must then end the source, whose rest is still recorded.
+    /// Without it, the take stops at once and fails.
+    pub on_superseded: Option<Box<dyn Fn() + Send>>,
     /// Asked at the end: whether another publisher is about to take the spool over, and need not wait.
     pub has_successor: Box<dyn Fn() -> bool + Send>,
     /// Is given whatever the user should hear of.

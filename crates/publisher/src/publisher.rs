@@ -285,7 +285,11 @@ impl Publisher {
 
     fn take_news(&mut self) {
         self.news.try_iter().for_each(|news| self.tally.on_news(clock::now(), news));
-        self.tally.refused.take_if(|it| it.is_superseded() && (self.config.is_draining)());
+        if let Some(make_way) = &self.config.on_superseded
+            && self.tally.refused.take_if(|it| it.is_superseded()).is_some()
+        {
+            make_way();
+        }
         self.tally.reports.drain(..).for_each(&self.config.report);
     }
 }

@@ -37,7 +37,7 @@ fn exported(cluster: &Cluster, call: &str) -> (TempDir, String) {
     (folder, path)
 }
 
-fn shades_of(path: &str) -> Vec<u8> {
+pub fn shades_of(path: &str) -> Vec<u8> {
     samples_of(path, 0)
 }
 

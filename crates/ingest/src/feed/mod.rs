@@ -16,7 +16,7 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::sphere::Tile;
 
 use crate::params::params;
-use crate::registry::{Refusal, Registry, Stop};
+use crate::registry::{Registry, Stop};
 
 mod status;
 mod stream;
@@ -118,10 +118,8 @@ impl Feed {
         if !self.stream.admission.holds(&*self.registry.config.keys, &self.registry.config.terms) {
             return self.give_up("key", crate::connection::WITHDRAWN);
         }
-        let is_leaving = self.registry.stop_of(&self.call) == Some(Stop::HandOver);
-        if is_leaving {
-            self.stream.closer.close(&Refusal::Draining.to_string());
-        }
+        let farewell = self.registry.stop_of(&self.call).and_then(Stop::farewell);
+        let is_leaving = farewell.inspect(|why| self.stream.closer.close(why)).is_some();
         if is_leaving || self.registry.has_connection(&self.call) {
             self.stream.input.hurry(Input::BACKLOG_FPS);
         }

@@ -151,6 +151,8 @@ impl Stream {
             true => {
                 self.grant.width <= earlier.grant.width || self.input.can_follow(&earlier.input)
             }
+            // That peer may yet have its stream tiled elsewhere, and only a new take outranks that.
+            false if earlier.closer.is_from_peer() => false,
             false => {
                 self.input.size() == earlier.input.size() && self.grant.width >= earlier.grant.width
             }

@@ -12,6 +12,7 @@ use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
 use bytes::BytesMut;
 use hyper_util::rt::TokioIo;
+use panorelay_node::clock;
 use panorelay_node::http::{Client, bearer};
 use panorelay_node::keys::Keys;
 use panorelay_node::tls::Trust;
@@ -20,12 +21,12 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::time::{sleep, timeout};
 
-use crate::connection::{self, Closer, Fit, Reader, Writer};
+use crate::connection::{self, Closer, Fit, Offer, Reader, Writer};
 use crate::peers::Peer;
 use crate::registry::{Protocol, Registry};
 
 /// Where a tiler takes streams.
-pub const PATH: &str = "/streams/{key}/{protocol}/{fit}";
+pub const PATH: &str = "/streams/{key}/{protocol}/{fit}/{moved_ms}";
 /// Why a link closes if its tiler does not say.
 pub const LOST: &str = "the ingest that tiled the stream has stopped answering";
 /// A tiler is given up after this long without a word. It sends so many in that time.
@@ -45,12 +46,12 @@ pub async fn open(
     keys: &Keys,
     stream_key: &str,
     protocol: Protocol,
-    fit: Fit,
+    Offer { fit, moved_ms }: Offer,
 ) -> io::Result<Writer> {
     let trust = Trust::loopback();
     trust.pin(peer.pin.parse());
     let client = Client::of_node(keys, Right::Publish, trust, TIMEOUT);
-    let path = format!("/streams/{stream_key}/{protocol:?}/{fit:?}");
+    let path = format!("/streams/{stream_key}/{protocol:?}/{fit:?}/{}", moved_ms.unwrap_or(0));
     let (words, stream) = tokio::io::split(client.upgrade(peer.address, &path).await?);
     let (writer, mut reader) = connection::pipe();
     let closer = writer.closer.clone();
@@ -66,6 +67,11 @@ pub async fn open(
         }
     });
     Ok(writer)
+}
+
+/// By when the tiler of a link that has closed was lost, in milliseconds since 1970.
+pub fn lost_ms(link: &Closer) -> u64 {
+    clock::calendar_ms() - link.unheard().saturating_sub(TIMEOUT / WORDS).as_millis() as u64
 }
 
 async fn send_stream(reader: &mut Reader, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
@@ -97,14 +103,15 @@ async fn read_words(words: impl AsyncRead + Unpin, closer: &Closer) -> io::Resul
 pub async fn accept(
     State(registry): State<Arc<Registry>>,
     Extension(peer): Extension<SocketAddr>,
-    Path((key, protocol, fit)): Path<(String, Protocol, Fit)>,
+    Path((key, protocol, fit, moved_ms)): Path<(String, Protocol, Fit, u64)>,
     request: Request,
 ) -> (StatusCode, String) {
     if let Err(why) = registry.config.keys.verify(bearer(request.headers()), None, Right::Publish) {
         return (StatusCode::UNAUTHORIZED, why);
     }
     registry.await_key(&key).await;
-    let writer = match registry.admit(&key, protocol, peer, fit) {
+    let offer = Offer { fit, moved_ms: (moved_ms > 0).then_some(moved_ms) };
+    let writer = match registry.admit(&key, protocol, peer, offer) {
         Ok(writer) => writer,
         Err(refusal) => return (StatusCode::SERVICE_UNAVAILABLE, refusal.to_string()),
     };
@@ -139,7 +146,7 @@ async fn receive_stream(mut stream: impl AsyncRead + Unpin, writer: Writer) -> i
         if buffer.capacity() == 0 {
             buffer.reserve(u16::MAX.into());
         }
-        if stream.read_buf(&mut buffer).await? == 0 {
+        if stream.read_buf(&mut buffer).await.inspect_err(|_| writer.closer.abandon())? == 0 {
             return Ok(());
         }
         writer.write(buffer.split().freeze()).await;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::link;
 use super::tail::Tail;
-use crate::connection::{self, Closer, DRAINING, Fit, NO_ROOM, Reader, Writer};
+use crate::connection::{self, Closer, DRAINING, Fit, NO_ROOM, Offer, Reader, Writer};
 use crate::key::Admission;
 use crate::peers::Peer;
 use crate::registry::{Protocol, Refusal, Registry};
@@ -26,7 +26,7 @@ pub fn admit(
         !registry.is_draining() && peers.iter().any(|peer| peer.may_take(&admission.key.call))
     };
     let Some(admission) = registry.check_key(key).ok().filter(has_choice) else {
-        let writer = registry.admit(key, protocol, address, Fit::Narrowed);
+        let writer = registry.admit(key, protocol, address, Fit::Narrowed.into());
         return writer.inspect_err(|&refusal| registry.refuse(protocol, address, refusal));
     };
     let (writer, camera) = connection::pipe();
@@ -49,7 +49,7 @@ struct Route {
 }
 
 /// A tiler to try: a peer, or else this ingest.
-type Offer = (Option<Peer>, Fit);
+type Choice = (Option<Peer>, Fit);
 
 /// How a tiler has let go of the stream.
 struct Parting {
@@ -68,6 +68,7 @@ impl Route {
     /// Returns what the camera is told in the end.
     async fn visit_tilers(&mut self) -> String {
         let (mut offers, mut taken) = (self.offers(Fit::Narrowed, None), None);
+        let mut moved_ms = None;
         loop {
             // The old stream of a camera that has since connected anew must not take the call over.
             while taken == Some(self.tail.end) || self.tail.cut_from(0).is_none() {
@@ -84,11 +85,13 @@ impl Route {
             let Some((peer, fit)) = offers.pop_front() else {
                 return self.give_up(taken.is_some());
             };
+            let offer = Offer { fit, moved_ms };
             let writer = match &peer {
-                Some(peer) => link::open(peer, &config.keys, &key, self.protocol, fit).await.ok(),
-                None => self.registry.admit(&key, self.protocol, self.address, fit).ok(),
+                Some(peer) => link::open(peer, &config.keys, &key, self.protocol, offer).await.ok(),
+                None => self.registry.admit(&key, self.protocol, self.address, offer).ok(),
             };
             let Some(writer) = writer else { continue };
+            let tiler = writer.closer.clone();
             let parting = self.feed(writer, peer.is_some()).await;
             let may_move = [NO_ROOM, link::LOST].contains(&&*parting.reason)
                 || (peer.is_some() && parting.reason == DRAINING);
@@ -98,13 +101,14 @@ impl Route {
             if parting.taken.is_some() {
                 tracing::info!(call = %self.admission.key.call, why = parting.reason, "moving a camera to another tiler");
                 (offers, taken) = (self.offers(Fit::Any, peer.map(|it| it.address)), parting.taken);
+                moved_ms = Some(link::lost_ms(&tiler));
             }
         }
     }
 
     /// First all who might tile it at full width, this ingest before the others. Then the same by their room,
     /// with a `looser` fit. The tiler that has just `left` it comes last.
-    fn offers(&self, looser: Fit, left: Option<SocketAddr>) -> VecDeque<Offer> {
+    fn offers(&self, looser: Fit, left: Option<SocketAddr>) -> VecDeque<Choice> {
         let (call, own_cores) = (&self.admission.key.call, self.registry.status().free_cores());
         let room = |tiler: &Option<Peer>| match tiler {
             Some(peer) if peer.calls.contains(call) => f64::MAX,
@@ -130,18 +134,26 @@ impl Route {
             (writer.closer.clone(), self.tail.cut_from(0).cloned().unwrap_or_default());
         let (mut sent, preface_len) = (start.offset, start.preface.len() as u64);
         let taken = || Some(start.offset + tiler.taken_bytes()?.saturating_sub(preface_len));
+        let mut last_byte = None;
         writer.write(start.preface.into()).await;
         loop {
             let reason = tiler.reason();
             let is_moving = is_peer && reason.as_deref() == Some(DRAINING);
-            let next_cut = self.tail.cut_from(sent).filter(|_| is_moving).map(|cut| cut.offset);
-            while let Some(bytes) = self.tail.piece(sent, next_cut.unwrap_or(self.tail.settled())) {
+            let next_cut = self.tail.cut_from(sent).filter(|_| is_moving).cloned();
+            let end = if is_moving { self.tail.settled() } else { self.tail.end };
+            let end = next_cut.as_ref().map_or(end, |cut| cut.offset);
+            while let Some(bytes) = self.tail.piece(sent, end) {
                 sent += bytes.len() as u64;
                 writer.write(bytes).await;
             }
             self.tail.trim(taken().unwrap_or(0), sent);
+            if let Some(cut) = next_cut {
+                last_byte = Some(sent + cut.postscript.len() as u64);
+                writer.write(cut.postscript.into()).await;
+                break;
+            }
             match reason.as_deref() {
-                _ if self.tail.is_over || next_cut.is_some() => break,
+                _ if self.tail.is_over => break,
                 Some(NO_ROOM | link::LOST) => break,
                 // What the camera sends until it has noticed is still passed on.
                 Some(reason) if !is_moving => self.closer.close(reason),
@@ -158,8 +170,12 @@ impl Route {
             drop(writer);
             tiler.closed().await
         };
-        self.tail.trim(taken().unwrap_or(0), sent);
-        Parting { reason, taken: taken() }
+        if last_byte.is_some() && taken() == last_byte {
+            self.tail.skip_to(sent);
+        }
+        let taken = taken().map(|it| it.min(sent));
+        self.tail.trim(taken.unwrap_or(0), sent);
+        Parting { reason, taken }
     }
 
     async fn read(&mut self) {

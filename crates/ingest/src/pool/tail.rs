@@ -51,7 +51,7 @@ impl Tail {
 
     /// Forgets what no tiler will need, now that one has been `sent` so much and has `taken` so much.
     pub fn trim(&mut self, taken: u64, sent: u64) {
-        while self.cuts.get(1).is_some_and(|next| next.offset <= taken)
+        while self.cuts.get(1).is_some_and(|next| next.whole_at <= taken)
             || self.cuts.front().is_some_and(|cut| cut.offset < self.oldest_kept())
         {
             self.cuts.pop_front();
@@ -60,6 +60,11 @@ impl Tail {
         while self.pieces.get(1).is_some_and(|(offset, _)| *offset <= needed) {
             self.pieces.pop_front();
         }
+    }
+
+    /// Forgets the cuts before one at which a tiler has stopped.
+    pub fn skip_to(&mut self, offset: u64) {
+        self.cuts.retain(|cut| cut.offset >= offset);
     }
 
     /// A stream with hardly any keyframes is kept no further back than a tiler's queue, and as much again.

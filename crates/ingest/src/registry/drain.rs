@@ -3,7 +3,7 @@
 use panorelay_proto::call::CallName;
 
 use super::{Refusal, Registry, Stop};
-use crate::connection::Closer;
+use crate::connection::{Closer, REPLACED};
 use crate::peers::Peer;
 use crate::status::CallState;
 
@@ -12,12 +12,23 @@ impl Registry {
         self.state.lock().status.draining
     }
 
-    /// For a call that a later take elsewhere has replaced: whether all that has arrived here is still recorded.
-    /// It is if its stream has ended, since the camera has then only moved.
-    pub fn records_its_rest(&self, call: &CallName) -> bool {
+    /// Has a call that a later take elsewhere has replaced let go of its camera, and record all that has arrived.
+    pub fn make_way(&self, call: &CallName) {
         let state = &mut *self.state.lock();
-        let moved = state.running.get_mut(call).filter(|it| it.closer.has_ended());
-        moved.map(|it| it.stop.get_or_insert(Stop::HandOver)).is_some() || state.status.draining
+        let Some(running) = state.running.get_mut(call).filter(|it| it.stop.is_none()) else {
+            return;
+        };
+        running.stop = Some(Stop::Replaced);
+        if !running.closer.has_ended() && !running.closer.is_from_peer() {
+            tracing::warn!(%call, "{REPLACED}");
+            state.status.calls.entry(call.clone()).or_default().problem = Some(REPLACED.into());
+        }
+        self.changed.notify_all();
+    }
+
+    /// Whether a call only finishes what has arrived, and goes on elsewhere.
+    pub fn is_leaving(&self, call: &CallName) -> bool {
+        self.stop_of(call).and_then(Stop::farewell).is_some()
     }
 
     pub fn drain(&self) {

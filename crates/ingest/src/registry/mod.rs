@@ -11,13 +11,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use panorelay_media::{Container, Fisheye, Size};
+use panorelay_node::clock;
 use panorelay_proto::call::CallName;
 use panorelay_publisher::{Destination, Report};
 use parking_lot::{Condvar, Mutex};
 
 use crate::capacity::{self, Grant};
 use crate::config::Config;
-use crate::connection::{self, Closer, Connection, Fit, Writer};
+use crate::connection::{self, Closer, Connection, Offer, Writer};
 use crate::key::{Admission, NEW_KEY_LAG};
 use crate::peers::Peer;
 pub use crate::status::LOSS_NOTICE;
@@ -63,6 +64,8 @@ pub enum Refusal {
     Draining,
     #[error("the server is too busy: all its cores are taken by other calls")]
     Busy,
+    #[error("{}", connection::REPLACED)]
+    Stale,
 }
 
 /// What a call has been told to do.
@@ -72,6 +75,19 @@ pub enum Stop {
     End,
     /// Publish all that has arrived, and leave its viewers waiting for another ingest.
     HandOver,
+    /// The same, since it is live at another already. A camera that connects meanwhile begins it anew.
+    Replaced,
+}
+
+impl Stop {
+    /// What the camera is told, if the call goes on elsewhere.
+    pub fn farewell(self) -> Option<&'static str> {
+        match self {
+            Self::End => None,
+            Self::HandOver => Some(connection::DRAINING),
+            Self::Replaced => Some(connection::REPLACED),
+        }
+    }
 }
 
 /// Starts the thread that publishes a call.
@@ -131,6 +147,8 @@ struct Running {
     pending: VecDeque<Connection>,
     /// Closes the newest connection.
     closer: Closer,
+    /// When that was made, or lost its last tiler, in milliseconds since 1970.
+    since_ms: u64,
     stop: Option<Stop>,
     troubles: Troubles,
 }
@@ -173,12 +191,12 @@ impl Registry {
         key: &str,
         protocol: Protocol,
         peer: SocketAddr,
-        fit: Fit,
+        offer: Offer,
     ) -> Result<Writer, Refusal> {
         // Held while the call is checked, so that no camera slips in between a withdrawal and `end`.
         let mut state = self.state.lock();
         let (writer, connection) =
-            connection::pair(protocol.container(), self.check_key(key)?, fit);
+            connection::pair(protocol.container(), self.check_key(key)?, offer);
         let (call, label) = (self.join(&mut state, connection)?, protocol.label());
         tracing::info!(%call, %peer, protocol = label, "camera connected");
         *state.status.connections.entry(label).or_default() += 1;
@@ -193,6 +211,7 @@ impl Registry {
             Refusal::Key(_) => "key",
             Refusal::Draining => "draining",
             Refusal::Busy => "busy",
+            Refusal::Stale => "stream",
         };
         *self.state.lock().status.refusals.entry(cause).or_default() += 1;
     }
@@ -203,13 +222,18 @@ impl Registry {
         connection: Connection,
     ) -> Result<CallName, Refusal> {
         let (call, closer) = (connection.admission.key.call.clone(), connection.closer.clone());
+        let moved_ms = closer.sent_until_ms();
+        let since_ms = moved_ms.unwrap_or_else(clock::calendar_ms);
         let connection = self.log(&call, connection).map_err(|_| Refusal::Busy)?;
         match state.running.get_mut(&call) {
             _ if state.is_handing_over => return Err(Refusal::Draining),
             Some(old) if old.stop == Some(Stop::HandOver) => return Err(Refusal::Draining),
+            Some(old) if moved_ms.is_some_and(|it| it < old.since_ms) => {
+                return Err(Refusal::Stale);
+            }
             Some(old) => {
-                old.closer.close("a newer connection has taken over the call");
-                old.closer = closer;
+                old.closer.close(connection::REPLACED);
+                (old.closer, old.since_ms) = (closer, since_ms);
                 old.pending.push_back(connection);
                 for excess in Vec::from_iter(std::iter::from_fn(|| old.take_excess())) {
                     self.discard(state, &call, excess);
@@ -237,7 +261,7 @@ impl Registry {
                 state.status.calls.insert(call.clone(), status);
                 state.ended.remove(&call);
                 let (pending, troubles) = ([connection].into(), Troubles::default());
-                let running = Running { pending, closer, stop: None, troubles };
+                let running = Running { pending, closer, since_ms, stop: None, troubles };
                 state.running.insert(call.clone(), running);
             }
         }
@@ -283,6 +307,12 @@ impl Registry {
         while running.pending.len() > 1 && running.pending[0].sent_bytes() == 0 {
             running.pending.pop_front();
         }
+        let is_for_next_run = |it: &Connection| {
+            running.stop == Some(Stop::Replaced)
+                && !it.closer.is_closed()
+                && !it.closer.is_abandoned()
+        };
+        running.pending.front().filter(|it| !is_for_next_run(it))?;
         running.pending.pop_front()
     }
 

@@ -1,11 +1,13 @@
 use super::*;
+use crate::connection::Fit;
 use crate::testing;
 
 /// Connects so many times, and sends each connection's number on it. Returns what can then be played.
 async fn flap(registry: &Arc<Registry>, key: &str, times: u8) -> Vec<u8> {
     for number in 0..times {
-        let writer =
-            registry.admit(key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), Fit::Narrowed).unwrap();
+        let writer = registry
+            .admit(key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), Fit::Narrowed.into())
+            .unwrap();
         writer.write(vec![number].into()).await;
         registry.drain();
     }
@@ -64,4 +66,16 @@ async fn a_connection_that_there_is_no_room_for_is_a_problem_and_fails_a_drain()
     assert_eq!(flap(&registry, &key, 17).await, Vec::from_iter(1..17));
     let problem = registry.status().calls.into_values().next().unwrap().problem;
     assert!(problem.is_some_and(|it| it.contains("dropped")) && registry.losses().len() == 1);
+}
+
+#[tokio::test]
+async fn a_stream_that_lost_its_tiler_before_its_camera_connected_here_is_refused() {
+    let (registry, key) = testing::registry();
+    let admit = |moved_ms| {
+        let offer = Offer { fit: Fit::Any, moved_ms };
+        registry.admit(&key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), offer)
+    };
+    let (before_ms, camera) = (clock::calendar_ms() - 1, admit(None).unwrap());
+    assert!(matches!(admit(Some(before_ms)), Err(Refusal::Stale)) && !camera.closer.is_closed());
+    assert!(admit(Some(clock::calendar_ms())).is_ok() && camera.closer.is_closed());
 }

@@ -180,6 +180,6 @@ fn reject_reason(refusal: Refusal) -> RejectReason {
     RejectReason::Server(match refusal {
         Refusal::Key(_) => ServerRejectReason::Unauthorized,
         Refusal::Draining => ServerRejectReason::Down,
-        Refusal::Busy => ServerRejectReason::Overload,
+        Refusal::Busy | Refusal::Stale => ServerRejectReason::Overload,
     })
 }

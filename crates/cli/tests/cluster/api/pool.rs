@@ -1,8 +1,11 @@
 //! Cameras that are tiled by another ingest than the one they dial.
 
+use std::time::Duration;
+
 use rustix::process::Signal;
 
 use super::*;
+use crate::cameras::{ffmpeg, shaded, shades_of};
 
 impl Service {
     fn recorded_key(&self, call: &str) -> String {
@@ -123,4 +126,65 @@ fn a_front_that_wakes_from_a_pause_does_not_take_the_call_from_its_cameras_new_c
     assert!(complaint(stale).contains("a newer connection"));
     tiler.saves_more("site");
     assert!(pushing.is_running() && spare.status()["calls"]["site"].is_null());
+}
+
+#[test]
+fn nor_does_one_that_had_lost_its_tiler_and_finds_another_only_then() {
+    let service = Service::new();
+    let ([old, new, tiler, spare], key) =
+        (service.pool([0, 0, 8, 4]), service.recorded_key("site"));
+    let stale = camera(PATTERN, &old.url("rtmp", &key));
+    tiler.saves_more("site");
+    [&tiler, &spare].iter().for_each(|it| it.process.signal(Signal::STOP));
+    std::thread::sleep(Duration::from_millis(1600));
+    old.process.signal(Signal::STOP);
+    tiler.process.signal(Signal::CONT);
+    eventually("the tiler is known", || new.status()["peers_free_cores"].as_f64() > Some(4.0));
+    let mut pushing = camera(PATTERN, &new.url("rtmp", &key));
+    eventually("it has reconnected", || {
+        tiler.status()["calls"]["site"]["reconnects"].as_u64() > Some(0)
+    });
+    (0..2).for_each(|_| _ = tiler.saves_more("site"));
+    [&spare, &old].iter().for_each(|it| it.process.signal(Signal::CONT));
+    complaint(stale);
+    (0..2).for_each(|_| _ = tiler.saves_more("site"));
+    assert!(pushing.is_running());
+}
+
+#[test]
+fn a_drain_keeps_the_pictures_that_come_after_a_keyframe_and_are_due_before_it() {
+    let service = Service::new();
+    let [front, mut first, _second] = service.pool([0, 8, 2]);
+    let path = |name: &str| service.etcd.folder.path().join(name).display().to_string();
+    let open_groups = "open-gop=1:keyint=12:bframes=3:b-adapt=0:scenecut=0:qp=4";
+    let streams = [("rtmp", "x264", "flv", ""), ("srt", "x265", "mpegts", "&linger=5")];
+    std::thread::scope(|scope| {
+        for (call, codec, format, more) in streams {
+            let (clip, url) = (path(call), front.url(call, &service.recorded_key(call)));
+            let inputs =
+                format!("-f lavfi -i {} -f lavfi -i sine -t 24", shaded("20+mod(N\\,25)*8"));
+            scope.spawn(move || {
+                ffmpeg(&format!(
+                    "{inputs} -c:v lib{codec} -{codec}-params {open_groups} -f mp4 {clip}"
+                ));
+                ffmpeg(&format!("-re -i {clip} -c copy -f {format} {url}{more}"));
+            });
+        }
+        streams.iter().for_each(|(call, ..)| _ = first.saves_more(call));
+        first.process.signal(Signal::TERM);
+        assert!(first.process.succeeds());
+    });
+    for (call, ..) in streams {
+        service.recorded_s(call);
+        let movie = path(&format!("{call}.mp4"));
+        assert!(
+            service
+                .start(&format!("recording export {call} -o {movie}"), &service.token)
+                .succeeds()
+        );
+        let mut numbers =
+            Vec::from_iter(shades_of(&movie).iter().map(|it| usize::from(it - 16) / 8));
+        numbers.dedup();
+        assert_eq!(numbers, Vec::from_iter((0..240).map(|it| it % 25)), "{call}");
+    }
 }

@@ -2,8 +2,10 @@
 
 use std::io::Write;
 use std::net::TcpListener;
+use std::process::{Command, Stdio};
 use std::{fs, thread};
 
+use panorelay_node::local;
 use panorelay_proto::access::Right;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -82,6 +84,25 @@ fn an_ingest_that_is_killed_in_the_last_second_of_a_stream_records_that_after_it
     let _restarted = ingest(&cluster, &spool, "");
     eventually("the spool is saved", || is_empty(&spool));
     has_the_ramp(&cluster);
+}
+
+#[test]
+fn an_ingest_whose_camera_connects_to_another_records_the_backlog_of_its_open_connection() {
+    let (cluster, spools) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
+    let ([old, new], key) =
+        (spools.each_ref().map(|it| ingest(&cluster, it, "")), cluster.key("hall"));
+    let arguments =
+        format!("-v error -i - -c copy -flush_packets 1 -f flv {}", old.url("rtmp", &key));
+    let mut ffmpeg = Command::new("ffmpeg");
+    let mut stale =
+        local::Process(ffmpeg.args(arguments.split(' ')).stdin(Stdio::piped()).spawn().unwrap());
+    stale.0.stdin.as_mut().unwrap().write_all(&send("-")).unwrap();
+    old.saves_more("hall");
+    let _pushing = camera(&shaded("16"), &new.url("rtmp", &key));
+    eventually("the old one lets go", || old.status()["calls"]["hall"]["state"] == "ended");
+    let call = &old.status()["calls"]["hall"];
+    assert!(call["saved"] == FRAMES && call["problem"].to_string().contains("newer"), "{call}");
+    new.saves_more("hall");
 }
 
 #[test]

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use super::flv::{FILE_HEADER_BYTES, parse_tag, split_tag};
-use super::mpegts::{MpegTs, Role, split_packet};
+use super::flv::{FILE_HEADER_BYTES, parse_tag, split_tag, stamp_ms};
+use super::mpegts::{MpegTs, Role, shown_at, split_packet};
 use super::piece::{Container, Kind};
+
+/// How many pictures and packets of sound after a keyframe are looked through for earlier ones, and how many bytes.
+const MAX_POSTSCRIPT: (usize, usize) = (64, 32 << 20);
 
 /// A keyframe's place in a stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -13,11 +16,95 @@ pub struct CutPoint {
     pub offset: u64,
     /// What a decoder needs ahead of the bytes from there on.
     pub preface: Vec<u8>,
+    /// What a decoder needs after the bytes before it: later sound and pictures that are shown before the keyframe.
+    /// Such pictures, which an open group has, come with the keyframe itself.
+    pub postscript: Vec<u8>,
+    /// A decoder that has so many bytes of the stream has all of that.
+    pub whole_at: u64,
+}
+
+/// A cut whose postscript is being collected.
+struct Pending {
+    cut: CutPoint,
+    /// When its picture is shown, and whether that is known to be a keyframe.
+    shown: i64,
+    is_key: bool,
+    /// The postscript with the keyframe in it, and whether any picture needs that.
+    with_pictures: Vec<u8>,
+    has_leading: bool,
+    /// For each kind, whether it has gone past the keyframe.
+    has_passed: [bool; 2],
+    starts: usize,
+}
+
+/// Collects postscripts, whatever the container.
+#[derive(Default)]
+struct Postscripts {
+    pending: Vec<Pending>,
+    /// For each kind, when its latest packet is shown.
+    shown: [Option<i64>; 2],
+    whole: Vec<CutPoint>,
+}
+
+impl Postscripts {
+    /// Notes the start of a picture, or of a packet of sound.
+    fn start(&mut self, kind: Kind, shown: i64) {
+        self.shown[kind as usize] = Some(shown);
+        self.pending.iter_mut().for_each(|it| it.starts += 1);
+    }
+
+    /// Begins a cut at the picture that has just started.
+    fn begin(&mut self, offset: u64, preface: Vec<u8>) {
+        let mut has_passed = [false; 2];
+        has_passed[Kind::Sound as usize] = self.shown[Kind::Sound as usize].is_none();
+        self.decide(false);
+        self.pending.push(Pending {
+            cut: CutPoint { offset, preface, ..CutPoint::default() },
+            shown: self.shown[Kind::Picture as usize].unwrap_or(0),
+            is_key: false,
+            with_pictures: Vec::new(),
+            has_leading: false,
+            has_passed,
+            starts: 0,
+        });
+    }
+
+    /// Notes whether that picture is a keyframe.
+    fn decide(&mut self, is_key: bool) {
+        self.pending.retain_mut(|it| {
+            it.is_key |= is_key;
+            it.is_key
+        });
+    }
+
+    /// Takes bytes of the latest packet of a kind, which stop at the offset `end`.
+    fn push(&mut self, kind: Kind, bytes: &[u8], end: u64) {
+        let (shown, is_sound) =
+            (self.shown[kind as usize].unwrap_or(i64::MAX), kind == Kind::Sound);
+        for it in &mut self.pending {
+            it.has_passed[kind as usize] |= shown > it.shown || (is_sound && shown == it.shown);
+            if !it.has_passed[kind as usize] {
+                it.with_pictures.extend(bytes);
+                it.cut.postscript.extend(if is_sound { bytes } else { &[] });
+                it.has_leading |= !is_sound && shown < it.shown;
+            }
+        }
+        let is_whole = |it: &mut Pending| {
+            let is_full = it.starts > MAX_POSTSCRIPT.0 || it.with_pictures.len() > MAX_POSTSCRIPT.1;
+            is_full || (it.is_key && it.has_passed == [true; 2])
+        };
+        while self.pending.first_mut().is_some_and(is_whole) {
+            let Pending { cut, is_key, with_pictures, has_leading, .. } = self.pending.remove(0);
+            let postscript = if has_leading { with_pictures } else { cut.postscript };
+            self.whole.extend(is_key.then_some(CutPoint { postscript, whole_at: end, ..cut }));
+        }
+    }
 }
 
 /// Follows one stream.
 pub struct Cutter {
     format: Format,
+    cuts: Postscripts,
     /// The start of a tag or packet that is not whole yet, and how many bytes came before it.
     rest: Vec<u8>,
     offset: u64,
@@ -35,28 +122,25 @@ impl Cutter {
             Container::Flv => Format::Flv(FlvCuts::default()),
             Container::MpegTs => Format::MpegTs(Box::default()),
         };
-        Self { format, rest: Vec::new(), offset: 0 }
+        Self { format, cuts: Postscripts::default(), rest: Vec::new(), offset: 0 }
     }
 
-    /// Takes the stream's next bytes, and returns the cuts that they show.
+    /// Takes the stream's next bytes, and returns the cuts whose postscripts they complete.
     pub fn push(&mut self, bytes: &[u8]) -> Vec<CutPoint> {
         self.rest.extend(bytes);
         let (mut unread, end) = (&self.rest[..], self.offset + self.rest.len() as u64);
-        let cuts = match &mut self.format {
-            Format::Flv(flv) => flv.scan(&mut unread, end),
-            Format::MpegTs(mpegts) => mpegts.scan(&mut unread, end),
-        };
+        match &mut self.format {
+            Format::Flv(flv) => flv.scan(&mut unread, end, &mut self.cuts),
+            Format::MpegTs(mpegts) => mpegts.scan(&mut unread, end, &mut self.cuts),
+        }
         self.offset = end - unread.len() as u64;
         self.rest.drain(..self.rest.len() - unread.len());
-        cuts
+        std::mem::take(&mut self.cuts.whole)
     }
 
-    /// No cut that is yet to be found lies before this offset.
+    /// No cut that is yet to be returned lies before this offset.
     pub fn settled(&self) -> u64 {
-        match &self.format {
-            Format::MpegTs(mpegts) => mpegts.undecided.as_ref().map_or(self.offset, |it| it.offset),
-            Format::Flv(_) => self.offset,
-        }
+        self.cuts.pending.first().map_or(self.offset, |it| it.cut.offset)
     }
 }
 
@@ -69,10 +153,9 @@ struct FlvCuts {
 
 impl FlvCuts {
     /// Takes what is whole from the start of `bytes`, which stop at the offset `end`.
-    fn scan(&mut self, bytes: &mut &[u8], end: u64) -> Vec<CutPoint> {
-        let mut cuts = Vec::new();
+    fn scan(&mut self, bytes: &mut &[u8], end: u64, cuts: &mut Postscripts) {
         if self.header.is_empty() {
-            let Some(header) = bytes.split_off(..FILE_HEADER_BYTES) else { return cuts };
+            let Some(header) = bytes.split_off(..FILE_HEADER_BYTES) else { return };
             self.header = header.into();
         }
         while let Some(tag) = split_tag(bytes) {
@@ -80,16 +163,20 @@ impl FlvCuts {
             let track = (kind == Kind::Sound, packet.track);
             if packet.is_setup {
                 self.setups.insert(track, tag.into());
-            } else if kind == Kind::Picture
-                && packet.is_key
-                && self.setups.keys().next() == Some(&track)
-            {
-                let preface = self.header.iter().chain(self.setups.values().flatten());
-                let offset = end - (tag.len() + bytes.len()) as u64;
-                cuts.push(CutPoint { offset, preface: preface.copied().collect() });
+                continue;
             }
+            if self.setups.keys().find(|it| it.0 == track.0).is_some_and(|main| *main != track) {
+                continue;
+            }
+            let tag_end = end - bytes.len() as u64;
+            cuts.start(kind, stamp_ms(tag) + packet.composition_ms);
+            if packet.is_key && self.setups.contains_key(&track) {
+                let preface = self.header.iter().chain(self.setups.values().flatten());
+                cuts.begin(tag_end - tag.len() as u64, preface.copied().collect());
+                cuts.decide(true);
+            }
+            cuts.push(kind, tag, tag_end);
         }
-        cuts
     }
 }
 
@@ -98,15 +185,24 @@ struct MpegTsCuts {
     demuxer: MpegTs,
     /// The packets of the latest program association table and program map, and of sound that is not whole.
     context: [Vec<u8>; 3],
-    /// The start of a picture that may yet turn out to be a keyframe.
-    undecided: Option<CutPoint>,
 }
 
 impl MpegTsCuts {
-    fn scan(&mut self, bytes: &mut &[u8], end: u64) -> Vec<CutPoint> {
-        let mut cuts = Vec::new();
+    fn scan(&mut self, bytes: &mut &[u8], end: u64, cuts: &mut Postscripts) {
         while let Some(packet) = split_packet(bytes) {
             let (role, is_start) = self.demuxer.skim(packet);
+            let packet_end = end - bytes.len() as u64;
+            if let Role::Picture { .. } | Role::Sound { .. } = role {
+                let kind = if let Role::Sound { .. } = role { Kind::Sound } else { Kind::Picture };
+                shown_at(packet).filter(|_| is_start).inspect(|&shown| cuts.start(kind, shown));
+                if is_start && kind == Kind::Picture {
+                    cuts.begin(packet_end - packet.len() as u64, self.context.concat());
+                }
+                if let Role::Picture { is_key: Some(is_key) } = role {
+                    cuts.decide(is_key);
+                }
+                cuts.push(kind, packet, packet_end);
+            }
             let [programs, map, sound] = &mut self.context;
             let context = match role {
                 Role::Programs => programs,
@@ -116,16 +212,7 @@ impl MpegTsCuts {
                     sound.clear();
                     continue;
                 }
-                Role::Picture { is_key } => {
-                    if is_start {
-                        let offset = end - (packet.len() + bytes.len()) as u64;
-                        self.undecided = Some(CutPoint { offset, preface: self.context.concat() });
-                    }
-                    let decided = self.undecided.take_if(|_| is_key.is_some());
-                    cuts.extend(decided.filter(|_| is_key == Some(true)));
-                    continue;
-                }
-                Role::Other => continue,
+                Role::Picture { .. } | Role::Other => continue,
             };
             if is_start {
                 context.clear();
@@ -135,6 +222,5 @@ impl MpegTsCuts {
                 context.extend(packet);
             }
         }
-        cuts
     }
 }

@@ -266,6 +266,6 @@ pub fn coded_pictures(mut stream: impl Read) -> impl Iterator<Item = h264::Coded
     std::iter::from_fn(next_tag).flatten()
 }
 
-fn stamp_ms(tag: &[u8]) -> i64 {
+pub fn stamp_ms(tag: &[u8]) -> i64 {
     u32::from_be_bytes([tag[7], tag[4], tag[5], tag[6]]).into()
 }

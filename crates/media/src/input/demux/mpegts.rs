@@ -84,6 +84,11 @@ pub fn split_packet<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8; PACKET_BYTES]> 
     }
 }
 
+/// When the PES packet that begins in a transport packet is shown, if it says.
+pub fn shown_at(packet: &[u8; PACKET_BYTES]) -> Option<i64> {
+    pes::timestamps(&packet[payload_at(packet)?..])?.map(|(decoding, later)| decoding + later)
+}
+
 impl MpegTs {
     /// Follows a packet without keeping its pieces. Also says whether it is the first of what it is part of.
     pub fn skim(&mut self, packet: &[u8; PACKET_BYTES]) -> (Role, bool) {

@@ -1,0 +1,134 @@
+//! What both ends of a camera's connection know of it.
+
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+/// Cuts one connection off, and tells how it stands. Clones stand for the same one.
+#[derive(Clone)]
+pub struct Closer {
+    reason: watch::Sender<Option<String>>,
+    progress: Arc<Mutex<Progress>>,
+    writer_alive: Weak<()>,
+}
+
+#[derive(Default)]
+struct Progress {
+    written_bytes: u64,
+    /// How long after its start the last of them came.
+    written_after: Duration,
+    moved_ms: Option<u64>,
+    /// Whether a call of this process has cores for it.
+    is_accepted: bool,
+    /// What a peer says that it has taken, if it goes there, and when it last said so.
+    taken_bytes: Option<u64>,
+    heard_at: Option<Instant>,
+    /// Whether it comes from a peer, which takes it elsewhere if a drain closes it.
+    can_move: bool,
+    /// Whether that peer has broken it off.
+    is_abandoned: bool,
+}
+
+impl Closer {
+    pub fn new(writer_alive: Weak<()>) -> Self {
+        Self { reason: watch::Sender::new(None), progress: Arc::default(), writer_alive }
+    }
+
+    /// Counts bytes that came so long after its start.
+    pub fn note_written(&self, bytes: usize, after: Duration) {
+        let mut progress = self.progress.lock();
+        progress.written_bytes += bytes as u64;
+        progress.written_after = after;
+    }
+
+    /// Notes [when it lost its last tiler](crate::connection::Offer::moved_ms).
+    pub fn set_moved_ms(&self, moved_ms: Option<u64>) {
+        self.progress.lock().moved_ms = moved_ms;
+    }
+
+    /// For a stream that has moved: until when its camera is known to have sent it, in milliseconds since 1970.
+    pub fn sent_until_ms(&self) -> Option<u64> {
+        let progress = self.progress.lock();
+        Some(progress.moved_ms? + progress.written_after.as_millis() as u64)
+    }
+
+    /// Closes the connection. The first reason given is the one that the camera is told.
+    pub fn close(&self, reason: &str) {
+        self.reason.send_modify(|first| *first = first.take().or_else(|| Some(reason.into())));
+    }
+
+    /// Why it has been closed, if it has.
+    pub fn reason(&self) -> Option<String> {
+        self.reason.borrow().clone()
+    }
+
+    /// Whether `close` has been called.
+    pub fn is_closed(&self) -> bool {
+        self.reason.borrow().is_some()
+    }
+
+    /// Waits for that, and returns the reason.
+    pub async fn closed(&self) -> String {
+        let mut reasons = self.reason.subscribe();
+        let reason = reasons.wait_for(Option::is_some).await.expect("this is a sender");
+        reason.clone().unwrap_or_default()
+    }
+
+    /// Whether nothing more will be written.
+    pub fn has_ended(&self) -> bool {
+        self.writer_alive.strong_count() == 0
+    }
+
+    /// Notes that the call will tile all that is written.
+    pub fn accept(&self) {
+        self.progress.lock().is_accepted = true;
+    }
+
+    /// How much of the stream has reached its tiler. None until that has accepted it.
+    pub fn taken_bytes(&self) -> Option<u64> {
+        let progress = self.progress.lock();
+        progress.is_accepted.then_some(progress.written_bytes).or(progress.taken_bytes)
+    }
+
+    /// Notes what a peer says of that.
+    pub fn set_taken_bytes(&self, taken_bytes: Option<u64>) {
+        let mut progress = self.progress.lock();
+        (progress.taken_bytes, progress.heard_at) = (taken_bytes, Some(Instant::now()));
+    }
+
+    /// How long ago that was.
+    pub fn unheard(&self) -> Duration {
+        self.progress.lock().heard_at.map_or(Duration::ZERO, |at| at.elapsed())
+    }
+
+    /// Notes that the peer from which it comes has broken it off, and may have it tiled elsewhere.
+    pub fn abandon(&self) {
+        self.progress.lock().is_abandoned = true;
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.progress.lock().is_abandoned
+    }
+
+    pub fn is_from_peer(&self) -> bool {
+        self.progress.lock().can_move
+    }
+
+    /// Notes that a drain can close it without losing anything.
+    pub fn allow_moving(&self) {
+        self.progress.lock().can_move = true;
+    }
+
+    /// Whether that has been noted, and it is still open.
+    pub fn can_move(&self) -> bool {
+        self.progress.lock().can_move && !self.is_closed()
+    }
+}
+
+impl PartialEq for Closer {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.progress, &other.progress)
+    }
+}
