@@ -81,6 +81,12 @@ impl Puppet {
         self.messages(world).iter().any(|message| matches!(message, Message::Assignment { .. }))
     }
 
+    /// Has its reports say what has arrived, so that its relay learns what the link carries.
+    pub fn acknowledging(self, world: &mut World) -> Self {
+        world.wires.receivers.entry(self.node).or_default();
+        self
+    }
+
     /// Asks for video.
     pub fn report(self, world: &mut World) {
         self.report_as(world, true);
@@ -89,7 +95,10 @@ impl Puppet {
     /// Reports as an edge's viewer if `active`, and else as a standby's.
     pub fn report_as(self, world: &mut World, active: bool) {
         let at = world.now();
-        let arrivals = TransportFeedback { sent: at, ..TransportFeedback::default() };
+        let arrivals = match world.wires.receivers.get_mut(&self.node) {
+            Some(receiver) => receiver.arrivals(at),
+            None => TransportFeedback { sent: at, ..TransportFeedback::default() },
+        };
         let view = View { at, fov_deg: [90, 90], ..View::default() };
         let report = Report { arrivals, active, view, due: None, start: None };
         world.wires.send_datagram(self.conn, Datagram::Report(report));

@@ -26,15 +26,17 @@ impl Event {
         let mut tour = Tour::new(relays, 3, 3);
         let paths = tour.paths().into_iter();
         let (deepest, above) = paths.max_by_key(|(_, it)| it[0].len().min(it[1].len())).unwrap();
-        // As on the guide's page, it takes no video.
-        let presence = Presence { guide: true, listening: true, ..Presence::default() };
-        let guide = tour.add_viewer(deepest, GUS, presence);
+        let presence = Presence { guide: true, ..Presence::default() };
+        let guide = tour.add_viewer(deepest, GUS, presence).acknowledging(&mut tour.world);
+        let replaced = tour.viewers.insert(deepest, guide).unwrap();
+        tour.world.wires.close(replaced.conn);
         let parent = *above[0].last().unwrap();
         let mut event = Self { tour, guide, parent, crowd: Vec::new(), steps: 0 };
         for number in relays..viewers {
             let presence = Presence { name: format!("Guest {number}."), ..Presence::default() };
             let relay = RelayId(number % relays);
-            event.crowd.push((relay, event.tour.add_viewer(relay, LINK, presence)));
+            let viewer = event.tour.add_viewer(relay, LINK, presence);
+            event.crowd.push((relay, viewer.acknowledging(&mut event.tour.world)));
             if number % 500 == 0 {
                 event.step();
             }
@@ -42,13 +44,12 @@ impl Event {
         event
     }
 
-    /// Runs for 100 ms, in which a fifth of the crowd reports.
+    /// Runs for 100 ms, in which everyone reports.
     fn step(&mut self) {
         self.steps += 1;
-        for (_, viewer) in self.crowd.iter().skip(self.steps % 5).step_by(5) {
+        for (_, viewer) in &self.crowd {
             viewer.report(&mut self.tour.world);
         }
-        self.guide.report_as(&mut self.tour.world, false);
         self.tour.run(100);
     }
 
@@ -89,8 +90,7 @@ impl Event {
                 self.tour.kill(self.parent);
                 self.crowd.retain(|(relay, _)| *relay != self.parent);
             }
-            // Puppets acknowledge nothing, so their links seem to have room only for a faint voice.
-            let (packet, previous) = (vec![7; 4].into(), Default::default());
+            let (packet, previous) = (vec![7; 40].into(), Default::default());
             let body = match number % 2 {
                 0 => SignalBody::LookHere { request: number, spot: Gaze::default() },
                 _ => SignalBody::Voice { index: number, packet, previous },
@@ -119,15 +119,8 @@ fn guide_an_event(relays: u32, viewers: u32) {
     event.talk_through_a_failure();
     event.expect_within(1000, "it has everyone who is left", Event::counts_everyone);
 
-    lock(&mut event.tour.world, event.guide);
-    event.expect_within(300, "everyone knows of the lock", |it| {
-        let is_lock = |message: &Message| matches!(message, Message::Marks(marks) if marks.locked);
-        it.crowd.iter().all(|(_, viewer)| viewer.messages(&it.tour.world).iter().any(is_lock))
-    });
-    event.expect_within(2000, "the lock is confirmed", |it| {
-        it.updates(it.guide).next().is_some_and(|room| room.locked && !room.pending)
-    });
-
+    let last = format!("guest {}.", viewers - 1);
+    assert_eq!(find(&mut event.tour.world, event.guide, &last, None).total, 1);
     let raised = Presence { hand: true, ..Presence::default() };
     for (_, viewer) in event.crowd.iter().step_by(2) {
         event.tour.world.wires.send(viewer.conn, Message::Presence(raised.clone()));
@@ -141,10 +134,17 @@ fn guide_an_event(relays: u32, viewers: u32) {
     });
     event.crowd.retain(|(_, viewer)| viewer.refusal(&event.tour.world).is_none());
 
+    lock(&mut event.tour.world, event.guide);
+    event.expect_within(300, "everyone knows of the lock", |it| {
+        let is_lock = |message: &Message| matches!(message, Message::Marks(marks) if marks.locked);
+        it.crowd.iter().all(|(_, viewer)| viewer.messages(&it.tour.world).iter().any(is_lock))
+    });
+    event.expect_within(2000, "the lock is confirmed", |it| {
+        it.updates(it.guide).next().is_some_and(|room| room.locked && !room.pending)
+    });
+
     event.expect_within(2000, "nobody else has gone", Event::counts_everyone);
     assert!(event.crowd.iter().all(|(_, viewer)| viewer.refusal(&event.tour.world).is_none()));
-    let last = format!("guest {}.", viewers - 1);
-    assert_eq!(find(&mut event.tour.world, event.guide, &last, None).total, 1);
 }
 
 #[test]

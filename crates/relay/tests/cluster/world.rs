@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use panorelay_cc::Receiver;
 use panorelay_client::camera::Camera;
 use panorelay_client::viewer::{Output, RoomEvent, Viewer};
 use panorelay_client::{camera, viewer};
@@ -117,6 +118,8 @@ pub struct Wires {
     pub messages: BTreeMap<usize, usize>,
     /// By puppet, the signals that it got, and when.
     pub signals: BTreeMap<usize, Vec<(Time, Signal)>>,
+    /// For each puppet that acknowledges packets, their arrivals.
+    pub receivers: BTreeMap<usize, Receiver>,
     /// A relay that does not run, and the messages that wait for it.
     paused: Option<(RelayId, Vec<(ConnId, Packet)>)>,
 }
@@ -545,8 +548,14 @@ impl World {
             (Node::Puppet(got, _), Packet::Message(message)) => got.push((**message).clone()),
             (Node::Puppet(_, total), Packet::Datagram(bytes)) => {
                 *total += bytes.len();
-                if let Event::Datagram(Datagram::Signal(signal)) = event {
-                    net.signals.entry(owner).or_default().push((now, signal));
+                match (event, net.receivers.get_mut(&owner)) {
+                    (Event::Datagram(Datagram::Signal(signal)), _) => {
+                        net.signals.entry(owner).or_default().push((now, signal))
+                    }
+                    (Event::Datagram(Datagram::Media(media)), Some(receiver)) => {
+                        receiver.on_media(now, &media)
+                    }
+                    _ => {}
                 }
             }
             (Node::Puppet(..) | Node::Dead, _) => {}
