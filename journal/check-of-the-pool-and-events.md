@@ -18,7 +18,7 @@ The streams were 16 s of H.264 with B-frames or HEVC, with sound, by RTMP and SR
 | Finding | Cause | Outcome |
 |---|---|---|
 | A front that woke took the call back, and the live camera lost about 2 s | Its timer fired before it had read the socket, so it took a healthy tiler for lost | Silence is counted in five waits, of which its own pause uses up one |
-| A paused tiler lost seven frames, once | Probably that a tiler whose take is replaced dropped what it had yet to encode, unless it was draining | The first fix recorded the rest only if the stream had ended, which is a race for a tiler that wakes. Eight tries to force the loss by pauses failed. It is forced without a pool: send a backlog, keep the connection open, and connect to another ingest. Now a replaced call always closes its connection and records the rest |
+| A paused tiler lost seven frames, once | Probably that a tiler whose take is replaced dropped what it had yet to encode, unless it was draining | The first fix recorded the rest only if the stream had ended, which is a race for a tiler that wakes. Eight tries to force the loss by pauses failed. A long backlog was never at risk, which was a second wrong guess: a take that was stopped dropped only a short one. Pausing it then lost 12 and 14 frames. Now a replaced call always closes its connection and records the rest |
 | Two calls of 6 s during one outage of etcd were billed as 37 s | The ledger counts no seconds in an outage, so the second call continued the first | Pauses are also taken from the reports' own times. The two still make one start and one end |
 | A relay that woke after a call's end made six viewers join and leave again | Its last readings found no stay, and began new ones | They are ignored, and their bytes are not billed |
 | A drain lost three pictures of an open group | They come after the keyframe and are shown before it, so neither tiler had both their references | The old tiler gets a postscript: those pictures, the keyframe, and the sound that is due before it. An overlap of a whole group would be simpler, but would repeat seconds in every drain |

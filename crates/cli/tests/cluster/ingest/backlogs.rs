@@ -87,7 +87,7 @@ fn an_ingest_that_is_killed_in_the_last_second_of_a_stream_records_that_after_it
 }
 
 #[test]
-fn an_ingest_whose_camera_connects_to_another_records_the_backlog_of_its_open_connection() {
+fn an_ingest_whose_camera_connects_to_another_records_the_last_second_of_its_open_connection() {
     let (cluster, spools) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
     let ([old, new], key) =
         (spools.each_ref().map(|it| ingest(&cluster, it, "")), cluster.key("hall"));
@@ -97,8 +97,12 @@ fn an_ingest_whose_camera_connects_to_another_records_the_backlog_of_its_open_co
     let mut stale =
         local::Process(ffmpeg.args(arguments.split(' ')).stdin(Stdio::piped()).spawn().unwrap());
     stale.0.stdin.as_mut().unwrap().write_all(&send("-")).unwrap();
-    old.saves_more("hall");
+    let frames = || old.status()["calls"]["hall"]["frames"].as_u64().unwrap_or(0);
+    eventually("the backlog is short", || frames() as usize > FRAMES - 20);
+    old.process.signal(Signal::STOP);
     let _pushing = camera(&shaded("16"), &new.url("rtmp", &key));
+    new.saves_more("hall");
+    old.process.signal(Signal::CONT);
     eventually("the old one lets go", || old.status()["calls"]["hall"]["state"] == "ended");
     let call = &old.status()["calls"]["hall"];
     assert!(call["saved"] == FRAMES && call["problem"].to_string().contains("newer"), "{call}");
