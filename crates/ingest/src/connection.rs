@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use panorelay_media::{Container, Sequel, StreamLog};
+use panorelay_media::{Container, Provenance, Sequel, StreamLog};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
@@ -42,18 +42,20 @@ pub enum Fit {
 }
 
 /// The terms on which a stream comes to a tiler.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct Offer {
     /// How far it may be narrowed.
     pub fit: Fit,
     /// When it lost its last tiler, if it has had one, in milliseconds since 1970. Its takes are numbered from
     /// then on, so that a connection which its camera has made since then outranks it.
     pub moved_ms: Option<u64>,
+    /// Where in its camera's stream it begins. None if it cannot move.
+    pub provenance: Option<Provenance>,
 }
 
 impl From<Fit> for Offer {
     fn from(fit: Fit) -> Self {
-        Self { fit, moved_ms: None }
+        Self { fit, moved_ms: None, provenance: None }
     }
 }
 
@@ -84,8 +86,8 @@ pub struct Connection {
 
 /// What a camera sends.
 pub enum Content {
-    /// Its bytes, and what they are wrapped in.
-    Unread(Container, Reader),
+    /// Its bytes, what they are wrapped in, and where in its stream they begin.
+    Unread(Container, Reader, Option<Provenance>),
     /// A stream that is being read as it arrives.
     Read(Box<Sequel>),
 }
@@ -117,10 +119,11 @@ pub fn pipe() -> (Writer, Reader) {
 
 /// The two ends of a new connection.
 pub fn pair(container: Container, admission: Admission, offer: Offer) -> (Writer, Connection) {
-    let ((writer, reader), Offer { fit, moved_ms }) = (pipe(), offer);
+    let ((writer, reader), Offer { fit, moved_ms, provenance }) = (pipe(), offer);
     writer.closer.set_moved_ms(moved_ms);
     let (closer, sent_bytes) = (writer.closer.clone(), writer.sent_bytes.clone());
-    let (arrived, content) = (reader.arrived.clone(), Content::Unread(container, reader));
+    let (arrived, content) =
+        (reader.arrived.clone(), Content::Unread(container, reader, provenance));
     (writer, Connection { admission, fit, content, closer, arrived, sent_bytes })
 }
 
@@ -151,7 +154,7 @@ impl Connection {
     /// All its bytes.
     #[cfg(test)]
     pub fn read_to_end(self) -> Vec<u8> {
-        let Content::Unread(_, mut reader) = self.content else { panic!("it is being read") };
+        let Content::Unread(_, mut reader, _) = self.content else { panic!("it is being read") };
         let mut bytes = Vec::new();
         reader.read_to_end(&mut bytes).map(|_| bytes).unwrap()
     }
@@ -164,7 +167,9 @@ impl Content {
         log: Option<Arc<StreamLog>>,
     ) -> Sequel {
         match self {
-            Self::Unread(container, reader) => Sequel::of_stream(container, reader, arrivals, log),
+            Self::Unread(container, reader, provenance) => {
+                Sequel::of_stream(container, reader, arrivals, log, provenance)
+            }
             Self::Read(stream) => *stream,
         }
     }

@@ -37,10 +37,10 @@ pub use export::{Cut, Event, Export, Exported, Preset, Remark, WidthCheck};
 pub use format::Format;
 pub use input::{
     Backlog, Claim, Container, CutPoint, Cutter, Fisheye, Input, InputTakes, LogFolder, LogSetup,
-    Probe, Push, Sequel, StreamLog,
+    Probe, Push, Sequel, StreamLog, Timekeeper,
 };
 pub use jump::{Jump, JumpLog, Reading};
-pub use lineage::Lineage;
+pub use lineage::{Lineage, Provenance};
 pub use live::{Ingredients, LiveEncoder, Notice, Pace, Step};
 pub use origin::Origin;
 pub use picture::{Picture, Size};

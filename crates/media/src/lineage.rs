@@ -4,13 +4,14 @@
 //! a key (Ed25519), which signs the numbers of the stream's takes.
 
 use std::fmt;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 use bytes::Buf;
 use panorelay_proto::unit::TakeId;
 use ring::digest::{SHA256, digest};
 use ring::rand::{self, SystemRandom};
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use serde::{Deserialize, Serialize};
 
 /// What tells a stream from others.
 pub(crate) type Name = [u8; 10];
@@ -20,11 +21,23 @@ const SIGNATURE_BYTES: usize = 64;
 /// The most takes that one proof names.
 const MAX_TAKES: usize = 16;
 
+/// What each tiler is told of a stream that may move, so that all their takes have one name and one time line.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The stream's secret.
+    pub seed: [u8; 32],
+    /// The time of the first keyframe that this tiler gets. None if it gets the stream's start.
+    pub first_key_s: Option<f64>,
+}
+
 /// One stream of an input. It outlasts decoders and takes.
 pub struct Lineage {
     seed: [u8; 32],
     key: Ed25519KeyPair,
     takes: Mutex<Vec<TakeId>>,
+    provenance: Option<Provenance>,
+    /// What is added to this tiler's times to make the whole stream's.
+    shift_s: OnceLock<f64>,
 }
 
 impl Default for Lineage {
@@ -44,7 +57,32 @@ impl fmt::Debug for Lineage {
 impl Lineage {
     pub(crate) fn with_seed(seed: [u8; 32]) -> Self {
         let key = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any seed is a key");
-        Self { seed, key, takes: Mutex::default() }
+        Self { seed, key, takes: Mutex::default(), provenance: None, shift_s: OnceLock::new() }
+    }
+
+    /// That of a stream which has yet to be [aligned](Self::align).
+    pub(crate) fn of(provenance: Option<Provenance>) -> Self {
+        provenance.map_or_else(Self::default, |it| Self { provenance, ..Self::with_seed(it.seed) })
+    }
+
+    /// That of a stream of which a process that has crashed had made frames.
+    pub(crate) fn resumed(seed: [u8; 32], shift_s: f64, provenance: Option<Provenance>) -> Self {
+        Self { provenance, shift_s: shift_s.into(), ..Self::with_seed(seed) }
+    }
+
+    /// Takes this tiler's time of a keyframe. Only the first counts.
+    pub(crate) fn align(&self, key_s: f64) {
+        let wanted_s = self.provenance.and_then(|it| it.first_key_s);
+        self.shift_s.get_or_init(|| wanted_s.map_or(0.0, |it| it - key_s));
+    }
+
+    pub(crate) fn shift_s(&self) -> f64 {
+        self.shift_s.get().copied().unwrap_or(0.0)
+    }
+
+    /// Whether other tilers may have takes of it.
+    pub(crate) fn may_move(&self) -> bool {
+        self.provenance.is_some()
     }
 
     /// The secret with which another process can go on with this stream.
@@ -64,10 +102,12 @@ impl Lineage {
         }
     }
 
-    /// The key, its signature, and the numbers of the latest takes, oldest first. None in the first take.
+    /// The key, its signature, and the numbers of the latest takes, oldest first. None while it surely has
+    /// only one.
     pub(crate) fn proof(&self) -> Option<Vec<u8>> {
         let takes = self.takes.lock().expect("nothing panics with it");
-        let latest = takes.rchunks(MAX_TAKES).next().filter(|it| it.len() > 1)?;
+        let latest =
+            takes.rchunks(MAX_TAKES).next().filter(|it| it.len() > 1 || self.may_move())?;
         let numbers = Vec::from_iter(latest.iter().flat_map(|take| take.0.to_be_bytes()));
         Some([self.key.public_key().as_ref(), self.key.sign(&numbers).as_ref(), &numbers].concat())
     }

@@ -9,7 +9,8 @@
 //! - *Late sound* has [`LATE_FLAG`] set too. It holds its time in that stream, in milliseconds (five
 //!   bytes), and 20 ms of stereo Opus.
 //! - A *proof* is like late sound whose time is all ones, and then names [the stream's takes](crate::lineage).
-//!   After a stream's first take, each repeat and each frame with late sound has one.
+//!   After a stream's first take, each repeat and each frame with late sound has one. A stream that may move
+//!   to another tiler also has one in each second.
 
 use std::sync::Arc;
 
@@ -83,12 +84,15 @@ pub(crate) struct Writer {
     idle_s: f64,
     /// The time of the last frame.
     frame_s: f64,
+    /// The stream of the last frame, and the second of that which it was in.
+    second: Option<(Name, i64)>,
 }
 
 impl Writer {
     pub fn new(take: &Take) -> Self {
         let (take, interval_s) = (take.id, 1.0 / take.fps);
-        Self { take, opus: sound::Encoder::new(), interval_s, run: None, idle_s: 0.0, frame_s: 0.0 }
+        let opus = sound::Encoder::new();
+        Self { take, opus, interval_s, run: None, idle_s: 0.0, frame_s: 0.0, second: None }
     }
 
     /// Whether the end of some late sound has yet to come out of Opus, and this frame was the last.
@@ -112,10 +116,13 @@ impl Writer {
     ) -> Result<(), Error> {
         origin.stream.note(self.take);
         self.frame_s = origin.time_s;
+        let (second, shift_s) =
+            ((origin.stream.name(), origin.time_s as i64), origin.stream.shift_s());
+        let is_proof_due = self.second.replace(second) != Some(second) && origin.stream.may_move();
         unit.put_u16(VOICE_FLAG | size_of::<Name>() as u16);
         unit.put_slice(&origin.stream.name());
         unit.put_u16(VOICE_FLAG | TIME_BYTES as u16);
-        unit.put_uint(ms(origin.time_s) << 1 | u64::from(origin.is_repeat), TIME_BYTES);
+        unit.put_uint(ms(origin.time_s + shift_s) << 1 | u64::from(origin.is_repeat), TIME_BYTES);
         origin.jumps.iter().for_each(|&jump| Note::Jump(jump).write(unit));
         let marked = unit.len();
         let own = Some((origin.time_s, unsent)).filter(|_| !unsent.is_empty() && !origin.is_repeat);
@@ -125,13 +132,14 @@ impl Writer {
             self.end_run(unit)?;
         }
         for (time_s, samples) in late {
+            let time_s = time_s + shift_s;
             if self.run.is_some_and(|(_, end_s)| (time_s - end_s).abs() > JOIN_S) {
                 self.end_run(unit)?;
             }
             self.run.get_or_insert((time_s, time_s)).1 += seconds(samples.len());
             self.encode(samples, unit)?;
         }
-        if (origin.is_repeat || unit.len() > marked)
+        if (is_proof_due || origin.is_repeat || unit.len() > marked)
             && let Some(proof) = origin.stream.proof()
         {
             unit.put_u16(VOICE_FLAG | LATE_FLAG | (TIME_BYTES + proof.len()) as u16);

@@ -122,7 +122,12 @@ fn takes(mut fetched: &File, reading: &Reading) -> anyhow::Result<Vec<Take>> {
     Ok(checks.into_iter().map(WidthCheck::finish).collect())
 }
 
-fn export(fetched: File, reading: &Reading, args: &Args, out: &Path) -> anyhow::Result<Exported> {
+fn export(
+    mut fetched: File,
+    reading: &Reading,
+    args: &Args,
+    out: &Path,
+) -> anyhow::Result<Exported> {
     let takes = takes(&fetched, reading)?;
     let accounts = &reading.accounts;
     // Heeding Ctrl-C lets the half-written file be removed.
@@ -132,6 +137,13 @@ fn export(fetched: File, reading: &Reading, args: &Args, out: &Path) -> anyhow::
     let length_s = range_s.end.min(saved_s) - range_s.start;
     let preset = if args.small { Preset::Small } else { Preset::Fast };
     let mut export = Export::create_part(out, &takes, range_s, preset).map_err(bad_input)?;
+    for record in read_fetched(BufReader::new(&fetched)) {
+        anyhow::ensure!(!stop.is_asked(), "interrupted");
+        if let Record::Frame(frame) = record? {
+            frame.units.iter().for_each(|unit| export.survey(unit));
+        }
+    }
+    fetched.rewind()?;
     let progress = Progress::new(args.progress)?;
     let mut spoiled = Vec::new();
     for record in read_fetched(BufReader::new(fetched)) {

@@ -10,8 +10,10 @@ use std::time::Duration;
 use axum::Extension;
 use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
+use blake3::Hash;
 use bytes::BytesMut;
 use hyper_util::rt::TokioIo;
+use panorelay_media::Provenance;
 use panorelay_node::clock;
 use panorelay_node::http::{Client, bearer};
 use panorelay_node::keys::Keys;
@@ -26,7 +28,7 @@ use crate::peers::Peer;
 use crate::registry::{Protocol, Registry};
 
 /// Where a tiler takes streams.
-pub const PATH: &str = "/streams/{key}/{protocol}/{fit}/{moved_ms}";
+pub const PATH: &str = "/streams/{key}/{protocol}/{fit}/{moved_ms}/{seed}/{first_key_s}";
 /// Why a link closes if its tiler does not say.
 pub const LOST: &str = "the ingest that tiled the stream has stopped answering";
 /// A tiler is given up after this long without a word. It sends so many in that time.
@@ -46,12 +48,15 @@ pub async fn open(
     keys: &Keys,
     stream_key: &str,
     protocol: Protocol,
-    Offer { fit, moved_ms }: Offer,
+    Offer { fit, moved_ms, provenance }: Offer,
 ) -> io::Result<Writer> {
     let trust = Trust::loopback();
     trust.pin(peer.pin.parse());
     let client = Client::of_node(keys, Right::Publish, trust, TIMEOUT);
-    let path = format!("/streams/{stream_key}/{protocol:?}/{fit:?}/{}", moved_ms.unwrap_or(0));
+    let Provenance { seed, first_key_s } = provenance.ok_or(io::ErrorKind::InvalidInput)?;
+    let (moved_ms, seed, key_s) =
+        (moved_ms.unwrap_or(0), Hash::from(seed), first_key_s.unwrap_or(0.0));
+    let path = format!("/streams/{stream_key}/{protocol:?}/{fit:?}/{moved_ms}/{seed}/{key_s}");
     let (words, stream) = tokio::io::split(client.upgrade(peer.address, &path).await?);
     let (writer, mut reader) = connection::pipe();
     let closer = writer.closer.clone();
@@ -103,14 +108,25 @@ async fn read_words(words: impl AsyncRead + Unpin, closer: &Closer) -> io::Resul
 pub async fn accept(
     State(registry): State<Arc<Registry>>,
     Extension(peer): Extension<SocketAddr>,
-    Path((key, protocol, fit, moved_ms)): Path<(String, Protocol, Fit, u64)>,
+    Path((key, protocol, fit, moved_ms, seed, key_s)): Path<(
+        String,
+        Protocol,
+        Fit,
+        u64,
+        String,
+        f64,
+    )>,
     request: Request,
 ) -> (StatusCode, String) {
     if let Err(why) = registry.config.keys.verify(bearer(request.headers()), None, Right::Publish) {
         return (StatusCode::UNAUTHORIZED, why);
     }
+    let Ok(seed) = Hash::from_hex(seed).map(Into::into) else {
+        return (StatusCode::BAD_REQUEST, "the seed is not 64 hexadecimal digits".into());
+    };
+    let provenance = Some(Provenance { seed, first_key_s: (key_s > 0.0).then_some(key_s) });
     registry.await_key(&key).await;
-    let offer = Offer { fit, moved_ms: (moved_ms > 0).then_some(moved_ms) };
+    let offer = Offer { fit, moved_ms: (moved_ms > 0).then_some(moved_ms), provenance };
     let writer = match registry.admit(&key, protocol, peer, offer) {
         Ok(writer) => writer,
         Err(refusal) => return (StatusCode::SERVICE_UNAVAILABLE, refusal.to_string()),

@@ -85,7 +85,7 @@ impl Route {
             let Some((peer, fit)) = offers.pop_front() else {
                 return self.give_up(taken.is_some());
             };
-            let offer = Offer { fit, moved_ms };
+            let offer = Offer { fit, moved_ms, provenance: Some(self.tail.provenance()) };
             let writer = match &peer {
                 Some(peer) => link::open(peer, &config.keys, &key, self.protocol, offer).await.ok(),
                 None => self.registry.admit(&key, self.protocol, self.address, offer).ok(),

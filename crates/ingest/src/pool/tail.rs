@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use panorelay_media::{Container, CutPoint, Cutter};
+use panorelay_media::{Container, CutPoint, Cutter, Provenance, Timekeeper};
 
 use crate::connection::MAX_QUEUED_BYTES;
 
 pub struct Tail {
     cutter: Cutter,
+    timekeeper: Timekeeper,
     /// Where a tiler can begin, oldest first.
     cuts: VecDeque<CutPoint>,
     /// The stream's bytes, each piece after its offset.
@@ -22,14 +23,31 @@ pub struct Tail {
 impl Tail {
     pub fn new(container: Container) -> Self {
         let (cutter, cuts) = (Cutter::new(container), [CutPoint::default()].into());
-        Self { cutter, cuts, pieces: VecDeque::new(), end: 0, is_over: false }
+        let timekeeper = Timekeeper::new(container);
+        Self { cutter, timekeeper, cuts, pieces: VecDeque::new(), end: 0, is_over: false }
     }
 
     pub fn push(&mut self, bytes: Bytes) {
-        self.cuts.extend(self.cutter.push(&bytes));
-        let offset = self.end;
+        let (cuts, offset) = (self.cutter.push(&bytes), self.end);
         self.end += bytes.len() as u64;
         self.pieces.push_back((offset, bytes));
+        for cut in cuts {
+            self.time_until(cut.offset);
+            self.timekeeper.mark_cut();
+            self.cuts.push_back(cut);
+        }
+        self.time_until(self.settled());
+    }
+
+    fn time_until(&mut self, offset: u64) {
+        while let Some(bytes) = self.piece(self.timekeeper.offset(), offset) {
+            self.timekeeper.push(&bytes);
+        }
+    }
+
+    /// What a tiler is told that begins at the oldest cut.
+    pub fn provenance(&self) -> Provenance {
+        self.timekeeper.provenance(self.cuts.front().map_or(0, |cut| cut.offset))
     }
 
     /// Up to where the stream can be passed on without passing a cut that is yet to be found.
@@ -57,6 +75,8 @@ impl Tail {
             self.cuts.pop_front();
         }
         let needed = self.cuts.front().map_or(sent, |cut| cut.offset.min(sent));
+        self.timekeeper.forget_before(needed);
+        let needed = needed.min(self.timekeeper.offset());
         while self.pieces.get(1).is_some_and(|(offset, _)| *offset <= needed) {
             self.pieces.pop_front();
         }

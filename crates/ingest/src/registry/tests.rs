@@ -72,7 +72,7 @@ async fn a_connection_that_there_is_no_room_for_is_a_problem_and_fails_a_drain()
 async fn a_stream_that_lost_its_tiler_before_its_camera_connected_here_is_refused() {
     let (registry, key) = testing::registry();
     let admit = |moved_ms| {
-        let offer = Offer { fit: Fit::Any, moved_ms };
+        let offer = Offer { fit: Fit::Any, moved_ms, provenance: None };
         registry.admit(&key, Protocol::Rtmp, ([127, 0, 0, 1], 1).into(), offer)
     };
     let (before_ms, camera) = (clock::calendar_ms() - 1, admit(None).unwrap());

@@ -4,12 +4,14 @@
 
 mod movie;
 mod outcome;
+mod overlaps;
 mod places;
 mod remarks;
 mod spherical;
 mod stitcher;
 mod width;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
 use std::path::Path;
@@ -18,11 +20,12 @@ use std::sync::Arc;
 
 use panorelay_proto::sphere::Projection;
 use panorelay_proto::take::Take;
-use panorelay_proto::unit::{Frame, Header, Level, Track, Unit};
+use panorelay_proto::unit::{Frame, Header, Level, TakeId, Track, Unit};
 
 use self::movie::Movie;
 pub use self::movie::Preset;
 pub use self::outcome::{Cut, Exported};
+use self::overlaps::{Overlaps, Share};
 use self::places::Places;
 use self::remarks::Remarks;
 pub use self::remarks::{Event, Remark};
@@ -30,6 +33,7 @@ use self::stitcher::{Stitcher, source_width};
 pub use self::width::WidthCheck;
 use crate::ffmpeg::Ffmpeg;
 use crate::note::Note;
+use crate::origin::Mark;
 use crate::voices::SoundDecoder;
 use crate::{Codec, Decoder, Error, Picture, Size, sound};
 
@@ -69,6 +73,9 @@ pub struct Export {
     /// Whether the present picture was outside the range, and has not been painted.
     is_unpainted: bool,
     part: Option<Part>,
+    /// The frame rate of each take.
+    rates: BTreeMap<TakeId, f64>,
+    overlaps: Overlaps,
     places: Places,
     remarks: Remarks,
     /// For how long the picture has stood still through gaps.
@@ -132,6 +139,8 @@ impl Export {
             pictures: [(); 2].map(|()| Arc::new(Picture::new(size))),
             is_unpainted: false,
             part: None,
+            rates: takes.iter().map(|take| (take.id, take.fps)).collect(),
+            overlaps: Overlaps::default(),
             places: Places::default(),
             remarks: Remarks::default(),
             still_s: 0.0,
@@ -144,15 +153,27 @@ impl Export {
         self.movie.length_s()
     }
 
+    /// Is shown every unit of the recording, in order, before the first take begins. Otherwise the file has
+    /// twice whatever two tilers have both recorded.
+    pub fn survey(&mut self, Unit { header, bytes }: &Unit) {
+        if let (Track::SOUND, Some(fps)) = (header.track, self.rates.get(&header.take)) {
+            self.overlaps.survey(*header, bytes, 1.0 / fps);
+        }
+    }
+
     /// Begins the next take, straight after the last. A remark says how much time lay between them.
     pub fn begin(&mut self, take: &Take) -> Result<(), Error> {
         let stitcher = Stitcher::new(take, self.written.size)?;
-        // No take's sound is heard over another's.
-        self.await_sound()?;
+        // No take's sound is heard over another's, unless that has the same moments.
+        let overlaps = self.overlaps.has_yielded();
+        let end_s = self.finish_sound()?;
+        self.stand_still_until(if overlaps { 0.0 } else { end_s })?;
         self.paint_present()?;
         let (fps, bytes) = (self.written.fps, self.sound.metadata()?.len());
         let start_s = self.written.frames as f64 / fps;
-        self.sound.set_len(bytes.min(sound::raw_offset(start_s + DELAY_S)))?;
+        if !overlaps {
+            self.sound.set_len(bytes.min(sound::raw_offset(start_s + DELAY_S)))?;
+        }
         self.remarks.is_new_take = true;
         self.places.begin(take.id, start_s);
         let sound = SoundDecoder::new(start_s);
@@ -219,33 +240,26 @@ impl Export {
         let (written, file_fps) = (self.written.frames, self.written.fps);
         let since = f64::from(frame.saturating_sub(anchor.frame));
         let place = |frames: f64| anchor.place + (frames * (file_fps / fps)).round() as u64;
-        let (mark, into_take_s) =
-            (unit.and_then(|it| self.places.follow(it)), f64::from(frame) / fps);
-        // What was said while a picture was shown again goes with its first copy.
-        let first_copy_s = mark.and_then(|it| self.places.first_copy(it));
-        let at_s = first_copy_s.unwrap_or(anchor.place as f64 / file_fps + since / fps);
-        if first_copy_s.is_some() {
+        let (mark, share) =
+            (unit.and_then(|it| self.places.follow(it)), self.overlaps.share(header));
+        let own_s = anchor.place as f64 / file_fps + since / fps;
+        let yielded = mark.filter(|it| it.time_s >= share.shown_until_s);
+        // What was said while a picture was shown again goes with the copy that the file has.
+        let copy_s = match yielded {
+            Some(mark) => self.overlaps.place_of(mark).or(Some(own_s)),
+            None => mark.and_then(|it| self.places.first_copy(it)),
+        };
+        let at_s = copy_s.unwrap_or(own_s);
+        self.overlaps.see(mark, header.captured, at_s..at_s + 1.0 / fps, yielded.is_none());
+        if copy_s.is_none() {
+            mark.inspect(|&mark| self.places.add(mark, at_s, 1.0 / fps));
+        } else if yielded.is_none() {
             let next_s = place(since).max(written) as f64 / file_fps + DELAY_S;
             part.sound.from_s = next_s.max(part.sound.heard_s);
         }
-        let mut is_whole = true;
-        if let Some(unit) = unit {
-            let is_foreign = |at_s| self.places.is_foreign(at_s);
-            is_whole = part.sound.write(
-                unit,
-                at_s - into_take_s,
-                into_take_s,
-                &self.sound,
-                &is_foreign,
-            )?;
-        }
-        if let Some((unit, mark)) = unit.zip(mark) {
-            if first_copy_s.is_none() {
-                self.places.add(mark, at_s, 1.0 / fps);
-            }
-            is_whole &= self.places.write(unit, &self.sound)?;
-        }
-        if first_copy_s.is_some() {
+        let write = |unit| self.write_sound(&mut part, unit, frame, at_s, share);
+        let is_whole = unit.map_or(Ok(true), write)?;
+        if copy_s.is_some() {
             // The next frame takes this one's place.
             let next = Anchor { frame: frame.saturating_add(1), place: place(since).max(written) };
             part.shown = Some((frame, next));
@@ -259,7 +273,27 @@ impl Export {
         // The first picture also fills any pause before it.
         let start = if written > 0 { place(since).max(written) } else { 0 };
         let frames = start..place(since + 1.0).max(start + 1);
-        Ok((first_copy_s.is_none().then_some(frames), is_whole))
+        Ok((copy_s.is_none().then_some(frames), is_whole))
+    }
+
+    /// Writes the unit of sound of a frame that belongs at `at_s`. Returns whether it was well formed.
+    fn write_sound(
+        &mut self,
+        Part { sound, fps, .. }: &mut Part,
+        unit: &[u8],
+        frame: Frame,
+        at_s: f64,
+        Share { shown_until_s, heard_s }: Share,
+    ) -> Result<bool, Error> {
+        let stream_origin_s = at_s + DELAY_S - Mark::of(unit).map_or(0.0, |it| it.time_s);
+        sound.from_s = sound.from_s.max(stream_origin_s + heard_s.start);
+        sound.until_s = stream_origin_s + heard_s.end;
+        sound.voice_delay_s = self.overlaps.voice_delay_s;
+        let (into_take_s, is_foreign) = (f64::from(frame) / *fps, |it| self.places.is_foreign(it));
+        let is_whole =
+            sound.write(unit, at_s - into_take_s, into_take_s, &self.sound, &is_foreign)?;
+        Ok(is_whole
+            & (Mark::of(unit).is_none() || self.places.write(unit, shown_until_s, &self.sound)?))
     }
 
     /// What a frame's place is counted from, after any gap before it and any pause that its `notes` ask for.
@@ -300,16 +334,20 @@ impl Export {
         CUT_GAP_S
     }
 
-    /// Has a take's last picture stand still for any sound that outlasts it.
-    fn await_sound(&mut self) -> Result<(), Error> {
-        let (frames, fps) = (self.written.frames, self.written.fps);
-        let Some(Part { sound, .. }) = &mut self.part else { return Ok(()) };
-        let shown_s = frames as f64 / fps;
+    /// Writes the rest of a take's sound, and returns where that ends.
+    fn finish_sound(&mut self) -> Result<f64, Error> {
+        let Some(Part { sound, .. }) = &mut self.part else { return Ok(0.0) };
+        let shown_s = self.written.frames as f64 / self.written.fps;
         for part_s in sound.finish(shown_s, &self.sound, &|at_s| self.places.is_foreign(at_s))? {
             self.remarks.add(part_s.start, Event::Unheard(part_s.end - part_s.start));
         }
-        let end_s = sound.end_s();
-        let still_s = self.allow_still((end_s - shown_s).max(0.0));
+        Ok(sound.end_s())
+    }
+
+    /// Has a take's last picture stand still for any sound that outlasts it.
+    fn stand_still_until(&mut self, end_s: f64) -> Result<(), Error> {
+        let (frames, fps) = (self.written.frames, self.written.fps);
+        let still_s = self.allow_still((end_s - frames as f64 / fps).max(0.0));
         self.show_until(frames + (still_s * fps).ceil() as u64).map(drop)
     }
 
@@ -330,7 +368,8 @@ impl Export {
         if self.written.frames == 0 {
             return Err(Error::NothingSaved);
         }
-        self.await_sound()?;
+        let end_s = self.finish_sound()?;
+        self.stand_still_until(end_s)?;
         let Self { mut written, range, .. } = self;
         let [from_s, whole_s] = [range.start, written.frames].map(|it| it as f64 / written.fps);
         if written.frames <= range.start {
@@ -349,7 +388,7 @@ impl Export {
 #[cfg(test)]
 mod tests {
     use panorelay_proto::sphere::{Layout, Tile};
-    use panorelay_proto::unit::{TakeId, UnitId};
+    use panorelay_proto::unit::UnitId;
     use panorelay_proto::units::Time;
 
     use super::*;

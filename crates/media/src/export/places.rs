@@ -102,11 +102,15 @@ impl Places {
         }
     }
 
-    /// Puts the late sound of the last frame's unit in a file of raw samples. Returns whether it was well formed.
-    pub fn write(&mut self, unit: &[u8], file: &File) -> Result<bool, Error> {
+    /// Puts the late sound of the last frame's unit in a file of raw samples, but for any whose time is after
+    /// `until_s`. Returns whether it was well formed.
+    pub fn write(&mut self, unit: &[u8], until_s: f64, file: &File) -> Result<bool, Error> {
         for packet in origin::late_packets(unit) {
             let decoded = packet.and_then(|(time_s, it)| Some((time_s, self.opus.decode(it)?)));
             let Some((time_s, samples)) = decoded else { return Ok(false) };
+            if time_s > until_s {
+                continue;
+            }
             let Some(at_s) = self.find(time_s) else {
                 self.unplaced_s += if self.copied_s.contains(&time_s) { 0.0 } else { PACKET_S };
                 continue;

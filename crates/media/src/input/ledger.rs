@@ -31,7 +31,7 @@ pub struct Handover {
 /// The frames so far, and the sound that they lack.
 #[derive(Default)]
 pub struct Ledger {
-    stream: Arc<Lineage>,
+    pub stream: Arc<Lineage>,
     /// Earlier pictures are those of an input that has been overtaken, and no later decoder shows them.
     pub from_s: Option<f64>,
     /// The last picture of the previous decoder, until a frame of this one has taken it.

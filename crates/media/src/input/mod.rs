@@ -27,6 +27,7 @@ pub use self::decode::{Fisheye, Probe};
 pub use self::demux::{Container, CutPoint, Cutter};
 pub(crate) use self::jitter_buffer::HURRY;
 pub use self::open::Push;
+pub use self::push::Timekeeper;
 pub use self::stream_log::{Backlog, Claim, LogFolder, LogSetup, StreamLog};
 pub use self::take::{Input, Sequel};
 pub use self::takes::InputTakes;

@@ -17,7 +17,7 @@ use super::retime::Retimer;
 use super::stream_log::{Backlog, StreamLog};
 use super::take::{Input, Sequel};
 use super::timeline::Plan;
-use crate::{Error, Lineage, Picture};
+use crate::{Error, Lineage, Picture, Provenance};
 
 /// How long ffmpeg may take over the first picture, which ffprobe has already found.
 const START_TIMEOUT: Duration = Duration::from_secs(15);
@@ -74,7 +74,10 @@ impl Input {
     /// Starts to decode what a crash has left in a `log`, at the rate of any take that it follows.
     pub fn of_backlog(backlog: &Backlog, log: Arc<StreamLog>) -> Result<Self, Error> {
         let (after, pictures_s) = (backlog.after.as_ref(), backlog.pictures_s());
-        let stream = after.map_or_else(Lineage::default, |it| Lineage::with_seed(it.lineage_seed));
+        let stream = match after {
+            Some(it) => Lineage::resumed(it.lineage_seed, it.shift_s, backlog.setup.provenance),
+            None => Lineage::of(backlog.setup.provenance),
+        };
         after.inspect(|it| stream.note(it.take.id));
         let window = Window::new(backlog.container, Queue::replay(backlog.pieces()));
         let mut remainder = Remainder::new(window, 0, Ledger::of_stream(stream.into()));
@@ -112,16 +115,19 @@ impl Input {
 
 impl Sequel {
     /// Starts to read a whole stream, as [`Push::probe_timed`] does, and waits for none of it.
+    /// One that may move between tilers has a `provenance`.
     pub fn of_stream(
         container: Container,
         stream: impl Read + Send + 'static,
         arrived: impl Fn() -> Option<Duration> + Send + 'static,
         log: Option<Arc<StreamLog>>,
+        provenance: Option<Provenance>,
     ) -> Self {
         let mut pieces = TimedPieces::new(container, Box::new(stream), Box::new(arrived));
-        pieces.log = log.as_ref().map(|log| Box::new(log.appender(container)) as _);
+        pieces.log = log.as_ref().map(|log| Box::new(log.appender(container, provenance)) as _);
         let window = Window::new(container, Queue::start(pieces));
-        Self { remainder: Remainder::new(window, 0, Ledger::default()), log }
+        let ledger = Ledger::of_stream(Lineage::of(provenance).into());
+        Self { remainder: Remainder::new(window, 0, ledger), log }
     }
 
     /// Reads it to its end without decoding it, and counts its pictures.
@@ -160,7 +166,7 @@ impl Push {
         arrived: impl Fn() -> Option<Duration> + Send + 'static,
         log: Option<Arc<StreamLog>>,
     ) -> Result<Self, Error> {
-        Self::resume(Sequel::of_stream(container, stream, arrived, log))
+        Self::resume(Sequel::of_stream(container, stream, arrived, log, None))
     }
 
     /// Probes the rest of a stream.
@@ -168,6 +174,7 @@ impl Push {
         let Remainder { window, from, ledger, handover, .. } = remainder;
         let (began, study) = (Instant::now(), Study::of(window)?);
         check_rate(study.probe.fps)?;
+        study.window.first_key().inspect(|&key| ledger.stream.align(decoded_s(key)));
         let (fisheye_fov_deg, is_recorded, timeout) = (None, true, Duration::MAX);
         Ok(Self {
             study,

@@ -34,6 +34,10 @@ pub(crate) struct SoundDecoder {
     voices: Mixer,
     /// The camera's own sound is left out before this place in the file, which has it already.
     pub from_s: f64,
+    /// So it is from this place on, which another take has.
+    pub until_s: f64,
+    /// How much later than their frames its voices belong.
+    pub voice_delay_s: f64,
     /// Where the last of its own packets that was not silent ended.
     pub heard_s: f64,
 }
@@ -42,7 +46,8 @@ impl SoundDecoder {
     /// One for a take that begins at this place in the file.
     pub fn new(start_s: f64) -> Self {
         let voices = Mixer::new(start_s);
-        Self { opus: sound::Decoder::default(), voices, from_s: start_s, heard_s: start_s }
+        let (opus, until_s) = (sound::Decoder::default(), f64::INFINITY);
+        Self { opus, voices, from_s: start_s, until_s, voice_delay_s: 0.0, heard_s: start_s }
     }
 
     /// Writes the voices that still wait for a place, once the take's pictures have ended at `shown_s`. Returns
@@ -73,7 +78,8 @@ impl SoundDecoder {
         is_foreign: &dyn Fn(f64) -> bool,
     ) -> Result<bool, Error> {
         let Ok(mut number) = { unit }.try_get_u32().map(u64::from) else { return Ok(false) };
-        let mut frame_s = origin_s + into_take_s;
+        let voices_s = origin_s + into_take_s + self.voice_delay_s;
+        let mut frame_s = voices_s;
         for entry in sound::entries(unit) {
             match entry {
                 None | Some((LATE_FLAG, _)) => return Ok(false),
@@ -81,7 +87,7 @@ impl SoundDecoder {
                     Some(Note::VoicesLater(later_s)) if later_s.abs() > MAX_VOICE_APART_S => {
                         return Ok(false);
                     }
-                    Some(Note::VoicesLater(later_s)) => frame_s = origin_s + into_take_s + later_s,
+                    Some(Note::VoicesLater(later_s)) => frame_s = voices_s + later_s,
                     _ => self.voices.mix(entry, frame_s, Output { file, is_foreign })?,
                 },
                 Some((0, packet)) => {
@@ -90,8 +96,12 @@ impl SoundDecoder {
                     let Some(mut samples) = self.opus.decode(packet).filter(is_near) else {
                         return Ok(false);
                     };
-                    let early = (self.from_s - origin_s - start_s) * f64::from(SAMPLE_RATE);
-                    samples[..2 * PACKET_SAMPLES.min(early as usize)].fill(0.0);
+                    let [from, until] = [self.from_s, self.until_s].map(|at_s| {
+                        let sample = (at_s - origin_s - start_s) * f64::from(SAMPLE_RATE);
+                        2 * PACKET_SAMPLES.min(sample as usize)
+                    });
+                    samples[..from].fill(0.0);
+                    samples[until..].fill(0.0);
                     sound::mix_into(file, origin_s + start_s, &samples)?;
                     if samples.as_chunks().0.iter().any(sound::is_audible) {
                         self.heard_s = origin_s + start_s + PACKET_S;

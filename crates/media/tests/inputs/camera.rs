@@ -209,6 +209,7 @@ impl Played {
         let path = folder.path().join("export.mp4");
         let declared = Vec::from_iter(takes.iter().map(|(take, _)| take.clone()));
         let mut export = Export::create(&path, &declared).unwrap();
+        takes.iter().flat_map(|it| &it.1).flatten().for_each(|unit| export.survey(unit));
         for (take, frames) in takes {
             export.begin(take).unwrap();
             assert!(frames.iter().all(|units| export.push(units).unwrap()));

@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use panorelay_media::{
-    Backlog, Claim, Container, Input, InputTakes, LogFolder, LogSetup, Push, Sequel, Step,
-    StreamLog, VoiceInbox,
+    Backlog, Claim, Container, Input, InputTakes, LogFolder, LogSetup, Provenance, Push, Sequel,
+    Step, StreamLog, VoiceInbox,
 };
 use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Time, TimeDelta};
@@ -18,8 +18,10 @@ use crate::TIMEOUT;
 use crate::camera::{AAC, Played, Recording, Tag, flv, tags};
 use crate::endings::{encoder, recorded};
 use crate::late_sound::speech;
+use crate::moves::{gaps, shares, tiled};
 
-const SETUP: LogSetup = LogSetup { fisheye_fov_deg: None, first_take: TakeId(7), max_width: 384 };
+const SETUP: LogSetup =
+    LogSetup { fisheye_fov_deg: None, first_take: TakeId(7), max_width: 384, provenance: None };
 
 /// A folder that stays as a crash would leave it.
 #[derive(Clone)]
@@ -78,9 +80,18 @@ impl Process {
     }
 
     fn receive(&self, tags: impl IntoIterator<Item = Tag>) -> Sequel {
+        self.receive_from(tags, None)
+    }
+
+    fn receive_from(
+        &self,
+        tags: impl IntoIterator<Item = Tag>,
+        front: Option<Provenance>,
+    ) -> Sequel {
         let (sender, is_read) = mpsc::channel();
         let bytes = Cursor::new(flv(tags)).chain(Silence(sender));
-        let stream = Sequel::of_stream(Container::Flv, bytes, || None, Some(self.log.clone()));
+        let stream =
+            Sequel::of_stream(Container::Flv, bytes, || None, Some(self.log.clone()), front);
         is_read.recv_timeout(TIMEOUT).map(|()| stream).unwrap()
     }
 
@@ -135,6 +146,23 @@ fn each_picture_is_exported_once_whether_or_not_the_log_had_heard_of_the_last_ke
         takes.extend(process.crash());
         let (played, _) = Played::exported(&takes, 30);
         assert_eq!(played.pictures[..180], Vec::from_iter(0..180));
+        played.hears(1..12);
+    }
+}
+
+#[test]
+fn a_backlog_of_a_stream_that_had_moved_keeps_its_place_among_the_other_tilers_takes() {
+    for kept in [0, 20] {
+        let mut shares = shares(&tags(30, AAC), &[0..50, 30..130, 120..180]);
+        let ((tags, provenance), process) = (shares.remove(1), Process::new());
+        let (mut takes, stream) = (tiled(shares), process.receive_from(tags, Some(provenance)));
+        let begun = Some(stream).filter(|_| kept > 0).map(|it| first_take(it, kept));
+        let (own, claims) = begun.unwrap_or_default();
+        claims.into_iter().take(kept).for_each(Claim::release);
+        takes.splice(1..1, own.into_iter().chain(process.crash()));
+        let (played, written) = Played::exported(&takes, 30);
+        assert_eq!(played.pictures[..180], Vec::from_iter(0..180));
+        assert!(gaps(&written).iter().all(|&it| it == Some(0.0)), "{written:?}");
         played.hears(1..12);
     }
 }

@@ -7,6 +7,7 @@ mod crashes;
 mod endings;
 mod gaps;
 mod late_sound;
+mod moves;
 mod pushed;
 mod timing;
 mod ways;

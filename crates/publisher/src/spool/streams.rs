@@ -53,7 +53,9 @@ impl Spool {
             format!("{:.16}.{EXTENSION}", blake3::hash(Keys::generate().as_bytes()).to_hex());
         let path = self.folder().join(call.as_str()).join(name);
         let folder = NewLog { spool: self.clone(), path, destination, lock: OnceLock::new() };
-        StreamLog::start(folder, LogSetup { fisheye_fov_deg, first_take: new_take_id(), max_width })
+        let setup =
+            LogSetup { fisheye_fov_deg, first_take: new_take_id(), max_width, provenance: None };
+        StreamLog::start(folder, setup)
     }
 }
 

@@ -182,9 +182,11 @@ fn a_drain_keeps_the_pictures_that_come_after_a_keyframe_and_are_due_before_it()
                 .start(&format!("recording export {call} -o {movie}"), &service.token)
                 .succeeds()
         );
-        let mut numbers =
-            Vec::from_iter(shades_of(&movie).iter().map(|it| usize::from(it - 16) / 8));
-        numbers.dedup();
-        assert_eq!(numbers, Vec::from_iter((0..240).map(|it| it % 25)), "{call}");
+        let numbers = Vec::from_iter(shades_of(&movie).iter().map(|it| usize::from(it - 16) / 8));
+        // The last picture may stand still for what pads the last packet of sound.
+        assert_eq!(numbers[..240], Vec::from_iter((0..240).map(|it| it % 25)), "{call}");
+        let samples = ffmpeg(&format!("-i {movie} -ss 1 -t 22 -ac 1 -ar 8000 -f s8 -"));
+        let is_silent = |it: &[u8]| it.iter().all(|&it| (it as i8).abs() < 3);
+        assert_eq!(samples.chunks(40).position(is_silent), None, "{call}");
     }
 }

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use super::flv::{FILE_HEADER_BYTES, parse_tag, split_tag, stamp_ms};
 use super::mpegts::{MpegTs, Role, shown_at, split_packet};
-use super::piece::{Container, Kind};
+use super::piece::{Container, Kind, SECOND};
 
 /// How many pictures and packets of sound after a keyframe are looked through for earlier ones, and how many bytes.
 const MAX_POSTSCRIPT: (usize, usize) = (64, 32 << 20);
+/// For how long after a cut both decoders get the sound, since the first packet of one is never whole.
+const SOUND_OVERLAP: i64 = SECOND / 5;
 
 /// A keyframe's place in a stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -82,7 +84,8 @@ impl Postscripts {
         let (shown, is_sound) =
             (self.shown[kind as usize].unwrap_or(i64::MAX), kind == Kind::Sound);
         for it in &mut self.pending {
-            it.has_passed[kind as usize] |= shown > it.shown || (is_sound && shown == it.shown);
+            it.has_passed[kind as usize] |=
+                shown > it.shown + if is_sound { SOUND_OVERLAP } else { 0 };
             if !it.has_passed[kind as usize] {
                 it.with_pictures.extend(bytes);
                 it.cut.postscript.extend(if is_sound { bytes } else { &[] });
@@ -169,7 +172,7 @@ impl FlvCuts {
                 continue;
             }
             let tag_end = end - bytes.len() as u64;
-            cuts.start(kind, stamp_ms(tag) + packet.composition_ms);
+            cuts.start(kind, (stamp_ms(tag) + packet.composition_ms) * SECOND / 1000);
             if packet.is_key && self.setups.contains_key(&track) {
                 let preface = self.header.iter().chain(self.setups.values().flatten());
                 cuts.begin(tag_end - tag.len() as u64, preface.copied().collect());

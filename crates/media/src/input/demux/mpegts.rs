@@ -260,6 +260,10 @@ impl Demuxer for MpegTs {
         pieces.extend(self.release_unless_key());
     }
 
+    fn holds_picture(&self) -> bool {
+        self.held[Kind::Picture as usize].as_ref().is_some_and(|(piece, _)| piece.time.is_some())
+    }
+
     fn announces_sound(&self) -> bool {
         self.sound.is_some()
     }

@@ -74,6 +74,11 @@ pub trait Demuxer: Send {
         None
     }
 
+    /// Whether a picture has begun of which it has yet to give a piece.
+    fn holds_picture(&self) -> bool {
+        false
+    }
+
     /// Whether the camera has said that it will send sound.
     fn announces_sound(&self) -> bool;
 }

@@ -10,10 +10,12 @@ mod spill;
 mod study;
 mod tally;
 mod timed;
+mod timekeeper;
 mod window;
 
 pub use self::pump::{Pump, Remainder, decoded_s};
 pub use self::read_ahead::Queue;
 pub use self::study::Study;
 pub use self::timed::{Continuation, MAX_BYTES, PieceLog, Timed, TimedPieces};
+pub use self::timekeeper::Timekeeper;
 pub use self::window::Window;

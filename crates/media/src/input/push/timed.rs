@@ -51,6 +51,7 @@ pub struct TimedPieces {
     /// Pieces that wait for the clock, each with whether the clock has been told of it.
     waiting: VecDeque<(Piece, bool)>,
     waiting_bytes: usize,
+    waiting_pictures: u64,
     /// The timestamp of the newest picture, and whether its first slice has come.
     picture: Option<(i64, bool)>,
     /// The time of the last picture that was placed.
@@ -75,6 +76,7 @@ impl TimedPieces {
             clock: Clock::default(),
             waiting: VecDeque::new(),
             waiting_bytes: 0,
+            waiting_pictures: 0,
             picture: None,
             picture_time: None,
             shown_after: 0,
@@ -84,24 +86,41 @@ impl TimedPieces {
         }
     }
 
+    /// One that is [given](Self::push) its bytes.
+    pub fn without_reader(container: Container) -> Self {
+        Self::new(container, Box::new(io::empty()), Box::new(|| None))
+    }
+
+    /// How many pictures have begun, and have no time yet.
+    pub fn untimed_pictures(&self) -> u64 {
+        self.waiting_pictures + u64::from(self.demuxer.holds_picture())
+    }
+
     /// Whether the camera has said that it will send sound.
     pub fn announces_sound(&self) -> bool {
         self.demuxer.announces_sound()
     }
 
     fn read(&mut self) {
-        let (mut buffer, mut pieces) = ([0; READ_BYTES], Vec::new());
+        let mut buffer = [0; READ_BYTES];
         match self.stream.read(&mut buffer) {
-            Ok(len @ 1..) => self.partial.extend_from_slice(&buffer[..len]),
+            Ok(len @ 1..) => self.push(&buffer[..len]),
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             ending => {
-                self.failure = ending.err();
-                pieces.extend(std::iter::from_fn(|| self.demuxer.finish()));
-                self.has_ended = true;
+                (self.failure, self.has_ended) = (ending.err(), true);
+                self.push(&[]);
             }
         }
-        let mut rest = &self.partial[..];
+    }
+
+    /// Takes the stream's next bytes.
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.partial.extend_from_slice(bytes);
+        let (mut rest, mut pieces) = (&self.partial[..], Vec::new());
         self.demuxer.split(&mut rest, &mut pieces);
+        if self.has_ended {
+            pieces.extend(std::iter::from_fn(|| self.demuxer.finish()));
+        }
         self.partial.drain(..self.partial.len() - rest.len());
         let arrived_s = (self.arrivals)().map(|it| it.as_secs_f64());
         for mut piece in pieces {
@@ -122,6 +141,7 @@ impl TimedPieces {
         if let Some(stamp_s) = stamp_s {
             let (kind, length_s) = (piece.kind, piece.length.map(seconds));
             self.clock.push(Packet { kind, stamp_s, length_s, arrived_s });
+            self.waiting_pictures += u64::from(kind == Kind::Picture);
         }
         self.waiting_bytes += piece.weight();
         self.waiting.push_back((piece, stamp_s.is_some()));
@@ -136,11 +156,13 @@ impl TimedPieces {
         self.logged_waiting = self.waiting.len();
     }
 
-    fn pop(&mut self) -> Option<Timed> {
+    /// The next piece, unless it must wait for more.
+    pub fn pop(&mut self) -> Option<Timed> {
         let can_wait = !self.has_ended && self.waiting_bytes < MAX_BYTES;
         let placed = if self.waiting.front()?.1 { Some(self.clock.pop(can_wait)?) } else { None };
         let (mut piece, _) = self.waiting.pop_front()?;
         self.waiting_bytes -= piece.weight();
+        self.waiting_pictures -= u64::from(placed.is_some() && piece.kind == Kind::Picture);
         // In whole milliseconds, which every container keeps.
         let (mut time, fps) =
             (placed.map(|it| ticks((it.time_s * 1e3).round() / 1e3)), self.clock.fps());
@@ -190,8 +212,7 @@ pub struct Continuation {
 
 impl Continuation {
     pub fn new(container: Container) -> Self {
-        let pieces = TimedPieces::new(container, Box::new(io::empty()), Box::new(|| None));
-        let pieces = TimedPieces { has_ended: true, ..pieces };
+        let pieces = TimedPieces { has_ended: true, ..TimedPieces::without_reader(container) };
         Self { pieces, last: [None; 2], fps: None, offset: None }
     }
 

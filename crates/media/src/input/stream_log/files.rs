@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::input::demux::{Codec, Container, Kind, Piece};
 use crate::input::push::Timed;
-use crate::{Jump, Reading};
+use crate::{Jump, Provenance, Reading};
 
 /// How far pictures and sound of one moment may lie apart in a stream.
 pub const MARGIN_S: f64 = 1.5;
@@ -33,6 +33,8 @@ pub struct LogSetup {
     pub first_take: TakeId,
     /// The most pixels around that take's horizon.
     pub max_width: usize,
+    /// That of a stream which may move between tilers. It is filled in when the stream begins.
+    pub provenance: Option<Provenance>,
 }
 
 /// What a log's `setup.json` holds. None if its stream had not begun.
@@ -164,6 +166,8 @@ pub fn read_voices(folder: &Path) -> io::Result<Vec<(f64, Voice)>> {
 pub struct Stretch {
     pub take: Take,
     pub lineage_seed: [u8; 32],
+    #[serde(default)]
+    pub shift_s: f64,
     pub from_s: f64,
     /// Where those of its frames end that are in the spool, or on two relays.
     #[serde(skip)]

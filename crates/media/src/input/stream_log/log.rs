@@ -14,7 +14,7 @@ use super::files::{self, Label, LogSetup, Stretch};
 use super::writer::{Entry, LogFolder, Writer};
 use crate::input::demux::{Container, Kind, Piece};
 use crate::input::push::{MAX_BYTES, PieceLog, Timed, decoded_s};
-use crate::{Jump, Origin};
+use crate::{Jump, Origin, Provenance};
 
 /// How far the disk may be behind before that is a problem, and how long a process that ends waits for it.
 const DISK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -89,8 +89,12 @@ impl StreamLog {
     }
 
     /// Begins its stream.
-    pub(in crate::input) fn appender(&self, container: Container) -> Appender {
-        self.queue.send(Entry::Begin(container, self.setup));
+    pub(in crate::input) fn appender(
+        &self,
+        container: Container,
+        provenance: Option<Provenance>,
+    ) -> Appender {
+        self.queue.send(Entry::Begin(container, LogSetup { provenance, ..self.setup }));
         Appender(self.queue.clone())
     }
 
@@ -100,6 +104,7 @@ impl StreamLog {
         self.queue.send(Entry::Encoded(Box::new(Stretch {
             take: take.clone(),
             lineage_seed: origin.stream.seed(),
+            shift_s: origin.stream.shift_s(),
             from_s,
             kept_s: from_s,
             encoded_s: until_s,

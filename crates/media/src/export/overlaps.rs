@@ -1,0 +1,154 @@
+//! Chooses among the frames of a stream that two tilers have both recorded.
+//!
+//! A stream that moves is given to its next tiler from a keyframe on, so its runs overlap. Each moment is shown
+//! by the run that goes on for longest, since one that was cut off may lack some of its last pictures.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use panorelay_proto::unit::{Frame, Header, TakeId};
+use panorelay_proto::units::Time;
+
+use crate::lineage::{self, Name};
+use crate::note::Note;
+use crate::origin::{self, Mark};
+
+/// Consecutive frames of a take, from one stream. Its times are that stream's.
+struct Run {
+    stream: Name,
+    interval_s: f64,
+    /// The times of which it has pictures.
+    times_s: Range<f64>,
+    /// The number and the time of its last frame.
+    last: (Frame, f64),
+    share: Share,
+}
+
+/// The times of its stream for which a run is used.
+#[derive(Clone)]
+pub struct Share {
+    pub shown_until_s: f64,
+    pub heard_s: Range<f64>,
+}
+
+impl Default for Share {
+    fn default() -> Self {
+        Self { shown_until_s: f64::INFINITY, heard_s: f64::NEG_INFINITY..f64::INFINITY }
+    }
+}
+
+/// A frame that has been given its place in the file, whether or not it is shown there.
+struct Placed {
+    mark: Mark,
+    captured: Time,
+    at_s: f64,
+    is_shown: bool,
+}
+
+/// The runs of a recording.
+#[derive(Default)]
+pub struct Overlaps {
+    /// By their first frames.
+    runs: BTreeMap<(TakeId, Frame), Run>,
+    /// The streams that takes have proven to be theirs. Only those can displace each other's frames.
+    proven: BTreeSet<(TakeId, Name)>,
+    is_settled: bool,
+    last: Option<Placed>,
+    /// How much later than its frames the present run's voices belong. It has begun in its stream's past,
+    /// and may not have caught up yet.
+    pub voice_delay_s: f64,
+}
+
+impl Overlaps {
+    /// Notes the recording's next unit of sound, before any frame is placed.
+    pub fn survey(&mut self, header: Header, unit: &[u8], interval_s: f64) {
+        let Some(Mark { stream, time_s, is_repeat }) = Mark::of(unit) else { return };
+        let Header { take, frame, .. } = header;
+        if !self.proven.contains(&(take, stream))
+            && origin::proof(unit).and_then(|it| lineage::earlier_takes(it, stream, take)).is_some()
+        {
+            self.proven.insert((take, stream));
+        }
+        let may_go_back = is_repeat || Note::all(unit).any(|it| matches!(it, Note::Jump(_)));
+        let goes_on = |run: &Run| {
+            (run.stream, run.last.0) == (stream, frame.wrapping_sub(1))
+                && (time_s >= run.last.1 || may_go_back)
+        };
+        let open = self.runs.range((take, 0)..=(take, frame)).next_back();
+        let first = open.filter(|(_, run)| goes_on(run)).map_or((take, frame), |(first, _)| *first);
+        let (last, times_s, share) = ((frame, time_s), f64::INFINITY..time_s, Share::default());
+        let run =
+            self.runs.entry(first).or_insert(Run { stream, interval_s, times_s, last, share });
+        (run.last, run.times_s.end) = (last, run.times_s.end.max(time_s + interval_s));
+        if !is_repeat {
+            run.times_s.start = run.times_s.start.min(time_s);
+        }
+    }
+
+    /// The share of a frame's run.
+    pub fn share(&mut self, Header { take, frame, .. }: Header) -> Share {
+        if !std::mem::replace(&mut self.is_settled, true) {
+            self.settle();
+        }
+        let run = self.runs.range((take, 0)..=(take, frame)).next_back().map(|(_, run)| run);
+        run.filter(|run| frame <= run.last.0).map(|run| run.share.clone()).unwrap_or_default()
+    }
+
+    fn settle(&mut self) {
+        let runs = self.runs.iter_mut();
+        let proven = runs.filter(|((take, _), run)| self.proven.contains(&(*take, run.stream)));
+        let mut runs = Vec::from_iter(proven.map(|(_, run)| run));
+        runs.sort_by(|a, b| a.stream.cmp(&b.stream).then(a.times_s.end.total_cmp(&b.times_s.end)));
+        for of_stream in runs.chunk_by_mut(|a, b| a.stream == b.stream) {
+            let Some((mut longer, rest)) = of_stream.split_last_mut() else { continue };
+            for run in rest.iter_mut().rev() {
+                run.yield_to(longer);
+                if run.times_s.start < longer.times_s.start {
+                    longer = run;
+                }
+            }
+        }
+    }
+
+    /// Where a frame that is not shown belongs, if the one before it was of its stream.
+    pub fn place_of(&self, mark: Mark) -> Option<f64> {
+        let last = self.last.as_ref().filter(|last| last.mark.stream == mark.stream)?;
+        Some((last.at_s + mark.time_s - last.mark.time_s).max(0.0))
+    }
+
+    /// Notes the place of the next frame.
+    pub fn see(&mut self, mark: Option<Mark>, captured: Time, place_s: Range<f64>, is_shown: bool) {
+        let next = mark.map(|mark| Placed { mark, captured, at_s: place_s.start, is_shown });
+        let is_same_stream = |last: &Placed| Some(last.mark.stream) == mark.map(|it| it.stream);
+        let interval_s = place_s.end - place_s.start;
+        let delay_s = match std::mem::replace(&mut self.last, next).filter(is_same_stream) {
+            Some(last) if is_shown && !last.is_shown => last.at_s + interval_s - place_s.start,
+            Some(last) => {
+                self.voice_delay_s - (interval_s - (captured - last.captured).as_secs()).max(0.0)
+            }
+            None => 0.0,
+        };
+        self.voice_delay_s = delay_s.max(0.0);
+    }
+
+    /// Whether the last frame was left to another run.
+    pub fn has_yielded(&self) -> bool {
+        self.last.as_ref().is_some_and(|last| !last.is_shown)
+    }
+}
+
+impl Run {
+    /// Leaves to a run that ends later whatever that has too. Sound changes over in the middle, since a run
+    /// may lack some at either end.
+    fn yield_to(&mut self, longer: &mut Self) {
+        let (from_s, half_frame_s) = (longer.times_s.start, self.interval_s / 2.0);
+        if from_s > self.times_s.end - half_frame_s {
+            return;
+        }
+        (self.share.shown_until_s, self.share.heard_s.end) = (from_s - half_frame_s, from_s);
+        if self.times_s.start < from_s {
+            let middle_s = from_s.midpoint(self.times_s.end).min(longer.share.heard_s.end);
+            (self.share.heard_s.end, longer.share.heard_s.start) = (middle_s, middle_s);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The export of a stream that has moved from one tiler to another.
+
+use std::io::Cursor;
+use std::ops::Range;
+
+use panorelay_media::{
+    Container, Event, Exported, Provenance, Push, Sequel, Timekeeper, VoiceInbox, VoiceQueue,
+};
+use panorelay_proto::units::{Time, TimeDelta};
+
+use crate::camera::{AAC, PICTURE, Played, Recording, Tag, flv, tags};
+use crate::endings::{encoder, recorded};
+use crate::late_sound::speech;
+
+/// Where a picture is among the tags, counted in the order of decoding.
+fn place(tags: &[Tag], picture: usize) -> usize {
+    let mut places =
+        (0..tags.len()).filter(|&at| tags[at].kind == PICTURE && !tags[at].is_header());
+    places.nth(picture).unwrap_or(tags.len())
+}
+
+/// What a front gives the tilers that get these pictures. Each share begins with a keyframe.
+pub fn shares(tags: &[Tag], pictures: &[Range<usize>]) -> Vec<(Vec<Tag>, Provenance)> {
+    let (mut timekeeper, bytes) = (Timekeeper::new(Container::Flv), flv(tags.to_vec()));
+    let offset = |picture| flv(tags[..place(tags, picture)].to_vec()).len();
+    for end in pictures.iter().map(|it| offset(it.start)).chain([bytes.len()]) {
+        timekeeper.push(&bytes[timekeeper.offset() as usize..end]);
+        timekeeper.mark_cut();
+    }
+    let share = |&Range { start, end }: &Range<usize>| {
+        let headers = tags.iter().filter(|tag| tag.is_header());
+        let own = headers.chain(&tags[place(tags, start)..place(tags, end)]);
+        (own.cloned().collect(), timekeeper.provenance(offset(start) as u64))
+    };
+    pictures.iter().map(share).collect()
+}
+
+/// The take of each tiler.
+pub fn tiled(shares: Vec<(Vec<Tag>, Provenance)>) -> Recording {
+    let take = |((tags, provenance), id)| {
+        let bytes = Cursor::new(flv(tags));
+        let stream = Sequel::of_stream(Container::Flv, bytes, || None, None, Some(provenance));
+        let mut input = Push::resume(stream).unwrap().decode(30.0).unwrap();
+        input.hurry(240.0);
+        recorded(encoder(input, id, || Time(0)), |_, _, _| ())
+    };
+    shares.into_iter().zip(100..).map(take).collect()
+}
+
+/// The gap that is named before each take but the first, in tenths of a second.
+pub fn gaps(written: &Exported) -> Vec<Option<f64>> {
+    let gap = |event| match event {
+        Event::Take(_, gap_s) => Some(gap_s.map(|it| (10.0 * it).round())),
+        _ => None,
+    };
+    written.remarks.iter().filter_map(|remark| gap(remark.event)).collect()
+}
+
+#[test]
+fn what_several_tilers_have_recorded_is_exported_once_and_no_gap_is_named() {
+    let plain = tags(30, &format!("{AAC} -bf 3 -b_strategy 0"));
+    let mut jumping = plain.clone();
+    jumping.iter_mut().filter(|tag| tag.ms > 700).for_each(|tag| tag.ms += 100_000);
+    for tags in [plain, jumping] {
+        // The first ends without the pictures that are shown just before its last, and the third adds nothing.
+        let takes = tiled(shares(&tags, &[0..62, 30..140, 90..110, 120..180]));
+        let (played, written) = Played::exported(&takes, 30);
+        assert_eq!(played.pictures[..180], Vec::from_iter(0..180));
+        assert_eq!(gaps(&written), [Some(0.0); 2]);
+        played.hears(1..12);
+        assert!(played.powers.iter().all(|&it| it < 0.16), "doubled: {:?}", played.powers);
+    }
+}
+
+#[test]
+fn what_no_tiler_has_recorded_is_named_by_its_length() {
+    let takes = tiled(shares(&tags(30, "-an"), &[0..30, 30..75, 120..180]));
+    let (played, written) = Played::exported(&takes, 30);
+    assert_eq!(played.pictures, Vec::from_iter((0..75).chain(120..180)));
+    assert_eq!(gaps(&written), [Some(0.0), Some(15.0)]);
+}
+
+#[test]
+fn takes_of_different_connections_displace_nothing() {
+    let tags = tags(30, "-an");
+    let takes = tiled([0..60, 30..90].map(|pictures| shares(&tags, &[pictures])).concat());
+    assert_eq!(Played::exported(&takes, 30).0.pictures, Vec::from_iter((0..60).chain(30..90)));
+}
+
+#[test]
+fn what_was_said_before_and_after_a_move_is_heard_in_that_order() {
+    let mut takes = tiled(shares(&tags(30, "-an"), &[0..90, 30..180]));
+    for (take, frame) in [(0, 60), (1, 0)] {
+        let inbox = VoiceInbox::default();
+        let mut queue = VoiceQueue::new(inbox.clone(), TimeDelta::ms(33));
+        speech().for_each(|it| inbox.push(Time(0) + TimeDelta::ms(20 * i64::from(it.index)), it));
+        queue.add_to(&mut takes[take].1[frame]);
+    }
+    let (played, _) = Played::exported(&takes, 30);
+    assert_eq!(played.pictures, Vec::from_iter(0..180));
+    let loud = Vec::from_iter((0..180).filter(|&at| played.powers[at] > 0.02));
+    let starts = Vec::from_iter(loud.chunk_by(|a, b| b - a < 5).map(|it| (it[0] + 2) / 5 * 5));
+    assert_eq!(starts, [60, 90], "{loud:?}");
+}
