@@ -6,6 +6,7 @@
 //! Each call's [`CallRules`] can do the same.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
@@ -95,9 +96,20 @@ struct Claims {
     /// The id of the one recording that it may play.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     recording: Option<TakeId>,
+    /// The ranks of the first and the last take that it may play. A recording can gain takes after it is shared.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ranks: Option<(u64, u64)>,
     /// Only tells a token from another with the same claims (RFC 7519, 4.1.7).
     #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
     jti: Option<String>,
+}
+
+impl Claims {
+    fn of_link(call: &CallName, right: Right, expires_s: u64) -> Self {
+        let (call, jti) = (call.as_str().into(), Some(format!("{:x}", fastrand::u64(..))));
+        let (right, exp) = (Rights::One(right), expires_s.into());
+        Self { call, right, exp, viewer: None, recording: None, ranks: None, jti }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -225,33 +237,28 @@ impl Keys {
         };
         let call = scope.to_string();
         let exp = self.calendar_s().saturating_add(life.as_secs()).into();
-        self.sign(&Claims { call, right, exp, viewer, recording: None, jti: None }, signed_as)
+        let claims = Claims { call, right, exp, viewer, recording: None, ranks: None, jti: None };
+        self.sign(&claims, signed_as)
     }
 
     /// A token for a link, good until `expires_s`. It differs from every other, so it can take
     /// the place of one that is revoked.
     pub fn issue_link(&self, call: &CallName, right: Right, expires_s: u64) -> String {
-        self.sign_link(call, right, None, expires_s)
+        self.sign(&Claims::of_link(call, right, expires_s), right)
     }
 
-    /// Like [`Self::issue_link`], for a link that plays one recording and does nothing else.
-    pub fn issue_share(&self, call: &CallName, recording: TakeId, expires_s: u64) -> String {
-        self.sign_link(call, Right::Replay, Some(recording), expires_s)
-    }
-
-    fn sign_link(
+    /// Like [`Self::issue_link`], for a link that plays the takes of these `ranks` in one recording, and does
+    /// nothing else.
+    pub fn issue_share(
         &self,
         call: &CallName,
-        right: Right,
-        recording: Option<TakeId>,
+        recording: TakeId,
+        ranks: RangeInclusive<u64>,
         expires_s: u64,
     ) -> String {
-        let (call, jti) = (call.as_str().into(), Some(format!("{:x}", fastrand::u64(..))));
-        let exp = expires_s.into();
-        self.sign(
-            &Claims { call, right: Rights::One(right), exp, viewer: None, recording, jti },
-            right,
-        )
+        let (recording, ranks) = (Some(recording), Some(ranks.into_inner()));
+        let claims = Claims { recording, ranks, ..Claims::of_link(call, Right::Replay, expires_s) };
+        self.sign(&claims, Right::Replay)
     }
 
     /// The token that has this signed part, under the present key. Stored links have no signature.
@@ -370,6 +377,10 @@ impl Authority for Keys {
             Some(named) if named != recording => Err("the token is for another recording".into()),
             _ => Ok(()),
         }
+    }
+
+    fn playable_ranks(&self, token: &str) -> Option<RangeInclusive<u64>> {
+        unverified(token)?.ranks.map(|(first, last)| first..=last)
     }
 
     fn withdrawal(&self, token: &str, right: Right) -> Option<Withdrawal> {

@@ -1,11 +1,14 @@
 //! Who may do what: tokens, which the operator issues, and tickets, which relays issue.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 use crate::call::CallName;
 use crate::decisions::Decisions;
 use crate::room::{ParticipantId, Role, is_default};
-use crate::unit::{Frame, TakeId};
+use crate::stays::Stays;
+use crate::unit::TakeId;
 
 /// What a token allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,6 +83,10 @@ pub trait Authority: Send + Sync {
     /// Checks that `token` lets its bearer play the recording of this id.
     fn check_replay(&self, token: &str, call: &CallName, _recording: TakeId) -> Result<(), String> {
         self.check(token, call, Right::Replay)
+    }
+    /// The ranks of the only takes that a token may play, if it names any. A rank is a take's place among its call's.
+    fn playable_ranks(&self, _token: &str) -> Option<RangeInclusive<u64>> {
+        None
     }
     /// Whether a token that once gave `right` has been withdrawn. Its expiry is no withdrawal.
     fn withdrawal(&self, _token: &str, _right: Right) -> Option<Withdrawal> {
@@ -199,9 +206,9 @@ pub struct Terms {
     /// The take during which it was issued. A camera's ticket is good for no other.
     #[serde(skip_serializing_if = "is_default")]
     pub take: Option<TakeId>,
-    /// The frame that was live when the bearer first saw the call being recorded. It may go back no further.
+    /// When the bearer was in the call while that was recorded. A guide needs none.
     #[serde(skip_serializing_if = "is_default")]
-    pub since: Option<(TakeId, Frame)>,
+    pub stays: Stays,
     /// The run in which it was issued, and [some of its decisions](Decisions::for_ticket).
     #[serde(skip_serializing_if = "is_default")]
     pub decisions: Decisions,

@@ -103,4 +103,7 @@ pub enum ReplayMessage {
     Cue(Cue),
     /// To a viewer: nothing is sent from these frames on. The relay goes on looking for them.
     Missing(Missing),
+    /// To a viewer: it may not play these frames of a recorded take, and should go on after them. Relays
+    /// differ by a few frames about when it came into a live call.
+    Withheld(TakeId, Range<Frame>),
 }

@@ -8,6 +8,8 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::decisions::{Decisions, Entry, Run};
 use panorelay_proto::machine::ConnId;
 use panorelay_proto::room::{ParticipantId, Role};
+use panorelay_proto::stays::Stays;
+use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::{Message, Newcomer, Reason, Refusal};
@@ -20,6 +22,8 @@ use crate::params::session::params;
 const SLOW_RENEWAL: TimeDelta = TimeDelta::secs(Ticket::LIFE_S as f64 / 10.0);
 /// The least interval between two tickets that new decisions cause.
 const QUICK_RENEWAL: TimeDelta = TimeDelta::ms(500);
+/// A viewer whose ticket is no older than this has not been away. No lock keeps out one who has left so lately.
+const MAX_ABSENCE: TimeDelta = TimeDelta::ms(5000);
 
 /// Says when to try again. The time is random, so that a crowd spreads out.
 pub(super) fn for_now(refusal: Refusal, cx: &mut Context<'_>) -> Refusal {
@@ -66,6 +70,8 @@ pub(super) struct Credentials {
     secret: Secret,
     /// Whether a camera is asked to show its tickets to its other home.
     pass_on: bool,
+    /// When the bearer first saw a recorded frame on this connection.
+    witnessed_since: Option<Time>,
     renewed_at: Time,
     renew_at: Time,
 }
@@ -85,6 +91,7 @@ impl Credentials {
             generation: cx.shard.key_generation,
             secret: cx.shard.secrets[0],
             pass_on: false,
+            witnessed_since: None,
             token,
             renewed_at: cx.now,
             renew_at: cx.now,
@@ -122,15 +129,25 @@ impl Credentials {
         self.terms.take
     }
 
-    /// The earliest frame of the call that its bearer may go back to.
-    pub fn since(&self) -> Option<(TakeId, Frame)> {
-        self.terms.since
+    /// When its bearer has been in the call while that was recorded.
+    pub fn stays(&self) -> &Stays {
+        &self.terms.stays
     }
 
-    /// Notes that its bearer is in the call while this recorded frame is the newest.
-    pub fn witness(&mut self, now: Time, newest: (TakeId, Frame)) {
-        if self.terms.since.is_none() {
-            (self.terms.since, self.renew_at) = (Some(newest), now);
+    /// Notes that its bearer is in the call while this frame of a recorded take is the newest.
+    pub fn witness(&mut self, now: Time, take: &Take, newest: Frame) {
+        // The frames of a camera's outage count, if the bearer was here meanwhile.
+        let present_for = now - *self.witnessed_since.get_or_insert(now);
+        let max_gap = ((MAX_ABSENCE + present_for) / take.frame_interval()) as Frame;
+        if self.terms.stays.note(take.id, newest, max_gap) {
+            self.renew_at = now;
+        }
+    }
+
+    /// Has the bearer's tickets follow its stay closely enough that a new connection continues it.
+    pub fn keep_stay_current(&mut self) {
+        if self.witnessed_since.is_some() {
+            self.renew_at = self.renew_at.min(self.renewed_at + MAX_ABSENCE * 0.5);
         }
     }
 
@@ -223,7 +240,7 @@ impl Credentials {
         if run.voids(self.run, self.terms.take) {
             cx.shard.config.authority.check(&self.token, call, Right::Watch).map_err(denial)?;
             (self.run, self.void_take, self.renew_at) = (run, self.terms.take.take(), cx.now);
-            self.terms.since = None;
+            self.terms.stays = Stays::default();
         }
         Ok(())
     }
@@ -251,7 +268,6 @@ impl Credentials {
     ) {
         if self.is_due(cx) {
             self.terms.waiting = true;
-            self.terms.since.take_if(|_| decisions.is_locked());
             self.send(to, decisions, cx);
         }
     }
@@ -366,7 +382,7 @@ impl Credentials {
     /// A ticket that lasts no longer than the one before.
     pub fn ticket(&self, call: &CallName, decisions: &Decisions) -> Ticket {
         let decisions = decisions.for_ticket(self.seat(), self.keeps_rulings());
-        let terms = Terms { decisions, ..self.terms };
+        let terms = Terms { decisions, ..self.terms.clone() };
         let pass = Pass { viewer: self.viewer, expiry_s: self.expiry_s, terms };
         Ticket::under(&self.secret, call, &self.token, &pass)
     }

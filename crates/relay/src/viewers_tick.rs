@@ -167,8 +167,12 @@ impl ViewerSession {
                 && let Some(newest) = cache.newest()
                 && homes.record.is_on()
                 && cache.take().id == homes.take.id
+                && self.credentials.role() != Role::Guide
             {
-                self.credentials.witness(cx.now, (homes.take.id, newest));
+                self.credentials.witness(cx.now, &homes.take, newest);
+                if self.active_feed(cx.now).is_some() {
+                    self.credentials.keep_stay_current();
+                }
             }
             let decisions = &subscribers.room.decided.decisions;
             self.credentials.renew_viewer((&self.call, conn), take, decisions, cx);

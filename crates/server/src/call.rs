@@ -1,6 +1,7 @@
 //! The record of one call, and how it is named.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use panorelay_node::keys::{CallRules, Keys, signed_part};
 use panorelay_proto::access::{Authority, Right, Withdrawal};
@@ -55,6 +56,8 @@ pub struct Call {
 pub struct Share {
     pub id: String,
     pub recording: TakeId,
+    /// The ranks of the takes that it plays. Without them it plays all.
+    pub ranks: Option<RangeInclusive<u64>>,
     /// What it bears, without the signature.
     pub token: String,
     /// Seconds since 1970.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -243,6 +244,11 @@ impl Recording {
     /// Its takes by their full names, oldest first.
     pub fn names(&self) -> impl Iterator<Item = TakeName> {
         self.ranked.iter().map(|&(_, name)| name)
+    }
+
+    /// From the rank of its first take to that of its last.
+    pub fn ranks(&self) -> RangeInclusive<u64> {
+        self.ranked[0].0..=self.ranked[self.ranked.len() - 1].0
     }
 
     /// Whether a camera that has not ended its take was heard within this time.

@@ -50,6 +50,7 @@ export interface Share {
   readonly id: string;
   readonly link: string;
   readonly expires_s: number;
+  readonly partial: boolean;
 }
 
 export interface Recording {

@@ -28,13 +28,10 @@ function viewOf(share: Share, actions: ShareActions): View<Share> {
   const element = instantiate("share");
   copyOnClick(find(element, ".copy"), () => find(element, "code").textContent);
   find(element, ".revoke").onclick = () => actions.revoke(share);
-  const show = ({ link, expires_s }: Share) => {
+  const show = ({ link, expires_s, partial }: Share) => {
     const format = { dateStyle: "medium", timeStyle: "short" } as const;
-    setText(
-      element,
-      "span",
-      `Until ${new Date(1000 * expires_s).toLocaleString(undefined, format)}`,
-    );
+    const until = `Until ${new Date(1000 * expires_s).toLocaleString(undefined, format)}`;
+    setText(element, "span", partial ? `${until}, without the parts added since` : until);
     setText(element, "code", link);
   };
   return { element, show };

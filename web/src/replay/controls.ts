@@ -198,7 +198,8 @@ function announceBreaks(replay: Replay, toast: Toast): void {
       fromS < startS && startS - fromS < (2 * replay.playbackRate) / fps && endS <= atS;
     beforeS = atS;
     const gap = replay.gaps.find((it) => it.cause === "unsaved" && isPassed(it.startS, it.endS));
-    if (gap) toast(`The camera did not save ${span(gap.endS - gap.startS)} here.`);
+    const cause = replay.isInCall ? "You were away, or the camera" : "The camera";
+    if (gap) toast(`${cause} did not save ${span(gap.endS - gap.startS)} here.`);
     const take = replay.takes.find((it) => isPassed(it.startS, it.startS));
     if (take) toast(`The camera started again, at ${new Date(take.beganMs).toLocaleTimeString()}.`);
   });

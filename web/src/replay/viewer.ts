@@ -33,6 +33,8 @@ function subjectOf(recording: number | string) {
 export class Replay extends Viewer {
   /** Whether the recording is over, and so grows no longer. */
   isComplete = false;
+  /** Whether the viewer has gone back in a live call. */
+  readonly isInCall: boolean;
   private timeline = new Timeline({ takes: [], ended: false });
   private readonly soundtrack = new Soundtrack();
   /** Where it is or has been told to go, and all that the Rust viewer last said. */
@@ -48,6 +50,7 @@ export class Replay extends Viewer {
   constructor(canvas: HTMLCanvasElement, invitation: ReplayInvitation) {
     const replay = subjectOf(invitation.recording);
     super(canvas, { ...invitation, video: true }, { decodeScript, wasmUrl, replay });
+    this.isInCall = replay === "live";
     const { at = 0, paused } = invitation;
     this.wishes = { atS: areFinite("at", at) ? at : 0, paused: Boolean(paused), speed: 1 };
   }

@@ -21,7 +21,7 @@ use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Constraints, Datagram, Message, Reason, Refusal, misbehaved};
 
 use self::assign::{assignment, not_now};
-use self::recordings::Recordings;
+use self::recordings::{Allowed, Recording, Recordings};
 use self::segments::Segments;
 pub(crate) use self::session::Applicant;
 use self::session::ReplaySession;
@@ -73,7 +73,10 @@ impl Replays {
         let is_in_call = session.applicant.subject == Subject::Live;
         match event {
             Event::Datagram(Datagram::Report(report)) if !session.applicant.is_newcomer => {
-                viewers.sessions.entry(conn).and_modify(|live| live.heard = cx.now);
+                if let Some(live) = viewers.sessions.get_mut(&conn) {
+                    live.heard = cx.now;
+                    live.credentials.keep_stay_current();
+                }
                 session.on_report(conn, report, cx);
             }
             Event::Message(message)
@@ -154,7 +157,7 @@ impl Replays {
             let outcome = check(conn, session, viewers, cx).and_then(|()| {
                 let name = session.take.map(|take| (session.applicant.call.clone(), take));
                 match name.and_then(|name| self.recordings.get(cx.now, &name)) {
-                    Some(found) => inform(conn, session, found, share, cx),
+                    Some(found) => inform(conn, session, found, share, viewers, cx),
                     None => Ok(()),
                 }
             });
@@ -196,16 +199,13 @@ fn check(
     let &Subject::Recording(take) = subject else {
         // Whoever is put out of the call loses this very connection.
         if session.take.is_none()
-            && let Some(live) = viewers.sessions.get(&conn).filter(|live| live.is_in)
+            && viewers.sessions.get(&conn).is_some_and(|live| live.is_in)
             && let Some(homes) = viewers.by_call.get(call).and_then(|it| it.homes.as_ref())
-            && let Some(since) = live.credentials.since()
+            && homes.record.is_on()
         {
             session.take = Some(homes.take.id);
-            if live.credentials.role() != Role::Guide
-                && cx.shard.config.authority.check_replay(token, call, homes.take.id).is_err()
-            {
-                session.earliest = since;
-            }
+            session.may_play_all =
+                cx.shard.config.authority.check_replay(token, call, homes.take.id).is_ok();
         }
         return Ok(());
     };
@@ -221,13 +221,26 @@ fn check(
     Ok(())
 }
 
+/// How much of its recording a viewer may play: what its link was made for, or what it has had of its live call.
+fn allowed(conn: ConnId, session: &ReplaySession, viewers: &Viewers, cx: &Context<'_>) -> Allowed {
+    if session.applicant.subject != Subject::Live {
+        let ranks = cx.shard.config.authority.playable_ranks(&session.applicant.token);
+        return ranks.map_or(Allowed::All, Allowed::Ranks);
+    }
+    match viewers.sessions.get(&conn).map(|live| &live.credentials) {
+        Some(it) if session.may_play_all || it.role() == Role::Guide => Allowed::All,
+        it => Allowed::Stays(it.map(|it| it.stays().clone()).unwrap_or_default()),
+    }
+}
+
 /// Tells a viewer what has been `found` of its recording. A newcomer, who would get this `share` of the egress
 /// here, is assigned its relays.
 fn inform(
     conn: ConnId,
     session: &mut ReplaySession,
-    found: Result<Arc<recordings::Recording>, String>,
+    found: Result<Arc<Recording>, String>,
     share: Rate,
+    viewers: &Viewers,
     cx: &mut Context<'_>,
 ) -> Result<(), Refusal> {
     let is_in_call = session.applicant.subject == Subject::Live;
@@ -239,9 +252,10 @@ fn inform(
     if before.as_ref().is_some_and(|it| Arc::ptr_eq(it, &recording)) {
         return Ok(());
     }
-    let mut earlier_takes = before.iter().flat_map(|it| &it.takes);
-    if (recording.takes.is_empty() && !is_in_call)
-        || earlier_takes.any(|it| recording.take(it.manifest.take.id).is_none())
+    let outline = recording.outline(&allowed(conn, session, viewers, cx));
+    let mut earlier_takes = session.outline.iter().flat_map(|it| &it.takes);
+    if (outline.takes.is_empty() && outline.ended && !is_in_call)
+        || earlier_takes.any(|it| recording.take(it.take.id).is_none())
     {
         // A newcomer believes one relay alone only if it is told when to ask again.
         let retry_ms = Some(params().idle_timeout.as_ms() as u32);
@@ -252,8 +266,7 @@ fn inform(
         if before.is_none() && !is_in_call {
             cx.net.send(conn, Message::Welcome { relay: cx.shard.id() });
         }
-        let outline = recording.outline(session.earliest);
-        if before.is_none_or(|it| it.outline(session.earliest) != outline) {
+        if session.outline.replace(outline.clone()).as_ref() != Some(&outline) {
             cx.net.send(conn, ReplayMessage::Outline(outline).into());
         }
     } else if before.is_none() {

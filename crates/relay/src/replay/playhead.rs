@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::{Catalog, TrackInfo};
+use panorelay_proto::recording::FrameSet;
 use panorelay_proto::replay::{Cue, Missing, lead_frames};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, Header, Track, Unit, UnitId};
@@ -27,21 +28,27 @@ impl Playhead {
         Self { cue, cache, next, described: None }
     }
 
-    /// Fills the cache from the frame that is `due` on. It goes no further than the base can be had, and
-    /// returns the saved frames at which that has failed.
-    pub fn advance(&mut self, due: Frame, segments: &mut TakeSegments<'_>) -> Option<Missing> {
-        let stored = segments.stored;
+    /// Fills the cache with the `playable` frames from the one that is `due` on. It goes no further than the
+    /// base can be had, and returns the frames at which that has failed.
+    pub fn advance(
+        &mut self,
+        due: Frame,
+        playable: &FrameSet,
+        segments: &mut TakeSegments<'_>,
+    ) -> Option<Missing> {
         let lead = lead_frames(self.cache.take()).min(self.cache.reach() - 1);
-        let end = due.saturating_add(lead + 1).min(stored.manifest.saved.end());
+        let end = due.saturating_add(lead + 1).min(playable.end());
         if due >= end {
             return None;
         }
         self.read_around(due, segments);
-        let failure = self.fill(Track::BASE, due..end, segments).err();
+        let failure = self.fill(Track::BASE, due..end, playable, segments).err();
         let end = self.next[Track::BASE.index()];
         for track in self.cache.take().tracks().filter(|&track| track != Track::BASE) {
             // Most tracks were not recorded, and a recording's level can change at any frame.
-            while let Err((frame, Lack::Absent { .. })) = self.fill(track, due..end, segments) {
+            while let Err((frame, Lack::Absent { .. })) =
+                self.fill(track, due..end, playable, segments)
+            {
                 self.next[track.index()] = frame + 1;
             }
         }
@@ -49,7 +56,7 @@ impl Playhead {
             self.describe_tracks(due, segments.range_of(newest).start, segments.want(newest));
         }
         let Some((first, Lack::Absent { is_lost })) = failure else { return None };
-        let mut later = first + 1..segments.range_of(first).end.min(stored.manifest.saved.end());
+        let mut later = first + 1..segments.range_of(first).end.min(playable.end());
         let is_held = |id| self.cache.get(id).is_some();
         let is_whole =
             |&frame: &Frame| segments.chain(UnitId { track: Track::BASE, frame }, is_held).is_ok();
@@ -71,16 +78,18 @@ impl Playhead {
         }
     }
 
-    /// Puts a track's saved frames into the cache with their chains, up to the first that is lacking.
+    /// Puts a track's `playable` frames into the cache with their chains, up to the first that is lacking.
     fn fill(
         &mut self,
         track: Track,
         frames: std::ops::Range<Frame>,
+        playable: &FrameSet,
         segments: &mut TakeSegments<'_>,
     ) -> Result<(), (Frame, Lack)> {
-        let (saved, next) = (&segments.stored.manifest.saved, &mut self.next[track.index()]);
+        let next = &mut self.next[track.index()];
         let interval = self.cache.take().frame_interval();
-        for frame in (frames.start.max(*next)..frames.end).filter(|&frame| saved.contains(frame)) {
+        for frame in (frames.start.max(*next)..frames.end).filter(|&frame| playable.contains(frame))
+        {
             let chain = segments.chain(UnitId { track, frame }, |id| self.cache.get(id).is_some());
             for unit in chain.map_err(|lack| (frame, lack))?.iter().rev() {
                 let captured = Time(0) + interval * f64::from(unit.header.frame);

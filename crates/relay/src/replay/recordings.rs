@@ -1,10 +1,13 @@
 //! The recordings that a shard's viewers play, as the catalog last described them.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use panorelay_proto::recording::{FrameSet, Manifest};
 use panorelay_proto::replay::{Outline, SavedTake};
-use panorelay_proto::unit::{Frame, TakeId};
+use panorelay_proto::stays::Stays;
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::Time;
 
 use super::storage::{RecordingName, ReplayRequest, StoredTake};
@@ -21,16 +24,42 @@ impl Recording {
         self.takes.iter().find(|it| it.manifest.take.id == id)
     }
 
-    /// Its time line from a frame on.
-    pub fn outline(&self, (take, frame): (TakeId, Frame)) -> Outline {
-        let describe = |StoredTake { manifest, .. }: &StoredTake| SavedTake {
-            take: manifest.take.clone(),
-            saved: manifest.saved.since(if manifest.take.id == take { frame } else { 0 }),
-            began_ms: manifest.began_ms.unwrap_or(manifest.take.id.0),
-        };
-        let takes = self.takes.iter().filter(|it| it.manifest.take.id >= take);
-        let takes = takes.map(|it| describe(it)).filter(|it| !it.saved.is_empty());
-        Outline { takes: takes.collect(), ended: self.takes.iter().all(|it| it.is_over) }
+    /// The time line of as much of it as is `allowed`.
+    pub fn outline(&self, allowed: &Allowed) -> Outline {
+        let (mut takes, mut ended) = (Vec::new(), true);
+        for StoredTake { manifest, is_over, .. } in self.takes.iter().map(Arc::as_ref) {
+            let Some(saved) = allowed.frames_of(manifest) else { continue };
+            ended &= is_over;
+            if !saved.is_empty() {
+                let began_ms = manifest.began_ms.unwrap_or(manifest.take.id.0);
+                takes.push(SavedTake { take: manifest.take.clone(), saved, began_ms });
+            }
+        }
+        Outline { takes, ended }
+    }
+}
+
+/// How much of a recording a viewer may play.
+pub(super) enum Allowed {
+    All,
+    /// The takes of these ranks.
+    Ranks(RangeInclusive<u64>),
+    /// What was live while it was in the call.
+    Stays(Stays),
+}
+
+impl Allowed {
+    /// Those of a take's saved frames. None if the take is no part of what the viewer plays.
+    fn frames_of(&self, manifest: &Manifest) -> Option<FrameSet> {
+        let Manifest { take, saved, rank, .. } = manifest;
+        match self {
+            Self::All => Some(saved.clone()),
+            Self::Ranks(ranks) => ranks.contains(&rank.unwrap_or(take.id.0)).then(|| saved.clone()),
+            Self::Stays(stays) => {
+                let join = |all: FrameSet, stay| all.union(&FrameSet::from(stay));
+                Some(stays.in_take(take.id).fold(FrameSet::default(), join).common(saved))
+            }
+        }
     }
 }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
-use panorelay_proto::replay::{Cue, Missing, ReplayMessage, Subject};
-use panorelay_proto::unit::{Frame, TakeId};
+use panorelay_proto::replay::{Cue, Outline, ReplayMessage, Subject};
+use panorelay_proto::unit::TakeId;
 use panorelay_proto::units::{Rate, Time};
 use panorelay_proto::wire::{Datagram, Due, RelayHeartbeat, Report, View};
 
@@ -34,8 +34,10 @@ pub(super) struct ReplaySession {
     pub take: Option<TakeId>,
     /// The recording, as the viewer was last told of it.
     pub recording: Option<Arc<Recording>>,
-    /// The earliest frame that it may play.
-    pub earliest: (TakeId, Frame),
+    /// The part of that which it may play. No other frame can be due, or is sent ahead.
+    pub outline: Option<Outline>,
+    /// Whether its token let it play the whole of its live call, when it went back in that.
+    pub may_play_all: bool,
     /// When its token was last checked.
     pub checked_at: Time,
     pub heard_at: Time,
@@ -46,8 +48,8 @@ pub(super) struct ReplaySession {
     feed: Feed,
     view: View,
     due: Option<Due>,
-    /// What the viewer was last told is missing.
-    missing: Option<Missing>,
+    /// What the viewer was last told cannot be sent, and under which cue.
+    obstacle: Option<(Cue, ReplayMessage)>,
     sent_at: Time,
     reports: RateLimit,
     bytes: RateLimit,
@@ -59,7 +61,8 @@ impl ReplaySession {
             take: if let Subject::Recording(take) = applicant.subject { Some(take) } else { None },
             applicant,
             recording: None,
-            earliest: (TakeId(0), 0),
+            outline: None,
+            may_play_all: false,
             checked_at: now,
             heard_at: now,
             is_told_to_leave: false,
@@ -69,7 +72,7 @@ impl ReplaySession {
             feed: Feed::new(now, Strategy::Chain),
             view: View::default(),
             due: None,
-            missing: None,
+            obstacle: None,
             sent_at: now,
             reports: RateLimit::new(now, params().report_burst),
             bytes: RateLimit::new(now, TICK),
@@ -124,22 +127,25 @@ impl ReplaySession {
         self.feed.idle(now);
         let cued = self.cue.zip(self.due).filter(|(cue, due)| is_active && cue.number == due.take);
         let (cue, due) = cued?;
-        if (cue.take, due.frame) < self.earliest {
-            // Another relay's outline may begin a little sooner.
-            let frames = due.frame..self.earliest.1.max(due.frame);
-            self.tell(conn, Some(Missing { take: cue.take, frames, is_lost: false }), cx);
+        let stored = self.recording.as_ref()?.take(cue.take)?;
+        let mut outlined = self.outline.as_ref()?.takes.iter();
+        let playable = &outlined.find(|it| it.take.id == cue.take)?.saved;
+        if let Some(next) = playable.next_from(due.frame)
+            && next > due.frame
+            && stored.manifest.saved.contains(due.frame)
+        {
+            self.tell(conn, Some(ReplayMessage::Withheld(cue.take, due.frame..next)), cx);
             return None;
         }
-        let stored = self.recording.as_ref()?.take(cue.take)?;
         let before = self.playhead.take_if(|it| it.cue.number != cue.number);
         let playhead =
             self.playhead.get_or_insert_with(|| Playhead::new(cue, &stored.manifest.take));
         if before.is_some_and(|it| it.cue.take == cue.take) {
             self.feed.renumber(now, playhead.cache.take());
         }
-        let missing = playhead.advance(due.frame, &mut segments.of(now, stored));
+        let missing = playhead.advance(due.frame, playable, &mut segments.of(now, stored));
         playhead.cache.tick(now);
-        self.tell(conn, missing, cx);
+        self.tell(conn, missing.map(ReplayMessage::Missing), cx);
         let cache = &self.playhead.as_ref()?.cache;
         if cap < cache.base_rate() || !cx.shard.pacer.has_room_for_tiles(now) {
             return None;
@@ -159,9 +165,10 @@ impl ReplaySession {
         Some(sent)
     }
 
-    fn tell(&mut self, conn: ConnId, missing: Option<Missing>, cx: &mut Context<'_>) {
-        if std::mem::replace(&mut self.missing, missing.clone()) != missing {
-            missing.into_iter().for_each(|it| cx.net.send(conn, ReplayMessage::Missing(it).into()));
+    fn tell(&mut self, conn: ConnId, obstacle: Option<ReplayMessage>, cx: &mut Context<'_>) {
+        let told = self.cue.zip(obstacle.clone());
+        if std::mem::replace(&mut self.obstacle, told) != self.obstacle {
+            obstacle.into_iter().for_each(|it| cx.net.send(conn, it.into()));
         }
     }
 }

@@ -12,7 +12,6 @@ use axum::middleware::Next;
 use axum::response::Response;
 use panorelay_node::keys::Scope;
 use panorelay_proto::call::CallName;
-use panorelay_proto::unit::TakeId;
 use panorelay_store::MAX_LIST;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
@@ -118,7 +117,7 @@ async fn list_recordings(
     let describe = |(recording, export): (Recording, _)| {
         let call = site.directory.cached(&recording.call);
         let title = call.map_or(recording.call.to_string(), |it| it.title.clone());
-        let links = ReplayLinks::of(&site, &recording.call, TakeId(recording.id), &recording.takes);
+        let links = ReplayLinks::of(&site, &recording);
         ListedRecording { recording, title, export, links }
     };
     let recordings = recordings.into_iter().zip(exports).map(describe).collect();

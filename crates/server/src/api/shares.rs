@@ -20,6 +20,7 @@ use super::answer::{Answer, Failure, Shared, check_range, conflict, not_found};
 use super::calls::MAX_LIFE_S;
 use super::owner::{IdempotencyKey, Owner};
 use crate::call::{Call, Share};
+use crate::recordings::Recording;
 use crate::site::Site;
 
 /// How long a link works, unless another time is asked for.
@@ -67,6 +68,8 @@ struct SharedLink {
     token: String,
     /// When it stops working, in seconds since 1970.
     expires_s: u64,
+    /// Whether the recording has since gained takes, which this link does not play.
+    partial: bool,
 }
 
 /// The links that play one recording.
@@ -79,27 +82,27 @@ pub struct ReplayLinks {
 }
 
 impl SharedLink {
-    fn of(site: &Site, name: &CallName, share: &Share) -> Self {
+    fn of(site: &Site, recording: &Recording, share: &Share) -> Self {
         let token = site.keys.complete(&share.token);
-        let link = link(site, name, share.recording, &token);
-        Self { id: share.id.clone(), link, token, expires_s: share.expires_s }
+        let link = link(site, &recording.call, share.recording, &token);
+        let (first, last) = recording.ranks().into_inner();
+        let partial = share.ranks.iter().any(|it| !it.contains(&first) || !it.contains(&last));
+        Self { id: share.id.clone(), link, token, expires_s: share.expires_s, partial }
     }
 }
 
 impl ReplayLinks {
-    /// Those of the recording that has this id and these takes. A link may be from before it got its first take.
-    pub fn of(site: &Site, name: &CallName, id: TakeId, takes: &[TakeId]) -> Self {
+    /// Those of a recording. A link may be from before it got its first take.
+    pub fn of(site: &Site, recording: &Recording) -> Self {
+        let (name, id) = (&recording.call, TakeId(recording.id));
         let (call, now_s) = (site.directory.any_cached(name), site.keys.calendar_s());
         let shares = call.iter().flat_map(|call| &call.shares);
-        let shares = shares.filter(|it| takes.contains(&it.recording) && it.expires_s > now_s);
+        let shares =
+            shares.filter(|it| recording.takes.contains(&it.recording) && it.expires_s > now_s);
+        let token = site.keys.issue_share(name, id, recording.ranks(), now_s + WATCH_LIFE_S);
         Self {
-            watch_link: link(
-                site,
-                name,
-                id,
-                &site.keys.issue_share(name, id, now_s + WATCH_LIFE_S),
-            ),
-            shares: shares.map(|share| SharedLink::of(site, name, share)).collect(),
+            watch_link: link(site, name, id, &token),
+            shares: shares.map(|share| SharedLink::of(site, recording, share)).collect(),
         }
     }
 }
@@ -108,7 +111,7 @@ fn link(site: &Site, name: &CallName, TakeId(id): TakeId, token: &str) -> String
     format!("{}/?call={name}&recording={id}#token={token}", site.origin)
 }
 
-/// Makes a link that plays this recording, even while it is being made, and does nothing else.
+/// Makes a link that plays the takes which this recording has now, each to its end, and does nothing else.
 #[utoipa::path(post, path = "/api/recordings/{name}/{id}/shares", params(RecordingPath, IdempotencyKey),
     request_body = Option<NewShare>, responses((status = CREATED, body = SharedLink), Failure))]
 async fn share_recording(
@@ -122,18 +125,20 @@ async fn share_recording(
     check_range("valid_s", valid_s, 1..=MAX_LIFE_S)?;
     // Its record says where one recording ends and the next begins.
     site.directory.read(&name).await?;
-    if block_in_place(|| site.recordings().of_call(&name))?.iter().all(|it| it.id != id) {
+    let recordings = block_in_place(|| site.recordings().of_call(&name))?;
+    let Some(found) = recordings.iter().find(|it| it.id == id) else {
         return Err(not_found("there is no such recording"));
-    }
+    };
     let (recording, now_s) = (TakeId(id), site.keys.calendar_s());
     let expires_s = now_s + valid_s.unwrap_or(USUAL_LIFE_S);
-    let token = signed_part(&site.keys.issue_share(&name, recording, expires_s)).to_owned();
+    let token = site.keys.issue_share(&name, recording, found.ranks(), expires_s);
     let id = owner.request.unwrap_or_else(|| format!("{:016x}", fastrand::u64(..)));
-    let share = Share { id, recording, token, expires_s };
+    let (ranks, token) = (Some(found.ranks()), signed_part(&token).to_owned());
+    let share = Share { id, recording, ranks, token, expires_s };
     site.directory.update_or_add(&name, |call| add(call, &share, now_s)).await?;
     let call = site.directory.any_cached(&name).unwrap_or_default();
     let share = call.shares.iter().find(|it| it.id == share.id).unwrap_or(&share);
-    Ok((StatusCode::CREATED, Json(SharedLink::of(&site, &name, share))))
+    Ok((StatusCode::CREATED, Json(SharedLink::of(&site, found, share))))
 }
 
 /// Adds a link, unless an earlier try of the request has. There must be room to revoke them all.

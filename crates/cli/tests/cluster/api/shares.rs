@@ -1,5 +1,6 @@
-//! Links that play one recording.
+//! Who may play what of a recording.
 
+use panorelay_client::viewer::replay::Command::Seek;
 use panorelay_proto::replay::Subject;
 use panorelay_proto::unit::TakeId;
 
@@ -40,6 +41,63 @@ fn a_shared_link_plays_one_recording_and_does_nothing_else() {
     assert!(!service.start("recording verify site", token).succeeds());
     service.token = token.into();
     assert_eq!(service.retry(0, "GET recordings", &NONE).0, 401);
+}
+
+#[test]
+fn a_link_does_not_play_the_next_meeting_whether_it_was_made_during_its_own_or_afterwards() {
+    let service = Service::new();
+    let mut camera = service.publish("site", "--record --duration-s 4");
+    let listed = || service.ask(0, "GET recordings", NONE)["recordings"][0].clone();
+    eventually("it is listed", || listed().is_object());
+    let id = listed()["id"].as_u64().unwrap();
+    let share = || service.ask(1, &format!("POST recordings/site/{id}/shares"), NONE);
+    let during = share();
+    assert!(camera.succeeds());
+    let (afterwards, frames) = (share(), (listed()["seconds"].as_f64().unwrap() * 30.0).round());
+    let owners = json!({ "token": text(&listed()["watch_link"]).split("token=").nth(1) });
+    assert_eq!(service.record_one("site"), id);
+
+    for link in [during, afterwards, owners] {
+        let outline = service.play("site", id, &link).outline();
+        let takes = Vec::from_iter(outline.takes.iter().map(|it| (it.take.id, it.saved.len())));
+        assert_eq!((takes, outline.ended), (vec![(TakeId(id), frames as usize)], true));
+    }
+    assert_eq!(service.play("site", id, &share()).outline().takes.len(), 2);
+    assert_eq!(
+        each(&service.ask(1, "GET recordings", NONE)["recordings"][0]["shares"], "partial"),
+        [true, true, false]
+    );
+}
+
+#[test]
+fn a_viewer_who_returns_cannot_go_back_to_what_it_missed_without_the_right_to_replay() {
+    let service = Service::new();
+    let keys = Keys::load(&service.cluster.plan().keys_file().unwrap()).unwrap();
+    let token = |rights: &[Right]| keys.issue(Some(&"site".parse().unwrap()), rights, 9 * TIMEOUT);
+    let join = |token: &str| Playback::start(&service.cluster, "site", Subject::Live, token);
+    let (plain, replaying) = (token(&[Right::Watch]), token(&[Right::Watch, Right::Replay]));
+    let _camera = service.publish("site", "--record");
+    let mut witness = join(&replaying);
+    witness.playable_beyond(30);
+
+    let mut viewer = join(&plain);
+    let first = viewer.playable_beyond(0).first().unwrap();
+    let ticket = viewer.leave();
+    let left = join(&plain).playable_beyond(0).first().unwrap();
+    let returned = witness.playable_beyond(left + 240).end();
+    let mut viewer = Playback::come_back(&service.cluster, "site", &plain, ticket);
+    let playable = viewer.playable_beyond(returned);
+    let missed = left + 30..returned - 30;
+    assert!(first >= 30 && playable.first().is_some_and(|it| it < missed.start), "{playable}");
+    assert!(playable.common(&missed.clone().into()).is_empty(), "{playable}");
+    let id = viewer.outline.as_ref().unwrap().takes[0].take.id;
+    viewer.control(Seek(id, 0));
+    viewer.picture(|it| it.frame > missed.end);
+
+    let mut late = join(&replaying);
+    assert_eq!(late.playable_beyond(returned).run_count(), 1);
+    late.control(Seek(id, 0));
+    assert_eq!(late.picture(|_| true).frame, 0);
 }
 
 #[test]

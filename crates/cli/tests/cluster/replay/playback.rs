@@ -12,6 +12,7 @@ use panorelay_node::local::LocalCluster;
 use panorelay_node::runner::{Runner, Running};
 use panorelay_node::tls::Trust;
 use panorelay_proto::access::Ticket;
+use panorelay_proto::recording::FrameSet;
 use panorelay_proto::replay::{Outline, Subject};
 use panorelay_proto::sphere::Gaze;
 use panorelay_proto::unit::{Frame, Level, TakeId, Track, Unit, UnitId};
@@ -34,6 +35,17 @@ impl Playback {
             subject,
             None,
         )
+    }
+
+    /// Goes back in a live call as the viewer who has had this ticket.
+    pub fn come_back(cluster: &LocalCluster, call: &str, token: &str, ticket: Ticket) -> Self {
+        let config = Config::new(cluster.entries(), call.parse().unwrap(), token.into(), 1);
+        Self::with(config, Subject::Live, Some(ticket))
+    }
+
+    /// Leaves, with its latest ticket.
+    pub fn leave(self) -> Ticket {
+        self.viewer.ask(|_, viewer, _| viewer.memory().0.cloned()).unwrap().unwrap()
     }
 
     /// Plays from one relay alone, whichever it would be assigned.
@@ -119,6 +131,17 @@ impl Playback {
             Output::Replay(ReplayEvent::Outline(it)) if !it.takes.is_empty() => Some(it),
             _ => None,
         })
+    }
+
+    /// The frames of the first take that it may play, once they reach beyond this one.
+    #[track_caller]
+    pub fn playable_beyond(&mut self, frame: Frame) -> FrameSet {
+        loop {
+            let saved = self.outline().takes.swap_remove(0).saved;
+            if saved.end() > frame {
+                return saved;
+            }
+        }
     }
 
     #[track_caller]

@@ -1,5 +1,7 @@
 //! Where a replay is in its recording, and how the user's commands and the clock move that.
 
+use std::ops::Range;
+
 use panorelay_proto::replay::{Cue, Missing, Outline, SavedTake, lead_frames};
 use panorelay_proto::take::Take;
 use panorelay_proto::unit::{Frame, TakeId};
@@ -60,6 +62,8 @@ pub(super) struct Player {
     outline: Option<Outline>,
     pub playing: Option<Playing>,
     pub missing: Option<Missing>,
+    /// The frames of a take that a relay has last said that this viewer may not play.
+    pub withheld: Option<(TakeId, Range<Frame>)>,
     is_paused: bool,
     speed: u8,
 }
@@ -97,6 +101,11 @@ impl Player {
 
     /// The frame to show now, of those that `has_come`. While the clock stands, that is always its own.
     pub fn poll(&mut self, now: Time, has_come: impl Fn(Frame) -> bool) -> Option<Frame> {
+        if let Some((take, frames)) = self.withheld.clone()
+            && self.position().is_some_and(|it| it.take == take && frames.contains(&it.frame))
+        {
+            self.seek(now, take, frames.end);
+        }
         let Playing { cue, mut clock, ref take, shown } = *self.playing.as_ref()?;
         let ([SavedTake { saved, .. }, later @ ..], interval) =
             (self.takes_from(cue.take), take.frame_interval())

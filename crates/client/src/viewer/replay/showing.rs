@@ -39,6 +39,7 @@ impl Viewer {
                 self.outputs.push(Output::Replay(ReplayEvent::Outline(outline)));
             }
             ReplayMessage::Missing(missing) => player.missing = Some(missing),
+            ReplayMessage::Withheld(take, frames) => player.withheld = Some((take, frames)),
             ReplayMessage::Outline(_) | ReplayMessage::Cue(_) => {}
         }
     }
