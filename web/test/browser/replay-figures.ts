@@ -27,6 +27,8 @@ interface Screen {
   readonly frame: number;
   readonly gaze: Gaze;
   readonly levels: [number, Level][];
+  /** Whether the player had found the device too slow for the top level. */
+  readonly isLimited: boolean;
 }
 
 declare global {
@@ -45,6 +47,7 @@ function watch([mbps, roundTripMs]: number[]): void {
       frame,
       gaze: viewer.eye.gaze,
       levels: [...viewer.levels],
+      isLimited: [1, 2].includes(viewer.limits.levels),
     }),
   );
 }
@@ -122,6 +125,10 @@ async function measureTurns(page: Page): Promise<void> {
     `  turns in time: ${turns.filter((ms) => ms <= IN_TIME_MS).length} of ${turns.length}; ${spread(turns)}`,
   );
   console.log(`  % of screens at base, low, middle, top: ${shares.join(", ")}`);
+  const limited = Math.round((100 * shown.filter((it) => it.isLimited).length) / shown.length);
+  console.log(`  % of screens for which the device forbade the top level: ${limited}`);
+  // The focus's level on each screen in turn, with a dot for the base.
+  if (process.env.TRACE) console.log(shown.map((it) => ".LMT"[it.level + 1]).join(""));
   console.log(
     `  frames shown a second: ${(new Set(shown.map((it) => it.frame)).size / spanS).toFixed(1)}`,
   );
