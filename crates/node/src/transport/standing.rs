@@ -107,9 +107,10 @@ mod tests {
         all.adopt(&Decisions::naming(all.lock().unwrap(), seats().collect()));
         let (role, decisions) = (Role::Guide, all.for_ticket(bearer, true));
         let [named, waiting, has_arrived, outlasts_link] = [true; 4];
-        let since = take.zip(Some(u32::MAX));
+        // Only a guide has the rulings, which take more room than the stays that it lacks.
+        let stays = Default::default();
         let terms =
-            Terms { role, named, waiting, has_arrived, outlasts_link, take, since, decisions };
+            Terms { role, named, waiting, has_arrived, outlasts_link, take, stays, decisions };
         let mut hello = Hello::new(&"x".repeat(64).parse().unwrap(), &"x".repeat(4096));
         hello.newcomer =
             Some(Box::new(Presence { name: "🙂".repeat(32), ..Presence::default() }));
