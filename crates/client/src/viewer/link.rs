@@ -47,6 +47,10 @@ pub(super) struct Link {
     pub meter: Meter,
     /// When media last came, from any relay.
     pub last_media_at: Time,
+    /// When media or a heartbeat last came.
+    last_heard_at: Time,
+    /// Answers to reports from before this time have lain in the link all through an outage.
+    stale_before: Time,
     /// Whether any connection goes over TCP.
     pub has_tcp: bool,
     rtt: WindowedMin<TimeDelta>,
@@ -69,6 +73,8 @@ impl Link {
         Self {
             meter: Meter::default(),
             last_media_at: now,
+            last_heard_at: now,
+            stale_before: Time(i64::MIN),
             has_tcp: false,
             rtt: WindowedMin::new(params().window),
             gap: WindowedMin::new(params().window),
@@ -113,6 +119,14 @@ impl Link {
     pub fn on_media(&mut self, now: Time, media: &Media<'_>) {
         self.meter.on_media(now, media);
         self.last_media_at = now;
+        self.on_packet(now);
+    }
+
+    fn on_packet(&mut self, now: Time) {
+        let overdue = now - params().failure_timeout;
+        if std::mem::replace(&mut self.last_heard_at, now) < overdue {
+            self.stale_before = overdue;
+        }
     }
 
     /// Counts a packet that has come, and those that it shows to be `missing`.
@@ -142,7 +156,18 @@ impl Link {
         }
     }
 
-    pub fn on_heartbeat(&mut self, now: Time, heartbeat: &RelayHeartbeat, is_from_edge: bool) {
+    /// Takes in a heartbeat. False if an outage has held it up: it then says nothing of the RTT, nor of
+    /// its relay, which may have died since.
+    pub fn on_heartbeat(
+        &mut self,
+        now: Time,
+        heartbeat: &RelayHeartbeat,
+        is_from_edge: bool,
+    ) -> bool {
+        self.on_packet(now);
+        if heartbeat.answers < self.stale_before {
+            return false;
+        }
         self.rtt.push(now, now - heartbeat.answers);
         if heartbeat.crowded {
             self.crowded_until = now + params().window;
@@ -150,6 +175,7 @@ impl Link {
         if heartbeat.upstream_late && !heartbeat.partitioned && !is_from_edge {
             self.upstream_late_at = now;
         }
+        true
     }
 
     /// `is_shared` says that more than one relay may be sending, so that a busy link excuses none.
@@ -207,6 +233,20 @@ mod tests {
         assert_eq!(link.rate(Some(&take)), take.base_rate * params().crowded_rate);
         link.on_media(later, &Media::empty(0));
         assert_eq!(link.rate(Some(&take)), Rate::ZERO);
+    }
+
+    #[test]
+    fn heartbeats_that_an_outage_has_held_are_ignored_but_not_those_behind_a_long_queue() {
+        let mut link = Link::new(Time(0), false);
+        let mut counts = |sent_ms: i64, came_ms: i64| {
+            let answers = Time(sent_ms * 1000);
+            let heartbeat = RelayHeartbeat { answers, ..RelayHeartbeat::default() };
+            link.on_heartbeat(Time(came_ms * 1000), &heartbeat, false)
+        };
+        assert!(counts(0, 60) && counts(30, 700) && counts(60, 1400));
+        assert!(!counts(1300, 20_000) && !counts(1330, 20_010));
+        assert!(counts(19_980, 20_040));
+        assert_eq!(link.rtt(), TimeDelta::ms(60));
     }
 
     #[test]
