@@ -288,8 +288,10 @@ impl Search {
             (Event::Message(Message::Leave) | Event::Closed, Some(index)) => {
                 net.close(self.attempts.remove(index).conn);
             }
-            // Asking twice does no harm, so the dialer goes on dialling until there is an answer.
+            // The dialer goes on until there is an answer. But all the dials of an outage open at its
+            // end, and a relay that keeps only a few would close the first, which is the one in use.
             (Event::Opened, None) if self.dialer.owns(conn) => {
+                self.dialer.close_duplicates(conn, net);
                 let took = self.dialer.dialled_at(conn).map(|at| now - at);
                 self.first_handshake = self.first_handshake.or(took);
                 net.send(conn, self.publish_message())

@@ -235,11 +235,16 @@ impl Dialer {
 
     /// Lets go of an attempt that has shaken hands, and closes any others to the same host.
     pub fn take(&mut self, conn: ConnId, net: &mut dyn Net) {
-        let address = self.address(conn);
-        let is_same =
-            |it: &mut Attempt| address.is_some_and(|to| is_same_host(it.peer.address, to));
-        let same = self.attempts.extract_if(.., is_same);
-        same.filter(|attempt| attempt.conn != conn).for_each(|attempt| net.close(attempt.conn));
+        self.close_duplicates(conn, net);
+        self.attempts.retain(|attempt| attempt.conn != conn);
+    }
+
+    /// Closes the other attempts to the host of this one.
+    pub fn close_duplicates(&mut self, conn: ConnId, net: &mut dyn Net) {
+        let Some(address) = self.address(conn) else { return };
+        let is_duplicate =
+            |it: &mut Attempt| it.conn != conn && is_same_host(it.peer.address, address);
+        self.attempts.extract_if(.., is_duplicate).for_each(|attempt| net.close(attempt.conn));
     }
 
     /// Whether a connection is one of its attempts.
@@ -416,6 +421,19 @@ mod tests {
 
     fn address(host: u8, port: u16) -> SocketAddr {
         ([10, 0, 0, host], port).into()
+    }
+
+    #[test]
+    fn of_the_dials_to_one_host_only_the_first_to_open_is_kept() {
+        let mut dialer = Dialer::new(Time(0), Vec::new());
+        let attempt = |(conn, host)| Attempt {
+            conn: ConnId(conn),
+            peer: address(host, 1).into(),
+            dialled: Time(0),
+        };
+        dialer.attempts = (0..).zip([1, 1, 2, 1]).map(attempt).collect();
+        dialer.close_duplicates(ConnId(1), &mut Wire(0));
+        assert_eq!([0, 1, 2, 3].map(|it| dialer.owns(ConnId(it))), [false, true, true, false]);
     }
 
     #[test]
