@@ -4,7 +4,6 @@
 //! between the two passes its client's [`Link`], so TCP meets the same queue, delay and loss as UDP.
 //! All addresses are of loopback, since relays without keys serve no others and browsers trust these.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::net::Ipv4Addr;
@@ -18,17 +17,24 @@ use rustix::event::{PollFd, PollFlags, poll};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 use crate::histogram::Histogram;
-use crate::link::{Dropped, HEADER_BYTES, Link, LinkDirection, MTU_BYTES};
+use crate::link::{Dropped, HEADER_BYTES, Link, MTU_BYTES, Shaper};
 
 /// Where an IPv4 header has its addresses.
 const SOURCE: Range<usize> = 12..16;
 const DESTINATION: Range<usize> = 16..20;
 /// How many packets a device holds for a gateway that is late. It drops any more, unknown to the model.
 const DEVICE_QUEUE: u32 = 100_000;
-/// At most so many packets are read before those that are due are sent.
-const READ_BATCH: usize = 1024;
 /// How often an idle gateway asks whether it should go on.
 const IDLE_WAKE: TimeDelta = TimeDelta::ms(50);
+
+/// One end of a gateway.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Side {
+    /// The namespace in which the gateway was opened.
+    Relays,
+    /// The gateway's own namespace.
+    Clients,
+}
 
 /// A namespace for clients, and the way between it and the relays.
 pub struct Gateway {
@@ -80,10 +86,21 @@ impl Gateway {
         })
     }
 
-    /// Begins to carry packets over each client's link.
-    pub fn traffic(&self, links: &[Link]) -> Traffic<'_> {
-        let ways = links.iter().map(|link| [link.forward(), link.backward()]).collect();
-        Traffic { gateway: self, ways, in_flight: BTreeMap::new(), count: 0 }
+    /// The next packet that a side has sent, with the client that it is from or for.
+    pub fn receive(&self, from: Side) -> io::Result<Option<(usize, Vec<u8>)>> {
+        let mut buffer = [0; MTU_BYTES];
+        let field = if from == Side::Relays { DESTINATION } else { SOURCE };
+        while let Some(packet) = read(&self.devices[from as usize], &mut buffer)? {
+            if let Some(client) = self.client_at(packet, field.clone()) {
+                return Ok(Some((client, packet.to_vec())));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Hands a side a packet. Its socket has that, and has given any immediate answer, on return.
+    pub fn deliver(&self, to: Side, packet: &[u8]) -> io::Result<()> {
+        self.devices[to as usize].send(packet).map(drop)
     }
 
     /// Carries the packets of one client for as long as `clock` gives the run's time, and returns how late
@@ -94,14 +111,24 @@ impl Gateway {
         clock: impl Fn() -> Option<Time>,
         mut on_shaped: impl FnMut(Time, Result<TimeDelta, Dropped>),
     ) -> io::Result<Histogram> {
-        let (mut traffic, mut lateness) = (self.traffic(&[link]), Histogram::default());
+        let [mut down, mut up] = [link.forward(), link.backward()].map(Shaper::new);
+        let mut lateness = Histogram::default();
         while let Some(now) = clock() {
-            traffic.take_in(now, |_, _| None, |_, fate| on_shaped(now, fate))?;
-            while traffic.deadline() <= now {
-                lateness.record(now - traffic.deadline());
-                traffic.hand_over()?;
+            while let Some((_, packet)) = self.receive(Side::Relays)? {
+                let leaves = down.link.admit(now, payload_bytes(&packet));
+                on_shaped(now, leaves.and_then(|at| down.carry(at, packet).map(|_| at - now)));
             }
-            self.wait(traffic.deadline().min(now + IDLE_WAKE) - clock().unwrap_or(now));
+            while let Some((_, packet)) = self.receive(Side::Clients)? {
+                _ = up.push(now, payload_bytes(&packet), packet);
+            }
+            for (to, shaper) in [(Side::Clients, &mut down), (Side::Relays, &mut up)] {
+                while let Some((due, packet)) = shaper.pop(now) {
+                    lateness.record(now - due);
+                    self.deliver(to, &packet)?;
+                }
+            }
+            let next = down.deadline().min(up.deadline()).min(now + IDLE_WAKE);
+            self.wait(next - clock().unwrap_or(now));
         }
         Ok(lateness)
     }
@@ -113,63 +140,15 @@ impl Gateway {
     }
 
     /// Waits for a packet from either side. A signal only ends the wait early.
-    pub fn wait(&self, at_most: TimeDelta) {
+    fn wait(&self, at_most: TimeDelta) {
         let mut devices = self.devices.each_ref().map(|it| PollFd::new(it, PollFlags::IN));
         _ = poll(&mut devices, clock::duration(at_most).try_into().ok().as_ref());
     }
 }
 
-/// The packets that are on a gateway's links.
-pub struct Traffic<'a> {
-    gateway: &'a Gateway,
-    ways: Vec<[LinkDirection; 2]>,
-    /// By time of arrival and then of reading: the client that a packet is for, if any, and its bytes.
-    in_flight: BTreeMap<(Time, u64), (Option<usize>, Vec<u8>)>,
-    count: u64,
-}
-
-impl Traffic<'_> {
-    /// Puts what either side has sent on the links. `on_shaped` is told how long each packet for a client queues.
-    /// `share` says when such a packet, of so many bytes, leaves a bottleneck that the client shares with others.
-    pub fn take_in(
-        &mut self,
-        now: Time,
-        mut share: impl FnMut(usize, usize) -> Option<Result<Time, Dropped>>,
-        mut on_shaped: impl FnMut(usize, Result<TimeDelta, Dropped>),
-    ) -> io::Result<()> {
-        let mut buffer = [0; MTU_BYTES];
-        for (side, field) in [DESTINATION, SOURCE].into_iter().enumerate() {
-            for _ in 0..READ_BATCH {
-                let Some(packet) = read(&self.gateway.devices[side], &mut buffer)? else { break };
-                let client = self.gateway.client_at(packet, field.clone());
-                let Some(client) = client.filter(|&it| it < self.ways.len()) else { continue };
-                let (way, to) =
-                    (&mut self.ways[client][side], (field == DESTINATION).then_some(client));
-                let bytes = packet.len().saturating_sub(HEADER_BYTES);
-                let shared = to.and_then(|client| share(client, bytes));
-                let wait = shared.unwrap_or_else(|| way.admit(now, bytes)).and_then(|leaves| {
-                    self.count += 1;
-                    self.in_flight.insert((way.carry(leaves)?, self.count), (to, packet.to_vec()));
-                    Ok(leaves - now)
-                });
-                to.into_iter().for_each(|client| on_shaped(client, wait));
-            }
-        }
-        Ok(())
-    }
-
-    /// When the next packet arrives.
-    pub fn deadline(&self) -> Time {
-        self.in_flight.first_key_value().map_or(Time::NEVER, |(&(due, _), _)| due)
-    }
-
-    /// Gives the kernel the next packet to arrive. If it is for a client, that and the packet are returned,
-    /// and the client's socket has it by then.
-    pub fn hand_over(&mut self) -> io::Result<Option<(usize, Vec<u8>)>> {
-        let Some((_, (to, packet))) = self.in_flight.pop_first() else { return Ok(None) };
-        self.gateway.devices[usize::from(to.is_some())].send(&packet)?;
-        Ok(to.map(|client| (client, packet)))
-    }
+/// The size of an IP packet as a link wants it: that of the UDP payload which would be as large on the wire.
+pub fn payload_bytes(packet: &[u8]) -> usize {
+    packet.len().saturating_sub(HEADER_BYTES)
 }
 
 /// A namespace is a property of a thread, which sockets and children inherit.

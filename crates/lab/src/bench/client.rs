@@ -22,7 +22,7 @@ use crate::history::ByteSeries;
 use crate::link::{Link, LinkDirection, Shaper};
 
 /// A client is polled this long before it must be, so that many polls at once make no packet late.
-const MARGIN: TimeDelta = TimeDelta::ms(6);
+pub(super) const MARGIN: TimeDelta = TimeDelta::ms(6);
 /// A machine that is still due after a wake is next woken this much later, so that time always
 /// advances.
 const LEAST_STEP: TimeDelta = TimeDelta(50);

@@ -3,7 +3,6 @@
 //! Most are queued tens of milliseconds before they are due. So when a thread is descheduled, any
 //! other can send them on time.
 
-use std::collections::BTreeMap;
 use std::io::IoSlice;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -18,8 +17,6 @@ use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmm
 
 use super::part::Part;
 use super::wheel::Wheel;
-use crate::histogram::Histogram;
-use crate::judge::VOID_LATENESS;
 
 /// The most that one system call takes for segmentation offload.
 const MAX_JOINED_BYTES: usize = 65_000;
@@ -91,10 +88,8 @@ struct Contents {
     /// Room for the packets of one flush, and for those of one system call.
     due: Bucket,
     joined: Vec<u8>,
-    /// How long after its link delivered it each packet was in the kernel's hands.
-    lateness: Histogram,
-    /// How many were late enough to count toward a void run, by the second in which they were due.
-    overdue: BTreeMap<i64, u64>,
+    /// How late its packets were.
+    part: Part,
 }
 
 impl Outbox {
@@ -133,12 +128,11 @@ impl Outbox {
 
     /// Adds how late the outbox's packets were to the results.
     pub fn hand_in(&self) -> Part {
-        let Contents { lateness, overdue, .. } = std::mem::take(&mut *self.contents());
-        Part { lateness, overdue, ..Part::default() }
+        std::mem::take(&mut self.contents().part)
     }
 
     fn send_due(&self, contents: &mut Contents, clock: impl Fn() -> Time, rest: TimeDelta) {
-        let Contents { wheel, due, joined, lateness, overdue } = contents;
+        let Contents { wheel, due, joined, part } = contents;
         wheel.advance(clock(), |bucket| bucket.move_to(due));
         if self.joins {
             // The sort is stable, so each connection's packets stay in order.
@@ -148,12 +142,7 @@ impl Outbox {
             send_singly(&self.socket, due);
         }
         let now = clock();
-        for &Waiting { due, .. } in &due.packets {
-            lateness.record(now - due);
-            if now - due > VOID_LATENESS {
-                *overdue.entry(due.0 / 1_000_000).or_default() += 1;
-            }
-        }
+        due.packets.iter().for_each(|packet| part.on_sent(packet.due, now));
         due.clear();
         self.deadline.store((wheel.next() + rest).0, Ordering::Relaxed);
     }

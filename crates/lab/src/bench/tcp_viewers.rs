@@ -1,9 +1,11 @@
-//! Viewers whose transport is a WebSocket. TCP runs in the kernel, so they run on the wall clock behind a
-//! [`Gateway`]. Each group has one thread, for its viewers and their links. As by QUIC, a viewer is told
-//! the time at which the link delivers each packet, and not that at which the thread gets round to it.
+//! Viewers whose transport is a WebSocket, over the kernel's own TCP behind a [`Gateway`].
+//!
+//! Each group has one thread. As in `client`, a viewer runs on its link's time, and is polled about once
+//! in a round trip. The kernel answers a segment while it is being handed over, so each answer is given that
+//! moment of the link's time too. Only the timers of the viewer's TCP go by the wall clock.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
@@ -15,22 +17,23 @@ use panorelay_proto::machine::Machine;
 use panorelay_proto::member::{Endpoint, Member};
 use panorelay_proto::units::{Time, TimeDelta};
 
+use super::client::MARGIN;
+use super::event_queue::{EventQueue, PendingPacket};
 use super::options::{Options, Relays};
 use super::part::Part;
 use super::run_state::{Program, RunState};
 use super::websocket::{Dialer, WebSockets};
+use super::wheel::{TICK, Wheel};
+use super::worker::{CLOSE_TIME, LONGEST_REST, NICENESS};
+use super::worker_clients::ASSEMBLE_ONE_IN;
 use crate::actor::{Clock, ViewerActor};
-use crate::gateway::Gateway;
-use crate::link::Bottleneck;
+use crate::gateway::{Gateway, Side, payload_bytes};
+use crate::link::{Bottleneck, LinkDirection, Shaper};
 use crate::population::Population;
 
 /// A group's thread keeps up with this many viewers on fast links.
 const GROUP_VIEWERS: usize = 30;
-/// How long after the end the viewers get to leave, and the longest that a thread sleeps.
-const CLOSE_TIME: TimeDelta = TimeDelta::ms(100);
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(10);
-/// A thread wakes no more often, so that it serves several packets each time.
-const TICK: TimeDelta = TimeDelta(250);
 
 /// Opens a gateway for each group. Viewers that share a link stay together.
 pub(super) fn start_tcp_viewers<'a>(
@@ -48,7 +51,8 @@ pub(super) fn start_tcp_viewers<'a>(
     }
     panorelay_node::http::allow_all_files();
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let mut groups = vec![Vec::new(); viewers.len().div_ceil(GROUP_VIEWERS).min(cores.div_ceil(2))];
+    let threads = options.threads.unwrap_or(cores.div_ceil(2)).min(Gateway::MAX);
+    let mut groups = vec![Vec::new(); viewers.len().div_ceil(GROUP_VIEWERS).min(threads)];
     for (dealt, viewer) in viewers.into_iter().enumerate() {
         let group = population.viewers[viewer].shared_link.unwrap_or(dealt) % groups.len();
         groups[group].push(viewer);
@@ -98,96 +102,184 @@ struct Group<'a> {
 
 impl Group<'_> {
     fn run(&self, run_state: &RunState) -> io::Result<Part> {
-        run_state.sleep_until(Time(0));
-        self.gateway.inside(|| self.watch(run_state))
-    }
-
-    /// The run's time, until it is over.
-    fn now(&self, run_state: &RunState) -> Option<Time> {
-        let end = self.population.scenario.end() + CLOSE_TIME;
-        Some(run_state.now()).filter(|&now| now < end && !run_state.is_abandoned())
-    }
-
-    fn actor(&self, viewer: usize) -> ViewerActor {
-        let config = ViewerActor::config(self.population, viewer, &self.members);
-        let config = viewer::Config { token: self.token.clone(), ..config };
-        ViewerActor::new(self.population, viewer, config, Clock::CRYSTAL_DRIFT)
-    }
-
-    fn watch(&self, run_state: &RunState) -> io::Result<Part> {
         let tls = Arc::new(panorelay_node::http::client_tls(self.trust.clone()));
         let dialer = Dialer { entries: &self.entries, tls };
-        let client = |(place, &viewer)| Viewer {
-            actor: self.actor(viewer),
-            net: WebSockets::new(&dialer, self.gateway.address(place)),
-            alarm: Time(0),
-        };
-        let mut viewers = Vec::from_iter(self.viewers.iter().enumerate().map(client));
-        let mut alarms = BinaryHeap::from_iter((0..viewers.len()).map(|it| Reverse((Time(0), it))));
-        let links = Vec::from_iter(self.viewers.iter().map(|&it| self.population.link(it)));
-        let (mut traffic, mut bottlenecks) = (self.gateway.traffic(&links), BTreeMap::new());
-        let (mut part, mut busy) = (Part::default(), TimeDelta::ZERO);
-        while let Some(now) = self.now(run_state) {
-            let share = |place: usize, bytes| {
-                let link = self.population.viewers[self.viewers[place]].shared_link?;
-                let new = || Bottleneck::new(&self.population.shared_link(link));
-                Some(bottlenecks.entry(link).or_insert_with(new).admit(now, bytes))
-            };
-            traffic
-                .take_in(now, share, |place, fate| viewers[place].actor.log.shaped(now, fate))?;
-            let next = loop {
-                let Reverse((alarm, place)) = *alarms.peek().unwrap_or(&Reverse((Time::NEVER, 0)));
-                let at = alarm.min(traffic.deadline());
-                if at > now {
-                    break at;
-                }
-                part.lateness.record(run_state.now() - at);
-                let event = if at == alarm {
-                    alarms.pop();
-                    (viewers[place].alarm == at).then_some((place, None))
-                } else {
-                    traffic.hand_over()?.map(|(place, packet)| (place, Some(packet)))
-                };
-                let Some((place, packet)) = event else { continue };
-                let alarm = viewers[place].step(at, packet.as_deref(), run_state);
-                alarms.extend(alarm.map(|at| Reverse((at, place))));
-            };
-            busy += run_state.now() - now;
-            run_state.sleep_until(now + TICK);
-            if next > now + TICK {
-                self.gateway.wait(next.min(now + CLOSE_TIME) - run_state.now());
-            }
+        self.gateway.inside(|| {
+            rustix::process::nice(NICENESS).ok();
+            let viewers =
+                Vec::from_iter((0..self.viewers.len()).map(|it| self.viewer(it, &dialer)));
+            let queue = EventQueue::new(viewers.iter().map(|it| it.delay + it.batch_delay));
+            let (bottlenecks, outbox, part) = Default::default();
+            Thread { group: self, run_state, viewers, queue, bottlenecks, outbox, part }.run()
+        })
+    }
+
+    fn viewer<'a>(&self, place: usize, dialer: &'a Dialer<'a>) -> Viewer<'a> {
+        let viewer = self.viewers[place];
+        let config = ViewerActor::config(self.population, viewer, &self.members);
+        let config = viewer::Config { token: self.token.clone(), ..config };
+        let mut actor = ViewerActor::new(self.population, viewer, config, Clock::CRYSTAL_DRIFT);
+        if !viewer.is_multiple_of(ASSEMBLE_ONE_IN) {
+            actor.discard_payloads();
         }
-        part.viewers.extend(viewers.into_iter().map(|viewer| viewer.actor.log));
-        Ok(Part { load: busy / (run_state.now() - Time(0)), ..part })
+        let link = self.population.link(viewer);
+        let delay = link.min_rtt() * 0.5;
+        Viewer {
+            actor,
+            net: WebSockets::new(dialer, self.gateway.address(place)),
+            inbound: Shaper::new(link.forward()),
+            outbound: link.backward(),
+            delay,
+            batch_delay: (delay - MARGIN).max(TimeDelta::ZERO),
+            now: Time(0),
+            earliest_wake: Time(0),
+        }
     }
 }
 
-/// One viewer of a group.
+/// A group while it runs. Its viewers are known by their places in it.
+struct Thread<'a> {
+    group: &'a Group<'a>,
+    run_state: &'a RunState,
+    viewers: Vec<Viewer<'a>>,
+    queue: EventQueue,
+    bottlenecks: BTreeMap<usize, Bottleneck>,
+    /// Packets for the relays, each with the time at which its link delivers it.
+    outbox: Wheel<Vec<(Time, Vec<u8>)>>,
+    part: Part,
+}
+
+impl Thread<'_> {
+    fn run(mut self) -> io::Result<Part> {
+        let (run_state, end) = (self.run_state, self.group.population.scenario.end() + CLOSE_TIME);
+        let mut busy = TimeDelta::ZERO;
+        run_state.sleep_until(Time(0));
+        while run_state.now() < end && !run_state.is_abandoned() {
+            let started = run_state.now();
+            self.send_due()?;
+            let heard = self.listen()?;
+            let has_more = self.poll_viewers(heard)?;
+            busy += run_state.now() - started;
+            if !has_more {
+                run_state.sleep_until(started + TICK * 2.0);
+            }
+        }
+        self.part.viewers.extend(self.viewers.into_iter().map(|viewer| viewer.actor.log));
+        Ok(Part { load: busy / (run_state.now() - Time(0)), ..self.part })
+    }
+
+    fn send_due(&mut self) -> io::Result<()> {
+        let mut packets = Vec::new();
+        self.outbox.advance(self.run_state.now(), |bucket| packets.append(bucket));
+        for (due, packet) in packets {
+            self.group.gateway.deliver(Side::Relays, &packet)?;
+            self.part.on_sent(due, self.run_state.now());
+        }
+        Ok(())
+    }
+
+    /// Takes in all that the relays have sent, and returns until when that is.
+    fn listen(&mut self) -> io::Result<Time> {
+        let Group { population, viewers, gateway, .. } = self.group;
+        let (sent, from) = (self.run_state.now(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
+        while let Some((place, bytes)) = gateway.receive(Side::Relays)? {
+            let shared = viewers.get(place).and_then(|&it| population.viewers[it].shared_link);
+            let leaves = shared.map(|link| {
+                let new = || Bottleneck::new(&population.shared_link(link));
+                self.bottlenecks.entry(link).or_insert_with(new).admit(sent, payload_bytes(&bytes))
+            });
+            self.queue.post(place, PendingPacket { sent, from, bytes, leaves });
+        }
+        Ok(sent)
+    }
+
+    /// Polls viewers until none is due or it is time to send again, and says whether there may be more.
+    fn poll_viewers(&mut self, heard: Time) -> io::Result<bool> {
+        let until = self.run_state.now() + TICK;
+        while let Some(place) = self.queue.next(heard) {
+            let edge = self.viewers[place].actor.edge();
+            self.poll(place, heard)?;
+            let Viewer { actor, .. } = &self.viewers[place];
+            if actor.edge() != edge {
+                self.run_state.note_edge(actor.log.viewer(), actor.edge());
+            }
+            if self.run_state.now() >= until {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Runs a viewer as far as is safe, given all that the relays sent before `heard`.
+    fn poll(&mut self, place: usize, heard: Time) -> io::Result<()> {
+        let viewer = &mut self.viewers[place];
+        viewer.actor.prefetch();
+        self.queue.packets(place).drain(..).for_each(|packet| viewer.offer(packet));
+        let (until, batch_delay) = (heard + viewer.delay, viewer.batch_delay);
+        while self.viewers[place].deadline() <= until {
+            if self.viewers[place].step(&self.group.gateway)? {
+                self.collect(place, heard)?;
+            }
+        }
+        let next = self.viewers[place].deadline().min(heard + LONGEST_REST);
+        self.queue.book(place, next + batch_delay);
+        Ok(())
+    }
+
+    /// Puts what the viewers' sockets have sent on their links.
+    fn collect(&mut self, polled: usize, heard: Time) -> io::Result<()> {
+        while let Some((place, packet)) = self.group.gateway.receive(Side::Clients)? {
+            let Some(viewer) = self.viewers.get_mut(place) else { continue };
+            if place != polled {
+                // A timer of its TCP has fired, and it may long have been idle.
+                viewer.now = viewer.now.max((heard - viewer.delay).min(viewer.deadline()));
+            }
+            if let Ok(due) = viewer.outbound.send(viewer.now, payload_bytes(&packet)) {
+                self.outbox.at(due).push((due, packet));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// One viewer of a group, with its link.
 struct Viewer<'a> {
     actor: ViewerActor,
     net: WebSockets<'a>,
-    /// The time of its one alarm that is not stale.
-    alarm: Time,
+    inbound: Shaper<Vec<u8>>,
+    outbound: LinkDirection,
+    /// The link's least one-way delay.
+    delay: TimeDelta,
+    /// How long pending work may wait, to be batched with more.
+    batch_delay: TimeDelta,
+    /// The link's time that it has been run to.
+    now: Time,
+    /// A viewer that is still due after a wake waits until then, so that time always advances.
+    earliest_wake: Time,
 }
 
 impl Viewer<'_> {
-    /// Takes in a packet that its socket has just been given, or else its alarm. Returns any new alarm.
-    fn step(&mut self, now: Time, packet: Option<&[u8]>, run_state: &RunState) -> Option<Time> {
-        let Self { actor, net, alarm } = self;
-        let edge = actor.edge();
-        match packet {
-            Some(packet) => net.receive(now, packet, actor),
-            None => *alarm = Time::NEVER,
+    fn offer(&mut self, PendingPacket { sent, bytes, leaves, .. }: PendingPacket) {
+        let leaves = leaves.unwrap_or_else(|| self.inbound.link.admit(sent, payload_bytes(&bytes)));
+        let wait = leaves.and_then(|at| self.inbound.carry(at, bytes).map(|_| at - sent));
+        self.actor.log.shaped(sent, wait);
+    }
+
+    fn deadline(&self) -> Time {
+        self.actor.deadline().max(self.earliest_wake).min(self.inbound.deadline())
+    }
+
+    /// Lives through its next packet or timer, and says whether its sockets may have sent anything.
+    fn step(&mut self, gateway: &Gateway) -> io::Result<bool> {
+        self.now = self.now.max(self.deadline());
+        let packet = self.inbound.pop(self.now);
+        if let Some((_, packet)) = &packet {
+            gateway.deliver(Side::Clients, packet)?;
+            self.net.receive(self.now, packet, &mut self.actor);
+        } else {
+            self.actor.wake(self.now, &mut self.net);
+            self.earliest_wake = self.now + TICK;
         }
-        if actor.deadline() <= now {
-            actor.wake(now, net);
-        }
-        net.flush();
-        if actor.edge() != edge {
-            run_state.note_edge(actor.log.viewer(), actor.edge());
-        }
-        let deadline = actor.deadline().max(now + TICK);
-        (deadline < *alarm).then_some(deadline).inspect(|&at| *alarm = at)
+        Ok(self.net.flush() || packet.is_some())
     }
 }

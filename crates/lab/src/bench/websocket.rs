@@ -1,6 +1,6 @@
 //! One viewer's WebSockets, over TLS and the kernel's own TCP. They share no code with a relay's.
 
-use std::io;
+use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::sync::Arc;
 
@@ -21,7 +21,32 @@ const MAX_DATAGRAM_BYTES: usize = 1400;
 /// The library clears this much for each read.
 const READ_BYTES: usize = 4096;
 
-type Stream = StreamOwned<ClientConnection, TcpStream>;
+type Stream = StreamOwned<ClientConnection, Tcp>;
+
+/// A socket that spares the system call which would only find it empty.
+struct Tcp {
+    socket: TcpStream,
+    is_empty: bool,
+}
+
+impl Read for Tcp {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if std::mem::replace(&mut self.is_empty, true) {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        self.socket.read(buffer).inspect(|&len| self.is_empty = len < buffer.len())
+    }
+}
+
+impl Write for Tcp {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.socket.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
 
 enum State {
     Opening(Box<MidHandshake<ClientHandshake<Stream>>>),
@@ -40,6 +65,15 @@ struct Connection {
 }
 
 impl Connection {
+    /// Notes that its socket has been given data.
+    fn on_data(&mut self) {
+        match &mut self.state {
+            State::Opening(handshake) => handshake.get_mut().get_mut().sock.is_empty = false,
+            State::Open(socket) => socket.get_mut().sock.is_empty = false,
+            State::Silent => {}
+        }
+    }
+
     /// Goes on with its handshake, and says whether that has just finished.
     fn finishes_opening(&mut self) -> bool {
         let state = std::mem::replace(&mut self.state, State::Silent);
@@ -56,12 +90,15 @@ impl Connection {
         socket.read().ok()
     }
 
-    fn flush(&mut self) {
-        if let State::Open(socket) = &mut self.state {
-            // What the kernel has no room for waits in the library.
-            self.unsent.drain(..).for_each(|frame| _ = socket.write(frame.into()));
-            _ = socket.flush();
-        }
+    /// Writes its frames, and says whether it had any.
+    fn flush(&mut self) -> bool {
+        let (State::Open(socket), [_, ..]) = (&mut self.state, &self.unsent[..]) else {
+            return false;
+        };
+        // What the kernel has no room for waits in the library.
+        self.unsent.drain(..).for_each(|frame| _ = socket.write(frame.into()));
+        _ = socket.flush();
+        true
     }
 }
 
@@ -90,11 +127,13 @@ pub(super) struct WebSockets<'a> {
     address: Ipv4Addr,
     connections: Vec<Connection>,
     dialled: u64,
+    /// Whether a socket has been opened or closed since the last flush.
+    has_changed: bool,
 }
 
 impl<'a> WebSockets<'a> {
     pub fn new(dialer: &'a Dialer<'a>, address: Ipv4Addr) -> Self {
-        Self { dialer, address, connections: Vec::new(), dialled: 0 }
+        Self { dialer, address, connections: Vec::new(), dialled: 0, has_changed: false }
     }
 
     /// Gives the viewer all that can be read now that the kernel has been given this IP packet.
@@ -104,6 +143,9 @@ impl<'a> WebSockets<'a> {
             return;
         };
         let id = connection.id;
+        if has_data {
+            connection.on_data();
+        }
         if connection.finishes_opening() {
             viewer.handle(now, id, Event::Opened, self);
         }
@@ -120,9 +162,10 @@ impl<'a> WebSockets<'a> {
         }
     }
 
-    /// Writes what the viewer has sent.
-    pub fn flush(&mut self) {
-        self.connections.iter_mut().for_each(Connection::flush);
+    /// Writes what the viewer has sent, and says whether its sockets have had anything to do.
+    pub fn flush(&mut self) -> bool {
+        let has_changed = std::mem::take(&mut self.has_changed);
+        self.connections.iter_mut().fold(has_changed, |any, connection| connection.flush() | any)
     }
 
     fn find(&mut self, id: ConnId) -> Option<&mut Connection> {
@@ -143,7 +186,8 @@ impl<'a> WebSockets<'a> {
         let tcp = TcpStream::from(socket);
         let port = tcp.local_addr()?.port();
         let tls = ClientConnection::new(self.dialer.tls.clone(), relay.ip().into());
-        let stream = StreamOwned::new(tls.map_err(io::Error::other)?, tcp);
+        let stream =
+            StreamOwned::new(tls.map_err(io::Error::other)?, Tcp { socket: tcp, is_empty: true });
         let config = Some(WebSocketConfig::default().read_buffer_size(READ_BYTES));
         let url = format!("wss://{relay}/ws?shard={shard}{query}");
         Ok((port, State::after(tungstenite::client::client_with_config(url, stream, config))))
@@ -178,6 +222,7 @@ impl Net for WebSockets<'_> {
             (0, State::Silent)
         });
         self.dialled += 1;
+        self.has_changed = true;
         self.connections.push(Connection {
             id: ConnId(self.dialled),
             port,
@@ -188,7 +233,8 @@ impl Net for WebSockets<'_> {
     }
 
     fn close(&mut self, conn: ConnId) {
-        self.connections.extract_if(.., |it| it.id == conn).for_each(|mut it| it.flush());
+        self.has_changed = true;
+        self.connections.extract_if(.., |it| it.id == conn).for_each(|mut it| _ = it.flush());
     }
 
     fn send(&mut self, conn: ConnId, message: Message) {

@@ -18,14 +18,14 @@ use super::worker_clients::SharedLinks;
 use crate::link::MTU_BYTES;
 
 /// How long after the end the viewers' closing packets get to cross their links.
-const CLOSE_TIME: TimeDelta = TimeDelta::ms(300);
+pub(super) const CLOSE_TIME: TimeDelta = TimeDelta::ms(300);
 /// After the end, the longest that cameras may take to deliver what they hold.
 const FLUSH_TIMEOUT: TimeDelta = TimeDelta::secs(5.0);
 /// An idle client is still polled this often, which keeps the timer wheel short.
-const LONGEST_REST: TimeDelta = TimeDelta::ms(250);
+pub(super) const LONGEST_REST: TimeDelta = TimeDelta::ms(250);
 /// The driver's priority. When cores are short it goes first: a starved relay sheds tiles, and the
 /// figures show it, but a starved driver leaves no figures at all.
-const NICENESS: i32 = -5;
+pub(super) const NICENESS: i32 = -5;
 /// Waking a thread costs as much as sending several packets. So a thread of viewers sends what is due
 /// only this often, and its packets count as late by as much. One with a camera wakes at every tick,
 /// because a relay learns an uplink's rate from the spacing of its packets.

@@ -28,7 +28,7 @@ const THREAD_VIEWERS: usize = 1000;
 const THREAD_FAST_VIEWERS: usize = 75;
 /// Every viewer checks each unit's checksum as its bytes come. One in so many assembles the unit too,
 /// as a player does, and the history then gets a checksum of its own.
-const ASSEMBLE_ONE_IN: usize = 20;
+pub(super) const ASSEMBLE_ONE_IN: usize = 20;
 /// The packet of a report from a thin link is seldom larger.
 const REPORT_BYTES: usize = 127;
 
