@@ -144,7 +144,11 @@ impl<M: Machine> Handle<M> {
     }
 
     fn post(&self, command: Command<M>) -> Result<(), Stopped> {
-        self.commands.try_send(command).map_err(|_| Stopped)?;
+        // A bounded channel would take all its memory at once, in every short-lived client too.
+        if self.commands.len() >= MAX_COMMANDS {
+            return Err(Stopped);
+        }
+        self.commands.send(command).map_err(|_| Stopped)?;
         self.waker.notify();
         Ok(())
     }
@@ -183,7 +187,7 @@ impl<M: Machine + Send + 'static> Runner<M> {
         notify.set_nonblocking(true)?;
         notified.set_nonblocking(true)?;
         let waker = Arc::new(Waker { asleep: false.into(), stop: false.into(), notify });
-        let (sender, commands) = crossbeam_channel::bounded(MAX_COMMANDS);
+        let (sender, commands) = crossbeam_channel::unbounded();
         let handle = Handle { commands: sender, waker, stats: Arc::default() };
         let websockets = WebSockets::new()?;
         Ok(Self {

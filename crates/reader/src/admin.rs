@@ -146,7 +146,7 @@ impl AdminClient {
     fn begin_next(&mut self, now: Time, net: &mut dyn Net) {
         let Some(key) = self.queue.pop_front() else {
             self.request.after = self.listing.next.take();
-            if self.request.after.is_none() {
+            if self.request.after.is_none() || self.request.is_one_page {
                 let error = self.last_word.take();
                 return self.finish(error, net);
             }

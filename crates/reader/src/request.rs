@@ -59,6 +59,8 @@ pub struct Request {
     pub after: Option<CallName>,
     /// About how many takes each page is to have. At least one.
     pub page_takes: usize,
+    /// Whether it ends with its first page.
+    pub is_one_page: bool,
     /// Only the takes of this number.
     pub take: Option<TakeId>,
     /// Only the takes of this camera. All zeros stands for the takes that name none.
@@ -83,6 +85,7 @@ impl Request {
             call,
             after: None,
             page_takes: PAGE_TAKES,
+            is_one_page: false,
             take: None,
             camera: None,
             frames: 0..Frame::MAX,

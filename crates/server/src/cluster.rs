@@ -45,7 +45,7 @@ impl Cluster {
     /// The recordings, by a token of the present key.
     pub(crate) fn recordings(&self) -> Recordings {
         let token = self.keys.issue(None, &[Right::Administer], EXPORT_TOKEN_LIFE);
-        let entries = self.entries().iter().map(|it| it.peer_endpoint(0).address).collect();
+        let entries = self.entries().iter().map(Member::recorder).collect();
         Recordings::new(entries, self.trust.clone(), token)
     }
 

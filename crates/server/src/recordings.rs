@@ -179,7 +179,9 @@ impl Recordings {
     }
 
     fn first_page(&self, request: Request) -> io::Result<Listing> {
-        self.pages(request)?.next().ok_or(io::Error::other("the relays listed nothing"))?
+        self.pages(Request { is_one_page: true, ..request })?
+            .next()
+            .ok_or(io::Error::other("the relays listed nothing"))?
     }
 
     fn group(&self, listing: &Listing) -> Vec<Recording> {

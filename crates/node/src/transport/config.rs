@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use panorelay_proto::units::TimeDelta;
+use quinn_proto::congestion::CubicConfig;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
     AckFrequencyConfig, ClientConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig,
@@ -28,6 +29,8 @@ const MAX_JUMBO_BYTES: u16 = 9168;
 
 /// The RTT assumed during the handshake. A lost packet is retransmitted after three times this.
 const INITIAL_RTT: Duration = Duration::from_millis(50);
+/// What a recorder may send in its first round trip: a page of a hundred takes.
+const BULK_INITIAL_WINDOW_BYTES: u64 = 96 << 10;
 /// QUIC's idle timeout. Machines notice silence far sooner, so this only frees connections that they
 /// have forgotten, and lets a phone that has been in a lift go on without a new handshake.
 pub(super) const IDLE_TIMEOUT: TimeDelta = TimeDelta::ms(30_000);
@@ -219,7 +222,10 @@ impl Config {
         self.limits = StreamLimits { local_pages_only: self.limits.local_pages_only, ..BULK };
         self.client.transport_config(Arc::new(for_streams(self.packet_path, BULK, Peer::Relay)));
         if let Some(server) = &mut self.server {
-            let transport = accepting(for_streams(self.packet_path, BULK, Peer::Client), 1, 0);
+            let mut transport = accepting(for_streams(self.packet_path, BULK, Peer::Client), 1, 0);
+            let mut cubic = CubicConfig::default();
+            cubic.initial_window(BULK_INITIAL_WINDOW_BYTES);
+            transport.congestion_controller_factory(Arc::new(cubic));
             Arc::make_mut(server).transport_config(Arc::new(transport));
         }
         // A recorder sends replicas only on the connections that it dials.

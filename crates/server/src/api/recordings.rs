@@ -101,9 +101,8 @@ async fn list_recordings(
 ) -> Answer<Json<RecordingPage>> {
     check_limit(query.limit)?;
     query.call.iter().chain(&query.after).try_for_each(|name| owner.check(name))?;
-    site.directory.sync().await?;
     let scope = query.call.clone().map_or(owner.scope, Scope::Call);
-    let spooled = site.spooled(query.call.as_ref()).await?;
+    let (_, spooled) = tokio::try_join!(site.directory.sync(), site.spooled(query.call.as_ref()))?;
     let Page { mut recordings, may_be_short, next } =
         block_in_place(|| find(&site, &scope, &query))?;
     recordings.retain(|it| {
