@@ -16,7 +16,7 @@ panorelay_proto::params! {
         heartbeat_interval: TimeDelta = TimeDelta::ms(250),
         /// How many takes a tick may go through for listings, and after a peer or the member list has
         /// changed.
-        takes_per_tick: usize = 512,
+        takes_per_tick: usize = 1024,
         /// The share of the relay's egress with which recordings are read and replicated however many
         /// tiles wait. Status reports may take as much again.
         least_share: f64 = 0.03,
