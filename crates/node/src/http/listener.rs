@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::header::CONNECTION;
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderValue, Request, StatusCode};
 use axum::response::Response;
-use axum::{Extension, Router, middleware};
+use axum::{Router, middleware};
 use bytes::Bytes;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -141,20 +143,27 @@ async fn greet(
         _ => (Either::Left(stream), if is_local { routers.private } else { routers.exposed }),
     };
     let has_progressed = || written_bytes.swap(0, Ordering::Relaxed) >= LEAST_PROGRESS_BYTES;
-    converse(stream, router.layer(Extension(peer)), max_stay, has_progressed).await
+    converse(stream, peer, router, max_stay, has_progressed).await
 }
 
 async fn converse(
     stream: Stream,
+    peer: SocketAddr,
     router: Router,
     max_stay: Duration,
     has_progressed: impl Fn() -> bool,
 ) -> io::Result<()> {
+    // Not by `Router::layer`, which would copy every route for each connection.
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(peer);
+        router.call(request)
+    });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(TIMEOUT)
         .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(stream), service)
         .with_upgrades();
     let (mut connection, mut is_ending) = (pin!(connection), false);
     loop {
@@ -218,7 +227,14 @@ mod tests {
             (Router::new().fallback(std::future::pending::<()>), std::cell::Cell::new(0));
         let has_progressed = || stays.replace(stays.get() + 1) < 5;
         let stream = Either::Left(Fair::new(stream));
-        let outcome = converse(stream, endless, Duration::from_millis(5), has_progressed).await;
+        let outcome = converse(
+            stream,
+            ([127, 0, 0, 1], 1).into(),
+            endless,
+            Duration::from_millis(5),
+            has_progressed,
+        )
+        .await;
         assert_eq!((outcome.unwrap_err().kind(), stays.get()), (io::ErrorKind::TimedOut, 7));
     }
 
