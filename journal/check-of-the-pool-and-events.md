@@ -33,3 +33,6 @@ A front that had lost its tiler could find another seconds later, when its camer
 - Asking the pool who has the call fails beyond the 32 peers that an ingest knows, and for a front that tiles the stream itself while it is cut off.
 - **Chosen:** a moved stream's takes are numbered from the moment when its tiler was last heard, plus the time for which the camera has gone on sending. Any later connection outranks them.
   That needs a new take for that connection, so one that follows a peer's stream no longer continues its take. A tiler that has both refuses the stale one.
+
+A busy test run then showed the converse. A tiler waited for a hung front to end its stream, so the camera's new connection stood behind that until the call's timeout of 75 s.
+The test had passed because it set that to 10 s. A closed link is now given up after a second of silence. A front that wakes has what it still held recorded by another tiler, under a number too old to go live.

@@ -1,7 +1,7 @@
 //! What both ends of a camera's connection know of it.
 
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -22,9 +22,9 @@ struct Progress {
     moved_ms: Option<u64>,
     /// Whether a call of this process has cores for it.
     is_accepted: bool,
-    /// What a peer says that it has taken, if it goes there, and when it last said so.
+    /// What a peer says that it has taken, if it goes there, and when it last had it open.
     taken_bytes: Option<u64>,
-    heard_at: Option<Instant>,
+    open_ms: Option<u64>,
     /// Whether it comes from a peer, which takes it elsewhere if a drain closes it.
     can_move: bool,
     /// Whether that peer has broken it off.
@@ -92,15 +92,15 @@ impl Closer {
         progress.is_accepted.then_some(progress.written_bytes).or(progress.taken_bytes)
     }
 
-    /// Notes what a peer says of that.
-    pub fn set_taken_bytes(&self, taken_bytes: Option<u64>) {
+    /// Notes what a peer says of that, and when it last had the stream open.
+    pub fn set_peers_word(&self, taken_bytes: Option<u64>, open_ms: u64) {
         let mut progress = self.progress.lock();
-        (progress.taken_bytes, progress.heard_at) = (taken_bytes, Some(Instant::now()));
+        (progress.taken_bytes, progress.open_ms) = (taken_bytes, Some(open_ms));
     }
 
-    /// How long ago that was.
-    pub fn unheard(&self) -> Duration {
-        self.progress.lock().heard_at.map_or(Duration::ZERO, |at| at.elapsed())
+    /// That time, in milliseconds since 1970.
+    pub fn open_ms(&self) -> Option<u64> {
+        self.progress.lock().open_ms
     }
 
     /// Notes that the peer from which it comes has broken it off, and may have it tiled elsewhere.

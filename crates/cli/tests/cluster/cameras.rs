@@ -544,6 +544,8 @@ fn a_hung_prober_or_decoder_is_ended_and_each_has_a_limit_of_memory() {
     let pushing = camera(PATTERN, &url);
     ingest.saves_more("hall");
     assert!(has_limited_child());
+    // On a busy machine, a backlog may have a decoder too.
+    eventually("it has one decoder", || children(pid).len() == 1);
     let decoder = children(pid)[0];
     kill_process(decoder, Signal::STOP).unwrap();
     complaint(pushing);

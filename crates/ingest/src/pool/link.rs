@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::time::{sleep, timeout};
 
-use crate::connection::{self, Closer, Fit, Offer, Reader, Writer};
+use crate::connection::{self, Closer, Fit, Offer, REPLACED, Reader, Writer};
 use crate::peers::Peer;
 use crate::registry::{Protocol, Registry};
 
@@ -40,6 +40,8 @@ const WORDS: u32 = 5;
 struct Word {
     taken_bytes: Option<u64>,
     closed: Option<String>,
+    /// When it was last seen to be open, in milliseconds since 1970.
+    open_ms: u64,
 }
 
 /// Offers a stream to a peer. It fails if that refuses at once, or does not answer.
@@ -74,9 +76,15 @@ pub async fn open(
     Ok(writer)
 }
 
-/// By when the tiler of a link that has closed was lost, in milliseconds since 1970.
+/// When the stream of a link that has closed lost its tiler, in milliseconds since 1970. That is after its last
+/// take there began, and before any newer connection's.
 pub fn lost_ms(link: &Closer) -> u64 {
-    clock::calendar_ms() - link.unheard().saturating_sub(TIMEOUT / WORDS).as_millis() as u64
+    let (now_ms, word_ms) = (clock::calendar_ms(), (TIMEOUT / WORDS).as_millis() as u64);
+    match (link.open_ms(), link.reason().as_deref()) {
+        (Some(open_ms), Some(REPLACED)) => open_ms,
+        (Some(open_ms), Some(LOST)) => open_ms.max(now_ms.min(open_ms + word_ms)),
+        _ => now_ms,
+    }
 }
 
 async fn send_stream(reader: &mut Reader, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
@@ -97,8 +105,8 @@ async fn read_words(words: impl AsyncRead + Unpin, closer: &Closer) -> io::Resul
         };
         let Some(line) = line? else { break };
         missed = 0;
-        let Word { taken_bytes, closed } = serde_json::from_str(&line)?;
-        closer.set_taken_bytes(taken_bytes);
+        let Word { taken_bytes, closed, open_ms } = serde_json::from_str(&line)?;
+        closer.set_peers_word(taken_bytes, open_ms);
         closed.inspect(|reason| closer.close(reason));
     }
     Ok(())
@@ -127,6 +135,7 @@ pub async fn accept(
     let provenance = Some(Provenance { seed, first_key_s: (key_s > 0.0).then_some(key_s) });
     registry.await_key(&key).await;
     let offer = Offer { fit, moved_ms: (moved_ms > 0).then_some(moved_ms), provenance };
+    let mut open_ms = clock::calendar_ms();
     let writer = match registry.admit(&key, protocol, peer, offer) {
         Ok(writer) => writer,
         Err(refusal) => return (StatusCode::SERVICE_UNAVAILABLE, refusal.to_string()),
@@ -138,8 +147,10 @@ pub async fn accept(
             (tokio::io::split(TokioIo::new(upgraded)), writer.closer.clone());
         let mut receiving = tokio::spawn(receive_stream(stream, writer));
         loop {
-            let (is_whole, closed) = (receiving.is_finished(), closer.reason());
-            let word = Word { taken_bytes: closer.taken_bytes(), closed };
+            let (now_ms, is_whole, closed) =
+                (clock::calendar_ms(), receiving.is_finished(), closer.reason());
+            open_ms = if closed.is_none() { now_ms } else { open_ms };
+            let word = Word { taken_bytes: closer.taken_bytes(), closed, open_ms };
             words.write_all((serde_json::to_string(&word)? + "\n").as_bytes()).await?;
             words.flush().await?;
             if is_whole && word.closed.is_some() {
@@ -162,7 +173,13 @@ async fn receive_stream(mut stream: impl AsyncRead + Unpin, writer: Writer) -> i
         if buffer.capacity() == 0 {
             buffer.reserve(u16::MAX.into());
         }
-        if stream.read_buf(&mut buffer).await.inspect_err(|_| writer.closer.abandon())? == 0 {
+        // A peer that hangs would never end a closed stream, behind which the call's next one waits.
+        let read = tokio::select! {
+            biased;
+            read = stream.read_buf(&mut buffer) => read,
+            () = async { writer.closed().await; sleep(TIMEOUT).await } => Err(io::ErrorKind::TimedOut.into()),
+        };
+        if read.inspect_err(|_| writer.closer.abandon())? == 0 {
             return Ok(());
         }
         writer.write(buffer.split().freeze()).await;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::link;
 use super::tail::Tail;
-use crate::connection::{self, Closer, DRAINING, Fit, NO_ROOM, Offer, Reader, Writer};
+use crate::connection::{self, Closer, DRAINING, Fit, NO_ROOM, Offer, REPLACED, Reader, Writer};
 use crate::key::Admission;
 use crate::peers::Peer;
 use crate::registry::{Protocol, Refusal, Registry};
@@ -93,7 +93,11 @@ impl Route {
             let Some(writer) = writer else { continue };
             let tiler = writer.closer.clone();
             let parting = self.feed(writer, peer.is_some()).await;
+            // After a pause of this process. Another tiler records the rest, which is too old to go live.
+            let has_rest =
+                parting.taken.is_some_and(|it| it < self.tail.end) && self.admission.records();
             let may_move = [NO_ROOM, link::LOST].contains(&&*parting.reason)
+                || (parting.reason == REPLACED && has_rest && parting.taken != taken)
                 || (peer.is_some() && parting.reason == DRAINING);
             if !may_move {
                 return parting.reason;

@@ -24,8 +24,14 @@ impl Service {
     }
 
     fn pool<const N: usize>(&self, cores: [u32; N]) -> [Ingest; N] {
+        self.pool_with(cores, 10)
+    }
+
+    /// One whose calls wait for their cameras for so long.
+    fn pool_with<const N: usize>(&self, cores: [u32; N], wait_s: u32) -> [Ingest; N] {
         let start = |nth| {
-            let more = format!("--cores {} --set ingest.reconnect_timeout=10000ms", cores[nth]);
+            let more =
+                format!("--cores {} --set ingest.reconnect_timeout={wait_s}000ms", cores[nth]);
             self.ingest_with(&format!("ingest{nth}"), &more)
         };
         let pool: [Ingest; N] = std::array::from_fn(start);
@@ -115,7 +121,7 @@ fn a_call_outlives_tilers_that_die_or_hang_on_one_connection_of_its_camera() {
 fn a_front_that_wakes_from_a_pause_does_not_take_the_call_from_its_cameras_new_connection() {
     let service = Service::new();
     let ([old, new, tiler, spare], key) =
-        (service.pool([0, 0, 8, 4]), service.recorded_key("site"));
+        (service.pool_with([0, 0, 8, 4], 600), service.recorded_key("site"));
     let stale = camera(PATTERN, &old.url("rtmp", &key));
     tiler.saves_more("site");
     old.process.signal(Signal::STOP);
@@ -125,7 +131,12 @@ fn a_front_that_wakes_from_a_pause_does_not_take_the_call_from_its_cameras_new_c
     old.process.signal(Signal::CONT);
     assert!(complaint(stale).contains("a newer connection"));
     tiler.saves_more("site");
-    assert!(pushing.is_running() && spare.status()["calls"]["site"].is_null());
+    let rest = || spare.status()["calls"]["site"].clone();
+    eventually("what it held is recorded", || {
+        rest()["state"] == "ended" && rest()["saved"].as_u64() > Some(30)
+    });
+    tiler.saves_more("site");
+    assert!(pushing.is_running());
 }
 
 #[test]
