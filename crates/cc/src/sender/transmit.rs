@@ -58,7 +58,7 @@ impl<T: Clone> Sender<T> {
             self.last_progress = now;
         }
         let runs = runs.into_iter();
-        let (count, mut runs) = (runs.size_hint().0, runs.filter(|(_, run)| run.len > 0));
+        let (count, mut runs) = (runs.size_hint().0, runs.filter(|it| it.1.len > 0).peekable());
         let Some((mut unit, mut rest)) = runs.next() else { return };
         let (max_bytes, pace) = (net.max_datagram(conn).clamp(256, JUMBO_MTU_BYTES), self.pace());
         let mut media = Media::empty(0);
@@ -93,6 +93,9 @@ impl<T: Clone> Sender<T> {
             }
             // The next packet's bytes can come from memory while this one is being written.
             rest.prefetch(max_bytes);
+            if let Some((_, next)) = runs.peek() {
+                next.prefetch(max_bytes.saturating_sub(rest.len as usize));
+            }
             self.transmit(now, max_bytes - free, &media, pace, conn, net);
         }
         self.end_burst(now);
