@@ -10,6 +10,7 @@
 #![allow(unsafe_code)]
 
 use std::collections::VecDeque;
+use std::mem::replace;
 
 const LINE_BYTES: usize = 64;
 
@@ -34,6 +35,17 @@ pub fn prefetch_queue<T>(queue: &VecDeque<T>) {
     prefetch(back);
 }
 
+/// Yields each item only after the two that follow it have been given to `fetch`, which
+/// prefetches what they point to. Their cache misses then overlap with the work on this one.
+pub fn ahead<T>(
+    items: impl IntoIterator<Item = T>,
+    fetch: impl FnMut(&T),
+) -> impl Iterator<Item = T> {
+    let mut items = items.into_iter().inspect(fetch).fuse();
+    let (mut first, mut second) = (items.next(), items.next());
+    std::iter::from_fn(move || replace(&mut first, replace(&mut second, items.next())))
+}
+
 #[inline]
 fn lines(start: *const i8, bytes: usize) {
     let mut line = start.addr() & !(LINE_BYTES - 1);
@@ -52,3 +64,19 @@ fn hint(line: *const i8) {
 
 #[cfg(not(target_arch = "x86_64"))]
 fn hint(_: *const i8) {}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn every_item_comes_in_order_and_after_the_next_two_were_fetched() {
+        for count in 0..6 {
+            let fetched = Cell::new(0);
+            let items = ahead(0..count, |it| fetched.set(it + 1)).map(|it| (it, fetched.get()));
+            assert!(items.eq((0..count).map(|it| (it, count.min(it + 3)))));
+        }
+    }
+}

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use crossbeam_channel::{Receiver, Sender};
 use panorelay_proto::call::CallName;
+use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::recording::CameraId;
 use panorelay_proto::unit::Unit;
 use panorelay_proto::units::{Time, TimeDelta};
@@ -118,6 +119,7 @@ pub(crate) fn start(
             }
         }
         for (call, camera, units) in tapped.try_iter().take(tapped.len()) {
+            units.iter().for_each(|unit| prefetch(&**unit));
             recorder.record_all(now, &call, camera, units);
         }
         recorder.exchange(now, net);

@@ -7,6 +7,8 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
+use panorelay_proto::prefetch::{ahead, prefetch};
+
 use crate::recording::record::Encoded;
 
 const BLOCK_BYTES: usize = 4096;
@@ -65,7 +67,9 @@ impl Tail {
         buffer.resize(start, 0);
         buffer.extend_from_slice(&self.bytes);
         let mut offset = self.end - self.bytes.len() as u64;
-        for mut slice in records.iter().flat_map(Encoded::slices) {
+        let slices = records.iter().flat_map(Encoded::slices);
+        let fetch = |slice: &&[u8]| prefetch(&slice[..slice.len().min(BLOCK_BYTES)]);
+        for mut slice in ahead(slices, fetch) {
             while let Some((part, rest)) =
                 slice.split_at_checked(start + CHUNK_BYTES - buffer.len())
             {

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::sync::Mutex;
 
+use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::recording::{Key, Manifest, RecordedFrame};
 use panorelay_proto::unit::Frame;
 
@@ -74,6 +75,7 @@ impl Dirty {
 
     fn write(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
         for frame in std::mem::take(&mut self.frames) {
+            frame.units.iter().for_each(|unit| prefetch(&**unit));
             self.offsets.push((frame.frame, self.bytes));
             self.contents.push(Contents::of(&frame));
             self.append(&Record::Frame(frame));
