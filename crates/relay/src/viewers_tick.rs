@@ -5,9 +5,11 @@ use panorelay_cc::filter::Selection;
 use panorelay_proto::access::Right;
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::ConnId;
+use panorelay_proto::prefetch::{ahead, prefetch};
 use panorelay_proto::room::Role;
 use panorelay_proto::units::Rate;
 use panorelay_proto::wire::Constraints;
+use rustc_hash::FxHashMap;
 
 use super::context::Context;
 use super::cpu;
@@ -22,6 +24,7 @@ use super::subscribers::Subscribers;
 use super::viewers::{Viewers, tell};
 use crate::admission::base_reservation;
 use crate::admission::params::params;
+use crate::feed::Feed;
 use crate::params::cpu::params as cpu_params;
 
 /// What has been counted so far in one tick.
@@ -136,7 +139,7 @@ impl Viewers {
             let stake = cache.map_or(Stake::Tiles, |it| base_stake(it, &cx.shard.members));
             tally.usage.calls.entry(call.clone()).or_default().stake = stake;
         }
-        for (&conn, session) in &mut self.sessions {
+        for (&conn, session) in prefetched(&mut self.sessions) {
             let subscribers = self.by_call.get_mut(&session.call).filter(|_| session.admitted);
             if session.is_gone(cx.now) {
                 cx.close(conn);
@@ -253,6 +256,21 @@ impl Tally {
             feed.add_wanted(cache, self.cap, &mut counted.watched.wanted);
         }
     }
+}
+
+/// Each session, once what the tick reads of it is in the CPU's cache. Each stage follows one pointer.
+fn prefetched(
+    sessions: &mut FxHashMap<ConnId, Box<ViewerSession>>,
+) -> impl Iterator<Item = (&ConnId, &mut Box<ViewerSession>)> {
+    let of_feed = |fetch: fn(&Feed)| {
+        move |(_, session): &(&ConnId, &mut Box<ViewerSession>)| {
+            session.feed.as_deref().into_iter().for_each(fetch);
+        }
+    };
+    let sessions = ahead(sessions, |(_, session)| prefetch::<ViewerSession>(session));
+    let sessions = ahead(sessions, of_feed(prefetch));
+    let sessions = ahead(sessions, of_feed(Feed::prefetch_demand));
+    ahead(sessions, of_feed(Feed::prefetch_watched))
 }
 
 /// Reports what has changed of a call's seats, and counts the room that is kept for absent viewers.

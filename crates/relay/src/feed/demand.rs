@@ -6,6 +6,7 @@
 use std::cell::LazyCell;
 
 use panorelay_proto::cache::Cache;
+use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::unit::{Level, Track, Tracks};
 use panorelay_proto::units::Rate;
 
@@ -13,6 +14,16 @@ use super::Feed;
 use super::plan::offers::{has_stopped, is_too_fine};
 
 impl Feed {
+    /// Prefetches what [`Self::demand`] reads.
+    pub fn prefetch_demand(&self) {
+        self.flow.as_deref().into_iter().for_each(prefetch);
+    }
+
+    /// Prefetches what [`Self::watched`] reads beyond that.
+    pub fn prefetch_watched(&self) {
+        self.flow.iter().for_each(|flow| prefetch(&flow.plan.requests[..]));
+    }
+
     /// Adds the tracks above the low level that it may want, whether or not they are being sent. `cap` is
     /// its share of the relay's egress.
     ///
