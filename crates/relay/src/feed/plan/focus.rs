@@ -63,7 +63,7 @@ impl Focus {
             let is_held = level <= self.level;
             // The estimate of a bandwidth is far steadier than the number of tiles that are looked at.
             let (bandwidth, hysteresis) =
-                if is_held { (link.present, params.hysteresis) } else { (link.lasting, 0.0) };
+                if is_held { (link.present, params.hysteresis) } else { (link.for_rises, 0.0) };
             // Parity comes and goes, and is no reason to change the level.
             let bandwidth = bandwidth * it.gross_gain;
             let [all_bits, lacking_bits] = keyframe_bits(it, items, level);

@@ -14,8 +14,6 @@ use super::situation::{Situation, Weights};
 
 /// A tile with less than this share of itself in the viewport may be wholly outside it.
 pub const SURELY_SEEN: f32 = 0.125;
-/// The keyframes and reference frames of a track are about this share of its bits.
-const REFERENCE_SHARE: f32 = 0.7;
 
 /// One tile, while its level is being chosen.
 #[derive(Clone, Copy, Debug)]
@@ -36,8 +34,6 @@ pub struct Budget {
     /// The most bits a second that can be sent, which only the lowest level may count on.
     pub peak: f32,
     pub is_resting: bool,
-    /// What the headers of one track's units add.
-    pub header_bitrate: f32,
     /// The bits a second that are spoken for.
     pub bitrate: f32,
 }
@@ -130,14 +126,10 @@ impl Item {
     fn add_steps(&self, item: usize, focus: Level, budget: &Budget, steps: &mut Steps) {
         let (mut from, mut below) =
             (None, Offer { error: self.offers.base_error, ..Offer::default() });
-        let (mut efficiency, is_in_view) = (f32::INFINITY, self.is_in_view());
+        let mut efficiency = f32::INFINITY;
         for to in Level::ALL {
-            let Some(mut offer) = self.offers.levels[to.index()] else { continue };
+            let Some(offer) = self.offers.levels[to.index()] else { continue };
             let (need, is_held) = (self.need(from.is_none(), to, focus), self.held >= Some(to));
-            offer.bitrate = match is_in_view {
-                true => offer.bitrate + budget.header_bitrate,
-                false => offer.bitrate * REFERENCE_SHARE,
-            };
             let bitrate = offer.bitrate - below.bitrate;
             let look = if need == Need::Spare { 0.0 } else { self.look() };
             let weight = look + self.weight(from.is_none(), is_held, budget);

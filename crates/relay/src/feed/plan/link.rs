@@ -16,8 +16,8 @@ const UNSTEADY_FOR: TimeDelta = TimeDelta::ms(20_000);
 #[derive(Clone, Copy, Debug)]
 pub struct Bandwidth {
     pub present: f32,
-    /// The least since the last plan, or since a rise that is more than noise.
-    pub lasting: f32,
+    /// What a rise of the focus may count on. That is less than `present` on a short relay.
+    pub for_rises: f32,
     /// The least over `trust_after`, and 0 just after a fall.
     pub trusted: f32,
     /// Whether it has fallen lately, and so may well fall again.
@@ -27,7 +27,6 @@ pub struct Bandwidth {
 /// The recent history of a link's bandwidth.
 #[derive(Debug)]
 pub struct LinkHistory {
-    lasting: Rate,
     least: WindowedMin<Rate>,
     most: WindowedMin<Reverse<Rate>>,
     unsteady_until: Time,
@@ -38,17 +37,11 @@ pub struct LinkHistory {
 impl LinkHistory {
     pub fn new(now: Time, ample: Rate) -> Self {
         Self {
-            lasting: Rate::UNLIMITED,
             least: WindowedMin::new(params().trust_after),
             most: WindowedMin::new(params().trust_after),
             unsteady_until: now,
             ample,
         }
-    }
-
-    /// Takes in a bandwidth for which no new plan is made.
-    pub fn note(&mut self, bandwidth: Rate) {
-        self.lasting = self.lasting.min(bandwidth);
     }
 
     /// Takes in the present bandwidth. One that is only a guess is not held against the link, and is
@@ -63,11 +56,10 @@ impl LinkHistory {
         if has_fallen {
             self.unsteady_until = now + UNSTEADY_FOR;
         }
-        let noted = std::mem::replace(&mut self.lasting, Rate::UNLIMITED).min(bandwidth);
         let least = self.least.get().unwrap_or(bandwidth).0 as f32;
         Bandwidth {
             present: bandwidth.0 as f32,
-            lasting: if noted * FALL < bandwidth { bandwidth } else { noted }.0 as f32,
+            for_rises: bandwidth.0 as f32,
             trusted: if has_fallen { 0.0 } else { least },
             is_unsteady: now < self.unsteady_until,
         }

@@ -45,8 +45,6 @@ pub(super) use self::situation::Situation;
 /// A plan is kept while the forecast stays the same and the bandwidth within `hysteresis`, but for no
 /// longer than this. It would cost as much as a burst to make one for each.
 const LONGEST_KEPT: TimeDelta = TimeDelta::ms(200);
-/// About what a small unit takes on the wire beside its own bytes.
-const UNIT_HEADER_BYTES: usize = 16;
 /// Weighing and ranking a tile takes as long as so many steps along a chain.
 const ITEM_STEPS: u64 = 60;
 
@@ -121,7 +119,7 @@ impl Plan {
                 && it.forecast.is_like(&forecast)
                 && (steady - bandwidth).0.abs() <= (bandwidth * f64::from(params().hysteresis)).0
         }) {
-            return self.link.note(steady);
+            return;
         }
         let mut link = self.link.observe(it.now, steady, it.is_measured);
         link.present = it.bandwidth.min(it.cap * f64::from(params().share_keep)).0 as f32;
@@ -209,7 +207,6 @@ fn budget(it: &Situation<'_>, link: Bandwidth) -> Budget {
         weights: it.weights(),
         peak: it.bandwidth.min(it.cap).0 as f32,
         is_resting: it.forecast.is_resting(),
-        header_bitrate: Rate::of(UNIT_HEADER_BYTES, it.cache.take().frame_interval()).0 as f32,
         bitrate: bitrate(Track::BASE) + bitrate(Track::SOUND),
     }
 }

@@ -41,7 +41,7 @@ pub struct TurnEnd {
 
 impl TurnEnd {
     /// How far from it its vote has fallen by half.
-    pub fn width_deg(self) -> f32 {
+    fn width_deg(self) -> f32 {
         (VOTE_SPREADS * self.spread_deg).hypot(sector_deg())
     }
 }

@@ -188,14 +188,9 @@ impl Predictor {
     }
 
     /// Where and when a turn toward the crowd's target will stop, and the spread of that place.
-    fn stop_at_target(&mut self) -> Option<(Stop, f32)> {
+    fn stop_at_target(&self) -> Option<(Stop, f32)> {
         let (speed, View { gaze, at, velocity_deg_s, .. }) = (self.speed_deg_s, self.view);
         let target = self.target.filter(|_| speed > BLUR_DEG_S)?;
-        let end = self.turn_end();
-        let apart_deg = end.gaze.length_deg(end.gaze.offset_deg(target.gaze));
-        if end.spread_deg < target.spread_deg || apart_deg > 2.0 * end.width_deg() {
-            return None;
-        }
         let offset = gaze.offset_deg(target.gaze);
         let needs_s = gaze.length_deg(offset) / speed;
         let astray = [0, 1].map(|axis| velocity_deg_s[axis] - offset[axis] / needs_s);
