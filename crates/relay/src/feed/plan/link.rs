@@ -22,6 +22,8 @@ pub struct Bandwidth {
     pub trusted: f32,
     /// Whether it has fallen lately, and so may well fall again.
     pub is_unsteady: bool,
+    /// Whether it is unsteady, or too new to have shown that it is not.
+    pub may_fall: bool,
 }
 
 /// The recent history of a link's bandwidth.
@@ -29,6 +31,7 @@ pub struct Bandwidth {
 pub struct LinkHistory {
     least: WindowedMin<Rate>,
     most: WindowedMin<Reverse<Rate>>,
+    began: Time,
     unsteady_until: Time,
     /// No plan can use more than this, so what the bandwidth does above it is no fall.
     ample: Rate,
@@ -39,6 +42,7 @@ impl LinkHistory {
         Self {
             least: WindowedMin::new(params().trust_after),
             most: WindowedMin::new(params().trust_after),
+            began: now,
             unsteady_until: now,
             ample,
         }
@@ -62,6 +66,8 @@ impl LinkHistory {
             for_rises: bandwidth.0 as f32,
             trusted: if has_fallen { 0.0 } else { least },
             is_unsteady: now < self.unsteady_until,
+            may_fall: now < self.unsteady_until
+                || (now - self.began < UNSTEADY_FOR && bandwidth < self.ample),
         }
     }
 }

@@ -137,7 +137,7 @@ impl Plan {
         self.levels.extend(items.iter().filter_map(|it| Some((it.attention.tile, it.level?))));
 
         let urgent = self.focus.urgent_level(it.now);
-        let context = request::Context { situation: it, urgent, is_unsteady: link.is_unsteady };
+        let context = request::Context { situation: it, urgent, link };
         self.requests.clear();
         for item in &items {
             request::add(item, &context, &mut self.requests);

@@ -4,12 +4,13 @@
 //! apparent tardiness cost rule (Vepsalainen and Morton, 1987).
 
 use panorelay_proto::sphere::Tile;
-use panorelay_proto::unit::{Level, Track, UnitId};
+use panorelay_proto::unit::{Level, Track, USUAL_CHAIN_FRAMES, UnitId};
 use panorelay_proto::units::TimeDelta;
 
 use super::attention::{Attention, TilePoints};
 use super::gaze::Forecast;
 use super::knapsack::Item;
+use super::link::Bandwidth;
 use super::offers::is_usable;
 use super::params::params;
 use super::situation::Situation;
@@ -71,8 +72,7 @@ pub struct Context<'a> {
     pub situation: &'a Situation<'a>,
     /// The level at which a tile that is looked at goes before all else.
     pub urgent: Level,
-    /// Whether the link may well fall.
-    pub is_unsteady: bool,
+    pub link: Bandwidth,
 }
 
 /// Adds a tile's requests: for the focus, for the viewport, and for whatever it gets beyond those.
@@ -95,7 +95,7 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) 
     let is_served = add_for_focus(item, level, context, requests) >= cover.max(f32::MIN_POSITIVE);
 
     let lowest = item.offers.nearest(Level::Low).unwrap_or(level);
-    let first = if context.is_unsteady { lowest } else { quickest(item, level, it) };
+    let first = if context.link.is_unsteady { lowest } else { quickest(item, level, it) };
     if level > lowest && !is_served {
         requests.push(request(level, Purpose::Continue, cover));
     }
@@ -105,9 +105,18 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) 
     if level > first && !is_served {
         requests.push(request(level, Purpose::Improve, optional));
     }
-    if level > lowest && context.is_unsteady {
+    if level > lowest && is_fallback_worthwhile(item, lowest, context) {
         requests.push(request(lowest, Purpose::Prefetch, optional));
     }
+}
+
+/// Whether the chain into a tile's `lowest` level is kept short, in case the link falls. A keyframe that
+/// lasts long is sent ahead anyway, and the rest of its chain is small.
+fn is_fallback_worthwhile(item: &Item, lowest: Level, context: &Context<'_>) -> bool {
+    let (it, link) = (context.situation, context.link);
+    let [last, next] = it.cache.keyframes(Track::of(item.attention.tile, lowest));
+    let is_looked_at = item.look() >= params().ready_share && !it.is_slow_device();
+    (link.is_unsteady || (link.may_fall && is_looked_at)) && next - last <= USUAL_CHAIN_FRAMES
 }
 
 /// Adds the requests for as long as a tile may be looked at. Returns their worth if they ask for

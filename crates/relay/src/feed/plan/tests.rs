@@ -226,6 +226,20 @@ fn a_link_that_swings_far_above_the_whole_sphere_is_planned_for_like_a_steady_on
 }
 
 #[test]
+fn the_focuss_low_chains_are_kept_short_until_a_link_has_proved_steady() {
+    let is_kept = |viewer: &Viewer| {
+        let fallback = (FOCUS[0], Low, Purpose::Prefetch);
+        viewer.plan.requests.iter().any(|it| (it.tile, it.level, it.purpose) == fallback)
+    };
+    for (interval, expected) in [(32, [true, false, true]), (512, [false; 3])] {
+        let mut viewer = Viewer::new(Limits::default());
+        viewer.add_keyframes(interval, 10_000);
+        let periods = [(25.0, 3000), (25.0, 20_000), (12.0, 3000)];
+        assert_eq!(periods.map(|(mbps, ms)| is_kept(viewer.watch(mbps, ms))), expected);
+    }
+}
+
+#[test]
 fn only_tracks_that_the_camera_sends_are_asked_for() {
     let mut viewer = Viewer::new(Limits::default());
     viewer.describe(|tile, level, info| {
