@@ -73,7 +73,9 @@ impl Booker<'_> {
         for &Entry { booking, needed } in entries {
             if let Some(from) = from.filter(|_| needed <= last) {
                 let frames = booking.frames & window.bits_from(from);
-                self.cancel_below(booking.track, frames);
+                // A lower level goes on for a moment, in case the chain loses a packet.
+                let overlap = window.frames_in(params().quick_entry);
+                self.cancel_below(booking.track, frames & window.bits_from(from + overlap));
                 self.book(Booking { frames: 0, ..booking }, frames);
             } else {
                 // A chain that takes longer than the playout delay must still be begun.
