@@ -31,7 +31,7 @@ panorelay_proto::params! {
         /// wherever the view turns.
         focus_fill: f32 = 0.725,
         /// How often each tile of the focus is replaced by one that must be entered, each second.
-        entry_rate: f32 = 0.22,
+        entry_rate: f32 = 0.4,
         /// `focus_fill` where the camera measures errors. Tiles then rise above that level by their worth.
         measured_focus_fill: f32 = 0.39,
         /// How much of it may be filled once the viewport is covered too, and what may be looked at next.
@@ -51,6 +51,8 @@ panorelay_proto::params! {
         /// What it is worth that a tile in the viewport does not show the base. A tile that is as likely as
         /// not to be looked at is worth 0.5, and must go first.
         cover_worth: f32 = 0.25,
+        /// The least `cover_worth` in a narrow view, where each tile beside the focus is a larger part of it.
+        narrow_cover_worth: f32 = 0.42,
         /// `cover_worth` where the camera measures errors: real footage has a far smaller base.
         measured_cover_worth: f32 = 0.55,
         /// What the view a second or two from now counts for, where the camera measures errors.

@@ -7,7 +7,7 @@ use panorelay_proto::sphere::Tile;
 use panorelay_proto::unit::{Level, Track, USUAL_CHAIN_FRAMES, UnitId};
 use panorelay_proto::units::TimeDelta;
 
-use super::attention::{Attention, TilePoints};
+use super::attention::{Attention, TilePoints, is_narrow};
 use super::gaze::Forecast;
 use super::knapsack::Item;
 use super::link::Bandwidth;
@@ -91,7 +91,8 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) 
         return requests.push(request(level, Purpose::Prefetch, worth));
     }
     let optional = share[0].max(share[1]) * params.optional_worth;
-    let cover = it.weights().cover * (item.seen() / WELL_SEEN).min(1.0) * dwell;
+    let least = if is_narrow(it.view.fov_deg) { params.narrow_cover_worth } else { 0.0 };
+    let cover = it.weights().cover.max(least) * (item.seen() / WELL_SEEN).min(1.0) * dwell;
     let is_served = add_for_focus(item, level, context, requests) >= cover.max(f32::MIN_POSITIVE);
 
     let lowest = item.offers.nearest(Level::Low).unwrap_or(level);
