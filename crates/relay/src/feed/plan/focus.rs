@@ -17,6 +17,8 @@ pub struct Focus {
     pub level: Level,
     /// About what the viewer would take of a link without limit.
     pub appetite: Rate,
+    /// The level that would fit after a deep fall of the link.
+    pub fallback: Level,
     began: Time,
     /// The level before it last rose, and until when that is still sent first.
     before_rise: (Level, Time),
@@ -33,6 +35,7 @@ impl Focus {
         Self {
             level: Level::Low,
             appetite,
+            fallback: Level::Low,
             began: now,
             before_rise: (Level::Low, now),
             affordable_since: [now; 3],
@@ -86,6 +89,8 @@ impl Focus {
             self.before_rise = (self.urgent_level(it.now), it.now + params.rise_takes);
         }
         self.level = chosen;
+        let keeps_middle = bitrate(widest, Level::Middle) <= link.present * params.fallback_fill;
+        self.fallback = if keeps_middle { Level::Middle } else { Level::Low };
         self.appetite = Rate(bitrate(2.0 * widest.max(looked), Level::Top) as i64);
     }
 

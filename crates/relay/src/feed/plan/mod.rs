@@ -137,7 +137,8 @@ impl Plan {
         self.levels.extend(items.iter().filter_map(|it| Some((it.attention.tile, it.level?))));
 
         let urgent = self.focus.urgent_level(it.now);
-        let context = request::Context { situation: it, urgent, link };
+        let context =
+            request::Context { situation: it, urgent, fallback: self.focus.fallback, link };
         self.requests.clear();
         for item in &items {
             request::add(item, &context, &mut self.requests);

@@ -30,6 +30,8 @@ panorelay_proto::params! {
         /// How much of the link, headers and parity included, may go to one level for the whole focus,
         /// wherever the view turns.
         focus_fill: f32 = 0.725,
+        /// A level whose focus takes no more of the link would still fit after a deep fall.
+        fallback_fill: f32 = 0.2,
         /// How often each tile of the focus is replaced by one that must be entered, each second.
         entry_rate: f32 = 0.4,
         /// `focus_fill` where the camera measures errors. Tiles then rise above that level by their worth.

@@ -72,6 +72,8 @@ pub struct Context<'a> {
     pub situation: &'a Situation<'a>,
     /// The level at which a tile that is looked at goes before all else.
     pub urgent: Level,
+    /// The level that such a tile would have after a deep fall of the link.
+    pub fallback: Level,
     pub link: Bandwidth,
 }
 
@@ -106,18 +108,22 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) 
     if level > first && !is_served {
         requests.push(request(level, Purpose::Improve, optional));
     }
-    if level > lowest && is_fallback_worthwhile(item, lowest, context) {
-        requests.push(request(lowest, Purpose::Prefetch, optional));
+    if let Some(fallback) = fallback(item, context).filter(|&it| it < level) {
+        requests.push(request(fallback, Purpose::Prefetch, optional));
     }
 }
 
-/// Whether the chain into a tile's `lowest` level is kept short, in case the link falls. A keyframe that
-/// lasts long is sent ahead anyway, and the rest of its chain is small.
-fn is_fallback_worthwhile(item: &Item, lowest: Level, context: &Context<'_>) -> bool {
+/// The level whose chain is kept short in case the link falls, if any. A keyframe that lasts long is
+/// sent ahead anyway, and the rest of its chain is small.
+fn fallback(item: &Item, context: &Context<'_>) -> Option<Level> {
     let (it, link) = (context.situation, context.link);
-    let [last, next] = it.cache.keyframes(Track::of(item.attention.tile, lowest));
     let is_looked_at = item.look() >= params().ready_share && !it.is_slow_device();
-    (link.is_unsteady || (link.may_fall && is_looked_at)) && next - last <= USUAL_CHAIN_FRAMES
+    if !(if is_looked_at { link.may_fall } else { link.is_unsteady }) {
+        return None;
+    }
+    let level = item.offers.nearest(if is_looked_at { context.fallback } else { Level::Low })?;
+    let [last, next] = it.cache.keyframes(Track::of(item.attention.tile, level));
+    (next - last <= USUAL_CHAIN_FRAMES).then_some(level)
 }
 
 /// Adds the requests for as long as a tile may be looked at. Returns their worth if they ask for

@@ -240,6 +240,16 @@ fn the_focuss_low_chains_are_kept_short_until_a_link_has_proved_steady() {
 }
 
 #[test]
+fn the_middle_level_is_the_fallback_where_it_would_fit_even_after_a_deep_fall() {
+    let fallbacks = [20.0, 40.0].map(|mbps| {
+        let mut viewer = Viewer::new(Limits::default());
+        let mut requests = viewer.watch(mbps, 1000).plan.requests.iter();
+        requests.find(|it| (it.tile, it.purpose) == (FOCUS[0], Purpose::Prefetch)).unwrap().level
+    });
+    assert_eq!(fallbacks, [Low, Middle]);
+}
+
+#[test]
 fn only_tracks_that_the_camera_sends_are_asked_for() {
     let mut viewer = Viewer::new(Limits::default());
     viewer.describe(|tile, level, info| {
