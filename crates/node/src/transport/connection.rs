@@ -30,6 +30,8 @@ const LINGER: TimeDelta = TimeDelta::secs(1.0);
 const CLOSING: TimeDelta = TimeDelta::ms(500);
 /// What fits any path, for when the peer has yet to say.
 const SAFE_DATAGRAM_BYTES: usize = 1100;
+/// How many of a connection's first flights with messages have their first packet sent twice.
+const REPEATED_FLIGHTS: u8 = 2;
 /// HTTP/3's code for no error, which native peers use too.
 const NO_ERROR: u32 = 0x100;
 
@@ -67,6 +69,10 @@ pub(super) struct Connection {
     stream: Stream,
     /// Whether `stream` may have whole messages.
     readable: bool,
+    /// What is left of [`REPEATED_FLIGHTS`].
+    repeats: u8,
+    /// Whether it has yet to send a client's last flight of the handshake.
+    is_finishing: bool,
     is_browser: bool,
     browser: Option<Box<Session>>,
 }
@@ -95,6 +101,8 @@ impl Connection {
             expires: now + HANDSHAKE_TIMEOUT,
             stream,
             readable: false,
+            repeats: REPEATED_FLIGHTS,
+            is_finishing: false,
             is_browser: false,
             browser: None,
         };
@@ -157,10 +165,16 @@ impl Connection {
 
     /// Sends all that quinn has to send.
     pub fn transmit(&mut self, now: Time, buffer: &mut Vec<u8>, sink: Sink<'_>) {
-        if self.stream.has_new_messages() {
+        let has_messages = self.stream.has_new_messages();
+        if has_messages {
             self.stream.write(&mut self.quic, false);
         }
-        self.path.transmit(now, &mut self.quic, buffer, sink);
+        let is_awaited =
+            std::mem::take(&mut self.is_finishing) || (has_messages && self.established);
+        // No later packet shows the loss of a first request or its answer, and QUIC's first timeout is three RTTs.
+        let is_repeated = is_awaited && self.repeats > 0;
+        self.repeats -= u8::from(is_repeated);
+        self.path.transmit(now, &mut self.quic, is_repeated, buffer, sink);
         self.timeout = self.quic.poll_timeout().map_or(Time::NEVER, clock::time);
     }
 
@@ -261,7 +275,7 @@ impl Connection {
         } else if self.quic.side().is_client() {
             self.stream.id = self.quic.streams().open(Dir::Bi);
         }
-        self.established = true;
+        (self.established, self.is_finishing) = (true, self.quic.side().is_client());
         Ok(())
     }
 

@@ -101,11 +101,12 @@ impl Path {
         }
     }
 
-    /// Sends all that quinn has to send.
+    /// Sends all that quinn has to send, and the first packet twice if it `repeats_first`.
     pub fn transmit(
         &mut self,
         now: Time,
         quic: &mut quinn_proto::Connection,
+        mut repeats_first: bool,
         buffer: &mut Vec<u8>,
         sink: Sink<'_>,
     ) {
@@ -117,6 +118,9 @@ impl Path {
                 self.kind == PacketPath::Quinn || self.seal_for_quinn(buffer, packet_bytes, to);
             if is_worth_sending && self.may_send(to, buffer.len()) {
                 sink(Burst { to, local_ip, bytes: buffer, packet_bytes });
+                if std::mem::take(&mut repeats_first) && self.may_send(to, packet_bytes) {
+                    sink(Burst { to, local_ip, bytes: &buffer[..packet_bytes], packet_bytes });
+                }
             }
             buffer.clear();
         }

@@ -10,7 +10,7 @@ use panorelay_proto::wire::{
 };
 
 use super::PATH;
-use crate::world::{CLIENT, SECOND, SERVER, World, datagram, message_of};
+use crate::world::{CLIENT, ONE_WAY, SECOND, SERVER, World, datagram, message_of};
 
 /// A viewer's traffic: a burst of 16 down and a report up, 60 times a second.
 fn stream(world: &mut World, up: ConnId, down: ConnId, rounds: usize) {
@@ -37,6 +37,24 @@ fn messages_sent_before_opening_arrive_in_order_through_loss() {
     world.run(SECOND * 8.0);
     assert_eq!(world.probe(client).opened, [up]);
     assert!(world.probe(SERVER).messages == messages);
+}
+
+#[test]
+fn no_single_lost_packet_after_the_handshake_delays_the_first_answer() {
+    for lost in 0..12 {
+        let mut world = World::new(PATH, Identity::self_signed(), "127.0.0.1:1");
+        let (client, up) = world.dial(Trust::loopback());
+        world.act(client, |net| net.send(up, Message::Waiting));
+        world.run(ONE_WAY * 1.5);
+        let mut numbers = 0..;
+        world.loses = Box::new(move |_, _| numbers.next() == Some(lost));
+        world.run(ONE_WAY * 2.0);
+        assert_eq!(world.probe(SERVER).messages, [Message::Waiting], "packet {lost}");
+        let down = world.probe(SERVER).opened[0];
+        world.act(SERVER, |net| net.send(down, Message::Leave));
+        world.run(ONE_WAY * 1.5);
+        assert_eq!(world.probe(client).messages, [Message::Leave], "packet {lost}");
+    }
 }
 
 #[test]
