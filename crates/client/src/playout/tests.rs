@@ -274,6 +274,30 @@ fn the_picture_slows_down_before_it_stands_and_a_short_gap_does_not_slow_it() {
 }
 
 #[test]
+fn at_a_low_frame_rate_a_large_unit_that_arrives_just_in_time_does_not_slow_the_picture() {
+    let mut playout = Playout::new(Settings::default());
+    playout.begin(Take { fps: 1000.0 / 70.0, ..sample::take() });
+    let unit = |frame: Frame| {
+        let mut unit = sample::unit(Track::BASE, frame);
+        unit.header.captured = Time(i64::from(frame) * 70_000);
+        unit
+    };
+    let (mut whole, mut shown) = (0, Vec::new());
+    for ms in 0..4200 {
+        let (now, captured) = (Time(ms * 1000), ms as Frame / 70 + 1);
+        // Frame 50 takes 250 ms, and holds up those after it.
+        let is_held = (3500..3750).contains(&ms);
+        while whole < captured && !is_held {
+            let unit = unit(whole);
+            playout.on_fragment(now, &Fragment::of(&unit, 0, unit.header.size)).unwrap();
+            whole += 1;
+        }
+        shown.extend(playout.poll(now).map(|_| ms));
+    }
+    assert!(shown[40..].windows(2).all(|pair| pair[1] - pair[0] == 70), "{shown:?}");
+}
+
+#[test]
 fn after_an_underrun_the_first_new_frame_is_shown_at_once_and_the_buffer_refills() {
     let mut units = punctual(160);
     units.retain(|unit| !(60..96).contains(&unit.2));
