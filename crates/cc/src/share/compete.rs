@@ -124,6 +124,7 @@ mod tests {
             capacity,
             base_delay,
             rtt: base_delay * 2.0,
+            jitter: params().jitter,
             is_shared: true,
             dropping: Dropping::Unlikely,
             heeds_overload: false,

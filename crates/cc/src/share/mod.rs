@@ -7,6 +7,7 @@
 
 mod back_off;
 mod compete;
+mod feeds;
 mod interval;
 mod overload;
 mod path;
@@ -68,6 +69,8 @@ pub(crate) struct Controller {
     /// Until when a lasting queue is more likely a download's than many viewers', since we were using
     /// most of the link.
     sole_until: Time,
+    /// When other flows were last noticed on the link, unless that is long ago.
+    shared_at: Option<Time>,
     interval: Option<Interval>,
     /// The standing queue in the last interval.
     queue: TimeDelta,
@@ -119,6 +122,7 @@ impl Controller {
             usual_share: 1.0,
             settled_intervals: 0,
             sole_until: Time(i64::MIN),
+            shared_at: None,
             interval: None,
             queue: TimeDelta::ZERO,
             recent_queues: Default::default(),
@@ -275,7 +279,11 @@ impl Controller {
 
     /// Classifies an interval that has ended.
     fn observe(&mut self, interval: &Interval, path: &Path) {
-        let trust = if path.is_shared { (1.0 - self.share) * MEAN_OVER_MIN } else { 0.0 };
+        // The larger of two feeds notices the other only now and then, and must still see the same queue.
+        let is_recent = |at: &Time| interval.began - *at < params().compete_memory;
+        let remembered = self.shared_at.filter(|at| path.has_essentials() && is_recent(at));
+        self.shared_at = path.is_shared.then_some(interval.began).or(remembered);
+        let trust = if self.shared_at.is_some() { (1.0 - self.share) * MEAN_OVER_MIN } else { 0.0 };
         self.queue = interval.foreign_queue(trust);
         self.peak_delay.push(interval.began, -interval.max_delay);
         self.recent_queues.rotate_right(1);
@@ -352,6 +360,9 @@ impl Controller {
         growth *= if growth > 0.0 { favour } else { favour.recip() };
         if self.queue < params().jitter {
             growth += ACCELERATION * f64::from(self.calm_intervals.saturating_sub(CALM_INTERVALS));
+        }
+        if path.has_essentials() && !self.is_crowded {
+            growth = self.feeds_growth(growth, path);
         }
         if self.drain_intervals > 0 {
             growth = growth.min(0.0);

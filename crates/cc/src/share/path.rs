@@ -11,6 +11,8 @@ pub(crate) struct Path {
     pub capacity: Rate,
     pub base_delay: TimeDelta,
     pub rtt: TimeDelta,
+    /// How long it may hold a packet without any queue.
+    pub jitter: TimeDelta,
     /// Whether other flows are using the bottleneck, and whether it is dropping our packets.
     pub is_shared: bool,
     pub dropping: Dropping,

@@ -30,6 +30,25 @@ fn viewers_on_twice_the_base_of_a_camera_without_large_frames_keep_a_short_delay
     assert!(mean_age(&[1, 2], "busy", "mbps = [0.41, 0.47], rtt_ms = [20, 60]") < 400.0);
 }
 
+/// A fair share of the link just affords the middle level, and each feed's share wavers about that.
+#[test]
+fn a_few_viewers_on_one_link_keep_the_level_that_a_fair_share_affords() {
+    for (shared, mbps) in [(2, 16), (3, 24)] {
+        let report = run(&format!(
+            "name = 'few'
+            duration_s = 20
+            warmup_s = 6
+            cluster = {{ relays = 2, threads = 1, egress_mbps = 2000 }}
+            [[calls]]
+            viewers = 12
+            [[calls.audience]]
+            head = {{ model = 'wander', turn_ms = 2000 }}
+            link = {{ shared = {shared}, mbps = {mbps}, rtt_ms = [20, 60], jitter_ms = 3 }}"
+        ));
+        assert!(report.turns.all.within_150ms > 0.85, "{}", report.summary());
+    }
+}
+
 /// The camera is away, and their edge fails meanwhile. All then need a whole chain from a new one.
 const RETURNS: &str = "name = 'returns'
     duration_s = 20

@@ -51,6 +51,13 @@ fn our_own_kind_share_a_link_equally_with_a_short_queue() {
 }
 
 #[test]
+fn feeds_that_come_one_after_another_soon_have_equal_shares() {
+    let traces = one_after_another(&link(&[(0, 40.0)]), &mut [(); 3].map(|()| Ours::feed(1.0)));
+    let rates: Vec<_> = traces.iter().map(|trace| trace.mbps(6000..8000)).collect();
+    assert!(rates.iter().all(|&mbps| mbps > 11.0), "{rates:?}");
+}
+
+#[test]
 fn eight_senders_divide_a_link_that_falls_within_half_a_second() {
     let mut flows = [(); 8].map(|()| Ours::video(20.0, 0.08));
     let traces = one_after_another(&link(&[(0, 25.0), (15, 4.0)]), &mut flows);

@@ -52,7 +52,8 @@ impl Feed {
             view: self.predictor.view(),
             forecast,
             bandwidth: self.sender.payload_rate(),
-            gross_gain: (self.sender.rate() / self.sender.payload_rate().max(Rate(1))) as f32,
+            gross_gain: (self.sender.claimable_rate() / self.sender.payload_rate().max(Rate(1)))
+                as f32,
             cap,
             is_measured: self.sender.is_measured(),
         };
