@@ -30,7 +30,7 @@ pub use fec::{FecDecoder, Restored};
 pub use history::Run;
 pub use meter::Meter;
 pub use receiver::{FeedbackGaps, Receiver};
-pub use sender::Sender;
+pub use sender::{Padding, Sender};
 
 /// What IP, UDP and QUIC add to each datagram. Links count it, so rates here do too.
 const PACKET_OVERHEAD_BYTES: usize = 58;

@@ -17,8 +17,7 @@ const MAX_RANDOM_LOSS: f64 = 0.15;
 /// Tails are taken for dropped if more are lost than this multiple of the random loss, and this share beside.
 const SPREAD: f64 = 2.5;
 const STRAY_LOSS: f64 = 0.1;
-/// What passes is measured over between these times.
-const MIN_SPAN: TimeDelta = TimeDelta::ms(100);
+/// What passes is measured over at least a control interval, and at most this.
 const MAX_SPAN: TimeDelta = TimeDelta::ms(600);
 
 /// How much the latest losses say.
@@ -123,7 +122,8 @@ impl DropDetector {
             return None;
         }
         let span = packet.sent - self.began;
-        let passed = (span >= MIN_SPAN).then(|| Rate::of(self.delivered_bytes, span));
+        let passed =
+            (span >= params().control_interval).then(|| Rate::of(self.delivered_bytes, span));
         let is_flood = 3 * self.lost_bytes > 2 * self.delivered_bytes;
         if self.evidence == 0.0 || span > MAX_SPAN {
             (self.began, self.delivered_bytes, self.lost_bytes) = (packet.sent, 0, 0);

@@ -112,8 +112,8 @@ impl LinkModel {
     /// The highest rate that a policer or a small receive queue lets through.
     pub fn limit(&self, now: Time) -> Rate {
         let queue_bytes = self.receive_queue.capacity_bytes();
-        let readable =
-            queue_bytes.map_or(Rate::UNLIMITED, |it| Rate::of(it, params().receiver_pause));
+        // Any receiver may pause for as long as the usual jitter, and must lose nothing then.
+        let readable = queue_bytes.map_or(Rate::UNLIMITED, |it| Rate::of(it, params().jitter));
         self.policer.limit(now).min(readable)
     }
 

@@ -113,7 +113,7 @@ mod tests {
             reported += feedback.times.len() as u64;
             sender.on_feedback(now, &feedback);
             sender.follow_stream(now, socket);
-            sender.pad(now, 8, 1250, ConnId(0), &mut Wire(0));
+            sender.pad(now, crate::Padding { packets: 8, bytes: 1250 }, ConnId(0), &mut Wire(0));
             let share = sender.capacity() / LINK;
             range = [range[0].min(share), range[1].max(share)];
         }

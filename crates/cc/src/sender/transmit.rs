@@ -14,6 +14,22 @@ use crate::{JUMBO_MTU_BYTES, PACKET_OVERHEAD_BYTES};
 /// The last parity that covers a packet is numbered at most this much higher.
 const PARITY_REACH: u64 = (MAX_GROUP as u64 + 1) * Parity::GROUPS as u64;
 
+/// A train of packets that hold nothing, which measures a path.
+#[derive(Clone, Copy, Debug)]
+pub struct Padding {
+    /// How many there are.
+    pub packets: usize,
+    /// The size of each, with its headers.
+    pub bytes: usize,
+}
+
+impl Padding {
+    /// One packet, as small as can be, which only asks for feedback.
+    pub fn ping() -> Self {
+        Self { packets: 1, bytes: 0 }
+    }
+}
+
 impl<T: Clone> Sender<T> {
     /// Sends an empty packet if one is due. A loss shows only when a later packet arrives.
     pub fn probe(&mut self, now: Time, conn: ConnId, net: &mut dyn Net) {
@@ -27,18 +43,17 @@ impl<T: Clone> Sender<T> {
         }
     }
 
-    /// Sends a train of `packets` that hold nothing, each of `bytes` with its headers. Returns their numbers.
-    pub(crate) fn pad(
+    /// Sends a train of packets that hold nothing. Returns their numbers.
+    pub fn pad(
         &mut self,
         now: Time,
-        packets: usize,
-        bytes: usize,
+        train: Padding,
         conn: ConnId,
         net: &mut dyn Net,
     ) -> Range<u64> {
         let (first, pace) = (self.history.next_number(), self.pace());
-        let payload = bytes.saturating_sub(PACKET_OVERHEAD_BYTES).min(net.max_datagram(conn));
-        for _ in 0..packets {
+        let payload = train.bytes.saturating_sub(PACKET_OVERHEAD_BYTES).min(net.max_datagram(conn));
+        for _ in 0..train.packets {
             let mut media = Media::empty(self.history.next_number());
             media.padding = payload.saturating_sub(media.encoded_len()) as u16;
             self.transmit(now, media.encoded_len(), &media, pace, conn, net);

@@ -1,8 +1,8 @@
 //! The congestion window: how much may be sent now, and when more may.
 //!
 //! The sender replays its packets in flight through a link of its own rate, and has room for a
-//! burst when that modelled queue is nearly empty. This amounts to a congestion window of one
-//! bandwidth-delay product and one burst.
+//! burst when no more of that modelled queue is left than jitter may hide. This amounts to a
+//! congestion window of one bandwidth-delay product and one burst.
 
 use panorelay_proto::units::{Rate, Time, TimeDelta};
 
@@ -13,8 +13,6 @@ use crate::params::params;
 const MIN_BURST_BYTES: usize = 2500;
 /// However fast the link, a burst is no larger, so that it fits the receiver's socket buffer.
 const MAX_BURST_BYTES: usize = 256 << 10;
-/// The next burst is due when this much queue is left, so that the link does not idle.
-const REFILL_AT: TimeDelta = TimeDelta::ms(3);
 /// A burst must last for the enforced gap between bursts and this wait for the next feedback.
 const FEEDBACK_WAIT: TimeDelta = TimeDelta::ms(12);
 /// No burst is sent until this share of the burst length is free.
@@ -62,7 +60,7 @@ impl<T: Clone> Sender<T> {
         }
         // On a thin link the least burst is longer than a burst should be, and must not queue behind another.
         let is_thin = self.has_essentials() && rate.bytes_in(length) < MIN_BURST_BYTES;
-        if is_thin && drained_at - now > REFILL_AT + self.burst_gap {
+        if is_thin && drained_at - now > params().jitter + self.burst_gap {
             return 0;
         }
         // Two packets from each of many senders are more than a shallow buffer holds.
@@ -79,14 +77,14 @@ impl<T: Clone> Sender<T> {
             return Time::NEVER;
         }
         let earliest = self.held_until.max(now + TimeDelta(250));
-        (self.drained_at() - REFILL_AT.min(self.burst_length() * 0.5)).max(earliest)
+        (self.drained_at() - params().jitter.min(self.burst_length() * 0.5)).max(earliest)
     }
 
     /// When to come back for more [`Self::essential_room`], having used all there was.
     pub fn essential_refill_at(&self, now: Time) -> Time {
         let refill_at = self.refill_at(now);
         if self.essentials_may_overtake() && !self.is_stalled(now) {
-            return refill_at.min((self.busy_until - REFILL_AT).max(now + REFILL_AT));
+            return refill_at.min((self.busy_until - params().jitter).max(now + params().jitter));
         }
         refill_at
     }

@@ -30,8 +30,6 @@ panorelay_proto::params! {
         repeat_loss: f64 = 0.03,
         /// How many times they are repeated.
         repeats: u32 = 2,
-        /// The time between those copies.
-        repeat_gap: TimeDelta = TimeDelta::ms(30),
         /// Maximum delay between receiving a packet and sending feedback for it.
         feedback_delay: TimeDelta = TimeDelta::ms(10),
         /// How many of a tile's newest units may still be waiting for a parent that is on its way.

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use panorelay_proto::units::Time;
 
 use super::params::params;
+use crate::params::params as cc_params;
 
 /// The copies that wait for their time, the earliest first.
 #[derive(Debug)]
@@ -21,7 +22,7 @@ impl<R: Clone> Repeats<R> {
     /// Plans the copies of a run that is retransmitted now.
     pub fn plan(&mut self, now: Time, run: &R) {
         for nth in 1..=params().repeats {
-            let due = now + params().repeat_gap * f64::from(nth);
+            let due = now + cc_params().copy_gap * f64::from(nth);
             self.0.insert(self.0.partition_point(|it| it.0 <= due), (due, run.clone()));
         }
     }

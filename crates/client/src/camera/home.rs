@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use panorelay_cc::FeedbackGaps;
 use panorelay_cc::filter::TrunkFilter;
 use panorelay_cc::trunk::Priority;
+use panorelay_cc::{FeedbackGaps, Padding};
 use panorelay_proto::cache::Cache;
 use panorelay_proto::catalog::CatalogSender;
 use panorelay_proto::machine::{ConnId, Net};
@@ -116,7 +116,7 @@ impl Home {
             // The trunk is asking already, to measure its path.
             self.unanswered_since.get_or_insert(now);
         } else if !trunk.is_testing() && now - self.pinged_at >= params().idle_after {
-            trunk.pad(now, 1, 0, self.conn, net);
+            trunk.pad(now, Padding::ping(), self.conn, net);
             self.pinged_at = now;
             self.unanswered_since.get_or_insert(now);
         }

@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 
+use panorelay_cc::Padding;
 use panorelay_cc::trunk::TrunkSender;
 use panorelay_proto::machine::{ConnId, Net};
 use panorelay_proto::units::{Rate, Time, TimeDelta};
@@ -57,7 +58,7 @@ impl Prober {
         let is_hopeful = std::mem::take(&mut self.is_hopeful);
         let total = believed.bytes_in(params().probe_span * if is_hopeful { 2.5 } else { 1.0 });
         let packets = total.div_ceil(MAX_PACKET_BYTES).max(MIN_PACKETS);
-        let numbers = trunk.pad(now, packets, total / packets, conn, net);
+        let numbers = trunk.pad(now, Padding { packets, bytes: total / packets }, conn, net);
         let bytes = total / packets * (packets - 1);
         self.train = Some(Train { numbers, first_arrival: None, bytes, believed });
         let interval = self.interval * if is_hopeful { 1.0 } else { 2.0 };
