@@ -50,3 +50,7 @@ Can 100,000 real connections join one call, turn, and lose a forwarder? It has n
 
 [Earlier runs](at-scale.md) were short of packets, at about 30,000 a second for each machine of three cores. At 10 frames/s and 10 reports a second, with one packet for each frame, a viewer and its standby take about 30 packets a second. So a machine should have about 1,000 viewers.
 That makes 100 relays and 100 drivers, or about 600 cores, and a run of one minute.
+
+A rehearsal with 5,000 viewers corrected that. At 15 frames and 20 reports a second, which is about the least at which turns mean anything, a viewer takes 85 packets a second.
+A machine's tunnel is one thread, and is full at about 120,000. With a third of the relays lost, that allows 830 viewers for each.
+So the question is put to 120 relays of five cores and 120 drivers of four: can 100,000 join at 5,000 a second, turn at once, lose the call's ingest, and then lose a zone?

@@ -38,3 +38,8 @@ Three minutes after the last run, `status` still said that recordings were not k
 
 **The first run collapsed, and did not recover before its end.** Its machines were 90% busy before the fault, over a third of that in tunnels that ran ahead of the relays. A relay keeps a reserve only for its own work.
 After the fault cameras changed their homes over 10,000 times in ten seconds, each time at the price of handshakes and chains.
+
+## Why status stayed unclean
+
+With processes on one machine, `status` was clean 3 to 34 s after the end, even with each relay's load and quotas as among 180. So that is a question for many machines too:
+what keeps 3,000 takes from being safe, and which frames are saved late? It is put to the 120 relays of [the event](a-fleet.md), with the reasons kept.
