@@ -1,0 +1,283 @@
+#!/usr/bin/env python3
+"""Plays one machine's part in a scenario that runs on many, and strikes its faults there.
+
+Make the secrets once, and copy them to every machine with the program and the scenario:
+
+    scripts/machines.py secrets DIR
+
+Then run this on all machines at once, with the same arguments but for --here:
+
+    scripts/machines.py run scenarios/cluster/event.toml --secrets DIR --start-at SECONDS \\
+        --etcd a,b,c --relays d,e,f,... --drivers x,y,... --here d --out out --data data
+
+The machines need Linux, wall clocks that agree, and a test network. Those of etcd need `etcd`.
+Leave a minute before --start-at. The first driver judges the run, and leaves the report and the
+cluster's status in --out. Every machine leaves its logs there, and what it used in each second.
+
+To lose unsynced writes too, cut a machine's power during its fault, and give it the command again.
+"""
+
+import argparse
+import contextlib
+import json
+import math
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+import tomllib
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+UDP_PORT, HTTP_PORT, LEAD_PORT, ETCD_PORT, ETCD_PEER_PORT = 4433, 8080, 7000, 2379, 2380
+SERVER_NAME = "relay.test"
+STATUS_INTERVAL_S = 2
+
+
+def make_secrets(folder: Path, program: str) -> None:
+    folder.mkdir(mode=0o700, parents=True)
+    request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 7"
+    for subject in [
+        "-subj /CN=authority -keyout ca-key.pem -out ca.pem",
+        "-subj /CN=relay -CA ca.pem -CAkey ca-key.pem -addext basicConstraints=CA:FALSE "
+        f"-addext subjectAltName=DNS:{SERVER_NAME} -keyout key.pem -out certificate.pem",
+    ]:
+        subprocess.run(f"{request} {subject}".split(), cwd=folder, check=True, capture_output=True)
+    (folder / "keys").touch(mode=0o600)
+    (folder / "keys").write_bytes(subprocess.check_output([program, "key"]))
+
+
+class Run:
+    """The scenario, the machines, and the processes that this one has started."""
+
+    def __init__(self, args: argparse.Namespace) -> None:
+        self.args = args
+        self.scenario = tomllib.loads(args.scenario.read_text())
+        self.cluster = self.scenario["cluster"]
+        events = (it for it in self.scenario.get("events", []) if "fault" in it)
+        self.events = sorted(events, key=lambda it: it["at_s"])
+        if len(args.relays) != self.cluster["relays"]:
+            sys.exit(f"the scenario has {self.cluster['relays']} relays, not {len(args.relays)}")
+        if any(event["fault"]["kind"] != "kill" for event in self.events):
+            sys.exit("of a scenario's faults, this script strikes only `kill`")
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.ended = threading.Event()
+        self.trust = ["--server-name", SERVER_NAME, "--ca", args.secrets / "ca.pem"]
+        rights = ["--call", "*", "--right", "publish,watch,read,administer"]
+        token = [args.program, "token", "--keys", args.secrets / "keys", *rights]
+        self.token = subprocess.check_output(token, text=True).strip()
+
+    def now_s(self) -> float:
+        return float(time.time() - self.args.start_at)
+
+    def wait_until(self, second: float) -> bool:
+        """Says whether the run is still going."""
+        return not self.ended.wait(second - self.now_s())
+
+    def start(self, name: str, command: list[object]) -> subprocess.Popen[bytes]:
+        with open(self.args.out / f"{name}.log", "ab") as log:
+            self.processes[name] = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
+        return self.processes[name]
+
+    def stop(self) -> None:
+        self.ended.set()
+        for process in list(self.processes.values()):
+            process.kill()
+
+    def places(self, index: int) -> tuple[str, str]:
+        """The region and zone of a relay or a member of etcd, as scenarios name them."""
+        regions, zones = self.cluster.get("regions", 1), self.cluster.get("zones", 1)
+        return f"region:{index % regions}", f"zone:{index % (regions * zones)}"
+
+    def uptimes(self, targets: list[object]) -> Iterator[tuple[float, float]]:
+        """From when until when a server runs, if faults name it by any of these targets."""
+        from_s = self.now_s()
+        for event in self.events:
+            if event["fault"].get("relay") in targets:
+                yield from_s, event["at_s"]
+                if "for_s" not in event["fault"]:
+                    return
+                from_s = event["at_s"] + event["fault"]["for_s"]
+        yield from_s, self.scenario["duration_s"] + self.args.linger_s
+
+    def serve(self, name: str, command: list[object], targets: list[object]) -> int:
+        """Runs a server, and kills it at its faults. Returns 1 if it has ended by itself."""
+        for from_s, until_s in self.uptimes(targets):
+            if self.now_s() < until_s and self.wait_until(from_s):
+                process = self.start(name, command)
+                if self.wait_until(until_s) and process.poll() is not None:
+                    print(f"{name} ended by itself, with {process.returncode}", file=sys.stderr)
+                    return 1
+                process.kill()
+                process.wait()
+        return 0
+
+
+def addresses(hosts: list[str], port: int, scheme: str = "") -> list[str]:
+    return [f"{scheme}{socket.gethostbyname(host)}:{port}" for host in hosts]
+
+
+def run_etcd(run: Run, index: int) -> int:
+    peers = addresses(run.args.etcd, ETCD_PEER_PORT, "http://")
+    client = addresses(run.args.etcd, ETCD_PORT, "http://")[index]
+    name = f"etcd{index}"
+    command: list[object] = ["etcd", "--name", name, "--data-dir", run.args.data / name]
+    command += ["--initial-cluster", ",".join(f"etcd{n}={url}" for n, url in enumerate(peers))]
+    command += ["--listen-client-urls", client, "--advertise-client-urls", client]
+    command += ["--listen-peer-urls", peers[index], "--initial-advertise-peer-urls", peers[index]]
+    command += ["--heartbeat-interval", 40, "--election-timeout", 400]  # As in deploy/etcd.env.
+    return run.serve(name, command, [*run.places(index)])
+
+
+def run_relay(run: Run, index: int) -> int:
+    args, name, (region, zone) = run.args, f"relay{index}", run.places(index)
+    command = [args.program, "relay", "--id", index, *run.trust]
+    command += ["--listen", socket.gethostbyname(args.relays[index])]
+    command += ["--region", region.replace(":", ""), "--zone", zone.replace(":", "")]
+    command += ["--etcd", ",".join(addresses(args.etcd, ETCD_PORT, "http://"))]
+    command += ["--recordings", args.data / name, "--sync-log", args.data / f"{name}.syncs"]
+    command += ["--keys", args.secrets / "keys", "--certificate", args.secrets / "certificate.pem"]
+    command += ["--certificate-key", args.secrets / "key.pem"]
+    for key in run.cluster.keys() & {"threads", "egress_mbps", "floor"}:
+        command += [f"--{key.replace('_', '-')}", run.cluster[key]]
+    command += [f"--set={it}" for it in args.set]
+    return run.serve(name, command, [index, region, zone])
+
+
+def run_driver(run: Run, index: int) -> int:
+    args = run.args
+    command = [args.program, "bench", args.scenario, "--token", run.token, *run.trust]
+    command += ["--relay", ",".join(addresses(args.relays, UDP_PORT))]
+    command += ["--threads", args.driver_threads, *(f"--set={it}" for it in args.set)]
+    command += ["--traces", args.traces] if args.traces else []
+    leader = addresses(args.drivers[:1], LEAD_PORT)[0]
+    if index > 0:
+        return run.start(f"driver{index}", [*command, "--follow", leader]).wait()
+    command += ["--lead", leader, "--drivers", len(args.drivers), "--start-at", args.start_at]
+    command += ["--witness", ",".join(addresses(args.relays, HTTP_PORT))]
+    process = run.start("driver0", [*command, "--out", args.data / "judged"])
+    for event in run.events:
+        run.wait_until(event["at_s"] - STATUS_INTERVAL_S)
+        keep_status(run, f"status-before-{event['at_s']}s")
+    await_safety(run)
+    code = process.wait()
+    for report in (args.data / "judged").glob("report.*"):
+        (args.out / report.name).write_bytes(report.read_bytes())
+    print((args.out / "driver0.log").read_text())
+    return code
+
+
+def await_safety(run: Run) -> None:
+    """Prints the catalog's counts after the run, until the recordings are safe."""
+    end_s = math.ceil(run.scenario["duration_s"])
+    run.wait_until(end_s)
+    while run.now_s() < end_s + run.args.linger_s - 2 * STATUS_INTERVAL_S:
+        if not run.wait_until(run.now_s() + STATUS_INTERVAL_S):
+            break
+        status = keep_status(run, "status-after")
+        if status.get("recordings_are_safe"):
+            print(f"{run.now_s():.0f} s: the recordings are safe", flush=True)
+            return
+        print(f"{run.now_s():.0f} s:", status.get("catalog", {}).get("counts"), flush=True)
+    print("the recordings are not known to be safe: see status-after.json")
+
+
+def keep_status(run: Run, name: str) -> dict[str, Any]:
+    """Stores and returns the cluster's status, which is empty if no relay gives it."""
+    entries = ",".join(addresses(run.args.relays, HTTP_PORT))
+    command = [run.args.program, "status", "--json", "--http", entries, "--token", run.token]
+    status = subprocess.run([*command, *run.trust], stdout=subprocess.PIPE)
+    (run.args.out / f"{name}.json").write_bytes(status.stdout)
+    return dict(json.loads(status.stdout or "{}"))
+
+
+def machine_totals() -> dict[str, float]:
+    ticks = [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
+    rows = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
+    udp = dict(zip(*(row for row in rows if row[0] == "Udp:"), strict=True))
+    return {
+        "cpu_s": (sum(ticks) - ticks[3] - ticks[4]) / os.sysconf("SC_CLK_TCK"),
+        "udp_received": int(udp["InDatagrams"]),
+        "udp_sent": int(udp["OutDatagrams"]),
+        "udp_dropped": int(udp["RcvbufErrors"]) + int(udp["SndbufErrors"]),
+    }
+
+
+def process_totals(pid: int) -> dict[str, float]:
+    """A process's memory, and the seconds of CPU of its threads, by their names."""
+    pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+    totals = {"memory_mib": pages * os.sysconf("SC_PAGE_SIZE") / 2**20}
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        name = (task / "comm").read_text().strip()
+        totals[name] = totals.get(name, 0) + int((task / "schedstat").read_text().split()[0]) / 1e9
+    return {name: round(total, 3) for name, total in totals.items()}
+
+
+def log_usage(run: Run) -> None:
+    with open(run.args.out / "usage.jsonl", "a", buffering=1) as log:
+        for second in range(max(0, math.ceil(run.now_s())), int(run.scenario["duration_s"]) + 1):
+            if not run.wait_until(second):
+                return
+            usage = {"machine": machine_totals()}
+            for name, process in list(run.processes.items()):
+                with contextlib.suppress(OSError):  # It has been killed.
+                    usage[name] = process_totals(process.pid)
+            print(json.dumps({"second": second, **usage}), file=log)
+
+
+def play(args: argparse.Namespace) -> int:
+    args.out.mkdir(parents=True, exist_ok=True)
+    args.data.mkdir(parents=True, exist_ok=True)
+    run = Run(args)
+    roles = [(run_etcd, args.etcd), (run_relay, args.relays), (run_driver, args.drivers)]
+    parts = [(role, n) for role, hosts in roles for n, it in enumerate(hosts) if it in args.here]
+    if not parts:
+        sys.exit("--here names no machine of --etcd, --relays or --drivers")
+    for stop_signal in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(stop_signal, lambda *_: run.stop())
+    threading.Thread(target=log_usage, args=[run], daemon=True).start()
+    with ThreadPoolExecutor(len(parts)) as pool:
+        try:
+            return max(abs(code) for code in pool.map(lambda it: it[0](run, it[1]), parts))
+        finally:
+            run.stop()
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.set_defaults(program=os.environ.get("PANORELAY", "target/release/panorelay"))
+    commands = parser.add_subparsers(dest="command", required=True)
+    commands.add_parser("secrets").add_argument("folder", type=Path)
+    add = commands.add_parser("run").add_argument
+    add("scenario", type=Path)
+    for flag, text in [
+        ("--etcd", "the machines of etcd, which are dealt out to the zones as relays are"),
+        ("--relays", "a machine or address for each of the scenario's relays"),
+        ("--drivers", "the machines that play cameras and viewers"),
+        ("--here", "those of all these names that stand for this machine"),
+    ]:
+        add(flag, required=True, type=lambda it: it.split(","), metavar="HOST,...", help=text)
+    add("--secrets", required=True, type=Path, help="the folder that `secrets` made")
+    add("--start-at", required=True, type=int, help="the Unix time of the scenario's second 0")
+    add("--out", required=True, type=Path, help="a folder for logs and results")
+    add("--data", required=True, type=Path, help="a new folder for disks and the history")
+    add("--traces", help="as for `panorelay bench`")
+    add("--set", action="append", default=[], help="as for `panorelay`")
+    add("--driver-threads", type=int, default=2)
+    add("--linger-s", type=int, default=60, help="how long servers outlast the run, for reading")
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    arguments = parse_arguments()
+    if arguments.command == "secrets":
+        make_secrets(arguments.folder, arguments.program)
+    else:
+        sys.exit(play(arguments))
