@@ -152,8 +152,14 @@ pub fn run(args: Args) -> Outcome {
         return Ok(ExitCode::SUCCESS);
     };
     let remarks = remarks(&history);
-    let status =
-        args.experiment.conclude("bench", &population, history.run, &history.viewers, &remarks)?;
+    let status = args.experiment.conclude(
+        "bench",
+        &population,
+        history.run,
+        &history.viewers,
+        &history.shares,
+        &remarks,
+    )?;
     anyhow::ensure!(history.errors.is_empty(), "{}", history.errors.join("; "));
     Ok(status)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use panorelay_lab::history::{Run, ViewerLog};
-use panorelay_lab::judge::judge;
+use panorelay_lab::judge::{JudgedShare, judge_rest};
 use panorelay_lab::population::Population;
 use panorelay_lab::scenario::Scenario;
 use panorelay_lab::source::Structure;
@@ -112,13 +112,14 @@ impl Experiment {
         population: &Population,
         run: Run,
         viewers: &[ViewerLog],
+        shares: &[JudgedShare],
         remarks: &str,
     ) -> Outcome {
         let run = Run { driver: self.heading(driver, population), ..run };
         let folder = self.out.as_ref().map(|out| out.join("history"));
         let spinner = ProgressBar::new_spinner().with_message("judging");
         spinner.enable_steady_tick(Duration::from_millis(100));
-        let report = judge(population, run, viewers, folder.as_deref())?;
+        let report = judge_rest(population, run, viewers, shares, folder.as_deref())?;
         spinner.finish_and_clear();
         println!("{}{remarks}", report.summary());
         if let Some(out) = &self.out {

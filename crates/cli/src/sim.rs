@@ -26,7 +26,7 @@ pub fn run(Args { experiment }: Args) -> Outcome {
         pool.install(|| sim::run(&population, &options, |now| bar.set_position(now.0 as u64)));
     bar.finish_and_clear();
     let remarks = format!("{}\nsimulated in {:.1?}", balance(&history.egress), started.elapsed());
-    experiment.conclude("sim", &population, history.run, &history.viewers, &remarks)
+    experiment.conclude("sim", &population, history.run, &history.viewers, &[], &remarks)
 }
 
 fn balance(egress: &[Rate]) -> String {

@@ -1,9 +1,11 @@
 //! Several load drivers on several machines, running one scenario.
 //!
 //! One leads. It gives each of the others a slice of the cameras and viewers and the moment to
-//! start, and afterwards collects their logs. Nothing passes between them during the run. They do
-//! not authenticate each other, so the leader's port belongs on a test network.
+//! start, and afterwards collects their logs, or of a large call what they have found in those.
+//! Nothing passes between them during the run. They do not authenticate each other, so the leader's
+//! port belongs on a test network.
 
+use std::cell::LazyCell;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
@@ -14,6 +16,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::part::Part;
+use crate::history::{Run, ViewerLog};
+use crate::judge::{JudgedShare, RunSummary, is_judged_by_its_driver};
+use crate::population::Population;
 use crate::scenario::Scenario;
 
 /// How many exchanges a follower's clock offset is measured with. As in NTP, the quickest counts.
@@ -111,14 +116,19 @@ impl Drivers {
     }
 
     /// Returns all drivers' results merged, on the leader. A follower sends its own, and gets none.
-    pub fn gather(mut self, mut part: Part) -> io::Result<Option<Part>> {
+    pub fn gather(&mut self, population: &Population, mut part: Part) -> io::Result<Option<Part>> {
         if let Some(leader) = &mut self.leader {
             // The leader reads its followers one after another, however long their logs take.
             leader.set_read_timeout(None)?;
             let after = ask_the_time(leader)?;
             let drift = TimeDelta((after.ahead - self.offset.ahead).0.abs());
             part.clock_error = drift + after.doubt.max(self.offset.doubt);
+            let is_own = |log: &mut ViewerLog| is_judged_by_its_driver(population, log.viewer());
+            let own: Vec<_> = part.viewers.extract_if(.., is_own).collect();
+            part.viewers.extend(own.iter().map(ViewerLog::only_notes));
             send(leader, &part)?;
+            let share = receive::<RunSummary>(leader)?.judge(population, own);
+            send(leader, &share)?;
             return Ok(None);
         }
         for follower in &mut self.followers {
@@ -126,6 +136,18 @@ impl Drivers {
             part.merge(receive(follower)?);
         }
         Ok(Some(part))
+    }
+
+    /// Has the followers judge the viewers whose logs they have kept.
+    pub fn gather_shares(
+        mut self,
+        population: &Population,
+        run: &Run,
+        logs: &[ViewerLog],
+    ) -> io::Result<Vec<JudgedShare>> {
+        let summary = LazyCell::new(|| RunSummary::new(population, run, logs));
+        self.followers.iter_mut().try_for_each(|follower| send(follower, &*summary))?;
+        self.followers.iter_mut().map(receive).collect()
     }
 }
 
@@ -193,13 +215,18 @@ mod tests {
         let address: SocketAddr =
             ([127, 0, 0, 1], panorelay_node::ports::reserve(1).unwrap()).into();
         let scenario = Scenario::parse("name = 'x'\nduration_s = 9\n[[calls]]").unwrap();
+        let population = Population::new(scenario.clone(), None).unwrap();
         let drive = |role| {
             let mut drivers = Drivers::meet(&role, &scenario).unwrap();
             let start = drivers.agree_on_start(|| Time(7_000_000)).unwrap();
             // One process has one clock, so the true offset is zero.
             assert!((start - Time(7_000_000)).0.abs() <= drivers.offset.doubt.0 + 1);
             let cameras = vec![CameraLog { call: drivers.slice.index, ..CameraLog::default() }];
-            drivers.gather(Part { cameras, ..Part::default() }).unwrap()
+            let whole =
+                drivers.gather(&population, Part { cameras, ..Part::default() }).unwrap()?;
+            let shares = drivers.gather_shares(&population, &Run::new(&population, ""), &[]);
+            assert_eq!(shares.unwrap().len(), 2);
+            Some(whole)
         };
         let whole = std::thread::scope(|scope| {
             for _ in 0..2 {

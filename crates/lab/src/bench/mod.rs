@@ -46,6 +46,7 @@ use self::script::Script;
 use self::tcp_viewers::start_tcp_viewers;
 use self::worker::Worker;
 use crate::history::{Run, Struck, ViewerLog};
+use crate::judge::JudgedShare;
 use crate::population::Population;
 
 /// How far ahead the start is set: long enough for a message to reach a driver on any continent.
@@ -70,6 +71,8 @@ pub struct History {
     pub run: Run,
     /// Every viewer's log, in order.
     pub viewers: Vec<ViewerLog>,
+    /// The viewers that other drivers have judged. Their logs have only notes.
+    pub shares: Vec<JudgedShare>,
     /// The share of its time for which the busiest of the drivers' threads had work.
     pub driver_load: f64,
     /// By second of the run, the packets that were late enough to count toward making it void.
@@ -130,7 +133,7 @@ pub fn run(
         outboxes.iter().for_each(|outbox| whole.merge(outbox.hand_in()));
         directed.map(|()| whole)
     })?;
-    let Some(mut part) = drivers.gather(part)? else { return Ok(None) };
+    let Some(mut part) = drivers.gather(population, part)? else { return Ok(None) };
     part.cameras.sort_by_key(|log| log.call);
     part.viewers.sort_by_key(ViewerLog::viewer);
     let (cameras, faults, lateness) = (part.cameras, script.faults, part.lateness);
@@ -145,7 +148,8 @@ pub fn run(
     let mut errors = cluster.close(&mut run, began)?;
     errors.extend(read_back::explain_losses(&run, failed_reads));
     let Part { viewers, load: driver_load, overdue, clock_error, .. } = part;
-    Ok(Some(History { run, viewers, driver_load, overdue, clock_error, errors }))
+    let shares = drivers.gather_shares(population, &run, &viewers)?;
+    Ok(Some(History { run, viewers, shares, driver_load, overdue, clock_error, errors }))
 }
 
 #[cfg(not(target_os = "linux"))]

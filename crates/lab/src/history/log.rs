@@ -80,6 +80,11 @@ impl ViewerLog {
         &self.notes
     }
 
+    /// A log with nothing but this one's notes.
+    pub fn only_notes(&self) -> Self {
+        Self { viewer: self.viewer, notes: self.notes.clone(), ..Self::default() }
+    }
+
     /// Logs an admission, a refusal or a change of relay.
     pub fn note(&mut self, now: Time, note: Note) {
         self.notes.push((now, note));

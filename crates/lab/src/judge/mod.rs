@@ -4,6 +4,7 @@
 //! chains, and works from the true gaze, the true link, what the camera made and what each viewer
 //! received. Each viewer is judged alone, into a tally that adds up the same in any order.
 
+mod audience;
 mod cause;
 mod chains;
 mod eye;
@@ -15,6 +16,7 @@ mod psnr_tally;
 pub(crate) mod recording;
 mod scoring;
 mod setting;
+mod shares;
 mod sight;
 mod stay;
 mod stored;
@@ -35,44 +37,54 @@ use std::path::Path;
 use panorelay_proto::units::Time;
 use rayon::prelude::*;
 
+use self::audience::{is_stored, tally};
 use self::merge::Merge;
 use self::setting::PreparedRun;
+pub use self::shares::{JudgedShare, RunSummary, is_judged_by_its_driver};
 use self::stored::{Index, load_run, load_viewer};
-use self::tally::Tally;
 pub(crate) use self::verdict::VOID_LATENESS;
 pub use self::views::{Comparison, verify};
 use self::voices::Speakers;
-use crate::history::{Part, Run, Store, ViewerHistory, ViewerLog};
+use crate::history::{Part, Run, Store, ViewerLog};
 use crate::population::Population;
 use crate::report::Report;
-
-/// Of more viewers than this, only a sample is stored.
-const STORE_ALL: usize = 5000;
-/// A sample has about so many viewers, from so many calls: each needs its camera's units stored.
-const SAMPLE_VIEWERS: usize = 500;
-const SAMPLE_CALLS: usize = 32;
 
 /// Judges a run that has ended, and stores its history in `folder` if there is one.
 ///
 /// The logs may come in any order, and from several machines.
 pub fn judge(
     population: &Population,
+    run: Run,
+    logs: &[ViewerLog],
+    folder: Option<&Path>,
+) -> io::Result<Report> {
+    judge_rest(population, run, logs, &[], folder)
+}
+
+/// Like [`judge`], where other drivers have judged `shares` of the viewers. Their logs need only have notes.
+pub fn judge_rest(
+    population: &Population,
     mut run: Run,
     logs: &[ViewerLog],
+    shares: &[JudgedShare],
     folder: Option<&Path>,
 ) -> io::Result<Report> {
     run.count_in(population, logs);
     let store = folder.map(Store::create).transpose()?;
+    let judged = BTreeSet::from_iter(shares.iter().flat_map(|share| &share.viewers));
+    let rest = logs.iter().filter(|log| !judged.contains(&log.viewer()));
     let (mut stored, others): (Vec<_>, Vec<_>) =
-        logs.iter().partition(|log| is_stored(population, log.viewer()));
+        rest.clone().partition(|log| is_stored(population, log.viewer()));
     stored.sort_by_key(|log| log.viewer());
     let prepared = PreparedRun::new(&run);
     let speakers = Speakers::new(population, logs);
-    let others = tally(&prepared, &others, false, |log| Ok(speakers.unpack(population, log)))?;
+    let mut others =
+        tally(&prepared, &others, false, |log| io::Result::Ok(speakers.unpack(population, log)))?;
+    shares.iter().for_each(|share| others.merge(&share.tally));
     let mut all = tally(&prepared, &stored, true, |log| {
         let history = speakers.unpack(population, log);
         store.iter().try_for_each(|store| store.write(Part::Viewer(history.viewer), &history))?;
-        Ok(history)
+        io::Result::Ok(history)
     })?;
     all.merge(&others);
     let liveliest =
@@ -82,7 +94,8 @@ pub fn judge(
     if let Some(store) = store {
         views::draw(&prepared, &all, &store)?;
         report.side_by_side = views::load(&prepared, &all, &store);
-        for log in logs.iter().filter(|log| others.wronged.contains(&log.viewer())) {
+        let whole = rest.chain(shares.iter().flat_map(|share| &share.wronged));
+        for log in whole.filter(|log| others.wronged.contains(&log.viewer())) {
             store.write(Part::Viewer(log.viewer()), &speakers.unpack(population, log))?;
         }
         let stored = stored.iter().map(|log| log.viewer()).collect();
@@ -111,29 +124,6 @@ pub fn explain(folder: &Path, viewer: usize, near: Option<Time>) -> io::Result<S
     let run = load_run(&store)?;
     let prepared = PreparedRun::new(&run);
     story::tell(&prepared, &load_viewer(&store, &prepared, viewer)?, near).map_err(io::Error::other)
-}
-
-fn tally<T: Sync>(
-    prepared: &PreparedRun,
-    viewers: &[T],
-    stored: bool,
-    history: impl Fn(&T) -> io::Result<ViewerHistory> + Sync,
-) -> io::Result<Tally> {
-    let empty = || Tally::new(prepared.run);
-    let tallies = viewers.par_iter().try_fold(empty, |mut tally, viewer| {
-        viewer::judge(prepared, &history(viewer)?, stored, &mut tally);
-        Ok(tally)
-    });
-    tallies.try_reduce(empty, |mut tally, other| {
-        tally.merge(&other);
-        Ok(tally)
-    })
-}
-
-fn is_stored(population: &Population, viewer: usize) -> bool {
-    let candidates = population.calls[population.calls.len().min(SAMPLE_CALLS) - 1].viewers.end;
-    population.viewers.len() <= STORE_ALL
-        || viewer < candidates && viewer.is_multiple_of(candidates.div_ceil(SAMPLE_VIEWERS))
 }
 
 fn store_rest(

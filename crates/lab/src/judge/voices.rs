@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use panorelay_proto::units::{Time, TimeDelta};
+use serde::{Deserialize, Serialize};
 
 use crate::history::{Note, ViewerHistory, ViewerLog};
 use crate::population::Population;
@@ -13,6 +14,7 @@ const SETTLING: TimeDelta = TimeDelta::ms(2000);
 const HEARD_AT_ONCE: usize = 4;
 
 /// By call, each speaker that was admitted, and from when until when it was there.
+#[derive(Serialize, Deserialize)]
 pub struct Speakers(BTreeMap<usize, Vec<(usize, [Time; 2])>>);
 
 impl Speakers {

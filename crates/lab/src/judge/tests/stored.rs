@@ -3,8 +3,8 @@
 use panorelay_proto::unit::Unit;
 
 use super::*;
-use crate::history::ViewerLog;
-use crate::judge::{check, explain, judge};
+use crate::history::{Part, Store, ViewerLog};
+use crate::judge::{RunSummary, check, explain, is_judged_by_its_driver, judge, judge_rest};
 use crate::link::Dropped;
 
 /// A run in which every viewer is sharp but for one second, and each tenth shows a frame twice.
@@ -32,6 +32,31 @@ fn run(viewers: usize, seconds: u32) -> (Population, Run, Vec<ViewerLog>) {
         }
     }
     (population, run, logs)
+}
+
+#[test]
+fn drivers_that_judge_their_own_viewers_reach_the_same_report() {
+    fn sent<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> T {
+        postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap()
+    }
+    let (folder, (population, mut run, logs)) = (tempfile::tempdir().unwrap(), run(5001, 3));
+    run.faults.push(Struck { at: ms(900), kind: FaultKind::Kill, relay: 0, until: None });
+    run.cameras[0].uses(ms(0), &[0, 1]);
+    let whole = judge(&population, run.clone(), &logs, None).unwrap();
+
+    let (kept, mut logs): (Vec<_>, Vec<_>) =
+        logs.into_iter().partition(|log| is_judged_by_its_driver(&population, log.viewer()));
+    assert!(kept.len() > 4000);
+    logs.extend(kept.iter().map(ViewerLog::only_notes));
+    let summary = RunSummary::new(&population, &run, &logs);
+    let judged = |logs: &[ViewerLog]| sent(&sent(&summary).judge(&population, logs.to_vec()));
+    let shares: Vec<_> = kept.chunks(1000).map(judged).collect();
+    assert_eq!(judge_rest(&population, run, &logs, &shares, Some(folder.path())).unwrap(), whole);
+    assert_eq!(check(folder.path()).unwrap(), whole);
+
+    assert!(whole.wronged.contains(&10) && is_judged_by_its_driver(&population, 10));
+    let wronged: ViewerHistory = Store::open(folder.path()).read(Part::Viewer(10)).unwrap();
+    assert_eq!(wronged.shown.len(), 3 * 25 + 1);
 }
 
 #[test]
