@@ -110,7 +110,7 @@ pub fn run(
     let mut script = Script::new(&population.scenario);
     let (outboxes, groups): (Vec<_>, Vec<_>) =
         groups.into_iter().map(|it| (it.outbox, (it.clients, it.shared))).unzip();
-    let part = std::thread::scope(|scope| {
+    let mut part = std::thread::scope(|scope| {
         let end = population.scenario.end();
         let workers = (0..).zip(groups).map(|(place, (clients, shared))| {
             Worker::new(&run_state, &outboxes, place, clients, shared)
@@ -133,20 +133,20 @@ pub fn run(
         outboxes.iter().for_each(|outbox| whole.merge(outbox.hand_in()));
         directed.map(|()| whole)
     })?;
+    part.failed_reads = read_back::read_back(
+        population,
+        (&options.relays, &cluster.members()),
+        run_state.now(),
+        &mut part.cameras,
+    )?;
     let Some(mut part) = drivers.gather(population, part)? else { return Ok(None) };
     part.cameras.sort_by_key(|log| log.call);
     part.viewers.sort_by_key(ViewerLog::viewer);
     let (cameras, faults, lateness) = (part.cameras, script.faults, part.lateness);
     let mut run = Run { cameras, faults, lateness, ..Run::new(population, "bench") };
     let began = SystemTime::now() - clock::duration(run_state.now() - Time(0));
-    let failed_reads = read_back::read_back(
-        population,
-        (&options.relays, &cluster.members()),
-        run_state.now(),
-        &mut run.cameras,
-    )?;
     let mut errors = cluster.close(&mut run, began)?;
-    errors.extend(read_back::explain_losses(&run, failed_reads));
+    errors.extend(read_back::explain_losses(&run, part.failed_reads));
     let Part { viewers, load: driver_load, overdue, clock_error, .. } = part;
     let shares = drivers.gather_shares(population, &run, &viewers)?;
     Ok(Some(History { run, viewers, shares, driver_load, overdue, clock_error, errors }))

@@ -14,6 +14,8 @@ use crate::judge::VOID_LATENESS;
 pub(super) struct Part {
     pub cameras: Vec<CameraLog>,
     pub viewers: Vec<ViewerLog>,
+    /// The calls whose recordings could not be read back, with why.
+    pub failed_reads: Vec<(usize, String)>,
     pub lateness: Histogram,
     /// How many packets were late enough to count toward a void run, by the second in which they were due.
     pub overdue: BTreeMap<i64, u64>,
@@ -33,6 +35,7 @@ impl Part {
     pub(super) fn merge(&mut self, other: Self) {
         self.cameras.extend(other.cameras);
         self.viewers.extend(other.viewers);
+        self.failed_reads.extend(other.failed_reads);
         self.lateness.merge(&other.lateness);
         other
             .overdue

@@ -1,5 +1,6 @@
 //! After the run: what the relays' disks had synced when, and what can be read back.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::time::SystemTime;
@@ -94,10 +95,11 @@ pub(super) fn enter_sync_log(
     start: SystemTime,
     cameras: &mut [CameraLog],
 ) {
+    let mut by_call = BTreeMap::<_, Vec<_>>::new();
+    log.iter().for_each(|synced| by_call.entry(&synced.key.call).or_default().push(synced));
     for camera in cameras {
         let name = call_name(camera.call);
-        for Synced { at, key, frames, level, ancestors } in
-            log.iter().filter(|synced| synced.key.call == name)
+        for Synced { at, key, frames, level, ancestors } in by_call.get(&name).into_iter().flatten()
         {
             let at = Time(0)
                 + TimeDelta(at.duration_since(start).unwrap_or_default().as_micros() as i64);
