@@ -7,6 +7,10 @@ use panorelay_proto::call::CallName;
 use panorelay_proto::member::{Member, RelayId};
 use panorelay_proto::placement;
 
+/// A zone is *small* while another has over this many times as many relays running, as when it is only
+/// beginning to return. A third copy of every take would overwhelm them.
+const SMALL_ZONE_RATIO: usize = 2;
+
 /// How many relays a recorder sees to it that each frame is on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Redundancy {
@@ -41,6 +45,7 @@ pub(crate) struct Members {
     /// The members to which copies may go, and this relay.
     region: Vec<Member>,
     zone_count: usize,
+    small_zones: Vec<String>,
 }
 
 impl Members {
@@ -53,7 +58,7 @@ impl Members {
         let region = Vec::from_iter(near.chain([me]).cloned());
         let zone_count = BTreeSet::from_iter(region.iter().map(|it| &it.zone)).len();
         let places = list.iter().enumerate().map(|(place, it)| (it.id, place)).collect();
-        Self { list, places, region, zone_count }
+        Self { list, places, region, zone_count, small_zones: Vec::new() }
     }
 
     pub fn me(&self) -> &Member {
@@ -68,9 +73,27 @@ impl Members {
         &self.get(relay).unwrap_or(self.me()).zone
     }
 
-    /// Whether the region has a zone in which none of these relays is.
+    /// Whether the region has a zone that is not small, and in which none of these relays is.
     pub fn has_zone_beyond(&self, relays: &[RelayId]) -> bool {
-        BTreeSet::from_iter(relays.iter().map(|&it| self.zone(it))).len() < self.zone_count
+        let taken = relays.iter().map(|&it| self.zone(it));
+        let small = self.small_zones.iter().map(String::as_str);
+        BTreeSet::from_iter(taken.chain(small)).len() < self.zone_count
+    }
+
+    pub fn is_in_small_zone(&self, relay: RelayId) -> bool {
+        self.small_zones.iter().any(|zone| zone == self.zone(relay))
+    }
+
+    /// Works out which zones are small, given the relays that seem to be down.
+    pub fn find_small_zones(&mut self, suspects: &BTreeSet<RelayId>) {
+        let mut running = BTreeMap::<&str, usize>::new();
+        for member in &self.region {
+            let runs = !member.draining && !suspects.contains(&member.id);
+            *running.entry(&member.zone).or_default() += usize::from(runs);
+        }
+        let most = running.values().copied().max().unwrap_or(0);
+        let small = running.into_iter().filter(|&(_, count)| count * SMALL_ZONE_RATIO < most);
+        self.small_zones = small.map(|(zone, _)| zone.to_owned()).collect();
     }
 
     pub fn spread(&self, redundancy: Redundancy) -> Spread {

@@ -343,6 +343,7 @@ impl Peers {
     ) {
         self.grace_until.take_if(|until| now > *until);
         self.suspects = self.find_suspects(&presence);
+        self.members.find_small_zones(&self.suspects);
         let mut ended = Vec::new();
         for (&relay, peer) in &mut self.all {
             let (member, was_down) = (self.members.get(relay), peer.is_down);

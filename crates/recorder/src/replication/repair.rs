@@ -232,8 +232,8 @@ impl<'a> Planner<'a> {
     /// The relay that is to get frames of these `holders`. It is asked what it has, and the next best
     /// is dialled, so that no time is lost if the first fails.
     ///
-    /// A zone without a replica comes first. Within that the camera's homes do, and then the others
-    /// as the camera would choose among them.
+    /// A zone without a replica comes first, though a small one only for frames that lack a second zone.
+    /// Within that the camera's homes do, and then the others as the camera would choose among them.
     pub fn target(&mut self, holders: &[RelayId], lack: Lack) -> Option<RelayId> {
         if self.comparison.candidates.is_empty() {
             self.comparison.candidates = self.peers.members.candidates(&self.take.manifest().call);
@@ -246,16 +246,19 @@ impl<'a> Planner<'a> {
                 && !peers.is_leaving(relay)
                 && (lack == Lack::Copy || is_new_zone(relay))
         };
-        let can_spread = members.has_zone_beyond(holders);
+        let lacks_zone = self.lacks_zone(holders);
+        let can_spread = lacks_zone || members.has_zone_beyond(holders);
         let flaws = |&relay: &RelayId| {
             let may_be_dead = peers.is_suspect(relay) && self.replica(relay).is_none();
-            (may_be_dead, can_spread && !is_new_zone(relay))
+            let is_overtaxed =
+                !lacks_zone && members.is_in_small_zone(relay) && !self.pair().contains(&relay);
+            (may_be_dead, is_overtaxed, can_spread && !is_new_zone(relay))
         };
         let candidates = &self.comparison.candidates;
         let homes = self.pair().iter().filter(|it| candidates.contains(it));
         let rest = candidates.iter().filter(|it| !self.pair().contains(it));
         let willing = homes.chain(rest).copied().filter(accepts);
-        let flawless = willing.clone().find(|relay| flaws(relay) == (false, false));
+        let flawless = willing.clone().find(|relay| flaws(relay) == (false, false, false));
         let best = flawless.or_else(|| willing.clone().min_by_key(flaws))?;
         let next = willing.clone().find(|&relay| relay != best);
         self.comparison.invited.insert(best);

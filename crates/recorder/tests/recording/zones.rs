@@ -88,6 +88,28 @@ fn the_loss_of_a_large_zone_is_repaired_within_ten_seconds() {
 }
 
 #[test]
+fn the_first_relay_of_a_zone_to_return_is_not_given_every_third_copy() {
+    for is_listed_as_gone in [false, true] {
+        let mut site = in_three_zones(24, Redundancy::Three);
+        for relay in zone(&site, 2).skip(1) {
+            site.kill(relay);
+            if is_listed_as_gone {
+                site.list_as_gone(relay);
+            }
+        }
+        site.run(10.0);
+        let mut copies = 0;
+        for call in 0..12 {
+            site.begin_call(format!("call-{call}").parse().unwrap(), &[0, 1]);
+            site.record(1.0);
+            assert_eq!(holders(&site).len(), 3);
+            copies += usize::from(holders(&site).contains(&2));
+        }
+        assert!(copies <= 3, "it has {copies} of 12");
+    }
+}
+
+#[test]
 fn no_copy_leaves_its_region_in_a_repair_or_a_drain() {
     let mut site =
         placed(12, Redundancy::Three, |member| member.region = (member.id.0 / 4).to_string());
