@@ -18,8 +18,8 @@ const BURST_PACKETS: usize = BURST_BYTES / MAX_PACKET_BYTES as usize;
 /// What every path carries.
 const MIN_PACKET_BYTES: usize = 1200;
 
-/// One connection's next burst, end to end: packets that have yet to be sealed, or, without the
-/// fast path, bare datagrams.
+/// One connection's next burst, end to end: packets of which the last has yet to be sealed, or,
+/// without the fast path, bare datagrams.
 #[derive(Default)]
 pub(super) struct Draft {
     bytes: Vec<u8>,
@@ -155,12 +155,17 @@ impl Path {
     }
 
     /// Adds a packet to a burst. One that the path cannot take now is lost like any other.
+    ///
+    /// The packet before it is sealed now, while the bytes of the next are on their way from memory.
     pub fn draft(&mut self, draft: &mut Draft, encode: impl FnOnce(&mut Vec<u8>)) {
         let (capacity, start) = (self.capacity, draft.bytes.len());
         if self.kind == PacketPath::Quinn {
             encode(&mut draft.bytes);
         } else if let Some(fast) = self.usable_fast_path() {
             fast.write(capacity, &mut draft.bytes, encode);
+            if let Some(previous) = draft.sizes.last().filter(|_| draft.bytes.len() > start) {
+                fast.seal(&mut draft.bytes[start - previous..start]);
+            }
         }
         if draft.bytes.len() > start {
             draft.sizes.push(draft.bytes.len() - start);
@@ -181,7 +186,7 @@ impl Path {
         self.fast.iter_mut().for_each(FastPath::skip_ack);
     }
 
-    /// Seals and sends a burst, with an acknowledgement in its last packet if there is room.
+    /// Seals a burst's last packet, with an acknowledgement in it if there is room, and sends the burst.
     pub fn seal_and_send(&mut self, now: Time, draft: &mut Draft, sink: Sink<'_>) {
         let (Some(fast), [earlier @ .., last]) = (&mut self.fast, &mut draft.sizes[..]) else {
             return;
@@ -191,18 +196,18 @@ impl Path {
         fast.add_ack(now, &mut draft.bytes, last_start + largest);
         FastPath::pad(&mut draft.bytes, last_start + self.padded_bytes);
         *last = draft.bytes.len() - last_start;
+        fast.seal(&mut draft.bytes[last_start..]);
 
-        let (mut bytes, mut sizes) = (&mut draft.bytes[..], &draft.sizes[..]);
+        let (mut bytes, mut sizes) = (&draft.bytes[..], &draft.sizes[..]);
         while let Some(&packet_bytes) = sizes.first() {
             // One system call takes packets of one size, and one shorter packet after them.
             let equal = sizes.iter().take_while(|&&size| size == packet_bytes).count();
             let count =
                 equal + usize::from(sizes.get(equal).is_some_and(|&size| size < packet_bytes));
-            let (run, rest) = bytes.split_at_mut(sizes[..count].iter().sum());
+            let (run, rest) = bytes.split_at(sizes[..count].iter().sum());
             if packet_bytes > MIN_PACKET_BYTES {
-                fast.announce_large(equal);
+                fast.note_large(sizes.len(), equal);
             }
-            run.chunks_mut(packet_bytes).for_each(|packet| fast.seal(packet));
             sink(Burst { to: self.peer, local_ip: self.local_ip, bytes: run, packet_bytes });
             (bytes, sizes) = (rest, &sizes[count..]);
         }

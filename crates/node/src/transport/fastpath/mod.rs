@@ -331,9 +331,9 @@ impl FastPath {
         self.keys.seal(packet, self.number_at.unwrap_or(1));
     }
 
-    /// Notes that the next `count` packets to be sealed are larger than some paths take.
-    pub fn announce_large(&mut self, count: usize) {
-        let first = self.keys.next_number();
+    /// Notes that the first `count` of the last `sealed` packets are larger than some paths take.
+    pub fn note_large(&mut self, sealed: usize, count: usize) {
+        let first = self.keys.next_number() - sealed as u64;
         self.black_hole.watch(first..first + count as u64);
     }
 }
