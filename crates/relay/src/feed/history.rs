@@ -85,12 +85,11 @@ impl SendHistory {
     }
 
     /// Notes the newest unit of a track that another relay sent. Of the base, only its chain is
-    /// counted on. Of a tile, all before it is: a standby has no tiles to show it the chain, and a
-    /// later unit can need nothing older that is not in that chain.
+    /// counted on, if the cache shows that. Otherwise all before it is, since a later unit can need
+    /// nothing older that is not in that chain. A standby has no tiles, and a new home only the newest chain.
     pub fn credit(&mut self, id: UnitId, cache: &Cache) {
         let Some(sent) = self.sent.get_mut(id.track.index()) else { return };
-        if id.track.is_essential() {
-            sent.insert(id.frame);
+        if id.track.is_essential() && cache.get(id).is_some() {
             cache.steps(id).for_each(|step| sent.insert(step.id.frame));
         } else {
             (id.frame.saturating_sub(MAX_CHAIN_FRAMES)..=id.frame).for_each(|it| sent.insert(it));
@@ -230,6 +229,16 @@ mod tests {
     use panorelay_proto::units::Time;
 
     use super::*;
+
+    #[test]
+    fn a_relay_that_is_still_getting_the_chain_does_not_send_it_to_a_viewer_who_is_past_it() {
+        let (mut history, base) =
+            (SendHistory::new(1), |frame| UnitId { track: Track::BASE, frame });
+        history.credit(base(45), &sample::cache(32));
+        let unsent =
+            Vec::from_iter(history.unsent(base(53), &sample::cache(53)).map(|it| it.id.frame));
+        assert_eq!(unsent, [53, 52, 48]);
+    }
 
     #[test]
     fn a_keyframe_that_is_nearly_sent_is_finished_although_another_has_come() {
