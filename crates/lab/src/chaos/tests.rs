@@ -18,6 +18,23 @@ fn viewers_survive_the_loss_of_a_zone_or_a_region() {
     assert!(sweep.failures.is_empty(), "try `panorelay chaos --replay SEED`: {sweep:#?}");
 }
 
+/// In each, viewers turn to a relay that has only just begun to get the base's chain.
+#[test]
+fn viewers_are_not_sent_a_chain_again_after_both_homes_or_a_region_fail() {
+    for seed in [1480, 5288, 5428, 6361, 7795, 7864].map(|it| FIRST_DISASTER_SEED + 1_400_000 + it)
+    {
+        assert_eq!(Trial::new(seed, None).run(None).unwrap().wrong, [""; 0], "seed {seed}");
+    }
+}
+
+/// The cluster has room for about 40, and 71 come within half a second.
+#[test]
+fn room_is_not_given_away_twice_when_the_ingest_changes_under_a_crowd() {
+    let TrialResult { report, wrong, .. } =
+        Trial::new(FIRST_DISASTER_SEED + 1_408_297, None).run(None).unwrap();
+    assert!(wrong.is_empty() && report.viewers.admitted < 55, "{wrong:?} {:?}", report.viewers);
+}
+
 #[test]
 fn a_tour_survives_the_loss_of_the_relays_that_forward_it() {
     let sweep = Sweep::run(FIRST_TREE_SEED..FIRST_TREE_SEED + 8, None, || {});
@@ -166,7 +183,7 @@ fn nobody_freezes_on_coming_back_to_a_cluster_that_has_changed() {
 #[test]
 fn the_picture_returns_within_half_a_second_of_these_outages() {
     let passes = |seed| Trial::new(seed, None).run(None).unwrap().report.violations.freeze == 0;
-    let seeds = [8_002_235, 5_000_820_020, 5_088_000_236, 5_000_000_021];
+    let seeds = [8_002_235, 5_000_820_020, 5_000_820_025, 5_088_000_236, 5_000_000_021];
     assert!(seeds.into_iter().all(passes), "a viewer froze");
 }
 

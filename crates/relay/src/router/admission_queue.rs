@@ -20,6 +20,8 @@ pub(super) struct AdmissionQueue {
     pub stock: Stock,
     /// When this home last refused a newcomer for lack of room.
     pub refused_at: Option<Time>,
+    /// When another relay was last the call's ingest.
+    pub other_ingest_at: Option<Time>,
     pub waiting: BTreeMap<u64, Request>,
     pub numbered: u64,
     pub asked_at: Option<Time>,

@@ -80,6 +80,9 @@ impl CallRouter {
 
     /// Looks again at every waiting request, if that is due.
     pub(super) fn review(&mut self, cx: &mut Context<'_>) {
+        if self.call.homes.as_ref().is_some_and(|homes| homes.ingest != cx.shard.id()) {
+            self.admissions.other_ingest_at = Some(cx.now);
+        }
         if self.admissions.review_at.take_if(|at| *at <= cx.now).is_some() {
             self.reconcile(cx);
             for number in self.admissions.waiting.keys().copied().collect::<Vec<_>>() {
@@ -220,6 +223,15 @@ impl CallRouter {
         left.is_some_and(|left| self.seats.ledger.has_others(cx.now, newcomer.seat, left))
     }
 
+    /// Whether another ingest may have given assignments that no load shows yet.
+    fn may_miss_assignments(&self, homes: &Homes, cx: &Context<'_>) -> bool {
+        let is_recent = |at| cx.now - at < params().answer_timeout;
+        match homes.ingest == cx.shard.id() {
+            true => self.admissions.other_ingest_at.is_some_and(is_recent),
+            false => self.call.links.is_alive(cx.now, homes.ingest),
+        }
+    }
+
     /// Assignments from the load table, unless it is worth waiting for the load table to grow.
     fn choose(&mut self, request: &Request, cx: &mut Context<'_>) -> Option<Vec<Endpoint>> {
         let Some(homes) = self.call.homes.clone().filter(|_| !self.is_over_cap(request, cx)) else {
@@ -237,8 +249,7 @@ impl CallRouter {
         }
         let call = self.call.name.clone();
         let context = self.context(&call, &homes, &request.applicant.region, cx);
-        let is_secondary =
-            request.applicant.newcomer && self.call.links.is_alive(cx.now, homes.ingest);
+        let is_secondary = request.applicant.newcomer && self.may_miss_assignments(&homes, cx);
         let context = context.counting(if is_secondary { params().secondary_weight } else { 1.0 });
         let endpoints = self.admissions.load_table.assign(
             cx.now,
