@@ -19,7 +19,7 @@ const LEAST_BURST_BYTES: usize = 1200;
 const HEADER_SHARE: f64 = 0.06;
 /// The header of a burst's last, short packet.
 const BURST_OVERHEAD_BYTES: usize = 90;
-/// Once viewers have waited this long, other relays' bases no longer go before theirs. A small relay
+/// Once other relays' bases have kept viewers waiting for this long, the two take turns. A small relay
 /// that owes several of those a whole chain would otherwise freeze its own viewers.
 const TRUNKS_FIRST_FOR: TimeDelta = TimeDelta::ms(250);
 
@@ -29,6 +29,8 @@ pub(super) struct Pacer {
     waiting: BinaryHeap<Reverse<(Time, ConnId)>>,
     /// When it last had none waiting.
     waiting_since: Time,
+    /// For how much longer trunks have had the egress since then than viewers have.
+    trunks_lead: TimeDelta,
     /// An even share of the bucket's rate. Between two syncs a shard cannot see what the others
     /// send, so it counts its own bytes as if each of them sent as many.
     share: Rate,
@@ -46,6 +48,7 @@ impl Pacer {
         Self {
             waiting: BinaryHeap::new(),
             waiting_since: now,
+            trunks_lead: TimeDelta::ZERO,
             share: paced_rate(limit) * (1.0 / shards as f64),
             drained_at: now,
             spent_bytes: 0,
@@ -87,7 +90,7 @@ impl Pacer {
     /// Has a viewer wait, behind those whose turn is earlier.
     pub fn enqueue(&mut self, now: Time, conn: ConnId, turn: Time) {
         if self.waiting.is_empty() {
-            self.waiting_since = now;
+            (self.waiting_since, self.trunks_lead) = (now, TimeDelta::ZERO);
         }
         self.waiting.push(Reverse((turn, conn)));
     }
@@ -101,9 +104,11 @@ impl Pacer {
     /// The most that a trunk may send now. Its base `is_spare` if the far end gets that from the
     /// ingest too, and it `records` if the far end is a recording's second home.
     pub fn trunk_limits(&self, now: Time, is_spare: bool, records: bool) -> Limits {
+        let is_viewers_turn =
+            self.are_bases_late(now, TRUNKS_FIRST_FOR) && self.trunks_lead > TimeDelta::ZERO;
         let base = match is_spare {
             true => Priority::SpareBase,
-            false if self.are_bases_late(now, TRUNKS_FIRST_FOR) => Priority::Base,
+            false if is_viewers_turn => Priority::Base,
             false => Priority::TrunkBase,
         };
         let tiles = if records { Priority::RecordedTiles } else { Priority::TrunkTiles };
@@ -119,12 +124,20 @@ impl Pacer {
     /// Counts a burst of so many bytes of units to a viewer.
     pub fn spend(&mut self, now: Time, bytes: usize) {
         self.spent_bytes += with_headers(bytes);
-        self.spend_on_trunk(now, bytes);
+        self.trunks_lead = (self.trunks_lead - self.occupy(now, bytes)).max(TimeDelta::ZERO);
     }
 
     /// Counts a burst of so many bytes of units to another relay.
     pub fn spend_on_trunk(&mut self, now: Time, bytes: usize) {
-        self.drained_at = self.drained_at.max(now) + self.share.time_for(with_headers(bytes));
+        let span = self.occupy(now, bytes);
+        self.trunks_lead += span;
+    }
+
+    /// Adds a burst to the queue, and returns how long it takes.
+    fn occupy(&mut self, now: Time, bytes: usize) -> TimeDelta {
+        let span = self.share.time_for(with_headers(bytes));
+        self.drained_at = self.drained_at.max(now) + span;
+        span
     }
 
     fn queue(&self, now: Time) -> TimeDelta {
@@ -172,14 +185,17 @@ mod tests {
     }
 
     #[test]
-    fn trunks_do_not_keep_waiting_viewers_from_their_bases_for_long() {
+    fn trunks_and_waiting_viewers_do_not_keep_each_other_from_their_bases_for_long() {
         let mut pacer = Pacer::new(Time(0), BUDGET, 1);
         pacer.enqueue(Time(0), ConnId(0), Time(0));
-        let overtakes = [Time(100_000), Time(300_000)].map(|now| {
+        let overtakes = |pacer: &mut Pacer, now| {
             pacer.set_drained_at(now + Priority::Base.depth());
             pacer.trunk_limits(now, false, false).bytes > 0
-        });
-        assert_eq!(overtakes, [true, false]);
+        };
+        pacer.spend_on_trunk(Time(0), 5000);
+        assert!(overtakes(&mut pacer, Time(100_000)) && !overtakes(&mut pacer, Time(300_000)));
+        pacer.spend(Time(300_000), 5000);
+        assert!(overtakes(&mut pacer, Time(300_000)));
     }
 
     #[test]
