@@ -60,6 +60,9 @@ pub(super) struct Candidate {
     pub stands_by: bool,
     /// When a viewer last asked not to be sent to it, if that was lately.
     pub avoided: Option<Time>,
+    /// When it began to feed viewers that were not assigned to it, if that was only just now. They may
+    /// have had a false alarm, and be about to go back to their edge.
+    stood_in_at: Option<Time>,
     /// When it was named as a standby, for each time that its load may not show yet.
     named: VecDeque<Time>,
     /// Assignments given that its load does not show yet: when, and on which shard.
@@ -71,12 +74,15 @@ pub(super) struct Candidate {
 impl Candidate {
     pub fn new(load: Load) -> Self {
         let (viewers, work) = (load.viewers.iter().sum(), load.work.clone());
-        let (named, promised) = Default::default();
-        Self { load, viewers, stands_by: false, avoided: None, named, promised, work }
+        let (avoided, stood_in_at, named, promised) = Default::default();
+        Self { load, viewers, stands_by: false, avoided, stood_in_at, named, promised, work }
     }
 
     /// Takes a new load of as many shards. Those who have arrived since the last are no longer only promised.
-    pub fn update(&mut self, load: Load) {
+    pub fn update(&mut self, now: Time, load: Load) {
+        if self.viewers == 0 {
+            self.stood_in_at = load.viewers.iter().any(|&viewers| viewers > 0).then_some(now);
+        }
         let came = load.arrivals.saturating_sub(self.load.arrivals) as usize;
         self.promised.drain(..came.min(self.promised.len()));
         self.load = load;
@@ -86,6 +92,7 @@ impl Candidate {
     /// Forgets the assignments that should have shown by now, and old complaints.
     pub fn expire(&mut self, now: Time) {
         self.avoided.take_if(|at| now - *at >= params().memory);
+        self.stood_in_at.take_if(|at| now - *at >= params().standby_lag);
         self.named.retain(|&at| now - at < params().standby_lag);
         // Those who are held up by a crowd's handshakes will still come.
         let timeout = match self.load.cpu.is_some_and(|cpu| cpu.is_rushed) {
@@ -116,9 +123,9 @@ impl Candidate {
         self.region().bytes().eq(region.bytes())
     }
 
-    /// Whether it has every track of the call already.
+    /// Whether it has every track of the call already, and will go on needing them.
     pub fn is_edge(&self, context: AdmissionContext<'_>) -> bool {
-        self.viewers > 0 || self.id() == context.homes.ingest
+        (self.viewers > 0 && self.stood_in_at.is_none()) || self.id() == context.homes.ingest
     }
 
     /// Whether it has the call's base already.
@@ -290,6 +297,7 @@ impl Candidate {
 
     fn count_promise(&mut self, promise @ (_, shard): (Time, usize)) {
         self.promised.push_back(promise);
+        self.stood_in_at = None;
         self.viewers += 1;
         self.work[shard] += 1;
     }

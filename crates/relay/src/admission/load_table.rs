@@ -44,7 +44,7 @@ impl LoadTable {
         if !load.member.draining {
             let earlier = earlier.filter(|it| it.load.work.len() == load.work.len());
             let mut relay = earlier.unwrap_or_else(|| Candidate::new(load.clone()));
-            relay.update(load);
+            relay.update(now, load);
             relay.expire(now);
             self.relays.insert(relay.id(), relay);
         }

@@ -128,6 +128,17 @@ fn a_small_call_stays_on_one_shard_of_each_home() {
 }
 
 #[test]
+fn a_standby_counts_as_an_edge_only_once_a_viewer_has_stayed_there() {
+    let mut home = Home::new(3, 6000.0);
+    home.fill(0, 2, 2);
+    home.admit(1);
+    (home.loads[1].viewers[0], home.loads[1].arrivals) = (1, 1);
+    assert_eq!(home.admit(1)[0][0].relay, RelayId(0), "it may be a false alarm");
+    home.load_table.update(Time(1_000_000), home.loads[1].clone());
+    assert_eq!(home.admit(1)[0][0].relay, RelayId(1));
+}
+
+#[test]
 fn a_tour_spreads_evenly_over_relays_and_shards_and_would_scatter() {
     let assignments = Home::new(4, 100_000.0).admit(12_000);
     let shards =
