@@ -201,6 +201,16 @@ fn saving_pauses_for_under_two_seconds_when_a_home_is_throttled() {
 }
 
 #[test]
+fn saving_pauses_for_under_two_seconds_when_one_ingest_after_another_passes_only_small_packets() {
+    for rtt_ms in [100, 110, 120, 130] {
+        let uplink = format!("mbps = 20, rtt_ms = {rtt_ms}, loss = 0.001");
+        let faults = [(Target::Ingest(0), Ailment::SmallOnly, 6.0); 5];
+        let pause = longest_pause(&ailing(("true", 4, 58), &uplink, faults));
+        assert!(pause <= TimeDelta::ms(2000), "{pause:?} at an RTT of {rtt_ms} ms");
+    }
+}
+
+#[test]
 fn saving_pauses_for_under_two_seconds_when_a_homes_network_comes_and_goes() {
     let flapping =
         |(down, up)| Ailment::Flapping { down: TimeDelta::ms(down), up: TimeDelta::ms(up) };

@@ -43,6 +43,7 @@ impl Ailing {
             return !is_beside;
         }
         let is_cut = if post.is_relay(peer) { cut.relays } else { cut.clients };
+        let is_large = packet.bytes > 500;
         match self.ailment {
             _ if is_cut => true,
             Some(Ailment::CutFromOtherRegions) => post.joins_regions(packet),
@@ -51,9 +52,8 @@ impl Ailing {
             Some(Ailment::ThrottledIn(rate)) if is_inbound => self.exceeds(now, packet, rate),
             Some(Ailment::ThrottledOut(rate)) if !is_inbound => self.exceeds(now, packet, rate),
             Some(Ailment::Lossy) if !is_inbound => self.happens(0.5),
-            Some(Ailment::Starved) if is_inbound => {
-                self.happens(if packet.bytes > 500 { 0.9 } else { 0.1 })
-            }
+            Some(Ailment::Starved) if is_inbound => self.happens(if is_large { 0.9 } else { 0.1 }),
+            Some(Ailment::SmallOnly) => is_large && !is_inbound,
             Some(Ailment::Flapping { down, up }) => now.0 % (down + up).0 < down.0,
             _ => false,
         }

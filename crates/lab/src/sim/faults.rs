@@ -118,6 +118,8 @@ pub enum Ailment {
     Lossy,
     /// Of what it is sent, nine in ten large packets are lost and one in ten small ones, as behind a throttle that others fill.
     Starved,
+    /// Of what it sends, only small packets arrive, as behind a tunnel with a wrong MTU.
+    SmallOnly,
     /// Its network is down and up in turn.
     Flapping {
         /// For how long it is down.

@@ -81,6 +81,8 @@ impl Uploader {
     fn holding_up(&mut self, now: Time) -> Option<RelayId> {
         let awaited = self.awaited_home(now);
         let timeout = params().holdup_timeout + self.confirmations.interval * 2.0;
+        // A home that fails in part may first have held up the other, so that time counts too.
+        let patience = if self.pause(now) > timeout { timeout * 0.5 } else { timeout };
         let Holdup { holders, waiting, awaited_at, backoff, has_left_one, .. } = &mut self.holdup;
         // A take's first homes have been sent every frame, and should have one by now.
         let has_nothing = |relay: &RelayId| {
@@ -96,7 +98,7 @@ impl Uploader {
         waiting.take_if(|(relay, _)| is_over || awaited.is_some_and(|other| other != *relay));
         *awaited_at = awaited.map_or(*awaited_at, |_| now);
         let &mut (relay, since) = waiting.get_or_insert((awaited?, now));
-        let is_due = now - since > timeout
+        let is_due = now - since > patience
             && backoff.allows(now, params().min_move_backoff, params().holdup_memory);
         *has_left_one |= is_due;
         is_due.then_some(relay)
