@@ -194,8 +194,7 @@ fn known_issue_a_few_viewers_freeze_when_a_failure_follows_a_flood_of_cameras() 
 }
 
 #[test]
-#[should_panic(expected = "an answer took")]
-fn known_issue_the_last_of_a_flash_crowd_wait_seconds_for_their_answer() {
+fn nobody_in_a_flash_crowd_waits_seconds_for_an_answer() {
     let wait = |it: &ViewerHistory| it.notes.first().map_or(it.leave, |note| note.0) - it.join;
     let longest = FLASH_CROWD.viewers.iter().map(wait).max().unwrap();
     assert!(longest < TimeDelta::ms(1500), "an answer took {longest:?}");

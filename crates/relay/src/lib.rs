@@ -561,6 +561,11 @@ impl Machine for Shard {
         self.state.is_full(now)
     }
 
+    fn spare_seats(&self) -> usize {
+        let each = cpu::viewer_cost(Rate::ZERO) * self.state.config.member.ports.len() as f64;
+        self.state.summary.cpu.map_or(usize::MAX, |cpu| (cpu.room.spare / each) as usize)
+    }
+
     fn burst_gap(&self) -> TimeDelta {
         self.state.gaps.steady
     }

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use panorelay_proto::machine::is_swamped;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_relay::CpuLoad;
 
@@ -44,6 +45,8 @@ pub(super) struct Core {
     /// The first packets of new clients, oldest first. Those of newcomers wait behind all others.
     unaccepted: VecDeque<Packet>,
     newcomers: VecDeque<Packet>,
+    /// When no newcomer was last waiting.
+    emptied_at: Time,
     window: Window,
 }
 
@@ -67,6 +70,7 @@ impl Core {
             free_at: Time(0),
             unaccepted,
             newcomers,
+            emptied_at: Time(0),
             window,
         }
     }
@@ -88,6 +92,9 @@ impl Core {
         self.free_at = self.free_at.max(now);
         self.window.waited += TimeDelta(packets.iter().map(|it| (now - it.at).0.max(0)).sum());
         self.window.packets += packets.len() as u32;
+        if self.newcomers.is_empty() {
+            self.emptied_at = now;
+        }
         let is_new_client = |it: &mut Packet| is_first_flight(it) && !is_relay(it.from.host);
         for first in packets.extract_if(.., is_new_client) {
             match first.conn.0 & NEWCOMER {
@@ -110,6 +117,11 @@ impl Core {
                 packets.push(packet);
             }
         }
+    }
+
+    /// As [`is_swamped`], for the newcomers that wait here.
+    pub fn is_swamped(&self, now: Time, spare_seats: usize) -> bool {
+        is_swamped(self.newcomers.len(), now - self.emptied_at, spare_seats)
     }
 
     /// Takes the first packets of the newcomers that there is time to refuse, and pays for that.

@@ -159,6 +159,7 @@ impl Endpoint {
     /// Dials a connection that has these `flags` in its number.
     fn connect(&mut self, address: SocketAddr, flags: u64) -> ConnId {
         self.dialled += 1;
+        tracing::trace!("{} {} > {}: dial", self.now, self.address, Address::from(address));
         let Address { host, port } = self.address;
         let socket = u64::from(host) << 40 | u64::from(port) << 28;
         let conn = ConnId(socket | flags | u64::from(self.dialled) << 1);

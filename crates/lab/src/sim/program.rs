@@ -196,4 +196,8 @@ impl Machine for Program {
     fn is_full(&self, now: Time) -> bool {
         matches!(&self.role, Role::Shard(shard) if shard.is_full(self.clock.local(now)))
     }
+
+    fn spare_seats(&self) -> usize {
+        if let Role::Shard(shard) = &self.role { shard.spare_seats() } else { usize::MAX }
+    }
 }

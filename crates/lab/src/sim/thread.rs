@@ -77,7 +77,8 @@ impl Thread {
                 self.unread.extend(arrivals);
                 if let Some(core) = &mut self.core {
                     core.read(now, &mut self.unread, |host| post.is_relay(host));
-                    if self.host.machine.is_full(now) {
+                    let machine = &self.host.machine;
+                    if machine.is_full(now) || core.is_swamped(now, machine.spare_seats()) {
                         core.take_newcomers()
                             .into_iter()
                             .for_each(|it| self.host.endpoint.refuse(it));

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use panorelay_proto::machine::is_swamped;
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::packet::Packet;
@@ -18,14 +19,23 @@ const MAX_WAIT: TimeDelta = TimeDelta::ms(500);
 pub(super) struct AcceptQueue {
     /// Each packet's arrival, its addresses and its bytes, oldest first.
     waiting: VecDeque<(Time, Packet<'static>, Vec<u8>)>,
+    /// When it was last empty.
+    emptied_at: Time,
 }
 
 impl AcceptQueue {
     pub fn push(&mut self, now: Time, packet: Packet<'_>) {
-        if self.waiting.len() >= MAX_WAITING {
+        if self.waiting.is_empty() {
+            self.emptied_at = now;
+        } else if self.waiting.len() >= MAX_WAITING {
             self.waiting.pop_front();
         }
         self.waiting.push_back((now, Packet { bytes: &[], ..packet }, packet.bytes.to_vec()));
+    }
+
+    /// As [`is_swamped`], for the packets that wait here.
+    pub fn is_swamped(&self, now: Time, spare_seats: usize) -> bool {
+        is_swamped(self.waiting.len(), now - self.emptied_at, spare_seats)
     }
 
     /// The addresses and the bytes of the newest packet, unless that is too old.

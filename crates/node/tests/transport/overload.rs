@@ -50,6 +50,21 @@ fn a_full_host_refuses_the_newcomers_that_it_has_no_time_for_without_a_handshake
 }
 
 #[test]
+fn newcomers_for_whom_a_host_with_room_finds_no_time_are_refused_in_the_end() {
+    let (mut world, ..) = World::connected(PATH);
+    world.accepts = 0;
+    for _ in 0..4 {
+        world.dial_as_newcomer();
+        world.run(SECOND * 0.4);
+    }
+    let newcomer = world.dial_as_newcomer();
+    world.run(SECOND * 0.3);
+    assert_eq!(world.probe(newcomer).messages, []);
+    world.run(SECOND * 0.3);
+    assert_eq!(world.probe(newcomer).messages, [Message::Refused(Refusal::of_handshake())]);
+}
+
+#[test]
 fn a_host_that_is_behind_drops_reports_but_neither_starts_nor_media() {
     let (mut world, up, _) = World::connected(PATH);
     let (arrivals, view) = Default::default();
