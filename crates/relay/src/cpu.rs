@@ -275,7 +275,7 @@ impl CpuAccount {
         let kept = committed + sum(|it| it.peers) * params().call_growth;
         let for_calls = |speed| {
             let [all, own] = [1.0, shares.shards].map(|it| count * capacity_at(speed, it));
-            at_least(own.min(all - handover) - kept, assured)
+            at_least(own.min(all - handover) - kept, params().assured - committed)
         };
         let for_recordings = |speed| at_least(recordable(speed) - recordings, assured - recordings);
         let recording = params().recording + sending_cost(USUAL_TAKE_RATE);
@@ -355,6 +355,12 @@ mod tests {
         };
         assert_eq!([takes(0.3, 0.3), takes(0.5, 0.3)], [(true, true), (false, false)]);
         assert_eq!([takes(0.45, 0.3), takes(0.3, 0.5)], [(false, true); 2]);
+    }
+
+    #[test]
+    fn a_slow_core_is_assured_of_no_room_for_cameras_whose_bytes_fill_it() {
+        let usage = CpuUsage { peers: 0.04, firm_bytes: 0.15, bytes: 0.15, ..CpuUsage::default() };
+        assert!(settled(0.8, 0.0, usage).cameras(false).hoped < 0.0);
     }
 
     /// Sixty takes begin together at a recorder that they would keep busy for this share of its time.
