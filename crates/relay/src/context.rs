@@ -69,6 +69,8 @@ pub(super) struct ShardState {
     pub moves: RateLimit,
     /// The least time between two bursts to one viewer.
     pub gaps: Gaps,
+    /// For how long its thread stands still at a time, as under a CPU quota. A burst must last as long.
+    pub stall: TimeDelta,
     /// Whether it had viewers or routers of several calls at the last tick.
     pub is_shared: bool,
     pub random: fastrand::Rng,
@@ -121,6 +123,7 @@ impl ShardState {
             room_elsewhere_at: None,
             prompt_peers: BTreeMap::new(),
             gaps: Gaps::default(),
+            stall: TimeDelta::ZERO,
             is_shared: false,
             random: fastrand::Rng::with_seed(config.seed),
             seat_numbers: fastrand::Rng::with_seed(!config.seed ^ (now.0 as u64).rotate_left(32)),

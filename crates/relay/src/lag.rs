@@ -43,6 +43,11 @@ impl LagWatch {
     }
 }
 
+/// For how long a thread stands still at a time, if its packets wait for this `lag` and that is slow.
+pub(super) fn stall(lag: TimeDelta) -> TimeDelta {
+    if lag > params().slow_lag { lag.min(params().slow_lag * 2.0) * 2.0 } else { TimeDelta::ZERO }
+}
+
 /// Forgets the peers that a shard has not lately `heard`, and lists the rest.
 pub(super) fn prompt_peers(
     now: Time,

@@ -157,6 +157,7 @@ impl Shard {
     /// Says how hard the threads have lately worked. Until then, the CPU is taken to have no limit.
     pub fn set_cpu_load(&mut self, load: CpuLoad) {
         (self.viewers.throttle.busy, self.cpu.load) = (load.busy, Some(load));
+        self.state.stall = load.lag.map_or(TimeDelta::ZERO, lag::stall);
     }
 
     /// Charges the relay's `bucket` for all that the shard's socket has sent, headers included, and

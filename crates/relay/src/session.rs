@@ -368,7 +368,7 @@ impl ViewerSession {
             feed.yield_tiles();
         }
         let gap = cx.shard.gaps.at(self.velocity_deg_s);
-        feed.space_bursts(gap);
+        feed.space_bursts(gap.max(cx.shard.stall));
         feed.expect_signals(subscribers.room.signal_rate(cx.now));
         feed.allow_tiles(subscribers.work.allows_tiles(cx.now, &self.work));
         let mut sent = feed.wake(cx.now, cache, cap, conn, cx.net);

@@ -37,8 +37,8 @@ panorelay_proto::params! {
         /// A call that waits for its camera holds this many times its own cost against other such
         /// calls, since it is about to cost far more.
         waiting_weight: f64 = 3.0,
-        /// A relay has room for this much, bytes apart, whatever it measures: about 130 viewers. On a
-        /// busy machine a thread that does little still waits long for a core.
+        /// A relay has room for this much, whatever it measures: about 130 viewers, or three 8K cameras.
+        /// On a busy machine a thread that does little still waits long for a core.
         assured: f64 = 0.08,
         /// A full relay's shard looks for one unknown call in this time.
         search_interval: TimeDelta = TimeDelta::ms(500),
@@ -52,6 +52,6 @@ panorelay_proto::params! {
         /// A relay for which packets wait this long on average is slow, and leaves its work to others.
         slow_lag: TimeDelta = TimeDelta::ms(20),
         /// The time constant of that average, and how long other relays' loads count in that decision.
-        lag_memory: TimeDelta = TimeDelta::ms(3000),
+        lag_memory: TimeDelta = TimeDelta::ms(1500),
     }
 }
