@@ -9,6 +9,7 @@ use panorelay_proto::member::Member;
 use panorelay_proto::recording::{Key, RecordMode};
 use panorelay_proto::unit::{Frame, TakeId};
 use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::wire::Reason;
 
 use super::{CameraSource, Clock, call_name, entries};
 use crate::history::{CameraLog, Saved};
@@ -198,11 +199,11 @@ impl CameraActor {
                     level,
                     holders: holders.map(|holder| holder.0 as usize),
                 }),
+                Output::Denied(refusal) => self.log.was_refused |= refusal.reason == Reason::Full,
                 Output::Uplink(_)
                 | Output::GaveUp { .. }
                 | Output::NotSaving { .. }
                 | Output::Voice(..)
-                | Output::Denied(_)
                 | Output::Refused(_) => {}
             }
         }

@@ -61,7 +61,9 @@ fn is_unsaved(population: &Population, history: &History, log: &CameraLog) -> bo
         true => log.held.last().map(|held| held.0),
         false => log.saved.last().map(|saved| saved.at),
     };
+    let was_kept_out = log.was_refused && log.homes.first().is_none_or(|(at, _)| *at > from);
     spec.record.is_on()
+        && !was_kept_out
         && has_room
         && is_filming(population, log, from, end)
         && (0..cluster.relays).filter(is_well).count() >= 2
