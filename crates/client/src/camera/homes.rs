@@ -37,10 +37,6 @@ impl Camera {
         let Some(index) = vacancy.or_else(spreads) else {
             return net.close(conn);
         };
-        // A home that is only leaving has the base, and one that has just fallen silent may be dead.
-        let is_silent = |index: usize| self.homes.get(index).map(|home| home.is_silent(now));
-        let is_last = [index, index ^ 1].map(is_silent) == [Some(false), Some(true)];
-        let index = if is_last && same.is_none() { index ^ 1 } else { index };
         self.uploaders_mut().for_each(|uploader| uploader.redial(now, endpoint.relay, net));
         // A second path starts at the rate last measured on the first.
         let measured = self.homes.first().map(|home| home.filter.trunk.rate());
@@ -60,8 +56,7 @@ impl Camera {
         match self.homes.get_mut(index) {
             Some(old) => {
                 self.failed = vacancy.map(|_| old.failure(now));
-                let old = std::mem::replace(old, home);
-                self.replace(now, old, conn, net);
+                net.close(std::mem::replace(old, home).conn);
             }
             None => self.homes.push(home),
         }
@@ -94,13 +89,8 @@ impl Camera {
         self.uploaders_mut().for_each(|uploader| uploader.give_way(yields));
         let have_homes_changed =
             !self.homes.iter().map(|home| home.conn).eq(self.announced.iter().copied());
-        let released = self.release_predecessor(now);
-        if have_homes_changed || released.is_some() {
-            // The relays that pull from it may have no other way to hear of its successor.
-            self.announce(released, net);
-            released.into_iter().for_each(|conn| net.close(conn));
-        }
         if have_homes_changed {
+            self.announce(net);
             let mut relays = self.homes.iter().map(|home| home.endpoint.relay);
             if let Some(ingest) = relays.next() {
                 self.is_denied = false;
@@ -192,23 +182,20 @@ impl Camera {
         }
     }
 
-    /// Tells the homes and a `former` one which they are, unless the take has no more part in the call.
-    pub(super) fn announce(&mut self, former: Option<ConnId>, net: &mut dyn Net) {
+    /// Tells the homes that they are that, unless the take has no more part in the call.
+    pub(super) fn announce(&mut self, net: &mut dyn Net) {
         self.announced = self.homes.iter().map(|home| home.conn).collect();
         let mut relays = self.homes.iter().map(|home| home.endpoint.relay);
         let (Some(ingest), second) = (relays.next(), relays.next()) else { return };
         if self.stage == (Stage::Over { ends_call: false }) {
             return;
         }
-        let predecessor = self.predecessor.as_ref().map(|it| &it.home);
-        let second = predecessor.map(|home| home.endpoint.relay).or(second);
         self.epoch += 1;
         let (take, epoch, record) = (self.cache.take().clone(), self.epoch, self.record);
         let (replaces, ended) = (self.failed.take(), self.stage.is_over());
         let homes =
             Box::new(Homes { take, epoch, ingest, second, record, ended, replaces, camera: None });
-        let conns = self.homes.iter().chain(predecessor).map(|home| home.conn).chain(former);
-        conns.for_each(|conn| net.send(conn, Message::Homes(homes.clone())));
+        self.homes.iter().for_each(|home| net.send(home.conn, Message::Homes(homes.clone())));
     }
 
     pub(super) fn on_home_event(

@@ -121,6 +121,25 @@ fn trials_that_once_froze_a_viewer_pass() {
     }
 }
 
+/// These relays cannot carry the recording, so the far camera keeps replacing its second home.
+#[test]
+fn nobody_freezes_if_the_ingest_fails_just_as_the_second_home_is_replaced() {
+    let failing_at = |at| {
+        let mut trial = Trial::new(6_002_271, None);
+        trial.options.injected_faults[0].0 = at;
+        trial.population.scenario.duration_s = (at - moment(0.0)).as_secs() + 1.5;
+        trial.population = Population::new(trial.population.scenario.clone(), None).unwrap();
+        trial
+    };
+    let Trial { population, options } = failing_at(moment(15.0));
+    let homes = sim::run(&population, &options, |_| {}).run.cameras.remove(0).homes;
+    let (replaced, _) = *homes.iter().find(|(at, _)| *at > moment(4.0)).unwrap();
+    for ms in [-150, -100, -50, 0, 40, 80] {
+        let wrong = failing_at(replaced + TimeDelta::ms(ms)).run(None).unwrap().wrong;
+        assert_eq!(wrong, [""; 0], "{ms} ms after the change of homes at {replaced}");
+    }
+}
+
 /// Whole catalogs of 256 tiles once filled this camera's thin uplink, and held up the base.
 #[test]
 fn the_catalog_leaves_a_thin_uplink_to_the_media() {
