@@ -151,16 +151,3 @@ impl RecorderMessage {
         net.send(conn, self.into());
     }
 }
-
-/// Whether a driver should refuse the newcomers that it has no time for, when so many of their first
-/// `packets` wait, and some have for a `span`. Those for whom there are `spare_seats` are better off
-/// waiting, but not for ever.
-pub fn is_swamped(packets: usize, span: TimeDelta, spare_seats: usize) -> bool {
-    let newcomers = packets / PACKETS_OF_A_NEWCOMER;
-    span > if newcomers > spare_seats { NEWCOMERS_PATIENCE * 0.25 } else { NEWCOMERS_PATIENCE }
-}
-
-/// About how many first packets of one newcomer wait, since it retransmits them and dials again.
-const PACKETS_OF_A_NEWCOMER: usize = 4;
-/// The longest that a relay with room leaves newcomers without an answer.
-const NEWCOMERS_PATIENCE: TimeDelta = TimeDelta::ms(2000);

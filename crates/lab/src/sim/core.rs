@@ -6,7 +6,8 @@
 
 use std::collections::VecDeque;
 
-use panorelay_proto::machine::is_swamped;
+use panorelay_proto::backlog::Backlog;
+use panorelay_proto::machine::Machine;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_relay::CpuLoad;
 
@@ -119,16 +120,18 @@ impl Core {
         }
     }
 
-    /// As [`is_swamped`], for the newcomers that wait here.
-    pub fn is_swamped(&self, now: Time, spare_seats: usize) -> bool {
-        is_swamped(self.newcomers.len(), now - self.emptied_at, spare_seats)
-    }
-
-    /// Takes the first packets of the newcomers that there is time to refuse, and pays for that.
-    pub fn take_newcomers(&mut self) -> VecDeque<Packet> {
-        let count = self.newcomers.len().min((ACCEPT_BUDGET / self.time_for(REFUSAL_NS)) as usize);
-        self.free_at += self.time_for(REFUSAL_NS * count as f64);
-        self.newcomers.split_off(self.newcomers.len() - count)
+    /// Takes the first packets of the newcomers that `machine` should refuse and has time to, and pays for that.
+    pub fn take_excess(&mut self, now: Time, machine: &impl Machine) -> Vec<Packet> {
+        let backlog = Backlog { packets: self.newcomers.len(), since: self.emptied_at };
+        let Some(is_excess) = backlog.excess(now, machine) else { return Vec::new() };
+        let most = (ACCEPT_BUDGET / self.time_for(REFUSAL_NS)) as usize;
+        let next = || {
+            let index = self.newcomers.iter().rposition(|it| is_excess(it.from.into()))?;
+            self.newcomers.remove(index)
+        };
+        let refused = Vec::from_iter(std::iter::from_fn(next).take(most));
+        self.free_at += self.time_for(REFUSAL_NS * refused.len() as f64);
+        refused
     }
 
     /// Pays for what the thread has sent in its turn.

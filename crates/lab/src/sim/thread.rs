@@ -1,6 +1,5 @@
 //! One thread of a relay: what it reads, does and sends in each step.
 
-use panorelay_proto::machine::Machine;
 use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_relay::CpuLoad;
 
@@ -77,11 +76,8 @@ impl Thread {
                 self.unread.extend(arrivals);
                 if let Some(core) = &mut self.core {
                     core.read(now, &mut self.unread, |host| post.is_relay(host));
-                    let machine = &self.host.machine;
-                    if machine.is_full(now) || core.is_swamped(now, machine.spare_seats()) {
-                        core.take_newcomers()
-                            .into_iter()
-                            .for_each(|it| self.host.endpoint.refuse(it));
+                    for first in core.take_excess(now, &self.host.machine) {
+                        self.host.endpoint.refuse(first);
                     }
                 }
                 self.unread.drain(..).for_each(|packet| self.host.receive(packet));

@@ -5,7 +5,8 @@
 
 use std::collections::VecDeque;
 
-use panorelay_proto::machine::is_swamped;
+use panorelay_proto::backlog::Backlog;
+use panorelay_proto::machine::Machine;
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::packet::Packet;
@@ -33,9 +34,17 @@ impl AcceptQueue {
         self.waiting.push_back((now, Packet { bytes: &[], ..packet }, packet.bytes.to_vec()));
     }
 
-    /// As [`is_swamped`], for the packets that wait here.
-    pub fn is_swamped(&self, now: Time, spare_seats: usize) -> bool {
-        is_swamped(self.waiting.len(), now - self.emptied_at, spare_seats)
+    /// As [`Self::pop`], for the newest packet that is to be refused for `machine`.
+    pub fn pop_excess(
+        &mut self,
+        now: Time,
+        machine: &impl Machine,
+    ) -> Option<(Packet<'static>, Vec<u8>)> {
+        while self.waiting.pop_front_if(|(since, ..)| now - *since > MAX_WAIT).is_some() {}
+        let backlog = Backlog { packets: self.waiting.len(), since: self.emptied_at };
+        let is_excess = backlog.excess(now, machine)?;
+        let index = self.waiting.iter().rposition(|(_, origin, _)| is_excess(origin.from))?;
+        self.waiting.remove(index).map(|(_, origin, bytes)| (origin, bytes))
     }
 
     /// The addresses and the bytes of the newest packet, unless that is too old.

@@ -137,13 +137,11 @@ impl<M: Machine> Host<M> {
         true
     }
 
-    /// Refuses the newest newcomer that waits, without a handshake, if the machine is full or has long
-    /// had too little time for them. Returns whether it did.
+    /// Refuses a newcomer without a handshake, if more wait than the machine has room or time for.
+    /// Returns whether it did.
     pub fn refuse_newcomer(&mut self, now: Time, sink: Sink<'_>) -> bool {
-        let refuses =
-            self.machine.is_full(now) || self.newcomers.is_swamped(now, self.machine.spare_seats());
-        let next = refuses.then(|| self.newcomers.pop(now));
-        let Some((origin, bytes)) = next.flatten() else { return false };
+        let next = self.newcomers.pop_excess(now, &self.machine);
+        let Some((origin, bytes)) = next else { return false };
         self.endpoint.refuse(now, Packet { bytes: &bytes, ..origin }, sink);
         true
     }
