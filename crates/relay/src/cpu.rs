@@ -106,54 +106,55 @@ impl CpuMeter {
 /// Learns what one kind of thread carries, from moving averages of its load and its work.
 #[derive(Debug)]
 struct Estimator {
+    busy: f64,
     runnable: f64,
     nominal: f64,
     handshakes: f64,
     /// How many nominal cores the thread's share of a core is worth.
     speed: f64,
-    /// The speed before the present rush.
-    calm_speed: f64,
-    /// The speed if a rush is believed whole.
-    wary_speed: f64,
-    /// The speed that it is rising toward.
-    hoped_speed: f64,
 }
 
 impl Estimator {
-    const NEW: Self = Self {
-        runnable: 0.0,
-        nominal: 0.0,
-        handshakes: 0.0,
-        speed: 1.0,
-        calm_speed: 1.0,
-        wary_speed: 1.0,
-        hoped_speed: 1.0,
-    };
+    const NEW: Self = Self { busy: 0.0, runnable: 0.0, nominal: 0.0, handshakes: 0.0, speed: 1.0 };
 
     /// Takes one thread's load and nominal work over a `span`.
-    fn update(&mut self, span: TimeDelta, runnable: f64, work: f64, handshakes: f64) {
+    fn update(&mut self, span: TimeDelta, [busy, runnable]: [f64; 2], work: f64, handshakes: f64) {
         let nominal = (work + params().wakeups).min(work * UNBATCHED_COST);
         let weight = (span / params().memory).min(1.0);
+        self.busy += weight * (busy - self.busy);
         self.runnable += weight * (runnable - self.runnable);
         self.nominal += weight * (nominal - self.nominal);
         self.handshakes += weight * (handshakes - self.handshakes);
-        // An idle thread is taken to be as fast as the nominal one.
-        let prior = params().wakeups / 12.0;
-        let [least, most] =
-            [0.0, self.handshakes].map(|it| (self.nominal + it + prior) / (self.runnable + prior));
-        // Whoever is let in at a lucky moment stays. So the speed falls at once, but rises slowly,
-        // and never on the strength of a rush's handshakes.
-        let risen = |speed: f64| speed + weight * (least - speed).max(0.0);
-        self.wary_speed = risen(self.wary_speed).min(most);
-        self.hoped_speed = self.wary_speed.max(least);
-        // A rush fills whatever time is left, and makes any core seem slow. But it is also the first
-        // to show that a core is shared. So it is believed in part, until nearly no time is left.
+        // In a rush, handshakes take whatever time is left of a shared core, and make each thread wait
+        // for it. So the wait is not held against the core, until nearly no time is left.
         let is_blurred = self.is_rushed() && self.runnable < egress_params().widen_above_cpu;
-        let floor = if is_blurred { self.calm_speed * params().rush_floor } else { 0.0 };
-        self.speed = risen(self.speed).min(most.max(floor));
-        if !is_blurred {
-            self.calm_speed = self.speed;
-        }
+        let load = if is_blurred { self.busy } else { self.runnable };
+        // Whoever is let in at a lucky moment stays. So the speed falls at once, but rises slowly, and
+        // never on the strength of handshakes. A rush will not wait, and says more than an idle thread did.
+        let weight = if self.is_rushed() { 1.0 } else { weight };
+        let risen = self.speed + weight * (self.proven_speed() - self.speed).max(0.0);
+        self.speed = risen.min(self.speed_by(load, self.handshakes));
+    }
+
+    /// The speed if its work and these `handshakes` take a `load`. An idle thread counts as a nominal one.
+    fn speed_by(&self, load: f64, handshakes: f64) -> f64 {
+        let prior = params().wakeups / 12.0;
+        (self.nominal + handshakes + prior) / (load + prior)
+    }
+
+    /// The speed that it has lately had even if handshakes cost nothing.
+    fn proven_speed(&self) -> f64 {
+        self.speed_by(self.runnable, 0.0)
+    }
+
+    /// The speed if all its waiting is held against the core.
+    fn wary_speed(&self) -> f64 {
+        self.speed.min(self.speed_by(self.runnable, self.handshakes))
+    }
+
+    /// The speed that it is rising toward.
+    fn hoped_speed(&self) -> f64 {
+        self.wary_speed().max(self.proven_speed())
     }
 
     fn is_rushed(&self) -> bool {
@@ -191,7 +192,9 @@ pub(super) struct CameraRoom {
 impl CameraRoom {
     /// For threads that have this `room` at a given speed, and cameras that `each` take so much of it.
     fn of(threads: &Estimator, room: impl Fn(f64) -> f64, each: f64) -> Self {
-        Self { certain: room(threads.wary_speed) / each, hoped: room(threads.hoped_speed) / each }
+        let [certain, hoped] =
+            [threads.wary_speed(), threads.hoped_speed()].map(|it| room(it) / each);
+        Self { certain, hoped }
     }
 }
 
@@ -251,9 +254,15 @@ impl CpuAccount {
         let recorder_load = shards.clone().find_map(|it| it.load)?.recorder;
         let sum = |part: fn(&CpuUsage) -> f64| shards.clone().map(part).sum::<f64>();
         let count = shards.len() as f64;
+        let busy = sum(|it| it.load.unwrap_or_default().busy);
         let runnable = sum(|it| it.load.unwrap_or_default().runnable);
         let done = sum(|it| it.peers + it.waiting + it.bytes);
-        self.shards.update(span, runnable / count, done / count, sum(|it| it.handshakes) / count);
+        self.shards.update(
+            span,
+            [busy / count, runnable / count],
+            done / count,
+            sum(|it| it.handshakes) / count,
+        );
         let [capacity, admissible] =
             [1.0, shares.shards].map(|it| count * capacity_at(self.shards.speed, it));
         let committed = sum(|it| it.peers + it.firm_bytes);
@@ -261,7 +270,7 @@ impl CpuAccount {
         let spare = (admissible - committed).min(capacity - exposed);
 
         let recordings = sum(|it| it.recordings);
-        self.recorder.update(span, recorder_load, recordings, 0.0);
+        self.recorder.update(span, [recorder_load; 2], recordings, 0.0);
         let recordable = |speed| capacity_at(speed, shares.recorder);
 
         if let Some(lag) = shards.clone().filter_map(|it| it.load?.lag).max() {
@@ -283,7 +292,7 @@ impl CpuAccount {
             room: CpuRoom {
                 spare: at_least(spare, assured),
                 unused: at_least(capacity - committed, assured),
-                seeks_calls: for_calls(self.shards.hoped_speed)
+                seeks_calls: for_calls(self.shards.hoped_speed())
                     > sum(|it| it.waiting) * params().waiting_weight,
                 is_rushed: self.shards.is_rushed(),
                 is_prompt: self.lag.is_prompt(),
@@ -307,7 +316,7 @@ mod tests {
     fn settled(runnable: f64, recorder: f64, usage: CpuUsage) -> CpuSummary {
         let handover = usage.handovers.values().copied().fold(0.0, f64::max);
         let shards = [CpuUsage {
-            load: Some(CpuLoad { busy: 0.0, runnable, recorder, lag: None }),
+            load: Some(CpuLoad { busy: runnable, runnable, recorder, lag: None }),
             ..usage
         }];
         let shares = Shares { shards: 2.0 / 3.0, recorder: 2.0 / 3.0 };
@@ -331,19 +340,19 @@ mod tests {
                 .room
                 .spare
         };
-        for handshakes in [0.58, 2.0] {
-            assert!((spare(1.0, handshakes) - spare(0.42, 0.0)).abs() < 0.01);
+        for handshakes in [0.1, 0.3] {
+            assert!((spare(0.42 + handshakes, handshakes) - spare(0.42, 0.0)).abs() < 0.01);
         }
     }
 
     #[test]
-    fn a_rush_lowers_the_speed_only_in_part_until_it_leaves_nearly_no_time() {
-        let speed = |runnable| {
+    fn a_rush_shows_a_slow_core_at_once_and_a_shared_one_when_it_leaves_nearly_no_time() {
+        let speed = |load| {
             let mut estimator = Estimator::NEW;
-            (0..50).for_each(|_| estimator.update(TICK, runnable, 0.08, 0.1));
+            (0..50).for_each(|_| estimator.update(TICK, load, 0.08, 0.1));
             estimator.speed
         };
-        assert!(speed(0.7) == params().rush_floor && speed(0.95) < 0.4);
+        assert!(speed([0.7, 0.7]) < 0.5 && speed([0.3, 0.7]) > 0.9 && speed([0.3, 0.95]) < 0.4);
     }
 
     #[test]

@@ -21,14 +21,12 @@ panorelay_proto::params! {
         ingested_mbps: f64 = 0.000_3,
         /// The recorder's work for one camera, and for its share of third replicas, without the bytes.
         recording: f64 = 0.004,
-        /// Opening a connection, checking its token and closing it.
-        handshake: TimeDelta = TimeDelta(500),
+        /// What a connection costs once it is accepted: finishing its handshake, its token, and closing it.
+        handshake: TimeDelta = TimeDelta(150),
         /// Waking a thread as often as it may be woken.
         wakeups: f64 = 0.12,
         /// A relay is in a rush while its handshakes cost this share of all its other work.
-        rush_share: f64 = 0.2,
-        /// In a rush a core is taken to have at least this share of the speed that it had before.
-        rush_floor: f64 = 0.7,
+        rush_share: f64 = 0.06,
         /// The share of its time that a thread may need for what cannot be shed, with the largest
         /// relay lost. The rest is for the handshakes and the chains that such a failure brings.
         usable_share: f64 = 0.9,
