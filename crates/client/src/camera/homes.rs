@@ -37,6 +37,10 @@ impl Camera {
         let Some(index) = vacancy.or_else(spreads) else {
             return net.close(conn);
         };
+        // A home that is only leaving has the base, and one that has just fallen silent may be dead.
+        let is_silent = |index: usize| self.homes.get(index).map(|home| home.is_silent(now));
+        let is_last = [index, index ^ 1].map(is_silent) == [Some(false), Some(true)];
+        let index = if is_last && same.is_none() { index ^ 1 } else { index };
         self.uploaders_mut().for_each(|uploader| uploader.redial(now, endpoint.relay, net));
         // A second path starts at the rate last measured on the first.
         let measured = self.homes.first().map(|home| home.filter.trunk.rate());
