@@ -219,9 +219,21 @@ fn assert_caught(sabotage: Sabotage, violation: &str) {
     assert!(sweep.failures.iter().any(|(_, what)| what.contains(violation)), "{sweep:#?}");
 }
 
+/// A near viewer dials another relay in time, so not every trial shows it. Each far viewer must.
 #[test]
 fn viewers_without_a_standby_are_caught_freezing() {
-    assert_caught(Sabotage::NoStandby, "freeze");
+    let sabotage = Some(Sabotage::NoStandby);
+    let freezes = |trial: Trial| trial.run(None).unwrap().report.violations.freeze;
+    assert!(SEEDS.clone().any(|seed| freezes(Trial::new(seed, sabotage)) > 0));
+
+    let text = "name = 'x'\nduration_s = 7\nevents = [{ at_s = 5, fault = { kind = 'kill', relay = 'busiest' } }]
+        [[calls]]\nviewers = 4\njoin_over_s = 1\ncamera = { top_mbps = 8 }
+        audience = [{ link = { mbps = 3, rtt_ms = 150 } }]";
+    let far = |sabotage| Trial {
+        population: Population::new(Scenario::parse(text).unwrap(), None).unwrap(),
+        options: Options { sabotage, ..Options::default() },
+    };
+    assert_eq!([None, sabotage].map(|it| freezes(far(it))), [0, 4]);
 }
 
 #[test]
