@@ -60,7 +60,8 @@ impl Camera {
         match self.homes.get_mut(index) {
             Some(old) => {
                 self.failed = vacancy.map(|_| old.failure(now));
-                net.close(std::mem::replace(old, home).conn);
+                let old = std::mem::replace(old, home);
+                self.replace(now, old, conn, net);
             }
             None => self.homes.push(home),
         }
@@ -93,8 +94,13 @@ impl Camera {
         self.uploaders_mut().for_each(|uploader| uploader.give_way(yields));
         let have_homes_changed =
             !self.homes.iter().map(|home| home.conn).eq(self.announced.iter().copied());
+        let released = self.release_predecessor(now);
+        if have_homes_changed || released.is_some() {
+            // The relays that pull from it may have no other way to hear of its successor.
+            self.announce(released, net);
+            released.into_iter().for_each(|conn| net.close(conn));
+        }
         if have_homes_changed {
-            self.announce(net);
             let mut relays = self.homes.iter().map(|home| home.endpoint.relay);
             if let Some(ingest) = relays.next() {
                 self.is_denied = false;
@@ -186,20 +192,23 @@ impl Camera {
         }
     }
 
-    /// Tells the homes that they are that, unless the take has no more part in the call.
-    pub(super) fn announce(&mut self, net: &mut dyn Net) {
+    /// Tells the homes and a `former` one which they are, unless the take has no more part in the call.
+    pub(super) fn announce(&mut self, former: Option<ConnId>, net: &mut dyn Net) {
         self.announced = self.homes.iter().map(|home| home.conn).collect();
         let mut relays = self.homes.iter().map(|home| home.endpoint.relay);
         let (Some(ingest), second) = (relays.next(), relays.next()) else { return };
         if self.stage == (Stage::Over { ends_call: false }) {
             return;
         }
+        let predecessor = self.predecessor.as_ref().map(|it| &it.home);
+        let second = predecessor.map(|home| home.endpoint.relay).or(second);
         self.epoch += 1;
         let (take, epoch, record) = (self.cache.take().clone(), self.epoch, self.record);
         let (replaces, ended) = (self.failed.take(), self.stage.is_over());
         let homes =
             Box::new(Homes { take, epoch, ingest, second, record, ended, replaces, camera: None });
-        self.homes.iter().for_each(|home| net.send(home.conn, Message::Homes(homes.clone())));
+        let conns = self.homes.iter().chain(predecessor).map(|home| home.conn).chain(former);
+        conns.for_each(|conn| net.send(conn, Message::Homes(homes.clone())));
     }
 
     pub(super) fn on_home_event(

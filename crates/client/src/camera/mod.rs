@@ -18,6 +18,7 @@ mod homes;
 mod interface;
 mod lapses;
 pub mod params;
+mod predecessor;
 mod probe;
 mod recording;
 mod saving;
@@ -38,13 +39,14 @@ use panorelay_proto::member::RelayId;
 use panorelay_proto::recording::RecordMode;
 use panorelay_proto::unit::{Tracks, Unit};
 use panorelay_proto::units::Time;
-use panorelay_proto::wire::{DuplicateFilter, Message, Reason, Refusal, SwitchCause};
+use panorelay_proto::wire::{Datagram, DuplicateFilter, Message, Reason, Refusal, SwitchCause};
 
 use self::burst::Burst;
 use self::earlier::EarlierTakes;
 use self::home::Home;
 pub use self::interface::{Config, Output, Unsaved};
 use self::params::params;
+use self::predecessor::Predecessor;
 use self::recording::Recording;
 use self::search::Search;
 use self::selector::TrackSelector;
@@ -87,6 +89,7 @@ pub struct Camera {
     search: Search,
     /// The ingest, then the second.
     homes: Vec<Home>,
+    predecessor: Option<Predecessor>,
     precedence: Precedence,
     /// The connections that were last told that they are the homes.
     announced: Vec<ConnId>,
@@ -127,6 +130,7 @@ impl Camera {
             search: Search::new(now, &config),
             cache: Cache::new(config.take),
             homes: Vec::new(),
+            predecessor: None,
             precedence: Precedence::default(),
             announced: Vec::new(),
             failed: None,
@@ -181,7 +185,9 @@ impl Camera {
             if (2..self.cache.take().track_count()).contains(&unit.header.track.index()) {
                 encoded.insert(unit.header.track);
             }
-            for home in &mut self.homes {
+            for home in
+                self.homes.iter_mut().chain(self.predecessor.as_mut().map(|it| &mut it.home))
+            {
                 home.offer(now, &unit);
             }
             if let Some(recording) = &mut self.recording {
@@ -261,7 +267,8 @@ impl Camera {
     }
 
     fn hang_up(&mut self, net: &mut dyn Net) {
-        self.homes.drain(..).for_each(|home| net.close(home.conn));
+        let predecessor = self.predecessor.take().map(|it| it.home);
+        self.homes.drain(..).chain(predecessor).for_each(|home| net.close(home.conn));
         self.search.stop(net);
     }
 
@@ -277,7 +284,7 @@ impl Camera {
     /// Sends viewers no more of the take. Its recording goes on as that of an earlier take.
     fn leave_call(&mut self, now: Time, ends_call: bool, net: &mut dyn Net) {
         self.stage = Stage::Over { ends_call };
-        self.announce(net);
+        self.announce(None, net);
         self.direct_tracks(now, None);
         self.homes.iter_mut().for_each(|home| home.filter.trunk.is_backlog_urgent = false);
         if let Some(Recording { uploader, .. }) = self.recording.take() {
@@ -359,6 +366,12 @@ impl Machine for Camera {
         if let Some(uploader) = self.uploaders_mut().find(|uploader| uploader.owns(conn)) {
             return uploader.handle(now, conn, event, net);
         }
+        if let Some(old) = self.predecessor.as_mut().filter(|it| it.home.conn == conn) {
+            if let Event::Datagram(Datagram::Feedback(feedback)) = event {
+                old.home.on_feedback(now, &feedback, &self.cache);
+            }
+            return;
+        }
         let home = self.homes.iter().position(|home| home.conn == conn);
         match (event, home) {
             _ if self.is_done() => {}
@@ -416,6 +429,9 @@ impl Machine for Camera {
             }
             self.review_recordings(now, net);
         }
+        if let Some(Predecessor { home, .. }) = &mut self.predecessor {
+            home.filter.trunk.wake(now, home.conn, net);
+        }
         sharing::send(now, &mut self.homes, self.precedence.is_draining(), self.cache.take(), net);
         sharing::probe(now, &mut self.homes, self.cache.take(), net);
         if let Stage::Ending { by, ends_call } = self.stage {
@@ -431,7 +447,8 @@ impl Machine for Camera {
     }
 
     fn deadline(&self) -> Time {
-        let trunks = self.homes.iter().map(|home| home.filter.trunk.deadline());
+        let homes = self.homes.iter().chain(self.predecessor.as_ref().map(|it| &it.home));
+        let trunks = homes.map(|home| home.filter.trunk.deadline());
         if self.is_done() { Time::NEVER } else { trunks.fold(self.review_at, Time::min) }
     }
 }
