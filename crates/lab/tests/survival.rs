@@ -198,10 +198,11 @@ fn a_crowd_of_many_times_what_the_cores_carry_freezes_nobody() {
     );
 }
 
+/// In the first two, the cores have had no time for the handshakes of all standbys.
 #[test]
 #[should_panic(expected = "viewers froze")]
-fn known_issue_a_few_viewers_freeze_when_a_failure_follows_a_flood_of_cameras() {
-    for seed in (FIRST_OVERLOAD_SEED..).step_by(3).take(40) {
+fn known_issue_some_viewers_freeze_when_a_failure_follows_a_rush_on_slow_cores() {
+    for seed in [13, 100_016].into_iter().chain(0..40).map(|it| FIRST_OVERLOAD_SEED + it) {
         let wrong = Trial::new(seed, None).run(None).unwrap().wrong;
         assert!(!wrong.iter().any(|it| it.starts_with("freeze")), "viewers froze in {seed}");
     }
