@@ -90,7 +90,9 @@ pub use events::{EventKind, RelayEvent, Resource};
 pub use limits::RateLimit;
 pub use meter::{CameraReading, Counts};
 pub use readings::Reading;
-pub use replay::{RecordingName, ReplayAnswer, ReplayRequest, StoredTake, TrackUnits};
+pub use replay::{
+    RecordingName, ReplayAnswer, ReplayReading, ReplayRequest, StoredTake, TrackUnits,
+};
 pub use room_store::state_key as room_key;
 pub use shard_message::ShardEnvelope;
 pub use status::{CallStatus, Status};

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use super::meter::{CameraReading, Counts};
+use super::replay::ReplayReading;
 use super::session::ViewerSession;
 
 /// What one session has used since its last reading.
@@ -37,6 +38,11 @@ impl Shard {
         let (mut readings, own) = (self.calls.take_cameras(), self.state.id());
         readings.retain(|it| it.homes.ingest == own || it.homes.second == Some(own));
         readings
+    }
+
+    /// The readings that are due of those who only play recordings. Call it as often as [`Self::take_readings`].
+    pub fn take_replay_readings(&mut self, now: Time) -> Vec<(CallName, ReplayReading)> {
+        self.replays.take_readings(now, self.state.is_draining())
     }
 
     /// The readings that are due. Sessions that end are kept for it only once it has been called, so call it

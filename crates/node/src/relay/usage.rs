@@ -1,27 +1,37 @@
 //! Collects what a relay knows of its calls and viewers, for the cluster's events.
 
 use panorelay_proto::call::CallName;
-use panorelay_relay::{CameraReading, Reading};
+use panorelay_relay::{CameraReading, Reading, ReplayReading};
 use tokio::sync::oneshot;
 
 use super::control::Control;
 use crate::runner::Stopped;
 
+/// What a relay's shards have to report.
+#[derive(Default)]
+pub struct Usage {
+    /// How the cameras stand whose home it is.
+    pub cameras: Vec<CameraReading>,
+    /// What live calls' viewers have used.
+    pub viewers: Vec<(CallName, Reading)>,
+    /// What recordings' viewers have used.
+    pub replays: Vec<(CallName, ReplayReading)>,
+}
+
 impl Control {
     /// Each shard's cameras, and the [readings](panorelay_relay::Shard::take_readings) that are due.
-    pub async fn take_usage(
-        &self,
-    ) -> Result<(Vec<CameraReading>, Vec<(CallName, Reading)>), Stopped> {
-        let (mut calls, mut readings) = (Vec::new(), Vec::new());
+    pub async fn take_usage(&self) -> Result<Usage, Stopped> {
+        let mut usage = Usage::default();
         for shard in &self.shards {
             let (answer, answered) = oneshot::channel();
-            shard.act(|now, shard, net| {
-                _ = answer.send((shard.take_cameras(), shard.take_readings(now, net)));
+            shard.act(move |now, shard, net| {
+                usage.cameras.extend(shard.take_cameras());
+                usage.viewers.extend(shard.take_readings(now, net));
+                usage.replays.extend(shard.take_replay_readings(now));
+                _ = answer.send(usage);
             })?;
-            let (more_calls, more_readings) = answered.await.map_err(|_| Stopped)?;
-            calls.extend(more_calls);
-            readings.extend(more_readings);
+            usage = answered.await.map_err(|_| Stopped)?;
         }
-        Ok((calls, readings))
+        Ok(usage)
     }
 }

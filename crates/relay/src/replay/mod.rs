@@ -10,10 +10,12 @@ mod segments;
 mod session;
 mod still;
 mod storage;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use panorelay_proto::call::CallName;
 use panorelay_proto::machine::{ConnId, Event};
 use panorelay_proto::replay::{ReplayMessage, Subject};
 use panorelay_proto::room::Role;
@@ -26,6 +28,8 @@ use self::segments::Segments;
 pub(crate) use self::session::Applicant;
 use self::session::ReplaySession;
 pub use self::storage::{RecordingName, ReplayAnswer, ReplayRequest, StoredTake, TrackUnits};
+pub use self::usage::ReplayReading;
+use self::usage::ReplayUsage;
 use crate::context::Context;
 use crate::credentials::denial;
 use crate::egress::Usage;
@@ -39,6 +43,7 @@ pub(super) struct Replays {
     sessions: BTreeMap<ConnId, ReplaySession>,
     recordings: Recordings,
     segments: Segments,
+    usage: ReplayUsage,
     /// The most that each is sent, and what a further one would get.
     cap: Rate,
     share: Rate,
@@ -47,10 +52,14 @@ pub(super) struct Replays {
 impl Replays {
     /// Takes in a viewer whose token has been checked. One that is in a live call has a session there too.
     pub fn open(&mut self, conn: ConnId, applicant: Applicant, cx: &mut Context<'_>) {
-        if let Subject::Recording(take) = applicant.subject {
-            self.recordings.get(cx.now, &(applicant.call.clone(), take));
+        let mut session = ReplaySession::new(cx.now, applicant);
+        if let Applicant { ref call, subject: Subject::Recording(take), ref token, .. } =
+            session.applicant
+        {
+            self.recordings.get(cx.now, &(call.clone(), take));
+            session.account = Some((call.clone(), take, cx.shard.config.authority.viewer(token)));
         }
-        self.sessions.insert(conn, ReplaySession::new(cx.now, applicant));
+        self.sessions.insert(conn, session);
     }
 
     pub fn forget(&mut self, conn: ConnId) {
@@ -171,11 +180,23 @@ impl Replays {
         for (&conn, session) in &mut self.sessions {
             if session.deadline() <= cx.now
                 && let Some(sent) = session.serve(conn, self.cap, &mut self.segments, cx)
-                && let Some(live) = viewers.sessions.get_mut(&conn)
+                && sent > 0
             {
-                live.meter.counts.bytes += sent as u64;
+                if let Some(account) = &session.account {
+                    self.usage.add(cx.now, account.clone(), sent as u64);
+                } else if let Some(live) = viewers.sessions.get_mut(&conn) {
+                    live.meter.counts.bytes += sent as u64;
+                }
             }
         }
+    }
+
+    pub fn take_readings(
+        &mut self,
+        now: Time,
+        is_draining: bool,
+    ) -> Vec<(CallName, ReplayReading)> {
+        self.usage.take(now, is_draining)
     }
 
     pub fn deadline(&self) -> Time {

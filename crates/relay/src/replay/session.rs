@@ -13,6 +13,7 @@ use super::playhead::Playhead;
 use super::recordings::Recording;
 use super::segments::Segments;
 use super::still;
+use super::usage::Account;
 use crate::config::TICK;
 use crate::context::Context;
 use crate::feed::{Feed, Strategy};
@@ -38,6 +39,8 @@ pub(super) struct ReplaySession {
     pub outline: Option<Outline>,
     /// Whether its token let it play the whole of its live call, when it went back in that.
     pub may_play_all: bool,
+    /// What its bytes count for, unless it is in the live call.
+    pub account: Option<Account>,
     /// When its token was last checked.
     pub checked_at: Time,
     pub heard_at: Time,
@@ -63,6 +66,7 @@ impl ReplaySession {
             recording: None,
             outline: None,
             may_play_all: false,
+            account: None,
             checked_at: now,
             heard_at: now,
             is_told_to_leave: false,

@@ -52,6 +52,15 @@ pub enum EventKind {
     /// A recording has ended. If the camera goes on with it later, this comes again.
     #[serde(rename = "recording.finished")]
     Recorded { recording: FinishedRecording },
+    /// Some of a recording has been played. This comes when playing stops, and each minute while it goes on.
+    #[serde(rename = "recording.played")]
+    Played {
+        recording_id: u64,
+        /// The viewer that the token names. All who have no name are counted together.
+        viewer: Option<String>,
+        /// The pictures and sound that were sent, and that no earlier event has counted.
+        bytes: u64,
+    },
 }
 
 /// Someone who has begun to watch.

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
-use panorelay_relay::{Counts, Reading};
+use panorelay_relay::{Counts, Reading, ReplayReading};
 use serde::{Deserialize, Serialize};
 
 use super::event::{Arrival, CallUsage, Departure, Event, EventKind};
@@ -131,6 +131,9 @@ impl Ledger {
                 Row::Silent => call.on_silent(source),
                 Row::Ended(take) => call.on_ended(take, source),
                 Row::Viewer(reading) => participants.extend(call.on_reading(reading, source)),
+                Row::Replay(ReplayReading { recording: TakeId(recording_id), viewer, bytes }) => {
+                    kinds.push(EventKind::Played { recording_id, viewer, bytes });
+                }
                 Row::Recorded { until_ms, recordings } => {
                     if self.awaited.get(name).is_some_and(|live_ms| live_ms.end == until_ms) {
                         self.awaited.remove(name);

@@ -33,9 +33,10 @@ pub async fn run(relay: Arc<Control>, store: StoreClient) {
     });
     let (own, room) = (relay.member().id, Arc::new(Semaphore::new(MAX_WAITING_ROWS)));
     let mut cameras = Cameras::default();
-    while let Ok((calls, readings)) = relay.take_usage().await {
-        let mut rows = cameras.review(calls);
-        rows.extend(readings.into_iter().map(|(call, reading)| (call, Row::Viewer(reading))));
+    while let Ok(usage) = relay.take_usage().await {
+        let mut rows = cameras.review(usage.cameras);
+        rows.extend(usage.viewers.into_iter().map(|(call, it)| (call, Row::Viewer(it))));
+        rows.extend(usage.replays.into_iter().map(|(call, it)| (call, Row::Replay(it))));
         for rows in rows.chunks(BATCH) {
             let (time_ms, relay) = (clock::calendar_ms(), Some(own.0));
             let mut report = Report { time_ms, relay, calls: BTreeMap::new() };

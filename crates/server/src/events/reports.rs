@@ -9,7 +9,7 @@ use std::io;
 use panorelay_node::store::StoreClient;
 use panorelay_proto::call::CallName;
 use panorelay_proto::unit::TakeId;
-use panorelay_relay::Reading;
+use panorelay_relay::{Reading, ReplayReading};
 use panorelay_store::{Applied, Op, Outcome, Revision};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,7 @@ pub enum Row {
     /// The camera has finished this take, and with it the call.
     Ended(TakeId),
     Viewer(Reading),
+    Replay(ReplayReading),
     /// The recordings that were awaited up to this time have ended.
     Recorded {
         until_ms: u64,

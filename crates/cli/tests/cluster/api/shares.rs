@@ -101,6 +101,31 @@ fn a_viewer_who_returns_cannot_go_back_to_what_it_missed_without_the_right_to_re
 }
 
 #[test]
+fn what_a_link_is_sent_is_billed_and_starts_no_call() {
+    let service = Service::new();
+    let id = service.record_one("site");
+    let share = service.ask(1, &format!("POST recordings/site/{id}/shares"), NONE);
+    let mut playback = service.play("site", id, &share);
+    playback.outline();
+    playback.control(Seek(TakeId(id), 0));
+    playback.position(|it| it.is_at_end);
+    let received: u64 = playback.units.values().map(|unit| u64::from(unit.header.size)).sum();
+
+    let events = |kind: &str| {
+        let page = service.ask(0, "GET events?call=site", NONE);
+        Vec::from_iter(
+            page["events"].as_array().unwrap().iter().filter(|it| it["type"] == kind).cloned(),
+        )
+    };
+    eventually("all that it has received is billed", || {
+        let played = events("recording.played");
+        assert!(played.iter().all(|it| it["recording_id"] == id));
+        played.iter().map(|it| it["bytes"].as_u64().unwrap()).sum::<u64>() >= received.max(1)
+    });
+    assert!(events("call.started").len() <= 1 && events("participants.joined").is_empty());
+}
+
+#[test]
 fn links_and_their_revocations_outlive_restarts_and_one_that_expires_stops_playing() {
     let mut service = Service::new();
     let id = service.record_one("site");
