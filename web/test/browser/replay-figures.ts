@@ -73,7 +73,8 @@ async function takeScreens(page: Page) {
     const [focus, levels] = [[...focusAt(screen.gaze, fov).entries()], new Map(screen.levels)];
     const shareAt = (level: number) =>
       sum(focus.map(([tile, share]) => ((levels.get(tile) ?? -1) >= level ? share : 0)));
-    return { ...screen, level: [2, 1, 0].find((it) => shareAt(it) >= 0.95 * shareAt(-1)) ?? -1 };
+    const level = [2, 1, 0].find((it) => shareAt(it) >= 0.95 * shareAt(-1)) ?? -1;
+    return { ...screen, level, topShare: shareAt(TOP) / shareAt(-1) };
   });
 }
 
@@ -88,7 +89,7 @@ function spread(values: number[]): string {
 }
 
 async function measureSeeks(page: Page): Promise<void> {
-  const waits: number[][] = [[], [], []];
+  const waits: number[][] = [[], [], [], []];
   // Another start each time, so that no relay has the frames in memory.
   for (let nth = 0, start = 1000 * Math.random(); nth < Number(SEEKS); nth++) {
     const [fromMs, first, fps] = await page.evaluate(
@@ -105,8 +106,9 @@ async function measureSeeks(page: Page): Promise<void> {
     );
     for (const [kind, level] of [-1, 0, TOP].entries())
       waits[kind]?.push((shown.find((it) => it.level >= level)?.atMs ?? Infinity) - fromMs);
+    waits[3]?.push((shown.find((it) => it.frame > first + 1)?.atMs ?? Infinity) - fromMs);
   }
-  for (const [kind, name] of ["a picture", "tiles", "the top level"].entries())
+  for (const [kind, name] of ["a picture", "tiles", "the top level", "motion"].entries())
     console.log(`  from a seek to ${name}: ${spread(waits[kind] ?? [])}`);
 }
 
@@ -115,6 +117,8 @@ async function measureTurns(page: Page): Promise<void> {
   for (let nth = 0; nth < Number(TURNS); nth++) {
     await page.evaluate(turn, (40 + 60 * scattered(nth)) * (nth % 3 ? 1 : -1));
     await page.waitForTimeout(WATCH_MS);
+    // A turn that began while another is still soft would be owed that one's level too.
+    if ((await page.evaluate(() => turnsMs.length)) <= nth) await page.waitForTimeout(WATCH_MS);
   }
   const [shown, turns] = [await takeScreens(page), await page.evaluate(() => turnsMs)];
   const shares = [-1, 0, 1, 2].map((level) =>
@@ -125,10 +129,15 @@ async function measureTurns(page: Page): Promise<void> {
     `  turns in time: ${turns.filter((ms) => ms <= IN_TIME_MS).length} of ${turns.length}; ${spread(turns)}`,
   );
   console.log(`  % of screens at base, low, middle, top: ${shares.join(", ")}`);
+  const top = Math.round((100 * sum(shown.map((it) => it.topShare))) / shown.length);
+  console.log(`  % of the focus at the top level: ${top}`);
   const limited = Math.round((100 * shown.filter((it) => it.isLimited).length) / shown.length);
   console.log(`  % of screens for which the device forbade the top level: ${limited}`);
-  // The focus's level on each screen in turn, with a dot for the base.
-  if (process.env.TRACE) console.log(shown.map((it) => ".LMT"[it.level + 1]).join(""));
+  if (process.env.TRACE) {
+    // The focus's level and for how many screens it lasted, as in `L12 T300`.
+    const levels = shown.map((it) => "BLMT"[it.level + 1]).join("");
+    console.log(levels.replace(/(.)\1*/g, (run, level) => ` ${level}${run.length}`));
+  }
   console.log(
     `  frames shown a second: ${(new Set(shown.map((it) => it.frame)).size / spanS).toFixed(1)}`,
   );
@@ -139,8 +148,10 @@ for (const [name, link] of Object.entries({ RECORDING, LIVE })) {
   if (!link) continue;
   console.log(`${name} at ${MBPS} Mbit/s and ${ROUND_TRIP_MS} ms`);
   const page = await openPage(browser, link, { viewport: { width: 960, height: 540 } });
-  await page.waitForFunction(() => viewer?.status === "live");
+  // A relay that had seen the link unthrottled would take it for one that has fallen.
+  await page.waitForFunction(() => viewer !== undefined);
   await page.evaluate(watch, [Number(MBPS), Number(ROUND_TRIP_MS)]);
+  await page.waitForFunction(() => viewer.status === "live");
   // Such as `{levels: 3}`, lest a slow machine lower the level.
   if (process.env.LIMITS) await page.evaluate(`viewer.fixedLimits = ${process.env.LIMITS}`);
   await page.waitForTimeout(4 * WATCH_MS);
