@@ -37,7 +37,7 @@ pub struct Pictures {
     /// The farthest that a unit lies from its keyframe, if that is beyond [`USUAL_CHAIN_FRAMES`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub chain_frames: Option<Frame>,
-    /// Whether a frame that is recorded at a higher level has every tile at each lower level too.
+    /// Whether a frame that is recorded at a higher level has every tile at the low level too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[cfg_attr(target_family = "wasm", serde(skip))]
     pub records_low: bool,
@@ -59,7 +59,7 @@ impl Take {
     /// Whether a frame that is recorded at `level` has its tiles at `other`.
     pub fn records(&self, level: Option<Level>, other: Level) -> bool {
         let has_low = self.pictures.as_ref().is_some_and(|it| it.records_low);
-        level.is_some_and(|level| level == other || (has_low && other < level))
+        level.is_some_and(|level| level == other || (has_low && other == Level::Low))
     }
 
     /// Whether the take is within a relay's limits. Checked wherever one arrives from the network.
