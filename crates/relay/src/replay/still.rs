@@ -8,6 +8,9 @@ use panorelay_proto::wire::View;
 
 use crate::params::replay::params;
 
+/// The tiles that come this near to the gaze cover 95% of the focus.
+const FOCUS_DEG: f32 = 25.0;
+
 /// The units whose chains to send on a link of this `rate`, in order: a picture, a sharp one, what it takes
 /// to play on, the view as sharp as it was recorded, and what a turn or a step would need.
 pub(super) fn wanted(frame: Frame, view: &View, rate: Rate, cache: &Cache) -> Vec<UnitId> {
@@ -27,11 +30,19 @@ pub(super) fn wanted(frame: Frame, view: &View, rate: Rate, cache: &Cache) -> Ve
     let best = |frame| seen.iter().filter_map(move |&(_, tile)| levels(tile, frame).next_back());
 
     let mut wanted = vec![UnitId { track: Track::BASE, frame }];
-    let mut room = rate.bytes_in(params().sharpen_for) as i64;
-    wanted.extend(seen.iter().filter_map(lowest).take_while(|&id| {
-        room -= cache.steps(id).map(|step| i64::from(step.size)).sum::<i64>();
-        room > 0
-    }));
+    let (focus, around) = seen.split_at(seen.partition_point(|&(angle, _)| angle <= FOCUS_DEG));
+    let bytes = |id| cache.steps(id).map(|step| step.size as usize).sum::<usize>();
+    let mut room = rate.bytes_in(params().sharpen_for);
+    let mut add_if_all_fit = |units: &[UnitId]| {
+        if let Some(left) = room.checked_sub(units.iter().copied().map(bytes).sum()) {
+            wanted.extend(units);
+            room = left;
+        }
+    };
+    focus.iter().filter_map(lowest).for_each(|id| add_if_all_fit(&[id]));
+    let above_lowest = |&(_, tile): &(f32, Tile)| levels(tile, frame).skip(1).last();
+    add_if_all_fit(&Vec::from_iter(focus.iter().filter_map(above_lowest)));
+    around.iter().filter_map(lowest).for_each(|id| add_if_all_fit(&[id]));
     for frame in frame..=cache.newest().unwrap_or(frame) {
         wanted.extend([Track::SOUND, Track::BASE].map(|track| UnitId { track, frame }));
     }
