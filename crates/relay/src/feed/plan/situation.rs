@@ -47,6 +47,12 @@ impl Situation<'_> {
         !self.cache.catalog().base_mse.is_empty()
     }
 
+    /// Whether there is a top level and has been no middle one, as in a recording.
+    fn lacks_middle_level(&self) -> bool {
+        let [middle, top] = [Level::Middle, Level::Top].map(|level| Track::of(Tile(0), level));
+        self.cache.end_of(middle) == 0 && self.cache.end_of(top) > 0
+    }
+
     /// Whether the viewer is short of CPU, and so pays for each packet and each chain.
     pub fn is_slow_device(&self) -> bool {
         self.view.limits.tiles() == 0 || self.view.limits.highest_level() < Level::Top
@@ -68,8 +74,9 @@ impl Situation<'_> {
         if self.has_errors() {
             Weights {
                 focus_fill: params.measured_focus_fill,
-                // Keyframes of the top level would crowd out the rest of the view.
-                highest_focus: Level::Middle,
+                // Keyframes of the top level would crowd out the rest of the view. But with no level
+                // between, each turn would fall from the top to the lowest.
+                highest_focus: if self.lacks_middle_level() { Level::Top } else { Level::Middle },
                 // Tiles out of view hold the room for turns: they are the first to give way.
                 spare_fill: params.cover_fill,
                 cover: params.measured_cover_worth,
