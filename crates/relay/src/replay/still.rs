@@ -71,3 +71,23 @@ fn angle_deg(tile: Tile, view: &View, cache: &Cache) -> f32 {
     let nearest = places.map(|it| layout.projection.direction(it).dot(gaze)).fold(-1.0, f32::max);
     nearest.min(1.0).acos().to_degrees()
 }
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::sample;
+
+    use super::*;
+
+    #[test]
+    fn the_sharp_focus_goes_before_the_next_frames_unless_the_link_is_thin() {
+        let (cache, view) = (sample::cache(8), View { fov_deg: [100, 60], ..View::default() });
+        let tile = cache.take().layout.tile_at(view.gaze.direction());
+        let is_sharp_first = |mbps| {
+            let wanted = wanted(3, &view, Rate::mbps(mbps), &cache);
+            let place = |id| wanted.iter().position(|&it| it == id).unwrap();
+            place(UnitId { track: Track::of(tile, Level::Top), frame: 3 })
+                < place(UnitId { track: Track::BASE, frame: 4 })
+        };
+        assert_eq!([1.0, 25.0].map(is_sharp_first), [false, true]);
+    }
+}

@@ -93,3 +93,43 @@ impl Situation<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use panorelay_proto::catalog::Catalog;
+    use panorelay_proto::sample;
+
+    use super::*;
+    use crate::feed::plan::Predictor;
+
+    /// The highest level that the whole focus is assured, of real pictures that have these levels.
+    fn highest_focus(levels: &[Level]) -> Level {
+        let (take, view) = (sample::take(), View::default());
+        let mut cache = Cache::new(take.clone());
+        let base_mse = vec![0.0; take.layout.tile_count()];
+        cache.set_catalog(Arc::new(Catalog { version: 9, base_mse, ..Catalog::nominal(&take) }));
+        for track in take.tracks().filter(|it| it.tile().is_none_or(|it| levels.contains(&it.1))) {
+            cache.insert(Arc::new(sample::unit(track, 0)));
+        }
+        let situation = Situation {
+            now: Time(0),
+            cache: &cache,
+            history: &SendHistory::new(take.track_count()),
+            view: &view,
+            forecast: Predictor::default().forecast(Default::default()),
+            bandwidth: Rate::UNLIMITED,
+            is_measured: true,
+            gross_gain: 1.0,
+            cap: Rate::UNLIMITED,
+        };
+        situation.weights().highest_focus
+    }
+
+    #[test]
+    fn the_focus_is_assured_the_top_level_only_if_there_is_no_middle_one() {
+        assert_eq!(highest_focus(&Level::ALL), Level::Middle);
+        assert_eq!(highest_focus(&[Level::Low, Level::Top]), Level::Top);
+    }
+}
