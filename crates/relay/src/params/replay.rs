@@ -15,6 +15,6 @@ panorelay_proto::params! {
         /// The most reads that one shard has under way.
         max_reads: usize = 8,
         /// After a seek, the tiles around the gaze go before the next frames for as long as this.
-        sharpen_for: TimeDelta = TimeDelta::ms(500),
+        sharpen_for: TimeDelta = TimeDelta::ms(700),
     }
 }
