@@ -8,6 +8,8 @@ import { BASE, LEVELS, type Level, trackOf, type Unit } from "../media";
 
 /** A decoder that has given nothing for this long may be keeping its frame back until it is fed more. */
 const KEPT_BACK_MS = 150;
+/** A chain is begun once it has come this many frames near. */
+const REACH = 32;
 /** Stands for the base where a tile's number is expected. */
 const WHOLE = -1;
 
@@ -35,7 +37,7 @@ export class Still {
   constructor(
     private readonly frame: number,
     private readonly pipeline: Pick<Pipeline, "units" | "pool">,
-    isShown: boolean,
+    private readonly isShown: boolean,
     private readonly onNews: () => void,
   ) {
     if (!isShown) this.owed = [];
@@ -49,7 +51,11 @@ export class Still {
       LEVELS.flatMap((level) => this.part(tile, level)).slice(-1),
     );
     const lacking = tiles.filter((part) => this.lacks(part));
-    const decoders = pool.assign([...new Set([...lacking, ...tiles])].map((part) => part.track));
+    const begun = this.isShown ? [] : [...inView].flatMap((tile) => this.begunChain(tile));
+    const needed = [...new Set([...lacking, ...tiles, ...begun])];
+    const decoders = pool.assign(needed.map((it) => it.track));
+    for (const { track, chain } of begun)
+      decoders.get(track)?.stepAlong(chain, chain.length, () => {});
     for (const part of this.part(WHOLE, 0)) if (this.lacks(part)) this.decode(part, pool.base);
     for (const part of lacking) this.decode(part, decoders.get(part.track));
     this.owed ??= [...this.decoding.keys()];
@@ -78,6 +84,13 @@ export class Still {
     const track = tile === WHOLE ? BASE : trackOf(tile, level);
     const chain = !this.spoiled.has(track) && this.pipeline.units.chain(track, this.frame);
     return chain ? [{ tile, level, track, chain }] : [];
+  }
+
+  /** What has come of a tile's chain at the top level, unless all has. It is decoded while the rest comes. */
+  private begunChain(tile: number): Pick<Part, "track" | "chain">[] {
+    const [{ units }, track] = [this.pipeline, trackOf(tile, 2)];
+    const chain = units.get(track, this.frame) ? [] : units.ancestors(track, this.frame, REACH);
+    return chain.length > 0 ? [{ track, chain }] : [];
   }
 
   private lacks({ tile, level }: Part): boolean {
