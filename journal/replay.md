@@ -30,6 +30,7 @@ Chromium without a GPU played the built-in walk from MinIO on the same machine, 
 Each row is one run, of 40 and of 20 seeks. **Turns miss the aim of being in time as often as live.** A live viewer had the middle level on 77% of screens. A recording
 lacks that, so the replay swung between the top and the low level, and a turn from the one to the other is late. With the top level forbidden, both had 30 of 30.
 Whether the planner or the browser's own limit on decoding causes the swings is not known. Recording the middle level too should end the difference.
+[Later work](replay-turns.md) found the causes.
 
 ## What went wrong
 

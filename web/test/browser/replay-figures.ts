@@ -120,6 +120,8 @@ async function measureTurns(page: Page): Promise<void> {
     // A turn that began while another is still soft would be owed that one's level too.
     if ((await page.evaluate(() => turnsMs.length)) <= nth) await page.waitForTimeout(WATCH_MS);
   }
+  if (await page.evaluate(() => (viewer as Replay).ended))
+    throw new Error("the recording is too short for so many turns");
   const [shown, turns] = [await takeScreens(page), await page.evaluate(() => turnsMs)];
   const shares = [-1, 0, 1, 2].map((level) =>
     Math.round((100 * shown.filter((it) => it.level === level).length) / shown.length),
