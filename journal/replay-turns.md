@@ -27,7 +27,7 @@ Now the focus is assured the top level where there is no middle one, if that tak
 
 **8K on 12 Mbit/s still misses.** Its focus takes 7 to 10.5 Mbit/s at the top level. A resting view is sometimes sharp all over, and cannot be so again after a turn to richer tiles.
 
-- *Recording the middle level too* (commit MIDDLE) cures most of that. It took 30% more storage: 1,570 MB against 1,209. It needs as much more uplink for the top level, and a camera
+- *Recording the middle level too* (commit 5a1a3dd6) cures most of that. It took 30% more storage: 1,570 MB against 1,209. It needs as much more uplink for the top level, and a camera
   could no longer rest that level. Every recording would pay, and replays gain only on links of about a sixth to a third of the sphere's top rate. We left it out.
 - *Buffering ahead,* to leave the link free for a turn, was not built. Where turns are late, the focus alone nearly fills the link, so there is no time to buffer in.
 - *Withholding the top level* there would put every turn in time, by making the picture worse at every moment. 69% of that focus has the top level now.
