@@ -36,6 +36,19 @@ impl RecentFrames {
         }
     }
 
+    /// Inserts `last` and every frame that its chain could span.
+    pub fn insert_up_to(&mut self, last: Frame) {
+        self.insert(last);
+        let first = last.saturating_sub(MAX_CHAIN_FRAMES);
+        for start in (first / 64..=last / 64).map(|word| word * 64) {
+            let from_first = u64::MAX << first.saturating_sub(start);
+            let up_to_last = u64::MAX >> (start + 63).saturating_sub(last);
+            if let Some(word) = self.word_mut(start / 64) {
+                *word |= from_first & up_to_last;
+            }
+        }
+    }
+
     pub fn remove(&mut self, frame: Frame) {
         if let Some(word) = self.word_mut(frame / 64) {
             *word &= !(1 << (frame % 64));
@@ -94,5 +107,19 @@ mod tests {
         set.remove(66);
         let held = [3, 63, 64, 66, 639, 640].map(|frame| set.contains(frame));
         assert_eq!(held, [false, false, true, false, true, true]);
+    }
+
+    #[test]
+    fn a_chains_span_is_inserted_as_its_frames_would_be_one_by_one() {
+        for before in [0, 130, 700, 1500] {
+            for last in [0, 63, 64, 511, 512, 575, 576, 1000, 1301] {
+                let mut at_once = RecentFrames::default();
+                at_once.insert(before);
+                let mut singly = at_once.clone();
+                at_once.insert_up_to(last);
+                (last.saturating_sub(MAX_CHAIN_FRAMES)..=last).for_each(|it| singly.insert(it));
+                assert!((0..1600).all(|it| at_once.contains(it) == singly.contains(it)), "{last}");
+            }
+        }
     }
 }

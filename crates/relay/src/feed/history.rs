@@ -4,7 +4,7 @@ use panorelay_cc::Run;
 use panorelay_proto::cache::{Cache, Step};
 use panorelay_proto::prefetch::prefetch;
 use panorelay_proto::sphere::Tile;
-use panorelay_proto::unit::{Frame, Level, MAX_CHAIN_FRAMES, Track, UnitId};
+use panorelay_proto::unit::{Frame, Level, Track, UnitId};
 use panorelay_proto::wire::{Due, Partial};
 
 use crate::frames::RecentFrames;
@@ -92,7 +92,7 @@ impl SendHistory {
         if id.track.is_essential() && cache.get(id).is_some() {
             cache.steps(id).for_each(|step| sent.insert(step.id.frame));
         } else {
-            (id.frame.saturating_sub(MAX_CHAIN_FRAMES)..=id.frame).for_each(|it| sent.insert(it));
+            sent.insert_up_to(id.frame);
         }
     }
 
