@@ -65,6 +65,8 @@ Together they take 4 to 12% more egress on links of under 25 Mbit/s. A link that
 
 ## What is left
 
+[The next entry](fallback-levels.md) goes on from here.
+
 - **A storm in which a relay dies.** On one seed, viewers of the other relays had 5% of their turns late, and the dead relay's 49%. They get nothing for 110 to 130 ms, which is half of the time that a turn
   leaves, and the standby sends a half-sent keyframe of a tile again. A silence of 45 ms in place of 70 took all from 15.6 to 13.2%. It was not kept, since its false alarms were not measured.
 - **Falls.** Turns within 0.7 s of a fall across a level are 60% of the late ones on `swing`, and 20 to 30% elsewhere.
