@@ -52,4 +52,4 @@ That costs up to a point of turns. What it adds to a far viewer's gap at a failo
 
 Three on a link are late mostly because a share a little under the fair one gives a lower level than is owed. A fixed share of 0.34 left 12% late, and so did one of 0.42.
 A delay target that goes by the rate took them from 8.7 to 7.4%, but gave eight on a link a sixth more flicker. It is in 5423f75e. A faster controller gained nothing.
-Letting the focus fill 95% of the share, with less for spare levels and no idle keyframes, took three from 6.7 to 3.7% and eight from 1.2 to 3.0%. Doing that only where the share is large is the next thing to try.
+Letting the focus fill 95% of the share, with less for spare levels and no idle keyframes, took three from 6.7 to 3.7% and eight from 1.2 to 3.0%. [A few viewers on one link](a-few-on-one-link.md) does that only where the share is large.
