@@ -1,6 +1,7 @@
 /** What the three threads tell each other: the network's, the decoders' and the page's. */
 
 import type { LateTile, LivePicture } from "./decode/pipeline";
+import type { Course } from "./decode/wanted";
 import type { Limits, Picture, Take, Unit } from "./media";
 import type { ReplayCommand, ReplayEvent, Subject } from "./replay/types";
 import type { RoomInput, RoomOutput } from "./room/types";
@@ -158,7 +159,7 @@ export type DecodeCommand =
   | MediaMessage
   | { type: "listen"; port: MessagePort; relay: string }
   /** A hidden page needs no pictures. */
-  | ({ type: "look"; isHidden: boolean } & Viewport)
+  | ({ type: "look"; isHidden: boolean } & Viewport & Course)
   /** The page is done with one picture of this take, and returns its memory. */
   | { type: "taken"; take: number | undefined; buffers: ArrayBuffer[] };
 

@@ -3,6 +3,7 @@
 import { areFinite, cleanLimits, complain } from "./clean";
 import { release } from "./decode/image";
 import { imagesOf, type LivePicture, withTile } from "./decode/pipeline";
+import { courseFollower } from "./decode/wanted";
 import { RenderQueue, sharedNowMs } from "./draw/queue";
 import { Surface } from "./draw/surface";
 import { bindControls } from "./input/controls";
@@ -83,6 +84,7 @@ export class Viewer {
   protected shownMs = 0;
   /** The viewport that the decoders' thread was last sent. Waking it for nothing costs a slow device. */
   private decodersLook = "";
+  private readonly courseOf = courseFollower();
 
   constructor(
     readonly canvas: HTMLCanvasElement,
@@ -381,7 +383,8 @@ export class Viewer {
     const { stop } = this.headset ?? this.eye;
     const sampledMs = this.eye.sampledMs(sentMs);
     this.threads.net?.postMessage({ type: "look", gaze, fov, limits, stop, sampledMs, sentMs });
-    const look = { type: "look", gaze, fov, isHidden: this.isHidden } as const;
+    const course = this.courseOf(gaze, sampledMs);
+    const look = { type: "look", gaze, fov, ...course, isHidden: this.isHidden } as const;
     if (JSON.stringify(look) !== this.decodersLook) this.threads.decoder?.postMessage(look);
     this.decodersLook = JSON.stringify(look);
   }

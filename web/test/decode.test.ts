@@ -29,6 +29,7 @@ class Platform {
   freeMs = 0;
   /** Each frame comes out so much later still, while others are decoded. */
   latencyMs = 0;
+  keyframeEvery = 16;
 }
 
 let platform: Platform;
@@ -91,10 +92,11 @@ beforeEach(() => {
 });
 afterEach(() => vi.useRealTimers());
 
-/** Adds one frame. Every track has three temporal layers, and a keyframe every 16 frames. */
+/** Adds one frame. Every track has three temporal layers. */
 function stock(units: UnitBuffer, frame: number, best: Level = 2): void {
   for (const track of [BASE, ...TILES.flatMap((tile) => [trackOf(tile, 0), trackOf(tile, best)])]) {
-    const parent = frame % 16 ? frame - ([4, 1, 2, 1][frame % 4] as number) : null;
+    const parent =
+      frame % platform.keyframeEvery ? frame - ([4, 1, 2, 1][frame % 4] as number) : null;
     units.add({ track, frame, parent, bytes: Uint16Array.of(track, frame) as never });
   }
 }
@@ -109,6 +111,7 @@ class Player {
   level: Level = 2;
   near: number[] = [];
   far: number[] = [];
+  rushingTo: number[] | undefined;
   /** How many frames arrive before they are due. */
   lead = 0;
   /** How long a picture waits to be drawn. */
@@ -119,7 +122,7 @@ class Player {
     TAKE,
     "avc1",
     this.device,
-    () => ({ inView: this.wanted, near: this.near, far: this.far }),
+    () => ({ inView: this.wanted, near: this.near, far: this.far, rushingTo: this.rushingTo }),
     (decoded) => {
       this.shown.push(imagesOf(decoded).map(nameOf));
       setTimeout(() => this.pipeline.onTaken(), this.drawMs);
@@ -347,6 +350,32 @@ test("a device that takes too long over its pictures gives up the top level", as
   expect(player.device.speed.step).toBe(0);
   await player.play(45, TILES);
   expect(limitsOf(player.device).levels).toBe(2);
+});
+
+test("a device that keeps up at rest gives up the top level when a turn's chains take long", async () => {
+  vi.stubGlobal("navigator", { hardwareConcurrency: 1 });
+  Object.assign(platform, { frameMs: 4, keyframeEvery: 128 });
+  const player = new Player();
+  await player.play(100, [0, 1, 2]);
+  expect(player.device.speed.step).toBe(0);
+  await player.play(20, [3, 4, 5]);
+  expect(limitsOf(player.device).levels).toBe(2);
+});
+
+test("a slow device leaves out the tiles that a view rushes past, until those ahead are ready", async () => {
+  vi.stubGlobal("navigator", { hardwareConcurrency: 1 });
+  platform.frameMs = 6;
+  const player = new Player();
+  await player.play(24, [0, 1]);
+  Object.assign(player, { far: [2, 3, 4, 5] }).device.speed = { ...NO_SPEED_LIMIT, step: 1 };
+  await player.play(2, [0, 1]);
+  expect(fedOf(trackOf(2, 2))).toEqual([]);
+  player.rushingTo = [2, 3, 4, 5, 1, 0];
+  await player.play(3, [0, 1]);
+  expect(player.tiles).toEqual([]);
+  player.rushingTo = undefined;
+  await player.play(2, [2, 3]);
+  expect(player.tiles).toEqual([2, 3]);
 });
 
 test("a device that is too slow even for the lowest level leaves out the tiles least needed", async () => {

@@ -14,12 +14,20 @@ import {
 const LEVELS = [60e6, 140e6, 220e6];
 
 /** The level in each half second, on a device whose throughput depends on the time and the level. */
-function levelsOver(spanS: number, throughputAt: (atS: number, level: number) => number): number[] {
+function levelsOver(
+  spanS: number,
+  throughputAt: (atS: number, level: number) => number,
+  softMsAt = (_atS: number, _level: number) => 0,
+): number[] {
   let limit = NO_SPEED_LIMIT;
   return Array.from({ length: 2 * spanS }, (_, step) => {
     const level = (limitsOf({ decoders: NO_DECODER_LIMIT, speed: limit }).levels || 3) - 1;
     const throughput = throughputAt(step / 2, level);
-    limit = afterLoad(limit, { spanMs: 500, load: Number(LEVELS[level]) / throughput });
+    limit = afterLoad(limit, {
+      spanMs: 500,
+      load: Number(LEVELS[level]) / throughput,
+      softMs: softMsAt(step / 2, level),
+    });
     return level;
   });
 }
@@ -43,6 +51,25 @@ test("a moment of overload changes nothing", () => {
 
 test("a level that fits at rest, but not with turn after turn, is given up", () => {
   expect(levelsOver(10, (atS) => (atS % 1.5 === 0 ? 180e6 : 360e6)).at(-1)).toBeLessThan(2);
+});
+
+/** The levels of a device that is quick at rest, if a turn every 3 s takes so long at each level. */
+const levelsWithTurns = (turnMs: number[], untilS = 300) =>
+  levelsOver(
+    300,
+    () => 700e6,
+    (atS, level) => (atS % 3 === 0 && atS < untilS ? Number(turnMs[level]) : 0),
+  );
+
+test("a device that is slow to enter the top level keeps to the middle one, however slow that is", () => {
+  expect(new Set(levelsWithTurns([0, 100, 300]).slice(1))).toEqual(new Set([1]));
+  expect(new Set(levelsWithTurns([100, 300, 500]).slice(1))).toEqual(new Set([1]));
+  expect(new Set(levelsWithTurns([0, 30, 130]))).toEqual(new Set([2]));
+});
+
+test("such a device has the top level back once its view has rested for ten seconds", () => {
+  const levels = levelsWithTurns([0, 100, 300], 31);
+  expect([levels[2 * 39], levels[2 * 42]]).toEqual([1, 2]);
 });
 
 test("the level comes back within three seconds of the device", () => {

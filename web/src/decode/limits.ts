@@ -46,6 +46,8 @@ export interface LoadSample {
   readonly spanMs: number;
   /** The time to decode a picture, over the time between two frames. Above 1, frames are skipped. */
   readonly load: number;
+  /** For how long the view was softer than what had arrived, because chains were still being decoded. */
+  readonly softMs: number;
 }
 
 /** What a slow device gives up, step by step: the higher levels, and then the tiles least in view. */
@@ -60,7 +62,7 @@ export interface SpeedLimit {
   readonly step: number;
   /** The load, smoothed, since the step last changed. */
   readonly load: number;
-  /** For how long the load has been below {@link UNDERUSE}. */
+  /** For how long the load has been below {@link UNDERUSE}. A slow turn makes it negative. */
   readonly underusedMs: number;
   /** How long underuse must last before the limit is raised. */
   readonly waitMs: number;
@@ -72,6 +74,12 @@ export interface SpeedLimit {
 const OVERUSE = 0.8;
 /** Below this load it may be raised. */
 const UNDERUSE = 0.4;
+/**
+ * A device may keep up with the top level at rest, and yet be slow to enter it after a turn. It gives
+ * that level up when one sample is soft for longer than `cut`, and tries it again once none is for longer
+ * than `rise`. The lower levels are worth more than a quick turn, and are cut only by the load.
+ */
+const SOFT_MS = { cut: 200, rise: 50 };
 /**
  * The time constant of the smoothing, and the most that one sample counts for. The first picture,
  * or one turn, overloads any device for a moment.
@@ -97,13 +105,18 @@ export function afterLoad(limit: SpeedLimit, sample: LoadSample): SpeedLimit {
   const { first, failed, longest } = SPEED_WAIT_MS;
   const weight = 1 - Math.exp(-spanMs / SMOOTHING.spanMs);
   const load = limit.load + (Math.min(sample.load, SMOOTHING.mostLoad) - limit.load) * weight;
-  const underusedMs = Math.max(load, sample.load) < UNDERUSE ? limit.underusedMs + spanMs : 0;
+  const isSlowToTurn = step <= 1 && sample.softMs > (step === 0 ? SOFT_MS.cut : SOFT_MS.rise);
+  const isUnderused = Math.max(load, sample.load) < UNDERUSE;
+  const restedMs = isUnderused ? limit.underusedMs + spanMs : Math.min(limit.underusedMs, 0);
+  // A short rest says nothing of the next turn.
+  const underusedMs = isSlowToTurn ? -failed : restedMs;
   const raisedMs = limit.raisedMs === undefined ? undefined : limit.raisedMs + spanMs;
   const waitMs = raisedMs !== undefined && raisedMs > longest ? first : limit.waitMs;
-  if (load > OVERUSE) {
+  if (load > OVERUSE || (isSlowToTurn && step === 0)) {
     return {
       ...NO_SPEED_LIMIT,
       step: Math.min(step + 1, STEPS.length - 1),
+      underusedMs: step === 0 ? underusedMs : 0,
       waitMs: raisedMs === undefined ? waitMs : clamp(waitMs * BACKOFF, failed, longest),
     };
   }

@@ -12,6 +12,7 @@ export class LoadMeter {
   private held = 0;
   private changedMs: number;
   private pictures = 0;
+  private softMs = 0;
   /** The fewest frames that the base's decoder has kept to itself. */
   private keptBack = Number.POSITIVE_INFINITY;
   /** The least time that the base has taken. It is so small that this is the decoders' fixed latency. */
@@ -38,6 +39,11 @@ export class LoadMeter {
     this.keptBack = Math.min(this.keptBack, pending);
   }
 
+  /** Notes that a picture has left without a tile in view whose chain was still being decoded. */
+  onSoft(): void {
+    this.softMs += this.frameMs;
+  }
+
   /** The next sample, if it is time for one and anything has been decoded. */
   sample(nowMs: number): LoadSample | undefined {
     const spanMs = nowMs - this.sinceMs;
@@ -48,10 +54,12 @@ export class LoadMeter {
     // Latency that no lower level would shorten is not load: hardware has much of it.
     const busyMs = heldMs - (this.keptBack === 0 ? this.pictures * this.latencyMs : 0);
     const load = busyMs / (this.pictures * this.frameMs);
+    const { softMs } = this;
+    this.softMs = 0;
     this.heldMs = [];
     this.pictures = 0;
     this.keptBack = Number.POSITIVE_INFINITY;
     this.sinceMs = nowMs;
-    return Number.isFinite(load) ? { spanMs, load } : undefined;
+    return Number.isFinite(load) ? { spanMs, load, softMs } : undefined;
   }
 }

@@ -7,15 +7,22 @@
  * that it will need next, as their chains arrive.
  */
 
-import { BASE, type Level, type Picture, type Take, type Unit } from "../media";
+import { BASE, LEVELS, type Level, type Picture, type Take, trackOf, type Unit } from "../media";
 import type { Decoder } from "./decoder";
 import { type Image, release } from "./image";
 import { afterLoad, type Device } from "./limits";
 import { LoadMeter } from "./load";
 import { Pool } from "./pool";
-import { type Choice, chooseTracks, type Entry, entriesOf, type Situation } from "./tracks";
+import {
+  type Choice,
+  chooseTracks,
+  type Entry,
+  entriesOf,
+  MAX_STEP_UNITS,
+  type Situation,
+} from "./tracks";
 import { UnitBuffer } from "./units";
-import type { Wanted } from "./wanted";
+import { forSlowDevice, type Wanted } from "./wanted";
 
 /** How long after it is due a picture waits for a tile that is showing, which would else flicker. */
 const TILE_TIMEOUT_MS = 150;
@@ -121,7 +128,7 @@ export class Pipeline {
   /** Takes in a picture that is due. Its units are in the buffer. */
   offer(due: Due): void {
     this.due = due;
-    this.wanted = this.look();
+    this.chooseTiles();
     const sample = this.meter.sample(performance.now());
     if (sample) this.device.speed = afterLoad(this.device.speed, sample);
     this.watchForSilence();
@@ -142,6 +149,12 @@ export class Pipeline {
     this.advance();
   }
 
+  /** Notes that the view has changed in a way that cannot wait for the next picture. */
+  lookAgain(): void {
+    this.chooseTiles();
+    this.reconsider();
+  }
+
   /** Notes that the page is done with a picture. */
   onTaken(): void {
     if (--this.undrawn === 0) this.delivered = undefined;
@@ -156,6 +169,14 @@ export class Pipeline {
     this.showing.clear();
     this.pool.close();
     this.meter = new LoadMeter(1000 / this.take.fps, performance.now());
+  }
+
+  private chooseTiles(): void {
+    const isBehind = [...this.entries].some(([decoder, { track, ancestors }]) => {
+      const recent = ancestors.at(-1 - MAX_STEP_UNITS) ?? ancestors[0];
+      return recent && !decoder.hasReached(track, recent.frame);
+    });
+    this.wanted = this.device.speed.step > 0 ? forSlowDevice(this.look(), isBehind) : this.look();
   }
 
   private drop(job: Job): void {
@@ -181,6 +202,7 @@ export class Pipeline {
       if (base) {
         this.delivered = this.jobs.shift();
         this.undrawn++;
+        if (this.isSoft(job)) this.meter.onSoft();
         this.showing = new Set(tiles.keys());
         this.deliver({ frame, dueMs, base, tiles });
       } else {
@@ -195,6 +217,15 @@ export class Pipeline {
     const unfinished = this.jobs.filter((job) => job.base === undefined || job.awaited.size > 0);
     this.meter.onHeld(performance.now(), unfinished.length);
     this.catchUp();
+  }
+
+  /** Whether a picture lacks a track in view which has arrived, but whose decoder is still catching up. */
+  private isSoft({ frame, begun }: Job): boolean {
+    return [...this.entries.values()].some(({ tile, track }) => {
+      const asGood = LEVELS.map((level) => trackOf(tile, level)).filter((it) => it >= track);
+      const isLacking = this.wanted.inView.includes(tile) && !asGood.some((it) => begun.has(it));
+      return isLacking && this.units.chain(track, frame);
+    });
   }
 
   private isDone({ base, tiles, awaited, isOverdue }: Job): boolean {

@@ -5,7 +5,7 @@ import type { UnitBuffer } from "./units";
 import type { Wanted } from "./wanted";
 
 /** A decoder that follows a track lacks at most one unit of each temporal layer. */
-const MAX_STEP_UNITS = 2;
+export const MAX_STEP_UNITS = 2;
 /** A track of which nothing has come for so many frames is no longer being sent. */
 const REACH_FRAMES = 32;
 /** A track that lacks the frame so far ahead may be about to give way to a lower level. */
@@ -63,6 +63,7 @@ export function chooseTracks(situation: Situation): Choice[] {
 
 /** What a decoder must be fed to catch up with a track. */
 export interface Entry {
+  readonly tile: number;
   readonly track: number;
   readonly ancestors: readonly Unit[];
   /** Whether its tile is on the screen, or about to be. */
@@ -78,12 +79,12 @@ export function entriesOf(situation: Situation, chosen: readonly Choice[]): Entr
       const shown = chosen.find((it) => it.tile === tile)?.track;
       const [best] = offers(tile, situation);
       if (isUrgent && best && best.track !== shown)
-        return [{ track: best.track, ancestors: best.chain.slice(0, -1), isUrgent }];
+        return [{ tile, track: best.track, ancestors: best.chain.slice(0, -1), isUrgent }];
       for (const track of LEVELS.map((level) => trackOf(tile, level)).reverse()) {
         if (track === shown && units.get(track, frame + NOTICE_FRAMES)) break;
         const ancestors = track === shown ? [] : units.ancestors(track, frame, REACH_FRAMES);
         if (ancestors.length > 0 && !situation.isSpoiled(ancestors))
-          return [{ track, ancestors, isUrgent }];
+          return [{ tile, track, ancestors, isUrgent }];
       }
       return [];
     };

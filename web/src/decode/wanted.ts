@@ -7,6 +7,7 @@ import {
   directionOf,
   dot,
   type Fov,
+  type Gaze,
   gaze,
   type Layout,
   type Viewport,
@@ -31,10 +32,46 @@ export interface Wanted {
   readonly near: readonly number[];
   /** All others, by their distance from where the head is turning. */
   readonly far: readonly number[];
+  /** While the view rushes: every tile, in that same order. */
+  readonly rushingTo?: readonly number[];
+}
+
+/** Where a view is going. */
+export interface Course {
+  readonly expected: Gaze;
+  /** Whether it passes tiles as fast as their chains can be decoded, and too fast to see their detail. */
+  readonly isRushing: boolean;
+}
+
+/** Makes a function that is given each sample of a gaze, or the last one again. */
+export function courseFollower(): (now: Gaze, atMs: number) => Course {
+  let before = { gaze: gaze(0, 0), atMs: Number.NEGATIVE_INFINITY };
+  let course: Course = { expected: before.gaze, isRushing: false };
+  return (now, atMs) => {
+    if (atMs <= before.atMs) return course;
+    const stepsInLead = LEAD_MS / (atMs - before.atMs);
+    const steps = Math.min(stepsInLead, MAX_LEAD_DEG / angleDeg(before.gaze, now));
+    const expected = gaze(
+      now.yawDeg + wrapDeg(now.yawDeg - before.gaze.yawDeg) * steps,
+      now.pitchDeg + (now.pitchDeg - before.gaze.pitchDeg) * steps,
+    );
+    before = { gaze: now, atMs };
+    course = { expected, isRushing: steps < stepsInLead };
+    return course;
+  };
+}
+
+/**
+ * What a slow device decodes of these. It prepares no tile out of sight, unless the view rushes toward it.
+ * While it is behind with those, it shows none of the tiles that the view only passes.
+ */
+export function forSlowDevice(wanted: Wanted, isBehind: boolean): Wanted {
+  if (!wanted.rushingTo) return { ...wanted, far: [] };
+  return isBehind ? { ...wanted, inView: [], near: [], far: wanted.rushingTo } : wanted;
 }
 
 /** Makes a function that is called for each picture. */
-export function tileChooser(layout: Layout): (now: Viewport) => Wanted {
+export function tileChooser(layout: Layout): (now: Viewport & Course) => Wanted {
   const [view, ahead, around, focus] = [
     cachedCoverage(layout),
     cachedCoverage(layout),
@@ -44,18 +81,7 @@ export function tileChooser(layout: Layout): (now: Viewport) => Wanted {
   const middles = layout.tiles.map(([left, top, width, height]) =>
     directionOf(layout.projection, [left + width / 2, top + height / 2]),
   );
-  let before = { gaze: gaze(0, 0), atMs: Number.NEGATIVE_INFINITY };
-  return (now) => {
-    const atMs = performance.now();
-    const steps = Math.min(
-      LEAD_MS / Math.max(atMs - before.atMs, LEAD_MS / 4),
-      MAX_LEAD_DEG / angleDeg(before.gaze, now.gaze),
-    );
-    const expected = gaze(
-      now.gaze.yawDeg + wrapDeg(now.gaze.yawDeg - before.gaze.yawDeg) * steps,
-      now.gaze.pitchDeg + (now.gaze.pitchDeg - before.gaze.pitchDeg) * steps,
-    );
-    before = { gaze: now.gaze, atMs };
+  return ({ expected, isRushing, ...now }) => {
     const shares = view(now.gaze, now.fov);
     const shareOf = (tile: number) => shares.get(tile) ?? 0;
     const wider: Fov = [now.fov[0] + 2 * MARGIN_DEG, now.fov[1] + 2 * MARGIN_DEG];
@@ -68,11 +94,12 @@ export function tileChooser(layout: Layout): (now: Viewport) => Wanted {
     const tiles = [...new Set(lists.flatMap((list) => [...list.keys()]))];
     const [, , forward] = axesOf(expected);
     const nearness = (tile: number) => dot(middles[tile] ?? forward, forward);
-    const far = [...middles.keys()].filter((tile) => !tiles.includes(tile));
+    const all = [...middles.keys()].sort((a, b) => nearness(b) - nearness(a));
     return {
       inView: tiles.filter((tile) => shareOf(tile) > SLIVER),
       near: tiles.filter((tile) => shareOf(tile) <= SLIVER),
-      far: far.sort((a, b) => nearness(b) - nearness(a)),
+      far: all.filter((tile) => !tiles.includes(tile)),
+      rushingTo: isRushing ? all : undefined,
     };
   };
 }

@@ -11,10 +11,15 @@ import { recycle, transferable } from "./image";
 import { type Device, limitsOf, NO_DECODER_LIMIT, NO_SPEED_LIMIT } from "./limits";
 import { imagesOf, type LateTile, type LivePicture, type Pipeline } from "./pipeline";
 import { plugIn } from "./plug-in";
-import { tileChooser } from "./wanted";
+import { type Course, tileChooser } from "./wanted";
 
 const device: Device = { decoders: NO_DECODER_LIMIT, speed: NO_SPEED_LIMIT };
-let viewport: Viewport = { gaze: gaze(0, 0), fov: [90, 90] };
+let viewport: Viewport & Course = {
+  gaze: gaze(0, 0),
+  fov: [90, 90],
+  expected: gaze(0, 0),
+  isRushing: false,
+};
 let relay = "";
 /** By codec: whether the hardware has been found to decode a chain wrongly. */
 const checks = new Map<string, Promise<boolean>>();
@@ -64,11 +69,14 @@ function onCommand({ data: command }: MessageEvent<DecodeCommand>): void {
       command.port.onmessage = onCommand;
       relay = command.relay;
       break;
-    case "look":
+    case "look": {
+      const hasSlowed = viewport.isRushing && !command.isRushing;
       viewport = command;
+      if (hasSlowed) pipeline?.lookAgain();
       if (command.isHidden && !isHidden) pipeline?.rest();
       isHidden = command.isHidden;
       break;
+    }
     case "take":
       begin(command.take);
       break;
