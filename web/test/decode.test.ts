@@ -111,7 +111,6 @@ class Player {
   level: Level = 2;
   near: number[] = [];
   far: number[] = [];
-  rushingTo: number[] | undefined;
   /** How many frames arrive before they are due. */
   lead = 0;
   /** How long a picture waits to be drawn. */
@@ -122,7 +121,7 @@ class Player {
     TAKE,
     "avc1",
     this.device,
-    () => ({ inView: this.wanted, near: this.near, far: this.far, rushingTo: this.rushingTo }),
+    () => ({ inView: this.wanted, near: this.near, far: this.far }),
     (decoded) => {
       this.shown.push(imagesOf(decoded).map(nameOf));
       setTimeout(() => this.pipeline.onTaken(), this.drawMs);
@@ -360,22 +359,6 @@ test("a device that keeps up at rest gives up the top level when a turn's chains
   expect(player.device.speed.step).toBe(0);
   await player.play(20, [3, 4, 5]);
   expect(limitsOf(player.device).levels).toBe(2);
-});
-
-test("a slow device leaves out the tiles that a view rushes past, until those ahead are ready", async () => {
-  vi.stubGlobal("navigator", { hardwareConcurrency: 1 });
-  platform.frameMs = 6;
-  const player = new Player();
-  await player.play(24, [0, 1]);
-  Object.assign(player, { far: [2, 3, 4, 5] }).device.speed = { ...NO_SPEED_LIMIT, step: 1 };
-  await player.play(2, [0, 1]);
-  expect(fedOf(trackOf(2, 2))).toEqual([]);
-  player.rushingTo = [2, 3, 4, 5, 1, 0];
-  await player.play(3, [0, 1]);
-  expect(player.tiles).toEqual([]);
-  player.rushingTo = undefined;
-  await player.play(2, [2, 3]);
-  expect(player.tiles).toEqual([2, 3]);
 });
 
 test("a device that is too slow even for the lowest level leaves out the tiles least needed", async () => {

@@ -13,16 +13,9 @@ import { type Image, release } from "./image";
 import { afterLoad, type Device } from "./limits";
 import { LoadMeter } from "./load";
 import { Pool } from "./pool";
-import {
-  type Choice,
-  chooseTracks,
-  type Entry,
-  entriesOf,
-  MAX_STEP_UNITS,
-  type Situation,
-} from "./tracks";
+import { type Choice, chooseTracks, type Entry, entriesOf, type Situation } from "./tracks";
 import { UnitBuffer } from "./units";
-import { forSlowDevice, type Wanted } from "./wanted";
+import type { Wanted } from "./wanted";
 
 /** How long after it is due a picture waits for a tile that is showing, which would else flicker. */
 const TILE_TIMEOUT_MS = 150;
@@ -128,7 +121,7 @@ export class Pipeline {
   /** Takes in a picture that is due. Its units are in the buffer. */
   offer(due: Due): void {
     this.due = due;
-    this.chooseTiles();
+    this.wanted = this.look();
     const sample = this.meter.sample(performance.now());
     if (sample) this.device.speed = afterLoad(this.device.speed, sample);
     this.watchForSilence();
@@ -151,7 +144,7 @@ export class Pipeline {
 
   /** Notes that the view has changed in a way that cannot wait for the next picture. */
   lookAgain(): void {
-    this.chooseTiles();
+    this.wanted = this.look();
     this.reconsider();
   }
 
@@ -169,14 +162,6 @@ export class Pipeline {
     this.showing.clear();
     this.pool.close();
     this.meter = new LoadMeter(1000 / this.take.fps, performance.now());
-  }
-
-  private chooseTiles(): void {
-    const isBehind = [...this.entries].some(([decoder, { track, ancestors }]) => {
-      const recent = ancestors.at(-1 - MAX_STEP_UNITS) ?? ancestors[0];
-      return recent && !decoder.hasReached(track, recent.frame);
-    });
-    this.wanted = this.device.speed.step > 0 ? forSlowDevice(this.look(), isBehind) : this.look();
   }
 
   private drop(job: Job): void {

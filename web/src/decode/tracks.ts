@@ -5,7 +5,7 @@ import type { UnitBuffer } from "./units";
 import type { Wanted } from "./wanted";
 
 /** A decoder that follows a track lacks at most one unit of each temporal layer. */
-export const MAX_STEP_UNITS = 2;
+const MAX_STEP_UNITS = 2;
 /** A track of which nothing has come for so many frames is no longer being sent. */
 const REACH_FRAMES = 32;
 /** A track that lacks the frame so far ahead may be about to give way to a lower level. */

@@ -32,14 +32,12 @@ export interface Wanted {
   readonly near: readonly number[];
   /** All others, by their distance from where the head is turning. */
   readonly far: readonly number[];
-  /** While the view rushes: every tile, in that same order. */
-  readonly rushingTo?: readonly number[];
 }
 
 /** Where a view is going. */
 export interface Course {
   readonly expected: Gaze;
-  /** Whether it passes tiles as fast as their chains can be decoded, and too fast to see their detail. */
+  /** Whether it is so fast that a sudden stop would leave it far from there. */
   readonly isRushing: boolean;
 }
 
@@ -61,15 +59,6 @@ export function courseFollower(): (now: Gaze, atMs: number) => Course {
   };
 }
 
-/**
- * What a slow device decodes of these. It prepares no tile out of sight, unless the view rushes toward it.
- * While it is behind with those, it shows none of the tiles that the view only passes.
- */
-export function forSlowDevice(wanted: Wanted, isBehind: boolean): Wanted {
-  if (!wanted.rushingTo) return { ...wanted, far: [] };
-  return isBehind ? { ...wanted, inView: [], near: [], far: wanted.rushingTo } : wanted;
-}
-
 /** Makes a function that is called for each picture. */
 export function tileChooser(layout: Layout): (now: Viewport & Course) => Wanted {
   const [view, ahead, around, focus] = [
@@ -81,7 +70,7 @@ export function tileChooser(layout: Layout): (now: Viewport & Course) => Wanted 
   const middles = layout.tiles.map(([left, top, width, height]) =>
     directionOf(layout.projection, [left + width / 2, top + height / 2]),
   );
-  return ({ expected, isRushing, ...now }) => {
+  return ({ expected, ...now }) => {
     const shares = view(now.gaze, now.fov);
     const shareOf = (tile: number) => shares.get(tile) ?? 0;
     const wider: Fov = [now.fov[0] + 2 * MARGIN_DEG, now.fov[1] + 2 * MARGIN_DEG];
@@ -94,12 +83,11 @@ export function tileChooser(layout: Layout): (now: Viewport & Course) => Wanted 
     const tiles = [...new Set(lists.flatMap((list) => [...list.keys()]))];
     const [, , forward] = axesOf(expected);
     const nearness = (tile: number) => dot(middles[tile] ?? forward, forward);
-    const all = [...middles.keys()].sort((a, b) => nearness(b) - nearness(a));
+    const far = [...middles.keys()].filter((tile) => !tiles.includes(tile));
     return {
       inView: tiles.filter((tile) => shareOf(tile) > SLIVER),
       near: tiles.filter((tile) => shareOf(tile) <= SLIVER),
-      far: all.filter((tile) => !tiles.includes(tile)),
-      rushingTo: isRushing ? all : undefined,
+      far: far.sort((a, b) => nearness(b) - nearness(a)),
     };
   };
 }
