@@ -43,6 +43,7 @@ impl Feed {
         if self.predictor.is_slow() && flow.plan.made_at().is_some_and(|at| now - at < interval) {
             return;
         }
+        self.predictor.note_rate(self.sender.payload_rate().min(cap), cache.take());
         let lead = self.arrival(now) - self.predictor.view().at;
         let forecast = self.predictor.forecast(lead.clamp(TimeDelta::ZERO, LONGEST_LEAD));
         let situation = Situation {

@@ -7,6 +7,9 @@ panorelay_proto::params! {
     "planner" {
         /// How far ahead the view is forecast.
         horizon: TimeDelta = TimeDelta::ms(350),
+        /// The same for a viewer whose device is slower than its link. Its chains cross that quickly, and
+        /// each one that is sent for nothing takes time from its decoders.
+        device_horizon: TimeDelta = TimeDelta::ms(120),
         /// What the spreads of the learned forecast are multiplied by. Bytes that are spent on its whole
         /// spread are lacking where the view most likely goes.
         spread_gain: f32 = 0.5,

@@ -97,7 +97,9 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) 
     let cover = it.weights().cover.max(least) * (item.seen() / WELL_SEEN).min(1.0) * dwell;
     let is_served = add_for_focus(item, level, context, requests) >= cover.max(f32::MIN_POSITIVE);
 
-    let lowest = item.offers.nearest(Level::Low).unwrap_or(level);
+    // A lower level's chain would only delay a slow device's decoding of the one that it needs.
+    let floor = if it.forecast.is_device_bound { level } else { Level::Low };
+    let lowest = item.offers.nearest(floor).unwrap_or(level);
     let first = if context.link.is_unsteady { lowest } else { quickest(item, level, it) };
     if level > lowest && !is_served {
         requests.push(request(level, Purpose::Continue, cover));
@@ -108,7 +110,7 @@ pub fn add(item: &Item, context: &Context<'_>, requests: &mut Vec<TileRequest>) 
     if level > first && !is_served {
         requests.push(request(level, Purpose::Improve, optional));
     }
-    if let Some(fallback) = fallback(item, context).filter(|&it| it < level) {
+    if let Some(fallback) = fallback(item, context).filter(|it| (floor..level).contains(it)) {
         requests.push(request(fallback, Purpose::Prefetch, optional));
     }
 }

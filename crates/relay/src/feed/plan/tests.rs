@@ -79,6 +79,7 @@ impl Viewer {
             self.now += TimeDelta::ms(20);
             let (mut predictor, view) = (Predictor::default(), View { at: self.now, ..self.view });
             predictor.observe(view);
+            predictor.note_rate(Rate::mbps(mbps), self.cache.take());
             self.plan.follow_gaze(&Situation {
                 now: self.now,
                 cache: &self.cache,
@@ -109,6 +110,22 @@ impl Viewer {
     fn mbps(&self) -> f64 {
         1.0 + self.sum(|track| self.cache.catalog().track(track).bitrate.as_mbps())
     }
+}
+
+#[test]
+fn a_slow_device_on_a_fast_link_is_sent_each_tile_at_one_level() {
+    let requests = |mbps| {
+        let mut viewer = Viewer::new(Limits { levels: 2, ..Limits::default() });
+        viewer.watch(mbps * 2.0, 2000);
+        viewer.watch(mbps, 200).plan.requests.clone()
+    };
+    let enough = 2.0 * sample::take().level_rates[Middle.index()].as_mbps();
+    let [thinner, fast] = [enough - 1.0, enough + 1.0].map(requests);
+    let tiles = |all: &[TileRequest]| BTreeSet::from_iter(all.iter().map(|it| it.tile)).len();
+    let tracks =
+        |all: &[TileRequest]| BTreeSet::from_iter(all.iter().map(|it| (it.tile, it.level))).len();
+    assert_eq!(tracks(&fast), tiles(&fast));
+    assert!(tracks(&thinner) > tiles(&thinner));
 }
 
 #[test]

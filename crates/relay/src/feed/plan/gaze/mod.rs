@@ -8,7 +8,9 @@ mod motion;
 mod network;
 
 use panorelay_proto::sphere::Gaze;
-use panorelay_proto::units::{Time, TimeDelta};
+use panorelay_proto::take::Take;
+use panorelay_proto::unit::Level;
+use panorelay_proto::units::{Rate, Time, TimeDelta};
 use panorelay_proto::wire::{Stop, View};
 
 use self::crowd::TurnEnd;
@@ -52,6 +54,8 @@ pub struct Forecast {
     pub speed_deg_s: f32,
     /// Whether this viewer has lately made a turn too fast to follow, and so may make another.
     pub is_jumpy: bool,
+    /// Whether its device limits its level, while its link would carry twice the whole sphere at that.
+    pub is_device_bound: bool,
     /// The view's mean speed over the last few seconds.
     pub activity_deg_s: f32,
     /// A place that it may turn to, although it has not begun to.
@@ -113,6 +117,7 @@ pub struct Predictor {
     /// For how much longer the viewer counts as turning fast, and as jumpy.
     turning_for: TimeDelta,
     jumpy_for: TimeDelta,
+    is_device_bound: bool,
     target: Option<Target>,
 }
 
@@ -164,10 +169,18 @@ impl Predictor {
             && self.target.is_none_or(|it| it.chance < 0.5)
     }
 
+    /// Notes the rate at which this viewer can be sent to.
+    pub fn note_rate(&mut self, rate: Rate, take: &Take) {
+        let highest = self.view.limits.highest_level();
+        self.is_device_bound =
+            highest < Level::Top && rate > take.level_rates[highest.index()] * 2.0;
+    }
+
     /// The forecast for a burst that arrives `lead` after the newest sample.
     pub fn forecast(&mut self, lead: TimeDelta) -> Forecast {
+        let horizon = if self.is_device_bound { params().device_horizon } else { params().horizon };
         let lead_s = lead.as_secs() as f32;
-        let mut moments_s = MOMENTS.map(|share| share * params().horizon.as_secs() as f32);
+        let mut moments_s = MOMENTS.map(|share| share * horizon.as_secs() as f32);
         let named = self.view.stop.filter(|stop| stop.at > self.view.at);
         let named = named.map(|stop| Stop { at: stop.at.min(self.view.at + LATEST_STOP), ..stop });
         let estimates = match named.map(|stop| (stop, 0.0)).or_else(|| self.stop_at_target()) {
@@ -182,6 +195,7 @@ impl Predictor {
             estimates,
             speed_deg_s: self.speed_deg_s,
             is_jumpy: self.jumpy_for > TimeDelta::ZERO,
+            is_device_bound: self.is_device_bound,
             activity_deg_s: self.motion.activity_deg_s(),
             target: self.target,
         }

@@ -122,3 +122,18 @@ fn one_sure_turn_to_another_place_does_not_move_the_crowds_target() {
     let gaze = target.unwrap().gaze;
     assert!((gaze.yaw_deg - 172.5).abs() < 3.0 && (gaze.pitch_deg - 20.0).abs() < 1.0, "{gaze:?}");
 }
+
+#[test]
+fn a_drag_is_followed_less_far_for_a_device_that_is_slower_than_its_link() {
+    let mut predictor = Predictor::default();
+    for step in 1..6 {
+        let (at, gaze) = (Time(step * 16_000), Gaze::new(step as f32 * 4.0, 0.0));
+        predictor.observe(View { at, gaze, velocity_deg_s: [250.0, 0.0], ..View::default() });
+    }
+    predictor.view.limits.levels = 2;
+    let [bound, free] = [1000.0, 1.0].map(|mbps| {
+        predictor.note_rate(Rate::mbps(mbps), &panorelay_proto::sample::take());
+        predictor.forecast(TimeDelta::ZERO).estimates[2]
+    });
+    assert!(bound.gaze.yaw_deg < free.gaze.yaw_deg && bound.spread_deg[0] < free.spread_deg[0]);
+}
