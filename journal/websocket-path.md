@@ -115,5 +115,25 @@ More head start for the base (90 ms a minute), shorter bursts (100) and more pro
 Frames now go from one shared buffer straight into TLS. The driver's links and viewers share a thread that wakes at most every 250 µs. That also spares the relay much waking of the TUN device's reader, which was 13% of its time, and no cost of a real network.
 With 250 light viewers on one shard, in the dev profile, a viewer by WebSocket cost 1.24 times one by QUIC with the new driver alone. With both changes it cost 1.13 and 1.29 times, so the buffer's own gain is within the noise. One of those runs had a freeze of 553 ms, with no fault.
 
-**`tour-tcp` has no valid run with real TCP.** On 32 cores, with five shards a relay, the old driver's 22 threads were 6.5 ms late at p99, with 1,329 viewers refused. The new one's 16 threads were 68 and 104 ms late, with all 6,000 admitted, and once ran out of files.
+**`tour-tcp` had no valid run with real TCP.** On 32 cores, with five shards a relay, the old driver's 22 threads were 6.5 ms late at p99, with 1,329 viewers refused. The new one's 16 threads were 68 and 104 ms late, with all 6,000 admitted, and once ran out of files.
 All three had over a thousand freezes. The same tour by QUIC is valid, with none.
+
+## The freezes were the driver's
+
+That driver took 4.5 ms of CPU for each viewer and second, so 6,000 needed 27 cores. It ran a viewer at every packet and timer, each time out of the cache. Once it was late, its viewers met real silence, dialled again, and made it later.
+The relay also copied its HTTP router for each connection, which made those dials dear, and has been mended.
+
+Now a viewer by TCP [runs on its link's time](load-driver.md), as one by QUIC does. The kernel answers a segment inside the call that delivers it, so its acknowledgements can be given the link's time too.
+Only the timers of the viewer's own TCP are off, by up to a one-way delay. The relay's TCP sees the modelled link as before. With 600 viewers the driver took 2.9 ms, and was 0.7 ms late at p99 in place of 5.4. Turns were 91.9% against 90.6%.
+Lateness now means what it does by QUIC: that of the packets which the relays get. Two thirds of what is left is the kernel, with no function over a tenth.
+A TCP in user space would halve that, and was not built, since the viewer would no longer have a real one.
+
+| On 32 quiet cores | Driver late at p99, ms | Admitted | Longest freeze at the kill, ms | Freezes in the whole run, and the longest | Turns in time |
+|---|---|---|---|---|---|
+| `failover-tcp`, seed 32 | 0.7 | 4,000 | 234 | 2, 754 ms | 87.3% |
+| The same, seed 33 | 0.7 | 4,000 | 234 | 0, 362 ms | 87.5% |
+| `tour-tcp` with four shards and 20 threads | 23: void | 5,601 | 429 | 2, 723 ms | 76.9% |
+| With five shards and 18 threads | 80: void | 6,000 | 642 | 4, 818 ms | 81.6% |
+
+The histories were not kept, so it is not known whether the two freezes of the first row followed a fall of the link. `sim` has none on that seed.
+[The guide](../docs/guide/browser.md#many-viewers-by-websocket) has the cost, which is now valid and just misses 1.3. Sending and receiving are 45% of a shard's time.

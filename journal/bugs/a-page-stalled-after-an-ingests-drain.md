@@ -18,4 +18,6 @@ Drawing in a worker would free the voices, but not the picture.
 **Found.** On eight cores, each long stall of a page began 0.6 to 1.3 s after its status became `reconnecting`, while it drew no picture at all. The notice's ellipses are transformed inside an SVG, so each frame is painted anew, in software.
 Two pages whose camera was paused for 5 s stalled for 0.83 to 1.0 s in seven tries of eight. With the globe still they never stalled for 0.1 s in four, nor in eight when only its opacity pulsed, which the compositor does alone. It now pulses.
 
+The whole audit then passed on that seed, on a quiet machine, and no page's thread stalled.
+
 **Test.** `while it waits it animates nothing that must be painted anew` in web/test/browser/player.test.ts.
