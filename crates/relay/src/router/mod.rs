@@ -27,6 +27,7 @@ mod room;
 mod seat_state;
 mod seats;
 mod source;
+mod standbys;
 mod tree;
 mod upkeep;
 mod usage;
@@ -54,6 +55,7 @@ pub(super) use self::room::Origin;
 use self::room::RoomRouter;
 use self::seat_state::Seats;
 pub(super) use self::source::candidates;
+use self::standbys::StandbyQueue;
 use self::tree::{Tree, quiet};
 use crate::context::Context;
 use crate::events::{EventKind, RelayEvent};
@@ -80,6 +82,7 @@ pub(super) struct CallRouter {
     room: RoomRouter,
     censuses: Censuses,
     admissions: AdmissionQueue,
+    standbys: StandbyQueue,
     seats: Seats,
     /// Whether it last reported that the call gives way to others.
     was_curbed: bool,
@@ -98,6 +101,7 @@ impl CallRouter {
             room: RoomRouter::default(),
             censuses: Censuses::default(),
             admissions: AdmissionQueue::default(),
+            standbys: StandbyQueue::new(now),
             seats: Seats::default(),
             was_curbed: false,
         }
