@@ -37,20 +37,24 @@ The model is 15 to 37% too cheap at these sizes, and nearer as viewers come to o
 
 ## The whole target
 
-`fleet.toml` does not fit a machine of 128 GB. A share of 3% took 4.5 GB and 11 minutes of CPU, which makes about 150 GB and six core-hours. A recorded call takes about 0.75 MB for each second, since every unit is kept for the judge.
+`fleet.toml` does not fit a machine of 128 GB. A share of 3% took 4.5 GB and 11 minutes of CPU, which makes about 150 GB and six core-hours.
 
 That share had 8,668 viewers and 90 small calls on nine relays of twelve shards, so each shard had the target's load. No promise was broken, and every guard held. 96.2% of turns were in time, and 93.8% of the storm's.
 The longest freeze was 177 ms, and after the zone's death the slowest 1% took 2.3 s to be sharp again. A share of 1.5% on 36 relays of two shards, with a shorter timeline, held too.
 
 A run with all 286,000 viewers and 3,000 calls, but two tiles at 0.3 Mbit/s and 10 frames/s for 13 s, was stopped without a result after an hour of CPU, at 34 GB.
 
-## What only more machines can answer
+A share of 12% is the largest that has run: 34,138 viewers and 360 small calls on 18 relays of 24 shards, in 17 GB and 36 minutes of CPU. No promise was broken, and every guard held.
+96.6% of turns were in time, and 94.7% of the storm's. The longest freeze was 177 ms, and the slowest 1% were sharp again 1.7 s after the zone's death. Its event has only 12,000 viewers.
 
-Can 100,000 real connections join one call, turn, and lose a forwarder? It has not been tried.
+We had guessed that recordings took most of the memory. A heap profile of a share of 0.2% found nothing large, so nothing was cut.
 
-[Earlier runs](at-scale.md) were short of packets, at about 30,000 a second for each machine of three cores. At 10 frames/s and 10 reports a second, with one packet for each frame, a viewer and its standby take about 30 packets a second. So a machine should have about 1,000 viewers.
-That makes 100 relays and 100 drivers, or about 600 cores, and a run of one minute.
+| At the peak | Share |
+|---|---|
+| Units, of which each relay and recorder has its own copy | 27% |
+| Packets under way, and the room that their queues keep | 24% |
+| Viewers' logs | 10% |
+| Viewers' tables of dependencies | 9% |
+| The caches' indexes | 6% |
 
-A rehearsal with 5,000 viewers corrected that. At 15 frames and 20 reports a second, which is about the least at which turns mean anything, a viewer takes 85 packets a second.
-A machine's tunnel is one thread, and is full at about 120,000. With a third of the relays lost, that allows 830 viewers for each.
-So the question is put to 120 relays of five cores and 120 drivers of four: can 100,000 join at 5,000 a second, turn at once, lose the call's ingest, and then lose a zone?
+[One call of 100,000 real viewers](an-event-of-100000.md) took many machines.

@@ -33,7 +33,7 @@ lost power, with their unsynced writes, and were started again after 10 s. Each 
 | 900 | 60 | All | 599 ms | 70 ms at the fault | 99.2% | None |
 | 3,000 | 180 | All | 641 ms | 455 ms | **98.0%,** in the worst cohort | None |
 
-So 3,000 calls and the catalog outlast a zone's loss of power. The `saving` guard asks for 99%, and why it was missed was not traced.
+So 3,000 calls and the catalog outlast a zone's loss of power. The `saving` guard asks for 99%; [see below](#why-saving-was-late).
 Three minutes after the last run, `status` still said that recordings were not known to be safe. Its reason was not kept. After the other two it called them safe.
 
 **The first run collapsed, and did not recover before its end.** Its machines were 90% busy before the fault, over a third of that in tunnels that ran ahead of the relays. A relay keeps a reserve only for its own work.
@@ -42,4 +42,28 @@ After the fault cameras changed their homes over 10,000 times in ten seconds, ea
 ## Why status stayed unclean
 
 With processes on one machine, `status` was clean 3 to 34 s after the end, even with each relay's load and quotas as among 180. So that is a question for many machines too:
-what keeps 3,000 takes from being safe, and which frames are saved late? It is put to the 120 relays of [the event](a-fleet.md), with the reasons kept.
+what keeps 3,000 takes from being safe, and which frames are saved late? It was put to the 120 relays of [the event](an-event-of-100000.md), with release builds and etcd on four cores.
+
+That run was valid. All 12,000 viewers were admitted, the longest freeze was 274 ms, and every saved frame was read back. `saved_early` could not be judged: one driver took three minutes to read everything, and by then 15 relays had been stopped. Each driver now reads its own cameras' takes.
+
+| Seconds after the calls ended | 11 | 32 | 60 | 131 |
+|---|---|---|---|---|
+| Takes with frames that lack a third copy | 439 | 278 | 130 | 42 |
+
+In the records that we looked at, one to six frames were short, all from the moment at which the zone returned. A third copy goes to a zone that has none. So the first relay of that zone to run again was the place for every take of the cluster, until others followed.
+It had to report them within its quota of four a second. `status` was therefore right to say that it did not know. That is inferred from the records and the rate; the relay's disk was not kept.
+
+**A zone now gets third copies only while it has at least half as many relays running as the largest.** Frames that lack a second zone still go to any. No relay then gets more than twice its share.
+A larger quota would have hidden the symptom, and left a returning relay with 3,000 takes at once. The fix has a test, and has not run on many machines.
+
+## Why saving was late
+
+In this run only 61% of frames were saved within a second. Two disks held them about as soon as before, and the wait was for the catalog.
+
+| Median, ms | Before the fault | The 2 s after it | The 18 s from then to the end |
+|---|---|---|---|
+| From capture to two disks | 285 | 330 to 420 | 340 to 570 |
+| From there to `saved` | 150 | 1,200 to 1,600 | 420 to 940 |
+
+The zone had etcd's leader. The other members then went from 0.85 to 1.8 cores, and their machines to three of their four, tunnels included. On a store in memory, such an outage raises the catalog's writes by 1.2 to 2.6 times, and the zone's return by eight times for two seconds.
+Every relay also lists all active rooms about three times a minute, and relays that started together do so together. **This was not mended,** and whether more cores for etcd are enough has not been tried.

@@ -243,7 +243,8 @@ def play(args: argparse.Namespace) -> int:
     threading.Thread(target=log_usage, args=[run], daemon=True).start()
     with ThreadPoolExecutor(len(parts)) as pool:
         try:
-            return max(abs(code) for code in pool.map(lambda it: it[0](run, it[1]), parts))
+            started = [pool.submit(role, run, index) for role, index in parts]
+            return max(abs(it.result()) for it in started)
         finally:
             run.stop()
 
