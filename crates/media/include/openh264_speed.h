@@ -1,8 +1,14 @@
-// Takes a quarter off the time of OpenH264's encoder, at the same picture. .cargo/config.toml has every C++
-// file include this first. journal/tiler-cpu.md says what each part gains.
+// Has OpenH264 code predicted frames by inter/slice.h, which takes less time and gives a better picture. That needs
+// AVX2: other processors run OpenH264's own code. .cargo/config.toml has every C++ file include this first.
+// journal/motion-by-gradients.md says what each part gains.
 //
-// Cargo does not watch this file: after a change, run `cargo clean -p openh264-sys2`.
-#if __has_include("svc_base_layer_md.h")
+// Cargo does not watch these files: after a change, run `cargo clean -p openh264-sys2`.
+#if __has_include("svc_base_layer_md.h") && defined(__x86_64__)
+
+#include <immintrin.h>
+
+#include <algorithm>
+#include <cmath>
 
 #include "cpu.h"
 
@@ -17,62 +23,64 @@ inline uint32_t CachedCpuFeatures(int32_t* processors) {
 
 // A macro with arguments renames OpenH264's function where it is declared and defined, but not where its
 // address is taken. So the encoder's table of functions gets the one of that name below.
-#define WelsMdInterMb(...) OriginalMdInterMb(__VA_ARGS__)
+#define WelsCodePSlice(...) OriginalCodePSlice(__VA_ARGS__)
+
+#include "decode_mb_aux.h"
+#include "encode_mb_aux.h"
+#include "ls_defines.h"
 #include "svc_base_layer_md.h"
+#include "svc_encode_mb.h"
+#include "svc_encode_slice.h"
+#include "svc_set_mb_syn.h"
+
+namespace panorelay {
+using namespace WelsEnc;
+}
+
+#ifdef __clang__
+#pragma clang attribute push(__attribute__((target("avx2"))), apply_to = function)
+#include "inter/slice.h"
+#pragma clang attribute pop
+#else
+#pragma GCC push_options
+#pragma GCC target("avx2")
+#include "inter/slice.h"
+#pragma GCC pop_options
+#endif
 
 namespace WelsEnc {
 
-// Asks for a share of the samples that are eight macroblocks ahead. A macroblock touches 96 rows of samples,
-// which is more streams than a processor follows by itself.
-// Unless it is inlined, GCC finds that it has no effect, and drops the call.
-__attribute__((always_inline)) inline void
-PrefetchMacroblocks(const SDqLayer* layer, const SMB* mb, const SMbCache* cache) {
-  const int kAhead = 8, kCacheLine = 64;
-  const bool is_next_row = mb->iMbX + kAhead >= layer->iMbWidth;
-  const int column = mb->iMbX + kAhead - (is_next_row ? layer->iMbWidth : 0);
-#pragma GCC unroll 3
-  for (int plane = 0; plane < 3; plane++) {
-    // The macroblocks that share cache lines each fetch some of the rows.
-    const int side = plane ? 8 : 16, sharers = kCacheLine / side, rows = side / sharers;
-    const int turn = column % sharers, right = (column - turn - mb->iMbX) * side + kCacheLine - 1;
-    for (int nth = 0; nth < rows; nth++) {
-      const int row = (is_next_row ? side : 0) + turn * rows + nth;
-      __builtin_prefetch(cache->SPicData.pEncMb[plane] + row * layer->iEncStride[plane] + right);
-      __builtin_prefetch(cache->SPicData.pCsMb[plane] + row * layer->iCsStride[plane] + right);
-      // The search reads the reference somewhat further down.
-      const int stride = layer->pRefPic->iLineSize[plane];
-      __builtin_prefetch(cache->SPicData.pRefMb[plane] + (row + side * 3 / 8) * stride + right);
-    }
-  }
-  for (size_t at = 0; at < sizeof(SMB); at += kCacheLine) {
-    __builtin_prefetch(reinterpret_cast<const char*>(mb + kAhead) + at);
-  }
-  __builtin_prefetch(mb->sMv + MB_BLOCK4x4_NUM * kAhead);
+inline bool HasAvx2() { return __builtin_cpu_supports("avx2"); }
+
+inline int32_t(WelsCodePSlice)(sWelsEncCtx* context, SSlice* slice) {
+  return HasAvx2() ? panorelay::CodePredictedSlice(context, slice) : OriginalCodePSlice(context, slice);
 }
 
-// Chooses how a macroblock of a predicted frame is coded. Unlike OpenH264's own, it always tries to skip, takes
-// a skip without trying intra prediction, and tries smaller partitions only where the whole is badly predicted.
-inline void(WelsMdInterMb)(sWelsEncCtx* context, SWelsMD* choice, SSlice* slice, SMB* mb, SMbCache*) {
-  // In bits, as the sum of absolute differences over lambda.
-  const int kLeastCostToPartition = 150;
-  SDqLayer* layer = context->pCurDqLayer;
-  SMbCache* cache = &slice->sMbCacheInfo;
-  SWelsFuncPtrList* functions = context->pFuncList;
-  PrefetchMacroblocks(layer, mb, cache);
-  if (WelsMdInterJudgePskip(context, choice, slice, mb, cache, true)) {
-    return WelsMdInterDecidedPskip(context, slice, mb, cache);
-  }
-  PredictSad(cache->sMvComponents.iRefIndexCache, cache->iSadCost, 0, &choice->iSadPredMb);
-  choice->iCostLuma = WelsMdP16x16(functions, layer, choice, slice, mb);
-  mb->uiMbType = MB_TYPE_16x16;
-  if (functions->pfFirstIntraMode(context, choice, mb, cache)) return;
-  if (choice->iCostLuma >= kLeastCostToPartition * choice->iLambda) {
-    functions->pfInterFineMd(context, choice, slice, mb, choice->iCostLuma);
-  }
-  WelsMdInterMbRefinement(context, choice, mb, cache);
-  WelsMdInterEncode(context, slice, mb, cache);
-  WelsMdInterDoubleCheckPskip(mb, cache);
+// Whether the caller's pictures are encoded where they lie. OpenH264 copies them only to fill up their last
+// macroblocks, and for its own choice of partitions to compare each with an earlier one.
+inline bool IsBorrowed(const SSourcePicture* source) {
+  return HasAvx2() && source->iPicWidth % 16 == 0 && source->iPicHeight % 16 == 0;
+}
+
+inline int32_t Borrow(sWelsEncCtx* context, SPicture* picture, const SSourcePicture* source) {
+  // OpenH264's assembly needs the alignment that any allocator gives.
+  if ((reinterpret_cast<uintptr_t>(source->pData[0]) | source->iStride[0]) % 16) return ENC_RETURN_INVALIDINPUT;
+  std::copy_n(source->pData, 3, picture->pData);
+  std::copy_n(source->iStride, 3, picture->iLineSize);
+  WelsGetEncBlockStrideOffset(context->pStrideTab->pStrideEncBlockOffset[0], source->iStride[0], source->iStride[1]);
+  return ENC_RETURN_SUCCESS;
 }
 
 }  // namespace WelsEnc
+
+// The copy and the comparison are each called in one place. The first word of the arguments tells that call, which
+// becomes conditional, from the definition, which stays.
+// clang-format off
+#define WelsMoveMemoryWrapper(first, ...) COPY_##first, __VA_ARGS__)
+#define COPY_SWelsSvcCodingParam WelsMoveMemoryWrapper(SWelsSvcCodingParam
+#define COPY_pSvcParam IsBorrowed(kpSrc) ? Borrow(pCtx, pSrcPic, kpSrc) : WelsMoveMemoryWrapper(pSvcParam
+#define VaaCalculation(first, ...) COMPARE_##first, __VA_ARGS__)
+#define COMPARE_SVAAFrameInfo VaaCalculation(SVAAFrameInfo
+#define COMPARE_pCtx if (!HasAvx2()) VaaCalculation(pCtx
+// clang-format on
 #endif
