@@ -38,10 +38,17 @@ pub struct LagWatch {
     since: Option<(Instant, Progress)>,
     /// When the input was last far behind.
     noted: Option<Instant>,
+    /// How long the input took to open. A jump opens another, while the picture stands still.
+    opening: Duration,
 }
 
 impl LagWatch {
+    pub fn new(opening: Duration) -> Self {
+        Self { opening, ..Self::default() }
+    }
+
     /// Notes the progress at a frame that is far behind. True if the backlog has all arrived, and playing will not soon be through it.
+    /// It must also be longer than a jump would stand still for, and then be behind by.
     pub fn should_jump(&mut self, now: Instant, progress: Progress) -> bool {
         let (then, earlier) = *self.since.get_or_insert((now, progress));
         let interval = Duration::from_secs_f64(1.0 / progress.fps);
@@ -56,7 +63,7 @@ impl LagWatch {
         is_unbroken
             && LIVE_SPEEDS.contains(&speed(earlier.arrived_s, progress.arrived_s))
             && speed(earlier.played_s, progress.played_s) >= MIN_SPEED
-            && progress.behind_s() - gained_s > MAX_DELAY.as_secs_f64()
+            && progress.behind_s() - gained_s > MAX_DELAY.max(2 * self.opening).as_secs_f64()
     }
 }
 
@@ -66,7 +73,11 @@ mod tests {
 
     /// When viewers first jump, given how much has `arrived` by each second, and how fast it can be played.
     fn jump_s(arrived: impl Fn(f64) -> f64, speed: f64) -> Option<f64> {
-        let (start, mut watch, mut played_s) = (Instant::now(), LagWatch::default(), 0f64);
+        jump_s_of(LagWatch::default(), arrived, speed)
+    }
+
+    fn jump_s_of(mut watch: LagWatch, arrived: impl Fn(f64) -> f64, speed: f64) -> Option<f64> {
+        let (start, mut played_s) = (Instant::now(), 0f64);
         (0..3000).map(|step| f64::from(step) / 25.0).find(|&now_s| {
             let arrived_s = arrived(now_s);
             played_s = arrived_s.min(played_s + speed / 25.0);
@@ -85,6 +96,13 @@ mod tests {
             let jump_s = jump_s(|now_s| (5.0 * (now_s - 40.0)).clamp(0.0, now_s), speed);
             assert!(matches!(jump_s, Some(50.0..52.2)), "{speed} {jump_s:?}");
         }
+    }
+
+    #[test]
+    fn an_input_that_is_slow_to_open_jumps_over_a_stall_but_not_over_its_own_opening() {
+        let watch = || LagWatch::new(Duration::from_secs(4));
+        assert_eq!(jump_s_of(watch(), |now_s| now_s + 4.0, 1.1), None);
+        assert!(jump_s_of(watch(), |now_s| now_s + 20.0, 1.1).is_some());
     }
 
     #[test]

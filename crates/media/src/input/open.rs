@@ -218,7 +218,7 @@ impl Push {
     /// or where that has an [`Input::rest`] or an [`Input::sequel`].
     pub fn decode(self, fps: f64) -> Result<Input, Error> {
         let (is_thinned, analysis_s) = (!self.fits(fps), self.study.analysis_s());
-        let Study { window, start, probe, .. } = self.study;
+        let Study { window, start, probe, gathered, .. } = self.study;
         // Pictures that would only be dropped are not converted, nor sent down the pipe.
         let spacing_s = (probe.fps >= 1.5 * fps).then(|| 1.0 / fps - 0.5 / probe.fps);
         let thinning = spacing_s.map(|it| format!("select=not(lt(t-prev_selected_t\\,{it})),"));
@@ -242,6 +242,7 @@ impl Push {
         let mut playback =
             Playback::start(decoder, Timing::Pumped(pump), plan, self.ledger, START_TIMEOUT)?;
         (playback.timeout, playback.live_at) = (self.timeout, Some(self.began));
+        playback.began = gathered;
         let mut input = Input::new(playback, Picture::new(streams.size), streams.has_sound);
         input.log = self.log;
         Ok(input)

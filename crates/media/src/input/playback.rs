@@ -24,6 +24,8 @@ pub struct Playback {
     pub process: Process,
     /// None unless its stream passes through our hands.
     pub pump: Option<Arc<Pump>>,
+    /// When it began to be opened, once enough of its stream had come.
+    pub began: Instant,
     /// After how long without a frame it gives up.
     pub timeout: Duration,
     /// Only `wait` reads it; the lock is what lets tiles be painted from many threads.
@@ -66,6 +68,7 @@ impl Playback {
         Ok(Self {
             process,
             pump,
+            began: Instant::now(),
             timeout,
             frames: Mutex::new(frames),
             next: Some(frame),

@@ -77,7 +77,7 @@ impl Input {
             picture,
             due: None,
             from_s: None,
-            lag: LagWatch::default(),
+            lag: LagWatch::new(playback.began.elapsed()),
             is_hurried: false,
             cut: Cut::Rectangles(Layout::DEFAULT),
             log: None,
@@ -127,7 +127,7 @@ impl Input {
         let mut playback = self.playback.take_if(|it| it.next.is_some())?;
         let interval = Duration::from_secs_f64(1.0 / playback.next.as_ref()?.fps);
         playback.jitter_buffer = playback.jitter_buffer.map(|_| JitterBuffer::new(interval));
-        playback.live_at = Some(Instant::now());
+        (playback.began, playback.live_at) = (Instant::now(), Some(Instant::now()));
         let rest = Self::new(playback, self.picture.clone(), self.has_sound);
         Some(Self { from_s: self.from_s, log: self.log.clone(), ..rest })
     }
@@ -214,6 +214,7 @@ impl Input {
         }
         let skipped = Duration::from_secs_f64((handover.sound_s - first_s).clamp(0.0, opening_s));
         playback.live_at = playback.live_at.map(|at| at + skipped);
+        self.lag = LagWatch::new(playback.began.elapsed());
         self.from_s = Some(handover.picture_s - 0.5 / self.fps);
         earlier.pump().inspect(|pump| pump.hand_over(handover));
     }

@@ -1,5 +1,7 @@
 //! Reads a stream until a decoder can start, and has ffprobe say what it holds.
 
+use std::time::Instant;
+
 use super::window::Window;
 use crate::Error;
 use crate::input::decode::{Probe, Prober};
@@ -20,6 +22,8 @@ pub struct Study {
     /// What the window keeps, as a stream of its own.
     pub start: Vec<u8>,
     pub probe: Probe,
+    /// When all that it needed had come.
+    pub gathered: Instant,
     has_sound: bool,
 }
 
@@ -30,6 +34,7 @@ impl Study {
             // The window that an earlier decoder leaves has what the next needs.
             let is_known = limit_s == BLIND_STUDIES_S[0] && window.first_key().is_some();
             let has_ended = !is_known && gather(&mut window, limit_s * SECOND).is_none();
+            let gathered = Instant::now();
             if let Some(key) = window.first_key() {
                 window.forget_before(key);
             }
@@ -37,7 +42,7 @@ impl Study {
                 && let Some(mut probe) = prober.study(&start)?
             {
                 probe.fps = window.fps;
-                return Ok(Self { window, start, probe, has_sound });
+                return Ok(Self { window, start, probe, gathered, has_sound });
             }
             if has_ended {
                 break;
