@@ -11,6 +11,8 @@ mod rate;
 mod refreshes;
 mod resolution;
 mod stillness;
+#[cfg(test)]
+mod tests;
 mod track;
 mod worker;
 
