@@ -18,7 +18,7 @@ const CALM_WINDOWS: u32 = 20;
 /// Widths are multiples of this, which the usual grids divide evenly at every level.
 const WIDTH_STEP: usize = 192;
 /// About how many pixels a second one core can paint and encode. Only the first guess rests on it.
-const PIXELS_A_CORE: f64 = 48e6;
+const PIXELS_A_CORE: f64 = 64e6;
 
 /// What a window of frames showed.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -135,7 +135,7 @@ mod tests {
     #[test]
     fn a_first_guess_that_was_too_low_is_put_right_at_once() {
         let mut adapter = ResolutionAdapter::new(WANTED, 2);
-        assert_eq!(adapter.format().width, 2496);
+        assert_eq!(adapter.format().width, 2880);
         assert_eq!(run(&mut adapter, 50, 10.0), [3840]);
     }
 

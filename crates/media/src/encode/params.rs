@@ -36,7 +36,7 @@ panorelay_proto::params! {
         plain_share: f64 = 0.45,
         /// What a picture's pixels cost, as a mean squared error, when its keyframe has a quantiser
         /// of 33. At half the width and height it is half. Higher makes pictures smaller and less blocky.
-        pixel_price: f64 = 32.0,
+        pixel_price: f64 = 64.0,
         /// `pixel_price` for AV1, whose large blocks make plain pixels cheap.
         av1_pixel_price: f64 = 10.0,
         /// How many times dearer the base's pixels are, each of which holds far more detail.
