@@ -35,6 +35,16 @@ A share of `fleet.toml` ran by `bench` and by `sim`, on three relays in one regi
 
 The model is 15 to 37% too cheap at these sizes, and nearer as viewers come to outweigh the calls. It charges for packets and bytes, and not for what a message makes a relay do, so it cannot show the work of a home's ledger.
 
+That was against a dev build. A later release build, on cores that nothing else used, gave this. Each figure is again of one run.
+
+| Viewers | Real, s | Modelled, s | Model over real |
+|---|---|---|---|
+| 49 | 4.8 (void) | 4.3 | 0.90 |
+| 159 | 7.4 | 6.8 | 0.92 |
+| 363, on two shards each | 11.0 | 13.2 | 1.20 |
+
+So the model is from 10% too cheap to 20% too dear, and was left as it is. 698 viewers overloaded the eight threads, and that run says nothing.
+
 ## The whole target
 
 `fleet.toml` does not fit a machine of 128 GB. A share of 3% took 4.5 GB and 11 minutes of CPU, which makes about 150 GB and six core-hours.

@@ -73,6 +73,11 @@ Each relay's part of the room is summed on its way up, and signals spread along 
 | 50,000 raised hands fill the guide's list | 1,000 |
 | The heat map counts everyone, after the last has joined | 1,800 |
 
+Those figures are from when its viewers acknowledged nothing. Their links then seemed thin, and the test had been eased for that: voices of 4 bytes, a guide without video, and the lock before the hands.
+They now acknowledge, and all three are undone. With 1,000 viewers it passes, and with 2,000 who share three relays.
+**With 100,000 it fails:** some listeners miss the first packet of the voice, and only that. With the viewers of just three of those relays, 15 of 2,000 did, all at one relay.
+They take no bundles, so a voice may use only 12% of what their links are thought to carry, and a first packet counts as a whole voice. That is the likely cause, and was not traced.
+
 A guide's relay used to ask both homes for all seats each second. At 100,000 scattered seats that took each home 6 ms or more, so the interval now grows by a second for each 20,000 viewers. A lock still asks at once.
 The list of participants shows at most 64, and does not say how many more hands are up.
 

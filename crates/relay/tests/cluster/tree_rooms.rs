@@ -153,7 +153,7 @@ fn a_guide_deep_in_the_trees_sees_and_reaches_everyone_while_its_parent_dies() {
 }
 
 #[test]
-#[ignore = "takes minutes and several GB"]
+#[ignore = "takes 20 minutes and several GB, and fails: see Voices in docs/known-issues.md"]
 fn a_guide_sees_and_reaches_a_hundred_thousand() {
     guide_an_event(150, 100_000);
 }
